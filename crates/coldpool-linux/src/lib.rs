@@ -1,0 +1,17 @@
+//! Thin wrappers around the Linux interfaces that coldpool needs.
+
+#![allow(unsafe_code)]
+
+pub mod direct_io;
+pub mod mapping;
+pub mod memfd;
+pub mod memory_map;
+pub mod pagemap;
+pub mod process;
+pub mod socket;
+pub mod thread;
+pub mod userfaultfd;
+pub mod waker;
+
+/// Size of a transparent huge page on hosts with 4 KiB pages.
+pub const HUGE_PAGE_SIZE: usize = 2 << 20;

@@ -1,0 +1,115 @@
+//! Private anonymous mappings that unmap on drop.
+
+use std::ffi::c_void;
+use std::io;
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut, Range};
+use std::{ptr, slice};
+
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munlock, munmap};
+use zerocopy::FromBytes;
+
+use crate::HUGE_PAGE_SIZE;
+
+/// An address range of zero-initialized memory that costs RAM only where it is touched.
+pub struct Mapping {
+    addresses: Range<usize>,
+}
+
+impl Mapping {
+    pub fn new(length: usize) -> io::Result<Self> {
+        let length = length.max(1).next_multiple_of(rustix::param::page_size());
+        let flags = MapFlags::PRIVATE | MapFlags::NORESERVE;
+        // SAFETY: the kernel chooses an unused address.
+        let pointer =
+            unsafe { mmap_anonymous(ptr::null_mut(), length, ProtFlags::READ | ProtFlags::WRITE, flags) }?;
+        Ok(Self { addresses: pointer as usize..pointer as usize + length })
+    }
+
+    /// Maps `length` bytes that start `offset` bytes past a huge page boundary.
+    pub fn with_huge_page_offset(length: usize, offset: usize) -> io::Result<Self> {
+        let mut outer = Self::new(length + HUGE_PAGE_SIZE)?;
+        let start = outer.addresses.start + offset.wrapping_sub(outer.addresses.start) % HUGE_PAGE_SIZE;
+        let tail = Self { addresses: start + length..outer.addresses.end };
+        outer.addresses.end = start;
+        drop((outer, tail));
+        Ok(Self { addresses: start..start + length })
+    }
+
+    pub fn get_addresses(&self) -> Range<usize> {
+        self.addresses.clone()
+    }
+
+    /// Allows or forbids transparent huge pages. A kernel without them has neither to offer.
+    pub fn set_huge_pages(&self, is_enabled: bool) {
+        let advice = if is_enabled { Advice::LinuxHugepage } else { Advice::LinuxNoHugepage };
+        // SAFETY: the range is this mapping, and the advice does not change its content.
+        let _ = unsafe { advise(self.get_addresses(), advice) };
+    }
+
+    /// Undoes the effect of an earlier `mlockall(MCL_FUTURE)` on this mapping, and frees its pages.
+    pub fn unlock_and_clear(&mut self) -> io::Result<()> {
+        // SAFETY: the range is this mapping, and `&mut self` excludes references into it.
+        unsafe {
+            munlock(self.addresses.start as *mut c_void, self.addresses.len())?;
+            advise(self.get_addresses(), Advice::LinuxDontNeed)
+        }
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: the range is this mapping, and no borrow of it outlives `self`. An empty range is refused.
+        let _ = unsafe { munmap(self.addresses.start as *mut c_void, self.addresses.len()) };
+    }
+}
+
+/// Calls `madvise` on an address range.
+///
+/// # Safety
+/// If `advice` changes the content of memory, no Rust reference may point into `addresses`.
+pub unsafe fn advise(addresses: Range<usize>, advice: Advice) -> io::Result<()> {
+    // SAFETY: the caller's guarantee.
+    Ok(unsafe { madvise(addresses.start as *mut c_void, addresses.len(), advice) }?)
+}
+
+/// Asks the kernel to back `addresses` with huge pages now. The content does not change.
+pub fn collapse_huge_pages(addresses: Range<usize>) -> io::Result<()> {
+    let advice = linux_raw_sys::general::MADV_COLLAPSE.cast_signed();
+    // SAFETY: MADV_COLLAPSE preserves the content of the range.
+    match unsafe { libc::madvise(addresses.start as *mut c_void, addresses.len(), advice) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// A page-aligned, zero-initialized array. Unlike a `Vec`, it returns its memory to the kernel on drop.
+pub struct MappedArray<T> {
+    mapping: Mapping,
+    length: usize,
+    element_type: PhantomData<T>,
+}
+
+impl<T: FromBytes> MappedArray<T> {
+    pub fn new(length: usize) -> io::Result<Self> {
+        let mapping = Mapping::new(length.checked_mul(size_of::<T>()).ok_or(io::ErrorKind::OutOfMemory)?)?;
+        mapping.set_huge_pages(false);
+        Ok(Self { mapping, length, element_type: PhantomData })
+    }
+}
+
+impl<T: FromBytes> Deref for MappedArray<T> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        // SAFETY: the mapping is page-aligned and holds `length` elements, and any bytes are a valid `T`.
+        unsafe { slice::from_raw_parts(self.mapping.addresses.start as *const T, self.length) }
+    }
+}
+
+impl<T: FromBytes> DerefMut for MappedArray<T> {
+    fn deref_mut(&mut self) -> &mut [T] {
+        // SAFETY: as in `deref`, and `&mut self` makes the borrow exclusive.
+        unsafe { slice::from_raw_parts_mut(self.mapping.addresses.start as *mut T, self.length) }
+    }
+}

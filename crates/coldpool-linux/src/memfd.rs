@@ -1,0 +1,126 @@
+//! Memfds that the kernel keeps immutable.
+
+use std::ffi::c_void;
+use std::fs::File;
+use std::io;
+use std::ops::Deref;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
+use std::{ptr, slice};
+
+use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags};
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+
+const REQUIRED_SEALS: SealFlags =
+    SealFlags::WRITE.union(SealFlags::SHRINK).union(SealFlags::GROW).union(SealFlags::SEAL);
+
+#[derive(Debug, thiserror::Error)]
+pub enum SealError {
+    #[error("the file has seals {0:?}, but WRITE, SHRINK, GROW and SEAL are required")]
+    MissingSeals(SealFlags),
+    #[error("the file is not a sealed memfd: {0}")]
+    NotMemfd(#[from] io::Error),
+}
+
+/// Creates an empty memfd that only the returned description can write.
+pub fn create_memfd(name: &str) -> io::Result<File> {
+    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING | MemfdFlags::NOEXEC_SEAL;
+    let descriptor = rustix::fs::memfd_create(name, flags)?;
+    rustix::fs::fchmod(&descriptor, Mode::RUSR)?;
+    Ok(descriptor.into())
+}
+
+/// A memfd whose size and content can no longer change.
+#[derive(Debug)]
+pub struct SealedFile {
+    file: File,
+    size: usize,
+    inode_number: u64,
+}
+
+impl SealedFile {
+    pub fn seal(file: File) -> io::Result<Self> {
+        rustix::fs::fcntl_add_seals(&file, REQUIRED_SEALS)?;
+        Self::inspect(file)
+    }
+
+    /// Accepts a descriptor from another process if the kernel confirms its seals.
+    pub fn verify(descriptor: OwnedFd) -> Result<Self, SealError> {
+        let seals = rustix::fs::fcntl_get_seals(&descriptor).map_err(io::Error::from)?;
+        if !seals.contains(REQUIRED_SEALS) {
+            return Err(SealError::MissingSeals(seals));
+        }
+        Ok(Self::inspect(descriptor.into())?)
+    }
+
+    fn inspect(file: File) -> io::Result<Self> {
+        let metadata = file.metadata()?;
+        let size = metadata.len().try_into().map_err(io::Error::other)?;
+        Ok(Self { file, size, inode_number: metadata.ino() })
+    }
+
+    pub fn get_file(&self) -> &File {
+        &self.file
+    }
+
+    pub fn get_size(&self) -> usize {
+        self.size
+    }
+
+    pub fn get_inode_number(&self) -> u64 {
+        self.inode_number
+    }
+
+    /// The path through which this process can name the file.
+    pub fn get_proc_path(&self) -> String {
+        format!("/proc/self/fd/{}", self.file.as_raw_fd())
+    }
+
+    /// Opens a read-only description that shares no offset, flags or locks with any other.
+    pub fn reopen(&self) -> io::Result<OwnedFd> {
+        // NONBLOCK keeps a lease held by another process from stalling the call.
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
+        Ok(rustix::fs::open(self.get_proc_path(), flags, Mode::empty())?)
+    }
+
+    /// Maps the bytes from `offset` to the end of the file.
+    pub fn map_tail(&self, offset: usize) -> io::Result<SealedMapping> {
+        let padding = offset % rustix::param::page_size();
+        let length = self.size.checked_sub(offset).ok_or(io::ErrorKind::InvalidInput)? + padding;
+        let file_offset = (offset - padding) as u64;
+        // SAFETY: the kernel chooses an unused address.
+        let pointer = unsafe {
+            mmap(ptr::null_mut(), length, ProtFlags::READ, MapFlags::PRIVATE, &self.file, file_offset)
+        }?;
+        Ok(SealedMapping { address: pointer as usize, length, padding })
+    }
+}
+
+impl From<SealedFile> for OwnedFd {
+    fn from(sealed: SealedFile) -> Self {
+        sealed.file.into()
+    }
+}
+
+/// A read-only view of part of a [`SealedFile`]. It pins the file as a descriptor does.
+pub struct SealedMapping {
+    address: usize,
+    length: usize,
+    padding: usize,
+}
+
+impl Deref for SealedMapping {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        // SAFETY: the range is mapped until drop, and the seals keep its bytes and the file's size constant.
+        unsafe { &slice::from_raw_parts(self.address as *const u8, self.length)[self.padding..] }
+    }
+}
+
+impl Drop for SealedMapping {
+    fn drop(&mut self) {
+        // SAFETY: the range is this mapping, and no borrow of it outlives `self`.
+        let _ = unsafe { munmap(self.address as *mut c_void, self.length) };
+    }
+}

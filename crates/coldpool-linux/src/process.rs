@@ -1,0 +1,29 @@
+//! Process-wide facilities: random bytes and the C allocator.
+
+use std::io;
+
+use zerocopy::{FromBytes, IntoBytes};
+
+/// Returns a value from the kernel's random number generator.
+pub fn generate_random<T: FromBytes + IntoBytes>() -> io::Result<T> {
+    // The kernel never shortens a read of up to 256 bytes.
+    const { assert!(size_of::<T>() <= 256) };
+    let mut value = T::new_zeroed();
+    rustix::rand::getrandom(value.as_mut_bytes(), rustix::rand::GetRandomFlags::empty())?;
+    Ok(value)
+}
+
+/// Makes `free` return large blocks to the kernel at once, and bounds the per-thread arenas.
+pub fn configure_allocator() {
+    // SAFETY: `mallopt` takes its arguments by value and is thread-safe.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 256 << 10);
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}
+
+/// Returns the allocator's free pages to the kernel.
+pub fn trim_allocator() {
+    // SAFETY: `malloc_trim` affects only free memory and is thread-safe.
+    unsafe { libc::malloc_trim(0) };
+}

@@ -1,0 +1,113 @@
+//! Threads that coexist with a host program and with latency-critical work.
+
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::sync::mpsc;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+use std::{io, ptr};
+
+const STACK_SIZE: usize = 512 << 10;
+
+/// Spawns a thread that receives none of the host program's signals and aborts the process if it panics:
+/// without it, guest threads could wait forever.
+pub fn spawn_critical_thread(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
+    let mut all_signals = MaybeUninit::uninit();
+    let mut previous_mask = MaybeUninit::uninit();
+    // SAFETY: `sigfillset` initializes `all_signals`, and `pthread_sigmask` initializes `previous_mask`.
+    unsafe {
+        libc::sigfillset(all_signals.as_mut_ptr());
+        libc::pthread_sigmask(libc::SIG_SETMASK, all_signals.as_ptr(), previous_mask.as_mut_ptr());
+    }
+    let handle = thread::Builder::new().name(name.into()).stack_size(STACK_SIZE).spawn(|| {
+        if std::panic::catch_unwind(std::panic::AssertUnwindSafe(body)).is_err() {
+            std::process::abort();
+        }
+    });
+    // SAFETY: `previous_mask` was initialized above.
+    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, previous_mask.as_ptr(), ptr::null_mut()) };
+    handle
+}
+
+/// Keeps a file open even if the host program closes every descriptor of the process.
+///
+/// A parked thread holds the file in a descriptor table of its own until this value is dropped.
+pub struct DescriptorKeeper {
+    _release: mpsc::Sender<()>,
+}
+
+impl DescriptorKeeper {
+    pub fn spawn(thread_name: &str, descriptor: BorrowedFd<'_>) -> io::Result<Self> {
+        let number = descriptor.as_raw_fd().cast_unsigned();
+        let (result_sender, result_receiver) = mpsc::channel();
+        let (release, released) = mpsc::channel();
+        spawn_critical_thread(thread_name, move || {
+            let close_range = |first: u32, last: u32| {
+                // SAFETY: UNSHARE gives this thread a private table first, and the thread uses no descriptor.
+                match unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) }
+                {
+                    0 => Ok(()),
+                    _ => Err(io::Error::last_os_error()),
+                }
+            };
+            let result = close_range(number + 1, u32::MAX)
+                .and_then(|()| number.checked_sub(1).map_or(Ok(()), |last| close_range(0, last)));
+            let _ = result_sender.send(result);
+            let _ = released.recv();
+        })?;
+        result_receiver.recv().map_err(io::Error::other)??;
+        Ok(Self { _release: release })
+    }
+}
+
+/// Asks the scheduler to run the calling thread promptly after each wake-up: a short time slice
+/// (Linux 6.12) and, where permitted, nice -20. A refusal costs only latency.
+pub fn request_low_latency() {
+    for nice in [-20, rustix::process::getpriority_process(None).unwrap_or(0)] {
+        let attributes = libc::sched_attr {
+            size: 0,
+            sched_policy: libc::SCHED_OTHER.cast_unsigned(),
+            sched_flags: 0,
+            sched_nice: nice,
+            sched_priority: 0,
+            sched_runtime: 100_000,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the call reads `attributes`; size 0 selects the first version of the structure, which this is.
+        if unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } == 0 {
+            return;
+        }
+    }
+}
+
+/// Lets a long computation give way to threads that wake on its core, without starving on a busy host.
+///
+/// `SCHED_IDLE` would do the first but not the second, and a thread under it must not take a lock that
+/// the fault path needs. See `journal/yielding-to-faults.md`.
+pub struct Yielder {
+    next_yield: Instant,
+}
+
+impl Default for Yielder {
+    fn default() -> Self {
+        Self { next_yield: Instant::now() }
+    }
+}
+
+impl Yielder {
+    const INTERVAL: Duration = Duration::from_micros(60);
+    /// A yield that lasts longer than this went to a CPU-bound thread rather than to a fault.
+    const LONG_YIELD: Duration = Duration::from_millis(1);
+
+    /// Call between steps of work, with no lock held.
+    pub fn yield_if_due(&mut self) {
+        let start = Instant::now();
+        if start >= self.next_yield {
+            thread::yield_now();
+            let duration = start.elapsed();
+            self.next_yield =
+                start + duration + if duration > Self::LONG_YIELD { duration / 4 } else { Self::INTERVAL };
+        }
+    }
+}

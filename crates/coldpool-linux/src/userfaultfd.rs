@@ -1,0 +1,212 @@
+//! The userfaultfd interface, including `UFFDIO_MOVE` and `UFFDIO_POISON`.
+
+use std::ffi::c_void;
+use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
+
+use linux_raw_sys::general as kernel;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Errno;
+use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
+use rustix::mm::UserfaultfdFlags;
+
+const UFFDIO: u8 = 0xAA;
+const IOC_NEW: Opcode = opcode::none(UFFDIO, 0x00);
+const REGISTER: Opcode = opcode::read_write::<kernel::uffdio_register>(UFFDIO, 0x00);
+const UNREGISTER: Opcode = opcode::read::<kernel::uffdio_range>(UFFDIO, 0x01);
+const WAKE: Opcode = opcode::read::<kernel::uffdio_range>(UFFDIO, 0x02);
+const COPY: Opcode = opcode::read_write::<kernel::uffdio_copy>(UFFDIO, 0x03);
+const ZEROPAGE: Opcode = opcode::read_write::<kernel::uffdio_zeropage>(UFFDIO, 0x04);
+const MOVE: Opcode = opcode::read_write::<kernel::uffdio_move>(UFFDIO, 0x05);
+const POISON: Opcode = opcode::read_write::<kernel::uffdio_poison>(UFFDIO, 0x08);
+const API: Opcode = opcode::read_write::<kernel::uffdio_api>(UFFDIO, 0x3F);
+
+/// Upper bound of the events that one [`Userfaultfd::read_events`] returns.
+pub const MAX_EVENTS_PER_READ: usize = 64;
+
+/// Which accesses to a missing page reach the handler.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FaultScope {
+    /// Loads, stores, system calls and KVM. Needs a privilege.
+    #[default]
+    Full,
+    /// Loads and stores only; system calls and KVM get `EFAULT`.
+    UserModeOnly,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error(
+        "cannot create a userfaultfd (system call: {system_call}; /dev/userfaultfd: {device}); give this user \
+         read and write access to /dev/userfaultfd, grant CAP_SYS_PTRACE, or set vm.unprivileged_userfaultfd=1"
+    )]
+    Denied { system_call: io::Error, device: io::Error },
+    #[error("the kernel lacks UFFDIO_MOVE or UFFDIO_POISON ({0}); Linux 6.8 or later is required")]
+    MissingFeature(io::Error),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Event {
+    /// A thread waits for the page at `address`.
+    Fault { address: usize, is_write: bool },
+    /// `MADV_DONTNEED` or `MADV_FREE` on an address range. The kernel drops the pages after the read.
+    Remove(Range<usize>),
+}
+
+/// Bytes that an operation completed, which may be fewer than requested but never zero.
+pub type Progress = Result<usize, Errno>;
+
+pub struct Userfaultfd(OwnedFd);
+
+impl Userfaultfd {
+    /// Opens a non-blocking userfaultfd that reports faults and discards.
+    pub fn open_with_events(scope: FaultScope) -> Result<Self, OpenError> {
+        Self::open(scope, kernel::UFFD_FEATURE_EVENT_REMOVE)
+    }
+
+    /// Opens a userfaultfd that only serves as the destination of moves. It reports nothing, and an
+    /// access to a missing page raises `SIGBUS` instead of waiting for a handler that does not exist.
+    pub fn open_without_events() -> Result<Self, OpenError> {
+        Self::open(FaultScope::UserModeOnly, kernel::UFFD_FEATURE_SIGBUS)
+    }
+
+    fn open(scope: FaultScope, extra_features: u32) -> Result<Self, OpenError> {
+        let mut flags = UserfaultfdFlags::CLOEXEC | UserfaultfdFlags::NONBLOCK;
+        if scope == FaultScope::UserModeOnly {
+            flags |= UserfaultfdFlags::from_bits_retain(kernel::UFFD_USER_MODE_ONLY);
+        }
+        // SAFETY: a new userfaultfd affects no memory until a range is registered.
+        let descriptor = unsafe { rustix::mm::userfaultfd(flags) }.or_else(|system_call| {
+            open_through_device(flags)
+                .map_err(|device| OpenError::Denied { system_call: system_call.into(), device })
+        })?;
+        let features = kernel::UFFD_FEATURE_MOVE | kernel::UFFD_FEATURE_POISON | extra_features;
+        let mut request =
+            kernel::uffdio_api { api: kernel::UFFD_API.into(), features: features.into(), ioctls: 0 };
+        let userfaultfd = Self(descriptor);
+        // SAFETY: API takes a `uffdio_api` and changes only the descriptor.
+        unsafe { userfaultfd.call::<API, _>(&mut request) }
+            .map_err(|errno| OpenError::MissingFeature(errno.into()))?;
+        Ok(userfaultfd)
+    }
+
+    /// Traps accesses to the missing pages of `addresses`.
+    ///
+    /// # Safety
+    /// The holder of this descriptor decides the content of those pages, so no Rust value may live in them.
+    pub unsafe fn register(&self, addresses: Range<usize>) -> Result<(), Errno> {
+        let mode = kernel::UFFDIO_REGISTER_MODE_MISSING.into();
+        let mut request = kernel::uffdio_register { range: convert_range(addresses), mode, ioctls: 0 };
+        // SAFETY: REGISTER takes a `uffdio_register`; the caller vouches for the range.
+        unsafe { self.call::<REGISTER, _>(&mut request) }
+    }
+
+    /// Stops trapping `addresses` and wakes their waiters. Missing pages then read as zeros.
+    pub fn unregister(&self, addresses: Range<usize>) -> Result<(), Errno> {
+        // SAFETY: UNREGISTER takes a `uffdio_range` and changes no present page.
+        unsafe { self.call::<UNREGISTER, _>(&mut convert_range(addresses)) }
+    }
+
+    /// Makes the threads that wait on `addresses` repeat their access.
+    pub fn wake(&self, addresses: Range<usize>) -> Result<(), Errno> {
+        // SAFETY: WAKE takes a `uffdio_range` and changes no memory.
+        unsafe { self.call::<WAKE, _>(&mut convert_range(addresses)) }
+    }
+
+    /// Fills missing pages at `destination` with `source` and wakes their waiters.
+    pub fn copy_pages(&self, destination: usize, source: &[u8]) -> Progress {
+        let (dst, src, len) = (destination as u64, source.as_ptr() as u64, source.len() as u64);
+        let mut request = kernel::uffdio_copy { dst, src, len, mode: 0, copy: 0 };
+        // SAFETY: COPY takes a `uffdio_copy`, reads `source`, and fills only missing pages of registered ranges.
+        let result = unsafe { self.call::<COPY, _>(&mut request) };
+        convert_progress(result, request.copy)
+    }
+
+    /// Maps the shared zero page at the missing pages of `addresses` and wakes their waiters.
+    pub fn map_zero_pages(&self, addresses: Range<usize>) -> Progress {
+        let mut request = kernel::uffdio_zeropage { range: convert_range(addresses), mode: 0, zeropage: 0 };
+        // SAFETY: ZEROPAGE takes a `uffdio_zeropage` and fills only missing pages of registered ranges.
+        let result = unsafe { self.call::<ZEROPAGE, _>(&mut request) };
+        convert_progress(result, request.zeropage)
+    }
+
+    /// Makes every access to the missing pages of `addresses` raise `SIGBUS`.
+    pub fn poison_pages(&self, addresses: Range<usize>) -> Progress {
+        let mut request = kernel::uffdio_poison { range: convert_range(addresses), mode: 0, updated: 0 };
+        // SAFETY: POISON takes a `uffdio_poison` and marks only missing pages of registered ranges.
+        let result = unsafe { self.call::<POISON, _>(&mut request) };
+        convert_progress(result, request.updated)
+    }
+
+    /// Moves the pages of `source` to `destination`, which this userfaultfd has registered, and wakes
+    /// the waiters there. Fails with `EBUSY` at a pinned or shared page and with `ENOENT` at a hole.
+    ///
+    /// # Safety
+    /// `source` loses its pages, so no Rust reference may point into it.
+    pub unsafe fn move_pages(&self, destination: usize, source: Range<usize>) -> Progress {
+        let (dst, src, len) = (destination as u64, source.start as u64, source.len() as u64);
+        let mut request = kernel::uffdio_move { dst, src, len, mode: 0, move_: 0 };
+        // SAFETY: MOVE takes a `uffdio_move`; the caller vouches for `source`.
+        let result = unsafe { self.call::<MOVE, _>(&mut request) };
+        convert_progress(result, request.move_)
+    }
+
+    /// Appends the pending events to `events`, without blocking.
+    pub fn read_events(&self, events: &mut Vec<Event>) -> Result<(), Errno> {
+        // A `uffd_msg` is four words: the event code in the first byte, then three arguments.
+        let mut messages = [[0_usize; 4]; MAX_EVENTS_PER_READ];
+        let length = match rustix::io::read(&self.0, zerocopy::IntoBytes::as_mut_bytes(&mut messages)) {
+            Err(Errno::AGAIN | Errno::INTR) => 0,
+            result => result?,
+        };
+        for &[code, first, second, _] in &messages[..length / size_of::<kernel::uffd_msg>()] {
+            events.push(match u32::from(code.to_ne_bytes()[0]) {
+                kernel::UFFD_EVENT_PAGEFAULT => Event::Fault {
+                    address: second,
+                    is_write: first & kernel::UFFD_PAGEFAULT_FLAG_WRITE as usize != 0,
+                },
+                kernel::UFFD_EVENT_REMOVE => Event::Remove(first..second),
+                _ => return Err(Errno::PROTO),
+            });
+        }
+        Ok(())
+    }
+
+    /// # Safety
+    /// `T` must be the argument type of `OPCODE`, and the operation must be sound for its values.
+    unsafe fn call<const OPCODE: Opcode, T>(&self, argument: &mut T) -> Result<(), Errno> {
+        // SAFETY: the caller guarantees both conditions.
+        unsafe { ioctl(&self.0, Updater::<OPCODE, T>::new(argument)) }
+    }
+}
+
+impl AsFd for Userfaultfd {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+fn open_through_device(flags: UserfaultfdFlags) -> io::Result<OwnedFd> {
+    let device = rustix::fs::open("/dev/userfaultfd", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
+    // SAFETY: IOC_NEW takes the flags by value and touches no memory.
+    let descriptor =
+        unsafe { libc::ioctl(device.as_raw_fd(), IOC_NEW as _, flags.bits() as usize as *mut c_void) };
+    if descriptor < 0 {
+        return Err(io::Error::last_os_error());
+    }
+    // SAFETY: the call returned a new descriptor that nothing else owns.
+    Ok(unsafe { OwnedFd::from_raw_fd(descriptor) })
+}
+
+fn convert_range(addresses: Range<usize>) -> kernel::uffdio_range {
+    kernel::uffdio_range { start: addresses.start as u64, len: addresses.len() as u64 }
+}
+
+/// The kernel reports partial progress as `EAGAIN` with a positive byte count.
+fn convert_progress(result: Result<(), Errno>, byte_count: i64) -> Progress {
+    match usize::try_from(byte_count) {
+        Ok(byte_count @ 1..) => Ok(byte_count),
+        _ => Err(result.err().unwrap_or(Errno::AGAIN)),
+    }
+}

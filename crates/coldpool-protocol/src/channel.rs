@@ -1,0 +1,110 @@
+//! Framing of messages: one packet holds a 16-bit little-endian version and one postcard value.
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::OwnedFd;
+
+use coldpool_linux::socket::PacketSocket;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub const PROTOCOL_VERSION: u16 = 1;
+pub const MAX_MESSAGE_SIZE: usize = 64 << 10;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ProtocolError {
+    #[error("the peer closed the connection")]
+    Closed,
+    #[error("a message of {0} bytes exceeds the limit of {MAX_MESSAGE_SIZE}")]
+    Oversized(usize),
+    #[error("protocol version {0} is not supported; this build speaks version {PROTOCOL_VERSION}")]
+    Version(u16),
+    #[error("malformed message: {0}")]
+    Malformed(#[from] postcard::Error),
+    #[error("malformed message: {0} trailing bytes")]
+    TrailingBytes(usize),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(message, PROTOCOL_VERSION.to_le_bytes().to_vec())
+        .expect("every message is serializable")
+}
+
+pub fn decode_message<T: DeserializeOwned>(packet: &[u8]) -> Result<T, ProtocolError> {
+    let (version, body) = packet.split_first_chunk().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+    match u16::from_le_bytes(*version) {
+        PROTOCOL_VERSION => match postcard::take_from_bytes(body)? {
+            (message, []) => Ok(message),
+            (_, rest) => Err(ProtocolError::TrailingBytes(rest.len())),
+        },
+        version => Err(ProtocolError::Version(version)),
+    }
+}
+
+pub struct Received<T> {
+    pub message: T,
+    pub descriptors: Vec<OwnedFd>,
+    /// The kernel dropped some descriptors, usually because the receiver is at `RLIMIT_NOFILE`.
+    pub has_lost_descriptors: bool,
+}
+
+/// A connection that never blocks: what the socket cannot take waits in a queue.
+pub struct Channel {
+    socket: PacketSocket,
+    queue: VecDeque<(Vec<u8>, Vec<OwnedFd>)>,
+}
+
+impl Channel {
+    pub fn new(socket: PacketSocket) -> Self {
+        Self { socket, queue: VecDeque::new() }
+    }
+
+    pub fn get_socket(&self) -> &PacketSocket {
+        &self.socket
+    }
+
+    pub fn get_queue_length(&self) -> usize {
+        self.queue.len()
+    }
+
+    pub fn enqueue(&mut self, message: &impl Serialize, descriptors: Vec<OwnedFd>) {
+        self.queue.push_back((encode_message(message), descriptors));
+    }
+
+    /// Sends queued messages until none is left or the kernel takes no more.
+    pub fn flush(&mut self) -> io::Result<()> {
+        while let Some((packet, descriptors)) = self.queue.front() {
+            match self.socket.send_packet(packet, descriptors) {
+                Ok(()) => drop(self.queue.pop_front()),
+                Err(error) if coldpool_linux::socket::is_send_retryable(&error) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the next message, if one is waiting. `buffer` has [`MAX_MESSAGE_SIZE`] bytes.
+    pub fn receive<T: DeserializeOwned>(
+        &self,
+        buffer: &mut [u8],
+    ) -> Result<Option<Received<T>>, ProtocolError> {
+        let packet = match self.socket.receive_packet(buffer) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
+            // Reported once when the peer closed with unread input. What it sent is still queued.
+            Err(error) if error.kind() == io::ErrorKind::ConnectionReset => return self.receive(buffer),
+            result => result?,
+        };
+        if packet.length == 0 {
+            return Err(ProtocolError::Closed);
+        }
+        let message =
+            decode_message(buffer.get(..packet.length).ok_or(ProtocolError::Oversized(packet.length))?)?;
+        Ok(Some(Received {
+            message,
+            descriptors: packet.descriptors,
+            has_lost_descriptors: packet.has_lost_descriptors,
+        }))
+    }
+}

@@ -1,0 +1,18 @@
+//! What the coldpool service exchanges with its clients and with its operator.
+
+#![forbid(unsafe_code)]
+
+mod channel;
+mod message;
+mod name;
+pub mod operator;
+pub mod paths;
+mod statistics;
+pub mod status;
+
+pub use channel::{
+    Channel, MAX_MESSAGE_SIZE, PROTOCOL_VERSION, ProtocolError, Received, decode_message, encode_message,
+};
+pub use message::*;
+pub use name::{DomainName, MAX_NAME_LENGTH, NameError, VmName};
+pub use statistics::{ClientStatistics, LatencyHistogram};

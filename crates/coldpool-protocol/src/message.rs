@@ -1,0 +1,278 @@
+//! Messages on a domain's socket. Variants and fields are encoded by position: append, never reorder.
+//!
+//! Allowances change by increments (`Grant`, `returned_bytes`, `pledged_bytes`), which commute, so the
+//! two sides agree however their messages cross. The service adds before it sends and the client
+//! subtracts before it sends, so the service's figure is never the lower one.
+
+use std::fmt;
+
+use coldpool_segment::{DomainId, EncodingSet, PageIndex, SegmentId};
+use serde::{Deserialize, Serialize};
+
+use crate::{ClientStatistics, VmName};
+
+/// Limit on the pages of one publication.
+pub const MAX_BATCH_PAGES: usize = 4096;
+/// Limit on the segments that a client holds. With its other descriptors it stays within 256.
+pub const MAX_HELD_SEGMENTS: usize = 236;
+/// Limit on the moves of one `Relocate`.
+pub const MAX_RELOCATION_MOVES: usize = 8192;
+/// Limit on the bytes of [`Report::unpooled_reason`].
+pub const MAX_REASON_LENGTH: usize = 512;
+
+/// Names a client's ledger record. It is random, and known only to that client and the service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ClientId(pub u128);
+
+/// Distinguishes a compaction round's messages from late ones of an earlier round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RoundId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClientMessage {
+    /// First message of a connection. Answered by `Welcome` or `Refused`.
+    Hello {
+        vm_name: VmName,
+        encodings: EncodingSet,
+        previous_state: Option<PreviousState>,
+    },
+    Report(Box<Report>),
+    /// Asks for room for a new region; `needs` includes it. Answered by `Admitted` or `AdmissionRefused`.
+    Admit {
+        needs: MemoryNeeds,
+    },
+    /// Queues for a credit. Answered by `Credit` or `Refused`.
+    RequestCredit {
+        page_count: usize,
+    },
+    /// Spends the credit. Carries a sealed memfd of pages. Answered by `Published` or `Refused`.
+    Publish {
+        pledged_bytes: usize,
+        may_deduplicate: bool,
+    },
+    /// The batch is committed or abandoned.
+    ReturnCredit,
+    /// The client closed these segments.
+    Release {
+        segments: Vec<SegmentId>,
+    },
+    /// Answers `FetchSegments`. Carries the descriptors that the client still holds.
+    Segments,
+    /// Answers `Survey`, once per segment. Bit `n % 8` of byte `n / 8` is set if page `n` is referenced.
+    LivePages {
+        round: RoundId,
+        segment: SegmentId,
+        bitmap: Vec<u8>,
+    },
+    /// Answers `EndRelocation`.
+    RelocationFinished {
+        round: RoundId,
+    },
+    /// A page of this segment failed to decode. The service verifies that itself.
+    SuspectSegment {
+        segment: SegmentId,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ServiceMessage {
+    /// Carries the locked ledger record, then a spill file if `spill_floor_bytes` is set.
+    Welcome {
+        client_id: ClientId,
+        domain_id: DomainId,
+        /// Disk space that reservations must leave free.
+        spill_floor_bytes: Option<usize>,
+        /// The spill file is sparse and reserves nothing.
+        is_spill_thin: bool,
+    },
+    /// Refuses the connection or the current publication.
+    Refused(Refusal),
+    SetEvictionMode(EvictionMode),
+    /// Raises the allowance.
+    Grant {
+        bytes: usize,
+    },
+    /// Asks to lower the allowance. Answered by a `Report` with `answers_reclaim`.
+    Reclaim {
+        bytes: usize,
+    },
+    Admitted,
+    AdmissionRefused(Refusal),
+    /// Permits one `Publish` of up to `page_count` pages. With `needs_pledge`, the client must give up
+    /// enough allowance to pay for the segment.
+    Credit {
+        page_count: usize,
+        needs_pledge: bool,
+    },
+    /// Carries segments that the following `Published` or `Relocate` messages refer to.
+    Segments,
+    /// One reference for each page of the request, in order.
+    Published {
+        segments: Vec<SegmentId>,
+        references: Vec<PageReference>,
+    },
+    /// Asks for descriptors that a restarted service lacks.
+    FetchSegments {
+        segments: Vec<SegmentId>,
+    },
+    /// Asks which pages of these segments the client references.
+    Survey {
+        round: RoundId,
+        segments: Vec<SegmentId>,
+    },
+    /// Offers new locations for pages of `source`.
+    Relocate {
+        source: SegmentId,
+        segments: Vec<SegmentId>,
+        moves: Vec<(PageIndex, PageReference)>,
+    },
+    /// Follows the last `Relocate` of a round.
+    EndRelocation {
+        round: RoundId,
+    },
+    /// An operator's command. Answered by a `Report` once it is finished.
+    Command(VmCommand),
+}
+
+/// A page of the segment at `segment_index` in the message's `segments`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageReference {
+    pub segment_index: u8,
+    pub page: PageIndex,
+}
+
+/// What a reconnecting client got from earlier connections.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PreviousState {
+    pub client_id: ClientId,
+    pub domain_id: DomainId,
+    pub allowance_bytes: usize,
+    pub segments: Vec<HeldSegment>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeldSegment {
+    pub id: SegmentId,
+    pub size: usize,
+}
+
+/// The allowances that a client can work with, all including its metadata and buffers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryNeeds {
+    /// The lowest allowance that the client can accept.
+    pub minimum_bytes: usize,
+    /// Below this allowance the client must spill.
+    pub used_bytes: usize,
+    /// At this allowance the client can never need to spill.
+    pub demand_bytes: usize,
+    /// The client is close to its allowance and growing.
+    pub is_under_pressure: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub needs: MemoryNeeds,
+    /// Allowance given up since the previous report.
+    pub returned_bytes: usize,
+    pub answers_reclaim: bool,
+    /// For each segment that lost references since the previous report, how many.
+    pub dropped_references: Vec<(SegmentId, usize)>,
+    /// Guest memory outside registered regions that counts against the budget.
+    pub unpooled_bytes: usize,
+    /// Why memory of this VM is not pooled; empty if all of it is.
+    pub unpooled_reason: String,
+    /// Commands of this connection that have finished.
+    pub finished_command_count: u64,
+    /// Eviction is suspended by [`VmCommand::Restore`].
+    pub is_drained: bool,
+    pub statistics: ClientStatistics,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EvictionMode {
+    #[default]
+    On,
+    /// Clients find cold pages and report them, but evict nothing.
+    Observe,
+    /// Clients neither look for cold pages nor evict.
+    Off,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum VmCommand {
+    /// Treats all memory as cold now, and ends a suspension.
+    Evict,
+    /// Brings every page back into RAM and suspends eviction.
+    Restore,
+    /// Ends a suspension.
+    Resume,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{detail}")]
+pub struct Refusal {
+    pub reason: RefusalReason,
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RefusalReason {
+    /// The host budget has no room.
+    Budget,
+    /// The domain's quota has no room.
+    Quota,
+    /// The client or the service is at its descriptor limit.
+    Descriptors,
+    /// The eviction mode is not `on`.
+    EvictionOff,
+    /// The client's domain was removed or recreated.
+    DomainRemoved,
+    /// The peer's uid may not join the domain.
+    Permission,
+    /// The message violates the protocol.
+    Protocol,
+    /// A system call failed in the service.
+    Internal,
+}
+
+impl RefusalReason {
+    pub const ALL: [Self; 8] = [
+        Self::Budget,
+        Self::Quota,
+        Self::Descriptors,
+        Self::EvictionOff,
+        Self::DomainRemoved,
+        Self::Permission,
+        Self::Protocol,
+        Self::Internal,
+    ];
+
+    pub fn with_detail(self, detail: impl fmt::Display) -> Refusal {
+        Refusal { reason: self, detail: detail.to_string() }
+    }
+}
+
+/// Writes the name that JSON and the configuration use.
+impl fmt::Display for RefusalReason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// Writes the name that JSON and the configuration use.
+impl fmt::Display for EvictionMode {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// Name of a thread that every client of the socket at `canonical_path` runs.
+///
+/// Any user can read thread names, so a service that lost its ledger finds paused clients by it.
+pub fn get_marker_thread_name(canonical_path: &std::path::Path) -> String {
+    let hash = xxhash_rust::xxh3::xxh3_64(canonical_path.as_os_str().as_encoded_bytes());
+    format!("coldp-{:09x}", hash >> 28)
+}

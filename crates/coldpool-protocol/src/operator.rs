@@ -1,0 +1,64 @@
+//! The operator's socket: one JSON request and one JSON response per stream connection.
+
+use std::io::{self, BufReader, Write};
+use std::net::Shutdown;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::paths::get_operator_socket_path;
+use crate::status::HostStatus;
+use crate::{EvictionMode, VmCommand};
+
+/// How long either side waits for the other.
+pub const OPERATOR_TIMEOUT: Duration = Duration::from_millis(1800);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OperatorRequest {
+    GetStatus,
+    /// Sends `command` to the VM with this pid. Its `is_command_pending` shows when it has finished.
+    CommandVm {
+        pid: u32,
+        command: VmCommand,
+    },
+    /// Collects garbage and settles every segment now. `compaction.requested_bytes` falls to zero.
+    Compact,
+    /// Overrides the configured mode until the host restarts; `None` removes the override.
+    SetEvictionMode(Option<EvictionMode>),
+}
+
+/// The status after the request took effect, or why it did not.
+pub type OperatorResponse = Result<HostStatus, String>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum OperatorError {
+    #[error("the service at {} does not answer: {cause}", path.display())]
+    Unreachable { path: PathBuf, cause: io::Error },
+    #[error("{0}")]
+    Rejected(String),
+}
+
+pub fn send_request(
+    runtime_directory: &Path,
+    request: &OperatorRequest,
+) -> Result<HostStatus, OperatorError> {
+    let path = get_operator_socket_path(runtime_directory);
+    match exchange_messages(&path, request) {
+        Ok(response) => response.map_err(OperatorError::Rejected),
+        Err(cause) if cause.kind() == io::ErrorKind::WouldBlock => {
+            Err(OperatorError::Unreachable { path, cause: io::ErrorKind::TimedOut.into() })
+        }
+        Err(cause) => Err(OperatorError::Unreachable { path, cause }),
+    }
+}
+
+fn exchange_messages(path: &Path, request: &OperatorRequest) -> io::Result<OperatorResponse> {
+    let mut stream: UnixStream = coldpool_linux::socket::connect_stream(path)?;
+    stream.set_read_timeout(Some(OPERATOR_TIMEOUT))?;
+    stream.write_all(&serde_json::to_vec(request)?)?;
+    stream.shutdown(Shutdown::Write)?;
+    Ok(serde_json::from_reader(BufReader::new(stream))?)
+}

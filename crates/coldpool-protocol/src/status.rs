@@ -1,0 +1,93 @@
+//! The data model behind `status`, `top`, the JSON and the metrics.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClientStatistics, DomainName, EvictionMode, RefusalReason, VmName};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct HostStatus {
+    pub version: String,
+    pub eviction_mode: EvictionMode,
+    pub budget_bytes: usize,
+    /// Allowances, segments, service memory and reserves: what the budget is checked against.
+    pub committed_bytes: usize,
+    /// Memory of the service apart from segments, as the budget charges it.
+    pub service_bytes: usize,
+    /// Part of the budget that is kept for encoding and compaction.
+    pub working_reserve_bytes: usize,
+    /// Charge for processes that run a client but have no ledger record and have not reconnected.
+    pub unknown_client_bytes: usize,
+    /// The service has restarted and is still waiting for clients or their segments.
+    pub is_recovering: bool,
+    pub compaction: CompactionStatus,
+    /// Sums over the host. `used_bytes` includes `service_bytes`.
+    #[serde(flatten)]
+    pub usage: Usage,
+    pub domains: Vec<DomainStatus>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CompactionStatus {
+    pub active_round_count: usize,
+    pub finished_round_count: u64,
+    /// Stored bytes of the segments that the last `compact` request has yet to handle.
+    pub requested_bytes: usize,
+    /// Bytes of all segments that publication has written.
+    pub published_bytes: usize,
+    /// Bytes of all segments that compaction has written.
+    pub rewritten_bytes: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DomainStatus {
+    pub name: DomainName,
+    /// The domain was removed or recreated; its remaining VMs are charged but cannot evict.
+    pub is_removed: bool,
+    pub quota_bytes: Option<usize>,
+    pub segment_count: usize,
+    #[serde(flatten)]
+    pub usage: Usage,
+    pub vms: Vec<VmStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VmStatus {
+    pub name: VmName,
+    pub pid: u32,
+    /// False for a VM that is known only from the ledger, such as one paused since before a restart.
+    pub is_connected: bool,
+    pub is_drained: bool,
+    /// An `evict` or `restore` command has not finished.
+    pub is_command_pending: bool,
+    pub segment_count: usize,
+    pub unpooled_reason: Option<String>,
+    /// `object_bytes` is the VM's share: each segment's size divided among its holders.
+    #[serde(flatten)]
+    pub usage: Usage,
+}
+
+/// The figures that exist for a VM, a domain and the host alike.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
+    /// Connected clients.
+    pub client_count: usize,
+    /// RAM in use: guest pages, the clients' overhead, unpooled memory and segments.
+    pub used_bytes: usize,
+    /// RAM of segments.
+    pub object_bytes: usize,
+    pub allowance_bytes: usize,
+    pub unpooled_bytes: usize,
+    pub refused_request_count: u64,
+    pub refusals: BTreeMap<RefusalReason, u64>,
+    #[serde(flatten)]
+    pub statistics: ClientStatistics,
+}
+
+impl Usage {
+    /// RAM that eviction freed, less the segments that hold the pages. Negative if garbage outweighs it.
+    pub fn get_saved_bytes(&self) -> i128 {
+        self.statistics.evicted_bytes as i128 - self.object_bytes as i128
+    }
+}

@@ -1,0 +1,20 @@
+//! The segment: an immutable file of compressed pages. This crate defines its format and codecs.
+
+#![forbid(unsafe_code)]
+
+mod codec;
+mod format;
+mod identifiers;
+mod page;
+mod reader;
+mod similarity;
+
+pub use codec::{BlockDecoder, BlockEncoder, DecodeError, Effort, Encoding, EncodingSet};
+pub use format::{
+    BlockEntry, FORMAT_VERSION, FormatError, HEADER_SIZE, Header, MAX_BLOCK_PAGES, MAX_SEGMENT_PAGES,
+    SegmentTables, get_max_segment_size,
+};
+pub use identifiers::{DomainId, PageIndex, SegmentId};
+pub use page::{Fingerprint, PAGE_SIZE, Page, find_fill_pattern};
+pub use reader::{PageReader, ReadError, SegmentSource, read_header};
+pub use similarity::{PageSummary, Sketch, arrange_pages};

@@ -1,0 +1,136 @@
+//! Reads pages from a segment whose bytes are not trusted.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+use zerocopy::{FromBytes, IntoBytes};
+
+use crate::{
+    BlockDecoder, BlockEntry, DecodeError, DomainId, Encoding, FormatError, Header, MAX_BLOCK_PAGES,
+    PAGE_SIZE, Page, PageIndex, SegmentId,
+};
+
+/// Random access to the bytes of a segment.
+pub trait SegmentSource {
+    fn read_bytes(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()>;
+}
+
+impl SegmentSource for File {
+    fn read_bytes(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset as u64)
+    }
+}
+
+impl SegmentSource for [u8] {
+    fn read_bytes(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
+        io::Read::read_exact(&mut self.get(offset..).unwrap_or_default(), buffer)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error("cannot read the segment: {0}")]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Format(#[from] FormatError),
+    #[error("the segment has no page {}", .0.0)]
+    MissingPage(PageIndex),
+    #[error("the table entry of block {0} is invalid")]
+    BlockEntry(usize),
+    #[error("block {0} fails its checksum")]
+    Checksum(usize),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+}
+
+/// Reads the header of segment `id`, a file of `size` bytes, and checks that it belongs to `domain_id`.
+pub fn read_header(
+    source: &(impl SegmentSource + ?Sized),
+    size: usize,
+    id: SegmentId,
+    domain_id: DomainId,
+) -> Result<Header, ReadError> {
+    let header: Header = read_value(source, 0)?;
+    header.validate(size, id, domain_id)?;
+    Ok(header)
+}
+
+/// Decodes pages into buffers that are allocated once, and caches the most recent block.
+pub struct PageReader {
+    decoder: BlockDecoder,
+    encoded: Box<[u8]>,
+    decoded: Box<[u8]>,
+    cached_block: Option<CachedBlock>,
+}
+
+#[derive(Clone, Copy)]
+struct CachedBlock {
+    key: (SegmentId, usize),
+    page_count: usize,
+}
+
+impl Default for PageReader {
+    fn default() -> Self {
+        let allocate_buffer = || vec![0; MAX_BLOCK_PAGES * PAGE_SIZE].into_boxed_slice();
+        Self {
+            decoder: BlockDecoder::default(),
+            encoded: allocate_buffer(),
+            decoded: allocate_buffer(),
+            cached_block: None,
+        }
+    }
+}
+
+impl PageReader {
+    /// Returns page `index` of the segment that `header` was read from.
+    pub fn read_page(
+        &mut self,
+        source: &(impl SegmentSource + ?Sized),
+        header: &Header,
+        index: PageIndex,
+    ) -> Result<&Page, ReadError> {
+        if index.to_usize() >= header.get_index_count() {
+            return Err(ReadError::MissingPage(index));
+        }
+        let block_index = index.to_usize() / header.get_pages_per_block();
+        let key = (header.get_id(), block_index);
+        let page_count = match self.cached_block.take() {
+            Some(block) if block.key == key => block.page_count,
+            _ => self.decode_block(source, header, block_index)?,
+        };
+        self.cached_block = Some(CachedBlock { key, page_count });
+        let pages = &self.decoded.as_chunks().0[..page_count];
+        pages.get(index.to_usize() % header.get_pages_per_block()).ok_or(ReadError::MissingPage(index))
+    }
+
+    /// Decodes a block into `self.decoded` and returns its page count.
+    fn decode_block(
+        &mut self,
+        source: &(impl SegmentSource + ?Sized),
+        header: &Header,
+        block_index: usize,
+    ) -> Result<usize, ReadError> {
+        let entry: BlockEntry = read_value(source, header.get_entry_offset(block_index))?;
+        let (range, page_count) = (entry.get_byte_range(), entry.get_page_count());
+        let encoding = Encoding::from_code(entry.encoding)
+            .filter(|_| page_count <= header.get_pages_per_block() && range.len() <= page_count * PAGE_SIZE)
+            .ok_or(ReadError::BlockEntry(block_index))?;
+        let encoded = &mut self.encoded[..range.len()];
+        source.read_bytes(range.start, encoded)?;
+        if !entry.matches_checksum(encoded) {
+            return Err(ReadError::Checksum(block_index));
+        }
+        self.decoder.decode_block(encoding, encoded, &mut self.decoded.as_chunks_mut().0[..page_count])?;
+        Ok(page_count)
+    }
+}
+
+fn read_value<T: FromBytes + IntoBytes>(
+    source: &(impl SegmentSource + ?Sized),
+    offset: usize,
+) -> io::Result<T> {
+    let mut value = T::new_zeroed();
+    source.read_bytes(offset, value.as_mut_bytes())?;
+    Ok(value)
+}
