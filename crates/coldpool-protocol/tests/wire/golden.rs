@@ -1,0 +1,127 @@
+//! Packets written by earlier releases. VMs outlive upgrades, so their bytes and meaning are fixed.
+//!
+//! Never change a line of the fixture. For a new message, add a sample here and the line that the
+//! failing test prints.
+
+use std::fmt::{Debug, Write};
+
+use coldpool_protocol::*;
+use coldpool_segment::{DomainId, EncodingSet, PageIndex, SegmentId};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const FIXTURE: &str = include_str!("../../../../tests/fixtures/protocol/v1.txt");
+
+const CLIENT_ID: ClientId = ClientId(0x0102_0304_0506_0708_090a_0b0c_0d0e_0f10);
+const DOMAIN_ID: DomainId = DomainId(0x1112_1314_1516_1718_191a_1b1c_1d1e_1f20);
+const SEGMENT: SegmentId = SegmentId(70_001);
+const ROUND: RoundId = RoundId(300);
+const REFERENCE: PageReference = PageReference { segment_index: 1, page: PageIndex(1000) };
+const NEEDS: MemoryNeeds = MemoryNeeds {
+    minimum_bytes: 1 << 20,
+    used_bytes: 2 << 20,
+    demand_bytes: 5 << 30,
+    is_under_pressure: true,
+};
+
+pub fn list_client_messages() -> Vec<ClientMessage> {
+    use ClientMessage::*;
+    let segments = vec![HeldSegment { id: SEGMENT, size: 8192 }];
+    let state =
+        PreviousState { client_id: CLIENT_ID, domain_id: DOMAIN_ID, allowance_bytes: 3 << 20, segments };
+    let statistics = ClientStatistics {
+        region_bytes: 1,
+        resident_bytes: 2,
+        evicted_bytes: 3,
+        filled_bytes: 4,
+        spilled_bytes: 5,
+        spill_reserved_bytes: 6,
+        observed_cold_bytes: 7,
+        refault_count: 8,
+        probe_fault_count: 9,
+        poisoned_page_count: 10,
+        rejected_delivery_count: 11,
+        refault_latency: LatencyHistogram { bucket_counts: [12; 24], total_microseconds: 13 },
+    };
+    let report = coldpool_protocol::Report {
+        needs: NEEDS,
+        returned_bytes: 14,
+        answers_reclaim: true,
+        dropped_references: vec![(SEGMENT, 15)],
+        unpooled_bytes: 16,
+        unpooled_reason: "shared".into(),
+        finished_command_count: 17,
+        is_drained: false,
+        statistics,
+    };
+    vec![
+        Hello { vm_name: "vm".parse().unwrap(), encodings: EncodingSet(3), previous_state: None },
+        Hello { vm_name: "vm-é".parse().unwrap(), encodings: EncodingSet(7), previous_state: Some(state) },
+        Report(Box::new(report)),
+        Admit { needs: NEEDS },
+        RequestCredit { page_count: 4096 },
+        Publish { pledged_bytes: 65_536, may_deduplicate: true },
+        ReturnCredit,
+        Release { segments: vec![SEGMENT] },
+        Segments,
+        LivePages { round: ROUND, segment: SEGMENT, bitmap: vec![0x81, 0x02] },
+        RelocationFinished { round: ROUND },
+        SuspectSegment { segment: SEGMENT },
+    ]
+}
+
+pub fn list_service_messages() -> Vec<ServiceMessage> {
+    use ServiceMessage::*;
+    let mut messages = vec![
+        Welcome {
+            client_id: CLIENT_ID,
+            domain_id: DOMAIN_ID,
+            spill_floor_bytes: Some(1 << 30),
+            is_spill_thin: false,
+        },
+        Grant { bytes: 1 << 20 },
+        Reclaim { bytes: 2 << 20 },
+        Admitted,
+        AdmissionRefused(RefusalReason::Budget.with_detail("full")),
+        Credit { page_count: 512, needs_pledge: true },
+        Segments,
+        Published { segments: vec![SegmentId(5), SEGMENT], references: vec![REFERENCE] },
+        FetchSegments { segments: vec![SEGMENT] },
+        Survey { round: ROUND, segments: vec![SEGMENT] },
+        Relocate {
+            source: SegmentId(4),
+            segments: vec![SegmentId(5), SEGMENT],
+            moves: vec![(PageIndex(6), REFERENCE)],
+        },
+        EndRelocation { round: ROUND },
+    ];
+    messages.extend(RefusalReason::ALL.map(|reason| Refused(reason.with_detail(reason))));
+    messages.extend([EvictionMode::On, EvictionMode::Observe, EvictionMode::Off].map(SetEvictionMode));
+    messages.extend([VmCommand::Evict, VmCommand::Restore, VmCommand::Resume].map(Command));
+    messages
+}
+
+/// Checks that the fixture's lines for `sender` are the packets of `messages`, in order.
+fn check_fixture<T: Debug + DeserializeOwned + PartialEq + Serialize>(sender: &str, messages: &[T]) {
+    let format_line = |message: &T| {
+        let packet = encode_message(message);
+        assert_eq!(&decode_message::<T>(&packet).unwrap(), message);
+        packet.iter().fold(format!("{sender} "), |mut line, byte| {
+            write!(line, "{byte:02x}").unwrap();
+            line
+        })
+    };
+    let actual: Vec<_> = messages.iter().map(format_line).collect();
+    let expected: Vec<_> = FIXTURE.lines().filter(|line| line.starts_with(sender)).collect();
+    assert!(actual == expected, "this build encodes the samples as:\n{}", actual.join("\n"));
+}
+
+#[test]
+fn client_messages_keep_their_bytes() {
+    check_fixture("client", &list_client_messages());
+}
+
+#[test]
+fn service_messages_keep_their_bytes() {
+    check_fixture("service", &list_service_messages());
+}

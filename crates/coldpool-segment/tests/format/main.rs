@@ -1,0 +1,5 @@
+//! Tests of the segment format: round trips, damaged input, and files written by earlier releases.
+
+mod golden;
+mod properties;
+mod support;

@@ -1,0 +1,145 @@
+//! Properties that hold for every segment, however it was damaged.
+
+use coldpool_segment::{
+    BlockEncoder, DomainId, Effort, EncodingSet, Fingerprint, FormatError, HEADER_SIZE, PAGE_SIZE, Page,
+    PageIndex, PageReader, ReadError, SegmentId, get_max_segment_size, read_header,
+};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+
+use crate::support::{DOMAIN_ID, SEGMENT_ID, StoredBlock, assemble_segment, list_encodings, read_segment};
+
+pub fn encode_segment(effort: Effort, encodings: EncodingSet, pages: &[Page]) -> Vec<u8> {
+    let mut encoder = BlockEncoder::new(effort, encodings);
+    let encode_block = |pages: &[Page]| {
+        let (encoding, bytes) = encoder.encode_block(pages);
+        let fingerprints = pages.iter().map(Fingerprint::compute).collect();
+        StoredBlock { encoding, bytes: bytes.to_vec(), fingerprints }
+    };
+    let blocks: Vec<_> = pages.chunks(effort.get_pages_per_block()).map(encode_block).collect();
+    assemble_segment(effort, &blocks)
+}
+
+/// Pages that repeat a random prefix, so that they range from uniform to incompressible.
+fn generate_pages() -> impl Strategy<Value = Vec<Page>> {
+    let page = (any::<u64>(), select(&[1, 8, 100, 1000, PAGE_SIZE])).prop_map(|(seed, period)| {
+        std::array::from_fn(|offset| {
+            xxhash_rust::xxh3::xxh3_64_with_seed(&(offset % period).to_le_bytes(), seed).to_le_bytes()[0]
+        })
+    });
+    vec(page.prop_map(Box::new), 1..40).prop_map(|pages| pages.into_iter().map(|page| *page).collect())
+}
+
+fn generate_effort() -> impl Strategy<Value = Effort> {
+    select(&[Effort::Fast, Effort::Dense])
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(128))]
+
+    #[test]
+    fn pages_read_back_in_any_order(
+        effort in generate_effort(),
+        pages in generate_pages(),
+        order in vec(any::<Index>(), 1..60),
+    ) {
+        let segment = encode_segment(effort, EncodingSet::SUPPORTED, &pages);
+        prop_assert!(segment.len() <= get_max_segment_size(pages.len()));
+        let header = read_header(&segment[..], segment.len(), SEGMENT_ID, DOMAIN_ID)?;
+        let mut reader = PageReader::default();
+        for index in order.iter().map(|index| index.index(pages.len() + 40)) {
+            match (reader.read_page(&segment[..], &header, PageIndex::from_usize(index)), pages.get(index)) {
+                (Ok(actual), Some(expected)) => prop_assert!(actual == expected, "page {index} differs"),
+                (Err(ReadError::MissingPage(_)), None) => {}
+                (result, _) => prop_assert!(false, "page {index} of {}: {:?}", pages.len(), result.err()),
+            }
+        }
+    }
+
+    #[test]
+    fn encoder_uses_only_allowed_encodings(effort in generate_effort(), pages in generate_pages(), bits: u32) {
+        let allowed = EncodingSet(bits | EncodingSet::REQUIRED.0).intersect(EncodingSet::SUPPORTED);
+        let segment = encode_segment(effort, allowed, &pages);
+        let header = read_header(&segment[..], segment.len(), SEGMENT_ID, DOMAIN_ID)?;
+        prop_assert!(allowed.contains_all(header.get_encodings()));
+    }
+
+    #[test]
+    fn damage_after_validation_gives_an_error_or_the_original_page(
+        effort in generate_effort(),
+        pages in generate_pages(),
+        changes in vec((any::<Index>(), any::<bool>(), 1..=u8::MAX), 1..4),
+    ) {
+        let mut segment = encode_segment(effort, EncodingSet::SUPPORTED, &pages);
+        let header = read_header(&segment[..], segment.len(), SEGMENT_ID, DOMAIN_ID)?;
+        let table = header.get_entry_offset(0)..header.get_fingerprint_range().start;
+        for (index, is_in_table, mask) in changes {
+            let range = if is_in_table { table.clone() } else { HEADER_SIZE..table.start };
+            segment[range.start + index.index(range.len())] ^= mask;
+        }
+        for (index, result) in read_segment(&segment)?.into_iter().enumerate() {
+            prop_assert!(result.is_err() || result.ok().as_ref() == pages.get(index), "page {index} differs");
+        }
+    }
+
+    #[test]
+    fn damaged_header_never_causes_a_panic(pages in generate_pages(), changes in vec((0..HEADER_SIZE, any::<u8>()), 1..4)) {
+        let mut segment = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &pages);
+        for (offset, value) in changes {
+            segment[offset] = value;
+        }
+        // A changed geometry renumbers the pages, but the checksums admit no other content.
+        for page in read_segment(&segment).into_iter().flatten().flatten() {
+            prop_assert!(pages.contains(&page));
+        }
+    }
+
+    #[test]
+    fn segment_of_another_length_is_rejected(pages in generate_pages(), length: Index) {
+        let mut segment = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &pages);
+        let length = length.index(2 * segment.len());
+        prop_assume!(length != segment.len());
+        segment.resize(length, 0);
+        let is_rejected =
+            matches!(read_segment(&segment), Err(ReadError::Io(_) | ReadError::Format(FormatError::Size { .. })));
+        prop_assert!(is_rejected);
+    }
+
+    #[test]
+    fn arbitrary_block_with_a_valid_checksum_does_not_spoil_the_next_block(
+        encoding in select(list_encodings()),
+        bytes in vec(any::<u8>(), 0..200),
+        page_count in 0..=Effort::Fast.get_pages_per_block(),
+    ) {
+        let page = [7; PAGE_SIZE];
+        let invalid = StoredBlock { encoding, bytes, fingerprints: vec![Fingerprint::UNUSED; page_count] };
+        let mut encoder = BlockEncoder::new(Effort::Fast, EncodingSet::SUPPORTED);
+        let (encoding, bytes) = encoder.encode_block(std::slice::from_ref(&page));
+        let valid = StoredBlock { encoding, bytes: bytes.to_vec(), fingerprints: vec![Fingerprint::compute(&page)] };
+        let results = read_segment(&assemble_segment(Effort::Fast, &[invalid, valid]))?;
+        prop_assert!(results[Effort::Fast.get_pages_per_block()].as_ref().ok() == Some(&page));
+    }
+}
+
+#[test]
+fn header_errors_name_their_cause() {
+    let segment = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &[[1; PAGE_SIZE]]);
+    let get_error = |segment: &[u8], id, domain_id| match read_header(segment, segment.len(), id, domain_id) {
+        Err(ReadError::Format(error)) => error,
+        result => panic!("expected a format error, got {result:?}"),
+    };
+    let get_error_with_byte = |offset: usize, value| {
+        let mut segment = segment.clone();
+        segment[offset] = value;
+        get_error(&segment, SEGMENT_ID, DOMAIN_ID)
+    };
+    assert_eq!(get_error_with_byte(0, b'X'), FormatError::Magic);
+    assert_eq!(get_error_with_byte(8, 2), FormatError::Version(2));
+    assert!(matches!(get_error_with_byte(10, 0), FormatError::Geometry { pages_per_block: 0, .. }));
+    assert!(matches!(get_error_with_byte(10, 255), FormatError::Geometry { pages_per_block: 255, .. }));
+    assert!(matches!(get_error_with_byte(15, 0x80), FormatError::Encodings(_)));
+    assert!(matches!(get_error_with_byte(43, 0xff), FormatError::Geometry { .. }));
+    assert!(matches!(get_error(&segment, SEGMENT_ID, DomainId(1)), FormatError::Domain { .. }));
+    assert!(matches!(get_error(&segment, SegmentId(1), DOMAIN_ID), FormatError::Identity { .. }));
+}
