@@ -3,10 +3,11 @@
 #![no_main]
 
 #[path = "../../crates/coldpool-segment/tests/format/support.rs"]
+#[expect(dead_code, reason = "this target encodes nothing")]
 mod support;
 
 use coldpool_segment::{Effort, Fingerprint, HEADER_SIZE, Header};
-use support::{StoredBlock, assemble_segment, list_encodings, read_segment};
+use support::{DOMAIN_ID, SEGMENT_ID, StoredBlock, assemble_segment, list_encodings, read_segment};
 use zerocopy::FromBytes;
 
 libfuzzer_sys::fuzz_target!(|file: &[u8]| {
@@ -33,7 +34,8 @@ fn check_block(bytes: &[u8], page_count: usize) {
             bytes: bytes.to_vec(),
             fingerprints: vec![Fingerprint::UNUSED; page_count],
         };
-        let segment = assemble_segment(Effort::Dense, &[create_block(), create_block()]);
+        let segment =
+            assemble_segment(SEGMENT_ID, DOMAIN_ID, Effort::Dense, &[create_block(), create_block()]);
         let pages: Vec<_> = read_segment(&segment).unwrap().into_iter().map(Result::ok).collect();
         let (first, second) = pages.split_at(pages.len() / 2);
         assert!(first == second, "the result of decoding depends on the previous block");

@@ -1,24 +1,19 @@
 //! Properties that hold for every segment, however it was damaged.
 
 use coldpool_segment::{
-    BlockEncoder, DomainId, Effort, EncodingSet, Fingerprint, FormatError, HEADER_SIZE, PAGE_SIZE, Page,
-    PageIndex, PageReader, ReadError, SegmentId, get_max_segment_size, read_header,
+    DomainId, Effort, EncodingSet, Fingerprint, FormatError, HEADER_SIZE, PAGE_SIZE, Page, PageIndex,
+    PageReader, ReadError, SegmentId, get_max_segment_size, read_header,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
-use crate::support::{DOMAIN_ID, SEGMENT_ID, StoredBlock, assemble_segment, list_encodings, read_segment};
+use crate::support::{
+    DOMAIN_ID, SEGMENT_ID, StoredBlock, assemble_segment, encode_blocks, list_encodings, read_segment,
+};
 
 pub fn encode_segment(effort: Effort, encodings: EncodingSet, pages: &[Page]) -> Vec<u8> {
-    let mut encoder = BlockEncoder::new(effort, encodings);
-    let encode_block = |pages: &[Page]| {
-        let (encoding, bytes) = encoder.encode_block(pages);
-        let fingerprints = pages.iter().map(Fingerprint::compute).collect();
-        StoredBlock { encoding, bytes: bytes.to_vec(), fingerprints }
-    };
-    let blocks: Vec<_> = pages.chunks(effort.get_pages_per_block()).map(encode_block).collect();
-    assemble_segment(effort, &blocks)
+    assemble_segment(SEGMENT_ID, DOMAIN_ID, effort, &encode_blocks(effort, encodings, pages))
 }
 
 /// Pages that repeat a random prefix, so that they range from uniform to incompressible.
@@ -114,10 +109,8 @@ proptest! {
     ) {
         let page = [7; PAGE_SIZE];
         let invalid = StoredBlock { encoding, bytes, fingerprints: vec![Fingerprint::UNUSED; page_count] };
-        let mut encoder = BlockEncoder::new(Effort::Fast, EncodingSet::SUPPORTED);
-        let (encoding, bytes) = encoder.encode_block(std::slice::from_ref(&page));
-        let valid = StoredBlock { encoding, bytes: bytes.to_vec(), fingerprints: vec![Fingerprint::compute(&page)] };
-        let results = read_segment(&assemble_segment(Effort::Fast, &[invalid, valid]))?;
+        let valid = encode_blocks(Effort::Fast, EncodingSet::SUPPORTED, &[page]).remove(0);
+        let results = read_segment(&assemble_segment(SEGMENT_ID, DOMAIN_ID, Effort::Fast, &[invalid, valid]))?;
         prop_assert!(results[Effort::Fast.get_pages_per_block()].as_ref().ok() == Some(&page));
     }
 }

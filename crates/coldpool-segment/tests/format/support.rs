@@ -1,8 +1,8 @@
-//! Builds and reads whole segments in memory. The fuzz target shares this file.
+//! Builds and reads whole segments in memory. The fuzz target and the mock service share this file.
 
 use coldpool_segment::{
-    BlockEntry, DomainId, Effort, Encoding, Fingerprint, HEADER_SIZE, Page, PageIndex, PageReader, ReadError,
-    SegmentId, SegmentTables, read_header,
+    BlockEncoder, BlockEntry, DomainId, Effort, Encoding, EncodingSet, Fingerprint, HEADER_SIZE, Page,
+    PageIndex, PageReader, ReadError, SegmentId, SegmentTables, read_header,
 };
 use zerocopy::IntoBytes;
 
@@ -16,8 +16,23 @@ pub struct StoredBlock {
     pub fingerprints: Vec<Fingerprint>,
 }
 
+pub fn encode_blocks(effort: Effort, encodings: EncodingSet, pages: &[Page]) -> Vec<StoredBlock> {
+    let mut encoder = BlockEncoder::new(effort, encodings);
+    let encode_block = |pages: &[Page]| {
+        let (encoding, bytes) = encoder.encode_block(pages);
+        let fingerprints = pages.iter().map(Fingerprint::compute).collect();
+        StoredBlock { encoding, bytes: bytes.to_vec(), fingerprints }
+    };
+    pages.chunks(effort.get_pages_per_block()).map(encode_block).collect()
+}
+
 /// Lays out `blocks` with valid checksums, whether or not their bytes decode.
-pub fn assemble_segment(effort: Effort, blocks: &[StoredBlock]) -> Vec<u8> {
+pub fn assemble_segment(
+    id: SegmentId,
+    domain_id: DomainId,
+    effort: Effort,
+    blocks: &[StoredBlock],
+) -> Vec<u8> {
     let mut segment = vec![0; HEADER_SIZE];
     let mut tables = SegmentTables::new(effort);
     for (block_index, block) in blocks.iter().enumerate() {
@@ -25,7 +40,7 @@ pub fn assemble_segment(effort: Effort, blocks: &[StoredBlock]) -> Vec<u8> {
         tables.set_block(block_index, entry, &block.fingerprints);
         segment.extend(&block.bytes);
     }
-    let header = tables.build_header(SEGMENT_ID, DOMAIN_ID, segment.len());
+    let header = tables.build_header(id, domain_id, segment.len());
     segment[..HEADER_SIZE].copy_from_slice(header.as_bytes());
     segment.extend(tables.get_trailer().concat());
     segment
