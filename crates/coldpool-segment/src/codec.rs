@@ -1,9 +1,20 @@
 //! Block encodings: the conversion between a few pages and their stored bytes.
+//!
+//! [`Encoding`] lists the representations. [`filtered`] and the modules that it names specify the
+//! reversible filters that run before zstd. `journal/block-encoding.md` has the gain of each.
+
+mod calls;
+mod delta;
+mod filtered;
+mod hex;
+mod pointers;
+#[cfg(test)]
+mod tests;
 
 use serde::{Deserialize, Serialize};
-use zstd::zstd_safe::{CCtx, DCtx};
+use zstd::zstd_safe::{CCtx, CParameter, DCtx, find_frame_compressed_size};
 
-use crate::Page;
+use crate::{MAX_BLOCK_PAGES, Page};
 
 /// Stored representation of a block. The values are part of the segment format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -13,11 +24,14 @@ pub enum Encoding {
     Raw = 0,
     /// One zstd frame.
     Zstd = 1,
+    /// One zstd frame with the main stream of [`filtered`], then one with its hex stream unless that is
+    /// empty.
+    Filtered = 2,
 }
 
 impl Encoding {
     pub fn from_code(code: u8) -> Option<Self> {
-        [Self::Raw, Self::Zstd].into_iter().find(|encoding| *encoding as u8 == code)
+        [Self::Raw, Self::Zstd, Self::Filtered].into_iter().find(|encoding| *encoding as u8 == code)
     }
 }
 
@@ -29,7 +43,11 @@ impl EncodingSet {
     /// What every client must decode.
     pub const REQUIRED: Self = Self(0b11);
     /// What this build decodes.
-    pub const SUPPORTED: Self = Self(0b11);
+    pub const SUPPORTED: Self = Self(0b111);
+
+    pub fn contains(self, encoding: Encoding) -> bool {
+        self.0 & 1 << encoding as u8 != 0
+    }
 
     pub fn contains_all(self, other: Self) -> bool {
         self.0 & other.0 == other.0
@@ -64,11 +82,22 @@ impl Effort {
             Self::Dense => 2 << 20,
         }
     }
+
+    fn get_zstd_parameters(self) -> [CParameter; 3] {
+        use CParameter::{CompressionLevel, HashLog, MinMatch};
+        match self {
+            Self::Fast => [CompressionLevel(1), MinMatch(6), HashLog(14)],
+            // Level 16 stores 4% less and takes eight times as long.
+            Self::Dense => [CompressionLevel(9), MinMatch(5), HashLog(16)],
+        }
+    }
 }
 
 pub struct BlockEncoder {
+    effort: Effort,
+    allowed_encodings: EncodingSet,
     context: CCtx<'static>,
-    level: i32,
+    streams: filtered::Streams,
     output: Vec<u8>,
 }
 
@@ -76,16 +105,32 @@ impl BlockEncoder {
     /// `allowed_encodings` must include [`EncodingSet::REQUIRED`].
     pub fn new(effort: Effort, allowed_encodings: EncodingSet) -> Self {
         assert!(allowed_encodings.contains_all(EncodingSet::REQUIRED));
-        let level = if effort == Effort::Fast { 1 } else { 15 };
-        Self { context: CCtx::create(), level, output: Vec::new() }
+        let mut context = CCtx::create();
+        for parameter in effort.get_zstd_parameters() {
+            context.set_parameter(parameter).expect("the zstd parameters are constants in their range");
+        }
+        let streams = filtered::Streams::new(effort.get_pages_per_block());
+        Self { effort, allowed_encodings, context, streams, output: Vec::new() }
     }
 
-    /// Encodes one block. The result is never longer than `pages`.
+    /// Encodes one block of at most [`MAX_BLOCK_PAGES`] pages. The result is never longer than `pages`.
     pub fn encode_block<'a>(&'a mut self, pages: &'a [Page]) -> (Encoding, &'a [u8]) {
         let input = pages.as_flattened();
-        self.output.resize(input.len(), 0);
-        match self.context.compress(self.output.as_mut_slice(), input, self.level) {
-            Ok(length) if length < input.len() => (Encoding::Zstd, &self.output[..length]),
+        let (encoding, streams) = if self.allowed_encodings.contains(Encoding::Filtered)
+            && self.streams.encode_pages(pages, self.effort)
+        {
+            (Encoding::Filtered, [&self.streams.main[..], &self.streams.hex[..]])
+        } else {
+            (Encoding::Zstd, [input, &[]])
+        };
+        self.output.resize(input.len().max(self.output.len()), 0);
+        let output = &mut self.output[..input.len()];
+        // zstd fails when its frames do not fit in `output`.
+        let length = streams.into_iter().filter(|stream| !stream.is_empty()).try_fold(0, |length, stream| {
+            self.context.compress2(&mut output[length..], stream).map(|frame_length| length + frame_length)
+        });
+        match length {
+            Ok(length) if length < input.len() => (encoding, &output[..length]),
             _ => (Encoding::Raw, input),
         }
     }
@@ -98,9 +143,17 @@ pub struct DecodeError {
     page_count: usize,
 }
 
-#[derive(Default)]
 pub struct BlockDecoder {
     context: DCtx<'static>,
+    /// Holds the main stream, then the hex stream, of a filtered block.
+    streams: Box<[u8]>,
+}
+
+impl Default for BlockDecoder {
+    fn default() -> Self {
+        let streams = vec![0; MAX_BLOCK_PAGES * filtered::MAX_RECORD_SIZE].into();
+        Self { context: DCtx::create(), streams }
+    }
 }
 
 impl BlockDecoder {
@@ -116,8 +169,18 @@ impl BlockDecoder {
         match encoding {
             Encoding::Raw if input.len() == output.len() => output.copy_from_slice(input),
             Encoding::Zstd if self.context.decompress(output, input) == Ok(output.len()) => {}
+            Encoding::Filtered => self.decode_filtered(input, pages).ok_or(error)?,
             _ => return Err(error),
         }
         Ok(())
+    }
+
+    fn decode_filtered(&mut self, input: &[u8], pages: &mut [Page]) -> Option<()> {
+        let buffer = self.streams.get_mut(..pages.len() * filtered::MAX_RECORD_SIZE)?;
+        let (main_frame, hex_frame) = input.split_at_checked(find_frame_compressed_size(input).ok()?)?;
+        let main_length = self.context.decompress(buffer, main_frame).ok()?;
+        let (main_stream, buffer) = buffer.split_at_mut(main_length);
+        let hex_length = self.context.decompress(buffer, hex_frame).ok()?;
+        filtered::decode_pages(main_stream, &buffer[..hex_length], pages)
     }
 }

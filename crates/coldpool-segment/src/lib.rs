@@ -8,6 +8,8 @@ mod identifiers;
 mod page;
 mod reader;
 mod similarity;
+#[cfg(test)]
+mod test_pages;
 
 pub use codec::{BlockDecoder, BlockEncoder, DecodeError, Effort, Encoding, EncodingSet};
 pub use format::{

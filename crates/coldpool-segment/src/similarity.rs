@@ -1,16 +1,34 @@
 //! Chooses which pages share a block at [`Effort::Dense`].
+//!
+//! Pages are the vertices of a graph. An edge joins two pages that have a feature in common or are
+//! adjacent in one owner's memory, and its weight estimates the gain of storing them together. As in
+//! Kruskal's algorithm, clusters merge along the edges, heaviest first, but only while they fit in a block.
+//! `journal/similar-pages.md` has the measurements behind the constants.
 
-use crate::{Effort, Page};
+mod sketch;
+#[cfg(test)]
+mod tests;
 
-/// A short description of a page's content, equal in part for similar pages.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Sketch {}
+use std::cmp::Reverse;
+use std::{iter, mem};
 
-impl Sketch {
-    pub fn compute(_page: &Page) -> Self {
-        Self {}
-    }
-}
+use sketch::FEATURE_COUNT;
+pub use sketch::Sketch;
+
+use crate::Effort;
+
+/// Weight of the edge between adjacent pages, in units of complexity. A sequential restore decodes a block
+/// once for each run of its pages, so a lower weight gains compression and slows that restore.
+const ADJACENCY_WEIGHT: u32 = 1000;
+
+/// Added to a page's complexity in edge weights, so that families of nearly empty pages can form too.
+const BASE_COMPLEXITY: u32 = 200;
+
+/// Bounds the time to decode a block to about 100 µs.
+const MAX_BLOCK_COMPLEXITY: u32 = 26_000;
+
+/// Number of preceding blocks that are tried for a cluster before it starts a block of its own.
+const OPEN_BLOCK_COUNT: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PageSummary {
@@ -20,8 +38,124 @@ pub struct PageSummary {
 }
 
 /// Partitions `pages`, given in owner and address order, into blocks of indexes into `pages`.
-/// No block exceeds `Effort::Dense.get_pages_per_block()`.
+/// No block exceeds `Effort::Dense.get_pages_per_block()`. Indexes ascend within a block, and blocks are
+/// in the order of their first indexes.
+///
+/// Takes O(n log n) time and allocates at most 112 bytes per page, including the result.
 pub fn arrange_pages(pages: &[PageSummary]) -> Vec<Vec<u32>> {
-    let indexes: Vec<u32> = (0..).take(pages.len()).collect();
-    indexes.chunks(Effort::Dense.get_pages_per_block()).map(<[u32]>::to_vec).collect()
+    let edges = find_edges(pages);
+    let mut clusters = Clusters::new(pages);
+    for Edge { indexes: [left, right], .. } in edges {
+        clusters.try_merge(left, right);
+    }
+
+    let mut block_roots = Vec::new();
+    for index in (0..).take(pages.len()) {
+        let mut open_roots = block_roots.iter().rev().take(OPEN_BLOCK_COUNT);
+        if clusters.get_root(index) == index && !open_roots.any(|&root| clusters.try_merge(root, index)) {
+            block_roots.push(index);
+        }
+    }
+    let collect_block = |root| {
+        let mut block: Vec<u32> = clusters.get_members(root).collect();
+        block.sort_unstable();
+        block
+    };
+    block_roots.into_iter().map(collect_block).collect()
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Edge {
+    weight: Reverse<u32>,
+    indexes: [u32; 2],
+}
+
+impl Edge {
+    fn new(pages: &[PageSummary], indexes: [u32; 2]) -> Self {
+        let [left, right] = indexes.map(|index| pages[index as usize]);
+        let complexity = left.sketch.get_complexity().min(right.sketch.get_complexity()) + BASE_COMPLEXITY;
+        let is_shared = |feature| right.sketch.get_features().any(|other| other == feature);
+        let similarity = left.sketch.get_share(complexity, is_shared);
+        let is_adjacent = indexes[0] + 1 == indexes[1] && left.owner == right.owner;
+        Self { weight: Reverse(similarity + u32::from(is_adjacent) * ADJACENCY_WEIGHT), indexes }
+    }
+}
+
+/// Returns the edges, heaviest first. The pages that have one feature form a path rather than a clique,
+/// which bounds the edges at `FEATURE_COUNT + 1` per page.
+fn find_edges(pages: &[PageSummary]) -> Vec<Edge> {
+    let mut occurrences = Vec::with_capacity(pages.len() * FEATURE_COUNT);
+    for (page, index) in pages.iter().zip(0..) {
+        occurrences.extend(page.sketch.get_features().map(|feature| (feature, index)));
+    }
+    occurrences.sort_unstable();
+    let similar_pairs =
+        occurrences.array_windows().filter_map(|&[(feature, index), (next_feature, next_index)]| {
+            (feature == next_feature).then_some([index, next_index])
+        });
+    let adjacent_pairs = (0..).take(pages.len()).skip(1).map(|index| [index - 1, index]);
+
+    let mut edges = Vec::with_capacity(occurrences.len() + pages.len());
+    edges.extend(similar_pairs.chain(adjacent_pairs).map(|indexes| Edge::new(pages, indexes)));
+    edges.sort_unstable();
+    edges.dedup();
+    edges
+}
+
+/// Disjoint sets of page indexes, each of which fits in a block.
+struct Clusters<'a> {
+    pages: &'a [PageSummary],
+    /// For each page, the lowest index in its cluster.
+    roots: Vec<u32>,
+    /// Links the members of each cluster in a cycle.
+    successors: Vec<u32>,
+    /// For each root, the number of members.
+    sizes: Vec<u8>,
+}
+
+impl<'a> Clusters<'a> {
+    fn new(pages: &'a [PageSummary]) -> Self {
+        let roots: Vec<u32> = (0..).take(pages.len()).collect();
+        Self { pages, successors: roots.clone(), roots, sizes: vec![1; pages.len()] }
+    }
+
+    fn get_root(&self, index: u32) -> u32 {
+        self.roots[index as usize]
+    }
+
+    fn get_members(&self, root: u32) -> impl Iterator<Item = u32> {
+        iter::successors(Some(root), move |&index| {
+            Some(self.successors[index as usize]).filter(|&successor| successor != root)
+        })
+    }
+
+    /// Merges the clusters of two pages. Returns false if they are one cluster or exceed a block together.
+    fn try_merge(&mut self, left: u32, right: u32) -> bool {
+        let (left, right) = (self.get_root(left), self.get_root(right));
+        let (root, other_root) = (left.min(right), left.max(right));
+        let size = self.sizes[root as usize] + self.sizes[other_root as usize];
+        let members = self.get_members(root).chain(self.get_members(other_root));
+        if root == other_root
+            || usize::from(size) > Effort::Dense.get_pages_per_block()
+            || estimate_complexity(members.map(|index| self.pages[index as usize].sketch))
+                > MAX_BLOCK_COMPLEXITY
+        {
+            return false;
+        }
+        let mut index = other_root as usize;
+        while self.roots[index] != root {
+            self.roots[index] = root;
+            index = self.successors[index] as usize;
+        }
+        self.successors.swap(root as usize, other_root as usize);
+        self.sizes[root as usize] = size;
+        true
+    }
+}
+
+/// Sums the share of each page's complexity that no earlier page has.
+fn estimate_complexity(sketches: impl Iterator<Item = Sketch>) -> u32 {
+    let mut cache = [0; 1024];
+    let mut is_new = |feature: u32| mem::replace(&mut cache[feature as usize >> 22], feature) != feature;
+    sketches.map(|sketch| sketch.get_share(sketch.get_complexity(), &mut is_new)).sum()
 }

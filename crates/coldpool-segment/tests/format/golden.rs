@@ -43,6 +43,13 @@ const FIXTURES: &[Fixture] = &[
         content: Content::Records,
         page_count: 9,
     },
+    Fixture {
+        name: "v1-filtered",
+        encoding: Encoding::Filtered,
+        effort: Effort::Dense,
+        content: Content::Records,
+        page_count: 17,
+    },
 ];
 
 impl Fixture {

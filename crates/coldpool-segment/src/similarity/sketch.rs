@@ -1,0 +1,99 @@
+//! The sketch of a page: min-hashes of its content, and an estimate of its complexity.
+
+use crate::Page;
+
+pub const FEATURE_COUNT: usize = 5;
+
+/// Length of the hashed byte strings. Shorter ones match by chance in text; longer ones miss short records.
+const STRING_LENGTH: usize = 32;
+
+/// Each feature word lends its low bits to the complexity.
+const COMPLEXITY_BITS_PER_WORD: usize = 2;
+const COMPLEXITY_MASK: u32 = (1 << COMPLEXITY_BITS_PER_WORD) - 1;
+const COMPLEXITY_UNIT: u32 = 4;
+
+/// A 20-byte description of a page's content, equal in part for similar pages.
+///
+/// Its features are the smallest hashes of two kinds of string:
+/// - aligned cells with their offset, and with pointers cut to their page offset, which match
+///   another guest's copy of the page despite address space randomization;
+/// - strings at any offset, which match the same records in a page cache, a log and a heap despite
+///   different alignment. Strings with a byte 0x00 or 0xff are skipped: they are mostly headers and pointers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sketch([u32; FEATURE_COUNT]);
+
+impl Sketch {
+    pub fn compute(page: &Page) -> Self {
+        let mut smallest_hashes = [u64::MAX; FEATURE_COUNT];
+        let mut insert_hash = |hash: u64| {
+            if hash < smallest_hashes[FEATURE_COUNT - 1] && !smallest_hashes.contains(&hash) {
+                smallest_hashes[FEATURE_COUNT - 1] = hash;
+                smallest_hashes.sort_unstable();
+            }
+        };
+        for (cell, seed) in page.as_chunks().0.iter().zip(1..) {
+            let words = read_words(cell).map(mask_pointer);
+            if words != [0; _] {
+                insert_hash(hash_words(words, seed));
+            }
+        }
+        for run in page.split(|&byte| byte == 0x00 || byte == 0xff) {
+            run.array_windows().for_each(|string| insert_hash(hash_words(read_words(string), 0)));
+        }
+
+        let complexity = count_new_quadgrams(page) / COMPLEXITY_UNIT;
+        Self(std::array::from_fn(|index| {
+            // Small hashes have no entropy in their high bits.
+            let low_bits = u32::try_from(smallest_hashes[index] & 0xffff_ffff).unwrap_or_default();
+            let feature = if smallest_hashes[index] == u64::MAX { 0 } else { low_bits & !COMPLEXITY_MASK };
+            feature | complexity >> (index * COMPLEXITY_BITS_PER_WORD) & COMPLEXITY_MASK
+        }))
+    }
+
+    /// Returns up to [`FEATURE_COUNT`] features. A nearly empty page has fewer.
+    pub(super) fn get_features(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().map(|word| word & !COMPLEXITY_MASK).filter(|&feature| feature != 0)
+    }
+
+    /// Divides `total` among the features, and returns the part that falls to those that `is_selected`.
+    pub(super) fn get_share(&self, total: u32, mut is_selected: impl FnMut(u32) -> bool) -> u32 {
+        let selected_count = self.get_features().filter(|&feature| is_selected(feature)).count();
+        u32::try_from(total as usize * selected_count / FEATURE_COUNT).expect("a share is at most total")
+    }
+
+    /// Returns a number below 4096 that grows with the page's compressed size and decoding time.
+    pub(super) fn get_complexity(&self) -> u32 {
+        let append_bits = |value: u32, word: &u32| value << COMPLEXITY_BITS_PER_WORD | word & COMPLEXITY_MASK;
+        self.0.iter().rev().fold(0, append_bits) * COMPLEXITY_UNIT
+    }
+}
+
+fn read_words(string: &[u8; STRING_LENGTH]) -> [u64; STRING_LENGTH / 8] {
+    std::array::from_fn(|index| u64::from_le_bytes(string.as_chunks().0[index]))
+}
+
+/// Keeps only the page offset of a word that looks like a user or kernel address.
+fn mask_pointer(word: u64) -> u64 {
+    let is_user_address = (1 << 40..1 << 47).contains(&word);
+    let is_kernel_address = word >> 56 == 0xff;
+    if is_user_address || is_kernel_address { word & 0xfff } else { word }
+}
+
+/// Runs at every byte offset, where XXH3 would double the cost of a sketch.
+fn hash_words([a, b, c, d]: [u64; STRING_LENGTH / 8], seed: u64) -> u64 {
+    let multiply_and_fold = |left: u64, right: u64| {
+        let (low, high) = (left ^ 0x9e37_79b9_7f4a_7c15).carrying_mul(right ^ 0xd6e8_feb8_6659_fd93, 0);
+        low ^ high
+    };
+    multiply_and_fold(multiply_and_fold(a, b) ^ seed, multiply_and_fold(c, d))
+}
+
+/// Counts the 4-byte strings that a small cache of the preceding ones does not contain.
+fn count_new_quadgrams(page: &Page) -> u32 {
+    let mut cache = [0; 4096];
+    let is_new = |quadgram: u32| {
+        let slot = &mut cache[(quadgram.wrapping_mul(0x9e37_79b1) >> 20) as usize];
+        u32::from(std::mem::replace(slot, quadgram) != quadgram)
+    };
+    page.array_windows().copied().map(u32::from_le_bytes).map(is_new).sum()
+}
