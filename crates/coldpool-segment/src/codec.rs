@@ -86,9 +86,9 @@ impl Effort {
     fn get_zstd_parameters(self) -> [CParameter; 3] {
         use CParameter::{CompressionLevel, HashLog, MinMatch};
         match self {
-            Self::Fast => [CompressionLevel(1), MinMatch(6), HashLog(14)],
-            // Level 16 stores 4% less and takes eight times as long.
-            Self::Dense => [CompressionLevel(9), MinMatch(5), HashLog(16)],
+            Self::Fast => [CompressionLevel(1), MinMatch(6), HashLog(13)],
+            // Level 16 stores 4% less and takes ten times as long.
+            Self::Dense => [CompressionLevel(8), MinMatch(4), HashLog(16)],
         }
     }
 }

@@ -25,10 +25,7 @@ const ADJACENCY_WEIGHT: u32 = 1000;
 const BASE_COMPLEXITY: u32 = 200;
 
 /// Bounds the time to decode a block to about 100 µs.
-const MAX_BLOCK_COMPLEXITY: u32 = 26_000;
-
-/// Number of preceding blocks that are tried for a cluster before it starts a block of its own.
-const OPEN_BLOCK_COUNT: usize = 8;
+const MAX_BLOCK_COMPLEXITY: u32 = 24_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct PageSummary {
@@ -49,10 +46,12 @@ pub fn arrange_pages(pages: &[PageSummary]) -> Vec<Vec<u32>> {
         clusters.try_merge(left, right);
     }
 
+    // Unrelated clusters that follow each other share a block too, which amortizes its headers.
     let mut block_roots = Vec::new();
     for index in (0..).take(pages.len()) {
-        let mut open_roots = block_roots.iter().rev().take(OPEN_BLOCK_COUNT);
-        if clusters.get_root(index) == index && !open_roots.any(|&root| clusters.try_merge(root, index)) {
+        if clusters.get_root(index) == index
+            && !block_roots.last().is_some_and(|&root| clusters.try_merge(root, index))
+        {
             block_roots.push(index);
         }
     }

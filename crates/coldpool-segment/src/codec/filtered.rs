@@ -51,7 +51,7 @@ impl Streams {
             let tag_offset = self.main.len();
             self.main.push(PLAIN);
             let tag = match effort {
-                // Only hex packing costs no more time than it saves zstd.
+                // The other filters cost too much time for their gain while pages wait in RAM.
                 Effort::Fast => self.append_body(PLAIN, page),
                 Effort::Dense => self.append_filtered_page(page, &pages[..page_index]),
             };
