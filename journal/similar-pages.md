@@ -24,7 +24,7 @@ estimated decode time of 100 µs.
 | **Both** | 8.86 | 3.80 |
 
 The wrong guess was that copies between guests would matter most. Copies of records within one guest matter far more,
-and that gain depends on the workload: a guest that holds each record once will be near the second row.
+and that gain depends on the workload: a guest that holds each record once should be near the second row.
 
 A sketch takes 16 µs. Arranging takes 2 µs per page (2.3 µs at worst on three synthetic inputs of 2 million sketches), and
 its peak memory was 112 bytes per page, besides its 32-byte input.

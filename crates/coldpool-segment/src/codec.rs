@@ -24,8 +24,8 @@ pub enum Encoding {
     Raw = 0,
     /// One zstd frame.
     Zstd = 1,
-    /// One zstd frame with the main stream of [`filtered`], then one with its hex stream unless that is
-    /// empty.
+    /// One zstd frame with the main stream, then one with the hex stream unless that is empty.
+    /// `codec/filtered.rs` specifies the streams.
     Filtered = 2,
 }
 
