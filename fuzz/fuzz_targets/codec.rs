@@ -1,0 +1,29 @@
+//! Checks that any pages survive encoding, and feeds arbitrary streams to the filters behind zstd.
+
+#![no_main]
+
+use coldpool_segment::{BlockDecoder, BlockEncoder, Effort, Encoding, EncodingSet, PAGE_SIZE};
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let Some((&[selector, hex_length], bytes)) = input.split_first_chunk() else { return };
+    let mut decoder = BlockDecoder::default();
+    let mut decoded = vec![[0; PAGE_SIZE]; usize::from(selector % 4) + 1];
+    if selector < 128 {
+        let (hex_stream, main_stream) = bytes.split_at(bytes.len().min(hex_length.into()));
+        let streams = [main_stream, hex_stream].into_iter().filter(|stream| !stream.is_empty());
+        let block: Vec<u8> = streams.flat_map(|stream| zstd::bulk::compress(stream, -10).unwrap()).collect();
+        let _ = decoder.decode_block(Encoding::Filtered, &block, &mut decoded);
+    } else {
+        let mut pages = decoded.clone();
+        pages
+            .as_flattened_mut()
+            .iter_mut()
+            .zip(bytes.iter().cycle())
+            .for_each(|(byte, value)| *byte = *value);
+        let effort = if selector < 160 { Effort::Fast } else { Effort::Dense };
+        let mut encoder = BlockEncoder::new(effort, EncodingSet::SUPPORTED);
+        let (encoding, block) = encoder.encode_block(&pages);
+        decoder.decode_block(encoding, block, &mut decoded).unwrap();
+        assert!(decoded == pages, "{encoding:?} at {effort:?} changed the pages");
+    }
+});
