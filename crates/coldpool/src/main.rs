@@ -1,14 +1,18 @@
 //! The `coldpool` command: parses the arguments and dispatches to a subcommand.
 
 mod commands;
+mod operation;
+mod progress;
 mod service_address;
 mod status_table;
 mod text_table;
+mod units;
 
 use std::io;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use coldpool_protocol::VmCommand;
 
 /// Compresses and shares the idle memory of virtual machines
 #[derive(Parser)]
@@ -21,11 +25,29 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Status(commands::status::Arguments),
+    Top(commands::top::Arguments),
+    /// Evict all memory of a VM now, and resume its eviction if it is suspended
+    Evict(commands::vm::Arguments),
+    /// Bring all memory of a VM back into RAM, and suspend its eviction
+    Restore(commands::vm::Arguments),
+    /// Resume the eviction that `restore` suspended
+    Resume(commands::vm::Arguments),
+    Compact(commands::compact::Arguments),
+    Mode(commands::mode::Arguments),
+    #[command(hide = true)]
+    Generate(commands::generate::Arguments),
 }
 
 fn main() -> ExitCode {
     let result = match Cli::parse().command {
         Command::Status(arguments) => commands::status::execute(arguments),
+        Command::Top(arguments) => commands::top::execute(arguments),
+        Command::Evict(arguments) => commands::vm::execute(VmCommand::Evict, arguments),
+        Command::Restore(arguments) => commands::vm::execute(VmCommand::Restore, arguments),
+        Command::Resume(arguments) => commands::vm::execute(VmCommand::Resume, arguments),
+        Command::Compact(arguments) => commands::compact::execute(arguments),
+        Command::Mode(arguments) => commands::mode::execute(arguments),
+        Command::Generate(arguments) => commands::generate::execute(arguments),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

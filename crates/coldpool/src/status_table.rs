@@ -1,64 +1,77 @@
 //! Turns the status model into the text that `status` and `top` show.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
-use std::time::Instant;
+use std::time::Duration;
 
 use coldpool_protocol::status::{DomainStatus, HostStatus, Usage, VmStatus};
-use coldpool_protocol::{ClientStatistics, DomainName, EvictionMode};
+use coldpool_protocol::{ClientStatistics, DomainName, EvictionMode, LatencyHistogram, VmName};
 
-use crate::text_table::{Column, format_bytes};
+use crate::text_table::{Column, format_bytes, format_table};
 
-pub const COLUMN_COUNT: usize = 11;
+const COLUMN_COUNT: usize = 11;
+/// Characters of a name that a row shows; the JSON has the whole name.
+const MAX_NAME_WIDTH: usize = 48;
 
 /// What a row describes. It identifies the row across two statuses.
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub enum Scope {
     Host,
     Domain(DomainName),
-    Vm { pid: u32, name: String },
+    Vm { pid: u32, name: VmName },
+}
+
+/// The order of the VMs within a domain.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum Order {
+    #[default]
+    Name,
+    Faults,
+    Resident,
+    Saved,
+}
+
+impl Order {
+    pub fn get_next(self) -> Self {
+        match self {
+            Self::Name => Self::Faults,
+            Self::Faults => Self::Resident,
+            Self::Resident => Self::Saved,
+            Self::Saved => Self::Name,
+        }
+    }
 }
 
 /// The counters of an earlier status, from which rates are computed.
 pub struct Baseline {
-    time: Instant,
+    age: Duration,
     statistics: HashMap<Scope, ClientStatistics>,
 }
 
 impl Baseline {
-    pub fn new(status: &HostStatus) -> Self {
-        let statistics = list_entries(status).map(|entry| (entry.scope, entry.usage.statistics.clone()));
-        Self { time: Instant::now(), statistics: statistics.collect() }
+    pub fn new(status: &HostStatus, age: Duration) -> Self {
+        let mut statistics = HashMap::from([(Scope::Host, status.usage.statistics.clone())]);
+        for domain in &status.domains {
+            statistics.insert(Scope::Domain(domain.name.clone()), domain.usage.statistics.clone());
+            statistics.extend(domain.vms.iter().map(|vm| (get_vm_scope(vm), vm.usage.statistics.clone())));
+        }
+        Self { age, statistics }
     }
 }
 
 pub struct Row {
-    pub cells: [String; COLUMN_COUNT],
+    pub scope: Scope,
+    /// Pages are on disk or were lost.
+    pub needs_attention: bool,
+    sort_key: i128,
+    cells: [String; COLUMN_COUNT],
 }
 
-pub struct StatusTable {
-    pub columns: [Column; COLUMN_COUNT],
+pub struct StatusTable<'a> {
     pub rows: Vec<Row>,
-}
-
-impl StatusTable {
-    /// With a `baseline`, the fault columns cover the time since then; without, each VM's lifetime.
-    pub fn new(status: &HostStatus, baseline: Option<&Baseline>) -> Self {
-        use Column::{Number, Text};
-        let columns = [
-            Text("NAME"),
-            Number("PID"),
-            Number("RESIDENT"),
-            Number("EVICTED"),
-            Number("STORED"),
-            Number("SPILLED"),
-            Number("SAVED"),
-            Number(if baseline.is_some() { "FAULTS/S" } else { "FAULTS" }),
-            Number("P50"),
-            Number("P99"),
-            Text("NOTES"),
-        ];
-        Self { columns, rows: list_entries(status).map(|entry| build_row(entry, baseline)).collect() }
-    }
+    baseline: Option<&'a Baseline>,
+    order: Order,
+    is_observing: bool,
 }
 
 /// The lines above the table.
@@ -82,105 +95,138 @@ pub fn get_variant_name(variant: impl serde::Serialize) -> String {
     serde_plain::to_string(&variant).expect("a unit variant serializes as its name")
 }
 
-struct Entry<'a> {
-    scope: Scope,
-    usage: &'a Usage,
-    notes: Vec<String>,
-}
-
-fn list_entries(status: &HostStatus) -> impl Iterator<Item = Entry<'_>> {
-    let mut notes = Vec::new();
-    if status.unknown_client_bytes > 0 {
-        notes.push(format!("{} charged for unknown clients", format_bytes(status.unknown_client_bytes)));
-    }
-    let is_observing = status.eviction_mode == EvictionMode::Observe;
-    let domain_entries = status
-        .domains
-        .iter()
-        .flat_map(|domain| [describe_domain(domain)].into_iter().chain(domain.vms.iter().map(describe_vm)));
-    [Entry { scope: Scope::Host, usage: &status.usage, notes }].into_iter().chain(domain_entries).map(
-        move |mut entry| {
-            if is_observing {
-                entry
-                    .notes
-                    .push(format!("{} cold", format_bytes(entry.usage.statistics.observed_cold_bytes)));
+impl<'a> StatusTable<'a> {
+    /// With a `baseline`, the fault columns cover the time since then; without, each VM's lifetime.
+    pub fn new(status: &HostStatus, baseline: Option<&'a Baseline>, order: Order) -> Self {
+        let is_observing = status.eviction_mode == EvictionMode::Observe;
+        let mut table = Self { rows: Vec::new(), baseline, order, is_observing };
+        table.add_row(Scope::Host, &status.usage, list_host_notes(status));
+        for domain in &status.domains {
+            table.add_row(Scope::Domain(domain.name.clone()), &domain.usage, list_domain_notes(domain));
+            let first_vm_index = table.rows.len();
+            for vm in &domain.vms {
+                table.add_row(get_vm_scope(vm), &vm.usage, list_vm_notes(vm));
             }
-            entry
-        },
-    )
+            table.rows[first_vm_index..]
+                .sort_by_cached_key(|row| (Reverse(row.sort_key), row.cells[..2].to_vec()));
+        }
+        table
+    }
+
+    /// The header, then exactly one line per row.
+    pub fn format_text(&self) -> String {
+        use Column::{Number, Text};
+        let columns = [
+            Text("NAME"),
+            Number("PID"),
+            Number("RESIDENT"),
+            Number("EVICTED"),
+            Number("STORED"),
+            Number("SPILLED"),
+            Number("SAVED"),
+            Number(if self.baseline.is_some() { "FAULTS/S" } else { "FAULTS" }),
+            Number("P50"),
+            Number("P99"),
+            Text("NOTES"),
+        ];
+        format_table(columns, self.rows.iter().map(|row| row.cells.clone()))
+    }
+
+    fn add_row(&mut self, scope: Scope, usage: &Usage, notes: Vec<Option<String>>) {
+        let statistics = &usage.statistics;
+        let (fault_figure, latency) = self.measure_faults(&scope, statistics);
+        let format_quantile =
+            |quantile| latency.get_quantile(quantile).map_or("-".to_owned(), |bound| format!("{bound:.0?}"));
+        let sign = if usage.get_saved_bytes() < 0 { "-" } else { "" };
+        let (name, pid) = match &scope {
+            Scope::Host => ("host".to_owned(), String::new()),
+            Scope::Domain(name) => (format!("  {}", shorten_name(name.as_str())), String::new()),
+            Scope::Vm { pid, name } => (format!("    {}", shorten_name(name.as_str())), pid.to_string()),
+        };
+        let notes: Vec<_> = notes.into_iter().chain(self.list_usage_notes(usage)).flatten().collect();
+        let cells = [
+            name,
+            pid,
+            format_bytes(statistics.resident_bytes),
+            format_bytes(statistics.evicted_bytes),
+            format_bytes(usage.object_bytes),
+            format_bytes(statistics.spilled_bytes),
+            format!("{sign}{}", format_bytes(statistics.evicted_bytes.abs_diff(usage.object_bytes))),
+            fault_figure.map_or("-".to_owned(), |figure| figure.to_string()),
+            format_quantile(0.5),
+            format_quantile(0.99),
+            notes.join("; "),
+        ];
+        let sort_key = match self.order {
+            Order::Name => 0,
+            Order::Faults => fault_figure.unwrap_or(0),
+            Order::Resident => statistics.resident_bytes as i128,
+            Order::Saved => usage.get_saved_bytes(),
+        };
+        let needs_attention = statistics.spilled_bytes > 0 || statistics.poisoned_page_count > 0;
+        self.rows.push(Row { scope, needs_attention, sort_key, cells });
+    }
+
+    /// Returns the count or rate of refaults, unless the baseline lacks `scope`, and their latencies.
+    fn measure_faults(&self, scope: &Scope, current: &ClientStatistics) -> (Option<i128>, LatencyHistogram) {
+        let mut latency = current.refault_latency.clone();
+        let Some(baseline) = self.baseline else { return (Some(current.refault_count.into()), latency) };
+        let Some(earlier) = baseline.statistics.get(scope) else {
+            return (None, LatencyHistogram::default());
+        };
+        // The counters of a domain and of the host can fall when the service restarts.
+        for (count, earlier_count) in
+            latency.bucket_counts.iter_mut().zip(earlier.refault_latency.bucket_counts)
+        {
+            *count = count.saturating_sub(earlier_count);
+        }
+        let fault_count = u128::from(current.refault_count.saturating_sub(earlier.refault_count));
+        (Some((fault_count * 1000).div_ceil(baseline.age.as_millis().max(1)).cast_signed()), latency)
+    }
+
+    fn list_usage_notes(&self, usage: &Usage) -> [Option<String>; 3] {
+        let ClientStatistics { poisoned_page_count, observed_cold_bytes, .. } = usage.statistics;
+        let refusals = usage.refusals.iter().filter(|(_, count)| **count > 0);
+        let refusals: Vec<_> =
+            refusals.map(|(reason, count)| format!("{}={count}", get_variant_name(reason))).collect();
+        [
+            (poisoned_page_count > 0).then(|| format!("POISONED PAGES: {poisoned_page_count}")),
+            self.is_observing.then(|| format!("{} cold", format_bytes(observed_cold_bytes))),
+            (!refusals.is_empty()).then(|| format!("refused {}", refusals.join(" "))),
+        ]
+    }
 }
 
-fn describe_domain(domain: &DomainStatus) -> Entry<'_> {
-    let notes = [
+fn get_vm_scope(vm: &VmStatus) -> Scope {
+    Scope::Vm { pid: vm.pid, name: vm.name.clone() }
+}
+
+fn shorten_name(name: &str) -> String {
+    let ellipsis = if name.chars().count() > MAX_NAME_WIDTH { "…" } else { "" };
+    format!("{name:.MAX_NAME_WIDTH$}{ellipsis}")
+}
+
+fn list_host_notes(host: &HostStatus) -> Vec<Option<String>> {
+    let unknown_size = format_bytes(host.unknown_client_bytes);
+    vec![(host.unknown_client_bytes > 0).then(|| format!("{unknown_size} charged for unknown clients"))]
+}
+
+fn list_domain_notes(domain: &DomainStatus) -> Vec<Option<String>> {
+    vec![
         domain.is_removed.then(|| "removed".to_owned()),
         domain.quota_bytes.map(|quota_bytes| format!("quota {}", format_bytes(quota_bytes))),
-    ];
-    let notes = notes.into_iter().flatten().collect();
-    Entry { scope: Scope::Domain(domain.name.clone()), usage: &domain.usage, notes }
+    ]
 }
 
-fn describe_vm(vm: &VmStatus) -> Entry<'_> {
-    let unpooled_size = format_bytes(vm.usage.unpooled_bytes);
-    let notes = [
+fn list_vm_notes(vm: &VmStatus) -> Vec<Option<String>> {
+    vec![
         (!vm.is_connected).then(|| "disconnected".to_owned()),
         vm.is_drained.then(|| "drained".to_owned()),
         vm.is_command_pending.then(|| "command pending".to_owned()),
         vm.unpooled_reason.as_ref().map(|reason| {
             // The client chooses this text, so it may contain terminal control sequences.
-            format!("{unpooled_size} unpooled: {}", reason.replace(char::is_control, " "))
+            let reason = reason.replace(char::is_control, " ");
+            format!("{} unpooled: {reason}", format_bytes(vm.usage.unpooled_bytes))
         }),
-    ];
-    let notes = notes.into_iter().flatten().collect();
-    Entry { scope: Scope::Vm { pid: vm.pid, name: vm.name.to_string() }, usage: &vm.usage, notes }
-}
-
-fn build_row(Entry { scope, usage, mut notes }: Entry<'_>, baseline: Option<&Baseline>) -> Row {
-    let statistics = &usage.statistics;
-    if statistics.poisoned_page_count > 0 {
-        notes.insert(0, format!("POISONED PAGES: {}", statistics.poisoned_page_count));
-    }
-    let refusals = usage.refusals.iter().filter(|(_, count)| **count > 0);
-    let refusals: Vec<_> =
-        refusals.map(|(reason, count)| format!("{}={count}", get_variant_name(reason))).collect();
-    if !refusals.is_empty() {
-        notes.push(format!("refused {}", refusals.join(" ")));
-    }
-
-    let mut latency = statistics.refault_latency.clone();
-    let faults = match baseline.map(|baseline| (baseline.time, baseline.statistics.get(&scope))) {
-        None => statistics.refault_count.to_string(),
-        Some((_, None)) => "-".to_owned(),
-        // The sums of a domain and of the host fall when a VM exits.
-        Some((time, Some(earlier))) => {
-            for (count, earlier) in
-                latency.bucket_counts.iter_mut().zip(earlier.refault_latency.bucket_counts)
-            {
-                *count = count.saturating_sub(earlier);
-            }
-            let fault_count = statistics.refault_count.saturating_sub(earlier.refault_count);
-            format!("{:.0}", fault_count as f64 / time.elapsed().as_secs_f64())
-        }
-    };
-    let format_quantile =
-        |quantile| latency.get_quantile(quantile).map_or("-".to_owned(), |bound| format!("{bound:.0?}"));
-    let sign = if usage.get_saved_bytes() < 0 { "-" } else { "" };
-    let (name, pid) = match &scope {
-        Scope::Host => ("host".to_owned(), String::new()),
-        Scope::Domain(name) => (format!("  {name}"), String::new()),
-        Scope::Vm { pid, name } => (format!("    {name}"), pid.to_string()),
-    };
-    let cells = [
-        name,
-        pid,
-        format_bytes(statistics.resident_bytes),
-        format_bytes(statistics.evicted_bytes),
-        format_bytes(usage.object_bytes),
-        format_bytes(statistics.spilled_bytes),
-        format!("{sign}{}", format_bytes(statistics.evicted_bytes.abs_diff(usage.object_bytes))),
-        faults,
-        format_quantile(0.5),
-        format_quantile(0.99),
-        notes.join("; "),
-    ];
-    Row { cells }
+    ]
 }

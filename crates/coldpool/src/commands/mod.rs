@@ -1,3 +1,8 @@
 //! One module per subcommand. The comment on its `Arguments` is its help text and its man page.
 
+pub mod compact;
+pub mod generate;
+pub mod mode;
 pub mod status;
+pub mod top;
+pub mod vm;

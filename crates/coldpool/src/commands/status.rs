@@ -5,8 +5,8 @@ use std::thread;
 use std::time::Duration;
 
 use crate::service_address::ServiceAddress;
-use crate::status_table::{Baseline, StatusTable, describe_host};
-use crate::text_table::format_table;
+use crate::status_table::{Baseline, Order, StatusTable, describe_host};
+use crate::units::parse_duration;
 
 /// Show the host, its domains and their VMs
 ///
@@ -19,7 +19,7 @@ pub struct Arguments {
     #[arg(long)]
     json: bool,
     /// Wait this long, such as 5s, and show the fault rate and latency of that interval instead of totals
-    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, conflicts_with = "json")]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, conflicts_with = "json")]
     interval: Option<Duration>,
 }
 
@@ -27,16 +27,15 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     let mut status = arguments.service.get_status()?;
     let mut baseline = None;
     if let Some(interval) = arguments.interval {
-        baseline = Some(Baseline::new(&status));
+        baseline = Some(Baseline::new(&status, interval));
         thread::sleep(interval);
         status = arguments.service.get_status()?;
     }
     let text = if arguments.json {
         serde_json::to_string_pretty(&status)?
     } else {
-        let table = StatusTable::new(&status, baseline.as_ref());
-        let rows = table.rows.into_iter().map(|row| row.cells);
-        format!("{}\n\n{}", describe_host(&status).join("\n"), format_table(table.columns, rows))
+        let table = StatusTable::new(&status, baseline.as_ref(), Order::Name);
+        format!("{}\n\n{}", describe_host(&status).join("\n"), table.format_text())
     };
     Ok(writeln!(io::stdout(), "{text}")?)
 }

@@ -1,0 +1,30 @@
+//! `coldpool compact`: collects garbage and settles every segment now.
+
+use std::io::{self, Write};
+
+use coldpool_protocol::operator::OperatorRequest;
+
+use crate::operation::OperationOptions;
+use crate::text_table::format_bytes;
+
+/// Rewrite the pool at its highest density now
+///
+/// The service does the same by itself as segments age or lose their pages.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    options: OperationOptions,
+}
+
+pub fn execute(Arguments { options }: Arguments) -> anyhow::Result<()> {
+    let status = options.service.send_request(&OperatorRequest::Compact)?;
+    let size_before = format_bytes(status.usage.object_bytes);
+    let status = options.wait_for_completion("compacting", status, |status| {
+        Ok(Some(status.compaction.requested_bytes).filter(|byte_count| *byte_count > 0))
+    })?;
+    Ok(writeln!(
+        io::stdout(),
+        "stored {size_before} before, {} now",
+        format_bytes(status.usage.object_bytes)
+    )?)
+}
