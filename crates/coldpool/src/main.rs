@@ -1,6 +1,7 @@
 //! The `coldpool` command: parses the arguments and dispatches to a subcommand.
 
 mod commands;
+mod estimate;
 mod operation;
 mod progress;
 mod service_address;
@@ -34,6 +35,7 @@ enum Command {
     Resume(commands::vm::Arguments),
     Compact(commands::compact::Arguments),
     Mode(commands::mode::Arguments),
+    Estimate(commands::estimate::Arguments),
     #[command(hide = true)]
     Generate(commands::generate::Arguments),
 }
@@ -47,6 +49,7 @@ fn main() -> ExitCode {
         Command::Resume(arguments) => commands::vm::execute(VmCommand::Resume, arguments),
         Command::Compact(arguments) => commands::compact::execute(arguments),
         Command::Mode(arguments) => commands::mode::execute(arguments),
+        Command::Estimate(arguments) => commands::estimate::execute(arguments),
         Command::Generate(arguments) => commands::generate::execute(arguments),
     };
     match result {

@@ -1,5 +1,4 @@
 //! Sizes, percentages and durations, read alike on the command line and in the configuration file.
-#![allow(dead_code)]
 
 use std::str::FromStr;
 use std::time::Duration;

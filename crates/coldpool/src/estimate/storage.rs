@@ -1,0 +1,106 @@
+//! Deduplicates the pages of a domain and encodes them as the service would, keeping only the sizes.
+
+use std::collections::HashMap;
+use std::io;
+use std::ops::Range;
+
+use coldpool_segment::{
+    BlockEncoder, BlockEntry, Effort, EncodingSet, Fingerprint, HEADER_SIZE, PAGE_SIZE, Page, PageSummary,
+    Sketch, arrange_pages,
+};
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+
+use super::dump::{Dump, DumpContent};
+
+/// Similar pages are sought within one segment. The other half of its indexes is for short blocks.
+const PAGES_PER_SEGMENT: usize = coldpool_segment::MAX_SEGMENT_PAGES / 2;
+
+/// The first occurrence of a page's content in a domain.
+#[derive(Clone, Copy)]
+struct UniquePage {
+    dump_index: usize,
+    page_index: u32,
+    /// Identifies the set of dumps that contain the page.
+    owner: u64,
+}
+
+/// The pages that one domain stores.
+pub struct DomainPlan(Vec<UniquePage>);
+
+impl DomainPlan {
+    /// The domain's members are `contents[dump_indexes]`.
+    pub fn new(contents: &[DumpContent], dump_indexes: Range<usize>) -> Self {
+        let mut pages = Vec::new();
+        // Maps a fingerprint to its index in `pages` and to the last dump that contained it.
+        let mut index = HashMap::new();
+        // Maps an owner and one more dump to the owner that stands for their union.
+        let mut owners = HashMap::new();
+        for dump_index in dump_indexes {
+            for &(page_index, fingerprint) in &contents[dump_index].stored_pages {
+                let (unique_index, last_dump_index) = index.entry(fingerprint).or_insert_with(|| {
+                    pages.push(UniquePage { dump_index, page_index, owner: 0 });
+                    (pages.len() - 1, usize::MAX)
+                });
+                if std::mem::replace(last_dump_index, dump_index) != dump_index {
+                    let (page, new_owner) = (&mut pages[*unique_index], owners.len() as u64 + 1);
+                    page.owner = *owners.entry((page.owner, dump_index)).or_insert(new_owner);
+                }
+            }
+        }
+        Self(pages)
+    }
+
+    pub fn get_page_count(&self) -> usize {
+        self.0.len()
+    }
+}
+
+/// Returns the size of the segments that hold `plan` at `effort`.
+pub fn measure_stored_bytes(
+    dumps: &[Dump],
+    plan: &DomainPlan,
+    effort: Effort,
+    progress: &ProgressBar,
+) -> io::Result<usize> {
+    let mut pages = plan.0.clone();
+    if effort == Effort::Dense {
+        pages.sort_by_key(|page| page.owner);
+    }
+    let measure_chunk = |pages| measure_segment(dumps, pages, effort, progress);
+    pages.par_chunks(PAGES_PER_SEGMENT).map(measure_chunk).sum()
+}
+
+fn measure_segment(
+    dumps: &[Dump],
+    pages: &[UniquePage],
+    effort: Effort,
+    progress: &ProgressBar,
+) -> io::Result<usize> {
+    let read_page = |page: &UniquePage| {
+        let mut content: [Page; 1] = [[0; PAGE_SIZE]];
+        dumps[page.dump_index].read_pages(page.page_index, &mut content).map(|()| content[0])
+    };
+    let pages_per_block = effort.get_pages_per_block();
+    let blocks: Vec<Vec<UniquePage>> = match effort {
+        Effort::Fast => pages.chunks(pages_per_block).map(<[_]>::to_vec).collect(),
+        Effort::Dense => {
+            let summarize_page =
+                |page| Ok(PageSummary { sketch: Sketch::compute(&read_page(page)?), owner: page.owner });
+            let summaries = pages.par_iter().map(summarize_page).collect::<io::Result<Vec<_>>>()?;
+            let select_pages =
+                |indexes: Vec<u32>| indexes.into_iter().map(|index| pages[index as usize]).collect();
+            arrange_pages(&summaries).into_iter().map(select_pages).collect()
+        }
+    };
+    let table_bytes_per_block = size_of::<BlockEntry>() + pages_per_block * size_of::<Fingerprint>();
+    let measure_block = |encoder: &mut BlockEncoder, block: &Vec<UniquePage>| {
+        let contents = block.iter().map(read_page).collect::<io::Result<Vec<_>>>()?;
+        progress.inc((block.len() * PAGE_SIZE) as u64);
+        Ok(encoder.encode_block(&contents).1.len() + table_bytes_per_block)
+    };
+    let create_encoder = || BlockEncoder::new(effort, EncodingSet::SUPPORTED);
+    let block_bytes: io::Result<usize> =
+        blocks.par_iter().with_min_len(64).map_init(create_encoder, measure_block).sum();
+    Ok((HEADER_SIZE + block_bytes?).next_multiple_of(PAGE_SIZE))
+}

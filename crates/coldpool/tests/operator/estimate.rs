@@ -1,0 +1,79 @@
+//! `coldpool estimate`.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Result;
+use coldpool_segment::PAGE_SIZE;
+
+use crate::support::{MIB, Outcome, PROGRAM, run_command};
+
+fn run_estimate(paths: &[PathBuf], arguments: &[&str]) -> Outcome {
+    run_command(Command::new(PROGRAM).arg("estimate").args(arguments).args(paths))
+}
+
+fn write_dump(directory: &Path, name: &str, parts: &[&[u8]]) -> Result<PathBuf> {
+    let path = directory.join(name);
+    fs::write(&path, parts.concat())?;
+    Ok(path)
+}
+
+fn generate_random_bytes(byte_count: usize) -> Result<Vec<u8>> {
+    let mut bytes = vec![0; byte_count];
+    std::io::Read::read_exact(&mut fs::File::open("/dev/urandom")?, &mut bytes)?;
+    Ok(bytes)
+}
+
+#[track_caller]
+fn assert_near(actual: &serde_json::Value, expected: usize, tolerance: f64) {
+    let error = actual.as_f64().unwrap() / expected as f64 - 1.0;
+    assert!(error.abs() <= tolerance, "{actual} is not within {tolerance} of {expected}");
+}
+
+#[test]
+fn incompressible_guests_save_only_what_one_domain_shares() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let (shared, zeros) = (generate_random_bytes(6 * MIB)?, vec![0; 8 * MIB]);
+    let paths = [
+        write_dump(directory.path(), "a", &[&shared, &generate_random_bytes(2 * MIB)?, &zeros])?,
+        write_dump(directory.path(), "b", &[&zeros, &generate_random_bytes(2 * MIB)?, &shared])?,
+    ];
+
+    let report = run_estimate(&paths, &["--json", "--budget=8G", "--cold=50%"]).parse_json();
+
+    assert_eq!([&report["guest_bytes"], &report["non_zero_bytes"]], [32 * MIB, 16 * MIB]);
+    assert_eq!(report["without_pool"]["vm_count"], 1024);
+    for (layout, unique_bytes) in [("one_domain", 10 * MIB), ("domain_per_guest", 16 * MIB)] {
+        assert_eq!(report[layout]["unique_bytes"], unique_bytes);
+        for stage in ["first_pass", "settled"].map(|stage| &report[layout][stage]) {
+            assert_near(&stage["stored_bytes"], unique_bytes, 0.02);
+            let [bytes_per_vm, vm_count] =
+                ["bytes_per_vm", "vm_count"].map(|key| stage[key].as_u64().unwrap());
+            // Half of a guest's 8 MiB stays resident; the rest of its 16 MiB needs spill space.
+            assert!(bytes_per_vm > (4 * MIB + unique_bytes / 4) as u64 && bytes_per_vm * vm_count <= 8 << 30);
+            assert_eq!(stage["spill_bytes"], vm_count * 12 * MIB as u64);
+        }
+    }
+    assert!(run_estimate(&paths, &[]).assert_success().contains("one domain each, settled"));
+    Ok(())
+}
+
+#[test]
+fn a_file_that_would_give_a_wrong_estimate_is_refused() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let write_file = |name, parts: &[&[u8]]| write_dump(directory.path(), name, parts);
+    let valid_path = write_file("valid", &[&generate_random_bytes(PAGE_SIZE)?])?;
+    for (paths, expected) in [
+        (vec![write_file("odd", &[&[1; 5000]])?], "odd: the size of 5000 bytes"),
+        (vec![write_file("empty", &[])?], "empty: the size of 0 bytes"),
+        (vec![write_file("core", &[b"\x7fELF", &[1; PAGE_SIZE - 4]])?], "ELF core file"),
+        (vec![write_file("zeros", &[&[0; PAGE_SIZE]])?], "only zeros"),
+        (vec![directory.path().to_owned()], "not a regular file"),
+        (vec![directory.path().join("absent")], "absent: No such file"),
+        (vec![valid_path.clone(), valid_path], "given twice"),
+    ] {
+        run_estimate(&paths, &[]).assert_failure(expected);
+    }
+    Ok(())
+}
