@@ -29,7 +29,7 @@ Read in Linux 6.12.124, by listing every caller of these functions in `block/`, 
 | GFS2, OCFS2, FAT, exFAT, NTFS3, bcachefs | pins | iomap, `fs/direct-io.c` or `bio_iov_iter_get_pages` | refuses |
 | overlayfs | whatever its layer takes | `fs/backing-file.c`; `fstatfs` does not name the layer | refuses |
 | OpenZFS | pins or plain references, by build | `pin_user_pages_unlocked` since openzfs/zfs#16856 and #17006, behind a configure test | refuses |
-| vhost-scsi | **plain references** | `vhost_scsi_map_to_sgl`; the VMM opens no file with `O_DIRECT` | see below |
+| vhost-scsi | **plain references** | `vhost_scsi_map_to_sgl`; the VMM opens no file with `O_DIRECT` | does not detect |
 | kTLS receive | **plain references** | `tls_setup_from_iter` decrypts into the caller's buffer | cannot detect |
 | `vmsplice`, `MSG_ZEROCOPY`, zero-copy vhost-net | plain references | the kernel only reads, and the reference keeps the old page alive | evicts |
 
@@ -59,5 +59,9 @@ with NFS, Ceph or a 6.8 kernel.
 
 ## Limits
 
-The scan cannot see a transfer whose descriptor was closed or lives only in an io_uring file table, or a kTLS
-socket that receives straight into guest RAM.
+The scan does not see these users of plain references:
+
+- vhost-scsi;
+- on Linux 6.8, a FUSE file that its server opened with `FOPEN_DIRECT_IO`;
+- a transfer whose descriptor was closed or lives only in an io_uring file table;
+- a kTLS socket that receives straight into guest RAM.
