@@ -67,7 +67,8 @@ pub fn request_low_latency() {
         let attributes = libc::sched_attr {
             size: 0,
             sched_policy: libc::SCHED_OTHER.cast_unsigned(),
-            sched_flags: 0,
+            // Threads that this one spawns get the default parameters.
+            sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
             sched_nice: nice,
             sched_priority: 0,
             sched_runtime: 100_000,

@@ -5,6 +5,7 @@
 //! subtracts before it sends, so the service's figure is never the lower one.
 
 use std::fmt;
+use std::path::Path;
 
 use coldpool_segment::{DomainId, EncodingSet, PageIndex, SegmentId};
 use serde::{Deserialize, Serialize};
@@ -92,9 +93,11 @@ pub enum ServiceMessage {
     Grant {
         bytes: usize,
     },
-    /// Asks to lower the allowance. Answered by a `Report` with `answers_reclaim`.
+    /// Asks to lower the allowance; below what is in use only with `may_spill`. Answered by a `Report`
+    /// with `answers_reclaim`.
     Reclaim {
         bytes: usize,
+        may_spill: bool,
     },
     Admitted,
     AdmissionRefused(Refusal),
@@ -269,10 +272,15 @@ impl fmt::Display for EvictionMode {
     }
 }
 
-/// Name of a thread that every client of the socket at `canonical_path` runs.
+/// Name of a thread that every client of the socket at the absolute `socket_path` runs.
 ///
 /// Any user can read thread names, so a service that lost its ledger finds paused clients by it.
-pub fn get_marker_thread_name(canonical_path: &std::path::Path) -> String {
-    let hash = xxhash_rust::xxh3::xxh3_64(canonical_path.as_os_str().as_encoded_bytes());
+pub fn get_marker_thread_name(socket_path: &Path) -> String {
+    // The socket itself is absent while the service is down, and its directory may be too.
+    let resolve =
+        |ancestor: &Path| Some(ancestor.canonicalize().ok()?.join(socket_path.strip_prefix(ancestor).ok()?));
+    let resolved_path =
+        socket_path.ancestors().skip(1).find_map(resolve).unwrap_or_else(|| socket_path.to_owned());
+    let hash = xxhash_rust::xxh3::xxh3_64(resolved_path.as_os_str().as_encoded_bytes());
     format!("coldp-{:09x}", hash >> 28)
 }

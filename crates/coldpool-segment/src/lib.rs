@@ -17,6 +17,6 @@ pub use format::{
     SegmentTables, get_max_segment_size,
 };
 pub use identifiers::{DomainId, PageIndex, SegmentId};
-pub use page::{Fingerprint, PAGE_SIZE, Page, find_fill_pattern};
+pub use page::{Fingerprint, PAGE_SIZE, Page, build_filled_page, find_fill_pattern};
 pub use reader::{PageReader, ReadError, SegmentSource, read_header};
 pub use similarity::{PageSummary, Sketch, arrange_pages};

@@ -30,3 +30,8 @@ impl Fingerprint {
 pub fn find_fill_pattern(page: &Page) -> Option<[u8; 4]> {
     (page[4..] == page[..PAGE_SIZE - 4]).then(|| [page[0], page[1], page[2], page[3]])
 }
+
+/// The inverse of [`find_fill_pattern`].
+pub fn build_filled_page(pattern: [u8; 4]) -> Page {
+    zerocopy::transmute!([pattern; PAGE_SIZE / 4])
+}

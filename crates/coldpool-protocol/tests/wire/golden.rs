@@ -80,7 +80,7 @@ pub fn list_service_messages() -> Vec<ServiceMessage> {
             is_spill_thin: false,
         },
         Grant { bytes: 1 << 20 },
-        Reclaim { bytes: 2 << 20 },
+        Reclaim { bytes: 2 << 20, may_spill: true },
         Admitted,
         AdmissionRefused(RefusalReason::Budget.with_detail("full")),
         Credit { page_count: 512, needs_pledge: true },

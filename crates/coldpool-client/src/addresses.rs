@@ -1,0 +1,38 @@
+//! Arithmetic on page-aligned address ranges.
+
+use std::iter;
+use std::ops::Range;
+
+use coldpool_linux::HUGE_PAGE_SIZE;
+use coldpool_segment::PAGE_SIZE;
+
+pub type Addresses = Range<usize>;
+
+/// A chunk is the part of a region inside one aligned huge page.
+pub const CHUNK_SIZE: usize = HUGE_PAGE_SIZE;
+pub const CHUNK_PAGES: usize = CHUNK_SIZE / PAGE_SIZE;
+
+pub fn get_page_range(address: usize) -> Addresses {
+    address..address + PAGE_SIZE
+}
+
+/// Yields the address of each page.
+pub fn iterate_pages(addresses: &Addresses) -> impl Iterator<Item = usize> + use<> {
+    addresses.clone().step_by(PAGE_SIZE)
+}
+
+/// The common part of two ranges, which may be empty.
+pub fn intersect(first: &Addresses, second: &Addresses) -> Addresses {
+    let start = first.start.max(second.start);
+    start..first.end.min(second.end).max(start)
+}
+
+/// Splits `addresses` at every multiple of `alignment`.
+pub fn split_aligned(addresses: &Addresses, alignment: usize) -> impl Iterator<Item = Addresses> + use<> {
+    let mut remaining = addresses.clone();
+    iter::from_fn(move || {
+        let part = remaining.start..remaining.end.min((remaining.start + 1).next_multiple_of(alignment));
+        remaining.start = part.end;
+        (!part.is_empty()).then_some(part)
+    })
+}

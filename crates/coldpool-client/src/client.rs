@@ -1,0 +1,322 @@
+//! The public interface.
+
+use std::ops::Range;
+use std::os::fd::AsFd;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use coldpool_linux::direct_io::DescriptorDirectory;
+use coldpool_linux::mapping::MappedArray;
+use coldpool_linux::memory_map::MemoryMapFile;
+use coldpool_linux::process::generate_random;
+use coldpool_linux::thread::{DescriptorKeeper, spawn_critical_thread};
+use coldpool_linux::userfaultfd::FaultScope;
+use coldpool_linux::waker::Waker;
+use coldpool_protocol::{ClientStatistics, MAX_MESSAGE_SIZE, VmName, get_marker_thread_name};
+use coldpool_segment::PAGE_SIZE;
+use parking_lot::{Condvar, Mutex};
+
+use crate::addresses::{Addresses, intersect};
+use crate::control::{ControlThread, Request};
+use crate::endpoint::Endpoint;
+use crate::error::{Context, Error};
+use crate::fault_thread::FaultThread;
+use crate::guest_memory::{AdoptedRange, GuestMemory, KernelHandles};
+use crate::page_table::Region;
+use crate::pager::Pager;
+use crate::restorer::{RestoreGuard, needs_restore, restore_range};
+use crate::segment_table::ChecksumKey;
+use crate::shared::Shared;
+
+/// Limit on the regions of one client.
+pub const MAX_REGIONS: usize = 1024;
+/// Limit on the total size of a client's regions: 960 GiB, which one spill file can cover.
+pub const MAX_REGION_BYTES: usize = 960 << 30;
+/// A longer idle threshold is treated as this one.
+const MAX_IDLE_THRESHOLD: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// What happens after a page that cannot be restored has been reported on standard error.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FailureAction {
+    /// Every access to the page raises `SIGBUS`.
+    #[default]
+    RaiseSigbus,
+    /// The process is killed, for programs that might survive `SIGBUS`.
+    TerminateProcess,
+}
+
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// The socket of a trust domain. It alone decides the domain.
+    pub socket_path: PathBuf,
+    /// A label for status output.
+    pub vm_name: VmName,
+    pub fault_scope: FaultScope,
+    pub failure_action: FailureAction,
+}
+
+impl ClientOptions {
+    pub fn new(socket_path: impl Into<PathBuf>, vm_name: VmName) -> Self {
+        Self {
+            socket_path: socket_path.into(),
+            vm_name,
+            fault_scope: FaultScope::Full,
+            failure_action: FailureAction::RaiseSigbus,
+        }
+    }
+}
+
+/// One VM's membership of the pool. It reconnects by itself after a service restart.
+///
+/// Dropping a client restores and unregisters its regions. If that fails, its threads keep serving faults
+/// for the life of the process.
+pub struct Client {
+    shared: Arc<Shared>,
+    requests: mpsc::Sender<Request>,
+    /// Its lock also serializes the adding and removing of regions.
+    memory_map: Mutex<MemoryMapFile>,
+    threads: Vec<JoinHandle<()>>,
+    keeper: Option<DescriptorKeeper>,
+    pid: u32,
+}
+
+impl Client {
+    /// Starts a client and waits until the service has accepted it.
+    pub fn connect(options: ClientOptions) -> Result<Self, Error> {
+        let client = Self::start(options)?;
+        client.call(|reply| Request::Connect { reply })??;
+        Ok(client)
+    }
+
+    /// Opens every descriptor and thread that the client needs, and connects in the background.
+    pub fn start(options: ClientOptions) -> Result<Self, Error> {
+        if rustix::param::page_size() != PAGE_SIZE {
+            return Err(Error::PageSize(rustix::param::page_size()));
+        }
+        let endpoint = Endpoint::new(&options.socket_path).context("resolve the socket path")?;
+        let marker_name = get_marker_thread_name(endpoint.get_path());
+        let checksum_key = ChecksumKey(generate_random().context("generate a checksum key")?);
+        let descriptors = DescriptorDirectory::open().context("open /proc/self/fd")?;
+        let shared = Arc::new(Shared {
+            pager: Mutex::new(Pager::new(checksum_key, descriptors, options.failure_action)),
+            handles: Arc::new(KernelHandles::open(options.fault_scope)?),
+            checksum_key,
+            control_waker: Waker::new().context("create an eventfd")?,
+            shutdown_waker: Waker::new().context("create an eventfd")?,
+            readahead_condition: Condvar::new(),
+            is_connected: AtomicBool::new(false),
+        });
+        let (requests, request_receiver) = mpsc::channel();
+        let control = ControlThread::new(
+            shared.clone(),
+            endpoint,
+            options.vm_name,
+            (requests.clone(), request_receiver),
+        )?;
+        let receive_buffer = MappedArray::new(MAX_MESSAGE_SIZE).context("map a message buffer")?;
+        let faults = FaultThread::new(shared.clone()).context("inspect the userfaultfd")?;
+        let keeper = DescriptorKeeper::spawn(&marker_name, shared.handles.guest_faults.as_fd())
+            .context("start a thread")?;
+        let memory_map = Mutex::new(MemoryMapFile::open().context("open /proc/self/smaps")?);
+        let mut client = Self {
+            shared,
+            requests,
+            memory_map,
+            threads: Vec::new(),
+            keeper: Some(keeper),
+            pid: std::process::id(),
+        };
+        client
+            .threads
+            .push(spawn_critical_thread("coldpool-fault", || faults.run()).context("start a thread")?);
+        client.threads.push(
+            spawn_critical_thread("coldpool-ctl", || control.run(receive_buffer))
+                .context("start a thread")?,
+        );
+        Ok(client)
+    }
+
+    /// Manages a page-aligned private anonymous mapping, populated or not.
+    ///
+    /// # Safety
+    /// Until the range is unregistered or discarded, it must not be unmapped, remapped, mapped over or
+    /// locked. It must not hold the heap or a thread's stack, and no Rust reference may point into it.
+    #[allow(unsafe_code)]
+    pub unsafe fn register_region(&self, addresses: Range<usize>) -> Result<(), Error> {
+        self.check_range(&addresses)?;
+        let mut memory_map = self.memory_map.lock();
+        let regions = self.get_regions();
+        if regions.iter().any(|region| !intersect(region, &addresses).is_empty()) {
+            return Err(Error::Overlap(addresses));
+        }
+        let properties = memory_map.inspect_range(addresses.clone()).context("read /proc/self/smaps")?;
+        let properties =
+            properties.map_err(|cause| Error::Unsupported { addresses: addresses.clone(), cause })?;
+        if regions.len() >= MAX_REGIONS
+            || regions.iter().map(Range::len).sum::<usize>() + addresses.len() > MAX_REGION_BYTES
+        {
+            return Err(Error::RegionLimit);
+        }
+        self.call(|reply| Request::Connect { reply })?.map_err(|error| match error {
+            Error::Connect { .. } => Error::NotConnected,
+            error => error,
+        })?;
+        // SAFETY: this function has the same contract.
+        let memory = GuestMemory::new(
+            unsafe { AdoptedRange::new(addresses.clone()) },
+            properties,
+            self.shared.handles.clone(),
+        )?;
+        let mut populated_bytes = 0;
+        memory
+            .visit_populated_pages(&addresses, |run| populated_bytes += run.len())
+            .context("scan the region with PAGEMAP_SCAN")?;
+        let region = Region::new(memory)?;
+        self.call(|reply| Request::Register { region, populated_bytes, reply })?
+    }
+
+    /// Treats `addresses` as cold now, and returns the number of pages that left RAM. That is fewer than
+    /// the range has if pages are in use, the service refuses, or `timeout` passes. Other threads may read
+    /// and write the range meanwhile.
+    pub fn evict_range(&self, addresses: Range<usize>, timeout: Duration) -> Result<usize, Error> {
+        let deadline = Instant::now().checked_add(timeout);
+        let ranges = self.split_by_region(addresses)?;
+        self.call(|reply| Request::Evict { ranges, deadline, reply })
+    }
+
+    /// Evicts in the background every page that was neither read nor written for `threshold`.
+    pub fn set_idle_threshold(&self, threshold: Option<Duration>) -> Result<(), Error> {
+        let threshold = threshold.filter(|threshold| !threshold.is_zero());
+        self.send(Request::SetIdleThreshold(threshold.map(|threshold| threshold.min(MAX_IDLE_THRESHOLD))))
+    }
+
+    /// Brings every page of `addresses` back into RAM. Needs no service unless the allowance is too small.
+    pub fn restore_range(&self, addresses: Range<usize>) -> Result<(), Error> {
+        self.split_by_region(addresses)?.iter().try_for_each(|range| restore_range(&self.shared, range))
+    }
+
+    /// Restores every page of a region and stops managing it. After an error the region is still managed.
+    pub fn unregister_region(&self, addresses: Range<usize>) -> Result<(), Error> {
+        const MAX_PASS_COUNT: usize = 4;
+        let _serialized = self.lock_region(&addresses)?;
+        let _guard = RestoreGuard::new(&self.shared, addresses.start);
+        // The guest's own faults can spill pages that were just restored.
+        for _ in 0..MAX_PASS_COUNT {
+            restore_range(&self.shared, &addresses)?;
+            let mut pager = self.shared.pager.lock();
+            if pager.table.find_run(&addresses, needs_restore).is_none() {
+                let memory = pager.remove_region(&addresses)?;
+                drop((pager, memory));
+                return self.call(|reply| Request::Flush { reply });
+            }
+        }
+        Err(Error::NoRoom(addresses.len()))
+    }
+
+    /// Drops the content of a region and stops managing it.
+    pub fn discard_region(&self, addresses: Range<usize>) -> Result<(), Error> {
+        let _serialized = self.lock_region(&addresses)?;
+        let memory = self.shared.pager.lock().remove_region(&addresses)?;
+        memory.drop_content().context("free the region's pages")?;
+        self.call(|reply| Request::Flush { reply })
+    }
+
+    /// Charges `bytes` of guest memory that cannot be pooled to the budget, and shows `reason` in the status.
+    pub fn set_unpooled_memory(&self, bytes: usize, reason: &str) -> Result<(), Error> {
+        self.send(Request::SetUnpooledMemory { bytes, reason: reason.to_owned() })
+    }
+
+    /// The registered regions, in address order. A forked child has none.
+    pub fn get_regions(&self) -> Vec<Range<usize>> {
+        self.check_process().map_or(Vec::new(), |()| self.shared.pager.lock().table.get_region_ranges())
+    }
+
+    pub fn get_statistics(&self) -> ClientStatistics {
+        self.check_process()
+            .map_or(ClientStatistics::default(), |()| self.shared.pager.lock().get_statistics())
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.shared.is_connected.load(Ordering::Relaxed)
+    }
+
+    /// Unregisters every region and frees the client. After an error the client stays open.
+    pub fn close(self) -> Result<(), (Self, Error)> {
+        self.unregister_all_regions().map_err(|error| (self, error))
+    }
+
+    fn unregister_all_regions(&self) -> Result<(), Error> {
+        self.check_process()?;
+        self.get_regions().into_iter().try_for_each(|region| self.unregister_region(region))
+    }
+
+    /// A forked child has none of the threads, and its copies of the descriptors act on the parent.
+    fn check_process(&self) -> Result<(), Error> {
+        if std::process::id() == self.pid { Ok(()) } else { Err(Error::Forked) }
+    }
+
+    fn check_range(&self, addresses: &Addresses) -> Result<(), Error> {
+        self.check_process()?;
+        if addresses.is_empty()
+            || !addresses.start.is_multiple_of(PAGE_SIZE)
+            || !addresses.end.is_multiple_of(PAGE_SIZE)
+        {
+            return Err(Error::Unaligned(addresses.clone()));
+        }
+        Ok(())
+    }
+
+    /// Checks that `addresses` is a region, which it stays until the guard is dropped.
+    fn lock_region(&self, addresses: &Addresses) -> Result<impl Drop, Error> {
+        self.check_range(addresses)?;
+        let guard = self.memory_map.lock();
+        if self.get_regions().contains(addresses) {
+            Ok(guard)
+        } else {
+            Err(Error::NotRegion(addresses.clone()))
+        }
+    }
+
+    fn split_by_region(&self, addresses: Addresses) -> Result<Vec<Addresses>, Error> {
+        self.check_range(&addresses)?;
+        let overlaps = self.get_regions().into_iter().map(|region| intersect(&region, &addresses));
+        let ranges: Vec<_> = overlaps.filter(|range| !range.is_empty()).collect();
+        if ranges.iter().map(Range::len).sum::<usize>() < addresses.len() {
+            return Err(Error::NotRegistered(addresses));
+        }
+        Ok(ranges)
+    }
+
+    fn send(&self, request: Request) -> Result<(), Error> {
+        self.check_process()?;
+        self.requests.send(request).map_err(|_| Error::NotConnected)?;
+        self.shared.control_waker.wake();
+        Ok(())
+    }
+
+    fn call<T>(&self, build_request: impl FnOnce(mpsc::SyncSender<T>) -> Request) -> Result<T, Error> {
+        let (reply, result) = mpsc::sync_channel(1);
+        self.send(build_request(reply))?;
+        result.recv().map_err(|_| Error::NotConnected)
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        if self.unregister_all_regions().is_err() {
+            return std::mem::forget((self.keeper.take(), std::mem::take(&mut self.threads)));
+        }
+        let _ = self.send(Request::ShutDown);
+        self.shared.shutdown_waker.wake();
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+impl std::fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Client").field("regions", &self.get_regions()).finish_non_exhaustive()
+    }
+}

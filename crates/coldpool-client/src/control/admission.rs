@@ -1,0 +1,102 @@
+//! Adds a region once memory and spill space together cover all of it.
+
+use std::sync::mpsc::SyncSender;
+use std::time::{Duration, Instant};
+
+use coldpool_protocol::{ClientMessage, Refusal};
+
+use super::ControlThread;
+use super::escrow::spill_down_to;
+use crate::allowance::Footprint;
+use crate::error::Error;
+use crate::page_table::Region;
+use crate::shared::Shared;
+
+/// Longer than the service takes to reclaim memory from other clients or to give up.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub struct Admission {
+    region: Region,
+    reply: SyncSender<Result<(), Error>>,
+    deadline: Instant,
+    /// Why the first attempt could not be covered. The second one asks for memory instead of spill space.
+    cover_error: Option<Error>,
+}
+
+impl Admission {
+    pub fn get_deadline(&self) -> Instant {
+        self.deadline
+    }
+}
+
+impl ControlThread {
+    /// The API serializes registrations, so at most one is pending.
+    pub(super) fn begin_admission(
+        &mut self,
+        region: Region,
+        populated_bytes: usize,
+        reply: SyncSender<Result<(), Error>>,
+    ) {
+        let region_bytes = region.get_addresses().len();
+        self.escrow.pending_region =
+            Footprint { region_bytes, charged_bytes: populated_bytes, ..Footprint::default() };
+        self.admission = Some(Admission {
+            region,
+            reply,
+            deadline: Instant::now() + ADMISSION_TIMEOUT,
+            cover_error: None,
+        });
+        self.request_admission();
+    }
+
+    fn request_admission(&mut self) {
+        let needs = self.escrow.get_needs(&self.shared.pager.lock());
+        match self.get_established_connection() {
+            Some(connection) => connection.send(&ClientMessage::Admit { needs }),
+            None => self.finish_admission(Err(Error::NotConnected)),
+        }
+    }
+
+    pub(super) fn advance_admission(&mut self) {
+        if self.admission.as_ref().is_some_and(|admission| admission.deadline <= Instant::now()) {
+            self.finish_admission(Err(Error::NotConnected));
+        }
+    }
+
+    pub(super) fn handle_admitted(&mut self) {
+        let Some(admission) = &mut self.admission else { return };
+        let allowance_bytes = self.shared.pager.lock().allowance_bytes;
+        let Err(cause) = self.escrow.cover(&self.shared, allowance_bytes) else {
+            return self.finish_admission(Ok(()));
+        };
+        let error = Error::Uncovered { bytes: self.escrow.pending_region.region_bytes, cause };
+        match admission.cover_error.replace(error) {
+            None => self.request_admission(),
+            Some(error) => self.finish_admission(Err(error)),
+        }
+    }
+
+    pub(super) fn handle_admission_refusal(&mut self, refusal: Refusal) {
+        let cover_error = self.admission.as_mut().and_then(|admission| admission.cover_error.take());
+        self.finish_admission(Err(cover_error.unwrap_or(refusal.into())));
+    }
+
+    pub(super) fn finish_admission(&mut self, verdict: Result<(), Error>) {
+        let Some(Admission { region, reply, .. }) = self.admission.take() else { return };
+        let result = verdict.and_then(|()| add_region(&self.shared, region));
+        self.escrow.pending_region = Footprint::default();
+        self.escrow.release_spill_space(&self.shared);
+        self.send_report();
+        let _ = reply.send(result);
+    }
+}
+
+/// A region that is already populated beyond the allowance is spilled before the call returns.
+fn add_region(shared: &Shared, region: Region) -> Result<(), Error> {
+    let mut pager = shared.pager.lock();
+    pager.add_region(region)?;
+    let allowance_bytes = pager.allowance_bytes;
+    drop(pager);
+    spill_down_to(shared, allowance_bytes);
+    Ok(())
+}

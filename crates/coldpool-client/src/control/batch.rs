@@ -1,0 +1,182 @@
+//! One publication: stage pages, copy them into a sealed request, validate the answer, commit.
+
+use std::io::{self, Write};
+use std::os::fd::{OwnedFd, RawFd};
+use std::sync::Arc;
+
+use coldpool_linux::direct_io::DescriptorDirectory;
+use coldpool_linux::memfd::{SealedFile, create_memfd};
+use coldpool_linux::thread::Yielder;
+use coldpool_protocol::PageReference;
+use coldpool_segment::{PAGE_SIZE, PageReader, SegmentId, SegmentSource};
+
+use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, iterate_pages, split_aligned};
+use crate::page_state::{PageState, SegmentLocation, SegmentSlot, Ticket, Transition};
+use crate::pager::Pager;
+use crate::segment_table::ValidatedSegment;
+use crate::shared::Shared;
+
+/// Pages that are copied in one hold of the lock.
+const COPY_STEP_SIZE: usize = 32 * PAGE_SIZE;
+/// Pages that are freed in one hold of the lock.
+const COMMIT_STEP_SIZE: usize = 256 * PAGE_SIZE;
+
+#[derive(Debug, thiserror::Error)]
+pub enum PrepareError {
+    #[error("descriptor {0} does direct I/O on a file system that does not pin pages")]
+    UnpinnedDirectIo(RawFd),
+    #[error("cannot build a request: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// A held segment that a message names.
+pub type ResolvedSegment = Option<(SegmentSlot, Arc<ValidatedSegment>)>;
+
+/// Looks up the segments of a message. One that the client refused or has closed resolves to `None`.
+pub fn resolve_segments(shared: &Shared, ids: &[SegmentId]) -> Vec<ResolvedSegment> {
+    let segments = &shared.pager.lock().segments;
+    ids.iter()
+        .map(|id| segments.find_slot(*id).map(|slot| (slot, segments.get_segment(slot).clone())))
+        .collect()
+}
+
+/// Pages in the `Publishing` state. Page `n` of the request has ticket `first_ticket + n`.
+pub struct Batch {
+    first_ticket: u64,
+    addresses: Vec<usize>,
+    request: Option<SealedFile>,
+    /// Pages that left RAM as a fill pattern.
+    pub filled_count: usize,
+}
+
+/// Proof that a segment holds the bytes of a batch's page.
+#[derive(Clone, Copy)]
+pub struct ValidatedPage {
+    location: SegmentLocation,
+    checksum: u32,
+}
+
+impl Batch {
+    pub fn new(first_ticket: u64) -> Self {
+        Self { first_ticket, addresses: Vec::new(), request: None, filled_count: 0 }
+    }
+
+    pub fn get_page_count(&self) -> usize {
+        self.addresses.len()
+    }
+
+    /// Copies the staged pages of `parts`, each within one chunk, into a request, and returns a descriptor of it.
+    pub fn prepare(
+        &mut self,
+        shared: &Shared,
+        parts: &[Addresses],
+        descriptors: &mut DescriptorDirectory,
+    ) -> Result<OwnedFd, PrepareError> {
+        // Checked after staging: a transfer that began earlier has either ended or still has its descriptor.
+        if let Some(descriptor) = descriptors.find_unpinned_direct_io()? {
+            return Err(PrepareError::UnpinnedDirectIo(descriptor));
+        }
+        let mut file = create_memfd("coldpool-request")?;
+        let mut yielder = Yielder::default();
+        for step in parts.iter().flat_map(|part| split_aligned(part, COPY_STEP_SIZE)) {
+            shared.run_step(&mut yielder, |pager| self.copy_pages(pager, &step, &mut file))?;
+        }
+        let request = self.request.insert(SealedFile::seal(file)?);
+        Ok(request.get_file().try_clone()?.into())
+    }
+
+    fn copy_pages(&mut self, pager: &mut Pager, step: &Addresses, file: &mut impl Write) -> io::Result<()> {
+        if !pager.split_staged_chunk(step.start) {
+            let _ = pager.unstage_range(step);
+            return Ok(());
+        }
+        self.filled_count += pager.evict_filled_pages(step);
+        while let Some(run) = pager.table.find_run(step, |state| state == PageState::Staged) {
+            file.write_all(pager.get_staged_pages(&run).as_flattened())?;
+            for address in iterate_pages(&run) {
+                pager.apply(address, Transition::Publish(self.get_ticket(self.addresses.len())));
+                self.addresses.push(address);
+            }
+        }
+        Ok(())
+    }
+
+    /// Decodes every reference and compares it with the request, which is a sealed copy of the staged bytes.
+    /// Returns one result per page.
+    pub fn validate(
+        &mut self,
+        shared: &Shared,
+        segment_ids: &[SegmentId],
+        references: &[PageReference],
+    ) -> Vec<Option<ValidatedPage>> {
+        let mut results = vec![None; self.addresses.len()];
+        let Some(request) = self.request.take().filter(|_| references.len() == results.len()) else {
+            return results;
+        };
+        let segments = resolve_segments(shared, segment_ids);
+        // Decoding in segment order reads each block once.
+        let mut order: Vec<usize> = (0..references.len()).collect();
+        order.sort_unstable_by_key(|index| (references[*index].segment_index, references[*index].page));
+        let (mut reader, mut yielder, mut expected) =
+            (PageReader::default(), Yielder::default(), [0; PAGE_SIZE]);
+        for index in order {
+            yielder.yield_if_due();
+            let PageReference { segment_index, page } = references[index];
+            if let Some(Some((slot, segment))) = segments.get(usize::from(segment_index))
+                && request.get_file().read_bytes(index * PAGE_SIZE, &mut expected).is_ok()
+                && segment.read_page(&mut reader, page).is_ok_and(|decoded| *decoded == expected)
+            {
+                let checksum = shared.checksum_key.compute_checksum(&expected);
+                results[index] =
+                    Some(ValidatedPage { location: SegmentLocation { slot: *slot, page }, checksum });
+            }
+        }
+        results
+    }
+
+    /// Frees the validated pages that the guest has not touched since the copy, and returns their number.
+    /// Every other page of the batch that is still staged leaves the `Publishing` state.
+    pub fn commit(self, shared: &Shared, results: &[Option<ValidatedPage>]) -> usize {
+        let (mut yielder, mut index, mut committed_count) = (Yielder::default(), 0, 0);
+        for step in
+            self.addresses.chunk_by(|first, second| first / COMMIT_STEP_SIZE == second / COMMIT_STEP_SIZE)
+        {
+            shared.run_step(&mut yielder, |pager| {
+                for &address in step {
+                    let ticket = self.get_ticket(index);
+                    match results.get(index).copied().flatten() {
+                        Some(ValidatedPage { location, checksum }) => {
+                            committed_count += usize::from(
+                                pager.apply(address, Transition::Commit { ticket, location, checksum }),
+                            );
+                        }
+                        None => drop(pager.apply(address, Transition::Abort(ticket))),
+                    }
+                    index += 1;
+                }
+                free_step(pager, step);
+            });
+        }
+        committed_count
+    }
+
+    fn get_ticket(&self, index: usize) -> Ticket {
+        Ticket(self.first_ticket + index as u64)
+    }
+}
+
+/// Frees the staging behind `addresses`, which are ascending and may belong to adjacent regions.
+fn free_step(pager: &mut Pager, addresses: &[usize]) {
+    const { assert!(CHUNK_SIZE.is_multiple_of(COMMIT_STEP_SIZE)) };
+    let get_region_start = |pager: &Pager, address: &usize| {
+        pager.table.get_region(*address).map(|region| region.get_addresses().start)
+    };
+    let mut remaining = addresses;
+    while let [first, ..] = remaining {
+        let region_start = get_region_start(pager, first);
+        let count =
+            remaining.iter().take_while(|address| get_region_start(pager, address) == region_start).count();
+        pager.free_unused_staging(&(*first..get_page_range(remaining[count - 1]).end));
+        remaining = &remaining[count..];
+    }
+}

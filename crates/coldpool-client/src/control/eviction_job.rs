@@ -1,0 +1,110 @@
+//! A queue of address ranges to evict. A storm waits here, as page numbers rather than copies.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::SyncSender;
+use std::time::Instant;
+
+use coldpool_linux::thread::Yielder;
+use coldpool_segment::PAGE_SIZE;
+
+use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned};
+use crate::page_state::PageState;
+use crate::pager::Pager;
+use crate::shared::Shared;
+
+pub enum JobOrigin {
+    /// `evict_range`, which waits for the number of evicted pages.
+    Caller { deadline: Option<Instant>, reply: SyncSender<usize> },
+    /// The operator's `evict` command.
+    Operator,
+    /// The idle tracker. Only pages that are already staged are cold.
+    IdleTracker,
+}
+
+pub struct EvictionJob {
+    pub origin: JobOrigin,
+    /// Each range lies in one region.
+    ranges: VecDeque<Addresses>,
+    pub evicted_count: usize,
+    /// False while pages are retried whose references did not match.
+    pub may_deduplicate: bool,
+}
+
+impl EvictionJob {
+    pub fn new(origin: JobOrigin, ranges: Vec<Addresses>) -> Self {
+        Self { origin, ranges: ranges.into(), evicted_count: 0, may_deduplicate: true }
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        match self.origin {
+            JobOrigin::Caller { deadline, .. } => deadline,
+            _ => None,
+        }
+    }
+
+    /// Drops leading chunks without a candidate page, and returns an upper bound of the pages that remain.
+    pub fn skip_to_candidates(&mut self, shared: &Shared) -> usize {
+        let mut yielder = Yielder::default();
+        while let Some(part) = self.pop_part() {
+            if shared.run_step(&mut yielder, |pager| self.list_candidates(pager, &part).next().is_some()) {
+                self.ranges.push_front(part);
+                break;
+            }
+        }
+        self.ranges.iter().map(|range| range.len() / PAGE_SIZE).sum()
+    }
+
+    /// Stages up to `page_count` pages from the front of the queue, and returns their ranges, each within one chunk.
+    pub fn stage_pages(&mut self, shared: &Shared, mut page_count: usize) -> Vec<Addresses> {
+        let (mut parts, mut yielder) = (Vec::new(), Yielder::default());
+        while page_count > 0
+            && let Some(mut part) = self.pop_part()
+        {
+            shared.run_step(&mut yielder, |pager| {
+                let excess_start = self.list_candidates(pager, &part).nth(page_count);
+                if let Some(end) = excess_start {
+                    // Ending the batch at the chunk's start lets the next one move a huge page whole.
+                    let end = if parts.is_empty() { end } else { part.start };
+                    self.ranges.push_front(end..part.end);
+                    part.end = end;
+                }
+                let candidate_count = self.list_candidates(pager, &part).count();
+                page_count = if excess_start.is_some() { 0 } else { page_count - candidate_count };
+                if candidate_count > 0 {
+                    if !matches!(self.origin, JobOrigin::IdleTracker) {
+                        pager.stage_range(&part);
+                    }
+                    parts.push(part);
+                }
+            });
+        }
+        parts
+    }
+
+    /// Puts `parts` back at the front of the queue.
+    pub fn requeue(&mut self, parts: Vec<Addresses>) {
+        parts.into_iter().rev().for_each(|part| self.ranges.push_front(part));
+    }
+
+    fn pop_part(&mut self) -> Option<Addresses> {
+        let range = self.ranges.pop_front()?;
+        let part = split_aligned(&range, CHUNK_SIZE).next()?;
+        if part.end < range.end {
+            self.ranges.push_front(part.end..range.end);
+        }
+        Some(part)
+    }
+
+    fn list_candidates<'a>(
+        &self,
+        pager: &'a Pager,
+        part: &Addresses,
+    ) -> impl Iterator<Item = usize> + use<'a> {
+        let takes_resident = !matches!(self.origin, JobOrigin::IdleTracker);
+        let region = pager.table.get_region(part.start).filter(|region| region.restore_count == 0);
+        let states = region.map(|region| region.iterate_states(part)).into_iter().flatten();
+        states
+            .filter(move |(_, state)| *state == PageState::Staged || takes_resident && state.can_stage())
+            .map(|(address, _)| address)
+    }
+}

@@ -1,0 +1,168 @@
+//! Carries out the idle policy: visits every chunk once per tick and collects the cold ones.
+
+use std::time::{Duration, Instant};
+
+use coldpool_linux::mapping::collapse_huge_pages;
+use coldpool_linux::thread::Yielder;
+use coldpool_segment::PAGE_SIZE;
+
+use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned};
+use crate::idle_policy::{ChunkProbe, ChunkView, FaultBudget, ProbeAction};
+use crate::page_state::PageState;
+use crate::page_table::Region;
+use crate::pager::Pager;
+use crate::shared::Shared;
+
+pub struct IdleTracker {
+    threshold: Duration,
+    last_tick: Instant,
+    budget: FaultBudget,
+    /// Index of the chunk that gets the next fine probe first, so that every chunk has its turn.
+    first_chunk_index: usize,
+}
+
+/// The cold chunks found in one tick.
+#[derive(Default)]
+struct ColdChunks {
+    chunks: Vec<Addresses>,
+    page_count: usize,
+    has_overdue_chunk: bool,
+}
+
+impl IdleTracker {
+    /// Spreads the first probes over half a threshold.
+    pub fn start(shared: &Shared, threshold: Duration) -> Self {
+        let now = Instant::now();
+        let chunks = list_chunks(shared);
+        for (index, chunk) in chunks.iter().enumerate() {
+            reset_chunk(shared, chunk, now + threshold.mul_f64(index as f64 / (2 * chunks.len()) as f64));
+        }
+        Self { threshold, last_tick: now, budget: FaultBudget::default(), first_chunk_index: 0 }
+    }
+
+    /// Returns every probed page to the guest.
+    pub fn stop(self, shared: &Shared) {
+        list_chunks(shared).iter().for_each(|chunk| reset_chunk(shared, chunk, self.last_tick));
+        shared.pager.lock().counters.observed_cold_bytes = 0;
+    }
+
+    pub fn get_threshold(&self) -> Duration {
+        self.threshold
+    }
+
+    pub fn get_next_tick(&self) -> Instant {
+        self.last_tick + (self.threshold / 16).clamp(Duration::from_millis(5), Duration::from_secs(1))
+    }
+
+    /// Advances every probe. With `can_publish`, earlier results have been handled, and the function
+    /// returns cold chunks once they fill a batch or have waited long enough.
+    pub fn tick(&mut self, shared: &Shared, can_publish: bool, is_observing: bool) -> Vec<Addresses> {
+        let now = Instant::now();
+        self.budget.refill(now - std::mem::replace(&mut self.last_tick, now));
+        let chunks = list_chunks(shared);
+        let mut cold = ColdChunks::default();
+        let mut yielder = Yielder::default();
+        let first_index = self.first_chunk_index;
+        for index in (0..chunks.len()).map(|offset| (first_index + offset) % chunks.len()) {
+            let chunk = &chunks[index];
+            match shared
+                .run_step(&mut yielder, |pager| self.advance_chunk(pager, chunk, can_publish, &mut cold))
+            {
+                Some(ProbeAction::UnstageAndCollapse) => drop(collapse_huge_pages(chunk.clone())),
+                Some(ProbeAction::StageAndSplit) => self.first_chunk_index = index + 1,
+                _ => {}
+            }
+        }
+        let mut pager = shared.pager.lock();
+        pager.counters.observed_cold_bytes = if is_observing { cold.page_count * PAGE_SIZE } else { 0 };
+        if is_observing {
+            pager.mark_changed();
+        }
+        let fills_batch = cold.page_count * PAGE_SIZE >= pager.get_footprint().get_buffer_limit();
+        if !can_publish || !(fills_batch || cold.has_overdue_chunk) {
+            return Vec::new();
+        }
+        for addresses in &cold.chunks {
+            if let Some(region) = pager.table.get_region_mut(addresses.start) {
+                let chunk = region.get_chunk_mut(addresses.start);
+                chunk.probe.mark_queued(now, chunk.counts.staged);
+            }
+        }
+        cold.chunks.sort_unstable_by_key(|addresses| addresses.start);
+        cold.chunks
+    }
+
+    fn advance_chunk(
+        &mut self,
+        pager: &mut Pager,
+        addresses: &Addresses,
+        can_publish: bool,
+        cold: &mut ColdChunks,
+    ) -> Option<ProbeAction> {
+        // The time is read under the lock, so that a probe never seems older than it is.
+        let now = Instant::now();
+        let region =
+            pager.table.get_region_mut(addresses.start).filter(|region| region.restore_count == 0)?;
+        let mut probe = region.get_chunk(addresses.start).probe.clone();
+        if can_publish && probe.is_queued() {
+            probe.finish_publication(now, self.threshold);
+        }
+        let action = probe.advance(now, self.threshold, &RegionChunk { region, addresses }, &mut self.budget);
+        let chunk = region.get_chunk_mut(addresses.start);
+        if let Some(cold_time) = probe.get_cold_time() {
+            cold.chunks.push(addresses.clone());
+            cold.page_count += chunk.counts.staged;
+            cold.has_overdue_chunk |= now >= cold_time + self.threshold / 4;
+        }
+        chunk.probe = probe;
+        match action? {
+            ProbeAction::Stage => pager.stage_range(addresses),
+            ProbeAction::StageAndSplit => {
+                pager.stage_range(addresses);
+                pager.split_staged_chunk(addresses.start);
+            }
+            ProbeAction::Unstage | ProbeAction::UnstageAndCollapse => drop(pager.unstage_range(addresses)),
+        }
+        action
+    }
+}
+
+pub fn list_chunks(shared: &Shared) -> Vec<Addresses> {
+    let regions = shared.pager.lock().table.get_region_ranges();
+    regions.iter().flat_map(|region| split_aligned(region, CHUNK_SIZE)).collect()
+}
+
+fn reset_chunk(shared: &Shared, addresses: &Addresses, start_time: Instant) {
+    let mut pager = shared.pager.lock();
+    let _ = pager.unstage_range(addresses);
+    if let Some(region) = pager.table.get_region_mut(addresses.start) {
+        region.get_chunk_mut(addresses.start).probe = ChunkProbe::new(start_time);
+    }
+    shared.unlock(pager);
+}
+
+struct RegionChunk<'a> {
+    region: &'a Region,
+    addresses: &'a Addresses,
+}
+
+impl ChunkView for RegionChunk<'_> {
+    fn get_resident_count(&self) -> usize {
+        let counts = &self.region.get_chunk(self.addresses.start).counts;
+        counts.charged - counts.staged - counts.discarding
+    }
+
+    fn get_staged_count(&self) -> usize {
+        self.region.get_chunk(self.addresses.start).counts.staged
+    }
+
+    fn count_resident_runs(&self) -> usize {
+        let find_run =
+            |start: usize| self.region.find_run(&(start..self.addresses.end), PageState::can_stage);
+        std::iter::successors(find_run(self.addresses.start), |run| find_run(run.end)).count()
+    }
+
+    fn is_huge(&self) -> bool {
+        self.region.memory.is_huge(self.addresses.start)
+    }
+}

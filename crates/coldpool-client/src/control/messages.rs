@@ -1,0 +1,172 @@
+//! Dispatches the service's messages. The service is not trusted with the content of pages.
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
+use coldpool_linux::thread::spawn_critical_thread;
+use coldpool_protocol::{ClientMessage, MAX_HELD_SEGMENTS, Received, ServiceMessage, VmCommand};
+use coldpool_segment::SegmentId;
+
+use super::eviction_job::{EvictionJob, JobOrigin};
+use super::session::Membership;
+use super::{ControlThread, Request, batch, relocation};
+use crate::error::print_error;
+use crate::restorer::restore_range;
+use crate::segment_table::ValidatedSegment;
+
+/// Messages per turn of the event loop, so that requests and timers are not starved.
+const MAX_MESSAGES_PER_TURN: usize = 8;
+
+impl ControlThread {
+    pub(super) fn receive_messages(&mut self, buffer: &mut [u8]) {
+        for _ in 0..MAX_MESSAGES_PER_TURN {
+            match self.connection.as_ref().map(|connection| connection.channel.receive(buffer)) {
+                Some(Ok(Some(received))) => self.handle_message(received),
+                Some(Err(_)) => self.close_connection(),
+                None | Some(Ok(None)) => break,
+            }
+        }
+    }
+
+    fn handle_message(&mut self, Received { message, descriptors, .. }: Received<ServiceMessage>) {
+        let shared = Arc::clone(&self.shared);
+        let Some(connection) = self.connection.as_mut().filter(|connection| connection.is_established) else {
+            return self.handle_first_message(message, descriptors);
+        };
+        match message {
+            ServiceMessage::Welcome { .. } => self.close_connection(),
+            ServiceMessage::Refused(refusal) => self.publisher.handle_refusal(&shared, refusal.reason),
+            ServiceMessage::SetEvictionMode(mode) => self.eviction_mode = mode,
+            ServiceMessage::Grant { bytes } => {
+                let mut pager = shared.pager.lock();
+                pager.allowance_bytes = pager.allowance_bytes.saturating_add(bytes).min(usize::MAX / 2);
+                pager.reset_pressure_threshold();
+                pager.mark_changed();
+            }
+            ServiceMessage::Reclaim { bytes, may_spill } => {
+                self.escrow.reclaim(&shared, bytes, may_spill);
+                self.reporter.answers_reclaim = true;
+                self.send_report();
+            }
+            ServiceMessage::Admitted => self.handle_admitted(),
+            ServiceMessage::AdmissionRefused(refusal) => self.handle_admission_refusal(refusal),
+            ServiceMessage::Credit { page_count, needs_pledge } => {
+                self.publisher.handle_credit(&shared, connection, &mut self.escrow, page_count, needs_pledge);
+            }
+            ServiceMessage::Segments => {
+                connection.is_receiving_delivery = true;
+                descriptors.into_iter().for_each(|descriptor| self.accept_segment(descriptor));
+            }
+            ServiceMessage::Published { segments, references } => {
+                connection.is_receiving_delivery = false;
+                self.release_missing_segments(&segments);
+                if let Some(connection) = &mut self.connection {
+                    self.publisher.handle_published(&shared, connection, &segments, &references);
+                }
+                self.release_segments();
+            }
+            ServiceMessage::FetchSegments { segments } => {
+                let held_segments = batch::resolve_segments(&shared, &segments).into_iter().flatten();
+                let files =
+                    held_segments.filter_map(|(_, segment)| segment.get_file().get_file().try_clone().ok());
+                connection.send_with_descriptors(
+                    &ClientMessage::Segments,
+                    files.map(OwnedFd::from).take(MAX_PACKET_DESCRIPTORS).collect(),
+                );
+            }
+            ServiceMessage::Survey { round, mut segments } => {
+                segments.truncate(MAX_HELD_SEGMENTS);
+                for (segment, bitmap) in
+                    segments.iter().zip(relocation::collect_live_pages(&shared, &segments))
+                {
+                    connection.send(&ClientMessage::LivePages { round, segment: *segment, bitmap });
+                }
+            }
+            ServiceMessage::Relocate { source, segments, moves } => {
+                connection.is_receiving_delivery = true;
+                self.release_missing_segments(&segments);
+                relocation::relocate_pages(&shared, source, &segments, moves);
+            }
+            ServiceMessage::EndRelocation { round } => {
+                connection.is_receiving_delivery = false;
+                self.send_report();
+                self.send(&ClientMessage::RelocationFinished { round });
+            }
+            ServiceMessage::Command(command) => self.handle_command(command),
+        }
+    }
+
+    fn handle_first_message(&mut self, message: ServiceMessage, descriptors: Vec<OwnedFd>) {
+        let mut descriptors = descriptors.into_iter();
+        match (message, descriptors.next()) {
+            (
+                ServiceMessage::Welcome { client_id, domain_id, spill_floor_bytes, is_spill_thin },
+                Some(record),
+            ) if self
+                .session
+                .membership
+                .as_ref()
+                .is_none_or(|membership| membership.domain_id == domain_id) =>
+            {
+                if let Some((file, floor_bytes)) = descriptors.next().zip(spill_floor_bytes)
+                    && let Err(error) =
+                        self.escrow.set_spill_file(&self.shared, file.into(), floor_bytes, is_spill_thin)
+                {
+                    print_error(format_args!("cannot use the spill file: {error}"));
+                }
+                self.establish_connection(Membership { client_id, domain_id, _ledger_record: record });
+            }
+            (ServiceMessage::Refused(refusal), _) => self.handle_connection_refusal(&refusal),
+            _ => self.close_connection(),
+        }
+    }
+
+    pub(super) fn send(&mut self, message: &ClientMessage) {
+        if let Some(connection) = &mut self.connection {
+            connection.send(message);
+        }
+    }
+
+    fn accept_segment(&mut self, descriptor: OwnedFd) {
+        let Some(membership) = &self.session.membership else { return };
+        match ValidatedSegment::validate(descriptor, membership.domain_id) {
+            Ok(segment) => self.shared.pager.lock().segments.insert(segment),
+            Err(error) => print_error(format_args!("refused a segment: {error}")),
+        }
+    }
+
+    /// Tells the service of segments that it believes delivered, but that were refused or lost in transit.
+    fn release_missing_segments(&mut self, ids: &[SegmentId]) {
+        let resolved = batch::resolve_segments(&self.shared, ids);
+        let segments: Vec<_> =
+            ids.iter().zip(resolved).filter(|(_, segment)| segment.is_none()).map(|(id, _)| *id).collect();
+        if !segments.is_empty() {
+            self.send(&ClientMessage::Release { segments });
+        }
+    }
+
+    fn handle_command(&mut self, command: VmCommand) {
+        self.is_drained = command == VmCommand::Restore;
+        let regions = self.shared.pager.lock().table.get_region_ranges();
+        match command {
+            VmCommand::Evict => self.publisher.add_job(EvictionJob::new(JobOrigin::Operator, regions)),
+            VmCommand::Resume => self.finish_command(),
+            VmCommand::Restore => {
+                self.publisher.end_jobs(&self.shared, |_| true);
+                // A restore may wait for a grant, which only this thread can receive.
+                let (shared, requests) = (Arc::clone(&self.shared), self.request_sender.clone());
+                let spawned = spawn_critical_thread("coldpool-drain", move || {
+                    if let Err(error) = regions.iter().try_for_each(|region| restore_range(&shared, region)) {
+                        print_error(format_args!("the restore command failed: {error}"));
+                    }
+                    let _ = requests.send(Request::FinishRestore);
+                    shared.control_waker.wake();
+                });
+                if spawned.is_err() {
+                    self.finish_command();
+                }
+            }
+        }
+    }
+}

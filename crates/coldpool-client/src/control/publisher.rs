@@ -1,0 +1,294 @@
+//! The client's side of publication: one credit and one batch at a time, for the job at the front.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use coldpool_linux::direct_io::DescriptorDirectory;
+use coldpool_protocol::{ClientMessage, MAX_BATCH_PAGES, PageReference, RefusalReason};
+use coldpool_segment::{PAGE_SIZE, SegmentId, get_max_segment_size};
+
+use super::batch::Batch;
+use super::connection::Connection;
+use super::escrow::Escrow;
+use super::eviction_job::{EvictionJob, JobOrigin};
+use crate::addresses::Addresses;
+use crate::allowance::EMERGENCY_MARGIN;
+use crate::shared::Shared;
+
+/// How long pages stay staged for a service that does not answer.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// A refusal for lack of memory or descriptors may end with the next compaction round, so a job retries
+/// this often, at this interval, before it gives up.
+const MAX_RETRY_COUNT: usize = 8;
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+enum Exchange {
+    Idle,
+    AwaitingCredit,
+    /// The request's memory stays charged until the answer, even if `batch` was aborted: it lives on in
+    /// the socket's queue.
+    AwaitingAnswer {
+        batch: Option<SentBatch>,
+        request_bytes: usize,
+    },
+}
+
+struct SentBatch {
+    batch: Batch,
+    parts: Vec<Addresses>,
+    deadline: Instant,
+}
+
+pub struct Publisher {
+    jobs: VecDeque<EvictionJob>,
+    finished_jobs: Vec<EvictionJob>,
+    exchange: Exchange,
+    next_ticket: u64,
+    retry_count: usize,
+    retry_time: Option<Instant>,
+    descriptors: DescriptorDirectory,
+    /// Why the last batch could not be prepared.
+    pub obstacle: Option<String>,
+}
+
+impl Publisher {
+    pub fn new(descriptors: DescriptorDirectory) -> Self {
+        Self {
+            jobs: VecDeque::new(),
+            finished_jobs: Vec::new(),
+            exchange: Exchange::Idle,
+            next_ticket: 0,
+            retry_count: 0,
+            retry_time: None,
+            descriptors,
+            obstacle: None,
+        }
+    }
+
+    pub fn add_job(&mut self, job: EvictionJob) {
+        self.jobs.push_back(job);
+    }
+
+    pub fn has_idle_job(&self) -> bool {
+        self.jobs.iter().any(|job| matches!(job.origin, JobOrigin::IdleTracker))
+    }
+
+    /// Whether the service may be about to refer to a segment that has no reference now.
+    pub fn is_awaiting_answer(&self) -> bool {
+        matches!(self.exchange, Exchange::AwaitingAnswer { batch: Some(_), .. })
+    }
+
+    pub fn take_finished_jobs(&mut self) -> Vec<EvictionJob> {
+        std::mem::take(&mut self.finished_jobs)
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        let answer_deadline = match &self.exchange {
+            Exchange::AwaitingAnswer { batch: Some(sent), .. } => Some(sent.deadline),
+            _ => None,
+        };
+        self.jobs
+            .iter()
+            .filter_map(EvictionJob::get_deadline)
+            .chain(answer_deadline)
+            .chain(self.retry_time)
+            .min()
+    }
+
+    /// Ends the jobs that satisfy `should_end`, with the pages that they have evicted so far.
+    pub fn end_jobs(&mut self, shared: &Shared, should_end: impl Fn(&EvictionJob) -> bool) {
+        if self.jobs.front().is_some_and(&should_end) {
+            self.abort_batch(shared);
+        }
+        let (ended, remaining): (VecDeque<_>, _) = self.jobs.drain(..).partition(should_end);
+        self.jobs = remaining;
+        self.finished_jobs.extend(ended);
+    }
+
+    /// Handles timeouts, and asks for a credit if a job has pages left.
+    pub fn advance(&mut self, shared: &Shared, connection: Option<&mut Connection>) {
+        let now = Instant::now();
+        self.retry_time.take_if(|time| *time <= now);
+        self.end_jobs(shared, |job| job.get_deadline().is_some_and(|deadline| deadline <= now));
+        if matches!(&self.exchange, Exchange::AwaitingAnswer { batch: Some(sent), .. } if sent.deadline <= now)
+        {
+            self.abort_batch(shared);
+        }
+        while !self.is_awaiting_answer()
+            && let Some(job) = self.jobs.front_mut()
+        {
+            let page_count = job.skip_to_candidates(shared).min(MAX_BATCH_PAGES);
+            if page_count == 0 {
+                self.finish_front_job();
+                continue;
+            }
+            if let (Exchange::Idle, None, Some(connection)) = (&self.exchange, self.retry_time, connection) {
+                let buffer_limit = shared.pager.lock().get_footprint().get_buffer_limit();
+                connection.send(&ClientMessage::RequestCredit {
+                    page_count: page_count.min(buffer_limit / PAGE_SIZE),
+                });
+                self.exchange = Exchange::AwaitingCredit;
+            }
+            break;
+        }
+    }
+
+    pub fn handle_credit(
+        &mut self,
+        shared: &Shared,
+        connection: &mut Connection,
+        escrow: &mut Escrow,
+        credit_pages: usize,
+        needs_pledge: bool,
+    ) {
+        if !matches!(self.exchange, Exchange::AwaitingCredit) {
+            return;
+        }
+        self.exchange = Exchange::Idle;
+        let page_count = reserve_request_pages(shared, credit_pages, needs_pledge);
+        let request_bytes = page_count * PAGE_SIZE;
+        if page_count == 0 {
+            self.retry_later();
+        } else if let Some((sent, request, may_deduplicate)) = self.prepare_batch(shared, page_count) {
+            let segment_bytes = get_max_segment_size(sent.batch.get_page_count());
+            let pledged_bytes = if needs_pledge { escrow.pledge(shared, segment_bytes) } else { 0 };
+            connection.send_with_descriptors(
+                &ClientMessage::Publish { pledged_bytes, may_deduplicate },
+                vec![request],
+            );
+            self.exchange = Exchange::AwaitingAnswer { batch: Some(sent), request_bytes };
+            return;
+        }
+        shared.pager.lock().release_buffer(request_bytes);
+        connection.send(&ClientMessage::ReturnCredit);
+    }
+
+    /// Returns the front job's next batch with its request, unless no page needs a segment.
+    fn prepare_batch(
+        &mut self,
+        shared: &Shared,
+        page_count: usize,
+    ) -> Option<(SentBatch, std::os::fd::OwnedFd, bool)> {
+        let job = self.jobs.front_mut()?;
+        let parts = job.stage_pages(shared, page_count);
+        let mut batch = Batch::new(self.next_ticket);
+        let result = batch.prepare(shared, &parts, &mut self.descriptors);
+        self.next_ticket += batch.get_page_count() as u64;
+        job.evicted_count += batch.filled_count;
+        self.obstacle = result.as_ref().err().map(ToString::to_string);
+        match result {
+            Ok(request) if batch.get_page_count() > 0 => {
+                let sent = SentBatch { batch, parts, deadline: Instant::now() + ANSWER_TIMEOUT };
+                return Some((sent, request, job.may_deduplicate));
+            }
+            Ok(_) => {}
+            Err(_) => {
+                batch.commit(shared, &[]);
+                unstage_parts(shared, &parts);
+                self.finish_front_job();
+            }
+        }
+        None
+    }
+
+    pub fn handle_published(
+        &mut self,
+        shared: &Shared,
+        connection: &mut Connection,
+        segments: &[SegmentId],
+        references: &[PageReference],
+    ) {
+        let Exchange::AwaitingAnswer { batch, .. } = &mut self.exchange else { return };
+        if let (Some(SentBatch { mut batch, parts, .. }), Some(job)) = (batch.take(), self.jobs.front_mut()) {
+            let results = batch.validate(shared, segments, references);
+            job.evicted_count += batch.commit(shared, &results);
+            self.retry_count = 0;
+            if results.iter().all(Option::is_some) {
+                job.may_deduplicate = true;
+            } else if std::mem::take(&mut job.may_deduplicate) {
+                shared.pager.lock().counters.rejected_delivery_count += 1;
+                job.requeue(parts);
+            } else {
+                // The service cannot even store the client's own bytes.
+                shared.pager.lock().counters.rejected_delivery_count += 1;
+                unstage_parts(shared, &parts);
+                self.finish_front_job();
+            }
+        }
+        self.end_exchange(shared);
+        connection.send(&ClientMessage::ReturnCredit);
+    }
+
+    pub fn handle_refusal(&mut self, shared: &Shared, reason: RefusalReason) {
+        self.end_exchange(shared);
+        match reason {
+            RefusalReason::Budget | RefusalReason::Quota | RefusalReason::Descriptors => self.retry_later(),
+            _ => self.finish_front_job(),
+        }
+    }
+
+    /// Aborts the batch, if any, and uncharges its request. Call it when the service can no longer hold the request.
+    pub fn end_exchange(&mut self, shared: &Shared) {
+        self.abort_batch(shared);
+        if let Exchange::AwaitingAnswer { request_bytes, .. } =
+            std::mem::replace(&mut self.exchange, Exchange::Idle)
+        {
+            shared.pager.lock().release_buffer(request_bytes);
+        }
+    }
+
+    /// Returns the batch's pages to the front job. Pages found cold stay staged, since that is their proof.
+    fn abort_batch(&mut self, shared: &Shared) {
+        if let Exchange::AwaitingAnswer { batch, .. } = &mut self.exchange
+            && let (Some(SentBatch { batch, parts, .. }), Some(job)) = (batch.take(), self.jobs.front_mut())
+        {
+            batch.commit(shared, &[]);
+            if !matches!(job.origin, JobOrigin::IdleTracker) {
+                unstage_parts(shared, &parts);
+            }
+            job.requeue(parts);
+        }
+    }
+
+    fn retry_later(&mut self) {
+        self.retry_count += 1;
+        if self.retry_count > MAX_RETRY_COUNT {
+            self.finish_front_job();
+        } else {
+            self.retry_time = Some(Instant::now() + RETRY_INTERVAL);
+        }
+    }
+
+    fn finish_front_job(&mut self) {
+        self.retry_count = 0;
+        self.finished_jobs.extend(self.jobs.pop_front());
+    }
+}
+
+/// Charges a request of up to `credit_pages` pages to the allowance, and returns its page count.
+///
+/// Request and pledge come out of the client's own allowance, so a paused client ties up no shared
+/// memory. Half of the emergency margin is enough to start; each commit then makes room for a larger batch.
+fn reserve_request_pages(shared: &Shared, credit_pages: usize, needs_pledge: bool) -> usize {
+    let mut pager = shared.pager.lock();
+    let mut page_count = credit_pages.min(pager.get_buffer_room(EMERGENCY_MARGIN / 2) / PAGE_SIZE);
+    if needs_pledge {
+        let free_bytes = (pager.allowance_bytes + EMERGENCY_MARGIN / 2)
+            .saturating_sub(pager.get_footprint().get_used_bytes());
+        page_count =
+            page_count.min(free_bytes.saturating_sub(get_max_segment_size(0)) / (2 * PAGE_SIZE + 32));
+    }
+    if page_count < credit_pages {
+        pager.signal_pressure();
+    }
+    pager.charge_buffer(page_count * PAGE_SIZE);
+    page_count
+}
+
+fn unstage_parts(shared: &Shared, parts: &[Addresses]) {
+    for part in parts {
+        let mut pager = shared.pager.lock();
+        let _ = pager.unstage_range(part);
+        shared.unlock(pager);
+    }
+}

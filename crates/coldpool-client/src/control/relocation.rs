@@ -1,0 +1,89 @@
+//! The client's side of compaction: reports live references and switches them to new segments.
+
+use coldpool_linux::thread::Yielder;
+use coldpool_protocol::PageReference;
+use coldpool_segment::{PageIndex, PageReader, SegmentId};
+
+use super::batch::resolve_segments;
+use crate::addresses::{CHUNK_SIZE, iterate_pages, split_aligned};
+use crate::page_state::{PageState, SegmentLocation, Transition};
+use crate::pager::Pager;
+use crate::shared::Shared;
+
+/// Address range that is scanned in one hold of the lock.
+const SCAN_STEP_SIZE: usize = 8 * CHUNK_SIZE;
+
+/// Returns, for each of `ids`, the bitmap of its referenced pages.
+pub fn collect_live_pages(shared: &Shared, ids: &[SegmentId]) -> Vec<Vec<u8>> {
+    let mut bitmap_indexes = [None; 256];
+    for (index, segment) in resolve_segments(shared, ids).into_iter().enumerate() {
+        if let Some((slot, _)) = segment {
+            bitmap_indexes[usize::from(slot.0)] = Some(index);
+        }
+    }
+    let mut bitmaps = vec![Vec::new(); ids.len()];
+    visit_evicted_pages(shared, |_, _, location| {
+        if let Some(index) = bitmap_indexes[usize::from(location.slot.0)] {
+            let (bitmap, page) = (&mut bitmaps[index], location.page.to_usize());
+            bitmap.resize(bitmap.len().max(page / 8 + 1), 0);
+            bitmap[page / 8] |= 1 << (page % 8);
+        }
+    });
+    bitmaps
+}
+
+/// Applies each move whose two locations decode to the same bytes. Other references stay as they are.
+pub fn relocate_pages(
+    shared: &Shared,
+    source_id: SegmentId,
+    target_ids: &[SegmentId],
+    mut moves: Vec<(PageIndex, PageReference)>,
+) {
+    let Some(Some((source_slot, source))) = resolve_segments(shared, &[source_id]).pop() else { return };
+    let targets = resolve_segments(shared, target_ids);
+    let (mut source_reader, mut target_reader) = (PageReader::default(), PageReader::default());
+    let mut yielder = Yielder::default();
+    let move_count = moves.len();
+    // The target's blocks are the larger ones, so they are read in order.
+    moves.sort_unstable_by_key(|(_, reference)| (reference.segment_index, reference.page));
+    let validate_move = |(source_page, reference): (PageIndex, PageReference)| {
+        yielder.yield_if_due();
+        let (slot, target) = targets.get(usize::from(reference.segment_index))?.as_ref()?;
+        let expected = source.read_page(&mut source_reader, source_page).ok()?;
+        let is_equal = target.read_page(&mut target_reader, reference.page).ok()? == expected;
+        is_equal.then_some((source_page, SegmentLocation { slot: *slot, page: reference.page }))
+    };
+    let mut validated_moves: Vec<_> = moves.into_iter().filter_map(validate_move).collect();
+    validated_moves.sort_unstable();
+    shared.pager.lock().counters.rejected_delivery_count += u64::from(validated_moves.len() < move_count);
+    visit_evicted_pages(shared, |pager, address, from| {
+        if from.slot == source_slot
+            && let Ok(index) = validated_moves.binary_search_by_key(&from.page, |(page, _)| *page)
+        {
+            pager.apply(address, Transition::Relocate { from, to: validated_moves[index].1 });
+        }
+    });
+}
+
+fn visit_evicted_pages(shared: &Shared, mut visit: impl FnMut(&mut Pager, usize, SegmentLocation)) {
+    let regions = shared.pager.lock().table.get_region_ranges();
+    let mut yielder = Yielder::default();
+    for step in regions.iter().flat_map(|region| split_aligned(region, SCAN_STEP_SIZE)) {
+        shared.run_step(&mut yielder, |pager| {
+            for chunk in split_aligned(&step, CHUNK_SIZE) {
+                if pager
+                    .table
+                    .get_region(chunk.start)
+                    .is_none_or(|region| region.get_chunk(chunk.start).counts.evicted == 0)
+                {
+                    continue;
+                }
+                for address in iterate_pages(&chunk) {
+                    if let Some(PageState::Evicted { location, .. }) = pager.table.get_state(address) {
+                        visit(pager, address, location);
+                    }
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,101 @@
+//! Errors of the client's public operations.
+
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use coldpool_linux::memory_map::UnsupportedMapping;
+use coldpool_linux::userfaultfd::OpenError;
+use coldpool_protocol::{Refusal, RefusalReason};
+use rustix::io::Errno;
+
+use crate::{MAX_REGION_BYTES, MAX_REGIONS};
+
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    #[error(transparent)]
+    Userfaultfd(#[from] OpenError),
+    #[error("the host's page size is {0} bytes; 4096 is required")]
+    PageSize(usize),
+    #[error("cannot connect to {}: {cause}", path.display())]
+    Connect { path: PathBuf, cause: io::Error },
+    #[error("the service is down or does not answer")]
+    NotConnected,
+    #[error("the service refused: {0}")]
+    Refused(#[from] Refusal),
+    #[error("range {0:#x?} is empty or not aligned to 4096 bytes")]
+    Unaligned(Range<usize>),
+    #[error("range {addresses:#x?} cannot be pooled: {cause}")]
+    Unsupported { addresses: Range<usize>, cause: UnsupportedMapping },
+    #[error("range {0:#x?} overlaps a registered region")]
+    Overlap(Range<usize>),
+    #[error("range {0:#x?} is not within registered regions")]
+    NotRegistered(Range<usize>),
+    #[error("range {0:#x?} is not exactly one registered region")]
+    NotRegion(Range<usize>),
+    #[error("a client manages at most {MAX_REGIONS} regions and {MAX_REGION_BYTES} bytes")]
+    RegionLimit,
+    #[error("neither the budget nor spill space covers {bytes} more bytes: {cause}")]
+    Uncovered { bytes: usize, cause: io::Error },
+    #[error("the budget has no room to restore {0} bytes")]
+    NoRoom(usize),
+    #[error("the page at {0:#x} cannot be restored")]
+    Unrestorable(usize),
+    #[error("the client belongs to the parent of this forked process")]
+    Forked,
+    #[error("cannot {operation}: {cause}")]
+    System { operation: &'static str, cause: io::Error },
+}
+
+impl Error {
+    /// The positive errno that the C API reports for this error.
+    pub fn get_errno(&self) -> i32 {
+        let errno = match self {
+            Self::Connect { cause, .. } | Self::System { cause, .. } => {
+                Errno::from_io_error(cause).unwrap_or(Errno::IO)
+            }
+            Self::Userfaultfd(OpenError::Denied { .. }) => Errno::PERM,
+            Self::Userfaultfd(OpenError::MissingFeature(_)) | Self::PageSize(_) => Errno::NOTSUP,
+            Self::NotConnected => Errno::NOTCONN,
+            Self::Refused(refusal) => match refusal.reason {
+                RefusalReason::Budget | RefusalReason::Quota => Errno::NOMEM,
+                RefusalReason::Permission | RefusalReason::DomainRemoved => Errno::ACCESS,
+                RefusalReason::Descriptors => Errno::MFILE,
+                RefusalReason::Protocol => Errno::PROTO,
+                RefusalReason::EvictionOff | RefusalReason::Internal => Errno::IO,
+            },
+            Self::Unaligned(_) | Self::Unsupported { .. } | Self::NotRegistered(_) | Self::NotRegion(_) => {
+                Errno::INVAL
+            }
+            Self::Overlap(_) => Errno::EXIST,
+            Self::RegionLimit => Errno::TOOBIG,
+            Self::Uncovered { .. } | Self::NoRoom(_) => Errno::NOMEM,
+            Self::Unrestorable(_) => Errno::IO,
+            Self::Forked => Errno::CHILD,
+        };
+        errno.raw_os_error()
+    }
+}
+
+/// Names the operation that a failed system call was part of.
+pub(crate) trait Context<T> {
+    fn context(self, operation: &'static str) -> Result<T, Error>;
+}
+
+impl<T, E: Into<io::Error>> Context<T> for Result<T, E> {
+    fn context(self, operation: &'static str) -> Result<T, Error> {
+        self.map_err(|cause| Error::System { operation, cause: cause.into() })
+    }
+}
+
+/// Writes a `coldpool:` line to standard error, bypassing the lock that a faulting thread may hold.
+pub(crate) fn print_error(message: impl std::fmt::Display) {
+    let _ = rustix::io::write(rustix::stdio::stderr(), format!("coldpool: {message}\n").as_bytes());
+}
+
+/// Stops the process when continuing could show the guest wrong bytes.
+pub(crate) fn abort_process(message: impl std::fmt::Display) -> ! {
+    print_error(format_args!("{message}; aborting"));
+    std::process::abort()
+}

@@ -1,0 +1,269 @@
+//! Every operation on guest RAM and its staging area. No Rust reference ever points at a mapped guest
+//! page; all methods take guest addresses.
+
+use std::sync::Arc;
+use std::{io, slice};
+
+use coldpool_linux::mapping::{Mapping, advise};
+use coldpool_linux::memory_map::MappingProperties;
+use coldpool_linux::pagemap::Pagemap;
+use coldpool_linux::userfaultfd::{FaultScope, Progress, Userfaultfd};
+use coldpool_segment::{PAGE_SIZE, Page};
+use rustix::io::Errno;
+use rustix::mm::Advice;
+
+use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, iterate_pages};
+use crate::error::{Context, Error};
+
+/// The descriptors through which the client manipulates its address space.
+pub struct KernelHandles {
+    /// Registers the regions and reports their faults and discards.
+    pub guest_faults: Userfaultfd,
+    /// Registers the staging areas. It reports nothing, so freeing a staged page raises no event.
+    staging_faults: Userfaultfd,
+    pagemap: Pagemap,
+}
+
+impl KernelHandles {
+    pub fn open(scope: FaultScope) -> Result<Self, Error> {
+        Ok(Self {
+            guest_faults: Userfaultfd::open_with_events(scope)?,
+            staging_faults: Userfaultfd::open_without_events()?,
+            pagemap: Pagemap::open().context("open /proc/self/pagemap")?,
+        })
+    }
+}
+
+/// An address range that its owner has handed to the client.
+pub struct AdoptedRange(Addresses);
+
+impl AdoptedRange {
+    /// # Safety
+    /// The contract of [`crate::Client::register_region`].
+    pub unsafe fn new(addresses: Addresses) -> Self {
+        Self(addresses)
+    }
+}
+
+/// A newly allocated huge page of zeros, ready to be moved into a region.
+pub struct ZeroedChunk(Mapping);
+
+impl ZeroedChunk {
+    pub fn allocate() -> io::Result<Self> {
+        let mapping = Mapping::with_huge_page_offset(CHUNK_SIZE, 0)?;
+        mapping.set_huge_pages(true);
+        // SAFETY: populating does not change the content of memory.
+        unsafe { advise(mapping.get_addresses(), Advice::LinuxPopulateWrite) }?;
+        Ok(Self(mapping))
+    }
+}
+
+/// One region and its staging area, which has the same size and huge page alignment.
+pub struct GuestMemory {
+    addresses: Addresses,
+    properties: MappingProperties,
+    staging: Mapping,
+    handles: Arc<KernelHandles>,
+}
+
+impl GuestMemory {
+    /// Prepares the range for [`Self::start_trapping`]. Dropping the result undoes that.
+    pub fn new(
+        range: AdoptedRange,
+        properties: MappingProperties,
+        handles: Arc<KernelHandles>,
+    ) -> Result<Self, Error> {
+        let addresses = range.0;
+        let mut staging =
+            Mapping::with_huge_page_offset(addresses.len(), addresses.start).context("map a staging area")?;
+        staging.unlock_and_clear().context("unlock the staging area")?;
+        staging.set_huge_pages(false);
+        let memory = Self { addresses, properties, staging, handles };
+        for addresses in [memory.staging.get_addresses(), memory.get_addresses()] {
+            // SAFETY: the advice does not change the content of memory. Without it, a child would read zeros.
+            unsafe { advise(addresses, Advice::LinuxDontFork) }.context("exclude the region from fork")?;
+        }
+        // SAFETY: the staging area holds no Rust value.
+        unsafe { memory.handles.staging_faults.register(memory.staging.get_addresses()) }
+            .context("register the staging area")?;
+        memory.unshare_pages().context("make the region's pages exclusive")?;
+        Ok(memory)
+    }
+
+    /// A page that an earlier `fork` shared stays immovable until it is written, and one under `MADV_FREE`
+    /// could vanish from the staging area. A write fault cures both.
+    fn unshare_pages(&self) -> io::Result<()> {
+        let mut result = Ok(());
+        self.handles.pagemap.visit_populated_pages(self.get_addresses(), |run| {
+            if !run.is_zero_page && result.is_ok() {
+                // SAFETY: populating does not change the content of memory.
+                result = unsafe { advise(run.addresses, Advice::LinuxPopulateWrite) };
+            }
+        })?;
+        result
+    }
+
+    pub fn start_trapping(&self) -> Result<(), Errno> {
+        // SAFETY: the owner of an `AdoptedRange` lets the client supply its missing pages.
+        unsafe { self.handles.guest_faults.register(self.get_addresses()) }
+    }
+
+    /// Afterwards, missing pages read as zeros.
+    pub fn stop_trapping(&self) -> Result<(), Errno> {
+        self.handles.guest_faults.unregister(self.get_addresses())
+    }
+
+    /// Frees the mapped pages. It raises a discard event, so call it after [`Self::stop_trapping`].
+    pub fn drop_content(self) -> io::Result<()> {
+        // SAFETY: the range was adopted, and its owner asked for the discard.
+        unsafe { advise(self.get_addresses(), Advice::LinuxDontNeed) }
+    }
+
+    pub fn get_addresses(&self) -> Addresses {
+        self.addresses.clone()
+    }
+
+    pub fn uses_huge_pages(&self) -> bool {
+        self.properties.uses_huge_pages
+    }
+
+    /// Calls `visit` with each run of mapped or swapped pages.
+    pub fn visit_populated_pages(
+        &self,
+        addresses: &Addresses,
+        mut visit: impl FnMut(Addresses),
+    ) -> io::Result<()> {
+        self.handles.pagemap.visit_populated_pages(addresses.clone(), |run| visit(run.addresses))
+    }
+
+    /// Whether the page at `address` is mapped as part of a huge page.
+    pub fn is_huge(&self, address: usize) -> bool {
+        let mut is_huge = false;
+        let scan = self.handles.pagemap.visit_populated_pages(get_page_range(address), |run| {
+            is_huge = run.is_huge && !run.is_zero_page;
+        });
+        is_huge || scan.is_err()
+    }
+
+    /// Splits the huge page at `address`, if there is one, and returns whether none remains.
+    ///
+    /// Freeing part of a huge page returns no memory, and moving part of one that has an extra
+    /// reference can spin in the kernel. `MADV_COLD` on one page splits it, or gives up at once.
+    pub fn split_huge_page(&self, address: usize) -> bool {
+        // SAFETY: the advice does not change the content of memory.
+        let _ = unsafe { advise(get_page_range(address), Advice::LinuxCold) };
+        !self.is_huge(address)
+    }
+
+    pub fn split_staged_huge_page(&self, address: usize) -> bool {
+        self.split_huge_page(self.translate(&get_page_range(address)).start)
+    }
+
+    pub fn stage_pages(&self, addresses: &Addresses) -> Progress {
+        let destination = self.translate(addresses).start;
+        // SAFETY: the range was adopted, and an access to a moved page waits until the client returns it.
+        retry_with_one_page(addresses, |source| unsafe {
+            self.handles.staging_faults.move_pages(destination, source)
+        })
+    }
+
+    /// Returns staged pages to the region, and wakes their waiters.
+    pub fn unstage_pages(&mut self, addresses: &Addresses) -> Progress {
+        let staged = self.translate(addresses);
+        // SAFETY: `&mut self` excludes the references that `get_staged_pages` returns.
+        let result = unsafe { self.handles.guest_faults.move_pages(addresses.start, staged) };
+        // A pending discard or a changed protection stops a move, but not a copy.
+        result.or_else(|_| {
+            let byte_count = self.install_pages(addresses.start, self.get_staged_pages(addresses))?;
+            self.free_staged_pages(&(addresses.start..addresses.start + byte_count));
+            Ok(byte_count)
+        })
+    }
+
+    /// Every page of `addresses` must be staged; reading any other raises `SIGBUS`.
+    pub fn get_staged_pages(&self, addresses: &Addresses) -> &[Page] {
+        let staged = self.translate(addresses);
+        // SAFETY: the range lies in the staging area, which no guest thread or device can reach. Pages leave
+        // it only through `&mut self`, and a move into it never replaces a page.
+        unsafe { slice::from_raw_parts(staged.start as *const Page, staged.len() / PAGE_SIZE) }
+    }
+
+    pub fn free_staged_pages(&mut self, addresses: &Addresses) {
+        // SAFETY: `&mut self` excludes the references that `get_staged_pages` returns.
+        if let Err(error) = unsafe { advise(self.translate(addresses), Advice::LinuxDontNeed) } {
+            crate::error::abort_process(format_args!(
+                "cannot free the staged pages of {addresses:#x?}: {error}"
+            ));
+        }
+    }
+
+    /// Copies `pages` to missing pages at `address`, and wakes their waiters.
+    pub fn install_pages(&self, address: usize, pages: &[Page]) -> Progress {
+        let bytes = pages.as_flattened();
+        self.fill_missing_pages(&(address..address + bytes.len()), |userfaultfd, addresses| {
+            userfaultfd.copy_pages(address, &bytes[..addresses.len()])
+        })
+    }
+
+    pub fn install_zero_page(&self, address: usize) -> Progress {
+        self.fill_missing_pages(&get_page_range(address), Userfaultfd::map_zero_pages)
+    }
+
+    pub fn poison_page(&self, address: usize) -> Progress {
+        self.fill_missing_pages(&get_page_range(address), Userfaultfd::poison_pages)
+    }
+
+    pub fn install_chunk(&self, address: usize, chunk: &mut ZeroedChunk) -> Progress {
+        // SAFETY: a `ZeroedChunk` hands out no reference into its mapping.
+        unsafe { self.handles.guest_faults.move_pages(address, chunk.0.get_addresses()) }
+    }
+
+    /// The kernel answers `EAGAIN` on the guest's userfaultfd while any discard is in progress, so a
+    /// balloon that inflates without pause could starve every fault. The pager's lock already orders fills
+    /// against discard events, so the fill may go through the other userfaultfd, which has none. On a
+    /// kernel that refuses this, `EAGAIN` stands and the caller retries.
+    fn fill_missing_pages(
+        &self,
+        addresses: &Addresses,
+        fill: impl Fn(&Userfaultfd, Addresses) -> Progress,
+    ) -> Progress {
+        retry_with_one_page(addresses, |addresses| {
+            match fill(&self.handles.guest_faults, addresses.clone()) {
+                Err(Errno::AGAIN) => match fill(&self.handles.staging_faults, addresses.clone()) {
+                    Ok(byte_count) => {
+                        let _ = self.handles.guest_faults.wake(addresses);
+                        Ok(byte_count)
+                    }
+                    Err(Errno::EXIST) => Err(Errno::EXIST),
+                    Err(_) => Err(Errno::AGAIN),
+                },
+                result => result,
+            }
+        })
+    }
+
+    fn translate(&self, addresses: &Addresses) -> Addresses {
+        assert!(self.addresses.start <= addresses.start && addresses.end <= self.addresses.end);
+        let start = self.staging.get_addresses().start + (addresses.start - self.addresses.start);
+        start..start + addresses.len()
+    }
+}
+
+impl Drop for GuestMemory {
+    fn drop(&mut self) {
+        if self.properties.is_inherited {
+            // SAFETY: the advice does not change the content of memory.
+            let _ = unsafe { advise(self.get_addresses(), Advice::LinuxDoFork) };
+        }
+    }
+}
+
+/// The kernel refuses a range that crosses a boundary between two mappings, but not its first page.
+fn retry_with_one_page(addresses: &Addresses, operation: impl Fn(Addresses) -> Progress) -> Progress {
+    match operation(addresses.clone()) {
+        Err(Errno::INVAL | Errno::NOENT) if iterate_pages(addresses).nth(1).is_some() => {
+            operation(get_page_range(addresses.start))
+        }
+        result => result,
+    }
+}

@@ -1,0 +1,31 @@
+//! The coldpool client. It runs inside a VM process, evicts cold pages to the host's pool, and restores
+//! them on access without the service.
+//!
+//! All page state lives in one `Pager` behind one lock. The fault thread reads userfaultfd events and
+//! resolves them under that lock. The control thread talks to the service and takes the lock only in
+//! short steps, never across socket I/O or the decoding of a batch.
+
+mod addresses;
+mod allowance;
+mod client;
+mod control;
+mod endpoint;
+mod error;
+mod fault_thread;
+#[allow(unsafe_code)]
+mod guest_memory;
+mod idle_policy;
+mod page_state;
+mod page_table;
+mod pager;
+mod readahead;
+mod restorer;
+mod segment_table;
+mod shared;
+mod spill_file;
+
+pub use allowance::Footprint;
+pub use client::{Client, ClientOptions, FailureAction, MAX_REGION_BYTES, MAX_REGIONS};
+pub use coldpool_linux::userfaultfd::FaultScope;
+pub use coldpool_protocol::{ClientStatistics, VmName};
+pub use error::Error;

@@ -1,0 +1,239 @@
+//! The state machine of one guest page. It performs no I/O, so tests can enumerate its interleavings.
+//!
+//! ```text
+//!                Install            Stage           Publish              Commit
+//! Unpopulated ----------> Resident ------> Staged --------> Publishing ---------> Evicted
+//!                            ^               | Fill, Spill       |                   |
+//!                            |               +--> Filled, Spilled|                   |
+//!                            +------------- Install -------------+-------------------+
+//! ```
+
+use coldpool_segment::{MAX_SEGMENT_PAGES, PageIndex};
+
+/// Identifies one stay of one page in one batch. It is never reused, so a page that came back, changed
+/// and was staged again cannot be committed with its earlier content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Ticket(pub u64);
+
+/// Index into the client's segment table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SegmentSlot(pub u8);
+
+/// A page of a held segment. Its content never changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SegmentLocation {
+    pub slot: SegmentSlot,
+    pub page: PageIndex,
+}
+
+/// A page of the spill file, with the counter that makes its nonce unique.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SpillLocation {
+    pub slot: u32,
+    pub generation: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum PageState {
+    /// Absent; reads as zeros.
+    Unpopulated,
+    /// Mapped in the region, unless a discard that was reported earlier has dropped it since.
+    Resident,
+    /// Moved to the staging area; still in RAM.
+    Staged,
+    /// Staged, and copied into a request.
+    Publishing(Ticket),
+    /// Held by a segment. `checksum` is the client's own, keyed checksum of the content.
+    Evicted {
+        location: SegmentLocation,
+        checksum: u32,
+    },
+    /// Absent; repeats these four bytes.
+    Filled([u8; 4]),
+    Spilled(SpillLocation),
+    /// Discarded by the guest, but the kernel may not have dropped it yet. Staging it would let the old
+    /// content survive the discard.
+    Discarding,
+    /// Could not be restored; an access raises `SIGBUS`.
+    Poisoned,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Transition {
+    /// The content that [`PageState::plan_fault`] prescribes was mapped into the region.
+    Install,
+    /// The kernel reported no page at the address.
+    FindAbsent,
+    /// The page was moved to the staging area.
+    Stage,
+    /// The staged content was copied into a request.
+    Publish(Ticket),
+    /// The request failed, or its answer did not match.
+    Abort(Ticket),
+    /// `location` decodes to the bytes that were copied under `ticket`.
+    Commit {
+        ticket: Ticket,
+        location: SegmentLocation,
+        checksum: u32,
+    },
+    /// The staged content repeats this pattern.
+    Fill([u8; 4]),
+    /// The staged content was written to the spill file.
+    Spill(SpillLocation),
+    /// `to` decodes to the same bytes as `from`.
+    Relocate {
+        from: SegmentLocation,
+        to: SegmentLocation,
+    },
+    /// A discard event was read. The kernel drops a mapped page at some later time.
+    Discard,
+    Poison,
+}
+
+/// How to resolve a fault. The event may be stale, so the page may turn out to be present.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum FaultAction {
+    /// Map zeros, unless the page is present.
+    InstallZeros,
+    InstallPattern([u8; 4]),
+    /// Move the page back from the staging area.
+    Unstage,
+    Decode {
+        location: SegmentLocation,
+        checksum: u32,
+    },
+    ReadSpill(SpillLocation),
+    Poison,
+}
+
+impl PageState {
+    /// Returns the next state, or `None` if `transition` does not apply and must have no effect.
+    pub fn apply(self, transition: Transition) -> Option<Self> {
+        use PageState::*;
+        Some(match (self, transition) {
+            (Poisoned, Transition::Install) => return None,
+            (_, Transition::Install) => Resident,
+            (Resident | Discarding, Transition::FindAbsent) => Unpopulated,
+            (Resident, Transition::Stage) => Staged,
+            (Staged, Transition::Publish(ticket)) => Publishing(ticket),
+            (Publishing(current), Transition::Abort(ticket)) if current == ticket => Staged,
+            (Publishing(current), Transition::Commit { ticket, location, checksum }) if current == ticket => {
+                Evicted { location, checksum }
+            }
+            (Staged | Publishing(_), Transition::Fill(pattern)) => Filled(pattern),
+            (Staged | Publishing(_), Transition::Spill(location)) => Spilled(location),
+            (Evicted { location, checksum }, Transition::Relocate { from, to }) if location == from => {
+                Evicted { location: to, checksum }
+            }
+            (Resident | Discarding, Transition::Discard) => Discarding,
+            (_, Transition::Discard) => Unpopulated,
+            (_, Transition::Poison) => Poisoned,
+            _ => return None,
+        })
+    }
+
+    pub fn plan_fault(self) -> FaultAction {
+        match self {
+            Self::Unpopulated | Self::Resident | Self::Discarding => FaultAction::InstallZeros,
+            Self::Staged | Self::Publishing(_) => FaultAction::Unstage,
+            Self::Evicted { location, checksum } => FaultAction::Decode { location, checksum },
+            Self::Filled(pattern) => FaultAction::InstallPattern(pattern),
+            Self::Spilled(location) => FaultAction::ReadSpill(location),
+            Self::Poisoned => FaultAction::Poison,
+        }
+    }
+
+    pub fn can_stage(self) -> bool {
+        self.apply(Transition::Stage).is_some()
+    }
+
+    /// The page occupies the staging area.
+    pub fn is_staged(self) -> bool {
+        matches!(self, Self::Staged | Self::Publishing(_))
+    }
+
+    /// The page counts against the allowance.
+    pub fn is_charged(self) -> bool {
+        self.is_staged() || matches!(self, Self::Resident | Self::Discarding)
+    }
+
+    /// The page has content that is not in RAM.
+    pub fn is_stored(self) -> bool {
+        matches!(self, Self::Evicted { .. } | Self::Filled(_) | Self::Spilled(_))
+    }
+}
+
+/// Limit on the slots of a spill file, from the width of its field in a packed state.
+pub const MAX_SPILL_SLOTS: usize = 1 << 28;
+
+const PAGE_INDEX_BITS: u32 = MAX_SEGMENT_PAGES.ilog2();
+
+/// A state packs into 64 bits: a 4-bit tag, a 28-bit field and a 32-bit field. Zero is `Unpopulated`, so
+/// the untouched part of a page table needs no memory.
+impl PageState {
+    pub fn pack(self) -> u64 {
+        let (tag, middle, low): (u64, u32, u32) = match self {
+            Self::Unpopulated => (0, 0, 0),
+            Self::Resident => (1, 0, 0),
+            Self::Staged => (2, 0, 0),
+            Self::Publishing(ticket) => return 3 << 60 | ticket.0,
+            Self::Evicted { location, checksum } => {
+                (4, u32::from(location.slot.0) << PAGE_INDEX_BITS | location.page.0, checksum)
+            }
+            Self::Filled(pattern) => (5, 0, u32::from_ne_bytes(pattern)),
+            Self::Spilled(location) => (6, location.slot, location.generation),
+            Self::Discarding => (7, 0, 0),
+            Self::Poisoned => (8, 0, 0),
+        };
+        tag << 60 | u64::from(middle) << 32 | u64::from(low)
+    }
+
+    #[expect(clippy::cast_possible_truncation, reason = "the casts select bit fields")]
+    pub fn unpack(bits: u64) -> Self {
+        let payload = bits & (u64::MAX >> 4);
+        let (middle, low) = ((payload >> 32) as u32, payload as u32);
+        match bits >> 60 {
+            0 => Self::Unpopulated,
+            1 => Self::Resident,
+            2 => Self::Staged,
+            3 => Self::Publishing(Ticket(payload)),
+            4 => {
+                let slot = SegmentSlot((middle >> PAGE_INDEX_BITS) as u8);
+                let page = PageIndex(middle % (1 << PAGE_INDEX_BITS));
+                Self::Evicted { location: SegmentLocation { slot, page }, checksum: low }
+            }
+            5 => Self::Filled(low.to_ne_bytes()),
+            6 => Self::Spilled(SpillLocation { slot: middle, generation: low }),
+            7 => Self::Discarding,
+            _ => Self::Poisoned,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn packing_preserves_the_extreme_value_of_every_field() {
+        let location = SegmentLocation {
+            slot: SegmentSlot(u8::MAX),
+            page: PageIndex::from_usize(MAX_SEGMENT_PAGES - 1),
+        };
+        let spill_slot = u32::try_from(MAX_SPILL_SLOTS - 1).unwrap();
+        for state in [
+            PageState::Unpopulated,
+            PageState::Resident,
+            PageState::Staged,
+            PageState::Publishing(Ticket(u64::MAX >> 4)),
+            PageState::Evicted { location, checksum: u32::MAX },
+            PageState::Filled([0xff, 0, 1, 0x80]),
+            PageState::Spilled(SpillLocation { slot: spill_slot, generation: u32::MAX }),
+            PageState::Discarding,
+            PageState::Poisoned,
+        ] {
+            assert_eq!(PageState::unpack(state.pack()), state);
+        }
+        assert_eq!(PageState::Unpopulated.pack(), 0);
+    }
+}

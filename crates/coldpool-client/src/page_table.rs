@@ -1,0 +1,219 @@
+//! The state of every registered page, looked up by address.
+
+use std::time::Instant;
+
+use coldpool_linux::mapping::MappedArray;
+use coldpool_segment::PAGE_SIZE;
+
+use crate::addresses::{Addresses, CHUNK_SIZE, intersect, iterate_pages};
+use crate::error::{Context, Error};
+use crate::guest_memory::GuestMemory;
+use crate::idle_policy::ChunkProbe;
+use crate::page_state::PageState;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PageCounts {
+    pub charged: usize,
+    pub staged: usize,
+    pub discarding: usize,
+    pub evicted: usize,
+    pub filled: usize,
+    pub spilled: usize,
+}
+
+impl PageCounts {
+    /// Adds `delta` pages in `state`.
+    fn update(&mut self, state: PageState, delta: isize) {
+        let add = |count: &mut usize| *count = count.strict_add_signed(delta);
+        match state {
+            PageState::Staged | PageState::Publishing(_) => add(&mut self.staged),
+            PageState::Discarding => add(&mut self.discarding),
+            PageState::Evicted { .. } => add(&mut self.evicted),
+            PageState::Filled(_) => add(&mut self.filled),
+            PageState::Spilled(_) => add(&mut self.spilled),
+            PageState::Unpopulated | PageState::Resident | PageState::Poisoned => {}
+        }
+        if state.is_charged() {
+            add(&mut self.charged);
+        }
+    }
+}
+
+pub struct Chunk {
+    pub counts: PageCounts,
+    /// The chunk was staged as one huge page, and must return as one or be split.
+    pub is_staged_huge: bool,
+    /// The chunk had a fault since the spill clock last passed it.
+    pub is_referenced: bool,
+    pub probe: ChunkProbe,
+}
+
+pub struct Region {
+    pub memory: GuestMemory,
+    /// Number of restores in progress, during which eviction and probing leave the region alone.
+    pub restore_count: usize,
+    entries: MappedArray<u64>,
+    chunks: Vec<Chunk>,
+}
+
+impl Region {
+    pub fn new(memory: GuestMemory) -> Result<Self, Error> {
+        let addresses = memory.get_addresses();
+        let entries = MappedArray::new(addresses.len() / PAGE_SIZE).context("map a page table")?;
+        let chunk_count = addresses.end.div_ceil(CHUNK_SIZE) - addresses.start / CHUNK_SIZE;
+        let now = Instant::now();
+        let create_chunk = |_| Chunk {
+            counts: PageCounts::default(),
+            is_staged_huge: false,
+            is_referenced: false,
+            probe: ChunkProbe::new(now),
+        };
+        Ok(Self { memory, restore_count: 0, entries, chunks: (0..chunk_count).map(create_chunk).collect() })
+    }
+
+    pub fn get_addresses(&self) -> Addresses {
+        self.memory.get_addresses()
+    }
+
+    pub fn get_state(&self, address: usize) -> PageState {
+        PageState::unpack(self.entries[self.get_entry_index(address)])
+    }
+
+    /// Yields the address and state of each page of `addresses` that lies in the region.
+    pub fn iterate_states(
+        &self,
+        addresses: &Addresses,
+    ) -> impl Iterator<Item = (usize, PageState)> + use<'_> {
+        iterate_pages(&intersect(addresses, &self.get_addresses()))
+            .map(|address| (address, self.get_state(address)))
+    }
+
+    /// Returns the first run of consecutive pages in `addresses` whose state satisfies `predicate`.
+    pub fn find_run(
+        &self,
+        addresses: &Addresses,
+        predicate: impl Fn(PageState) -> bool,
+    ) -> Option<Addresses> {
+        let mut states = self.iterate_states(addresses);
+        let (start, _) = states.find(|(_, state)| predicate(*state))?;
+        Some(start..start + (1 + states.take_while(|(_, state)| predicate(*state)).count()) * PAGE_SIZE)
+    }
+
+    pub fn get_chunk(&self, address: usize) -> &Chunk {
+        &self.chunks[self.get_chunk_index(address)]
+    }
+
+    pub fn get_chunk_mut(&mut self, address: usize) -> &mut Chunk {
+        let index = self.get_chunk_index(address);
+        &mut self.chunks[index]
+    }
+
+    /// The addresses of the chunk that contains `address`.
+    pub fn get_chunk_range(&self, address: usize) -> Addresses {
+        let start = address - address % CHUNK_SIZE;
+        intersect(&(start..start + CHUNK_SIZE), &self.get_addresses())
+    }
+
+    /// Whether the first touch of `address` should map a huge page, as it would without the client.
+    pub fn is_fresh_huge_chunk(&self, address: usize) -> bool {
+        let chunk = self.get_chunk_range(address);
+        self.memory.uses_huge_pages()
+            && chunk.len() == CHUNK_SIZE
+            && self.iterate_states(&chunk).all(|(_, state)| state == PageState::Unpopulated)
+    }
+
+    fn get_entry_index(&self, address: usize) -> usize {
+        (address - self.get_addresses().start) / PAGE_SIZE
+    }
+
+    fn get_chunk_index(&self, address: usize) -> usize {
+        address / CHUNK_SIZE - self.get_addresses().start / CHUNK_SIZE
+    }
+}
+
+#[derive(Default)]
+pub struct PageTable {
+    /// Sorted by address.
+    regions: Vec<Region>,
+    counts: PageCounts,
+    region_bytes: usize,
+}
+
+impl PageTable {
+    pub fn get_counts(&self) -> &PageCounts {
+        &self.counts
+    }
+
+    pub fn get_region_bytes(&self) -> usize {
+        self.region_bytes
+    }
+
+    pub fn get_region_ranges(&self) -> Vec<Addresses> {
+        self.regions.iter().map(Region::get_addresses).collect()
+    }
+
+    /// Returns the region that contains `address`, or else the next one above it.
+    pub fn find_next_region(&self, address: usize) -> Option<&Region> {
+        self.regions.get(self.find_index(address))
+    }
+
+    pub fn get_region(&self, address: usize) -> Option<&Region> {
+        self.find_next_region(address).filter(|region| region.get_addresses().start <= address)
+    }
+
+    pub fn get_region_mut(&mut self, address: usize) -> Option<&mut Region> {
+        let index = self.find_index(address);
+        self.regions.get_mut(index).filter(|region| region.get_addresses().start <= address)
+    }
+
+    pub fn get_state(&self, address: usize) -> Option<PageState> {
+        self.get_region(address).map(|region| region.get_state(address))
+    }
+
+    /// Like [`Region::find_run`], in the region that contains the start of `addresses`.
+    pub fn find_run(
+        &self,
+        addresses: &Addresses,
+        predicate: impl Fn(PageState) -> bool,
+    ) -> Option<Addresses> {
+        self.get_region(addresses.start)?.find_run(addresses, predicate)
+    }
+
+    /// Replaces the state of a registered page with what `update` returns, if anything.
+    /// Returns the old and the new state.
+    pub fn update_state(
+        &mut self,
+        address: usize,
+        update: impl FnOnce(PageState) -> Option<PageState>,
+    ) -> Option<(PageState, PageState)> {
+        let region = self.get_region_mut(address)?;
+        let old_state = region.get_state(address);
+        let new_state = update(old_state).filter(|new_state| *new_state != old_state)?;
+        let entry_index = region.get_entry_index(address);
+        region.entries[entry_index] = new_state.pack();
+        let update_counts = |counts: &mut PageCounts| {
+            counts.update(old_state, -1);
+            counts.update(new_state, 1);
+        };
+        update_counts(&mut region.get_chunk_mut(address).counts);
+        update_counts(&mut self.counts);
+        Some((old_state, new_state))
+    }
+
+    /// `region` must overlap no other.
+    pub fn insert_region(&mut self, region: Region) {
+        self.region_bytes += region.get_addresses().len();
+        self.regions.insert(self.find_index(region.get_addresses().start), region);
+    }
+
+    /// Every page of the region at `address` must be `Unpopulated`.
+    pub fn remove_region(&mut self, address: usize) -> Region {
+        let region = self.regions.remove(self.find_index(address));
+        self.region_bytes -= region.get_addresses().len();
+        region
+    }
+
+    fn find_index(&self, address: usize) -> usize {
+        self.regions.partition_point(|region| region.get_addresses().end <= address)
+    }
+}

@@ -1,0 +1,156 @@
+//! Resolves one fault, with nothing but this process's own descriptors.
+
+use std::time::Instant;
+
+use coldpool_segment::{PAGE_SIZE, Page};
+use rustix::io::Errno;
+use rustix::process::{Signal, getpid, kill_process};
+
+use super::Pager;
+use crate::FailureAction;
+use crate::addresses::{CHUNK_SIZE, get_page_range};
+use crate::error::{abort_process, print_error};
+use crate::guest_memory::ZeroedChunk;
+use crate::page_state::{FaultAction, PageState, Transition};
+use crate::segment_table::SegmentError;
+use crate::spill_file::SpillError;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FaultOutcome {
+    /// The page is mapped or poisoned, and its waiters are awake.
+    Resolved,
+    /// Nothing is left to do but to wake the waiters.
+    Obsolete,
+    /// The kernel cannot take the page now, and no event will say when it can.
+    Retry,
+}
+
+#[derive(Debug, thiserror::Error)]
+enum RestoreError {
+    #[error(transparent)]
+    Segment(#[from] SegmentError),
+    #[error(transparent)]
+    Spill(#[from] SpillError),
+    #[error("the allowance of {0} bytes is used up and no resident page can be spilled")]
+    Allowance(usize),
+    #[error("the kernel refused to map it: {0}")]
+    Kernel(#[from] Errno),
+}
+
+impl Pager {
+    /// `event_time` is when the fault's event was read.
+    pub fn resolve_fault(&mut self, address: usize, is_write: bool, event_time: Instant) -> FaultOutcome {
+        let Some(state) = self.table.get_state(address) else { return FaultOutcome::Obsolete };
+        self.spill_clock.protect_page(address);
+        self.get_region_mut(address).get_chunk_mut(address).is_referenced = true;
+        let outcome = self.restore_page(address, is_write);
+        if outcome == FaultOutcome::Resolved && state.is_stored() {
+            self.counters.refault_count += 1;
+            self.counters.refault_latency.record(event_time.elapsed());
+        }
+        outcome
+    }
+
+    /// Maps the content of the registered page at `address`, or poisons it.
+    pub fn restore_page(&mut self, address: usize, is_write: bool) -> FaultOutcome {
+        let state = self.get_region_mut(address).get_state(address);
+        match self.install_page(address, state, is_write) {
+            Ok(()) => FaultOutcome::Resolved,
+            Err(RestoreError::Kernel(Errno::AGAIN | Errno::NOMEM | Errno::INTR)) => FaultOutcome::Retry,
+            // The range was unmapped, or the process is exiting.
+            Err(RestoreError::Kernel(Errno::NOENT | Errno::SRCH)) => FaultOutcome::Obsolete,
+            Err(RestoreError::Kernel(Errno::EXIST)) if !state.is_stored() && !state.is_staged() => {
+                FaultOutcome::Obsolete
+            }
+            Err(error)
+                if state == PageState::Poisoned || matches!(error, RestoreError::Kernel(Errno::EXIST)) =>
+            {
+                abort_process(format_args!("cannot restore or poison the page at {address:#x}: {error}"))
+            }
+            Err(error) => {
+                self.fail_page(address, state, &error);
+                self.restore_page(address, is_write)
+            }
+        }
+    }
+
+    fn install_page(&mut self, address: usize, state: PageState, is_write: bool) -> Result<(), RestoreError> {
+        if state == PageState::Unpopulated && self.install_fresh_huge_page(address) {
+            return Ok(());
+        }
+        if !state.is_charged() && state != PageState::Poisoned && !self.make_room_for_page() {
+            return Err(RestoreError::Allowance(self.allowance_bytes));
+        }
+        let memory = &self.table.get_region(address).expect("the address is registered").memory;
+        let install = |page: &Page| memory.install_pages(address, std::slice::from_ref(page));
+        match state.plan_fault() {
+            FaultAction::Unstage => return Ok(self.return_touched_page(address, state)?),
+            FaultAction::Poison => memory.poison_page(address)?,
+            // The shared zero page is charged too: a later write copies it without an event.
+            FaultAction::InstallZeros | FaultAction::InstallPattern([0, 0, 0, 0]) if !is_write => {
+                memory.install_zero_page(address)?
+            }
+            FaultAction::InstallZeros => install(&[0; PAGE_SIZE])?,
+            FaultAction::InstallPattern(pattern) => install(&coldpool_segment::build_filled_page(pattern))?,
+            FaultAction::Decode { location, checksum } => {
+                let segment = self.segments.get_segment(location.slot);
+                install(segment.read_verified_page(
+                    &mut self.reader,
+                    location.page,
+                    self.checksum_key,
+                    checksum,
+                )?)?
+            }
+            FaultAction::ReadSpill(location) => {
+                let spill_file = self.spill_file.as_mut().expect("a spilled page implies a spill file");
+                install(spill_file.read_page(address, location)?)?
+            }
+        };
+        self.apply(address, Transition::Install);
+        Ok(())
+    }
+
+    /// Moves back the page at `address`, and the neighbours that its chunk's probe gives up with it.
+    fn return_touched_page(&mut self, address: usize, state: PageState) -> Result<(), Errno> {
+        self.counters.probe_fault_count += 1;
+        if state != PageState::Staged {
+            return self.unstage_run(&get_page_range(address)).map(drop);
+        }
+        let region = self.get_region_mut(address);
+        let chunk = region.get_chunk_range(address);
+        let addresses = region.get_chunk_mut(address).probe.record_touch(&chunk, address);
+        self.unstage_range(&addresses)
+    }
+
+    /// Backs the untouched chunk at `address` with a huge page, if it qualifies. Returns whether `address` is mapped.
+    fn install_fresh_huge_page(&mut self, address: usize) -> bool {
+        if self.get_region_mut(address).is_fresh_huge_chunk(address)
+            && self.check_room(CHUNK_SIZE)
+            && let Ok(mut zeros) = ZeroedChunk::allocate()
+        {
+            self.install_zeroed_chunk(address, &mut zeros);
+        }
+        self.table.get_state(address) == Some(PageState::Resident)
+    }
+
+    /// Moves `zeros` into the chunk at `address`, which must be a fresh huge chunk.
+    pub fn install_zeroed_chunk(&mut self, address: usize, zeros: &mut ZeroedChunk) {
+        let region = self.get_region_mut(address);
+        let start = region.get_chunk_range(address).start;
+        let byte_count = region.memory.install_chunk(start, zeros).unwrap_or(0);
+        self.apply_to_range(&(start..start + byte_count), Transition::Install);
+    }
+
+    fn fail_page(&mut self, address: usize, state: PageState, error: &RestoreError) {
+        print_error(format_args!("cannot restore the page at {address:#x}: {error}"));
+        if self.failure_action == FailureAction::TerminateProcess {
+            let _ = kill_process(getpid(), Signal::KILL);
+        }
+        if let (PageState::Evicted { location, .. }, RestoreError::Segment(_)) = (state, error) {
+            self.segments.mark_suspect(location.slot);
+        }
+        self.counters.poisoned_page_count += 1;
+        self.apply(address, Transition::Poison);
+        self.free_unused_staging(&get_page_range(address));
+    }
+}

@@ -1,0 +1,112 @@
+//! The state behind the client's lock. Each method changes the address space and the page table together,
+//! so the two agree whenever the lock is free.
+
+mod accounting;
+mod faults;
+mod regions;
+mod spilling;
+mod staging;
+
+use std::time::Instant;
+
+use coldpool_linux::direct_io::DescriptorDirectory;
+use coldpool_protocol::ClientStatistics;
+use coldpool_segment::PageReader;
+
+pub use self::faults::FaultOutcome;
+use self::spilling::SpillClock;
+use crate::FailureAction;
+use crate::addresses::{Addresses, iterate_pages};
+use crate::page_state::{PageState, Transition};
+use crate::page_table::{PageTable, Region};
+use crate::readahead::Readahead;
+use crate::segment_table::{ChecksumKey, SegmentTable};
+use crate::spill_file::SpillFile;
+
+pub struct Pager {
+    pub table: PageTable,
+    pub segments: SegmentTable,
+    pub spill_file: Option<SpillFile>,
+    pub readahead: Readahead,
+    /// The event counters; [`Self::get_statistics`] adds the sizes.
+    pub counters: ClientStatistics,
+    pub allowance_bytes: usize,
+    /// Room that restores in progress are waiting for.
+    pub awaited_bytes: usize,
+    buffer_bytes: usize,
+    /// Use at which the client asks for a larger allowance.
+    pressure_threshold_bytes: usize,
+    pressure_time: Option<Instant>,
+    has_unreported_changes: bool,
+    has_unreported_pressure: bool,
+    has_wake_request: bool,
+    spill_clock: SpillClock,
+    /// Decodes for faults; other threads have their own.
+    reader: PageReader,
+    checksum_key: ChecksumKey,
+    descriptors: DescriptorDirectory,
+    failure_action: FailureAction,
+}
+
+impl Pager {
+    /// `descriptors` serves the spill path, which cannot wait for another thread.
+    pub fn new(
+        checksum_key: ChecksumKey,
+        descriptors: DescriptorDirectory,
+        failure_action: FailureAction,
+    ) -> Self {
+        Self {
+            table: PageTable::default(),
+            segments: SegmentTable::default(),
+            spill_file: None,
+            readahead: Readahead::default(),
+            counters: ClientStatistics::default(),
+            allowance_bytes: 0,
+            awaited_bytes: 0,
+            buffer_bytes: 0,
+            pressure_threshold_bytes: usize::MAX,
+            pressure_time: None,
+            has_unreported_changes: false,
+            has_unreported_pressure: false,
+            has_wake_request: false,
+            spill_clock: SpillClock::default(),
+            reader: PageReader::default(),
+            checksum_key,
+            descriptors,
+            failure_action,
+        }
+    }
+
+    /// Applies `transition` to one page, with the references that it gains and loses.
+    /// Returns whether the state changed.
+    pub fn apply(&mut self, address: usize, transition: Transition) -> bool {
+        let Some((old_state, new_state)) = self.table.update_state(address, |state| state.apply(transition))
+        else {
+            return false;
+        };
+        if let PageState::Evicted { location, .. } = new_state {
+            self.segments.add_reference(location.slot);
+        }
+        match (old_state, &mut self.spill_file) {
+            (PageState::Evicted { location, .. }, _) => self.segments.drop_reference(location.slot),
+            (PageState::Spilled(location), Some(spill_file)) => spill_file.free_slot(location),
+            _ => {}
+        }
+        if old_state.is_stored() && new_state == PageState::Resident {
+            self.get_region_mut(address).get_chunk_mut(address).probe.record_refault();
+        }
+        self.mark_changed();
+        true
+    }
+
+    pub fn apply_to_range(&mut self, addresses: &Addresses, transition: Transition) {
+        for address in iterate_pages(addresses) {
+            self.apply(address, transition);
+        }
+    }
+
+    /// For an address that was found registered since the lock was taken.
+    fn get_region_mut(&mut self, address: usize) -> &mut Region {
+        self.table.get_region_mut(address).expect("the address is registered")
+    }
+}

@@ -1,0 +1,118 @@
+//! Moves pages between a region and its staging area. Each range lies within one chunk.
+
+use coldpool_segment::{PAGE_SIZE, Page, find_fill_pattern};
+use rustix::io::Errno;
+
+use super::Pager;
+use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, intersect, iterate_pages};
+use crate::error::abort_process;
+use crate::page_state::{PageState, Transition};
+
+impl Pager {
+    /// Stages the resident pages of `addresses`, except those that the kernel will not move.
+    pub fn stage_range(&mut self, addresses: &Addresses) {
+        self.confirm_discards(addresses.start);
+        let mut remaining = addresses.clone();
+        while let Some(run) = self.table.find_run(&remaining, PageState::can_stage) {
+            remaining.start = self.stage_run(&run);
+        }
+    }
+
+    /// Stages a prefix of `run`, and returns the address at which to continue.
+    fn stage_run(&mut self, run: &Addresses) -> usize {
+        let region = self.get_region_mut(run.start);
+        let is_huge = region.memory.is_huge(run.start);
+        let is_whole_huge_page = is_huge && run.len() == CHUNK_SIZE;
+        let may_be_large = is_huge || region.memory.uses_huge_pages();
+        if may_be_large && !is_whole_huge_page && !region.memory.split_huge_page(run.start) {
+            return run.end;
+        }
+        match region.memory.stage_pages(run) {
+            Ok(byte_count) => {
+                region.get_chunk_mut(run.start).is_staged_huge =
+                    is_whole_huge_page && byte_count == CHUNK_SIZE;
+                self.apply_to_range(&(run.start..run.start + byte_count), Transition::Stage);
+                return run.start + byte_count;
+            }
+            Err(Errno::NOENT) => drop(self.apply(run.start, Transition::FindAbsent)),
+            Err(Errno::EXIST) => {
+                abort_process(format_args!("the staging area already holds page {:#x}", run.start))
+            }
+            Err(_) if is_whole_huge_page => return run.end,
+            // Pinned, or no longer writable: the page stays.
+            Err(_) => {}
+        }
+        run.start + PAGE_SIZE
+    }
+
+    /// Moves back the pages of `addresses` that are staged and in no batch; a staged huge page returns whole.
+    /// After an error the remaining pages are still staged, and return on their next access.
+    pub fn unstage_range(&mut self, addresses: &Addresses) -> Result<(), Errno> {
+        let Some(region) = self.table.get_region_mut(addresses.start) else { return Ok(()) };
+        let chunk = region.get_chunk_range(addresses.start);
+        let is_huge = std::mem::take(&mut region.get_chunk_mut(chunk.start).is_staged_huge);
+        let mut remaining = if is_huge { chunk.clone() } else { addresses.clone() };
+        let mut has_moved_pages = false;
+        while let Some(run) = self.table.find_run(&remaining, |state| state == PageState::Staged) {
+            remaining.start = self.unstage_run(&run)?;
+            has_moved_pages = true;
+        }
+        if has_moved_pages && self.get_region_mut(chunk.start).get_chunk(chunk.start).counts.staged == 0 {
+            self.free_unused_staging(&chunk);
+        }
+        Ok(())
+    }
+
+    /// Moves back a prefix of `run`, and returns its end.
+    pub(super) fn unstage_run(&mut self, run: &Addresses) -> Result<usize, Errno> {
+        let end = run.start + self.get_region_mut(run.start).memory.unstage_pages(run)?;
+        self.apply_to_range(&(run.start..end), Transition::Install);
+        Ok(end)
+    }
+
+    /// Lets the staged pages of a chunk return or be freed one by one. Returns false if they remain a huge page.
+    pub fn split_staged_chunk(&mut self, address: usize) -> bool {
+        let Some(region) = self.table.get_region_mut(address) else { return false };
+        let is_split =
+            !region.get_chunk(address).is_staged_huge || region.memory.split_staged_huge_page(address);
+        region.get_chunk_mut(address).is_staged_huge = !is_split;
+        is_split
+    }
+
+    /// Evicts the staged pages of `addresses` that repeat one word, and returns their number.
+    /// The chunk must have been split.
+    pub fn evict_filled_pages(&mut self, addresses: &Addresses) -> usize {
+        let mut filled_count = 0;
+        for address in iterate_pages(addresses) {
+            if self.table.get_state(address).is_some_and(PageState::is_staged)
+                && let Some(pattern) = find_fill_pattern(&self.get_staged_pages(&get_page_range(address))[0])
+            {
+                filled_count += usize::from(self.apply(address, Transition::Fill(pattern)));
+            }
+        }
+        if filled_count > 0 {
+            self.free_unused_staging(addresses);
+        }
+        filled_count
+    }
+
+    /// Every page of `run` must be staged.
+    pub fn get_staged_pages(&self, run: &Addresses) -> &[Page] {
+        self.table.get_region(run.start).expect("a staged page is registered").memory.get_staged_pages(run)
+    }
+
+    /// Frees the staging area behind the pages of `addresses` that are no longer staged.
+    pub fn free_unused_staging(&mut self, addresses: &Addresses) {
+        let Some(region) = self.table.get_region_mut(addresses.start) else { return };
+        let chunk = region.get_chunk_range(addresses.start);
+        if region.get_chunk(chunk.start).counts.staged == 0 {
+            // Covering the whole chunk also frees the kernel's page table (Linux 6.14).
+            return region.memory.free_staged_pages(&chunk);
+        }
+        let mut remaining = intersect(addresses, &chunk);
+        while let Some(run) = region.find_run(&remaining, |state| !state.is_staged()) {
+            region.memory.free_staged_pages(&run);
+            remaining.start = run.end;
+        }
+    }
+}

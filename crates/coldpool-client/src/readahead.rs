@@ -1,0 +1,106 @@
+//! Detects sequential faults and decides which pages to map ahead of them. No I/O.
+
+use coldpool_segment::PAGE_SIZE;
+
+use crate::addresses::{Addresses, CHUNK_SIZE, intersect};
+
+/// Consecutive faults after which an access pattern counts as sequential.
+const MIN_SEQUENCE_LENGTH: usize = 4;
+/// Limit on the memory that one stream brings in for nothing.
+const MAX_WINDOW: usize = 8 << 20;
+
+#[derive(Clone, Default)]
+struct Stream {
+    /// Address of the stream's first fault.
+    start: usize,
+    /// A fault in this range continues the stream.
+    expected: Addresses,
+    /// Pages that no worker has claimed yet.
+    unclaimed: Addresses,
+    fault_count: usize,
+    last_use: u64,
+}
+
+#[derive(Default)]
+pub struct Readahead {
+    streams: [Stream; 8],
+    clock: u64,
+    /// Worker threads that exist.
+    pub worker_count: usize,
+}
+
+impl Readahead {
+    /// Records a fault at `address` of `region` whose resolution mapped the pages up to `mapped_end`.
+    pub fn record_fault(&mut self, address: usize, mapped_end: usize, region: &Addresses) {
+        self.clock += 1;
+        let Some(stream) = self.streams.iter_mut().find(|stream| stream.expected.contains(&address)) else {
+            let oldest =
+                self.streams.iter_mut().min_by_key(|stream| stream.last_use).expect("there are streams");
+            let expected = address + PAGE_SIZE..mapped_end + PAGE_SIZE;
+            *oldest =
+                Stream { start: address, expected, unclaimed: 0..0, fault_count: 1, last_use: self.clock };
+            return;
+        };
+        stream.fault_count += 1;
+        stream.last_use = self.clock;
+        // A window is no larger than what the stream has consumed, which bounds the waste at one half.
+        let window = if stream.fault_count < MIN_SEQUENCE_LENGTH {
+            0
+        } else {
+            (address - stream.start).min(MAX_WINDOW)
+        };
+        let end = (mapped_end + window).max(stream.unclaimed.end);
+        stream.unclaimed = intersect(&(stream.unclaimed.start.max(mapped_end)..end), region);
+        stream.expected = address + PAGE_SIZE..end + PAGE_SIZE;
+    }
+
+    pub fn get_unclaimed_bytes(&self) -> usize {
+        self.streams.iter().map(|stream| stream.unclaimed.len()).sum()
+    }
+
+    /// Claims the next pages, up to the multiple of `get_alignment(start)` above their start.
+    pub fn claim_range(&mut self, get_alignment: impl FnOnce(usize) -> usize) -> Option<Addresses> {
+        let streams = self.streams.iter_mut().filter(|stream| !stream.unclaimed.is_empty());
+        let stream = streams.max_by_key(|stream| stream.unclaimed.len())?;
+        let start = stream.unclaimed.start;
+        let alignment = get_alignment(start);
+        let aligned_end = (start + 1).next_multiple_of(alignment);
+        // A huge page is mapped whole, even past the window.
+        let end = if alignment == CHUNK_SIZE { aligned_end } else { aligned_end.min(stream.unclaimed.end) };
+        stream.unclaimed = end..end.max(stream.unclaimed.end);
+        stream.expected.end = stream.expected.end.max(end + PAGE_SIZE);
+        Some(start..end)
+    }
+
+    pub fn cancel(&mut self) {
+        self.streams = Default::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const REGION: Addresses = 0..1 << 30;
+
+    fn record_pages(page_numbers: impl IntoIterator<Item = usize>) -> Readahead {
+        let mut readahead = Readahead::default();
+        for address in page_numbers.into_iter().map(|number| number * PAGE_SIZE) {
+            readahead.record_fault(address, address + PAGE_SIZE, &REGION);
+        }
+        readahead
+    }
+
+    #[test]
+    fn strided_and_short_sequences_start_no_readahead() {
+        assert_eq!(record_pages((0..1000).step_by(2)).get_unclaimed_bytes(), 0);
+        assert_eq!(record_pages([7, 8, 9, 500, 501, 502]).get_unclaimed_bytes(), 0);
+    }
+
+    #[test]
+    fn window_is_no_larger_than_the_sequence_so_far() {
+        let mut readahead = record_pages(100..110);
+        assert_eq!(readahead.claim_range(|_| 1 << 20), Some(110 * PAGE_SIZE..119 * PAGE_SIZE));
+        assert_eq!(readahead.claim_range(|_| 1 << 20), None);
+    }
+}

@@ -1,0 +1,307 @@
+//! Maps pages in bulk, for readahead and for explicit restores. Decoding happens without the lock.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use coldpool_linux::mapping::MappedArray;
+use coldpool_linux::thread::{Yielder, spawn_critical_thread};
+use coldpool_segment::{PAGE_SIZE, Page, PageReader, build_filled_page};
+
+use crate::addresses::{Addresses, CHUNK_SIZE, iterate_pages, split_aligned};
+use crate::error::{Context, Error};
+use crate::guest_memory::ZeroedChunk;
+use crate::page_state::{PageState, Transition};
+use crate::pager::{FaultOutcome, Pager};
+use crate::segment_table::ValidatedSegment;
+use crate::shared::Shared;
+
+const STEP_PAGES: usize = 128;
+const STEP_SIZE: usize = STEP_PAGES * PAGE_SIZE;
+/// Pages that are mapped in one hold of the lock.
+const INSTALL_SIZE: usize = 64 * PAGE_SIZE;
+/// A worker's buffer, decoder and stack.
+const WORKER_BYTES: usize = 1 << 20;
+const MAX_WORKER_COUNT: usize = 4;
+const WORKER_IDLE_TIMEOUT: Duration = Duration::from_millis(50);
+/// How long an explicit restore waits for a larger allowance.
+const ALLOWANCE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A page whose content is being prepared in the buffer.
+struct PlannedPage {
+    index: usize,
+    state: PageState,
+    segment: Option<Arc<ValidatedSegment>>,
+}
+
+struct Restorer {
+    reader: Option<PageReader>,
+    buffer: MappedArray<Page>,
+    yielder: Yielder,
+}
+
+impl Restorer {
+    fn new() -> io::Result<Self> {
+        Ok(Self { reader: None, buffer: MappedArray::new(STEP_PAGES)?, yielder: Yielder::default() })
+    }
+
+    /// Maps the evicted, filled and unpopulated pages of `step` that satisfy `is_selected`, as far as the
+    /// allowance permits. A page that fails to decode is left for its fault to report.
+    fn restore_step(&mut self, shared: &Shared, step: &Addresses, is_selected: fn(PageState) -> bool) {
+        let mut pages = shared.run_step(&mut self.yielder, |pager| plan_pages(pager, step, is_selected));
+        // Decoding in segment order reads each block once.
+        pages.sort_unstable_by_key(|page| match page.state {
+            PageState::Evicted { location, .. } => Some(location),
+            _ => None,
+        });
+        pages.retain(|page| self.prepare_page(shared, page));
+        pages.sort_unstable_by_key(|page| page.index);
+        let get_part = |page: &PlannedPage| page.index * PAGE_SIZE / INSTALL_SIZE;
+        for part in pages.chunk_by(|first, second| get_part(first) == get_part(second)) {
+            shared.run_step(&mut self.yielder, |pager| install_pages(pager, step.start, part, &self.buffer));
+        }
+    }
+
+    fn prepare_page(&mut self, shared: &Shared, page: &PlannedPage) -> bool {
+        let content = &mut self.buffer[page.index];
+        match (page.state, &page.segment) {
+            (PageState::Evicted { location, checksum }, Some(segment)) => {
+                self.yielder.yield_if_due();
+                let reader = self.reader.get_or_insert_default();
+                let result = segment.read_verified_page(reader, location.page, shared.checksum_key, checksum);
+                return result.map(|decoded| *content = *decoded).is_ok();
+            }
+            (PageState::Filled(pattern), _) => *content = build_filled_page(pattern),
+            _ => content.fill(0),
+        }
+        true
+    }
+
+    /// Zeroes a huge page without the lock, then maps it if the chunk is still untouched.
+    fn populate_huge_page(&mut self, shared: &Shared, address: usize) {
+        let zeros = ZeroedChunk::allocate();
+        shared.run_step(&mut self.yielder, |pager| {
+            pager.release_buffer(CHUNK_SIZE);
+            if let Ok(mut zeros) = zeros
+                && is_fresh_huge_chunk(pager, address)
+                && pager.check_room(CHUNK_SIZE)
+            {
+                pager.install_zeroed_chunk(address, &mut zeros);
+            }
+        });
+    }
+
+    /// Serves the readahead queue until it stays empty.
+    fn run_readahead(&mut self, shared: &Shared) {
+        loop {
+            let mut pager = shared.pager.lock();
+            if pager.readahead.get_unclaimed_bytes() == 0 {
+                shared.readahead_condition.wait_for(&mut pager, WORKER_IDLE_TIMEOUT);
+            }
+            let Pager { readahead, table, .. } = &mut *pager;
+            let mut is_huge = false;
+            let Some(step) = readahead.claim_range(|start| {
+                is_huge = table.get_region(start).is_some_and(|region| region.is_fresh_huge_chunk(start));
+                if is_huge { CHUNK_SIZE } else { STEP_SIZE }
+            }) else {
+                return;
+            };
+            // Speculation must not take the room that faults need.
+            if !pager.check_room(2 * step.len())
+                && pager.allowance_bytes < pager.get_footprint().get_demand_bytes()
+            {
+                pager.readahead.cancel();
+                shared.unlock(pager);
+            } else if !is_huge {
+                shared.unlock(pager);
+                self.restore_step(shared, &step, |_| true);
+            } else if pager.get_buffer_room(0) >= CHUNK_SIZE {
+                pager.charge_buffer(CHUNK_SIZE);
+                shared.unlock(pager);
+                self.populate_huge_page(shared, step.start);
+            }
+        }
+    }
+}
+
+fn is_fresh_huge_chunk(pager: &Pager, address: usize) -> bool {
+    pager.table.get_region(address).is_some_and(|region| region.is_fresh_huge_chunk(address))
+}
+
+fn plan_pages(pager: &Pager, step: &Addresses, is_selected: fn(PageState) -> bool) -> Vec<PlannedPage> {
+    let Some(region) = pager.table.get_region(step.start) else { return Vec::new() };
+    let plan_page = |(index, (_, state))| match state {
+        PageState::Evicted { location, .. } => Some(PlannedPage {
+            index,
+            state,
+            segment: Some(pager.segments.get_segment(location.slot).clone()),
+        }),
+        PageState::Filled(_) | PageState::Unpopulated => Some(PlannedPage { index, state, segment: None }),
+        _ => None,
+    };
+    region
+        .iterate_states(step)
+        .enumerate()
+        .filter_map(plan_page)
+        .filter(|page| is_selected(page.state))
+        .collect()
+}
+
+/// Maps the pages whose state is still the planned one. Equal states in the same segment imply equal content.
+fn install_pages(pager: &mut Pager, start: usize, pages: &[PlannedPage], buffer: &[Page]) {
+    let is_current = |page: &&PlannedPage| {
+        pager.table.get_state(start + page.index * PAGE_SIZE) == Some(page.state)
+            && match (page.state, &page.segment) {
+                (PageState::Evicted { location, .. }, Some(segment)) => {
+                    Arc::ptr_eq(segment, pager.segments.get_segment(location.slot))
+                }
+                _ => true,
+            }
+    };
+    let indexes: Vec<usize> = pages.iter().filter(is_current).map(|page| page.index).collect();
+    for run in indexes.chunk_by(|first, second| first + 1 == *second) {
+        let address = start + run[0] * PAGE_SIZE;
+        if pager.check_room(run.len() * PAGE_SIZE)
+            && let Some(region) = pager.table.get_region(address)
+            && let Ok(byte_count) = region.memory.install_pages(address, &buffer[run[0]..][..run.len()])
+        {
+            pager.apply_to_range(&(address..address + byte_count), Transition::Install);
+        }
+    }
+}
+
+/// Reserves one more readahead worker if the queue warrants it. The caller then calls [`spawn_worker`].
+pub fn reserve_worker(pager: &mut Pager) -> bool {
+    let expected_count = pager.readahead.get_unclaimed_bytes().div_ceil(STEP_SIZE).min(MAX_WORKER_COUNT);
+    let is_reserved =
+        pager.readahead.worker_count < expected_count && pager.get_buffer_room(0) >= WORKER_BYTES;
+    if is_reserved {
+        pager.readahead.worker_count += 1;
+        pager.charge_buffer(WORKER_BYTES);
+    }
+    is_reserved
+}
+
+/// Readahead is optional, so a failure to start a worker is not an error.
+pub fn spawn_worker(shared: &Arc<Shared>) {
+    let release_worker = |shared: &Shared| {
+        let mut pager = shared.pager.lock();
+        pager.readahead.worker_count -= 1;
+        pager.release_buffer(WORKER_BYTES);
+        shared.unlock(pager);
+    };
+    let worker_shared = Arc::clone(shared);
+    let spawned = spawn_critical_thread("coldpool-ahead", move || {
+        if let Ok(mut restorer) = Restorer::new() {
+            restorer.run_readahead(&worker_shared);
+        }
+        release_worker(&worker_shared);
+    });
+    if spawned.is_err() {
+        release_worker(shared);
+    }
+}
+
+/// Whether the page would lose content if its region stopped being managed.
+pub fn needs_restore(state: PageState) -> bool {
+    state.is_staged() || state.is_stored() && state != PageState::Filled([0; 4])
+}
+
+/// Keeps eviction away from a region for as long as the guard exists.
+pub struct RestoreGuard<'a> {
+    shared: &'a Shared,
+    address: usize,
+}
+
+impl<'a> RestoreGuard<'a> {
+    pub fn new(shared: &'a Shared, address: usize) -> Self {
+        if let Some(region) = shared.pager.lock().table.get_region_mut(address) {
+            region.restore_count += 1;
+        }
+        Self { shared, address }
+    }
+}
+
+impl Drop for RestoreGuard<'_> {
+    fn drop(&mut self) {
+        if let Some(region) = self.shared.pager.lock().table.get_region_mut(self.address) {
+            region.restore_count = region.restore_count.saturating_sub(1);
+        }
+    }
+}
+
+/// Brings every page of `addresses`, which lie in one region, back into RAM. Zero pages stay absent.
+pub fn restore_range(shared: &Shared, addresses: &Addresses) -> Result<(), Error> {
+    let _guard = RestoreGuard::new(shared, addresses.start);
+    let mut restorer = Restorer::new().context("map a restore buffer")?;
+    let count_missing_pages = |pager: &mut Pager, part: &Addresses| {
+        let states = iterate_pages(part).filter_map(|address| pager.table.get_state(address));
+        states.filter(|state| needs_restore(*state) && !state.is_charged()).count()
+    };
+    let missing_count: usize = split_aligned(addresses, CHUNK_SIZE)
+        .map(|part| shared.run_step(&mut restorer.yielder, |pager| count_missing_pages(pager, &part)))
+        .sum();
+    let missing_bytes = missing_count * PAGE_SIZE;
+    update_awaited_bytes(shared, |awaited_bytes| awaited_bytes + missing_bytes);
+    let mut awaited_bytes = missing_bytes;
+    let result = wait_for_room(shared, missing_bytes).and_then(|()| {
+        split_aligned(addresses, STEP_SIZE).try_for_each(|step| {
+            let step_bytes =
+                (count_missing_pages(&mut shared.pager.lock(), &step) * PAGE_SIZE).min(awaited_bytes);
+            awaited_bytes -= step_bytes;
+            restorer.restore_step(shared, &step, needs_restore);
+            shared.run_step(&mut restorer.yielder, |pager| {
+                pager.awaited_bytes -= step_bytes;
+                restore_remaining_pages(pager, &step)
+            })
+        })
+    });
+    update_awaited_bytes(shared, |total_bytes| total_bytes - awaited_bytes);
+    result
+}
+
+fn update_awaited_bytes(shared: &Shared, update: impl FnOnce(usize) -> usize) {
+    let mut pager = shared.pager.lock();
+    pager.awaited_bytes = update(pager.awaited_bytes);
+    pager.mark_changed();
+    shared.unlock(pager);
+}
+
+fn wait_for_room(shared: &Shared, bytes: usize) -> Result<(), Error> {
+    let deadline = Instant::now() + ALLOWANCE_TIMEOUT;
+    while bytes > 0 && !shared.run_step(&mut Yielder::default(), |pager| has_room(pager, bytes)) {
+        if Instant::now() >= deadline || !shared.is_connected.load(Ordering::Relaxed) {
+            return Err(Error::NoRoom(bytes));
+        }
+        thread::sleep(Duration::from_millis(5));
+    }
+    Ok(())
+}
+
+fn has_room(pager: &mut Pager, bytes: usize) -> bool {
+    pager.check_room(bytes) || pager.allowance_bytes >= pager.get_footprint().get_demand_bytes()
+}
+
+/// Restores what [`Restorer::restore_step`] leaves: staged, spilled and undecodable pages.
+fn restore_remaining_pages(pager: &mut Pager, step: &Addresses) -> Result<(), Error> {
+    let _ = pager.unstage_range(step);
+    for address in iterate_pages(step) {
+        match pager.table.get_state(address) {
+            Some(PageState::Filled([0, 0, 0, 0])) => drop(pager.apply(address, Transition::Discard)),
+            Some(state) if needs_restore(state) => {
+                if !state.is_charged() && !has_room(pager, PAGE_SIZE) {
+                    return Err(Error::NoRoom(PAGE_SIZE));
+                }
+                if pager.restore_page(address, true) == FaultOutcome::Obsolete {
+                    return Err(Error::Unrestorable(address));
+                }
+            }
+            _ => {}
+        }
+        if pager.table.get_state(address) == Some(PageState::Poisoned) {
+            return Err(Error::Unrestorable(address));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,155 @@
+//! The segments that the client holds. An open descriptor is the pin that keeps a segment alive.
+
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
+
+use coldpool_linux::memfd::{SealError, SealedFile};
+use coldpool_protocol::MAX_HELD_SEGMENTS;
+use coldpool_segment::{DomainId, Header, Page, PageIndex, PageReader, ReadError, SegmentId, read_header};
+
+use crate::page_state::SegmentSlot;
+
+#[derive(Debug, thiserror::Error)]
+pub enum SegmentError {
+    #[error(transparent)]
+    Seal(#[from] SealError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error("the decoded page fails the client's checksum")]
+    Checksum,
+}
+
+/// A segment whose seals, size, version, identity and domain were checked.
+pub struct ValidatedSegment {
+    file: SealedFile,
+    header: Header,
+}
+
+impl ValidatedSegment {
+    pub fn validate(descriptor: OwnedFd, domain_id: DomainId) -> Result<Self, SegmentError> {
+        let file = SealedFile::verify(descriptor)?;
+        let header =
+            read_header(file.get_file(), file.get_size(), SegmentId(file.get_inode_number()), domain_id)?;
+        Ok(Self { file, header })
+    }
+
+    pub fn get_id(&self) -> SegmentId {
+        self.header.get_id()
+    }
+
+    pub fn get_file(&self) -> &SealedFile {
+        &self.file
+    }
+
+    pub fn read_page<'a>(&self, reader: &'a mut PageReader, index: PageIndex) -> Result<&'a Page, ReadError> {
+        reader.read_page(self.file.get_file(), &self.header, index)
+    }
+
+    /// Reads an evicted page and checks it against the checksum that was recorded at its commit.
+    pub fn read_verified_page<'a>(
+        &self,
+        reader: &'a mut PageReader,
+        index: PageIndex,
+        key: ChecksumKey,
+        checksum: u32,
+    ) -> Result<&'a Page, SegmentError> {
+        let page = self.read_page(reader, index)?;
+        if key.compute_checksum(page) == checksum { Ok(page) } else { Err(SegmentError::Checksum) }
+    }
+}
+
+/// The random seed of this client's page checksums.
+#[derive(Clone, Copy)]
+pub struct ChecksumKey(pub u64);
+
+impl ChecksumKey {
+    #[expect(clippy::cast_possible_truncation, reason = "a page table entry has room for 32 bits")]
+    pub fn compute_checksum(self, page: &Page) -> u32 {
+        xxhash_rust::xxh3::xxh3_64_with_seed(page, self.0) as u32
+    }
+}
+
+struct Entry {
+    segment: Arc<ValidatedSegment>,
+    reference_count: usize,
+    /// References dropped since the last report.
+    dropped_count: usize,
+    is_suspect: bool,
+}
+
+/// Only the control thread inserts and removes segments, so a slot keeps its meaning while that thread
+/// works without the lock.
+#[derive(Default)]
+pub struct SegmentTable {
+    entries: Vec<Option<Entry>>,
+}
+
+impl SegmentTable {
+    /// Adds `segment`, unless it is already held or the table is full.
+    pub fn insert(&mut self, segment: ValidatedSegment) {
+        if self.find_slot(segment.get_id()).is_some() {
+            return;
+        }
+        let entry = Some(Entry {
+            segment: Arc::new(segment),
+            reference_count: 0,
+            dropped_count: 0,
+            is_suspect: false,
+        });
+        match self.entries.iter().position(Option::is_none) {
+            Some(index) => self.entries[index] = entry,
+            None if self.entries.len() < MAX_HELD_SEGMENTS => self.entries.push(entry),
+            None => {}
+        }
+    }
+
+    pub fn find_slot(&self, id: SegmentId) -> Option<SegmentSlot> {
+        let has_id = |entry: &Option<Entry>| entry.as_ref().is_some_and(|entry| entry.segment.get_id() == id);
+        (0..=u8::MAX).zip(&self.entries).find(|(_, entry)| has_id(entry)).map(|(index, _)| SegmentSlot(index))
+    }
+
+    pub fn get_segment(&self, slot: SegmentSlot) -> &Arc<ValidatedSegment> {
+        &self.entries[usize::from(slot.0)].as_ref().expect("a referenced slot is occupied").segment
+    }
+
+    pub fn iterate_segments(&self) -> impl Iterator<Item = &Arc<ValidatedSegment>> {
+        self.entries.iter().flatten().map(|entry| &entry.segment)
+    }
+
+    pub fn add_reference(&mut self, slot: SegmentSlot) {
+        self.get_entry_mut(slot).reference_count += 1;
+    }
+
+    pub fn drop_reference(&mut self, slot: SegmentSlot) {
+        let entry = self.get_entry_mut(slot);
+        entry.reference_count -= 1;
+        entry.dropped_count += 1;
+    }
+
+    pub fn mark_suspect(&mut self, slot: SegmentSlot) {
+        self.get_entry_mut(slot).is_suspect = true;
+    }
+
+    /// Removes the segments without references. Freeing one takes time, so drop them without the lock.
+    pub fn take_unreferenced(&mut self) -> Vec<Arc<ValidatedSegment>> {
+        let entries =
+            self.entries.iter_mut().filter_map(|entry| entry.take_if(|entry| entry.reference_count == 0));
+        entries.map(|entry| entry.segment).collect()
+    }
+
+    pub fn take_dropped_counts(&mut self) -> Vec<(SegmentId, usize)> {
+        let entries = self.entries.iter_mut().flatten().filter(|entry| entry.dropped_count > 0);
+        entries.map(|entry| (entry.segment.get_id(), std::mem::take(&mut entry.dropped_count))).collect()
+    }
+
+    pub fn take_suspects(&mut self) -> Vec<SegmentId> {
+        let entries = self.entries.iter_mut().flatten();
+        entries
+            .filter_map(|entry| std::mem::take(&mut entry.is_suspect).then(|| entry.segment.get_id()))
+            .collect()
+    }
+
+    fn get_entry_mut(&mut self, slot: SegmentSlot) -> &mut Entry {
+        self.entries[usize::from(slot.0)].as_mut().expect("a referenced slot is occupied")
+    }
+}
