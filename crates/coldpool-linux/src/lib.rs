@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+pub mod child;
 pub mod direct_io;
 pub mod mapping;
 pub mod memfd;

@@ -38,6 +38,9 @@ enum Command {
     Estimate(commands::estimate::Arguments),
     #[command(hide = true)]
     Generate(commands::generate::Arguments),
+    /// Run a stand-in VM that its parent drives over standard input
+    #[command(hide = true)]
+    StandInVm,
 }
 
 fn main() -> ExitCode {
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
         Command::Mode(arguments) => commands::mode::execute(arguments),
         Command::Estimate(arguments) => commands::estimate::execute(arguments),
         Command::Generate(arguments) => commands::generate::execute(arguments),
+        Command::StandInVm => coldpool_sim::run_vm_process(),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,0 +1,146 @@
+//! An open-loop fault load on settled pages, and the same load on a handler that decodes nothing.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use coldpool_protocol::ClientStatistics;
+use coldpool_sim::{
+    AccessPattern, Command, ContentSource, Fleet, LatencyDistribution, PAGE_SIZE, ServiceSpec,
+    SyntheticContent, Testbed, VmSpec, Workload, WorkloadReport,
+};
+
+use super::report::{Record, record};
+use super::{Environment, OPERATION_TIMEOUT};
+
+/// Bounds the guest memory that is resident while a large fleet is filled or verified.
+const CONCURRENT_VM_COUNT: usize = 32;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Handler {
+    Floor,
+    Coldpool,
+}
+
+impl Handler {
+    pub const ALL: [Self; 2] = [Self::Floor, Self::Coldpool];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Floor => "floor",
+            Self::Coldpool => "coldpool",
+        }
+    }
+}
+
+pub struct FaultLoad {
+    pub testbed: Testbed,
+    floor_fleet: Fleet,
+    faults_per_second: f64,
+    duration: Duration,
+    run_count: u64,
+}
+
+impl FaultLoad {
+    /// Fills, evicts and settles the VMs in the first domain of the service.
+    pub fn prepare(
+        environment: &Environment,
+        service_spec: ServiceSpec,
+        specs: Vec<VmSpec>,
+        faults_per_second: f64,
+    ) -> Result<Self> {
+        let duration = environment.arguments.phase_duration;
+        let floor_specs = specs.iter().enumerate().map(|(index, spec)| {
+            // With Zipf exponents up to 1, a VM gets at most 1 / rank of the load.
+            #[expect(clippy::cast_possible_truncation, reason = "the page count is an upper estimate")]
+            let page_count = (faults_per_second * duration.as_secs_f64()) as usize / (index + 1) * 2 + 256;
+            let content = ContentSource::Synthetic(SyntheticContent::new(0));
+            VmSpec { size_bytes: page_count * PAGE_SIZE, content, ..spec.clone() }
+        });
+        let mut floor_fleet = Fleet::spawn(&environment.launcher, floor_specs)?;
+        floor_fleet.execute_all::<()>(|_, _| Command::AttachFloorHandler)?;
+        let mut testbed = Testbed::start(&environment.launcher, service_spec, specs)?;
+        let socket_path = testbed.service.get_socket_path(&testbed.service.spec.domains[0]);
+        testbed.fleet.map_concurrently(CONCURRENT_VM_COUNT, |_, vm| {
+            vm.fill()?;
+            vm.attach(&socket_path)?;
+            vm.evict_all(OPERATION_TIMEOUT)
+        })?;
+        testbed.service.compact(OPERATION_TIMEOUT)?;
+        Ok(Self { testbed, floor_fleet, faults_per_second, duration, run_count: 0 })
+    }
+
+    fn count_refaults(&mut self) -> Result<u64> {
+        let statistics = self.testbed.fleet.execute_all::<ClientStatistics>(|_, _| Command::GetStatistics)?;
+        Ok(statistics.iter().map(|statistics| statistics.refault_count).sum())
+    }
+
+    fn get_fleet(&mut self, handler: Handler) -> &mut Fleet {
+        match handler {
+            Handler::Floor => &mut self.floor_fleet,
+            Handler::Coldpool => &mut self.testbed.fleet,
+        }
+    }
+
+    /// Runs the load, Zipf-distributed over the VMs, and calls `disturb` once it has started.
+    /// Returns the table columns and the p99 access time in microseconds.
+    pub fn run(
+        &mut self,
+        handler: Handler,
+        zipf_exponent: f64,
+        disturb: impl FnOnce(&mut Testbed) -> Result<()>,
+    ) -> Result<(Record, f64)> {
+        self.floor_fleet.execute_all::<()>(|_, vm| Command::Discard { pages: vm.get_all_pages() })?;
+        let vm_count = self.floor_fleet.len();
+        let get_weight = |vm_index: usize| (vm_index as f64 + 1.0).powf(-zipf_exponent);
+        let rate_per_weight = self.faults_per_second / (0..vm_count).map(get_weight).sum::<f64>();
+        let pattern =
+            if handler == Handler::Floor { AccessPattern::Sequential } else { AccessPattern::AbsentPages };
+        self.run_count += 1;
+        let (duration, run_count) = (self.duration, self.run_count);
+        let start_refault_count = self.count_refaults()?;
+        self.get_fleet(handler).execute_all::<()>(|vm_index, vm| {
+            Command::StartWorkload(Workload {
+                rate_per_second: Some(rate_per_weight * get_weight(vm_index)),
+                thread_count: vm.get_spec().guest_thread_count,
+                duration: Some(duration),
+                seed: run_count << 32 | vm_index as u64,
+                ..Workload::new(vm.get_all_pages(), pattern)
+            })
+        })?;
+        disturb(&mut self.testbed)?;
+        let reports = self.get_fleet(handler).execute_all(|_, _| Command::FinishWorkloads)?;
+        let report: WorkloadReport = reports.into_iter().sum();
+        // An access is no fault if readahead restored its page first.
+        let fault_count = match handler {
+            Handler::Floor => report.read_count,
+            Handler::Coldpool => self.count_refaults()? - start_refault_count,
+        };
+        let mut record = record! {
+            "Handler" => handler.get_name(),
+            "Faults/s" => fault_count as f64 / report.elapsed.max(duration).as_secs_f64(),
+        };
+        record.extend(describe_latency("Access", &report.access_latency));
+        record.extend(describe_latency("Arrival", &report.arrival_latency));
+        Ok((record, convert_to_microseconds(report.access_latency.get_percentile(99.0))))
+    }
+
+    /// Verifies every page, a few VMs at a time.
+    pub fn finish(mut self) -> Result<()> {
+        self.testbed
+            .fleet
+            .map_concurrently(CONCURRENT_VM_COUNT, |_, vm| vm.verify_all().map(|_| vm.kill()))
+            .map(drop)
+    }
+}
+
+pub fn convert_to_microseconds(duration: Duration) -> f64 {
+    (duration.as_secs_f64() * 1e6).round()
+}
+
+fn describe_latency(prefix: &str, latency: &LatencyDistribution) -> Record {
+    let columns =
+        [("p50", 50.0), ("p99", 99.0), ("p99.9", 99.9), ("max", 100.0)].map(|(name, percentile)| {
+            (format!("{prefix} {name}"), convert_to_microseconds(latency.get_percentile(percentile)).into())
+        });
+    columns.into()
+}

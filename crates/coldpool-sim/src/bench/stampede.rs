@@ -1,0 +1,27 @@
+//! Fault latency of 1,000 VMs at 200,000 faults/s.
+
+use anyhow::Result;
+
+use super::corpus::extend_with_slices;
+use super::fault_load::{FaultLoad, Handler};
+use super::latency::ZIPF_EXPONENT;
+use super::report::{Section, record};
+use super::{Environment, create_service_spec};
+
+const VM_COUNT: usize = 1000;
+const FAULTS_PER_SECOND: f64 = 200_000.0;
+const SLICE_BYTES: usize = 24 << 20;
+
+pub fn measure(environment: &Environment) -> Result<Section> {
+    let specs = extend_with_slices(&environment.dump_specs, VM_COUNT, SLICE_BYTES)?;
+    let mut load = FaultLoad::prepare(environment, create_service_spec(&specs, 1), specs, FAULTS_PER_SECOND)?;
+    let mut records = Vec::new();
+    for (distribution, zipf_exponent) in [("uniform", 0.0), ("Zipf", ZIPF_EXPONENT)] {
+        for handler in Handler::ALL {
+            let (record, _) = load.run(handler, zipf_exponent, |_| Ok(()))?;
+            records.push([record! { "Load over VMs" => distribution }, record].concat());
+        }
+    }
+    load.finish()?;
+    Ok(records.into())
+}

@@ -1,0 +1,93 @@
+//! The RAM of a stand-in VM. This is the only module of the crate that touches it.
+
+#![allow(unsafe_code)]
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::{array, io, ptr};
+
+use coldpool_client::Client;
+use coldpool_linux::mapping::{Mapping, advise};
+use coldpool_linux::userfaultfd::Userfaultfd;
+use coldpool_segment::{PAGE_SIZE, Page};
+use rustix::mm::Advice;
+
+const WORDS_PER_PAGE: usize = PAGE_SIZE / size_of::<u64>();
+
+/// A private anonymous mapping that is never unmapped, so no registration can outlive it.
+pub struct GuestMemory {
+    mapping: &'static Mapping,
+}
+
+impl GuestMemory {
+    pub fn new(page_count: usize, uses_huge_pages: bool) -> io::Result<Self> {
+        let mapping = Mapping::with_huge_page_offset(page_count * PAGE_SIZE, 0)?;
+        mapping.set_huge_pages(uses_huge_pages);
+        Ok(Self { mapping: Box::leak(Box::new(mapping)) })
+    }
+
+    /// Converts page indexes to addresses. Panics if `pages` is out of bounds.
+    pub fn get_addresses(&self, pages: Range<usize>) -> Range<usize> {
+        let addresses = self.mapping.get_addresses();
+        assert!(
+            pages.start <= pages.end && pages.end <= addresses.len() / PAGE_SIZE,
+            "pages {pages:?} are out of bounds"
+        );
+        addresses.start + pages.start * PAGE_SIZE..addresses.start + pages.end * PAGE_SIZE
+    }
+
+    fn get_words(&self, page_index: usize) -> &[AtomicU64; WORDS_PER_PAGE] {
+        let address = self.get_addresses(page_index..page_index + 1).start;
+        // SAFETY: the page is aligned and stays mapped. All accesses are atomic, so other threads and the
+        // kernel may change it at any time.
+        unsafe { &*ptr::with_exposed_provenance(address) }
+    }
+
+    pub fn read_page(&self, page_index: usize, page: &mut Page) {
+        for (bytes, word) in page.as_chunks_mut().0.iter_mut().zip(self.get_words(page_index)) {
+            *bytes = word.load(Ordering::Relaxed).to_ne_bytes();
+        }
+    }
+
+    pub fn write_page(&self, page_index: usize, page: &Page) {
+        for (bytes, word) in page.as_chunks().0.iter().zip(self.get_words(page_index)) {
+            word.store(u64::from_ne_bytes(*bytes), Ordering::Relaxed);
+        }
+    }
+
+    /// Writes `page` and reads what it replaces. The first access is a write, and so is its fault.
+    pub fn replace_page(&self, page_index: usize, page: &Page, previous_page: &mut Page) {
+        let first_word = u64::from_ne_bytes(array::from_fn(|offset| page[offset]));
+        let previous_word = self.get_words(page_index)[0].swap(first_word, Ordering::Relaxed);
+        self.read_page(page_index, previous_page);
+        previous_page[..size_of::<u64>()].copy_from_slice(&previous_word.to_ne_bytes());
+        self.write_page(page_index, page);
+    }
+
+    /// Causes a write fault without changing the content.
+    pub fn dirty_page(&self, page_index: usize) {
+        let _ = self.get_words(page_index)[0].compare_exchange(0, 0, Ordering::SeqCst, Ordering::SeqCst);
+    }
+
+    /// Offers all pages to KSM.
+    pub fn mark_mergeable(&self) -> io::Result<()> {
+        // SAFETY: the advice does not change the content.
+        unsafe { advise(self.mapping.get_addresses(), Advice::LinuxMergeable) }
+    }
+
+    /// Drops pages as a balloon driver does.
+    pub fn discard_pages(&self, pages: Range<usize>) -> io::Result<()> {
+        // SAFETY: the range holds only atomic words, to which a discard is a concurrent store of zero.
+        unsafe { advise(self.get_addresses(pages), Advice::LinuxDontNeed) }
+    }
+
+    pub fn register_with_client(&self, client: &Client) -> Result<(), coldpool_client::Error> {
+        // SAFETY: the mapping is never unmapped, remapped or locked, and is accessed only atomically.
+        unsafe { client.register_region(self.mapping.get_addresses()) }
+    }
+
+    pub fn register_with_userfaultfd(&self, userfaultfd: &Userfaultfd) -> io::Result<()> {
+        // SAFETY: any content is valid for the atomic words of the mapping.
+        Ok(unsafe { userfaultfd.register(self.mapping.get_addresses()) }?)
+    }
+}

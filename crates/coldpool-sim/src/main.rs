@@ -1,0 +1,20 @@
+//! The `coldpool-sim` command: benchmarks and long-running checks that drive the `coldpool` program.
+
+mod bench;
+
+use clap::Parser;
+
+/// Measures and checks coldpool from outside, with stand-in VMs
+#[derive(Parser)]
+#[command(name = "coldpool-sim", version)]
+enum Cli {
+    Bench(bench::Arguments),
+    UpdateDocs(bench::docs::Arguments),
+}
+
+fn main() -> anyhow::Result<()> {
+    match Cli::parse() {
+        Cli::Bench(arguments) => coldpool_sim::run_interruptibly(|| bench::execute(&arguments)),
+        Cli::UpdateDocs(arguments) => bench::docs::execute(&arguments),
+    }
+}

@@ -1,0 +1,143 @@
+//! The main loop of a stand-in VM process.
+
+use std::io::{self, BufRead};
+use std::iter::Sum;
+use std::ops::Range;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::path::PathBuf;
+use std::{mem, panic, process, thread};
+
+use anyhow::Context;
+use coldpool_client::{Client, ClientOptions};
+use coldpool_linux::userfaultfd::FaultScope;
+use rustix::thread::{CpuSet, sched_setaffinity};
+use serde::Serialize;
+
+use super::command::{Reply, write_message};
+use super::floor_handler::spawn_floor_handler;
+use crate::workload::{WorkloadThread, split_range};
+use crate::{Command, Guest, VmError, VmSpec};
+
+/// Runs a stand-in VM until its parent closes the socket on standard input.
+pub fn run_vm_process() -> anyhow::Result<()> {
+    // A guest thread that panicked could hold a page lock of the model forever.
+    panic::set_hook(Box::new(|information| {
+        eprintln!("{information}");
+        process::abort();
+    }));
+    let stream = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
+    let mut lines = io::BufReader::new(&stream).lines();
+    let spec: VmSpec = serde_json::from_str(&lines.next().context("the parent sent no VM specification")??)?;
+    if let Some(cpu) = spec.pinned_cpu {
+        let mut cpus = CpuSet::new();
+        cpus.set(cpu);
+        sched_setaffinity(None, &cpus).with_context(|| format!("cannot pin the VM to CPU {cpu}"))?;
+    }
+    let guest =
+        Guest::new(&spec).with_context(|| format!("cannot create a guest from {:?}", spec.content))?;
+    let vm =
+        VmProcess { guest: Box::leak(Box::new(guest)), spec, client: None, workload_threads: Vec::new() };
+    // Dropping the client would restore every page just before the process exits.
+    let mut vm = mem::ManuallyDrop::new(vm);
+    write_message(&stream, &encode_reply(()))?;
+    for line in lines {
+        write_message(&stream, &vm.execute(serde_json::from_str(&line?)?))?;
+    }
+    Ok(())
+}
+
+fn encode_reply(value: impl Serialize) -> Reply {
+    serde_json::to_value(value).map_err(VmError::from_message)
+}
+
+struct VmProcess {
+    spec: VmSpec,
+    guest: &'static Guest,
+    client: Option<Client>,
+    workload_threads: Vec<WorkloadThread>,
+}
+
+impl VmProcess {
+    fn execute(&mut self, command: Command) -> Reply {
+        let guest = self.guest;
+        match command {
+            Command::Attach { socket_path } => encode_reply(self.attach(socket_path)?),
+            Command::Detach => encode_reply(self.detach()?),
+            Command::Fill { pages } => {
+                encode_reply(self.sum_over_pages(pages, |index| guest.fill_page(index))?)
+            }
+            Command::Rewrite { pages, class } => {
+                self.sum_over_pages(pages, |index| guest.write_page(index, class).map(|_| 0))?;
+                encode_reply(())
+            }
+            Command::Discard { pages } => encode_reply(guest.discard_pages(pages)?),
+            Command::Verify { pages } => {
+                encode_reply(self.sum_over_pages(pages, |index| guest.verify_page(index).map(|_| 1_usize))?)
+            }
+            Command::Evict { pages, timeout } => {
+                encode_reply(self.get_client()?.evict_range(guest.memory.get_addresses(pages), timeout)?)
+            }
+            Command::Restore { pages } => {
+                encode_reply(self.get_client()?.restore_range(guest.memory.get_addresses(pages))?)
+            }
+            Command::SetIdleThreshold(threshold) => {
+                encode_reply(self.get_client()?.set_idle_threshold(threshold)?)
+            }
+            Command::GetStatistics => encode_reply(self.get_client()?.get_statistics()),
+            Command::StartWorkload(workload) => {
+                self.workload_threads.extend(WorkloadThread::spawn_all(guest, &workload)?);
+                encode_reply(())
+            }
+            Command::GetAccessCount => {
+                encode_reply(self.workload_threads.iter().map(WorkloadThread::get_access_count).sum::<u64>())
+            }
+            Command::TimeSequentialRead => encode_reply(guest.time_sequential_read()),
+            Command::TimeSequentialTouch => encode_reply(guest.time_sequential_touch()),
+            Command::AttachFloorHandler => encode_reply(spawn_floor_handler(&guest.memory)?),
+            Command::MarkMergeable => encode_reply(guest.memory.mark_mergeable()?),
+            Command::FinishWorkloads => {
+                encode_reply(WorkloadThread::finish_all(mem::take(&mut self.workload_threads))?)
+            }
+        }
+    }
+
+    fn get_client(&self) -> Result<&Client, VmError> {
+        self.client.as_ref().ok_or_else(|| VmError::from_message("the VM is not attached"))
+    }
+
+    fn attach(&mut self, socket_path: PathBuf) -> Result<(), VmError> {
+        let vm_name = self.spec.name.parse().map_err(VmError::from_message)?;
+        let mut options = ClientOptions::new(socket_path, vm_name);
+        if self.spec.uses_user_mode_faults {
+            options.fault_scope = FaultScope::UserModeOnly;
+        }
+        let client = Client::connect(options)?;
+        self.guest.memory.register_with_client(&client)?;
+        self.client = Some(client);
+        Ok(())
+    }
+
+    fn detach(&mut self) -> Result<(), VmError> {
+        self.client.take().map_or(Ok(()), Client::close).map_err(|(client, error)| {
+            self.client = Some(client);
+            error.into()
+        })
+    }
+
+    /// Divides `pages` among the guest threads, each of which visits its part in order.
+    fn sum_over_pages<T: Sum + Send>(
+        &self,
+        pages: Range<usize>,
+        visit_page: impl Fn(usize) -> Result<T, VmError> + Sync,
+    ) -> Result<T, VmError> {
+        let thread_count = self.spec.guest_thread_count;
+        thread::scope(|scope| {
+            let threads: Vec<_> = (0..thread_count)
+                .map(|thread_index| split_range(&pages, thread_index, thread_count))
+                .map(|part| scope.spawn(|| part.map(&visit_page).sum::<Result<T, VmError>>()))
+                .collect();
+            threads.into_iter().map(|thread| thread.join().expect("a panic aborts the process")).sum()
+        })
+    }
+}
