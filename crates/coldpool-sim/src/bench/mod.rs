@@ -5,6 +5,7 @@ pub mod docs;
 mod fault_load;
 mod first_touch;
 mod idle_cost;
+mod interfaces;
 mod latency;
 mod peer;
 mod peer_settings;
@@ -52,6 +53,8 @@ enum Row {
     FirstTouch,
     /// Fixed cost of an attached VM
     IdleCost,
+    /// The Rust and C APIs, run, status and estimate on small and large inputs; needs cc
+    Interfaces,
     /// 1 TiB evicted from 1,000 VMs, and a restart
     Terabyte,
     /// KSM + zram beside coldpool; needs --allow-machine-wide-changes
@@ -161,6 +164,7 @@ fn run_row(row: Row, environment: &Environment) -> Result<Section> {
         Row::Restore => restore::measure(environment),
         Row::FirstTouch => first_touch::measure(environment),
         Row::IdleCost => idle_cost::measure(environment),
+        Row::Interfaces => interfaces::measure(environment),
         Row::Terabyte => terabyte::measure(environment),
         Row::Peer => peer::measure(environment),
     }
