@@ -207,7 +207,9 @@ impl Client {
         for _ in 0..MAX_PASS_COUNT {
             restore_range(&self.shared, &addresses)?;
             let mut pager = self.shared.pager.lock();
-            if pager.table.find_run(&addresses, needs_restore).is_none() {
+            if pager.table.find_run(&addresses, needs_restore).is_none()
+                && pager.map_zero_pages(&addresses).is_ok()
+            {
                 let memory = pager.remove_region(&addresses)?;
                 drop((pager, memory));
                 return self.call(|reply| Request::Flush { reply });

@@ -205,8 +205,8 @@ impl GuestMemory {
         })
     }
 
-    pub fn install_zero_page(&self, address: usize) -> Progress {
-        self.fill_missing_pages(&get_page_range(address), Userfaultfd::map_zero_pages)
+    pub fn install_zero_pages(&self, addresses: &Addresses) -> Progress {
+        self.fill_missing_pages(addresses, Userfaultfd::map_zero_pages)
     }
 
     pub fn poison_page(&self, address: usize) -> Progress {

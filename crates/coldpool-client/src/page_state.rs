@@ -50,6 +50,8 @@ pub enum PageState {
     },
     /// Absent; repeats these four bytes.
     Filled([u8; 4]),
+    /// Absent; reads as zeros and counts as restored. Unlike `Unpopulated`, the program knows it as mapped.
+    Zeroed,
     Spilled(SpillLocation),
     /// Discarded by the guest, but the kernel may not have dropped it yet. Staging it would let the old
     /// content survive the discard.
@@ -78,6 +80,8 @@ pub enum Transition {
     },
     /// The staged content repeats this pattern.
     Fill([u8; 4]),
+    /// An explicit restore passed a page of zeros, which needs no RAM.
+    RestoreZeros,
     /// The staged content was written to the spill file.
     Spill(SpillLocation),
     /// `to` decodes to the same bytes as `from`.
@@ -121,6 +125,7 @@ impl PageState {
                 Evicted { location, checksum }
             }
             (Staged | Publishing(_), Transition::Fill(pattern)) => Filled(pattern),
+            (Filled([0, 0, 0, 0]), Transition::RestoreZeros) => Zeroed,
             (Staged | Publishing(_), Transition::Spill(location)) => Spilled(location),
             (Evicted { location, checksum }, Transition::Relocate { from, to }) if location == from => {
                 Evicted { location: to, checksum }
@@ -134,7 +139,7 @@ impl PageState {
 
     pub fn plan_fault(self) -> FaultAction {
         match self {
-            Self::Unpopulated | Self::Resident | Self::Discarding => FaultAction::InstallZeros,
+            Self::Unpopulated | Self::Zeroed | Self::Resident | Self::Discarding => FaultAction::InstallZeros,
             Self::Staged | Self::Publishing(_) => FaultAction::Unstage,
             Self::Evicted { location, checksum } => FaultAction::Decode { location, checksum },
             Self::Filled(pattern) => FaultAction::InstallPattern(pattern),
@@ -155,6 +160,11 @@ impl PageState {
     /// The page counts against the allowance.
     pub fn is_charged(self) -> bool {
         self.is_staged() || matches!(self, Self::Resident | Self::Discarding)
+    }
+
+    /// The client unmapped the page, and its content is zeros.
+    pub fn is_unmapped_zeros(self) -> bool {
+        matches!(self, Self::Zeroed | Self::Filled([0, 0, 0, 0]))
     }
 
     /// The page has content that is not in RAM.
@@ -183,7 +193,8 @@ impl PageState {
             Self::Filled(pattern) => (5, 0, u32::from_ne_bytes(pattern)),
             Self::Spilled(location) => (6, location.slot, location.generation),
             Self::Discarding => (7, 0, 0),
-            Self::Poisoned => (8, 0, 0),
+            Self::Zeroed => (8, 0, 0),
+            Self::Poisoned => (9, 0, 0),
         };
         tag << 60 | u64::from(middle) << 32 | u64::from(low)
     }
@@ -205,6 +216,7 @@ impl PageState {
             5 => Self::Filled(low.to_ne_bytes()),
             6 => Self::Spilled(SpillLocation { slot: middle, generation: low }),
             7 => Self::Discarding,
+            8 => Self::Zeroed,
             _ => Self::Poisoned,
         }
     }
@@ -230,6 +242,7 @@ mod tests {
             PageState::Filled([0xff, 0, 1, 0x80]),
             PageState::Spilled(SpillLocation { slot: spill_slot, generation: u32::MAX }),
             PageState::Discarding,
+            PageState::Zeroed,
             PageState::Poisoned,
         ] {
             assert_eq!(PageState::unpack(state.pack()), state);

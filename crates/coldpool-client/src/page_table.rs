@@ -31,7 +31,7 @@ impl PageCounts {
             PageState::Evicted { .. } => add(&mut self.evicted),
             PageState::Filled(_) => add(&mut self.filled),
             PageState::Spilled(_) => add(&mut self.spilled),
-            PageState::Unpopulated | PageState::Resident | PageState::Poisoned => {}
+            PageState::Unpopulated | PageState::Zeroed | PageState::Resident | PageState::Poisoned => {}
         }
         if state.is_charged() {
             add(&mut self.charged);

@@ -137,7 +137,9 @@ fn plan_pages(pager: &Pager, step: &Addresses, is_selected: fn(PageState) -> boo
             state,
             segment: Some(pager.segments.get_segment(location.slot).clone()),
         }),
-        PageState::Filled(_) | PageState::Unpopulated => Some(PlannedPage { index, state, segment: None }),
+        PageState::Filled(_) | PageState::Zeroed | PageState::Unpopulated => {
+            Some(PlannedPage { index, state, segment: None })
+        }
         _ => None,
     };
     region
@@ -205,7 +207,7 @@ pub fn spawn_worker(shared: &Arc<Shared>) {
 
 /// Whether the page would lose content if its region stopped being managed.
 pub fn needs_restore(state: PageState) -> bool {
-    state.is_staged() || state.is_stored() && state != PageState::Filled([0; 4])
+    state.is_staged() || state.is_stored() && !state.is_unmapped_zeros()
 }
 
 /// Keeps eviction away from a region for as long as the guard exists.
@@ -288,7 +290,7 @@ fn restore_remaining_pages(pager: &mut Pager, step: &Addresses) -> Result<(), Er
     let _ = pager.unstage_range(step);
     for address in iterate_pages(step) {
         match pager.table.get_state(address) {
-            Some(PageState::Filled([0, 0, 0, 0])) => drop(pager.apply(address, Transition::Discard)),
+            Some(state) if state.is_unmapped_zeros() => drop(pager.apply(address, Transition::RestoreZeros)),
             Some(state) if needs_restore(state) => {
                 if !state.is_charged() && !has_room(pager, PAGE_SIZE) {
                     return Err(Error::NoRoom(PAGE_SIZE));

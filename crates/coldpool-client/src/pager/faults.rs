@@ -88,7 +88,7 @@ impl Pager {
             FaultAction::Poison => memory.poison_page(address)?,
             // The shared zero page is charged too: a later write copies it without an event.
             FaultAction::InstallZeros | FaultAction::InstallPattern([0, 0, 0, 0]) if !is_write => {
-                memory.install_zero_page(address)?
+                memory.install_zero_pages(&get_page_range(address))?
             }
             FaultAction::InstallZeros => install(&[0; PAGE_SIZE])?,
             FaultAction::InstallPattern(pattern) => install(&coldpool_segment::build_filled_page(pattern))?,

@@ -1,6 +1,7 @@
 //! Adds and removes regions, and applies the guest's discards.
 
 use coldpool_segment::PAGE_SIZE;
+use rustix::io::Errno;
 
 use super::Pager;
 use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, intersect, iterate_pages, split_aligned};
@@ -25,6 +26,18 @@ impl Pager {
             self.apply_to_range(run, Transition::Install);
         }
         self.mark_changed();
+        Ok(())
+    }
+
+    /// Maps the shared zero page wherever the client unmapped zeros, ignoring the allowance: the region is
+    /// about to be removed. The program may then register it with a userfaultfd of its own, as postcopy
+    /// migration does, and expects no fault on a page that it has written.
+    pub fn map_zero_pages(&mut self, addresses: &Addresses) -> Result<(), Errno> {
+        let mut remaining = addresses.clone();
+        while let Some(run) = self.table.find_run(&remaining, PageState::is_unmapped_zeros) {
+            remaining.start = run.start + self.get_region_mut(run.start).memory.install_zero_pages(&run)?;
+            self.apply_to_range(&(run.start..remaining.start), Transition::Install);
+        }
         Ok(())
     }
 
