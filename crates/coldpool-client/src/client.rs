@@ -25,6 +25,7 @@ use crate::endpoint::Endpoint;
 use crate::error::{Context, Error};
 use crate::fault_thread::FaultThread;
 use crate::guest_memory::{AdoptedRange, GuestMemory, KernelHandles};
+use crate::page_state::PageState;
 use crate::page_table::Region;
 use crate::pager::Pager;
 use crate::restorer::{RestoreGuard, needs_restore, restore_range};
@@ -207,7 +208,9 @@ impl Client {
         for _ in 0..MAX_PASS_COUNT {
             restore_range(&self.shared, &addresses)?;
             let mut pager = self.shared.pager.lock();
-            if pager.table.find_run(&addresses, needs_restore).is_none()
+            // A page whose poisoning the kernel has yet to accept would read as zeros.
+            let is_missing = |state| needs_restore(state) || state == PageState::Poisoned;
+            if pager.table.find_run(&addresses, is_missing).is_none()
                 && pager.map_zero_pages(&addresses).is_ok()
             {
                 let memory = pager.remove_region(&addresses)?;
