@@ -90,6 +90,10 @@ impl FaultThread {
         if let Err(errno) = shared.handles.guest_faults.read_events(&mut self.events) {
             abort_process(format_args!("cannot read the userfaultfd: {errno}"));
         }
+        if self.events.is_empty() {
+            // Another file under the same number can be readable forever.
+            self.check_userfaultfd();
+        }
         let event_time = Instant::now();
         for event in self.events.drain(..) {
             match event {
