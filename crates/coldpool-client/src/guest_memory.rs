@@ -167,6 +167,23 @@ impl GuestMemory {
         })
     }
 
+    /// Cancels `MADV_FREE` on staged pages, which a move preserves, so that reclaim cannot drop them.
+    /// Returns the pages that it has dropped already.
+    pub fn dirty_staged_pages(&self, addresses: &Addresses) -> Vec<usize> {
+        // SAFETY: populating does not change the content of memory, and fails at a missing staged page.
+        let dirty_pages = |staged: Addresses| unsafe { advise(staged, Advice::LinuxPopulateWrite) }.is_ok();
+        if dirty_pages(self.translate(addresses)) {
+            return Vec::new();
+        }
+        let is_dropped = |address: &usize| {
+            let (staged, mut is_populated) = (self.translate(&get_page_range(*address)), false);
+            !dirty_pages(staged.clone())
+                && self.visit_populated_pages(&staged, |_| is_populated = true).is_ok()
+                && !is_populated
+        };
+        iterate_pages(addresses).filter(is_dropped).collect()
+    }
+
     /// Returns staged pages to the region, and wakes their waiters.
     pub fn unstage_pages(&mut self, addresses: &Addresses) -> Progress {
         let staged = self.translate(addresses);

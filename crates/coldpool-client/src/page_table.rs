@@ -43,6 +43,8 @@ pub struct Chunk {
     pub counts: PageCounts,
     /// The chunk was staged as one huge page, and must return as one or be split.
     pub is_staged_huge: bool,
+    /// A discard covered the chunk, so `MADV_FREE` may have marked a page that was mapped after its event.
+    pub has_seen_discard: bool,
     /// The chunk had a fault since the spill clock last passed it.
     pub is_referenced: bool,
     pub probe: ChunkProbe,
@@ -65,6 +67,7 @@ impl Region {
         let create_chunk = |_| Chunk {
             counts: PageCounts::default(),
             is_staged_huge: false,
+            has_seen_discard: false,
             is_referenced: false,
             probe: ChunkProbe::new(now),
         };

@@ -65,6 +65,7 @@ impl Pager {
     }
 
     fn discard_in_chunk(&mut self, addresses: &Addresses) {
+        self.get_region_mut(addresses.start).get_chunk_mut(addresses.start).has_seen_discard = true;
         let has_staged_pages = self.table.find_run(addresses, PageState::is_staged).is_some();
         if has_staged_pages && addresses.len() < CHUNK_SIZE {
             self.split_staged_chunk(addresses.start);

@@ -31,7 +31,7 @@ impl Pager {
             Ok(byte_count) => {
                 region.get_chunk_mut(run.start).is_staged_huge =
                     is_whole_huge_page && byte_count == CHUNK_SIZE;
-                self.apply_to_range(&(run.start..run.start + byte_count), Transition::Stage);
+                self.record_staged_pages(&(run.start..run.start + byte_count));
                 return run.start + byte_count;
             }
             Err(Errno::NOENT) => drop(self.apply(run.start, Transition::FindAbsent)),
@@ -43,6 +43,18 @@ impl Pager {
             Err(_) => {}
         }
         run.start + PAGE_SIZE
+    }
+
+    fn record_staged_pages(&mut self, run: &Addresses) {
+        self.apply_to_range(run, Transition::Stage);
+        let region = self.get_region_mut(run.start);
+        if region.get_chunk(run.start).has_seen_discard {
+            let dropped_pages = region.memory.dirty_staged_pages(run);
+            region.get_chunk_mut(run.start).is_staged_huge &= dropped_pages.is_empty();
+            for address in dropped_pages {
+                self.apply(address, Transition::Discard);
+            }
+        }
     }
 
     /// Moves back the pages of `addresses` that are staged and in no batch; a staged huge page returns whole.
