@@ -157,10 +157,12 @@ impl Escrow {
             pager.allowance_bytes.saturating_sub(bytes).max(escrow.get_needs(&pager).minimum_bytes)
         };
         // A failure raises the minimum to what the present reservation covers.
-        if self.cover(shared, get_target(self)).is_err() && self.cover(shared, get_target(self)).is_err() {
+        let Some(target_bytes) = (0..2).find_map(|_| {
+            let target_bytes = get_target(self);
+            self.cover(shared, target_bytes).is_ok().then_some(target_bytes)
+        }) else {
             return;
-        }
-        let target_bytes = get_target(self);
+        };
         if may_spill {
             spill_down_to(shared, target_bytes);
         }
