@@ -18,6 +18,8 @@ const PAGE_OVERHEAD: usize = 25;
 pub const EMERGENCY_MARGIN: usize = 1 << 20;
 /// Guest memory that even the lowest allowance keeps resident.
 const RESIDENT_FLOOR: usize = 4 << 20;
+/// Allowance above the floor that lets a client at its minimum pledge for a small batch.
+const PLEDGE_RESERVE: usize = 512 << 10;
 
 /// The quantities that determine a client's memory.
 #[derive(Clone, Copy, Debug, Default)]
@@ -63,16 +65,22 @@ impl Footprint {
         }
     }
 
+    /// The lowest allowance with which the client can run while the service is down.
     /// `spill_limit_bytes` is the largest spill file that the client expects to get.
-    pub fn get_needs(&self, spill_limit_bytes: usize) -> MemoryNeeds {
-        let (demand_bytes, page_count) = (self.get_demand_bytes(), self.region_bytes / PAGE_SIZE);
+    pub fn get_floor_bytes(&self, spill_limit_bytes: usize) -> usize {
+        let page_count = self.region_bytes / PAGE_SIZE;
         let floor_bytes = Self { spill_slot_count: page_count, ..*self }.get_overhead() + RESIDENT_FLOOR;
         let spillable_pages = (spill_limit_bytes / PAGE_SIZE).saturating_sub(2 * SPILL_BATCH_PAGES);
         let uncovered_bytes = self
             .get_demand_without_spill()
             .saturating_sub(spillable_pages * (PAGE_SIZE - SPILL_SLOT_OVERHEAD));
+        floor_bytes.max(uncovered_bytes).min(self.get_demand_bytes())
+    }
+
+    pub fn get_needs(&self, spill_limit_bytes: usize) -> MemoryNeeds {
+        let demand_bytes = self.get_demand_bytes();
         MemoryNeeds {
-            minimum_bytes: floor_bytes.max(uncovered_bytes).min(demand_bytes),
+            minimum_bytes: (self.get_floor_bytes(spill_limit_bytes) + PLEDGE_RESERVE).min(demand_bytes),
             used_bytes: self.get_used_bytes().min(demand_bytes),
             demand_bytes,
             is_under_pressure: false,
@@ -89,12 +97,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn minimum_allowance_is_covered_by_the_spill_limit() {
+    fn floor_is_covered_by_the_spill_limit() {
         for region_bytes in [PAGE_SIZE, 16 << 20, 3 << 30] {
             for spill_limit_bytes in [0, PAGE_SIZE, 1 << 20, 1 << 30, 1 << 40] {
                 let footprint = Footprint { region_bytes, ..Footprint::default() };
-                let needs = footprint.get_needs(spill_limit_bytes);
-                assert!(footprint.get_required_spill_bytes(needs.minimum_bytes) <= spill_limit_bytes);
+                let floor_bytes = footprint.get_floor_bytes(spill_limit_bytes);
+                assert!(footprint.get_required_spill_bytes(floor_bytes) <= spill_limit_bytes);
             }
         }
     }

@@ -91,17 +91,27 @@ impl Escrow {
         }
     }
 
-    pub fn get_needs(&self, pager: &Pager) -> MemoryNeeds {
-        let spill_limit_bytes = match &self.spill {
+    fn get_spill_limit(&self) -> usize {
+        match &self.spill {
             None => 0,
             Some(spill) if spill.failure_time.is_some_and(|time| time.elapsed() < DISK_FULL_DURATION) => {
                 spill.capacity_bytes
             }
             Some(_) => MAX_SPILL_SLOTS * PAGE_SIZE,
-        };
+        }
+    }
+
+    /// The part of the allowance above its floor.
+    pub fn get_pledge_limit(&self, pager: &Pager) -> usize {
+        pager
+            .allowance_bytes
+            .saturating_sub(self.get_footprint(pager).get_floor_bytes(self.get_spill_limit()))
+    }
+
+    pub fn get_needs(&self, pager: &Pager) -> MemoryNeeds {
         MemoryNeeds {
             is_under_pressure: pager.is_under_pressure(),
-            ..self.get_footprint(pager).get_needs(spill_limit_bytes)
+            ..self.get_footprint(pager).get_needs(self.get_spill_limit())
         }
     }
 
@@ -138,7 +148,12 @@ impl Escrow {
 
     /// Gives up `bytes` of allowance to pay for a segment. Returns `bytes`, or zero if that is not safe.
     pub fn pledge(&mut self, shared: &Shared, bytes: usize) -> usize {
-        let allowance_bytes = shared.pager.lock().allowance_bytes.saturating_sub(bytes);
+        let pager = shared.pager.lock();
+        if bytes > self.get_pledge_limit(&pager) {
+            return 0;
+        }
+        let allowance_bytes = pager.allowance_bytes - bytes;
+        drop(pager);
         if self.cover(shared, allowance_bytes).is_err() {
             return 0;
         }

@@ -145,7 +145,7 @@ impl Publisher {
             return;
         }
         self.exchange = Exchange::Idle;
-        let page_count = reserve_request_pages(shared, credit_pages, needs_pledge);
+        let page_count = reserve_request_pages(shared, escrow, credit_pages, needs_pledge);
         let request_bytes = page_count * PAGE_SIZE;
         if page_count == 0 {
             self.retry_later();
@@ -269,20 +269,36 @@ impl Publisher {
 ///
 /// Request and pledge come out of the client's own allowance, so a paused client ties up no shared
 /// memory. Half of the emergency margin is enough to start; each commit then makes room for a larger batch.
-fn reserve_request_pages(shared: &Shared, credit_pages: usize, needs_pledge: bool) -> usize {
+fn reserve_request_pages(shared: &Shared, escrow: &Escrow, credit_pages: usize, needs_pledge: bool) -> usize {
     let mut pager = shared.pager.lock();
     let mut page_count = credit_pages.min(pager.get_buffer_room(EMERGENCY_MARGIN / 2) / PAGE_SIZE);
     if needs_pledge {
         let free_bytes = (pager.allowance_bytes + EMERGENCY_MARGIN / 2)
             .saturating_sub(pager.get_footprint().get_used_bytes());
-        page_count =
-            page_count.min(free_bytes.saturating_sub(get_max_segment_size(0)) / (2 * PAGE_SIZE + 32));
+        page_count = page_count.min(count_payable_pages(free_bytes, PAGE_SIZE));
+        // A client that can pledge nothing publishes without a pledge, and the service decides.
+        if let pledge_pages @ 1.. = count_payable_pages(escrow.get_pledge_limit(&pager), 0) {
+            page_count = page_count.min(pledge_pages);
+        }
     }
     if page_count < credit_pages {
         pager.signal_pressure();
     }
     pager.charge_buffer(page_count * PAGE_SIZE);
     page_count
+}
+
+/// A number of pages whose largest segment, plus `extra_page_bytes` per page, fits in `bytes`.
+fn count_payable_pages(bytes: usize, extra_page_bytes: usize) -> usize {
+    // Covers a page's entries in the segment's tables. The size is also rounded up to a page.
+    const TABLE_BYTES: usize = 32;
+    const {
+        assert!(
+            get_max_segment_size(PAGE_SIZE) - get_max_segment_size(0)
+                <= PAGE_SIZE * (PAGE_SIZE + TABLE_BYTES)
+        )
+    };
+    bytes.saturating_sub(get_max_segment_size(0) + PAGE_SIZE) / (PAGE_SIZE + TABLE_BYTES + extra_page_bytes)
 }
 
 fn unstage_parts(shared: &Shared, parts: &[Addresses]) {
