@@ -8,6 +8,8 @@
 use coldpool_protocol::{MAX_BATCH_PAGES, MemoryNeeds};
 use coldpool_segment::PAGE_SIZE;
 
+use crate::addresses::CHUNK_SIZE;
+use crate::readahead::{MAX_WORKER_COUNT, WORKER_BYTES};
 use crate::spill_file::{SPILL_BATCH_PAGES, SPILL_SLOT_OVERHEAD};
 
 /// Threads, decoders, the spill buffer and the kernel's objects for them.
@@ -35,7 +37,17 @@ pub struct Footprint {
 
 impl Footprint {
     pub fn get_buffer_limit(&self) -> usize {
-        (self.region_bytes / 16).clamp(1 << 20, MAX_BATCH_PAGES * PAGE_SIZE)
+        (self.region_bytes / 16).clamp(2 * WORKER_BYTES, 2 * MAX_WORKER_COUNT * (WORKER_BYTES + CHUNK_SIZE))
+    }
+
+    /// Readahead leaves half of the buffer limit, so that it never stops publication.
+    pub(crate) fn get_readahead_limit(&self) -> usize {
+        self.get_buffer_limit() / 2
+    }
+
+    /// The size of the largest request.
+    pub(crate) fn get_request_limit(&self) -> usize {
+        self.get_buffer_limit().min(MAX_BATCH_PAGES * PAGE_SIZE)
     }
 
     fn get_overhead(&self) -> usize {

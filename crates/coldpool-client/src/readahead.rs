@@ -8,6 +8,9 @@ use crate::addresses::{Addresses, CHUNK_SIZE, intersect};
 const MIN_SEQUENCE_LENGTH: usize = 4;
 /// Limit on the memory that one stream brings in for nothing.
 const MAX_WINDOW: usize = 8 << 20;
+/// A worker's buffer, decoder and stack.
+pub const WORKER_BYTES: usize = 1 << 20;
+pub const MAX_WORKER_COUNT: usize = 4;
 
 #[derive(Clone, Default)]
 struct Stream {

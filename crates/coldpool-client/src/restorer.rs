@@ -14,6 +14,7 @@ use crate::error::{Context, Error};
 use crate::guest_memory::ZeroedChunk;
 use crate::page_state::{PageState, Transition};
 use crate::pager::{FaultOutcome, Pager};
+use crate::readahead::{MAX_WORKER_COUNT, WORKER_BYTES};
 use crate::segment_table::ValidatedSegment;
 use crate::shared::Shared;
 
@@ -21,9 +22,6 @@ const STEP_PAGES: usize = 128;
 const STEP_SIZE: usize = STEP_PAGES * PAGE_SIZE;
 /// Pages that are mapped in one hold of the lock.
 const INSTALL_SIZE: usize = 64 * PAGE_SIZE;
-/// A worker's buffer, decoder and stack.
-const WORKER_BYTES: usize = 1 << 20;
-const MAX_WORKER_COUNT: usize = 4;
 const WORKER_IDLE_TIMEOUT: Duration = Duration::from_millis(50);
 /// How long an explicit restore waits for a larger allowance.
 const ALLOWANCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -82,7 +80,7 @@ impl Restorer {
     fn populate_huge_page(&mut self, shared: &Shared, address: usize) {
         let zeros = ZeroedChunk::allocate();
         shared.run_step(&mut self.yielder, |pager| {
-            pager.release_buffer(CHUNK_SIZE);
+            pager.release_readahead_buffer(CHUNK_SIZE);
             if let Ok(mut zeros) = zeros
                 && is_fresh_huge_chunk(pager, address)
                 && pager.check_room(CHUNK_SIZE)
@@ -116,8 +114,7 @@ impl Restorer {
             } else if !is_huge {
                 shared.unlock(pager);
                 self.restore_step(shared, &step, |_| true);
-            } else if pager.get_buffer_room(0) >= CHUNK_SIZE {
-                pager.charge_buffer(CHUNK_SIZE);
+            } else if pager.reserve_readahead_buffer(CHUNK_SIZE) {
                 shared.unlock(pager);
                 self.populate_huge_page(shared, step.start);
             }
@@ -177,11 +174,8 @@ fn install_pages(pager: &mut Pager, start: usize, pages: &[PlannedPage], buffer:
 pub fn reserve_worker(pager: &mut Pager) -> bool {
     let expected_count = pager.readahead.get_unclaimed_bytes().div_ceil(STEP_SIZE).min(MAX_WORKER_COUNT);
     let is_reserved =
-        pager.readahead.worker_count < expected_count && pager.get_buffer_room(0) >= WORKER_BYTES;
-    if is_reserved {
-        pager.readahead.worker_count += 1;
-        pager.charge_buffer(WORKER_BYTES);
-    }
+        pager.readahead.worker_count < expected_count && pager.reserve_readahead_buffer(WORKER_BYTES);
+    pager.readahead.worker_count += usize::from(is_reserved);
     is_reserved
 }
 
@@ -190,7 +184,7 @@ pub fn spawn_worker(shared: &Arc<Shared>) {
     let release_worker = |shared: &Shared| {
         let mut pager = shared.pager.lock();
         pager.readahead.worker_count -= 1;
-        pager.release_buffer(WORKER_BYTES);
+        pager.release_readahead_buffer(WORKER_BYTES);
         shared.unlock(pager);
     };
     let worker_shared = Arc::clone(shared);

@@ -78,7 +78,7 @@ impl IdleTracker {
         if is_observing {
             pager.mark_changed();
         }
-        let fills_batch = cold.page_count * PAGE_SIZE >= pager.get_footprint().get_buffer_limit();
+        let fills_batch = cold.page_count * PAGE_SIZE >= pager.get_footprint().get_request_limit();
         if !can_publish || !(fills_batch || cold.has_overdue_chunk) {
             return Vec::new();
         }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::direct_io::DescriptorDirectory;
-use coldpool_protocol::{ClientMessage, MAX_BATCH_PAGES, PageReference, RefusalReason};
+use coldpool_protocol::{ClientMessage, PageReference, RefusalReason};
 use coldpool_segment::{PAGE_SIZE, SegmentId, get_max_segment_size};
 
 use super::batch::Batch;
@@ -117,15 +117,15 @@ impl Publisher {
         while !self.is_awaiting_answer()
             && let Some(job) = self.jobs.front_mut()
         {
-            let page_count = job.skip_to_candidates(shared).min(MAX_BATCH_PAGES);
+            let page_count = job.skip_to_candidates(shared);
             if page_count == 0 {
                 self.finish_front_job();
                 continue;
             }
             if let (Exchange::Idle, None, Some(connection)) = (&self.exchange, self.retry_time, connection) {
-                let buffer_limit = shared.pager.lock().get_footprint().get_buffer_limit();
+                let request_limit = shared.pager.lock().get_footprint().get_request_limit();
                 connection.send(&ClientMessage::RequestCredit {
-                    page_count: page_count.min(buffer_limit / PAGE_SIZE),
+                    page_count: page_count.min(request_limit / PAGE_SIZE),
                 });
                 self.exchange = Exchange::AwaitingCredit;
             }

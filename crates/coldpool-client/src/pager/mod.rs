@@ -34,6 +34,8 @@ pub struct Pager {
     /// Room that restores in progress are waiting for.
     pub awaited_bytes: usize,
     buffer_bytes: usize,
+    /// The part of `buffer_bytes` that readahead uses.
+    readahead_bytes: usize,
     /// Use at which the client asks for a larger allowance.
     pressure_threshold_bytes: usize,
     pressure_time: Option<Instant>,
@@ -64,6 +66,7 @@ impl Pager {
             allowance_bytes: 0,
             awaited_bytes: 0,
             buffer_bytes: 0,
+            readahead_bytes: 0,
             pressure_threshold_bytes: usize::MAX,
             pressure_time: None,
             has_unreported_changes: false,
