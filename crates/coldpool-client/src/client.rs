@@ -12,7 +12,7 @@ use coldpool_linux::direct_io::DescriptorDirectory;
 use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::memory_map::MemoryMapFile;
 use coldpool_linux::process::generate_random;
-use coldpool_linux::thread::{DescriptorKeeper, spawn_critical_thread};
+use coldpool_linux::thread::{DescriptorKeeper, ObservedThread, spawn_critical_thread};
 use coldpool_linux::userfaultfd::FaultScope;
 use coldpool_linux::waker::Waker;
 use coldpool_protocol::{ClientStatistics, MAX_MESSAGE_SIZE, VmName, get_marker_thread_name};
@@ -31,6 +31,7 @@ use crate::pager::Pager;
 use crate::restorer::{RestoreGuard, needs_restore, restore_range};
 use crate::segment_table::ChecksumKey;
 use crate::shared::Shared;
+use crate::supervisor::{SupervisorRequest, supervise_threads};
 
 /// Limit on the regions of one client.
 pub const MAX_REGIONS: usize = 1024;
@@ -79,7 +80,7 @@ pub struct Client {
     requests: mpsc::Sender<Request>,
     /// Its lock also serializes the adding and removing of regions.
     memory_map: Mutex<MemoryMapFile>,
-    threads: Vec<JoinHandle<()>>,
+    supervisor: Option<JoinHandle<()>>,
     keeper: Option<DescriptorKeeper>,
     pid: u32,
 }
@@ -118,23 +119,28 @@ impl Client {
             (requests.clone(), request_receiver),
         )?;
         let receive_buffer = MappedArray::new(MAX_MESSAGE_SIZE).context("map a message buffer")?;
-        let faults = FaultThread::new(shared.clone()).context("inspect the userfaultfd")?;
         let keeper = DescriptorKeeper::spawn(&marker_name, shared.handles.guest_faults.as_fd())
             .context("start a thread")?;
-        let memory_map = Mutex::new(MemoryMapFile::open().context("open /proc/self/smaps")?);
         let mut client = Self {
-            shared,
+            shared: shared.clone(),
             requests,
-            memory_map,
-            threads: Vec::new(),
+            memory_map: Mutex::new(MemoryMapFile::open().context("open /proc/self/smaps")?),
+            supervisor: None,
             keeper: Some(keeper),
             pid: std::process::id(),
         };
-        client
-            .threads
-            .push(spawn_critical_thread("coldpool-fault", || faults.run()).context("start a thread")?);
-        client.threads.push(
-            spawn_critical_thread("coldpool-ctl", || control.run(receive_buffer))
+        // After an error, the sender must be dropped before `client`, which waits for the supervisor.
+        let (supervisor, supervisor_requests) = mpsc::channel();
+        let faults =
+            FaultThread::new(shared.clone(), supervisor.clone()).context("inspect the userfaultfd")?;
+        client.supervisor = Some(
+            spawn_critical_thread("coldpool-watch", move || supervise_threads(&shared, &supervisor_requests))
+                .context("start a thread")?,
+        );
+        let observe_thread = |thread| drop(supervisor.send(SupervisorRequest::Observe(thread)));
+        observe_thread(ObservedThread::spawn("coldpool-fault", || faults.run()).context("start a thread")?);
+        observe_thread(
+            ObservedThread::spawn("coldpool-ctl", || control.run(receive_buffer))
                 .context("start a thread")?,
         );
         Ok(client)
@@ -312,11 +318,11 @@ impl Client {
 impl Drop for Client {
     fn drop(&mut self) {
         if self.unregister_all_regions().is_err() {
-            return std::mem::forget((self.keeper.take(), std::mem::take(&mut self.threads)));
+            return std::mem::forget((self.keeper.take(), self.supervisor.take()));
         }
         let _ = self.send(Request::ShutDown);
         self.shared.shutdown_waker.wake();
-        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+        drop(self.supervisor.take().map(JoinHandle::join));
     }
 }
 

@@ -1,6 +1,7 @@
 //! The thread that reads userfaultfd events and resolves them.
 
 use std::sync::Arc;
+use std::sync::mpsc::Sender;
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -16,6 +17,7 @@ use crate::page_state::PageState;
 use crate::pager::{FaultOutcome, Pager};
 use crate::restorer;
 use crate::shared::Shared;
+use crate::supervisor::SupervisorRequest;
 
 /// How often an idle thread checks that the program has not closed or replaced the userfaultfd.
 const IDLE_TIMEOUT: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
@@ -32,6 +34,7 @@ struct Fault {
 
 pub struct FaultThread {
     shared: Arc<Shared>,
+    supervisor: Sender<SupervisorRequest>,
     inode_number: u64,
     events: Vec<Event>,
     /// Faults that were read and are not yet resolved.
@@ -39,10 +42,11 @@ pub struct FaultThread {
 }
 
 impl FaultThread {
-    pub fn new(shared: Arc<Shared>) -> Result<Self, Errno> {
+    pub fn new(shared: Arc<Shared>, supervisor: Sender<SupervisorRequest>) -> Result<Self, Errno> {
         Ok(Self {
             inode_number: rustix::fs::fstat(&shared.handles.guest_faults)?.st_ino,
             shared,
+            supervisor,
             events: Vec::with_capacity(MAX_EVENTS_PER_READ),
             faults: Vec::with_capacity(MAX_EVENTS_PER_READ),
         })
@@ -114,7 +118,7 @@ impl FaultThread {
         let needs_worker = has_readahead && restorer::reserve_worker(&mut pager);
         shared.unlock(pager);
         if needs_worker {
-            restorer::spawn_worker(shared);
+            let _ = self.supervisor.send(SupervisorRequest::SpawnWorker);
         }
         if has_readahead {
             shared.readahead_condition.notify_all();

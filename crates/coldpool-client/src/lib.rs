@@ -3,7 +3,8 @@
 //!
 //! All page state lives in one `Pager` behind one lock. The fault thread reads userfaultfd events and
 //! resolves them under that lock. The control thread talks to the service and takes the lock only in
-//! short steps, never across socket I/O or the decoding of a batch.
+//! short steps, never across socket I/O or the decoding of a batch. The supervisor thread starts readahead
+//! workers and watches the other threads.
 
 mod addresses;
 mod allowance;
@@ -23,6 +24,7 @@ mod restorer;
 mod segment_table;
 mod shared;
 mod spill_file;
+mod supervisor;
 
 pub use allowance::Footprint;
 pub use client::{Client, ClientOptions, FailureAction, MAX_REGION_BYTES, MAX_REGIONS};

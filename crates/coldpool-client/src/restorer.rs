@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use coldpool_linux::mapping::MappedArray;
-use coldpool_linux::thread::{Yielder, spawn_critical_thread};
+use coldpool_linux::thread::{ObservedThread, Yielder};
 use coldpool_segment::{PAGE_SIZE, Page, PageReader, build_filled_page};
 
 use crate::addresses::{Addresses, CHUNK_SIZE, iterate_pages, split_aligned};
@@ -170,7 +170,7 @@ fn install_pages(pager: &mut Pager, start: usize, pages: &[PlannedPage], buffer:
     }
 }
 
-/// Reserves one more readahead worker if the queue warrants it. The caller then calls [`spawn_worker`].
+/// Reserves one more readahead worker if the queue warrants it. [`spawn_worker`] must follow.
 pub fn reserve_worker(pager: &mut Pager) -> bool {
     let expected_count = pager.readahead.get_unclaimed_bytes().div_ceil(STEP_SIZE).min(MAX_WORKER_COUNT);
     let is_reserved =
@@ -180,7 +180,7 @@ pub fn reserve_worker(pager: &mut Pager) -> bool {
 }
 
 /// Readahead is optional, so a failure to start a worker is not an error.
-pub fn spawn_worker(shared: &Arc<Shared>) {
+pub fn spawn_worker(shared: &Arc<Shared>) -> Option<ObservedThread> {
     let release_worker = |shared: &Shared| {
         let mut pager = shared.pager.lock();
         pager.readahead.worker_count -= 1;
@@ -188,15 +188,13 @@ pub fn spawn_worker(shared: &Arc<Shared>) {
         shared.unlock(pager);
     };
     let worker_shared = Arc::clone(shared);
-    let spawned = spawn_critical_thread("coldpool-ahead", move || {
+    let spawned = ObservedThread::spawn("coldpool-ahead", move || {
         if let Ok(mut restorer) = Restorer::new() {
             restorer.run_readahead(&worker_shared);
         }
         release_worker(&worker_shared);
     });
-    if spawned.is_err() {
-        release_worker(shared);
-    }
+    spawned.inspect_err(|_| release_worker(shared)).ok()
 }
 
 /// Whether the page would lose content if its region stopped being managed.

@@ -2,7 +2,9 @@
 
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::sync::mpsc;
+use std::os::unix::thread::JoinHandleExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{io, ptr};
@@ -27,6 +29,52 @@ pub fn spawn_critical_thread(name: &str, body: impl FnOnce() + Send + 'static) -
     // SAFETY: `previous_mask` was initialized above.
     unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, previous_mask.as_ptr(), ptr::null_mut()) };
     handle
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ThreadStatus {
+    Running,
+    Returned,
+    /// The thread ended without unwinding, as under `SECCOMP_RET_KILL_THREAD`, and still holds its locks.
+    Killed,
+}
+
+/// A critical thread whose death can be observed. Dropping it waits for the thread.
+pub struct ObservedThread {
+    /// `None` once the thread has been joined.
+    pthread: Option<libc::pthread_t>,
+    has_returned: Arc<AtomicBool>,
+}
+
+impl ObservedThread {
+    pub fn spawn(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<Self> {
+        let has_returned = Arc::new(AtomicBool::new(false));
+        let return_flag = Arc::clone(&has_returned);
+        let handle = spawn_critical_thread(name, move || {
+            body();
+            return_flag.store(true, Ordering::Release);
+        })?;
+        Ok(Self { pthread: Some(handle.into_pthread_t()), has_returned })
+    }
+
+    pub fn poll_status(&mut self) -> ThreadStatus {
+        // SAFETY: this value owns the thread, and forgets it after the one join that succeeds.
+        self.pthread.take_if(|pthread| unsafe { libc::pthread_tryjoin_np(*pthread, ptr::null_mut()) } == 0);
+        match self.pthread {
+            Some(_) => ThreadStatus::Running,
+            None if self.has_returned.load(Ordering::Acquire) => ThreadStatus::Returned,
+            None => ThreadStatus::Killed,
+        }
+    }
+}
+
+impl Drop for ObservedThread {
+    fn drop(&mut self) {
+        if let Some(pthread) = self.pthread {
+            // SAFETY: this value owns the thread, which has not been joined.
+            unsafe { libc::pthread_join(pthread, ptr::null_mut()) };
+        }
+    }
 }
 
 /// Keeps a file open even if the host program closes every descriptor of the process.
