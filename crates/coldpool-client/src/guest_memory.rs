@@ -52,9 +52,14 @@ impl ZeroedChunk {
     pub fn allocate() -> io::Result<Self> {
         let mapping = Mapping::with_huge_page_offset(CHUNK_SIZE, 0)?;
         mapping.set_huge_pages(true);
+        Self(mapping).populate()
+    }
+
+    /// Allocates another page after a move. Unlike a new mapping, it needs the mmap lock only for reading.
+    pub fn populate(self) -> io::Result<Self> {
         // SAFETY: populating does not change the content of memory.
-        unsafe { advise(mapping.get_addresses(), Advice::LinuxPopulateWrite) }?;
-        Ok(Self(mapping))
+        unsafe { advise(self.0.get_addresses(), Advice::LinuxPopulateWrite) }?;
+        Ok(self)
     }
 }
 

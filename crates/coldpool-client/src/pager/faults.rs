@@ -126,9 +126,14 @@ impl Pager {
     fn install_fresh_huge_page(&mut self, address: usize) -> bool {
         if self.get_region_mut(address).is_fresh_huge_chunk(address)
             && self.check_room(CHUNK_SIZE)
-            && let Ok(mut zeros) = ZeroedChunk::allocate()
+            && let Ok(mut zeros) =
+                self.empty_chunk.take().map_or_else(ZeroedChunk::allocate, ZeroedChunk::populate)
         {
             self.install_zeroed_chunk(address, &mut zeros);
+            // Any other outcome leaves pages or a page table in the mapping.
+            let is_moved_whole = self.table.get_state(address) == Some(PageState::Resident)
+                && self.get_region_mut(address).memory.is_huge(address);
+            self.empty_chunk = is_moved_whole.then_some(zeros);
         }
         self.table.get_state(address) == Some(PageState::Resident)
     }

@@ -17,6 +17,7 @@ pub use self::faults::FaultOutcome;
 use self::spilling::SpillClock;
 use crate::FailureAction;
 use crate::addresses::{Addresses, iterate_pages};
+use crate::guest_memory::ZeroedChunk;
 use crate::page_state::{PageState, Transition};
 use crate::page_table::{PageTable, Region};
 use crate::readahead::Readahead;
@@ -45,6 +46,8 @@ pub struct Pager {
     spill_clock: SpillClock,
     /// Decodes for faults; other threads have their own.
     reader: PageReader,
+    /// The mapping from which the last fault took its huge page.
+    empty_chunk: Option<ZeroedChunk>,
     checksum_key: ChecksumKey,
     descriptors: DescriptorDirectory,
     failure_action: FailureAction,
@@ -74,6 +77,7 @@ impl Pager {
             has_wake_request: false,
             spill_clock: SpillClock::default(),
             reader: PageReader::default(),
+            empty_chunk: None,
             checksum_key,
             descriptors,
             failure_action,
