@@ -193,13 +193,14 @@ impl GuestMemory {
     pub fn unstage_pages(&mut self, addresses: &Addresses) -> Progress {
         let staged = self.translate(addresses);
         // SAFETY: `&mut self` excludes the references that `get_staged_pages` returns.
-        let result = unsafe { self.handles.guest_faults.move_pages(addresses.start, staged) };
-        // A pending discard or a changed protection stops a move, but not a copy.
-        result.or_else(|_| {
-            let byte_count = self.install_pages(addresses.start, self.get_staged_pages(addresses))?;
-            self.free_staged_pages(&(addresses.start..addresses.start + byte_count));
-            Ok(byte_count)
-        })
+        unsafe { self.handles.guest_faults.move_pages(addresses.start, staged) }
+    }
+
+    /// Like [`Self::unstage_pages`], but the region gets new physical pages.
+    pub fn unstage_pages_by_copy(&mut self, addresses: &Addresses) -> Progress {
+        let byte_count = self.install_pages(addresses.start, self.get_staged_pages(addresses))?;
+        self.free_staged_pages(&(addresses.start..addresses.start + byte_count));
+        Ok(byte_count)
     }
 
     /// Every page of `addresses` must be staged; reading any other raises `SIGBUS`.

@@ -29,6 +29,12 @@ pub enum PrepareError {
     Io(#[from] io::Error),
 }
 
+pub fn check_direct_io(descriptors: &mut DescriptorDirectory) -> Result<(), PrepareError> {
+    descriptors
+        .find_unpinned_direct_io()?
+        .map_or(Ok(()), |number| Err(PrepareError::UnpinnedDirectIo(number)))
+}
+
 /// A held segment that a message names.
 pub type ResolvedSegment = Option<(SegmentSlot, Arc<ValidatedSegment>)>;
 
@@ -73,9 +79,7 @@ impl Batch {
         descriptors: &mut DescriptorDirectory,
     ) -> Result<OwnedFd, PrepareError> {
         // Checked after staging: a transfer that began earlier has either ended or still has its descriptor.
-        if let Some(descriptor) = descriptors.find_unpinned_direct_io()? {
-            return Err(PrepareError::UnpinnedDirectIo(descriptor));
-        }
+        check_direct_io(descriptors)?;
         let mut file = create_memfd("coldpool-request")?;
         let mut yielder = Yielder::default();
         for step in parts.iter().flat_map(|part| split_aligned(part, COPY_STEP_SIZE)) {

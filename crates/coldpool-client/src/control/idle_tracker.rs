@@ -41,9 +41,17 @@ impl IdleTracker {
     }
 
     /// Returns every probed page to the guest.
-    pub fn stop(self, shared: &Shared) {
+    pub fn reset_probes(&self, shared: &Shared) {
         list_chunks(shared).iter().for_each(|chunk| reset_chunk(shared, chunk, self.last_tick));
         shared.pager.lock().counters.observed_cold_bytes = 0;
+    }
+
+    /// Replaces [`Self::tick`] while no page may be staged.
+    pub fn skip_tick(&mut self, shared: &Shared) {
+        self.last_tick = Instant::now();
+        if shared.pager.lock().table.get_counts().staged > 0 {
+            self.reset_probes(shared);
+        }
     }
 
     pub fn get_threshold(&self) -> Duration {

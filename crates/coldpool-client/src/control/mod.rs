@@ -159,13 +159,16 @@ impl ControlThread {
         if self.idle_tracker.as_ref().map(IdleTracker::get_threshold) != threshold {
             self.publisher.end_jobs(&self.shared, |job| matches!(job.origin, JobOrigin::IdleTracker));
             if let Some(tracker) = self.idle_tracker.take() {
-                tracker.stop(&self.shared);
+                tracker.reset_probes(&self.shared);
             }
             self.idle_tracker = threshold.map(|threshold| IdleTracker::start(&self.shared, threshold));
         }
         if let Some(tracker) =
             self.idle_tracker.as_mut().filter(|tracker| tracker.get_next_tick() <= Instant::now())
         {
+            if !self.publisher.check_staging(&self.shared) {
+                return tracker.skip_tick(&self.shared);
+            }
             let is_observing = self.eviction_mode == EvictionMode::Observe;
             let cold_chunks =
                 tracker.tick(&self.shared, !is_observing && !self.publisher.has_idle_job(), is_observing);

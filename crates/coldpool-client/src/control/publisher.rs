@@ -7,7 +7,7 @@ use coldpool_linux::direct_io::DescriptorDirectory;
 use coldpool_protocol::{ClientMessage, PageReference, RefusalReason};
 use coldpool_segment::{PAGE_SIZE, SegmentId, get_max_segment_size};
 
-use super::batch::Batch;
+use super::batch::{Batch, check_direct_io};
 use super::connection::Connection;
 use super::escrow::Escrow;
 use super::eviction_job::{EvictionJob, JobOrigin};
@@ -47,7 +47,7 @@ pub struct Publisher {
     retry_count: usize,
     retry_time: Option<Instant>,
     descriptors: DescriptorDirectory,
-    /// Why the last batch could not be prepared.
+    /// Why pages could not be staged, or the last batch could not be prepared.
     pub obstacle: Option<String>,
 }
 
@@ -71,6 +71,16 @@ impl Publisher {
 
     pub fn has_idle_job(&self) -> bool {
         self.jobs.iter().any(|job| matches!(job.origin, JobOrigin::IdleTracker))
+    }
+
+    /// Returns whether pages may be staged. If not, `obstacle` says why.
+    pub fn check_staging(&mut self, shared: &Shared) -> bool {
+        let obstacle = check_direct_io(&mut self.descriptors).err().map(|error| error.to_string());
+        if obstacle != self.obstacle {
+            self.obstacle = obstacle;
+            shared.pager.lock().mark_changed();
+        }
+        self.obstacle.is_none()
     }
 
     /// Whether the service may be about to refer to a segment that has no reference now.
@@ -169,6 +179,10 @@ impl Publisher {
         shared: &Shared,
         page_count: usize,
     ) -> Option<(SentBatch, std::os::fd::OwnedFd, bool)> {
+        if !self.check_staging(shared) {
+            self.finish_front_job();
+            return None;
+        }
         let job = self.jobs.front_mut()?;
         let parts = job.stage_pages(shared, page_count);
         let mut batch = Batch::new(self.next_ticket);

@@ -77,7 +77,15 @@ impl Pager {
 
     /// Moves back a prefix of `run`, and returns its end.
     pub(super) fn unstage_run(&mut self, run: &Addresses) -> Result<usize, Errno> {
-        let end = run.start + self.get_region_mut(run.start).memory.unstage_pages(run)?;
+        let byte_count = match self.get_region_mut(run.start).memory.unstage_pages(run) {
+            // A copy would lose what a transfer is still writing to the original page.
+            Err(Errno::AGAIN) if !matches!(self.descriptors.find_unpinned_direct_io(), Ok(None)) => {
+                Err(Errno::AGAIN)
+            }
+            // A pending discard or a changed protection stops a move, but not a copy.
+            result => result.or_else(|_| self.get_region_mut(run.start).memory.unstage_pages_by_copy(run)),
+        }?;
+        let end = run.start + byte_count;
         self.apply_to_range(&(run.start..end), Transition::Install);
         Ok(end)
     }
