@@ -29,7 +29,7 @@ Read in Linux 6.12.124, by listing every caller of these functions in `block/`, 
 | GFS2, OCFS2, FAT, exFAT, NTFS3, bcachefs | pins | iomap, `fs/direct-io.c` or `bio_iov_iter_get_pages` | refuses |
 | overlayfs | whatever its layer takes | `fs/backing-file.c`; `fstatfs` does not name the layer | refuses |
 | OpenZFS | pins or plain references, by build | `pin_user_pages_unlocked` since openzfs/zfs#16856 and #17006, behind a configure test | refuses |
-| vhost-scsi | **plain references** | `vhost_scsi_map_to_sgl`; the VMM opens no file with `O_DIRECT` | does not detect |
+| vhost-scsi | **plain references** | `vhost_scsi_map_to_sgl`; the VMM opens no file with `O_DIRECT` | refuses |
 | kTLS receive | **plain references** | `tls_setup_from_iter` decrypts into the caller's buffer | cannot detect |
 | `vmsplice`, `MSG_ZEROCOPY`, zero-copy vhost-net | plain references | the kernel only reads, and the reference keeps the old page alive | evicts |
 
@@ -47,21 +47,30 @@ vhost-scsi needs no file at all.
 | Accept a short list of file systems that pin on every supported kernel | Chosen. |
 
 The client scans its own descriptors and refuses to evict while one is a regular file with `O_DIRECT` outside
-that list. A wrong refusal costs savings and shows in `status`; a wrong acceptance costs a guest's data. The
-workaround is to run without `O_DIRECT` (QEMU's `cache=writeback`), where the kernel copies and so faults like
-any other access.
+that list, or is named `vhost-scsi`. A wrong refusal costs savings and shows in `status`; a wrong acceptance
+costs a guest's data. The workaround is to run without `O_DIRECT` (QEMU's `cache=writeback`), where the kernel
+copies and so faults like any other access.
+
+## When to scan
+
+The scan that decides comes after staging and before the content is copied: a transfer that began earlier has
+either ended or still has its descriptor. Staging alone seemed harmless, because the same physical page moves
+back. That was wrong: while a discard is pending, `UFFDIO_MOVE` fails with `EAGAIN` and the client copies the
+page back instead. That copy now scans too, and the fault waits for the discard if the scan finds a descriptor.
+A further scan before each batch and each tick of the idle tracker keeps such waits rare.
 
 ## Tests
 
 `crates/coldpool/tests/kernel/pinned_pages.rs` races `O_DIRECT` reads and io_uring registered buffers with
 eviction, on base and huge pages, and checks the refusal on a FUSE mount. The loss itself was not reproduced
-with NFS, Ceph or a 6.8 kernel.
+with NFS, Ceph, vhost-scsi or a 6.8 kernel.
 
 ## Limits
 
 The scan does not see these users of plain references:
 
-- vhost-scsi;
-- on Linux 6.8, a FUSE file that its server opened with `FOPEN_DIRECT_IO`;
+- vhost-scsi through a device node with another name;
+- on Linux 6.8, a FUSE file that its server opened with `FOPEN_DIRECT_IO` (use 6.9 or later with such mounts);
 - a transfer whose descriptor was closed or lives only in an io_uring file table;
-- a kTLS socket that receives straight into guest RAM.
+- a kTLS socket that receives straight into guest RAM;
+- a transfer into a staged page that returns by a copy because the program changed the region's protection.

@@ -2,8 +2,9 @@
 //!
 //! `UFFDIO_MOVE` refuses pinned pages. Block devices and the local file systems pin the buffer of an
 //! `O_DIRECT` transfer; NFS and others take plain references, so the device could write to a page
-//! after its content was copied.
+//! after its content was copied. So does vhost-scsi, without any `O_DIRECT` descriptor.
 
+use std::ffi::CStr;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
@@ -30,20 +31,31 @@ impl DescriptorDirectory {
         Ok(Self(rustix::fs::open("/proc/self/fd", flags, Mode::empty())?))
     }
 
-    /// Returns a descriptor that is open with `O_DIRECT` on a file system not known to pin pages.
+    /// Returns a descriptor of vhost-scsi, or one with `O_DIRECT` on a file system not known to pin pages.
     pub fn find_unpinned_direct_io(&mut self) -> io::Result<Option<RawFd>> {
         rustix::fs::seek(&self.0, SeekFrom::Start(0))?;
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut entries = RawDir::new(&self.0, &mut buffer);
         while let Some(entry) = entries.next() {
-            let Ok(number @ 0..) = entry?.file_name().to_string_lossy().parse::<RawFd>() else { continue };
+            let entry = entry?;
+            let Ok(number @ 0..) = entry.file_name().to_string_lossy().parse::<RawFd>() else { continue };
             // SAFETY: the descriptor is only queried. If its owner closes it meanwhile, the queries fail or
             // describe another file, and neither has an effect.
-            if is_unpinned_direct_io(unsafe { BorrowedFd::borrow_raw(number) }).unwrap_or(false) {
+            if is_unpinned_direct_io(unsafe { BorrowedFd::borrow_raw(number) }).unwrap_or(false)
+                || self.is_vhost_scsi(entry.file_name())
+            {
                 return Ok(Some(number));
             }
         }
         Ok(None)
+    }
+
+    /// The device's minor number is dynamic, so only its name identifies it.
+    fn is_vhost_scsi(&self, link_name: &CStr) -> bool {
+        rustix::fs::readlinkat(&self.0, link_name, Vec::new()).is_ok_and(|target| {
+            let path = target.as_bytes();
+            path.strip_suffix(b" (deleted)").unwrap_or(path).ends_with(b"/vhost-scsi")
+        })
     }
 }
 

@@ -23,7 +23,7 @@ const COMMIT_STEP_SIZE: usize = 256 * PAGE_SIZE;
 
 #[derive(Debug, thiserror::Error)]
 pub enum PrepareError {
-    #[error("descriptor {0} does direct I/O on a file system that does not pin pages")]
+    #[error("descriptor {0} does direct I/O through a file system or driver that does not pin pages")]
     UnpinnedDirectIo(RawFd),
     #[error("cannot build a request: {0}")]
     Io(#[from] io::Error),
