@@ -1,0 +1,273 @@
+//! The client's steps. Each is one hold of the pager's lock, or work that is done without the lock.
+//!
+//! A step under the lock is atomic here, because it makes at most one system call that races the guest.
+//! The model allows more than the client does: two batches at once, and every step at any time.
+
+use coldpool_segment::PageIndex;
+
+use crate::guest::Content;
+use crate::kernel::{Discard, Entry, Frame, Kernel};
+use crate::mistakes::Mistake;
+use crate::page_state::{
+    FaultAction, PageState, SegmentLocation, SegmentSlot, SpillLocation, Ticket, Transition,
+};
+
+const MAX_BATCH_COUNT: usize = 2;
+const MAX_SLOT_COUNT: usize = 3;
+const MAX_HELD_FAULTS: u8 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ClientStep {
+    ReadFault,
+    ResolveFault,
+    /// The kernel answers `EAGAIN`.
+    FailFault,
+    ReadDiscard,
+    /// The state change of `ReadDiscard`, if a mistake separates the two.
+    ApplyDiscard,
+    ConfirmAbsence,
+    Stage,
+    Unstage,
+    Fill,
+    RestoreZeros,
+    Spill,
+    Publish {
+        batch: usize,
+    },
+    /// The service delivers a segment with any content.
+    ReceiveSegment {
+        slot: u8,
+        content: Content,
+    },
+    ValidateAnswer {
+        batch: usize,
+        slot: u8,
+    },
+    /// Commits a validated batch, and aborts any other.
+    FinishBatch {
+        batch: usize,
+    },
+    ValidateRelocation {
+        from: u8,
+        to: u8,
+    },
+    Relocate,
+    ReleaseSegments,
+    /// Readahead or an explicit restore decodes the page without the lock.
+    PlanRestore,
+    FinishRestore,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Batch {
+    ticket: Ticket,
+    request: Content,
+    validated_slot: Option<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Client {
+    pub state: PageState,
+    /// Faults that were read and not yet resolved. Their threads may have been woken since.
+    pub held_fault_count: u8,
+    pub segments: [Option<Content>; MAX_SLOT_COUNT],
+    pub has_aborted: bool,
+    spilled_content: Option<Content>,
+    batches: [Option<Batch>; MAX_BATCH_COUNT],
+    relocation: Option<(u8, u8)>,
+    planned_restore: Option<(PageState, Content)>,
+    has_unapplied_discard: bool,
+}
+
+fn get_location(slot: u8) -> SegmentLocation {
+    SegmentLocation { slot: SegmentSlot(slot), page: PageIndex(0) }
+}
+
+impl Client {
+    pub const INITIAL: Self = Self {
+        state: PageState::Unpopulated,
+        held_fault_count: 0,
+        segments: [None; MAX_SLOT_COUNT],
+        has_aborted: false,
+        spilled_content: None,
+        batches: [None; MAX_BATCH_COUNT],
+        relocation: None,
+        planned_restore: None,
+        has_unapplied_discard: false,
+    };
+}
+
+pub struct Executor<'a> {
+    pub client: &'a mut Client,
+    pub kernel: &'a mut Kernel,
+    pub mistake: Option<Mistake>,
+}
+
+impl Executor<'_> {
+    /// Returns `None` if `step` is not enabled.
+    pub fn execute(&mut self, step: ClientStep) -> Option<()> {
+        match step {
+            ClientStep::ReadFault => {
+                (self.client.held_fault_count < MAX_HELD_FAULTS).then_some(())?;
+                self.kernel.unread_waiter_count = self.kernel.unread_waiter_count.checked_sub(1)?;
+                self.kernel.read_waiter_count += 1;
+                self.client.held_fault_count += 1;
+            }
+            ClientStep::ResolveFault => {
+                self.client.held_fault_count = self.client.held_fault_count.checked_sub(1)?;
+                self.resolve_fault();
+            }
+            ClientStep::FailFault if self.has_mistake(Mistake::DropFaultOnRetry) => {
+                self.client.held_fault_count = self.client.held_fault_count.checked_sub(1)?;
+            }
+            ClientStep::FailFault => {}
+            ClientStep::ReadDiscard => {
+                let Discard::Unread(advice) = self.kernel.discard else { return None };
+                self.kernel.discard = Discard::Released(advice);
+                self.client.has_unapplied_discard = true;
+                if !self.has_mistake(Mistake::ReadDiscardWithoutLock) {
+                    self.execute(ClientStep::ApplyDiscard)?;
+                }
+            }
+            ClientStep::ApplyDiscard => {
+                std::mem::take(&mut self.client.has_unapplied_discard).then_some(())?;
+                self.apply(Transition::Discard)?;
+            }
+            ClientStep::ConfirmAbsence => {
+                (self.kernel.entry == Entry::Missing).then_some(())?;
+                self.apply(Transition::FindAbsent)?;
+            }
+            ClientStep::Stage => {
+                let Entry::Mapped(frame) = std::mem::take(&mut self.kernel.entry) else { return None };
+                self.apply(Transition::Stage)?;
+                // The client dirties the page after the move.
+                let is_reclaimable = frame.is_reclaimable && self.has_mistake(Mistake::StageReclaimableFrame);
+                self.kernel.staging = Some(Frame { is_reclaimable, ..frame });
+            }
+            ClientStep::Unstage => {
+                (self.client.state == PageState::Staged).then_some(())?;
+                self.install_frame(self.kernel.staging?);
+            }
+            ClientStep::Fill => {
+                self.apply(Transition::Fill(self.kernel.staging?.content.find_fill_pattern()?))?
+            }
+            ClientStep::RestoreZeros => self.apply(Transition::RestoreZeros)?,
+            ClientStep::Spill => {
+                self.client.spilled_content = Some(self.kernel.staging?.content);
+                self.apply(Transition::Spill(SpillLocation { slot: 0, generation: 0 }))?;
+            }
+            ClientStep::Publish { batch } => {
+                // A batch index stands for its ticket: no state names it once the batch is finished.
+                let ticket = Ticket(batch as u64);
+                let request = Some(self.kernel.staging?.content)
+                    .filter(|content| content.find_fill_pattern().is_none())?;
+                self.client.batches[batch]
+                    .replace(Batch { ticket, request, validated_slot: None })
+                    .is_none()
+                    .then_some(())?;
+                self.apply(Transition::Publish(ticket))?;
+            }
+            ClientStep::ReceiveSegment { slot, content } => {
+                self.client.segments[usize::from(slot)].replace(content).is_none().then_some(())?;
+            }
+            ClientStep::ValidateAnswer { batch, slot } => {
+                let is_valid = self.is_equal(slot, self.client.batches[batch]?.request)?;
+                self.client.batches[batch].as_mut()?.validated_slot = is_valid.then_some(slot);
+            }
+            ClientStep::FinishBatch { batch } => {
+                let Batch { ticket, request, validated_slot } = self.client.batches[batch].take()?;
+                let _ = self.apply(validated_slot.map_or(Transition::Abort(ticket), |slot| {
+                    Transition::Commit { ticket, location: get_location(slot), checksum: request as u32 }
+                }));
+            }
+            ClientStep::ValidateRelocation { from, to } => {
+                (from != to).then_some(())?;
+                let is_valid = self.is_equal(to, self.client.segments[usize::from(from)]?)?;
+                self.client.relocation = is_valid.then_some((from, to));
+            }
+            ClientStep::Relocate => {
+                let (from, to) = self.client.relocation.take()?;
+                let _ = self.apply(Transition::Relocate { from: get_location(from), to: get_location(to) });
+            }
+            ClientStep::ReleaseSegments => self.release_segments()?,
+            ClientStep::PlanRestore => {
+                let state = self.client.state;
+                (!state.is_charged() && !matches!(state, PageState::Spilled(_))).then_some(())?;
+                self.client.planned_restore = Some((state, self.load_frame()?.content));
+            }
+            ClientStep::FinishRestore => {
+                let (state, content) = self.client.planned_restore.take()?;
+                if (state == self.client.state || self.has_mistake(Mistake::InstallWithoutRecheck))
+                    && self.kernel.fill_entry(Entry::Mapped(Frame::new(content)))
+                {
+                    self.apply(Transition::Install)?;
+                }
+            }
+        }
+        Some(())
+    }
+
+    fn has_mistake(&self, mistake: Mistake) -> bool {
+        self.mistake == Some(mistake)
+    }
+
+    /// Runs the real transition, and frees what the old state occupied.
+    fn apply(&mut self, transition: Transition) -> Option<()> {
+        let old_state = self.client.state;
+        let wrong_state = self.mistake.and_then(|mistake| mistake.override_transition(old_state, transition));
+        let new_state = wrong_state.or(old_state.apply(transition))?;
+        self.client.state = PageState::unpack(new_state.pack());
+        self.kernel.staging.take_if(|_| old_state.is_staged() && !new_state.is_staged());
+        self.client.spilled_content.take_if(|_| !matches!(new_state, PageState::Spilled(_)));
+        Some(())
+    }
+
+    fn is_equal(&self, slot: u8, expected: Content) -> Option<bool> {
+        Some(
+            self.client.segments[usize::from(slot)]? == expected || self.has_mistake(Mistake::SkipValidation),
+        )
+    }
+
+    /// The frame that the real `plan_fault` prescribes, unless it cannot be restored.
+    fn load_frame(&self) -> Option<Frame> {
+        let content = match self.client.state.plan_fault() {
+            FaultAction::InstallZeros => Content::Zeros,
+            FaultAction::InstallPattern(pattern) => Content::from_fill_pattern(pattern),
+            FaultAction::Unstage => return self.kernel.staging,
+            FaultAction::Decode { location, checksum } => self.client.segments[usize::from(location.slot.0)]
+                .filter(|content| *content as u32 == checksum || self.has_mistake(Mistake::SkipChecksum))?,
+            FaultAction::ReadSpill(_) => self.client.spilled_content?,
+            FaultAction::Poison => return None,
+        };
+        Some(Frame::new(content))
+    }
+
+    fn resolve_fault(&mut self) {
+        if let Some(frame) = self.load_frame() {
+            self.install_frame(frame);
+        } else {
+            self.apply(Transition::Poison);
+            self.kernel.fill_entry(Entry::PoisonMarker);
+        }
+        self.kernel.wake_waiters();
+    }
+
+    fn install_frame(&mut self, frame: Frame) {
+        if self.kernel.fill_entry(Entry::Mapped(frame)) {
+            self.apply(Transition::Install);
+        } else {
+            self.client.has_aborted |= self.client.state.is_stored() || self.client.state.is_staged();
+        }
+    }
+
+    /// The control thread closes unreferenced segments, but never between a validation and its commit.
+    fn release_segments(&mut self) -> Option<()> {
+        let is_validating = self.client.batches.iter().flatten().any(|batch| batch.validated_slot.is_some());
+        (!is_validating && self.client.relocation.is_none()).then_some(())?;
+        for (slot, segment) in (0..).zip(&mut self.client.segments) {
+            let is_referenced = matches!(self.client.state, PageState::Evicted { location, .. } if location == get_location(slot));
+            segment.take_if(|_| !is_referenced);
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,69 @@
+//! Explores every interleaving of the guest, the kernel and the client on one page.
+//!
+//! The transitions are the client's own `page_state.rs`. The code around them is modelled in `client.rs`.
+
+mod client;
+mod guest;
+mod kernel;
+mod mistakes;
+#[path = "../../src/page_state.rs"]
+#[allow(dead_code, reason = "the client uses the rest")]
+mod page_state;
+mod system;
+
+use std::thread::available_parallelism;
+
+use stateright::{Checker, HasDiscoveries, Model};
+
+use crate::mistakes::Mistake;
+use crate::system::{PageModel, Scope};
+
+const BASE: Scope = Scope {
+    thread_count: 1,
+    batch_count: 1,
+    slot_count: 1,
+    has_discards: false,
+    has_readahead: false,
+    has_corruption: false,
+};
+const FAULTS_AND_DISCARDS: Scope =
+    Scope { thread_count: 2, has_discards: true, has_readahead: true, has_corruption: true, ..BASE };
+const OVERLAPPING_BATCHES: Scope = Scope { batch_count: 2, slot_count: 2, has_discards: true, ..BASE };
+const COMPACTION: Scope = Scope { slot_count: 3, has_readahead: true, ..BASE };
+
+fn run_checker(scope: Scope, mistake: Option<Mistake>) -> impl Checker<PageModel> {
+    let thread_count = available_parallelism().map_or(1, usize::from).min(8);
+    let builder = PageModel { scope, mistake }.checker().threads(thread_count);
+    builder.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()
+}
+
+fn assert_properties(scope: Scope) {
+    let checker = run_checker(scope, None);
+    println!("{scope:?}: {} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn no_interleaving_violates_a_property() {
+    [FAULTS_AND_DISCARDS, OVERLAPPING_BATCHES, COMPACTION].into_iter().for_each(assert_properties);
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes; run it with --release"]
+fn no_interleaving_of_all_features_violates_a_property() {
+    assert_properties(Scope { batch_count: 2, slot_count: 2, ..FAULTS_AND_DISCARDS });
+}
+
+#[test]
+fn every_seeded_mistake_violates_its_property() {
+    for (mistake, property) in Mistake::ALL {
+        let scope = match mistake {
+            Mistake::IgnoreTicket => OVERLAPPING_BATCHES,
+            Mistake::RelocateAnyLocation => COMPACTION,
+            _ => FAULTS_AND_DISCARDS,
+        };
+        let path = run_checker(scope, Some(mistake)).discovery(property);
+        let path = path.unwrap_or_else(|| panic!("{mistake:?} does not violate {property:?}"));
+        println!("{mistake:?}: {:?}", path.into_actions());
+    }
+}
