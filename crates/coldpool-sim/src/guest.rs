@@ -89,6 +89,10 @@ impl Guest {
         self.states.len()
     }
 
+    pub fn get_addresses(&self, pages: Range<usize>) -> Range<usize> {
+        self.memory.get_addresses(pages)
+    }
+
     /// Returns the state of a page once no write to it is in progress.
     pub fn get_state(&self, page_index: usize) -> PageState {
         loop {

@@ -1,0 +1,47 @@
+//! A client pays for its segments with allowance, and the service may die before it grants any back.
+
+use std::thread;
+
+use coldpool_protocol::{ClientMessage, MemoryNeeds, Refusal, RefusalReason, ServiceMessage};
+use coldpool_segment::get_max_segment_size;
+
+use crate::support::*;
+
+/// The part of `minimum_bytes` that a client may pledge.
+const PLEDGE_RESERVE: usize = 512 << 10;
+
+#[test]
+fn pledges_use_the_reserve_of_the_minimum_allowance_and_never_its_floor() {
+    run_isolated(|| {
+        let spill_file = tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR"))?;
+        let mut needs = MemoryNeeds::default();
+        let (mut service, vm) = MockService::start_with_admission(8192, Some(spill_file), |service| {
+            needs = service.peer.receive_until(|message, _| match message {
+                ClientMessage::Admit { needs } => Some(needs),
+                _ => None,
+            })?;
+            service.peer.send_message(&ServiceMessage::Grant { bytes: needs.demand_bytes })?;
+            service.peer.send_message(&ServiceMessage::Admitted)
+        })?;
+        let mut allowance_bytes = needs.demand_bytes;
+        thread::scope(|scope| {
+            scope.spawn(|| vm.evict_pages(vm.get_all_pages()).unwrap());
+            while let (pages, pledged_bytes @ 1..) = service.receive_request_and_pledge(true)? {
+                assert!(pledged_bytes >= get_max_segment_size(pages.len()));
+                allowance_bytes -= pledged_bytes;
+                assert!(
+                    allowance_bytes >= needs.minimum_bytes - PLEDGE_RESERVE,
+                    "{allowance_bytes}, {needs:?}"
+                );
+                service.publish_pages(&pages)?;
+            }
+            let refusal = Refusal { reason: RefusalReason::Internal, detail: String::new() };
+            service.peer.send_message(&ServiceMessage::Refused(refusal))
+        })?;
+        assert!(allowance_bytes < needs.minimum_bytes, "{allowance_bytes}, {needs:?}");
+        drop(service);
+        vm.verify_all()?;
+        assert!(vm.client.get_statistics().spilled_bytes > 0);
+        Ok(vm.client.discard_region(vm.get_region())?)
+    });
+}

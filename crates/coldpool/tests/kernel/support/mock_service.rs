@@ -1,0 +1,140 @@
+//! A service whose every delivery the test chooses.
+
+use std::fs::File;
+use std::io::Write;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::thread;
+
+use anyhow::Result;
+use coldpool_linux::memfd::{SealedFile, create_memfd};
+use coldpool_linux::socket::PacketListener;
+use coldpool_protocol::{ClientId, ClientMessage, EvictionMode, PageReference, ServiceMessage};
+use coldpool_segment::{DomainId, Effort, EncodingSet, Page, PageIndex, SegmentId};
+use rustix::event::PollFlags;
+
+use super::segment::{DOMAIN_ID, assemble_segment, encode_blocks};
+use super::{LocalVm, MIB, Peer, wait_for_socket};
+
+/// A valid segment until a test changes a field.
+pub struct SegmentDraft {
+    pub file: File,
+    pub id: SegmentId,
+    pub bytes: Vec<u8>,
+    pub is_sealed: bool,
+}
+
+impl SegmentDraft {
+    pub fn new(pages: &[Page]) -> Result<Self> {
+        Self::with_domain(pages, DOMAIN_ID)
+    }
+
+    pub fn with_domain(pages: &[Page], domain_id: DomainId) -> Result<Self> {
+        let file = create_memfd("coldpool-segment")?;
+        let id = SegmentId(file.metadata()?.ino());
+        let blocks = encode_blocks(Effort::Fast, EncodingSet::REQUIRED, pages);
+        Ok(Self { file, id, bytes: assemble_segment(id, domain_id, Effort::Fast, &blocks), is_sealed: true })
+    }
+
+    pub fn write_file(mut self) -> Result<std::os::fd::OwnedFd> {
+        self.file.write_all(&self.bytes)?;
+        Ok(if self.is_sealed { SealedFile::seal(self.file)?.into() } else { self.file.into() })
+    }
+}
+
+/// Refers to `pages` of a message's first segment.
+pub fn create_references(pages: Range<usize>) -> Vec<PageReference> {
+    pages.map(|index| PageReference { segment_index: 0, page: PageIndex::from_usize(index) }).collect()
+}
+
+pub struct MockService {
+    pub peer: Peer<ClientMessage>,
+}
+
+impl MockService {
+    /// Starts a filled VM and admits it.
+    pub fn start(page_count: usize) -> Result<(Self, LocalVm)> {
+        Self::start_with_admission(page_count, None, Self::admit_region)
+    }
+
+    pub fn start_with_admission(
+        page_count: usize,
+        spill_file: Option<File>,
+        admit_region: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<(Self, LocalVm)> {
+        let directory = tempfile::tempdir()?;
+        let socket_path = directory.path().join("pool.sock");
+        let listener = PacketListener::bind(&socket_path)?;
+        thread::scope(|scope| {
+            let vm = scope.spawn(|| LocalVm::connect(&socket_path, page_count).unwrap());
+            wait_for_socket(&listener, PollFlags::IN)?;
+            let mut peer = Peer::new(listener.accept()?);
+            peer.receive_until(|message, _| matches!(message, ClientMessage::Hello { .. }).then_some(()))?;
+            let welcome = ServiceMessage::Welcome {
+                client_id: ClientId(1),
+                domain_id: DOMAIN_ID,
+                spill_floor_bytes: spill_file.as_ref().map(|_| 0),
+                is_spill_thin: false,
+            };
+            let files = [create_memfd("record")?].into_iter().chain(spill_file);
+            peer.send_with_descriptors(&welcome, files.map(Into::into).collect())?;
+            peer.send_message(&ServiceMessage::SetEvictionMode(EvictionMode::On))?;
+            let mut service = Self { peer };
+            admit_region(&mut service)?;
+            Ok((service, vm.join().unwrap()))
+        })
+    }
+
+    pub fn admit_region(&mut self) -> Result<()> {
+        self.peer.receive_until(|message, _| matches!(message, ClientMessage::Admit { .. }).then_some(()))?;
+        self.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB })?;
+        self.peer.send_message(&ServiceMessage::Admitted)
+    }
+
+    /// Answers the next request correctly.
+    pub fn serve_request(&mut self) -> Result<SegmentId> {
+        let pages = self.receive_request()?;
+        self.publish_pages(&pages)
+    }
+
+    /// Grants a credit and returns the pages that the client publishes with it. They are staged now.
+    pub fn receive_request(&mut self) -> Result<Vec<Page>> {
+        Ok(self.receive_request_and_pledge(false)?.0)
+    }
+
+    pub fn receive_request_and_pledge(&mut self, needs_pledge: bool) -> Result<(Vec<Page>, usize)> {
+        let page_count = self.peer.receive_until(|message, _| match message {
+            ClientMessage::RequestCredit { page_count } => Some(page_count),
+            _ => None,
+        })?;
+        self.peer.send_message(&ServiceMessage::Credit { page_count, needs_pledge })?;
+        let (request, pledged_bytes) = self.peer.receive_until(|message, mut descriptors| match message {
+            ClientMessage::Publish { pledged_bytes, .. } => Some((descriptors.remove(0), pledged_bytes)),
+            _ => None,
+        })?;
+        let request = SealedFile::verify(request)?;
+        let mut bytes = vec![0; request.get_size()];
+        request.get_file().read_exact_at(&mut bytes, 0)?;
+        Ok((bytes.as_chunks().0.to_vec(), pledged_bytes))
+    }
+
+    pub fn send_segment(&mut self, draft: SegmentDraft) -> Result<SegmentId> {
+        let id = draft.id;
+        self.peer.send_with_descriptors(&ServiceMessage::Segments, vec![draft.write_file()?])?;
+        Ok(id)
+    }
+
+    pub fn publish_segment(
+        &mut self,
+        draft: SegmentDraft,
+        references: Vec<PageReference>,
+    ) -> Result<SegmentId> {
+        let id = self.send_segment(draft)?;
+        self.peer.send_message(&ServiceMessage::Published { segments: vec![id], references })?;
+        Ok(id)
+    }
+
+    pub fn publish_pages(&mut self, pages: &[Page]) -> Result<SegmentId> {
+        self.publish_segment(SegmentDraft::new(pages)?, create_references(0..pages.len()))
+    }
+}

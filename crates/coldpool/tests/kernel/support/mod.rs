@@ -1,0 +1,64 @@
+//! What the tests share: process isolation, a VM inside the test process, and mock peers.
+
+mod isolation;
+mod memory;
+mod mock_service;
+mod peer;
+#[path = "../../../../coldpool-segment/tests/format/support.rs"]
+#[expect(dead_code, reason = "the tests of the format use the rest")]
+mod segment;
+mod vm;
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::Duration;
+
+pub use anyhow::Result;
+use coldpool_protocol::status::{DomainStatus, HostStatus};
+pub use coldpool_sim::PAGE_SIZE;
+use coldpool_sim::{Launcher, ServiceProcess, ServiceSpec};
+pub use isolation::*;
+pub use memory::*;
+pub use mock_service::*;
+pub use peer::*;
+pub use vm::*;
+
+/// Turns a hang into a failure. No passing test waits this long.
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+pub const MIB: usize = 1 << 20;
+pub const DOMAIN: &str = "first";
+pub const OTHER_DOMAIN: &str = "second";
+
+pub fn create_launcher() -> Launcher {
+    Launcher::new(env!("CARGO_BIN_EXE_coldpool"))
+}
+
+pub fn start_service() -> Result<ServiceProcess> {
+    ServiceProcess::start(&create_launcher(), ServiceSpec::new(1024 * MIB, &[DOMAIN, OTHER_DOMAIN]))
+}
+
+/// Runs `body` while each of `steps` repeats in a thread of its own. An error in any of them fails the call.
+pub fn run_with_background_loops<T>(
+    steps: &[&(dyn Fn() -> Result<()> + Sync)],
+    body: impl FnOnce() -> Result<T>,
+) -> Result<T> {
+    let is_finished = AtomicBool::new(false);
+    thread::scope(|scope| {
+        for step in steps {
+            scope.spawn(|| {
+                while !is_finished.load(Ordering::Relaxed) {
+                    // In an isolated test, the panic ends the process even if `body` waits for this thread.
+                    step().unwrap();
+                    thread::yield_now();
+                }
+            });
+        }
+        let result = body();
+        is_finished.store(true, Ordering::Relaxed);
+        result
+    })
+}
+
+pub fn get_domain_status<'a>(status: &'a HostStatus, name: &str) -> &'a DomainStatus {
+    status.domains.iter().find(|domain| domain.name.as_str() == name && !domain.is_removed).unwrap()
+}
