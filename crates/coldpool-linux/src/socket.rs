@@ -106,6 +106,27 @@ impl PacketSocket {
         Ok(net::shutdown(&self.0, net::Shutdown::Write)?)
     }
 
+    /// The peer's supplementary groups.
+    pub fn get_peer_groups(&self) -> io::Result<Vec<u32>> {
+        const MAX_GROUP_COUNT: u32 = 65_536;
+        let mut groups = vec![0_u32; MAX_GROUP_COUNT as usize];
+        let (value, mut length) = (groups.as_mut_ptr().cast(), MAX_GROUP_COUNT * 4);
+        // SAFETY: SO_PEERGROUPS writes at most `length` bytes, the size of `groups`.
+        if unsafe {
+            libc::getsockopt(
+                self.0.as_raw_fd(),
+                libc::SOL_SOCKET,
+                libc::SO_PEERGROUPS,
+                value,
+                &raw mut length,
+            )
+        } != 0
+        {
+            return Err(io::Error::last_os_error());
+        }
+        Ok(groups[..length as usize / 4].to_vec())
+    }
+
     pub fn get_peer_credentials(&self) -> io::Result<PeerCredentials> {
         // rustix cannot represent pid 0.
         let mut credentials = libc::ucred { pid: 0, uid: 0, gid: 0 };

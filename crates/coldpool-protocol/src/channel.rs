@@ -73,6 +73,11 @@ impl Channel {
         self.queue.push_back((encode_message(message), descriptors));
     }
 
+    /// Drops the messages that the kernel has not taken yet.
+    pub fn clear_queue(&mut self) {
+        self.queue.clear();
+    }
+
     /// Sends queued messages until none is left or the kernel takes no more.
     pub fn flush(&mut self) -> io::Result<()> {
         while let Some((packet, descriptors)) = self.queue.front() {

@@ -1,4 +1,4 @@
-//! Counters that a client reports. They feed the status and never a decision about memory.
+//! Sizes and counters that a client reports for the status.
 
 use std::time::Duration;
 
@@ -66,6 +66,18 @@ impl LatencyHistogram {
 }
 
 impl ClientStatistics {
+    /// The counters without the sizes: what remains of a client after it has exited.
+    pub fn to_counters(&self) -> Self {
+        Self {
+            refault_count: self.refault_count,
+            probe_fault_count: self.probe_fault_count,
+            poisoned_page_count: self.poisoned_page_count,
+            rejected_delivery_count: self.rejected_delivery_count,
+            refault_latency: self.refault_latency.clone(),
+            ..Self::default()
+        }
+    }
+
     /// Adds `other`. The sums saturate, because a client may report any value.
     pub fn merge(&mut self, other: &Self) {
         macro_rules! add_fields {

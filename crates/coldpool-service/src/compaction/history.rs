@@ -1,0 +1,96 @@
+//! What compaction remembers about a segment between rounds.
+
+use std::time::{Duration, Instant};
+
+use crate::segment_store::Origin;
+
+/// A segment is surveyed once this fraction of its pages may have died since the last survey.
+const SURVEY_DIVISOR: usize = 32;
+const MAX_FAILURE_BACKOFF: Duration = Duration::from_secs(256);
+
+pub struct SegmentHistory {
+    pub page_count: usize,
+    pub creation_time: Instant,
+    /// Its pages are not grouped by holder.
+    pub is_published: bool,
+    /// Some of its pages are indexed in another segment.
+    pub has_duplicates: bool,
+    /// The operator asked for its compaction.
+    pub is_requested: bool,
+    pub is_in_round: bool,
+    /// Upper bound of the pages that died since the last survey.
+    dropped_count: usize,
+    /// Consecutive rounds that should have freed the segment and did not.
+    failure_count: u32,
+    next_round_time: Instant,
+}
+
+impl SegmentHistory {
+    pub fn new(page_count: usize, origin: Origin) -> Self {
+        let now = Instant::now();
+        Self {
+            page_count,
+            creation_time: now,
+            is_published: origin != Origin::Compaction,
+            has_duplicates: false,
+            is_requested: false,
+            is_in_round: false,
+            dropped_count: if origin == Origin::Recovery { page_count } else { 0 },
+            failure_count: 0,
+            next_round_time: now,
+        }
+    }
+
+    pub fn record_dropped_references(&mut self, count: usize) {
+        self.dropped_count = self.dropped_count.saturating_add(count).min(self.page_count);
+    }
+
+    /// A holder left, and any page may have been its own.
+    pub fn record_departure(&mut self) {
+        self.dropped_count = self.page_count;
+    }
+
+    pub fn record_duplicates(&mut self, count: usize) {
+        self.has_duplicates |= count > 0;
+        self.record_dropped_references(count);
+    }
+
+    pub fn get_dropped_count(&self) -> usize {
+        self.dropped_count
+    }
+
+    pub fn may_have_garbage(&self) -> bool {
+        self.dropped_count * SURVEY_DIVISOR >= self.page_count.max(1)
+    }
+
+    pub fn is_available(&self, now: Instant) -> bool {
+        !self.is_in_round && (now >= self.next_round_time || self.is_requested)
+    }
+
+    pub fn begin_round(&mut self) {
+        (self.is_in_round, self.dropped_count) = (true, 0);
+    }
+
+    /// The survey found too little garbage. A survey costs each holder a scan, so they are spaced.
+    pub fn end_round_unchanged(&mut self, holder_count: usize) {
+        let interval = Duration::from_millis(700)
+            + Duration::from_millis(10) * u32::try_from(holder_count).unwrap_or(u32::MAX);
+        (self.is_in_round, self.is_requested, self.failure_count) = (false, false, 0);
+        self.next_round_time = Instant::now() + interval;
+    }
+
+    /// The segment was left out for reasons that are not its own, and stays a candidate.
+    pub fn end_round_postponed(&mut self) {
+        self.is_in_round = false;
+        self.record_departure();
+    }
+
+    /// The segment outlived a round that should have freed it.
+    pub fn end_round_failed(&mut self) {
+        self.end_round_postponed();
+        self.is_requested = false;
+        self.next_round_time = Instant::now()
+            + (Duration::from_millis(250) * (1 << self.failure_count)).min(MAX_FAILURE_BACKOFF);
+        self.failure_count = (self.failure_count + 1).min(16);
+    }
+}

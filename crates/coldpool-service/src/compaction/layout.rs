@@ -1,0 +1,216 @@
+//! Computes which live pages go into which block of which new segment. No I/O.
+
+use std::collections::HashMap;
+
+use coldpool_segment::{
+    Effort, Fingerprint, MAX_SEGMENT_PAGES, PageIndex, PageSummary, Sketch, arrange_pages,
+};
+
+use crate::segment_store::Segment;
+
+/// A segment ends where its pages' owner changes, but only once it has this many: 128 MiB.
+pub const MIN_OUTPUT_PAGES: usize = MAX_SEGMENT_PAGES / 4;
+/// Set in the owner of a page that exactly one client references.
+const PRIVATE_OWNER: u64 = 1 << 63;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Rewrites the sources that turn out to be sparse.
+    Collect,
+    /// Rewrites all sources into fewer segments.
+    Merge,
+    /// Rewrites all sources densely.
+    Settle,
+}
+
+impl Purpose {
+    pub fn get_effort(self) -> Effort {
+        if self == Self::Settle { Effort::Dense } else { Effort::Fast }
+    }
+
+    /// Memory of a round without any source. A worker's own allowance covers only the fast encoder.
+    pub fn get_fixed_bytes(self) -> usize {
+        (256 << 10) + if self == Self::Settle { Effort::Dense.get_encoder_memory_bytes() } else { 0 }
+    }
+
+    /// Memory for the holders' bitmaps and the layout of one source.
+    pub fn get_planning_bytes(self, segment: &Segment) -> usize {
+        let index_count = segment.file.as_ref().map_or(0, |file| file.header.get_index_count());
+        let bytes_per_page = if self == Self::Settle { 280 } else { 120 };
+        segment.history.page_count * bytes_per_page + (index_count / 8 + 64) * segment.holders.len()
+    }
+
+    /// Memory to set aside for pages that take `live_bytes` now. Settled pages grow when encoded fast.
+    pub fn estimate_output_bytes(self, live_bytes: usize) -> usize {
+        live_bytes + live_bytes / if self == Self::Settle { 16 } else { 2 }
+    }
+}
+
+/// A page of a round's source.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SourcePage {
+    pub source_index: u32,
+    pub page: PageIndex,
+}
+
+/// A page that must be copied.
+#[derive(Clone, Copy)]
+pub struct LivePage {
+    pub location: SourcePage,
+    pub fingerprint: Fingerprint,
+    /// Identifies the set of clients that reference the page; see [`add_owner`].
+    pub owner: u64,
+}
+
+/// Combines two disjoint sets of clients. Zero is the empty set.
+pub fn add_owner(first: u64, second: u64) -> u64 {
+    if first == 0 || first == second { second } else { first.wrapping_add(second) & !PRIVATE_OWNER }
+}
+
+/// The set that contains only the client with this key.
+pub fn get_single_owner(client_key: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&client_key.to_le_bytes()) | PRIVATE_OWNER
+}
+
+/// The distinct pages of a round, grouped by owner with shared pages first.
+pub struct Layout {
+    pub pages: Vec<LivePage>,
+    /// Pages that are not copied, each with the page of the same fingerprint that is.
+    pub duplicates: Vec<(SourcePage, SourcePage)>,
+}
+
+impl Layout {
+    /// `live_pages` are in source order, which is kept within each owner.
+    pub fn new(live_pages: Vec<LivePage>) -> Self {
+        let mut positions = HashMap::with_capacity(live_pages.len());
+        let mut layout = Self { pages: Vec::with_capacity(live_pages.len()), duplicates: Vec::new() };
+        for page in live_pages {
+            let position = *positions.entry(page.fingerprint).or_insert(layout.pages.len());
+            match layout.pages.get_mut(position) {
+                Some(original) => {
+                    original.owner = add_owner(original.owner, page.owner);
+                    layout.duplicates.push((page.location, original.location));
+                }
+                None => layout.pages.push(page),
+            }
+        }
+        // Shared pages stay in one sequence, since splitting it by owner would scatter neighbours.
+        layout.pages.sort_by_key(|page| get_group(page.owner));
+        layout
+    }
+}
+
+/// All shared pages form one group, and each client's private pages another.
+fn get_group(owner: u64) -> u64 {
+    if owner & PRIVATE_OWNER == 0 { 0 } else { owner }
+}
+
+/// Returns the blocks of each new segment.
+///
+/// With `sketches`, one per page, similar pages share a block. With `may_mix_owners`, so do those of
+/// different clients, which then hold more segments.
+pub fn plan_layout(
+    pages: &[LivePage],
+    sketches: Option<Vec<Sketch>>,
+    may_mix_owners: bool,
+    max_segment_pages: usize,
+) -> Vec<Vec<Vec<SourcePage>>> {
+    let effort = if sketches.is_some() { Effort::Dense } else { Effort::Fast };
+    let summarize =
+        |(page, sketch): (&LivePage, Sketch)| PageSummary { sketch, owner: get_group(page.owner) };
+    let summaries: Option<Vec<_>> =
+        sketches.map(|sketches| pages.iter().zip(sketches).map(summarize).collect());
+    let is_same_part = |first: &LivePage, second: &LivePage| {
+        may_mix_owners && summaries.is_some() || get_group(first.owner) == get_group(second.owner)
+    };
+    let (mut blocks, mut start) = (Vec::new(), 0);
+    for part in pages.chunk_by(is_same_part) {
+        let mut add_block = |members: &mut dyn Iterator<Item = &LivePage>| {
+            let mut group = None;
+            let locations = members.map(|page| {
+                group = Some(if group.is_none_or(|group| group == get_group(page.owner)) {
+                    get_group(page.owner)
+                } else {
+                    0
+                });
+                page.location
+            });
+            let locations: Vec<_> = locations.collect();
+            blocks.push((group.unwrap_or(0), locations));
+        };
+        match &summaries {
+            Some(summaries) => {
+                for indexes in arrange_pages(&summaries[start..start + part.len()]) {
+                    add_block(&mut indexes.iter().map(|index| &part[*index as usize]));
+                }
+            }
+            None => {
+                part.chunks(effort.get_pages_per_block()).for_each(|members| add_block(&mut members.iter()))
+            }
+        }
+        start += part.len();
+    }
+    blocks.sort_by_key(|(group, _)| *group);
+    split_into_segments(blocks, effort.get_pages_per_block(), max_segment_pages)
+}
+
+fn split_into_segments(
+    blocks: Vec<(u64, Vec<SourcePage>)>,
+    pages_per_block: usize,
+    max_segment_pages: usize,
+) -> Vec<Vec<Vec<SourcePage>>> {
+    let mut segments: Vec<Vec<Vec<SourcePage>>> = Vec::new();
+    let (mut previous_group, mut page_count) = (0, 0);
+    for (group, block) in blocks {
+        let is_full = |segment: &Vec<_>| {
+            (segment.len() + 1) * pages_per_block > MAX_SEGMENT_PAGES || page_count >= max_segment_pages
+        };
+        if segments.last().is_none_or(is_full) || group != previous_group && page_count >= MIN_OUTPUT_PAGES {
+            segments.push(Vec::new());
+            page_count = 0;
+        }
+        (previous_group, page_count) = (group, page_count + block.len());
+        segments.last_mut().expect("a segment was started").push(block);
+    }
+    segments
+}
+
+#[cfg(test)]
+mod tests {
+    use zerocopy::transmute;
+
+    use super::*;
+
+    fn build_page(index: usize, content: usize, owner: u64) -> LivePage {
+        let location = SourcePage { source_index: 0, page: PageIndex::from_usize(index) };
+        LivePage { location, fingerprint: transmute!(content + 1), owner }
+    }
+
+    #[test]
+    fn page_stored_twice_is_copied_once_and_becomes_shared() {
+        let [first, second] = [1, 2].map(get_single_owner);
+        let layout =
+            Layout::new(vec![build_page(0, 5, first), build_page(1, 7, first), build_page(2, 7, second)]);
+        assert_eq!(layout.pages.iter().map(|page| page.location.page.0).collect::<Vec<_>>(), [1, 0]);
+        assert_eq!(
+            layout
+                .duplicates
+                .iter()
+                .map(|(copy, original)| (copy.page.0, original.page.0))
+                .collect::<Vec<_>>(),
+            [(2, 1)]
+        );
+    }
+
+    #[test]
+    fn large_private_groups_get_their_own_segments() {
+        let pages = (0..2 * MIN_OUTPUT_PAGES)
+            .map(|index| build_page(index, index, get_single_owner(index as u64 % 2)));
+        let segments = plan_layout(&Layout::new(pages.collect()).pages, None, false, MAX_SEGMENT_PAGES);
+        assert_eq!(segments.len(), 2);
+        for blocks in segments {
+            assert_eq!(blocks.iter().flatten().count(), MIN_OUTPUT_PAGES);
+            assert!(blocks.iter().flatten().all(|location| location.page.0 % 2 == blocks[0][0].page.0 % 2));
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! The service's configuration, and the limits that follow from it.
+
+use std::collections::HashSet;
+use std::fs::File;
+use std::io;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use coldpool_protocol::{DomainName, EvictionMode};
+use rustix::fs::{Mode, OFlags};
+
+use crate::workers::WORKER_BYTES;
+
+/// The service's own memory, its smallest working reserve and one small client.
+pub const MIN_BUDGET_BYTES: usize = 24 << 20;
+/// Far above any host, and low enough that sums of byte counts cannot overflow.
+pub(crate) const MAX_BYTES: usize = 1 << 48;
+pub const MAX_DOMAINS: usize = 4096;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("a budget of {0} bytes is outside the supported range of 24 MiB to 256 TiB")]
+    Budget(usize),
+    #[error("domain {0} is declared twice")]
+    DuplicateDomain(DomainName),
+    #[error("{0} domains exceed the limit of {MAX_DOMAINS}")]
+    DomainCount(usize),
+    #[error("spill directory {} is on tmpfs or ramfs, so it would use the RAM that spilling must free", .0.display())]
+    SpillInMemory(PathBuf),
+    #[error("cannot create an O_TMPFILE | O_DIRECT file in spill directory {}: {cause}", path.display())]
+    SpillUnusable { path: PathBuf, cause: io::Error },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Config {
+    pub runtime_directory: PathBuf,
+    /// Bounds the memory of the service and its clients together.
+    pub budget_bytes: usize,
+    pub domains: Vec<DomainConfig>,
+    /// Without it, the service admits no more guest memory than the budget.
+    pub spill: Option<SpillConfig>,
+    /// Caps the service's CPU use. The default, one per core, assumes that a storm should drain quickly.
+    pub encoder_thread_count: NonZeroUsize,
+    /// Age at which a segment is encoded again, densely. The default assumes memory that stays cold for hours.
+    pub settle_after: Duration,
+    pub eviction_mode: EvictionMode,
+}
+
+impl Config {
+    pub fn new(
+        runtime_directory: impl Into<PathBuf>,
+        budget_bytes: usize,
+        domains: Vec<DomainConfig>,
+    ) -> Self {
+        Self {
+            runtime_directory: runtime_directory.into(),
+            budget_bytes,
+            domains,
+            spill: None,
+            encoder_thread_count: std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN),
+            settle_after: Duration::from_secs(300),
+            eviction_mode: EvictionMode::On,
+        }
+    }
+
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        if !(MIN_BUDGET_BYTES..=MAX_BYTES).contains(&self.budget_bytes) {
+            return Err(ConfigError::Budget(self.budget_bytes));
+        }
+        if self.domains.len() > MAX_DOMAINS {
+            return Err(ConfigError::DomainCount(self.domains.len()));
+        }
+        let mut names = HashSet::new();
+        if let Some(domain) = self.domains.iter().find(|domain| !names.insert(&domain.name)) {
+            return Err(ConfigError::DuplicateDomain(domain.name.clone()));
+        }
+        self.spill.as_ref().map_or(Ok(()), SpillConfig::check_directory)
+    }
+
+    /// The part of the budget that no client gets, so that compression runs when the rest is full.
+    pub fn get_working_reserve_bytes(&self) -> usize {
+        (self.budget_bytes / 128).max(8 << 20)
+    }
+
+    /// Workers get up to half of the working reserve.
+    pub(crate) fn get_worker_count(&self) -> usize {
+        (self.get_working_reserve_bytes() / 2 / WORKER_BYTES).min(self.encoder_thread_count.get())
+    }
+
+    pub(crate) fn get_compaction_reserve_bytes(&self) -> usize {
+        self.get_working_reserve_bytes() - self.get_worker_count() * WORKER_BYTES
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct DomainConfig {
+    pub name: DomainName,
+    /// Users that may join, besides root and the service's own.
+    pub allowed_uids: Vec<u32>,
+    /// Groups, primary or supplementary, whose members may join.
+    pub allowed_gids: Vec<u32>,
+    /// Bounds the domain's allowances and segments.
+    pub quota_bytes: Option<usize>,
+}
+
+impl DomainConfig {
+    pub fn new(name: DomainName) -> Self {
+        Self { name, allowed_uids: Vec::new(), allowed_gids: Vec::new(), quota_bytes: None }
+    }
+
+    pub(crate) fn is_closed(&self) -> bool {
+        self.allowed_uids.is_empty() && self.allowed_gids.is_empty()
+    }
+
+    /// `get_groups` is called only if the uid does not decide.
+    pub(crate) fn allows_user(&self, uid: u32, get_groups: impl FnOnce() -> Vec<u32>) -> bool {
+        uid == 0
+            || uid == rustix::process::geteuid().as_raw()
+            || self.allowed_uids.contains(&uid)
+            || !self.allowed_gids.is_empty() && get_groups().iter().any(|gid| self.allowed_gids.contains(gid))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct SpillConfig {
+    pub directory: PathBuf,
+    /// Disk space that reservations leave free.
+    pub free_floor_bytes: usize,
+    /// Reserves no disk space, which admits more guest memory than the disk holds. Off by default, because
+    /// a full disk then stops a VM. Turn it on only where guests are known not to wake together; see
+    /// `journal/budget-escrow.md`.
+    pub is_thin: bool,
+}
+
+impl SpillConfig {
+    pub fn new(directory: impl Into<PathBuf>) -> Self {
+        Self { directory: directory.into(), free_floor_bytes: 1 << 30, is_thin: false }
+    }
+
+    pub fn check_directory(&self) -> Result<(), ConfigError> {
+        const TMPFS_MAGIC: u32 = 0x0102_1994;
+        const RAMFS_MAGIC: u32 = 0x8584_58f6;
+        let describe = |cause| ConfigError::SpillUnusable { path: self.directory.clone(), cause };
+        let file_system = rustix::fs::statfs(&self.directory).map_err(|errno| describe(errno.into()))?.f_type;
+        if matches!(u32::try_from(file_system), Ok(TMPFS_MAGIC | RAMFS_MAGIC)) {
+            return Err(ConfigError::SpillInMemory(self.directory.clone()));
+        }
+        self.create_file().map(drop).map_err(describe)
+    }
+
+    /// Creates a file that has no name, can never get one, and bypasses the page cache.
+    pub(crate) fn create_file(&self) -> io::Result<File> {
+        let flags = OFlags::TMPFILE | OFlags::EXCL | OFlags::RDWR | OFlags::DIRECT | OFlags::CLOEXEC;
+        Ok(rustix::fs::open(&self.directory, flags, Mode::RUSR | Mode::WUSR)?.into())
+    }
+}

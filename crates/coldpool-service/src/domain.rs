@@ -1,0 +1,71 @@
+//! One trust domain. Nothing that depends on page content exists outside this structure.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use coldpool_linux::socket::PacketListener;
+use coldpool_protocol::{ClientStatistics, RefusalReason};
+
+use coldpool_segment::SegmentId;
+
+use crate::client::ClientKey;
+use crate::config::DomainConfig;
+use crate::segment_store::{Segment, SegmentStore};
+use crate::service::Epoch;
+
+/// Counters that must not fall when a client or a domain goes away.
+#[derive(Clone, Default)]
+pub struct Counters {
+    pub refusals: BTreeMap<RefusalReason, u64>,
+    pub departed_clients: ClientStatistics,
+}
+
+pub struct Domain {
+    pub config: DomainConfig,
+    /// `None` once the domain is removed. Its clients stay charged until they exit.
+    pub listener: Option<PacketListener>,
+    pub store: SegmentStore,
+    /// Segments under construction, oldest first.
+    pub epochs: VecDeque<Epoch>,
+    pub credit_queue: VecDeque<ClientKey>,
+    /// Memory set aside for publications, beyond their clients' pledges.
+    pub reserved_bytes: usize,
+    /// Segments that no client admits to holding, but that the kernel has not freed.
+    pub lingering_bytes: usize,
+    pub counters: Counters,
+}
+
+impl Domain {
+    pub fn new(config: DomainConfig, index_seed: u64) -> Self {
+        Self {
+            config,
+            listener: None,
+            store: SegmentStore::new(index_seed),
+            epochs: VecDeque::new(),
+            credit_queue: VecDeque::new(),
+            reserved_bytes: 0,
+            lingering_bytes: 0,
+            counters: Counters::default(),
+        }
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.listener.is_none()
+    }
+
+    pub fn get_object_bytes(&self) -> usize {
+        self.store.get_charged_bytes() + self.lingering_bytes
+    }
+
+    /// The domain's charge apart from its clients.
+    pub fn get_charged_bytes(&self) -> usize {
+        self.get_object_bytes() + self.reserved_bytes
+    }
+
+    /// Removes the segments that no client, pending publication or round refers to.
+    pub fn take_unheld_segments(&mut self, round_outputs: &[SegmentId]) -> Vec<Segment> {
+        let epochs = &self.epochs;
+        self.store.take_unheld_segments(|id| {
+            round_outputs.contains(&id) || epochs.iter().any(|epoch| epoch.refers_to(id))
+        })
+    }
+}

@@ -1,0 +1,179 @@
+//! One file per client that records what it was granted, written before the grant is sent.
+//!
+//! The client holds a shared `flock` on its record, which the kernel drops when it dies. So a restarted
+//! service knows which records still count, even those of paused clients.
+//!
+//! A record is `version (u16) | postcard(Record) | XXH3-64 of the preceding bytes`, little-endian.
+//! Bytes after the checksum are left over from a longer record and mean nothing.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, Read};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use coldpool_protocol::{ClientId, DomainName, HeldSegment, VmName};
+use coldpool_segment::DomainId;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+const LEDGER_VERSION: u16 = 1;
+/// A file whose change time is later than its record's write time by more than this was replaced by
+/// something other than the service, for example by an older copy.
+const MAX_WRITE_DURATION: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// Since the Unix epoch.
+    pub write_time: Duration,
+    pub domain_id: DomainId,
+    pub domain_name: DomainName,
+    pub vm_name: VmName,
+    pub pid: u32,
+    pub allowance_bytes: usize,
+    pub unpooled_bytes: usize,
+    pub segments: Vec<HeldSegment>,
+}
+
+impl Record {
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_extend(self, LEDGER_VERSION.to_le_bytes().to_vec())
+            .expect("a record is serializable");
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (record, rest) =
+            postcard::take_from_bytes(bytes.strip_prefix(&LEDGER_VERSION.to_le_bytes())?).ok()?;
+        rest.starts_with(&xxh3_64(&bytes[..bytes.len() - rest.len()]).to_le_bytes()).then_some(record)
+    }
+}
+
+pub fn get_unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
+pub struct Ledger {
+    directory: PathBuf,
+}
+
+impl Ledger {
+    pub fn new(directory: PathBuf) -> Self {
+        Self { directory }
+    }
+
+    /// Returns the intact records of live clients, and deletes those of dead ones.
+    pub fn load_records(&self) -> io::Result<Vec<(ClientId, Record)>> {
+        let mut records = Vec::new();
+        for entry in fs::read_dir(&self.directory)? {
+            let Ok(id) = u128::from_str_radix(&entry?.file_name().to_string_lossy(), 16).map(ClientId) else {
+                continue;
+            };
+            if self.is_locked(id) != Some(true) {
+                self.remove_record(id);
+            } else if let Some(record) = self.read_record(id)? {
+                records.push((id, record));
+            } else {
+                tracing::warn!("ignoring a ledger record that is damaged, stale or of another version");
+            }
+        }
+        Ok(records)
+    }
+
+    fn read_record(&self, id: ClientId) -> io::Result<Option<Record>> {
+        let (mut file, mut bytes) = (File::open(self.get_path(id))?, Vec::new());
+        file.read_to_end(&mut bytes)?;
+        let metadata = file.metadata()?;
+        let change_time = Duration::from_secs(metadata.ctime().unsigned_abs())
+            + Duration::from_nanos(metadata.ctime_nsec().unsigned_abs());
+        Ok(Record::decode(&bytes)
+            .filter(|record| change_time.saturating_sub(record.write_time) <= MAX_WRITE_DURATION))
+    }
+
+    /// Writes in place, because the client's lock belongs to the inode.
+    pub fn write_record(&self, id: ClientId, record: &Record) -> io::Result<()> {
+        let open = || File::options().write(true).create(true).truncate(false).open(self.get_path(id));
+        // The directory may have been deleted under the running service.
+        let file = open()
+            .or_else(|_| fs::DirBuilder::new().mode(0o700).create(&self.directory).and_then(|()| open()))?;
+        file.write_all_at(&record.encode(), 0)
+    }
+
+    /// Returns a locked, read-only description of the record for its client to hold.
+    pub fn lock_record(&self, id: ClientId) -> io::Result<OwnedFd> {
+        let file = File::open(self.get_path(id))?;
+        file.try_lock_shared()?;
+        Ok(file.into())
+    }
+
+    /// Whether any process holds the record's lock; `None` if the file is gone.
+    pub fn is_locked(&self, id: ClientId) -> Option<bool> {
+        match File::open(self.get_path(id)) {
+            Ok(file) => {
+                Some(matches!(file.try_lock(), Err(TryLockError::WouldBlock | TryLockError::Error(_))))
+            }
+            Err(error) => (error.kind() != io::ErrorKind::NotFound).then_some(true),
+        }
+    }
+
+    pub fn remove_record(&self, id: ClientId) {
+        let _ = fs::remove_file(self.get_path(id));
+    }
+
+    fn get_path(&self, id: ClientId) -> PathBuf {
+        self.directory.join(format!("{:032x}", id.0))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use coldpool_segment::SegmentId;
+
+    use super::*;
+
+    fn build_record() -> Record {
+        Record {
+            write_time: Duration::new(1_800_000_000, 5),
+            domain_id: DomainId(7),
+            domain_name: "a".parse().unwrap(),
+            vm_name: "vm".parse().unwrap(),
+            pid: 300,
+            allowance_bytes: 1 << 30,
+            unpooled_bytes: 4096,
+            segments: vec![HeldSegment { id: SegmentId(9), size: 100 }],
+        }
+    }
+
+    #[test]
+    fn version_1_record_keeps_its_bytes() {
+        let expected = include_bytes!("../../../tests/fixtures/ledger/v1.bin");
+        assert_eq!(build_record().encode(), expected);
+        assert_eq!(Record::decode(expected), Some(build_record()));
+    }
+
+    #[test]
+    fn record_with_any_flipped_byte_is_rejected() {
+        let bytes = build_record().encode();
+        for index in 0..bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[index] ^= 1;
+            assert_eq!(Record::decode(&damaged), None, "byte {index}");
+        }
+    }
+
+    #[test]
+    fn only_locked_and_current_records_are_loaded() {
+        let directory = tempfile::tempdir().unwrap();
+        let ledger = Ledger::new(directory.path().to_owned());
+        let current = Record { write_time: get_unix_time() + Duration::from_secs(3600), ..build_record() };
+        let stale = Record { write_time: get_unix_time() - Duration::from_secs(3600), ..build_record() };
+        for (id, record) in [(1, &current), (2, &current), (3, &stale)] {
+            ledger.write_record(ClientId(id), record).unwrap();
+        }
+        let _locks = [1, 3].map(|id| ledger.lock_record(ClientId(id)).unwrap());
+        assert_eq!(ledger.load_records().unwrap(), [(ClientId(1), current)]);
+        assert_eq!(ledger.is_locked(ClientId(2)), None);
+    }
+}

@@ -1,0 +1,111 @@
+//! Builds one segment from blocks that several workers encode at the same time.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use coldpool_linux::memfd::{SealedFile, create_memfd};
+use coldpool_linux::thread::Yielder;
+use coldpool_segment::{
+    BlockEncoder, BlockEntry, DomainId, Effort, EncodingSet, Fingerprint, HEADER_SIZE, Page, SegmentId,
+    SegmentTables,
+};
+use parking_lot::Mutex;
+use zerocopy::IntoBytes;
+
+use crate::segment_file::SegmentFile;
+
+/// Limit on the pages that a worker holds at once.
+pub const GROUP_PAGES: usize = 128;
+
+/// The bytes of blocks that some writers may still write. It keeps them within what the budget has set aside.
+#[derive(Clone)]
+pub struct WriteLimit(Arc<AtomicUsize>);
+
+impl WriteLimit {
+    pub fn new(bytes: usize) -> Self {
+        Self(Arc::new(AtomicUsize::new(bytes)))
+    }
+
+    fn consume(&self, bytes: usize) -> io::Result<()> {
+        let result =
+            self.0.try_update(Ordering::Relaxed, Ordering::Relaxed, |remaining| remaining.checked_sub(bytes));
+        result.map(drop).map_err(|_| {
+            io::Error::new(io::ErrorKind::QuotaExceeded, "the segment outgrew its reserved memory")
+        })
+    }
+}
+
+pub struct SegmentWriter {
+    file: File,
+    id: SegmentId,
+    domain_id: DomainId,
+    effort: Effort,
+    limit: WriteLimit,
+    end_offset: AtomicUsize,
+    tables: Mutex<SegmentTables>,
+}
+
+impl SegmentWriter {
+    pub fn create(domain_id: DomainId, effort: Effort, limit: WriteLimit) -> io::Result<Self> {
+        let file = create_memfd("coldpool-segment")?;
+        let id = SegmentId(file.metadata()?.ino());
+        let tables = Mutex::new(SegmentTables::new(effort));
+        Ok(Self { file, id, domain_id, effort, limit, end_offset: AtomicUsize::new(HEADER_SIZE), tables })
+    }
+
+    pub fn get_id(&self) -> SegmentId {
+        self.id
+    }
+
+    /// Encodes `blocks` as the blocks from `first_block_index` on. Each element names one page, and
+    /// `load_pages` fetches up to [`GROUP_PAGES`] of them at a time.
+    pub fn write_blocks<T: Copy>(
+        &self,
+        encodings: EncodingSet,
+        first_block_index: usize,
+        blocks: &[impl AsRef<[T]>],
+        mut load_pages: impl FnMut(&[T], &mut [Page]) -> io::Result<()>,
+        buffer: &mut [Page],
+    ) -> io::Result<()> {
+        let mut encoder = BlockEncoder::new(self.effort, encodings);
+        let mut yielder = Yielder::default();
+        let mut block_index = first_block_index;
+        for group in blocks.chunks(GROUP_PAGES / self.effort.get_pages_per_block()) {
+            let sources: Vec<T> = group.iter().flat_map(AsRef::as_ref).copied().collect();
+            load_pages(&sources, &mut buffer[..sources.len()])?;
+            let mut remaining = &*buffer;
+            for block in group {
+                let pages =
+                    remaining.split_off(..block.as_ref().len()).expect("the buffer holds the whole group");
+                self.write_block(&mut encoder, block_index, pages)?;
+                block_index += 1;
+                yielder.yield_if_due();
+            }
+        }
+        Ok(())
+    }
+
+    fn write_block(&self, encoder: &mut BlockEncoder, block_index: usize, pages: &[Page]) -> io::Result<()> {
+        let fingerprints: Vec<_> = pages.iter().map(Fingerprint::compute).collect();
+        let (encoding, bytes) = encoder.encode_block(pages);
+        self.limit.consume(bytes.len())?;
+        let offset = self.end_offset.fetch_add(bytes.len(), Ordering::Relaxed);
+        self.file.write_all_at(bytes, offset as u64)?;
+        let entry = BlockEntry::new(offset, encoding, pages.len(), bytes);
+        self.tables.lock().set_block(block_index, entry, &fingerprints);
+        Ok(())
+    }
+
+    /// Appends the tables, writes the header and seals the file. Every `write_blocks` must have succeeded.
+    pub fn seal(self) -> io::Result<SegmentFile> {
+        let (tables, table_offset) = (self.tables.into_inner(), self.end_offset.into_inner());
+        let [block_table, fingerprints] = tables.get_trailer();
+        self.file.write_all_at(block_table, table_offset as u64)?;
+        self.file.write_all_at(fingerprints, (table_offset + block_table.len()) as u64)?;
+        self.file.write_all_at(tables.build_header(self.id, self.domain_id, table_offset).as_bytes(), 0)?;
+        SegmentFile::open(SealedFile::seal(self.file)?, self.domain_id).map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,108 @@
+//! Dispatches the messages of clients, none of which is trusted.
+
+use std::time::Instant;
+
+use coldpool_protocol::{
+    ClientMessage, MAX_HELD_SEGMENTS, MAX_REASON_LENGTH, Received, Refusal, RefusalReason, Report,
+};
+
+use super::Service;
+use super::connections::{ConnectionKey, Phase};
+use crate::client::{ClientKey, CreditState};
+use crate::discovery::get_claim_limit;
+
+pub fn check_protocol(condition: bool, violation: &str) -> Result<(), Refusal> {
+    if condition { Ok(()) } else { Err(RefusalReason::Protocol.with_detail(violation)) }
+}
+
+impl Service {
+    /// An error closes the connection.
+    pub(super) fn handle_message(
+        &mut self,
+        connection: ConnectionKey,
+        phase: Phase,
+        received: Received<ClientMessage>,
+    ) -> Result<(), Refusal> {
+        let Received { message, descriptors, has_lost_descriptors } = received;
+        let Phase::Established(key) = phase else {
+            let ClientMessage::Hello { vm_name, encodings, previous_state } = message else {
+                return check_protocol(false, "the first message must be Hello");
+            };
+            return self.handle_hello(connection, vm_name, encodings, previous_state);
+        };
+        let client = self.get_client_mut(key);
+        if let Some(session) = &mut client.session {
+            (session.last_message_time, session.is_unresponsive) = (Instant::now(), false);
+        }
+        match message {
+            ClientMessage::Hello { .. } => check_protocol(false, "Hello is valid only as the first message")?,
+            ClientMessage::Report(report) => self.handle_report(key, *report)?,
+            ClientMessage::Admit { needs } => self.begin_admission(key, needs),
+            ClientMessage::RequestCredit { page_count } => self.queue_credit_request(key, page_count)?,
+            ClientMessage::Publish { pledged_bytes, may_deduplicate } => {
+                check_protocol(
+                    descriptors.len() == 1 || has_lost_descriptors,
+                    "Publish must carry one descriptor",
+                )?;
+                self.handle_publish(key, pledged_bytes, may_deduplicate, descriptors.into_iter().next())?;
+            }
+            ClientMessage::ReturnCredit => {
+                if matches!(client.get_credit(), CreditState::Granted { .. } | CreditState::Delivered { .. })
+                {
+                    client.set_credit(CreditState::None);
+                }
+            }
+            ClientMessage::Release { segments } => self.handle_release(key, &segments),
+            ClientMessage::Segments => self.adopt_segments(key, descriptors, has_lost_descriptors),
+            ClientMessage::LivePages { round, segment, bitmap } => {
+                self.record_live_pages(key, round, segment, bitmap)
+            }
+            ClientMessage::RelocationFinished { round } => self.record_finished_relocation(key, round),
+            ClientMessage::SuspectSegment { segment } => self.verify_segment(key, segment),
+        }
+        Ok(())
+    }
+
+    fn handle_report(&mut self, key: ClientKey, mut report: Report) -> Result<(), Refusal> {
+        let client = self.get_client_mut(key);
+        check_protocol(
+            report.returned_bytes <= client.allowance_bytes,
+            "returned_bytes exceeds the allowance",
+        )?;
+        check_protocol(
+            report.dropped_references.len() <= MAX_HELD_SEGMENTS,
+            "dropped_references is too long",
+        )?;
+        check_protocol(report.unpooled_reason.len() <= MAX_REASON_LENGTH, "unpooled_reason is too long")?;
+        if report.unpooled_bytes > client.report.unpooled_bytes {
+            client.claim_limit_bytes = client.claim_limit_bytes.max(get_claim_limit(client.pid));
+        }
+        report.unpooled_bytes = report.unpooled_bytes.min(client.claim_limit_bytes);
+        report.unpooled_reason = report.unpooled_reason.replace(char::is_control, " ");
+        let has_new_charge =
+            report.returned_bytes > 0 || report.unpooled_bytes != client.report.unpooled_bytes;
+        client.allowance_bytes -= report.returned_bytes;
+        if let Some(session) = &mut client.session {
+            session.has_reported = true;
+            if report.answers_reclaim && session.reclaim_time.take().is_some() && report.returned_bytes == 0 {
+                session.reclaim_failure_time = Some(Instant::now());
+            }
+        }
+        let mut dropped_references = std::mem::take(&mut report.dropped_references);
+        dropped_references.retain(|(id, _)| client.segments.contains(id));
+        let (domain_id, needs) = (client.domain_id, report.needs);
+        client.report = report;
+        client.set_needs(needs);
+        for (id, count) in dropped_references {
+            if let Some(segment) = self.get_domain_mut(domain_id).store.get_segment_mut(id) {
+                segment.history.record_dropped_references(count);
+            }
+        }
+        if has_new_charge {
+            // A record that stays too high is safe.
+            let _ = self.write_record(key);
+        }
+        self.needs_rebalancing = true;
+        Ok(())
+    }
+}

@@ -1,0 +1,321 @@
+//! The middle of a compaction round: workers choose, arrange and encode the live pages.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use coldpool_linux::thread::Yielder;
+use coldpool_protocol::RoundId;
+use coldpool_segment::{
+    MAX_SEGMENT_PAGES, Page, PageIndex, PageReader, SegmentId, Sketch, get_max_segment_size,
+};
+
+use super::Service;
+use crate::compaction::{EncodingTask, Layout, Phase, Purpose, Source, SourcePage, plan_layout};
+use crate::segment_file::SegmentFile;
+use crate::segment_store::Origin;
+use crate::segment_writer::{SegmentWriter, WriteLimit};
+
+/// A segment is rewritten once this many hundredths of its bytes are dead.
+const MIN_GARBAGE_PERCENT: usize = 14;
+const SKETCH_TASK_PAGES: usize = 2048;
+const ENCODING_TASK_BLOCKS: usize = 64;
+/// Private pages of different clients share blocks only while every holder stays below this many segments.
+const MAX_SEGMENTS_FOR_MIXING: usize = 128;
+/// A new segment's block table, fingerprints and index entries, per page index.
+const TABLE_BYTES_PER_INDEX: usize = 24;
+
+/// The outcome of the survey.
+struct Assessment {
+    sources: Vec<Source>,
+    layout: Layout,
+    live_bytes: usize,
+    /// Too little garbage.
+    unchanged: Vec<SegmentId>,
+    /// Too large for what remains of the round's memory.
+    postponed: Vec<SegmentId>,
+}
+
+/// Keeps the sources that are worth rewriting and fit into `available_bytes`.
+fn assess_sources(candidates: Vec<Source>, purpose: Purpose, available_bytes: usize) -> Assessment {
+    let (mut sources, mut pages, mut unchanged, mut postponed) =
+        (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    let mut total_bytes = 0;
+    for source in candidates {
+        let live_pages =
+            source.list_live_pages(u32::try_from(sources.len()).expect("descriptors bound the sources"));
+        let size = source.file.header.get_size();
+        let live_bytes = source.estimate_bytes(&live_pages).unwrap_or(size);
+        if purpose == Purpose::Collect && live_bytes * 100 > size * (100 - MIN_GARBAGE_PERCENT) {
+            unchanged.push(source.file.get_id());
+        } else if !sources.is_empty()
+            && purpose.estimate_output_bytes(total_bytes + live_bytes)
+                > available_bytes + available_bytes / 32
+        {
+            postponed.push(source.file.get_id());
+        } else {
+            total_bytes += live_bytes;
+            pages.extend(live_pages);
+            sources.push(source);
+        }
+    }
+    Assessment { sources, layout: Layout::new(pages), live_bytes: total_bytes, unchanged, postponed }
+}
+
+/// Reads `locations` in source order, which decodes each block once, and passes each page to `visit`.
+fn visit_pages(
+    files: &[Arc<SegmentFile>],
+    locations: &[SourcePage],
+    reader: &mut PageReader,
+    mut visit: impl FnMut(usize, &Page),
+) -> io::Result<()> {
+    let mut order: Vec<usize> = (0..locations.len()).collect();
+    order.sort_unstable_by_key(|index| locations[*index]);
+    let mut yielder = Yielder::default();
+    for index in order {
+        let SourcePage { source_index, page } = locations[index];
+        visit(index, files[source_index as usize].read_page(reader, page).map_err(io::Error::other)?);
+        yielder.yield_if_due();
+    }
+    Ok(())
+}
+
+impl Service {
+    /// Runs `task` for the round, then `complete`. An error of either cancels the round.
+    fn submit_round_task<T: Send + 'static>(
+        &mut self,
+        id: RoundId,
+        task: impl FnOnce(&mut [Page]) -> io::Result<T> + Send + 'static,
+        complete: impl FnOnce(&mut Self, T) -> io::Result<()> + Send + 'static,
+    ) {
+        self.get_round_mut(id).task_count += 1;
+        self.workers.submit(task, move |service, result| {
+            service.get_round_mut(id).task_count -= 1;
+            if let Err(error) = result.and_then(|value| complete(service, value)) {
+                service.cancel_round(id, &error);
+            }
+            service.advance_round(id);
+        });
+    }
+
+    fn cancel_round(&mut self, id: RoundId, error: &io::Error) {
+        if !std::mem::replace(&mut self.get_round_mut(id).is_cancelled, true) {
+            tracing::info!(%error, "cancelling a compaction round");
+        }
+    }
+
+    pub(super) fn begin_rewrite(&mut self, id: RoundId) {
+        self.find_existing_copies(id);
+        let round = self.get_round_mut(id);
+        round.enter_phase(Phase::Planning);
+        let (sources, purpose) = (std::mem::take(&mut round.sources), round.purpose);
+        let available_bytes = round.reserved_bytes.saturating_sub(round.planning_bytes);
+        self.submit_round_task(
+            id,
+            move |_| Ok(assess_sources(sources, purpose, available_bytes)),
+            move |service, assessment| {
+                service.apply_assessment(id, assessment);
+                Ok(())
+            },
+        );
+    }
+
+    /// A page that is indexed in a segment outside the round moves there without a copy. This also keeps a
+    /// holder that was paused during an earlier round from causing the same copies again.
+    fn find_existing_copies(&mut self, id: RoundId) {
+        let round = self.rounds.get_mut(&id).expect("the round exists");
+        let store = &self.domains[&round.domain_id].store;
+        for source in &mut round.sources {
+            source.targets = vec![None; source.file.header.get_index_count()];
+            if !store.get_segment(source.file.get_id()).is_some_and(|segment| segment.history.has_duplicates)
+            {
+                continue;
+            }
+            let can_take = |file: &SegmentFile| {
+                let has_room = |holder| {
+                    self.clients[holder].segments.len() < MAX_SEGMENTS_FOR_MIXING
+                        || self.clients[holder].segments.contains(&file.get_id())
+                };
+                round.encodings.contains_all(file.header.get_encodings())
+                    && store.get_segment(file.get_id()).is_some_and(|segment| !segment.history.is_in_round)
+                    && source.bitmaps.keys().all(has_room)
+            };
+            let mut verdicts = HashMap::new();
+            for (page, fingerprint) in source.file.iterate_pages() {
+                let copy = store
+                    .index
+                    .find_page(fingerprint)
+                    .filter(|(file, _)| *verdicts.entry(file.get_id()).or_insert_with(|| can_take(file)));
+                source.targets[page.to_usize()] = copy.map(|(file, page)| (file.get_id(), page));
+            }
+        }
+    }
+
+    fn apply_assessment(
+        &mut self,
+        id: RoundId,
+        Assessment { sources, layout, live_bytes, unchanged, postponed }: Assessment,
+    ) {
+        unchanged.into_iter().for_each(|segment| {
+            self.return_source(id, segment, |history, holder_count| history.end_round_unchanged(holder_count))
+        });
+        postponed
+            .into_iter()
+            .for_each(|segment| self.return_source(id, segment, |history, _| history.end_round_postponed()));
+        let round = self.get_round_mut(id);
+        round.sources = sources;
+        round.live_bytes = live_bytes;
+        let page_count = layout.pages.len();
+        round.reserved_bytes =
+            round.reserved_bytes.min(round.planning_bytes + 2 * get_max_segment_size(page_count));
+        if round.purpose == Purpose::Settle {
+            round.enter_phase(Phase::Sketching {
+                layout: Arc::new(layout),
+                sketches: vec![Sketch::default(); page_count],
+                next_index: 0,
+            });
+        } else {
+            self.plan_segments(id, Arc::new(layout), None);
+        }
+    }
+
+    pub(super) fn advance_rewrite(&mut self, id: RoundId) {
+        while self.rounds[&id].task_count < self.rounds[&id].max_task_count && self.submit_next_task(id) {}
+        let round = self.get_round_mut(id);
+        if round.task_count > 0 {
+            return;
+        }
+        match std::mem::replace(&mut round.phase, Phase::Planning) {
+            Phase::Sketching { layout, sketches, .. } => self.plan_segments(id, layout, Some(sketches)),
+            Phase::Encoding { writers, .. } => match self.seal_outputs(id, writers) {
+                Ok(()) => self.begin_relocation(id),
+                Err(error) => self.cancel_round(id, &error),
+            },
+            phase => round.phase = phase,
+        }
+    }
+
+    /// Returns false if the phase has no task left.
+    fn submit_next_task(&mut self, id: RoundId) -> bool {
+        let round = self.get_round_mut(id);
+        let (files, encodings) = (round.get_files(), round.encodings);
+        match &mut round.phase {
+            Phase::Sketching { layout, next_index, .. } if *next_index < layout.pages.len() => {
+                let start = std::mem::replace(next_index, *next_index + SKETCH_TASK_PAGES);
+                let locations: Vec<_> =
+                    layout.pages[start..].iter().take(SKETCH_TASK_PAGES).map(|page| page.location).collect();
+                let compute_sketches = move |_: &mut [Page]| {
+                    let mut sketches = vec![Sketch::default(); locations.len()];
+                    visit_pages(&files, &locations, &mut PageReader::default(), |index, page| {
+                        sketches[index] = Sketch::compute(page)
+                    })?;
+                    Ok(sketches)
+                };
+                self.submit_round_task(id, compute_sketches, move |service, results| {
+                    if let Phase::Sketching { sketches, .. } = &mut service.get_round_mut(id).phase {
+                        sketches[start..][..results.len()].copy_from_slice(&results);
+                    }
+                    Ok(())
+                });
+            }
+            Phase::Encoding { tasks, .. } => {
+                let Some(EncodingTask { writer, first_block_index, blocks }) = tasks.pop_front() else {
+                    return false;
+                };
+                let encode_blocks = move |buffer: &mut [Page]| {
+                    let mut reader = PageReader::default();
+                    let load_pages = |locations: &[SourcePage], pages: &mut [Page]| {
+                        visit_pages(&files, locations, &mut reader, |index, page| pages[index] = *page)
+                    };
+                    writer.write_blocks(encodings, first_block_index, &blocks, load_pages, buffer)
+                };
+                self.submit_round_task(id, encode_blocks, |_, ()| Ok(()));
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    fn plan_segments(&mut self, id: RoundId, layout: Arc<Layout>, sketches: Option<Vec<Sketch>>) {
+        let round = &self.rounds[&id];
+        let page_count = layout.pages.len();
+        let output_count = page_count.div_ceil(MAX_SEGMENT_PAGES / 2);
+        let is_kept = |segment: &&SegmentId| !round.segments.contains(segment);
+        let holders: HashSet<_> = round.sources.iter().flat_map(|source| source.bitmaps.keys()).collect();
+        let mut holders = holders.into_iter().filter_map(|holder| self.clients.get(holder));
+        let may_mix_owners = holders.all(|client| {
+            client.segments.iter().filter(is_kept).count() + output_count <= MAX_SEGMENTS_FOR_MIXING
+        });
+        // A new segment must be small enough to be rewritten within the reserve later.
+        let max_segment_pages =
+            self.config.get_compaction_reserve_bytes() / 2 / (round.live_bytes / page_count.max(1) + 256);
+        self.submit_round_task(
+            id,
+            move |_| Ok((plan_layout(&layout.pages, sketches, may_mix_owners, max_segment_pages), layout)),
+            move |service, (segments, layout)| service.begin_encoding(id, segments, &layout),
+        );
+    }
+
+    fn begin_encoding(
+        &mut self,
+        id: RoundId,
+        segments: Vec<Vec<Vec<SourcePage>>>,
+        layout: &Layout,
+    ) -> io::Result<()> {
+        if segments.len() > self.get_free_descriptor_count() {
+            return Err(io::Error::other(self.build_descriptor_refusal()));
+        }
+        let round = self.get_round_mut(id);
+        let effort = round.purpose.get_effort();
+        let index_count = segments.iter().map(Vec::len).sum::<usize>() * effort.get_pages_per_block();
+        let table_bytes = index_count * TABLE_BYTES_PER_INDEX + segments.len() * get_max_segment_size(0);
+        // The planning memory has mostly been freed by now, so the tables are paid from it.
+        let limit =
+            WriteLimit::new(round.reserved_bytes.saturating_sub(round.planning_bytes.max(table_bytes)));
+        let (mut writers, mut tasks) = (Vec::new(), VecDeque::new());
+        for blocks in segments {
+            let writer = Arc::new(SegmentWriter::create(round.domain_id, effort, limit.clone())?);
+            for (block_index, block) in blocks.into_iter().enumerate() {
+                for (offset, location) in block.iter().enumerate() {
+                    let page = PageIndex::from_usize(block_index * effort.get_pages_per_block() + offset);
+                    *round.get_target_mut(*location) = Some((writer.get_id(), page));
+                }
+                if block_index % ENCODING_TASK_BLOCKS == 0 {
+                    tasks.push_back(EncodingTask {
+                        writer: writer.clone(),
+                        first_block_index: block_index,
+                        blocks: Vec::new(),
+                    });
+                }
+                tasks.back_mut().expect("block 0 starts a task").blocks.push(block);
+            }
+            writers.push(writer);
+        }
+        for (duplicate, original) in &layout.duplicates {
+            *round.get_target_mut(*duplicate) = *round.get_target_mut(*original);
+        }
+        round.enter_phase(Phase::Encoding { writers, tasks });
+        Ok(())
+    }
+
+    fn seal_outputs(&mut self, id: RoundId, writers: Vec<Arc<SegmentWriter>>) -> io::Result<()> {
+        let seal = |writer| {
+            Arc::<SegmentWriter>::into_inner(writer)
+                .expect("a task drops its writer before it completes")
+                .seal()
+        };
+        let files = writers.into_iter().map(seal).collect::<io::Result<Vec<_>>>()?;
+        let is_requested = self.is_round_requested(id) && self.rounds[&id].purpose != Purpose::Settle;
+        let round = self.rounds.get_mut(&id).expect("the round exists");
+        let store = &mut self.domains.get_mut(&round.domain_id).expect("the round's domain exists").store;
+        for file in files {
+            round.outputs.push(file.get_id());
+            let segment = store.insert_file(file, Origin::Compaction);
+            (segment.history.is_in_round, segment.history.is_requested) = (true, is_requested);
+            round.output_bytes += segment.get_charged_bytes();
+        }
+        round.reserved_bytes = round.planning_bytes.min(round.reserved_bytes) / 4;
+        self.compaction_counters.rewritten_bytes += round.output_bytes;
+        Ok(())
+    }
+}
