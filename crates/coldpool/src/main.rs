@@ -1,7 +1,9 @@
 //! The `coldpool` command: parses the arguments and dispatches to a subcommand.
 
 mod commands;
+mod config;
 mod estimate;
+mod metrics;
 mod operation;
 mod progress;
 mod service_address;
@@ -25,6 +27,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Serve(commands::serve::Arguments),
     Status(commands::status::Arguments),
     Top(commands::top::Arguments),
     /// Evict all memory of a VM now, and resume its eviction if it is suspended
@@ -35,6 +38,7 @@ enum Command {
     Resume(commands::vm::Arguments),
     Compact(commands::compact::Arguments),
     Mode(commands::mode::Arguments),
+    Doctor(commands::doctor::Arguments),
     Estimate(commands::estimate::Arguments),
     #[command(hide = true)]
     Generate(commands::generate::Arguments),
@@ -45,6 +49,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let result = match Cli::parse().command {
+        Command::Serve(arguments) => commands::serve::execute(arguments),
         Command::Status(arguments) => commands::status::execute(arguments),
         Command::Top(arguments) => commands::top::execute(arguments),
         Command::Evict(arguments) => commands::vm::execute(VmCommand::Evict, arguments),
@@ -52,6 +57,7 @@ fn main() -> ExitCode {
         Command::Resume(arguments) => commands::vm::execute(VmCommand::Resume, arguments),
         Command::Compact(arguments) => commands::compact::execute(arguments),
         Command::Mode(arguments) => commands::mode::execute(arguments),
+        Command::Doctor(arguments) => commands::doctor::execute(arguments),
         Command::Estimate(arguments) => commands::estimate::execute(arguments),
         Command::Generate(arguments) => commands::generate::execute(arguments),
         Command::StandInVm => coldpool_sim::run_vm_process(),

@@ -1,9 +1,11 @@
 //! One module per subcommand. The comment on its `Arguments` is its help text and its man page.
 
 pub mod compact;
+pub mod doctor;
 pub mod estimate;
 pub mod generate;
 pub mod mode;
+pub mod serve;
 pub mod status;
 pub mod top;
 pub mod vm;

@@ -1,0 +1,204 @@
+//! `coldpool doctor`: tries what the service and a VM need from the host.
+
+use std::fmt::Display;
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::ensure;
+use coldpool_linux::userfaultfd::{FaultScope, OpenError, Userfaultfd};
+use coldpool_protocol::operator::{OperatorRequest, send_request};
+use coldpool_segment::PAGE_SIZE;
+use coldpool_service::SpillConfig;
+use rustix::process::{Resource, getrlimit, getuid};
+
+use crate::config::Settings;
+use crate::service_address::DEFAULT_RUNTIME_DIRECTORY;
+
+const MIN_VM_DESCRIPTORS: u64 = 1024;
+/// Enough for the segments of a few hundred VMs.
+const MIN_SERVICE_DESCRIPTORS: u64 = 16384;
+
+/// Check that this host can run the service and pooled VMs
+///
+/// Permissions and limits are checked for the calling user, so run it as the user of the VMs too.
+/// Exits with status 1 if a check fails; warnings do not change the status.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Check this configuration file and the directories that it names
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["runtime_dir", "spill_dir"])]
+    config: Option<PathBuf>,
+    /// Runtime directory of the service
+    #[arg(long, value_name = "DIR", default_value = DEFAULT_RUNTIME_DIRECTORY)]
+    runtime_dir: PathBuf,
+    /// Spill directory to check
+    #[arg(long, value_name = "DIR")]
+    spill_dir: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Severity {
+    Warning,
+    Failure,
+}
+
+struct Problem {
+    severity: Severity,
+    symptom: String,
+    remedy: &'static str,
+}
+
+/// What was found, or the problem.
+type Outcome = Result<String, Problem>;
+
+impl Severity {
+    fn with_remedy(self, symptom: impl Display, remedy: &'static str) -> Problem {
+        Problem { severity: self, symptom: format!("{symptom:#}"), remedy }
+    }
+}
+
+pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
+    let mut outcomes = vec![
+        ("kernel", check_kernel()),
+        ("userfaultfd", check_userfaultfd_permission()),
+        ("descriptors", check_descriptor_limits()),
+        ("/proc", check_process_visibility()),
+    ];
+    let mut directories = Some((arguments.runtime_dir, arguments.spill_dir.map(SpillConfig::new)));
+    if let Some(path) = &arguments.config {
+        let config = Settings::read_file(path).and_then(|settings| settings.resolve_config());
+        let outcome = match &config {
+            Ok(_) => Ok(format!("{} is valid", path.display())),
+            Err(error) => {
+                Err(Severity::Failure.with_remedy(error, "correct the file; operations.md lists the keys"))
+            }
+        };
+        outcomes.push(("configuration", outcome));
+        directories = config.ok().map(|config| (config.runtime_directory, config.spill));
+    }
+    if let Some((runtime_directory, spill)) = directories {
+        outcomes.push(("runtime directory", check_runtime_directory(&runtime_directory)));
+        outcomes.push(("spill directory", check_spill_directory(spill.as_ref())));
+        outcomes.push(("service", check_service(&runtime_directory)));
+    }
+
+    let mut failure_count = 0;
+    for (subject, outcome) in outcomes {
+        let (verdict, text) = match outcome {
+            Ok(finding) => ("ok", finding),
+            Err(Problem { severity, symptom, remedy }) => {
+                failure_count += usize::from(severity == Severity::Failure);
+                let verdict = if severity == Severity::Failure { "FAIL" } else { "warn" };
+                (verdict, format!("{}\nremedy: {remedy}", symptom.trim_end()))
+            }
+        };
+        writeln!(io::stdout(), "{verdict:<6}{subject}: {}", text.replace('\n', "\n      "))?;
+    }
+    ensure!(failure_count == 0, "failed checks: {failure_count}");
+    Ok(())
+}
+
+fn check_kernel() -> Outcome {
+    let page_size = rustix::param::page_size();
+    if page_size != PAGE_SIZE {
+        let symptom = format!("the page size is {page_size} bytes");
+        return Err(Severity::Failure.with_remedy(symptom, "boot a kernel with 4 KiB pages"));
+    }
+    let release = rustix::system::uname().release().to_string_lossy().into_owned();
+    match Userfaultfd::open_with_events(FaultScope::UserModeOnly) {
+        Ok(_) => Ok(format!("Linux {release} has UFFDIO_MOVE and UFFDIO_POISON")),
+        Err(OpenError::MissingFeature(_)) => Err(Severity::Failure.with_remedy(
+            format!("Linux {release} lacks UFFDIO_MOVE or UFFDIO_POISON"),
+            "boot Linux 6.8 or later; Debian 12 has it in bookworm-backports",
+        )),
+        Err(OpenError::Denied { system_call, .. }) => Err(Severity::Failure.with_remedy(
+            format!("userfaultfd(2) is unavailable: {system_call}"),
+            "boot a kernel with CONFIG_USERFAULTFD, and allow the call in the seccomp profile of the container",
+        )),
+    }
+}
+
+fn check_userfaultfd_permission() -> Outcome {
+    let uid = getuid().as_raw();
+    match Userfaultfd::open_with_events(FaultScope::Full) {
+        Ok(_) | Err(OpenError::MissingFeature(_)) => {
+            Ok(format!("uid {uid} may handle faults from the kernel"))
+        }
+        Err(OpenError::Denied { system_call, device }) => Err(Severity::Failure.with_remedy(
+            format!("uid {uid} is denied: userfaultfd(2): {system_call}; /dev/userfaultfd: {device}"),
+            "install the udev rule and add the user to the group kvm, or set vm.unprivileged_userfaultfd=1",
+        )),
+    }
+}
+
+fn check_descriptor_limits() -> Outcome {
+    let limits = getrlimit(Resource::Nofile);
+    let [soft_limit, hard_limit] = [limits.current, limits.maximum].map(|limit| limit.unwrap_or(u64::MAX));
+    let finding = format!("soft limit {soft_limit}, hard limit {hard_limit}");
+    if soft_limit < MIN_VM_DESCRIPTORS {
+        Err(Severity::Failure.with_remedy(
+            format!("{finding}; a VM needs a soft limit of {MIN_VM_DESCRIPTORS}"),
+            "raise it with `ulimit -n`, LimitNOFILE= in a unit, or max_files in libvirt's qemu.conf",
+        ))
+    } else if hard_limit < MIN_SERVICE_DESCRIPTORS {
+        Err(Severity::Warning.with_remedy(
+            format!("{finding}; the service of a large host needs a hard limit of {MIN_SERVICE_DESCRIPTORS}"),
+            "start the service through coldpool.service, which sets LimitNOFILE=",
+        ))
+    } else {
+        Ok(finding)
+    }
+}
+
+fn check_process_visibility() -> Outcome {
+    match fs::read("/proc/1/status") {
+        Ok(_) => Ok("the processes of other users are visible".to_owned()),
+        Err(error) => Err(Severity::Warning.with_remedy(
+            format!(
+                "cannot read /proc/1/status ({error}), so a service that lost its ledger cannot find VMs"
+            ),
+            "mount /proc without hidepid=, or add the service's user to the group that its gid= names",
+        )),
+    }
+}
+
+fn check_runtime_directory(directory: &Path) -> Outcome {
+    // The service creates the directory, so its nearest existing ancestor decides.
+    let absolute_path = std::path::absolute(directory).unwrap_or_default();
+    let file_system = absolute_path.ancestors().find_map(|path| rustix::fs::statfs(path).ok());
+    if file_system.is_some_and(|file_system| file_system.f_type == nix::libc::TMPFS_MAGIC) {
+        Ok(format!("{} is on tmpfs", directory.display()))
+    } else {
+        Err(Severity::Warning.with_remedy(
+            format!("{} is not on tmpfs, so the ledger causes disk writes", directory.display()),
+            "use a directory in /run",
+        ))
+    }
+}
+
+fn check_spill_directory(spill: Option<&SpillConfig>) -> Outcome {
+    let Some(spill) = spill else { return Ok("none, so guest memory cannot exceed the budget".to_owned()) };
+    match spill.check_directory() {
+        Ok(()) => Ok(format!("{} can hold spill files", spill.directory.display())),
+        Err(error) => Err(Severity::Failure.with_remedy(
+            error,
+            "use a directory on a local ext4 or XFS disk that the service's user may write to",
+        )),
+    }
+}
+
+fn check_service(runtime_directory: &Path) -> Outcome {
+    match send_request(runtime_directory, &OperatorRequest::GetStatus) {
+        Ok(status) if status.version == env!("CARGO_PKG_VERSION") => {
+            Ok(format!("version {} answers", status.version))
+        }
+        Ok(status) => Err(Severity::Warning.with_remedy(
+            format!("version {} runs, but this is version {}", status.version, env!("CARGO_PKG_VERSION")),
+            "run `systemctl restart coldpool`; VMs keep running",
+        )),
+        Err(error) => Err(Severity::Warning.with_remedy(
+            error,
+            "run `systemctl start coldpool`; only root and the service's user may query it",
+        )),
+    }
+}

@@ -1,0 +1,116 @@
+//! `coldpool serve`: runs the service and connects it to signals, logs and the service manager.
+
+use std::io::{self, IsTerminal, Write};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::thread;
+
+use anyhow::{Context, anyhow, ensure};
+use coldpool_service::{Config, Service, ServiceHandle, SpillConfig};
+use sd_notify::NotifyState;
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tracing::level_filters::LevelFilter;
+
+use crate::config::{Settings, describe_config};
+use crate::metrics;
+
+/// Run the service in the foreground
+///
+/// SIGHUP reloads the configuration file; an invalid file changes nothing. SIGTERM and SIGINT stop the
+/// service. VMs keep running while it is stopped and reconnect when it starts again.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// TOML file that replaces the options from --runtime-dir on
+    #[arg(long, value_name = "FILE", conflicts_with = "Settings")]
+    config: Option<PathBuf>,
+    /// Validate the configuration, print it as JSON with every value resolved, and exit
+    #[arg(long)]
+    check: bool,
+    /// Least severe messages to log: error, warn, info, debug or trace
+    #[arg(long, value_name = "LEVEL", default_value = "info")]
+    log_level: LevelFilter,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
+    let (config, metrics_address) = load_config(&arguments)?;
+    if arguments.check {
+        return Ok(writeln!(io::stdout(), "{:#}", describe_config(&config, metrics_address))?);
+    }
+    tracing_subscriber::fmt()
+        .with_max_level(arguments.log_level)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        .with_target(false)
+        .init();
+    coldpool_service::configure_process().context("cannot configure the process")?;
+    // Installed before the sockets exist, so that a signal to a service that answers is never fatal.
+    let signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
+    let service = Service::start(config)?;
+    if let Some(address) = metrics_address {
+        metrics::start_endpoint(address, service.get_handle())
+            .with_context(|| format!("cannot listen on metrics_address {address}"))?;
+    }
+    let handle = service.get_handle();
+    thread::Builder::new()
+        .name("signals".into())
+        .spawn(move || handle_signals(signals, &handle, &arguments, metrics_address))?;
+    notify_service_manager(NotifyState::Ready);
+    Ok(service.run()?)
+}
+
+fn load_config(arguments: &Arguments) -> anyhow::Result<(Config, Option<SocketAddr>)> {
+    let resolve_settings = |settings: &Settings| {
+        let config = settings.resolve_config()?;
+        config.spill.as_ref().map(SpillConfig::check_directory).transpose()?;
+        anyhow::Ok((config, settings.metrics_address))
+    };
+    match &arguments.config {
+        Some(path) => Settings::read_file(path)
+            .and_then(|settings| resolve_settings(&settings))
+            .with_context(|| path.display().to_string()),
+        None => resolve_settings(&arguments.settings),
+    }
+}
+
+fn handle_signals(
+    mut signals: Signals,
+    handle: &ServiceHandle,
+    arguments: &Arguments,
+    metrics_address: Option<SocketAddr>,
+) {
+    for _ in signals.forever().take_while(|signal| *signal == SIGHUP) {
+        let outcome = match reload_config(handle, arguments, metrics_address) {
+            Ok(()) => {
+                tracing::info!("reloaded the configuration");
+                "reloaded the configuration"
+            }
+            Err(error) => {
+                tracing::error!("the reload failed and the configuration is unchanged: {error:#}");
+                "the last reload failed; see the log"
+            }
+        };
+        notify_service_manager(NotifyState::Status(outcome));
+    }
+    tracing::info!("stopping; VMs keep their pages");
+    notify_service_manager(NotifyState::Stopping);
+    handle.shut_down();
+}
+
+fn reload_config(
+    handle: &ServiceHandle,
+    arguments: &Arguments,
+    metrics_address: Option<SocketAddr>,
+) -> anyhow::Result<()> {
+    let (config, new_metrics_address) = load_config(arguments)?;
+    ensure!(new_metrics_address == metrics_address, "a change of metrics_address needs a restart");
+    handle.reconfigure(config).map_err(|reason| anyhow!(reason))
+}
+
+fn notify_service_manager(state: NotifyState<'_>) {
+    if let Err(error) = sd_notify::notify(&[state]) {
+        tracing::warn!("cannot write to NOTIFY_SOCKET: {error}");
+    }
+}

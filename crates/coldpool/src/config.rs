@@ -1,0 +1,209 @@
+//! The settings of `serve`. One definition yields both its options and the keys of its TOML file.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, Read};
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use coldpool_protocol::{DomainName, EvictionMode, NameError};
+use coldpool_service::{Config, DomainConfig, SpillConfig};
+use nix::unistd::{Group, User};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer};
+use serde_json::json;
+
+use crate::service_address::DEFAULT_RUNTIME_DIRECTORY;
+use crate::units::{Amount, get_host_memory_bytes, parse_duration};
+
+const MAX_FILE_BYTES: usize = 4 << 20;
+
+#[derive(Clone, clap::Args, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// Directory on tmpfs for the sockets and the ledger [default: /run/coldpool]
+    #[arg(long, value_name = "DIR")]
+    runtime_dir: Option<PathBuf>,
+    /// Limit on the memory of the service and its VMs together: a size such as 8GiB, or a percentage of RAM
+    #[arg(long, value_name = "SIZE", required_unless_present = "config")]
+    #[serde(deserialize_with = "deserialize_amount")]
+    budget: Option<Amount>,
+    /// Trust domain that root and the service's uid may join; repeat the option for several
+    #[arg(long = "domain", value_name = "NAME", value_parser = parse_domain, required_unless_present = "config")]
+    #[serde(rename = "domain", default)]
+    domains: Vec<DomainSettings>,
+    /// Directory on disk for spill files; with it, guest memory may exceed the budget
+    #[arg(long, value_name = "DIR")]
+    spill_dir: Option<PathBuf>,
+    /// Disk space that spill reservations leave free: a size, or a percentage of the file system
+    #[arg(long, value_name = "SIZE")]
+    #[serde(default, deserialize_with = "deserialize_amount")]
+    spill_free_floor: Option<Amount>,
+    /// Do not reserve spill space; a VM that finds the disk full stops with an error
+    #[arg(long)]
+    #[serde(default)]
+    spill_thin: bool,
+    /// Number of threads that compress pages, which caps the CPU use of the service
+    #[arg(long, value_name = "COUNT")]
+    encoder_threads: Option<NonZeroUsize>,
+    /// Age at which a segment is compressed again, more densely [default: 5m]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    #[serde(default, deserialize_with = "deserialize_duration")]
+    settle_after: Option<Duration>,
+    /// Eviction mode: on, observe or off [default: on]
+    #[arg(long, value_parser = |text: &str| serde_plain::from_str::<EvictionMode>(text))]
+    mode: Option<EvictionMode>,
+    /// Serve OpenMetrics at http://ADDRESS/metrics, such as 127.0.0.1:9847 [default: off]
+    #[arg(long, value_name = "ADDRESS")]
+    pub metrics_address: Option<SocketAddr>,
+}
+
+#[derive(Clone, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct DomainSettings {
+    name: DomainName,
+    #[serde(default)]
+    users: Vec<Scalar>,
+    #[serde(default)]
+    groups: Vec<Scalar>,
+    #[serde(default, deserialize_with = "deserialize_amount")]
+    quota: Option<Amount>,
+}
+
+/// A TOML value that operators write with or without quotes.
+#[derive(Clone, Deserialize)]
+#[serde(untagged, expecting = "expected a string or a non-negative integer")]
+enum Scalar {
+    Text(String),
+    Integer(u64),
+}
+
+impl Settings {
+    pub fn read_file(path: &Path) -> anyhow::Result<Self> {
+        let text = io::read_to_string(File::open(path)?.take(MAX_FILE_BYTES as u64 + 1))?;
+        ensure!(text.len() <= MAX_FILE_BYTES, "the file exceeds the limit of {MAX_FILE_BYTES} bytes");
+        let settings: Self = toml::from_str(&text)?;
+        for (key, directory) in [("runtime_dir", &settings.runtime_dir), ("spill_dir", &settings.spill_dir)] {
+            if let Some(directory) = directory {
+                ensure!(directory.is_absolute(), "{key} must be an absolute path, not {directory:?}");
+            }
+        }
+        Ok(settings)
+    }
+
+    /// Applies the defaults, and looks up accounts and the totals that percentages refer to.
+    pub fn resolve_config(&self) -> anyhow::Result<Config> {
+        let budget_bytes = self.budget.context("budget is missing")?.resolve_bytes(get_host_memory_bytes());
+        let mut names = BTreeSet::new();
+        let domains = self.domains.iter().map(|domain| {
+            ensure!(names.insert(&domain.name), "domain {} is defined twice", domain.name);
+            domain.resolve_config(budget_bytes).with_context(|| format!("domain {}", domain.name))
+        });
+        let runtime_directory = self.runtime_dir.as_deref().unwrap_or(Path::new(DEFAULT_RUNTIME_DIRECTORY));
+        let defaults = Config::new(
+            std::path::absolute(runtime_directory)?,
+            budget_bytes,
+            domains.collect::<Result<_, _>>()?,
+        );
+        Ok(Config {
+            spill: self.resolve_spill_config()?,
+            encoder_thread_count: self.encoder_threads.unwrap_or(defaults.encoder_thread_count),
+            settle_after: self.settle_after.unwrap_or(defaults.settle_after),
+            eviction_mode: self.mode.unwrap_or(defaults.eviction_mode),
+            ..defaults
+        })
+    }
+
+    fn resolve_spill_config(&self) -> anyhow::Result<Option<SpillConfig>> {
+        let Some(directory) = &self.spill_dir else {
+            ensure!(
+                self.spill_free_floor.is_none() && !self.spill_thin,
+                "spill_free_floor and spill_thin have no effect without spill_dir"
+            );
+            return Ok(None);
+        };
+        let mut spill =
+            SpillConfig { is_thin: self.spill_thin, ..SpillConfig::new(std::path::absolute(directory)?) };
+        if let Some(floor) = self.spill_free_floor {
+            let file_system = rustix::fs::statvfs(directory)
+                .with_context(|| format!("spill_dir {}", directory.display()))?;
+            spill.free_floor_bytes =
+                floor.resolve_bytes((file_system.f_blocks * file_system.f_frsize).try_into()?);
+        }
+        Ok(Some(spill))
+    }
+}
+
+impl DomainSettings {
+    fn resolve_config(&self, budget_bytes: usize) -> anyhow::Result<DomainConfig> {
+        let find_uid = |name: &str| Ok(User::from_name(name)?.map(|user| user.uid.as_raw()));
+        let find_gid = |name: &str| Ok(Group::from_name(name)?.map(|group| group.gid.as_raw()));
+        Ok(DomainConfig {
+            name: self.name.clone(),
+            allowed_uids: resolve_accounts("user", &self.users, find_uid)?,
+            allowed_gids: resolve_accounts("group", &self.groups, find_gid)?,
+            quota_bytes: self.quota.map(|quota| quota.resolve_bytes(budget_bytes)),
+        })
+    }
+}
+
+impl Scalar {
+    fn to_text(&self) -> String {
+        match self {
+            Self::Text(text) => text.clone(),
+            Self::Integer(number) => number.to_string(),
+        }
+    }
+}
+
+/// Shows how the settings were understood, under their keys and with sizes in bytes.
+pub fn describe_config(config: &Config, metrics_address: Option<SocketAddr>) -> serde_json::Value {
+    let describe_domain = |domain: &DomainConfig| {
+        json!({
+            "name": domain.name,
+            "users": domain.allowed_uids,
+            "groups": domain.allowed_gids,
+            "quota": domain.quota_bytes,
+        })
+    };
+    let spill = config.spill.as_ref();
+    json!({
+        "runtime_dir": config.runtime_directory.to_string_lossy(),
+        "budget": config.budget_bytes,
+        "domain": config.domains.iter().map(describe_domain).collect::<Vec<_>>(),
+        "spill_dir": spill.map(|spill| spill.directory.to_string_lossy()),
+        "spill_free_floor": spill.map(|spill| spill.free_floor_bytes),
+        "spill_thin": spill.map(|spill| spill.is_thin),
+        "encoder_threads": config.encoder_thread_count,
+        "settle_after": humantime::format_duration(config.settle_after).to_string(),
+        "mode": config.eviction_mode,
+        "metrics_address": metrics_address,
+    })
+}
+
+fn resolve_accounts(
+    kind: &str,
+    accounts: &[Scalar],
+    find_id: impl Fn(&str) -> nix::Result<Option<u32>>,
+) -> anyhow::Result<Vec<u32>> {
+    let resolve_account = |name: String| match name.parse() {
+        Ok(id) => Ok(id),
+        Err(_) => find_id(&name)?.with_context(|| format!("{kind} {name:?} does not exist")),
+    };
+    accounts.iter().map(Scalar::to_text).map(resolve_account).collect()
+}
+
+fn parse_domain(name: &str) -> Result<DomainSettings, NameError> {
+    Ok(DomainSettings { name: name.parse()?, users: Vec::new(), groups: Vec::new(), quota: None })
+}
+
+fn deserialize_amount<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Amount>, D::Error> {
+    Scalar::deserialize(deserializer)?.to_text().parse().map(Some).map_err(D::Error::custom)
+}
+
+fn deserialize_duration<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Duration>, D::Error> {
+    parse_duration(&Scalar::deserialize(deserializer)?.to_text()).map(Some).map_err(D::Error::custom)
+}

@@ -1,0 +1,172 @@
+//! Turns the status model into OpenMetrics text.
+//!
+//! Each figure of [`Usage`] is exported as `coldpool_host_*`, `coldpool_domain_*` and `coldpool_vm_*`,
+//! so that a sum over one name counts nothing twice.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use coldpool_protocol::status::{HostStatus, Usage, VmStatus};
+use coldpool_protocol::{EvictionMode, LatencyHistogram, RefusalReason};
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType::{self, Counter, Gauge, Histogram};
+use prometheus_client::registry::Registry;
+
+use crate::status_table::get_variant_name;
+
+type Labels = Vec<(&'static str, String)>;
+
+/// Name, type, help text and value of a metric that describes a `T`.
+type Definition<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
+
+#[rustfmt::skip]
+const USAGE_METRICS: &[Definition<Usage>] = &[
+    ("clients", Gauge, "Connected clients.", |usage| usage.client_count as f64),
+    ("used_bytes", Gauge, "RAM in use, including overhead and segments.", |usage| usage.used_bytes as f64),
+    ("allowance_bytes", Gauge, "RAM that VMs may use without asking.", |usage| usage.allowance_bytes as f64),
+    ("region_bytes", Gauge, "Size of the pooled guest memory.", |usage| usage.statistics.region_bytes as f64),
+    ("unpooled_bytes", Gauge, "Guest memory that cannot be pooled.", |usage| usage.unpooled_bytes as f64),
+    ("resident_bytes", Gauge, "Guest pages in RAM.", |usage| usage.statistics.resident_bytes as f64),
+    ("evicted_bytes", Gauge, "Guest pages in the pool.", |usage| usage.statistics.evicted_bytes as f64),
+    ("object_bytes", Gauge, "RAM of the segments that store evicted pages.", |usage| usage.object_bytes as f64),
+    ("saved_bytes", Gauge, "Evicted bytes less object bytes.", |usage| usage.get_saved_bytes() as f64),
+    ("spilled_bytes", Gauge, "Guest pages on disk.", |usage| usage.statistics.spilled_bytes as f64),
+    ("spill_reserved_bytes", Gauge, "Disk space of spill files.", |usage| usage.statistics.spill_reserved_bytes as f64),
+    ("observed_cold_bytes", Gauge, "Cold pages found in observe mode.", |usage| usage.statistics.observed_cold_bytes as f64),
+    ("refaults", Counter, "Faults on evicted or spilled pages.", |usage| usage.statistics.refault_count as f64),
+    ("probe_faults", Counter, "Faults on pages under test for coldness.", |usage| usage.statistics.probe_fault_count as f64),
+    ("poisoned_pages", Counter, "Pages that could not be restored.", |usage| usage.statistics.poisoned_page_count as f64),
+    ("rejected_deliveries", Counter, "Deliveries that failed validation.", |usage| usage.statistics.rejected_delivery_count as f64),
+];
+
+#[rustfmt::skip]
+const HOST_METRICS: &[Definition<HostStatus>] = &[
+    ("budget_bytes", Gauge, "The configured budget.", |host| host.budget_bytes as f64),
+    ("committed_bytes", Gauge, "Allowances, segments, service memory and reserves.", |host| host.committed_bytes as f64),
+    ("service_bytes", Gauge, "Memory of the service apart from segments.", |host| host.service_bytes as f64),
+    ("unknown_client_bytes", Gauge, "Charge for clients without a ledger record.", |host| host.unknown_client_bytes as f64),
+    ("recovering", Gauge, "1 while a restarted service waits for its clients.", |host| host.is_recovering.into()),
+    ("published_bytes", Counter, "Segment bytes written by eviction.", |host| host.compaction.published_bytes as f64),
+    ("rewritten_bytes", Counter, "Segment bytes written by compaction.", |host| host.compaction.rewritten_bytes as f64),
+];
+
+const VM_METRICS: &[Definition<VmStatus>] = &[
+    ("disconnected", Gauge, "1 for a VM that is known only from the ledger.", |vm| (!vm.is_connected).into()),
+    ("drained", Gauge, "1 for a VM whose eviction is suspended.", |vm| vm.is_drained.into()),
+];
+
+pub fn encode_metrics(status: HostStatus) -> String {
+    let mut registry = Registry::with_prefix("coldpool");
+    registry.register_collector(Box::new(StatusCollector(status)));
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a String cannot fail");
+    text
+}
+
+#[derive(Debug)]
+struct StatusCollector(HostStatus);
+
+impl Collector for StatusCollector {
+    fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
+        let (host, mut writer) = (&self.0, FamilyWriter(encoder));
+        let (mut domains, mut vms) = (Vec::new(), Vec::new());
+        for domain in &host.domains {
+            let label = ("domain", domain.name.to_string());
+            vms.extend(domain.vms.iter().map(|vm| {
+                (vec![label.clone(), ("vm", vm.name.to_string()), ("pid", vm.pid.to_string())], vm)
+            }));
+            domains.push((vec![label], domain));
+        }
+
+        let version = (vec![("version", host.version.clone())], 1.0);
+        writer.write_family(
+            "host_version",
+            Gauge,
+            "1, labelled with the version of the service.",
+            [version],
+        )?;
+        let modes = [EvictionMode::On, EvictionMode::Observe, EvictionMode::Off]
+            .map(|mode| (vec![("mode", get_variant_name(mode))], (mode == host.eviction_mode).into()));
+        writer.write_family("host_mode", Gauge, "1 for the eviction mode in effect.", modes)?;
+        writer.write_definitions("host", HOST_METRICS, &[(Labels::new(), host)])?;
+        writer.write_usage("host", &[(Labels::new(), &host.usage)])?;
+
+        let quotas =
+            domains.iter().filter_map(|(labels, domain)| Some((labels.clone(), domain.quota_bytes? as f64)));
+        writer.write_family("domain_quota_bytes", Gauge, "The configured quota.", quotas)?;
+        let usages: Vec<_> = domains.into_iter().map(|(labels, domain)| (labels, &domain.usage)).collect();
+        writer.write_usage("domain", &usages)?;
+
+        // Histograms and refusals per VM would more than double the number of series.
+        writer.write_definitions("vm", VM_METRICS, &vms)?;
+        let usages: Vec<_> = vms.into_iter().map(|(labels, vm)| (labels, &vm.usage)).collect();
+        writer.write_definitions("vm", USAGE_METRICS, &usages)
+    }
+}
+
+/// Labels can repeat: a process may run several clients, and a removed domain may share its name with a
+/// new one. A duplicate series would be invalid, so the writer adds such samples.
+struct FamilyWriter<'a>(DescriptorEncoder<'a>);
+
+impl FamilyWriter<'_> {
+    fn write_usage(&mut self, scope: &str, usages: &[(Labels, &Usage)]) -> fmt::Result {
+        self.write_definitions(scope, USAGE_METRICS, usages)?;
+        let refusals = usages.iter().flat_map(|(labels, usage)| {
+            RefusalReason::ALL.map(|reason| {
+                let labels = [labels.as_slice(), &[("reason", get_variant_name(reason))]].concat();
+                (labels, usage.refusals.get(&reason).map_or(0.0, |count| *count as f64))
+            })
+        });
+        self.write_family(&format!("{scope}_refusals"), Counter, "Refused requests.", refusals)?;
+        self.write_latencies(&format!("{scope}_refault_latency_seconds"), usages)
+    }
+
+    fn write_definitions<T>(
+        &mut self,
+        scope: &str,
+        definitions: &[Definition<T>],
+        subjects: &[(Labels, &T)],
+    ) -> fmt::Result {
+        definitions.iter().try_for_each(|(name, metric_type, help, get_value)| {
+            let samples = subjects.iter().map(|(labels, subject)| (labels.clone(), get_value(subject)));
+            self.write_family(&format!("{scope}_{name}"), *metric_type, help, samples)
+        })
+    }
+
+    fn write_family(
+        &mut self,
+        name: &str,
+        metric_type: MetricType,
+        help: &str,
+        samples: impl IntoIterator<Item = (Labels, f64)>,
+    ) -> fmt::Result {
+        let mut sums = BTreeMap::<Labels, f64>::new();
+        for (labels, value) in samples {
+            *sums.entry(labels).or_default() += value;
+        }
+        let mut family = self.0.encode_descriptor(name, help, None, metric_type)?;
+        sums.iter().try_for_each(|(labels, value)| match metric_type {
+            Counter => family.encode_family(labels)?.encode_counter::<NoLabelSet, _, f64>(value, None),
+            _ => family.encode_family(labels)?.encode_gauge(value),
+        })
+    }
+
+    fn write_latencies(&mut self, name: &str, usages: &[(Labels, &Usage)]) -> fmt::Result {
+        let mut sums = BTreeMap::<&Labels, LatencyHistogram>::new();
+        for (labels, usage) in usages {
+            sums.entry(labels).or_default().merge(&usage.statistics.refault_latency);
+        }
+        let help = "Time from reading a fault to installing its page.";
+        let mut family = self.0.encode_descriptor(name, help, None, Histogram)?;
+        sums.into_iter().try_for_each(|(labels, histogram)| {
+            let bounds = (0..histogram.bucket_counts.len() - 1).map(|index| f64::from(1 << index) / 1e6);
+            // A client may report any count, and the encoder's running sum must not overflow.
+            let counts = histogram.bucket_counts.map(|count| count.min(1 << 53));
+            let buckets: Vec<_> = bounds.chain([f64::INFINITY]).zip(counts).collect();
+            let total_seconds = histogram.total_microseconds as f64 / 1e6;
+            let mut series = family.encode_family(labels)?;
+            series.encode_histogram::<NoLabelSet>(total_seconds, counts.iter().sum(), &buckets, None)
+        })
+    }
+}

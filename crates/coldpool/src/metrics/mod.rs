@@ -1,0 +1,6 @@
+//! The OpenMetrics endpoint.
+
+mod exposition;
+mod http;
+
+pub use http::start_endpoint;
