@@ -40,6 +40,7 @@ enum Command {
     Mode(commands::mode::Arguments),
     Doctor(commands::doctor::Arguments),
     Estimate(commands::estimate::Arguments),
+    Demo(commands::demo::Arguments),
     #[command(hide = true)]
     Generate(commands::generate::Arguments),
     /// Run a stand-in VM that its parent drives over standard input
@@ -59,6 +60,7 @@ fn main() -> ExitCode {
         Command::Mode(arguments) => commands::mode::execute(arguments),
         Command::Doctor(arguments) => commands::doctor::execute(arguments),
         Command::Estimate(arguments) => commands::estimate::execute(arguments),
+        Command::Demo(arguments) => commands::demo::execute(arguments),
         Command::Generate(arguments) => commands::generate::execute(arguments),
         Command::StandInVm => coldpool_sim::run_vm_process(),
     };

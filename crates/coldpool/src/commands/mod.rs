@@ -1,6 +1,7 @@
 //! One module per subcommand. The comment on its `Arguments` is its help text and its man page.
 
 pub mod compact;
+pub mod demo;
 pub mod doctor;
 pub mod estimate;
 pub mod generate;

@@ -1,0 +1,164 @@
+//! `coldpool demo`: pools the memory of stand-in VMs, and reads it back with the service dead.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use anyhow::{Result, bail, ensure};
+use coldpool_linux::userfaultfd::{FaultScope, OpenError, Userfaultfd};
+use coldpool_sim::{
+    ContentSource, Launcher, MemoryUsage, PAGE_SIZE, ServiceSpec, SyntheticContent, Testbed, VmSpec,
+    get_allocated_bytes, load_dump_specs, run_interruptibly,
+};
+
+use crate::progress::start_progress_bar;
+use crate::text_table::format_bytes;
+
+const SYNTHETIC_VM_COUNT: usize = 8;
+const MAX_SYNTHETIC_VM_BYTES: usize = 256 << 20;
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(540);
+
+/// Pools the memory of stand-in VMs, kills the service, and reads every page back
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Fill one VM from each raw RAM dump (*.ram) in this directory instead of using synthetic pages
+    #[arg(long, value_name = "DIR")]
+    dumps: Option<PathBuf>,
+}
+
+pub fn execute(arguments: Arguments) -> Result<()> {
+    run_interruptibly(|| run_demo(choose_vm_specs(arguments)?))
+}
+
+/// Fits the guests into half of the available memory.
+fn choose_vm_specs(arguments: Arguments) -> Result<Vec<VmSpec>> {
+    let mut system = sysinfo::System::new();
+    system.refresh_memory();
+    let cgroup_bytes = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
+    let limit_bytes = usize::try_from(system.available_memory().min(cgroup_bytes) / 2)?;
+    let Some(directory) = arguments.dumps else {
+        println!("Guest memory is synthetic. For real guests, see tools/build-guest-corpus and --dumps.");
+        let size_bytes = (limit_bytes / SYNTHETIC_VM_COUNT).min(MAX_SYNTHETIC_VM_BYTES);
+        let specs = (0..SYNTHETIC_VM_COUNT as u64).map(|seed| {
+            VmSpec::new(
+                format!("guest-{seed}"),
+                size_bytes,
+                ContentSource::Synthetic(SyntheticContent::new(seed)),
+            )
+        });
+        return Ok(specs.collect());
+    };
+    let mut specs = load_dump_specs(&directory)?;
+    let dump_count = specs.len();
+    let mut total_bytes = 0;
+    for (index, spec) in specs.iter().enumerate() {
+        let path = spec.content.get_dump_path().expect("the VM was made from a dump");
+        total_bytes += get_allocated_bytes(&path.canonicalize()?)?;
+        if total_bytes > limit_bytes {
+            ensure!(index > 0, "{} does not fit into half of the available memory", path.display());
+            specs.truncate(index);
+            break;
+        }
+    }
+    println!("Guest memory comes from {} of the {dump_count} dumps in {}.", specs.len(), directory.display());
+    Ok(specs)
+}
+
+fn needs_user_mode_faults() -> Result<bool> {
+    match Userfaultfd::open_with_events(FaultScope::Full) {
+        Ok(_) => Ok(false),
+        Err(OpenError::Denied { .. }) => {
+            println!(
+                "This user may not create a full userfaultfd, so the demo uses user-mode faults. \
+                 Real VMs need the privilege; see `coldpool doctor`."
+            );
+            Ok(true)
+        }
+        Err(error) => bail!(error),
+    }
+}
+
+fn run_demo(mut specs: Vec<VmSpec>) -> Result<()> {
+    let uses_user_mode_faults = needs_user_mode_faults()?;
+    for spec in &mut specs {
+        spec.uses_user_mode_faults = uses_user_mode_faults;
+    }
+    println!("\n1. Starting a service and {} stand-in VMs in one trust domain", specs.len());
+    let service_spec = ServiceSpec::new(Testbed::compute_ample_budget(&specs), &["demo"]);
+    let mut testbed = Testbed::start(&Launcher::new(env::current_exe()?), service_spec, specs)?;
+    println!("   Runtime directory: {}", testbed.service.get_runtime_directory().display());
+    let fill_report = testbed.fleet.fill_all()?;
+    let non_zero_bytes = fill_report.non_zero_page_count * PAGE_SIZE;
+    testbed.attach_all()?;
+    println!("   The guests hold {} in non-zero pages.", format_bytes(non_zero_bytes));
+    print_memory(&testbed.measure_memory()?);
+
+    println!("\n2. Evicting every page");
+    evict_guests(&mut testbed, fill_report.written_page_count, non_zero_bytes)?;
+
+    println!("\n3. Killing the service with SIGKILL, then reading every page back");
+    testbed.service.kill();
+    let page_count = verify_guests(&mut testbed)?;
+    print_memory(&testbed.measure_memory()?);
+
+    println!("\n4. Restarting the service and evicting again");
+    testbed.service.restart()?;
+    let vm_count = testbed.fleet.len();
+    testbed.service.wait_for_recovery(vm_count, Duration::from_secs(60))?;
+    println!("   All {vm_count} VMs reconnected by themselves.");
+    evict_guests(&mut testbed, page_count, non_zero_bytes)?;
+    let usage = testbed.measure_memory()?;
+    let unshared_bytes = testbed.fleet.get_pids().into_iter().try_fold(0, |total, pid| {
+        coldpool_sim::measure_memory(&[pid]).map(|usage| total + usage.memfd_bytes)
+    })?;
+    println!(
+        "   Sharing resumed: each segment is held by {:.1} VMs on average.",
+        unshared_bytes as f64 / usage.memfd_bytes as f64
+    );
+    verify_guests(&mut testbed).map(drop)
+}
+
+fn evict_guests(testbed: &mut Testbed, page_count: usize, non_zero_bytes: usize) -> Result<()> {
+    let progress_bar = start_progress_bar("  ", page_count * PAGE_SIZE);
+    let Testbed { fleet, service, .. } = testbed;
+    let start = Instant::now();
+    let (evicted_page_count, elapsed) = thread::scope(|scope| {
+        let eviction =
+            scope.spawn(|| fleet.evict_all(EVICTION_TIMEOUT).map(|count| (count, start.elapsed())));
+        while !eviction.is_finished() {
+            if let Ok(status) = service.get_status() {
+                progress_bar.set_position(status.usage.statistics.evicted_bytes as u64);
+            }
+            thread::sleep(Duration::from_millis(100));
+        }
+        progress_bar.finish_and_clear();
+        eviction.join().expect("the eviction thread does not panic")
+    })?;
+    println!("   {} left RAM in {elapsed:.1?}.", format_bytes(evicted_page_count * PAGE_SIZE));
+    let usage = testbed.measure_memory_when_stable()?;
+    print_memory(&usage);
+    println!(
+        "   Ratio: {:.2} (non-zero guest pages over host memory)",
+        non_zero_bytes as f64 / usage.get_total_bytes() as f64
+    );
+    Ok(())
+}
+
+fn verify_guests(testbed: &mut Testbed) -> Result<usize> {
+    let start = Instant::now();
+    let page_count = testbed.fleet.verify_all()?;
+    println!("   Checked all {page_count} pages in {:.1?}: every byte is right.", start.elapsed());
+    Ok(page_count)
+}
+
+fn print_memory(usage: &MemoryUsage) {
+    println!(
+        "   Host memory as the kernel counts it: {}\n     \
+         anonymous {}, segments {}, page tables {}, kernel objects about {}",
+        format_bytes(usage.get_total_bytes()),
+        format_bytes(usage.anonymous_bytes),
+        format_bytes(usage.memfd_bytes),
+        format_bytes(usage.page_table_bytes),
+        format_bytes(usage.kernel_estimate_bytes),
+    );
+}
