@@ -2,7 +2,18 @@
 
 #![allow(unsafe_code)]
 
+mod bad_messages;
+mod balloon;
+mod compatibility;
+mod concurrent_faults;
+mod corruption;
+mod domains;
+mod faulty_clients;
+mod handler_failure;
+mod huge_pages;
 mod invalid_deliveries;
+mod pinned_pages;
 mod pledges;
-#[expect(dead_code, reason = "the tests that need a running service use the rest")]
+mod privileges;
+mod regions;
 mod support;

@@ -1,9 +1,12 @@
 //! What the tests share: process isolation, a VM inside the test process, and mock peers.
 
+mod host;
 mod isolation;
 mod memory;
+mod mock_client;
 mod mock_service;
 mod peer;
+mod seccomp;
 #[path = "../../../../coldpool-segment/tests/format/support.rs"]
 #[expect(dead_code, reason = "the tests of the format use the rest")]
 mod segment;
@@ -15,12 +18,16 @@ use std::time::Duration;
 
 pub use anyhow::Result;
 use coldpool_protocol::status::{DomainStatus, HostStatus};
+use coldpool_service::{Config, Service, ServiceHandle};
 pub use coldpool_sim::PAGE_SIZE;
 use coldpool_sim::{Launcher, ServiceProcess, ServiceSpec};
+pub use host::*;
 pub use isolation::*;
 pub use memory::*;
+pub use mock_client::*;
 pub use mock_service::*;
 pub use peer::*;
+pub use seccomp::*;
 pub use vm::*;
 
 /// Turns a hang into a failure. No passing test waits this long.
@@ -57,6 +64,14 @@ pub fn run_with_background_loops<T>(
         is_finished.store(true, Ordering::Relaxed);
         result
     })
+}
+
+/// Runs a service inside this process, for settings that the command line does not have.
+pub fn spawn_service_thread(config: Config) -> Result<ServiceHandle> {
+    let service = Service::start(config)?;
+    let handle = service.get_handle();
+    thread::spawn(|| service.run().unwrap());
+    Ok(handle)
 }
 
 pub fn get_domain_status<'a>(status: &'a HostStatus, name: &str) -> &'a DomainStatus {

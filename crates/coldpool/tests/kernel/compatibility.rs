@@ -1,0 +1,77 @@
+//! VMs of earlier releases stay in the pool across an upgrade of the service.
+
+use coldpool_linux::memfd::SealedFile;
+use coldpool_protocol::operator::OperatorRequest;
+use coldpool_protocol::{ClientMessage, ServiceMessage};
+use coldpool_segment::EncodingSet;
+
+use crate::support::*;
+
+const PAGE_COUNT: usize = 32;
+
+/// Hexadecimal text, for which both efforts choose an encoding beyond the required ones.
+fn generate_digests() -> Vec<u8> {
+    let digests = (0..).map(|index: u64| {
+        format!("{:031x}\n", u128::from(index).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835) >> 4)
+    });
+    digests.flat_map(String::into_bytes).take(PAGE_COUNT * PAGE_SIZE).collect()
+}
+
+fn uses_only_required_encodings(client: &MockClient, file: &SealedFile) -> bool {
+    EncodingSet::REQUIRED.contains_all(client.read_header(file).unwrap().get_encodings())
+}
+
+#[test]
+fn service_never_sends_an_encoding_that_the_client_did_not_announce() -> Result<()> {
+    let service = start_service()?;
+    let socket_path = service.get_socket_path(DOMAIN);
+    let mut new_client = MockClient::connect(&socket_path)?;
+    let new_delivery = new_client.publish_bytes(&generate_digests())?;
+    assert!(
+        !uses_only_required_encodings(&new_client, &new_delivery.files[0]),
+        "the content needs no new encoding"
+    );
+
+    let mut old_client = MockClient::connect_with(&socket_path, &create_hello(EncodingSet::REQUIRED, None))?;
+    let old_delivery = old_client.publish_bytes(&generate_digests())?;
+    assert_eq!(old_delivery.references.len(), PAGE_COUNT);
+    assert!(old_delivery.files.iter().all(|file| uses_only_required_encodings(&old_client, file)));
+
+    // Compaction merges the two copies, and must choose an encoding that both holders decode.
+    service.send_request(&OperatorRequest::Compact)?;
+    let (_, old_files) = std::thread::scope(|scope| {
+        let new_files = scope.spawn(|| follow_compaction(&mut new_client).unwrap());
+        let old_files = follow_compaction(&mut old_client).unwrap();
+        (new_files.join().unwrap(), old_files)
+    });
+    assert!(
+        !old_files.is_empty() && old_files.iter().all(|file| uses_only_required_encodings(&old_client, file))
+    );
+    Ok(())
+}
+
+/// Reports every page as live, and returns the segments of the first relocation.
+fn follow_compaction(client: &mut MockClient) -> Result<Vec<SealedFile>> {
+    let mut files = Vec::new();
+    loop {
+        let (message, descriptors) =
+            client.peer.receive_until(|message, descriptors| Some((message, descriptors)))?;
+        files.extend(descriptors.into_iter().map(|descriptor| SealedFile::verify(descriptor).unwrap()));
+        match message {
+            ServiceMessage::Survey { round, segments } => segments.into_iter().try_for_each(|segment| {
+                client.peer.send_message(&ClientMessage::LivePages {
+                    round,
+                    segment,
+                    bitmap: vec![0xff; PAGE_COUNT / 8],
+                })
+            })?,
+            ServiceMessage::EndRelocation { round } => {
+                return client
+                    .peer
+                    .send_message(&ClientMessage::RelocationFinished { round })
+                    .map(|()| files);
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! A segment that goes bad after its commit stops only the VM that reads the bad block.
+
+use std::fs;
+use std::os::fd::AsRawFd;
+use std::path::Path;
+
+use coldpool_client::{ClientOptions, FailureAction};
+use coldpool_segment::HEADER_SIZE;
+
+use crate::support::*;
+
+const PAGE_COUNT: usize = 64;
+
+/// Seals forbid changing a segment, so this replaces the process's own descriptor with a changed copy.
+fn replace_segment(change: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+    let [(number, _)] = list_segments(std::process::id())?[..] else { anyhow::bail!("expected one segment") };
+    let mut bytes = fs::read(format!("/proc/self/fd/{number}"))?;
+    change(&mut bytes);
+    // SAFETY: the number stays open, and its owner only reads from it.
+    assert_eq!(unsafe { libc::dup2(create_sealed_file(&bytes)?.as_raw_fd(), number) }, number);
+    Ok(())
+}
+
+fn corrupt_first_block() -> Result<()> {
+    replace_segment(|bytes| bytes[HEADER_SIZE + 100] ^= 1)
+}
+
+/// Reads every page in the way that a VMM does, where `SIGBUS` has its default action.
+fn read_all_pages(vm: &LocalVm) -> Result<()> {
+    // SAFETY: restoring the default action removes only the runtime's stack overflow message.
+    unsafe { libc::signal(libc::SIGBUS, libc::SIG_DFL) };
+    println!("region: {:#x}", vm.get_region().start);
+    vm.verify_all()
+}
+
+#[track_caller]
+fn assert_first_page_is_reported(outcome: &Outcome, signal: i32, cause: &str) {
+    let message = outcome.assert_stopped_by(signal);
+    let address = outcome.get_log().lines().find_map(|line| line.strip_prefix("region: ")).unwrap();
+    assert!(message.contains(address) && message.contains(cause), "{message}");
+}
+
+#[test]
+fn corrupt_block_stops_its_reader_and_no_other_holder_of_the_segment() -> Result<()> {
+    run_if_child(|socket_path| {
+        let vm = LocalVm::connect(Path::new(socket_path), PAGE_COUNT)?;
+        vm.evict_all()?;
+        println!("segment: {}", list_segments(std::process::id())?[0].1);
+        corrupt_first_block()?;
+        vm.verify_pages(16..PAGE_COUNT)?;
+        read_all_pages(&vm)
+    });
+    let mut service = start_service()?;
+    let socket_path = service.get_socket_path(DOMAIN);
+    let mut other_vm = spawn_evicted_vm(&socket_path, 1, PAGE_COUNT)?;
+    let segments = list_segments(other_vm.get_pid())?;
+
+    let outcome = spawn_child(&socket_path.to_string_lossy());
+    assert_first_page_is_reported(&outcome, libc::SIGBUS, "checksum");
+    assert!(
+        outcome.get_log().contains(&format!("segment: {}\n", segments[0].1)),
+        "the VMs shared no segment"
+    );
+
+    // The service's own copy is intact, so the report must not stop it from sharing the segment.
+    service.wait_for_status(TIMEOUT, |status| status.usage.client_count == 1)?;
+    let mut later_vm = spawn_evicted_vm(&socket_path, 1, PAGE_COUNT)?;
+    assert_eq!(list_segments(later_vm.get_pid())?[0].1, segments[0].1);
+    assert_eq!([other_vm.verify_all()?, later_vm.verify_all()?], [PAGE_COUNT; 2]);
+    Ok(())
+}
+
+#[test]
+fn segment_that_cannot_be_read_stops_the_vm() {
+    let outcome = observe_isolated(|| {
+        let vm = LocalVm::start_evicted(PAGE_COUNT)?;
+        replace_segment(|bytes| bytes.truncate(HEADER_SIZE))?;
+        read_all_pages(&vm)
+    });
+    assert_first_page_is_reported(&outcome, libc::SIGBUS, "cannot read");
+}
+
+/// Incompressible pages give two segments the same layout, and each block a valid checksum.
+#[test]
+fn valid_segment_with_other_content_fails_the_clients_own_checksum() {
+    let outcome = observe_isolated(|| {
+        let (_service, vm) = LocalVm::start(PAGE_COUNT)?;
+        let evict_random_pages = || {
+            vm.get_all_pages().try_for_each(|index| {
+                vm.guest.write_page(index, coldpool_sim::PageClass::Random).map(drop)
+            })?;
+            vm.evict_all()
+        };
+        evict_random_pages()?;
+        let stale_bytes = fs::read(format!("/proc/self/fd/{}", list_segments(std::process::id())?[0].0))?;
+        evict_random_pages()?;
+        replace_segment(|bytes| *bytes = stale_bytes)?;
+        read_all_pages(&vm)
+    });
+    assert_first_page_is_reported(&outcome, libc::SIGBUS, "client's checksum");
+}
+
+#[test]
+fn terminating_failure_action_kills_the_process() {
+    let outcome = observe_isolated(|| {
+        let service = start_service()?;
+        let options = ClientOptions {
+            failure_action: FailureAction::TerminateProcess,
+            ..create_options(&service.get_socket_path(DOMAIN))
+        };
+        let vm = LocalVm::attach(options, create_filled_guest(&create_vm_spec(1, PAGE_COUNT))?)?;
+        vm.evict_all()?;
+        drop(service);
+        corrupt_first_block()?;
+        read_all_pages(&vm)
+    });
+    assert_first_page_is_reported(&outcome, libc::SIGKILL, "checksum");
+}
+
+#[test]
+fn unrestorable_page_fails_system_calls_and_unregistration_until_it_is_discarded() {
+    run_isolated(|| {
+        let vm = LocalVm::start_evicted(PAGE_COUNT)?;
+        corrupt_first_block()?;
+        assert_eq!(vm.write_first_page_to_pipe().unwrap_err().raw_os_error(), Some(libc::EFAULT));
+        assert_eq!(vm.client.unregister_region(vm.get_region()).unwrap_err().get_errno(), libc::EIO);
+        assert_eq!(vm.client.get_regions(), [vm.get_region()]);
+        vm.guest.discard_pages(0..8)?;
+        vm.verify_all()?;
+        Ok(vm.client.unregister_region(vm.get_region())?)
+    });
+}

@@ -1,0 +1,98 @@
+//! Without its userfaultfd or its handler, a VM must stop with a message: no zeros and no hang.
+
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::{AsRawFd, RawFd};
+use std::thread;
+use std::time::Duration;
+
+use crate::support::*;
+
+fn list_userfaultfds() -> Result<Vec<RawFd>> {
+    let descriptors = list_descriptors(std::process::id())?;
+    let numbers: Vec<_> = descriptors
+        .iter()
+        .filter(|(_, target)| target.contains("userfaultfd"))
+        .map(|(number, _)| *number)
+        .collect();
+    assert!(!numbers.is_empty());
+    Ok(numbers)
+}
+
+fn close_userfaultfds() -> Result<()> {
+    // SAFETY: closing another owner's descriptor is the fault under test, and the process is about to end.
+    list_userfaultfds()?.into_iter().for_each(|number| unsafe { rustix::io::close(number) });
+    Ok(())
+}
+
+/// Evicts all pages, calls `break_client`, reads the pages, and expects an abort.
+#[track_caller]
+fn assert_aborts_after(break_client: impl FnOnce() -> Result<()>) {
+    let outcome = observe_isolated(|| {
+        let vm = LocalVm::start_evicted(64)?;
+        break_client()?;
+        vm.verify_all()
+    });
+    outcome.assert_stopped_by(libc::SIGABRT);
+}
+
+#[test]
+fn closing_the_userfaultfd_aborts() {
+    assert_aborts_after(close_userfaultfds);
+}
+
+#[test]
+fn closing_every_descriptor_aborts() {
+    assert_aborts_after(|| {
+        // SAFETY: as in `close_userfaultfds`.
+        assert_eq!(unsafe { libc::close_range(3, u32::MAX, 0) }, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn reusing_the_number_of_the_userfaultfd_aborts() {
+    assert_aborts_after(|| {
+        let file = File::open("/dev/null")?;
+        for number in list_userfaultfds()? {
+            // SAFETY: as in `close_userfaultfds`.
+            assert_eq!(unsafe { libc::dup2(file.as_raw_fd(), number) }, number);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn handler_that_can_neither_restore_nor_poison_aborts() {
+    assert_aborts_after(|| {
+        [UFFDIO_COPY, UFFDIO_POISON]
+            .into_iter()
+            .try_for_each(|request| filter_ioctl(request, fail_with(libc::EPERM)))
+    });
+}
+
+#[test]
+fn handler_killed_by_a_sandbox_aborts() {
+    assert_aborts_after(|| filter_ioctl(UFFDIO_COPY, SeccompAction::KillThread));
+}
+
+/// A full pipe on standard error holds the abort back, so that only the kernel decides what the guest sees.
+#[test]
+fn guest_stays_blocked_between_the_close_and_the_abort() {
+    run_isolated(|| {
+        let vm = LocalVm::start_evicted(1)?;
+        let (pipe_reader, mut pipe_writer) = std::io::pipe()?;
+        pipe_writer.write_all(&vec![0; rustix::pipe::fcntl_getpipe_size(&pipe_writer)?])?;
+        rustix::stdio::dup2_stderr(&pipe_writer)?;
+        close_userfaultfds()?;
+        let guest_thread = thread::spawn(move || (read_memory(vm.get_region()), std::mem::forget(vm)));
+        thread::sleep(Duration::from_millis(300));
+        // The pipe must stay open, and a panic could not print.
+        std::mem::forget(pipe_reader);
+        if guest_thread.is_finished() {
+            println!("the guest read a page that nobody restored");
+            std::process::exit(1);
+        }
+        Ok(())
+    });
+}

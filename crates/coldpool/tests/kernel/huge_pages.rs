@@ -1,0 +1,102 @@
+//! Evicting transparent huge pages must return their memory to the kernel.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use coldpool_linux::HUGE_PAGE_SIZE;
+use coldpool_sim::{ServiceProcess, VmSpec};
+
+use crate::support::*;
+
+const HUGE_PAGE_COUNT: usize = 16;
+const SUBPAGE_COUNT: usize = HUGE_PAGE_SIZE / PAGE_SIZE;
+
+fn start_vm() -> Result<(ServiceProcess, LocalVm)> {
+    let service = start_service()?;
+    let spec = VmSpec { uses_huge_pages: true, ..create_vm_spec(1, HUGE_PAGE_COUNT * SUBPAGE_COUNT) };
+    let guest = create_filled_guest(&spec)?;
+    // A fragmented host may have served the faults with base pages.
+    coldpool_linux::mapping::collapse_huge_pages(guest.get_addresses(0..guest.get_page_count()))?;
+    let vm = LocalVm::attach(create_options(&service.get_socket_path(DOMAIN)), guest)?;
+    assert_eq!(count_pages_of_huge_folios(vm.get_region())?, vm.guest.get_page_count());
+    Ok((service, vm))
+}
+
+/// Counts the mapped pages whose physical folio is huge. Any one of them keeps the whole folio allocated.
+fn count_pages_of_huge_folios(addresses: Range<usize>) -> Result<usize> {
+    const PRESENT_BIT: u64 = 1 << 63;
+    const FRAME_MASK: u64 = (1 << 55) - 1;
+    const KPF_THP: u64 = 1 << 22;
+    let (pagemap, page_flags) = (File::open("/proc/self/pagemap")?, File::open("/proc/kpageflags")?);
+    let read_entry = |file: &File, index: u64| {
+        let mut bytes = [0; 8];
+        file.read_exact_at(&mut bytes, index * 8).map(|()| u64::from_ne_bytes(bytes))
+    };
+    let mut page_count = 0;
+    for address in addresses.step_by(PAGE_SIZE) {
+        let entry = read_entry(&pagemap, (address / PAGE_SIZE) as u64)?;
+        page_count += usize::from(
+            entry & PRESENT_BIT != 0 && read_entry(&page_flags, entry & FRAME_MASK)? & KPF_THP != 0,
+        );
+    }
+    Ok(page_count)
+}
+
+fn read_anonymous_bytes() -> Result<usize> {
+    read_proc_size("/proc/self/smaps_rollup", "Anonymous")
+}
+
+#[test]
+fn evicted_huge_pages_leave_the_process() {
+    run_isolated(|| {
+        let (_service, vm) = start_vm()?;
+        let bytes_before = read_anonymous_bytes()?;
+        vm.evict_all()?;
+        let freed_bytes = bytes_before.saturating_sub(read_anonymous_bytes()?);
+        assert!(freed_bytes > vm.get_region().len() - 2 * MIB, "only {freed_bytes} bytes were freed");
+        vm.verify_all()
+    });
+}
+
+#[test]
+fn partly_evicted_huge_pages_are_split_at_once() {
+    run_isolated(|| {
+        let (_service, vm) = start_vm()?;
+        for start in (1..HUGE_PAGE_COUNT).map(|index| index * SUBPAGE_COUNT) {
+            assert_eq!(vm.evict_pages(start + 1..start + SUBPAGE_COUNT)?, SUBPAGE_COUNT - 1);
+        }
+        assert_eq!(count_populated_pages(vm.get_region())?, SUBPAGE_COUNT + HUGE_PAGE_COUNT - 1);
+        assert_eq!(count_pages_of_huge_folios(vm.get_region())?, SUBPAGE_COUNT);
+        vm.verify_all()
+    });
+}
+
+#[test]
+fn collapse_never_fills_evicted_pages_with_zeros() {
+    run_isolated(|| {
+        let (_service, vm) = start_vm()?;
+        assert_eq!(vm.evict_pages(100..103)?, 3);
+        // This is what khugepaged does. The kernel may refuse it.
+        let _ = coldpool_linux::mapping::collapse_huge_pages(vm.get_region());
+        vm.verify_all()
+    });
+}
+
+#[test]
+fn first_touch_of_a_huge_page_region_is_charged_as_the_kernel_maps_it() {
+    run_isolated(|| {
+        let service = start_service()?;
+        let guest = coldpool_sim::Guest::new(&VmSpec {
+            uses_huge_pages: true,
+            ..create_vm_spec(1, 4 * SUBPAGE_COUNT)
+        })?;
+        let vm = LocalVm::attach(create_options(&service.get_socket_path(DOMAIN)), guest)?;
+        vm.verify_pages(3..4)?;
+        vm.rewrite_pages(SUBPAGE_COUNT + 3..SUBPAGE_COUNT + 4)?;
+        let populated_bytes = count_populated_pages(vm.get_region())? * PAGE_SIZE;
+        assert_eq!(vm.client.get_statistics().resident_bytes, populated_bytes);
+        vm.evict_all()?;
+        vm.verify_all()
+    });
+}

@@ -1,0 +1,38 @@
+//! Makes system calls of the test process fail, as an older kernel or a sandbox would.
+
+use anyhow::Result;
+pub use seccompiler::SeccompAction;
+use seccompiler::{BpfProgram, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule};
+
+pub const USERFAULTFD_IOC_NEW: u64 = 0xaa00;
+pub const UFFDIO_COPY: u64 = 0xc028_aa03;
+pub const UFFDIO_MOVE: u64 = 0xc028_aa05;
+pub const UFFDIO_POISON: u64 = 0xc020_aa08;
+pub const UFFDIO_API: u64 = 0xc018_aa3f;
+
+pub fn fail_with(errno: i32) -> SeccompAction {
+    SeccompAction::Errno(errno.cast_unsigned())
+}
+
+/// Applies `action` to every call of system call `number`, in all threads.
+pub fn filter_system_call(number: i64, action: SeccompAction) -> Result<()> {
+    apply_filter(number, Vec::new(), action)
+}
+
+/// Applies `action` to every `ioctl` with this `request`, in all threads.
+pub fn filter_ioctl(request: u64, action: SeccompAction) -> Result<()> {
+    let condition = SeccompCondition::new(1, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, request)?;
+    apply_filter(libc::SYS_ioctl, vec![SeccompRule::new(vec![condition])?], action)
+}
+
+fn apply_filter(number: i64, rules: Vec<SeccompRule>, action: SeccompAction) -> Result<()> {
+    let architecture = std::env::consts::ARCH.try_into()?;
+    let filter = SeccompFilter::new([(number, rules)].into(), SeccompAction::Allow, action, architecture)?;
+    Ok(seccompiler::apply_filter_all_threads(&BpfProgram::try_from(filter)?)?)
+}
+
+/// Makes the `userfaultfd` system call fail unless it has `UFFD_USER_MODE_ONLY`.
+pub fn deny_full_userfaultfd() -> Result<()> {
+    let condition = SeccompCondition::new(0, SeccompCmpArgLen::Dword, SeccompCmpOp::MaskedEq(1), 0)?;
+    apply_filter(libc::SYS_userfaultfd, vec![SeccompRule::new(vec![condition])?], fail_with(libc::EPERM))
+}
