@@ -10,7 +10,9 @@ use std::mem::MaybeUninit;
 use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
 
 use linux_raw_sys::general as kernel;
-use rustix::fs::{FileType, Mode, OFlags, RawDir, SeekFrom};
+use rustix::fs::{FileType, OFlags, RawDir, SeekFrom};
+
+use crate::directory::open_confined_directory;
 
 /// File systems whose direct I/O pins user pages, or copies instead of using them (tmpfs).
 const SAFE_FILE_SYSTEMS: [u32; 5] = [
@@ -27,8 +29,7 @@ pub struct DescriptorDirectory(OwnedFd);
 impl DescriptorDirectory {
     /// The descriptor stays usable after `chroot` and a change of uid.
     pub fn open() -> io::Result<Self> {
-        let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
-        Ok(Self(rustix::fs::open("/proc/self/fd", flags, Mode::empty())?))
+        open_confined_directory("/proc/self/fd".as_ref(), OFlags::RDONLY).map(Self)
     }
 
     /// Returns a descriptor of vhost-scsi, or one with `O_DIRECT` on a file system not known to pin pages.

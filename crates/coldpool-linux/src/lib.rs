@@ -4,6 +4,7 @@
 
 pub mod child;
 pub mod direct_io;
+pub mod directory;
 pub mod mapping;
 pub mod memfd;
 pub mod memory_map;
