@@ -25,6 +25,8 @@ const RETRY_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000 };
 /// After two events this close together, the thread polls for as long instead of sleeping: waking an idle
 /// core costs more than a whole fault.
 const SPIN_DURATION: Duration = Duration::from_micros(100);
+/// An upper estimate of the time that the kernel takes to drop a discarded page.
+const PAGE_DISCARD_DURATION: Duration = Duration::from_micros(2);
 
 struct Fault {
     address: usize,
@@ -39,6 +41,9 @@ pub struct FaultThread {
     events: Vec<Event>,
     /// Faults that were read and are not yet resolved.
     faults: Vec<Fault>,
+    /// Until then a discard may hold the mmap lock. Readahead's `mmap` calls would queue for it, and every
+    /// woken guest thread behind them.
+    discard_end_time: Instant,
 }
 
 impl FaultThread {
@@ -49,6 +54,7 @@ impl FaultThread {
             supervisor,
             events: Vec::with_capacity(MAX_EVENTS_PER_READ),
             faults: Vec::with_capacity(MAX_EVENTS_PER_READ),
+            discard_end_time: Instant::now(),
         })
     }
 
@@ -101,7 +107,11 @@ impl FaultThread {
         let event_time = Instant::now();
         for event in self.events.drain(..) {
             match event {
-                Event::Remove(addresses) => pager.discard_range(&addresses),
+                Event::Remove(addresses) => {
+                    pager.discard_range(&addresses);
+                    let duration = PAGE_DISCARD_DURATION.mul_f64((addresses.len() / PAGE_SIZE) as f64);
+                    self.discard_end_time = self.discard_end_time.max(event_time + duration);
+                }
                 Event::Fault { address, is_write } => {
                     self.faults.push(Fault { address, is_write, event_time })
                 }
@@ -114,6 +124,9 @@ impl FaultThread {
             }
             outcome == FaultOutcome::Retry
         });
+        if event_time < self.discard_end_time {
+            pager.readahead.cancel();
+        }
         let has_readahead = pager.readahead.get_unclaimed_bytes() > 0;
         let needs_worker = has_readahead && restorer::reserve_worker(&mut pager);
         shared.unlock(pager);

@@ -1,7 +1,6 @@
 //! The thread that starts readahead workers, and aborts the process if one of the client's threads is killed.
 //!
-//! Creating a thread takes the kernel's mmap lock for writing, so a long `madvise` would stall the fault
-//! thread if it did that itself.
+//! Creating a thread is slow and waits for the mmap lock, so the fault thread must not do it.
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
