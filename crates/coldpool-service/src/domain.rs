@@ -27,6 +27,8 @@ pub struct Domain {
     /// Segments under construction, oldest first.
     pub epochs: VecDeque<Epoch>,
     pub credit_queue: VecDeque<ClientKey>,
+    /// Requests that are being hashed or encoded, even if their connections have ended.
+    pub job_count: usize,
     /// Memory set aside for publications, beyond their clients' pledges.
     pub reserved_bytes: usize,
     /// Segments that no client admits to holding, but that the kernel has not freed.
@@ -42,6 +44,7 @@ impl Domain {
             store: SegmentStore::new(index_seed),
             epochs: VecDeque::new(),
             credit_queue: VecDeque::new(),
+            job_count: 0,
             reserved_bytes: 0,
             lingering_bytes: 0,
             counters: Counters::default(),
@@ -50,6 +53,11 @@ impl Domain {
 
     pub fn is_removed(&self) -> bool {
         self.listener.is_none()
+    }
+
+    /// Its listener, segments and requests.
+    pub fn get_descriptor_count(&self) -> usize {
+        1 + self.store.get_open_count() + self.epochs.len() + self.job_count
     }
 
     pub fn get_object_bytes(&self) -> usize {

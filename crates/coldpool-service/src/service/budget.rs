@@ -9,7 +9,8 @@ use coldpool_protocol::{Refusal, RefusalReason};
 use coldpool_segment::DomainId;
 
 use super::Service;
-use crate::client::{Client, CreditState};
+use crate::client::Client;
+use crate::domain::Domain;
 
 /// The service's data, stack and kernel objects before it has any client.
 const BASE_BYTES: usize = 4 << 20;
@@ -93,14 +94,10 @@ impl Service {
 
     /// Descriptors that compaction and new connections may open.
     pub(super) fn get_free_descriptor_count(&self) -> usize {
-        let has_request =
-            |client: &&Client| matches!(client.get_credit(), CreditState::Received | CreditState::Planned);
-        let domain_descriptors =
-            self.domains.values().map(|domain| 1 + domain.store.get_open_count() + domain.epochs.len());
+        let domain_descriptors = self.domains.values().map(Domain::get_descriptor_count);
         self.descriptor_limit.saturating_sub(
             BASE_DESCRIPTOR_COUNT
                 + self.connections.len()
-                + self.clients.values().filter(has_request).count()
                 + domain_descriptors.sum::<usize>()
                 + self.rounds.values().map(|round| round.get_writer_count()).sum::<usize>(),
         )

@@ -60,6 +60,7 @@ impl Service {
         self.domains.retain(|id, domain| {
             !domain.is_removed()
                 || domain.get_charged_bytes() > 0
+                || domain.job_count > 0
                 || !domain.epochs.is_empty()
                 || self.clients.values().any(|client| client.domain_id == *id)
                 || self.connections.values().any(|connection| connection.domain_id == *id)

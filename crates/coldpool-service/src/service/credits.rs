@@ -21,9 +21,9 @@ const MIN_CREDIT_PAGES: usize = 32;
 impl CreditState {
     fn is_counted(self, now: Instant) -> bool {
         match self {
-            Self::None | Self::Queued { .. } => false,
+            // The domain counts a request in progress, because the request can outlive the session.
+            Self::None | Self::Queued { .. } | Self::Received | Self::Planned => false,
             Self::Granted { time, .. } | Self::Delivered { time } => now < time + LEASE_DURATION,
-            Self::Received | Self::Planned => true,
         }
     }
 }
@@ -50,7 +50,10 @@ impl Service {
         if self.credit_rotation.is_empty() || self.recovery_deadline.is_some() {
             return;
         }
-        let (now, mut domain_counts) = (Instant::now(), HashMap::<DomainId, usize>::new());
+        let now = Instant::now();
+        let busy_domains = self.domains.iter().filter(|(_, domain)| domain.job_count > 0);
+        let mut domain_counts: HashMap<DomainId, usize> =
+            busy_domains.map(|(id, domain)| (*id, domain.job_count)).collect();
         for client in self.clients.values().filter(|client| client.get_credit().is_counted(now)) {
             *domain_counts.entry(client.domain_id).or_default() += 1;
         }

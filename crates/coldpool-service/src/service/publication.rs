@@ -104,6 +104,7 @@ impl Service {
         client.allowance_bytes -= pledged_bytes;
         client.pledged_bytes += pledged_bytes;
         client.set_credit(CreditState::Received);
+        self.get_domain_mut(job.domain_id).job_count += 1;
         match request.map(Arc::new) {
             Some(request) => self.workers.submit(
                 |buffer| compute_fingerprints(&request, buffer).map(|fingerprints| (request, fingerprints)),
@@ -325,6 +326,7 @@ impl Service {
         cost_bytes: usize,
         answer: Result<(Vec<SegmentId>, Vec<PageReference>), Refusal>,
     ) {
+        self.get_domain_mut(job.domain_id).job_count -= 1;
         self.clients.entry(job.client).and_modify(|client| client.pledged_bytes -= job.pledged_bytes);
         self.needs_rebalancing = true;
         if !self.is_job_awaited(&job) {
