@@ -17,6 +17,8 @@ pub const MAX_CLIENTS_PER_PROCESS: usize = 32;
 const MAX_MESSAGES_PER_TURN: usize = 8;
 /// A client that lets more messages than this queue up is disconnected.
 const MAX_QUEUE_LENGTH: usize = 256;
+/// A client that lets more messages than this queue up gets no credit.
+const MAX_BACKLOG_LENGTH: usize = 8;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -46,6 +48,11 @@ pub struct Connection {
 impl Connection {
     pub fn has_queued_output(&self) -> bool {
         self.channel.get_queue_length() > 0
+    }
+
+    /// Relocation queues a message or two behind a full socket; more means that the peer does not read.
+    pub fn has_backlog(&self) -> bool {
+        self.channel.get_queue_length() > MAX_BACKLOG_LENGTH
     }
 
     /// A failed send needs no handling here: the next receive reports the end of the connection.
@@ -205,6 +212,10 @@ impl Service {
         self.connections.get(&self.clients.get(&key)?.session.as_ref()?.connection)
     }
 
+    pub(super) fn get_connection_mut(&mut self, key: ClientKey) -> Option<&mut Connection> {
+        self.connections.get_mut(&self.clients.get(&key)?.session.as_ref()?.connection)
+    }
+
     /// Does nothing if the client is not connected.
     pub(super) fn send(&mut self, key: ClientKey, message: &ServiceMessage) {
         self.send_with_descriptors(key, message, Vec::new());
@@ -216,8 +227,7 @@ impl Service {
         message: &ServiceMessage,
         descriptors: Vec<OwnedFd>,
     ) {
-        let session = self.clients.get(&key).and_then(|client| client.session.as_ref());
-        if let Some(connection) = session.and_then(|session| self.connections.get_mut(&session.connection)) {
+        if let Some(connection) = self.get_connection_mut(key) {
             connection.send(message, descriptors);
         }
     }

@@ -86,7 +86,7 @@ impl Service {
         else {
             return false;
         };
-        if let Err(refusal) = self.check_publication(key) {
+        if let Err(refusal) = self.check_publication(key).and_then(|()| self.check_transmission_room(key)) {
             self.refuse_publication(key, refusal);
             return false;
         }

@@ -17,7 +17,7 @@ impl Service {
     /// equal part of half that limit, so one whose clients stop reading cannot block the others.
     pub(super) fn get_transmission_room(&self, key: ClientKey) -> usize {
         let Some(connection) = self.get_connection(key) else { return 0 };
-        let domain_limit = (self.descriptor_limit / 2 / self.domains.len()).max(4);
+        let domain_limit = (self.descriptor_limit / 2 / self.config.domains.len().max(1)).max(4);
         let domain_connections =
             self.connections.values().filter(|other| other.domain_id == connection.domain_id);
         let domain_room =
@@ -29,6 +29,18 @@ impl Service {
             .min(connection_room)
             .max(usize::from(connection.unread_descriptor_count == 0))
             .min(MAX_PACKET_DESCRIPTORS)
+    }
+
+    /// Refuses a client that has not read enough of its earlier answers to be sent another segment.
+    pub(super) fn check_transmission_room(&mut self, key: ClientKey) -> Result<(), Refusal> {
+        let is_reading = self.get_connection_mut(key).is_some_and(|connection| {
+            connection.update_unread_descriptor_count();
+            !connection.has_backlog()
+        });
+        if is_reading && self.get_transmission_room(key) > 0 {
+            return Ok(());
+        }
+        Err(RefusalReason::Descriptors.with_detail("the client has not read its earlier deliveries"))
     }
 
     /// Makes the client a holder of `ids`: first in the ledger, then by sending those that it lacks.
