@@ -120,7 +120,11 @@ impl Service {
                 .with_detail(format_args!("a process may have {MAX_CLIENTS_PER_PROCESS} connections")));
         }
         // Segments yield to connections, which the clients of an earlier service need.
-        if self.connections.len() >= self.descriptor_limit / 2 || self.get_free_descriptor_count() == 0 {
+        let capacity = self.descriptor_limit / 2;
+        if self.connections.len() >= capacity
+            || !self.has_connection_share(domain_id, capacity)
+            || self.get_free_descriptor_count() == 0
+        {
             return Err(self.build_descriptor_refusal());
         }
         Ok(peer.pid)

@@ -113,7 +113,7 @@ impl Service {
         } else if client.segments.len() >= MAX_SEGMENTS_FOR_PUBLICATION {
             Err(RefusalReason::Descriptors
                 .with_detail(format_args!("the client holds {} segments", client.segments.len())))
-        } else if self.get_spare_descriptor_count() < 2 {
+        } else if self.get_spare_descriptor_count() < 2 || !self.has_descriptor_share(client.domain_id) {
             Err(self.build_descriptor_refusal())
         } else {
             Ok(())

@@ -5,6 +5,7 @@ mod configuration;
 mod connections;
 mod credits;
 mod delivery;
+mod fair_share;
 mod membership;
 mod messages;
 mod operator;
