@@ -96,6 +96,11 @@ pub fn get_claim_limit(pid: u32) -> usize {
     address_space_bytes.map_or(MAX_BYTES, |bytes| (bytes + bytes / 64 + (32 << 20)).min(MAX_BYTES))
 }
 
+/// Zero if the process is not visible.
+pub fn get_resident_bytes(pid: u32) -> usize {
+    read_status(pid).and_then(|status| convert_kibibytes(status.vmrss)).unwrap_or(0)
+}
+
 pub fn is_process_running(pid: u32) -> bool {
     read_status(pid).is_some_and(|status| status.vmsize.is_some())
 }

@@ -24,7 +24,7 @@ const BASE_DESCRIPTOR_COUNT: usize = 24 + 2 * MAX_PACKET_DESCRIPTORS;
 /// A signed number of bytes: a lowered budget or a late client can leave less than nothing.
 pub type Balance = isize;
 
-fn get_client_charge(client: &Client) -> usize {
+pub fn get_client_charge(client: &Client) -> usize {
     client.get_held_bytes() + client.report.unpooled_bytes
 }
 

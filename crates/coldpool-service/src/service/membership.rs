@@ -30,7 +30,7 @@ impl Service {
         let refuse_internal = |error: io::Error| RefusalReason::Internal.with_detail(error);
         let (socket_domain_id, pid) =
             (self.connections[&connection_key].domain_id, self.connections[&connection_key].pid);
-        let state = match previous_state {
+        let mut state = match previous_state {
             Some(state) => state,
             None => {
                 let client_id = ClientId(generate_random().map_err(refuse_internal)?);
@@ -53,6 +53,7 @@ impl Service {
             .and_modify(|connection| connection.phase = Phase::Established(key));
 
         // The client's own account replaces the ledger's, which may include grants that it never received.
+        self.limit_previous_state(key, &mut state);
         let claim_limit_bytes = get_claim_limit(pid);
         let client = self.get_client_mut(key);
         (client.name, client.pid, client.claim_limit_bytes) = (name, pid, claim_limit_bytes);

@@ -64,6 +64,7 @@ impl Service {
     }
 
     fn handle_report(&mut self, key: ClientKey, mut report: Report) -> Result<(), Refusal> {
+        report.unpooled_bytes = self.limit_unpooled_bytes(key, report.unpooled_bytes);
         let client = self.get_client_mut(key);
         check_protocol(
             report.returned_bytes <= client.allowance_bytes,

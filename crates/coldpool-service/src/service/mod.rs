@@ -1,6 +1,7 @@
 //! The service's state and its event loop. Each submodule handles one group of events.
 
 mod budget;
+mod claims;
 mod configuration;
 mod connections;
 mod credits;
