@@ -92,7 +92,13 @@ impl Service {
             + self.clients.values().map(|client| client.report.unpooled_bytes).sum::<usize>();
         let headroom_bytes: usize =
             shares.iter().map(|share| share.held_bytes.saturating_sub(share.claim[1])).sum();
-        let balance = self.get_budget_balance();
+        let mut balance = self.get_budget_balance();
+        if self.config.spill.is_none() {
+            // No client is asked for a pledge, so half of the memory above the minimums stays free for segments.
+            let surplus_bytes: usize =
+                shares.iter().map(|share| share.held_bytes.saturating_sub(share.claim[0])).sum();
+            balance -= (add_balance(surplus_bytes, balance) / 2).cast_signed();
+        }
         assign_targets(
             &mut shares,
             balance.max((balance + unverified_bytes.cast_signed()).min(-headroom_bytes.cast_signed())),
