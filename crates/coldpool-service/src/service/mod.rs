@@ -93,6 +93,7 @@ pub struct Service {
     workers: Workers<Service>,
     /// Source of every key and round identifier.
     next_key: u64,
+    recovery_start_time: Instant,
     is_stopping: bool,
 
     domains: HashMap<DomainId, Domain>,
@@ -132,6 +133,7 @@ impl Service {
             deletion_watcher: DeletionWatcher::new()?,
             workers: Workers::new(mailbox),
             next_key: 0,
+            recovery_start_time: Instant::now(),
             is_stopping: false,
             domains: HashMap::new(),
             clients: BTreeMap::new(),

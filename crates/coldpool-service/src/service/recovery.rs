@@ -17,6 +17,8 @@ use crate::segment_store::Origin;
 
 /// Running clients reconnect well within this time. The others are paused, and charged all the same.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Arriving segments extend the recovery, but no client may withhold every grant for longer than this.
+const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(5);
 /// After this long, another holder is asked for the same segment.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(400);
 
@@ -37,7 +39,8 @@ impl Service {
                 unknown_bytes,
                 "waiting for the clients of an earlier service"
             );
-            self.recovery_deadline = Some(Instant::now() + RECOVERY_TIMEOUT);
+            self.recovery_start_time = Instant::now();
+            self.recovery_deadline = Some(self.recovery_start_time + RECOVERY_TIMEOUT);
         }
         Ok(())
     }
@@ -50,7 +53,8 @@ impl Service {
                 .as_ref()
                 .is_some_and(|session| session.has_reported && session.fetched_segments.is_empty())
         };
-        if Instant::now() >= deadline || self.unknown_clients.is_empty() && self.clients.values().all(is_back)
+        if Instant::now() >= deadline.min(self.recovery_start_time + MAX_RECOVERY_DURATION)
+            || self.unknown_clients.is_empty() && self.clients.values().all(is_back)
         {
             self.recovery_deadline = None;
             self.needs_rebalancing = true;
