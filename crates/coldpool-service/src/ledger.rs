@@ -9,7 +9,7 @@
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
@@ -94,7 +94,16 @@ impl Ledger {
 
     /// Writes in place, because the client's lock belongs to the inode.
     pub fn write_record(&self, id: ClientId, record: &Record) -> io::Result<()> {
-        let open = || File::options().write(true).create(true).truncate(false).open(self.get_path(id));
+        // Without NONBLOCK, a lease on the client's description would stall the event loop.
+        let flags = rustix::fs::OFlags::NONBLOCK.bits().cast_signed();
+        let open = || {
+            File::options()
+                .write(true)
+                .create(true)
+                .truncate(false)
+                .custom_flags(flags)
+                .open(self.get_path(id))
+        };
         // The directory may have been deleted under the running service.
         let file = open()
             .or_else(|_| fs::DirBuilder::new().mode(0o700).create(&self.directory).and_then(|()| open()))?;
