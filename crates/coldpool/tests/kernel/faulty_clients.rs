@@ -1,15 +1,21 @@
 //! A client that stalls, floods or lies must not stop or damage any other VM.
 
 use std::os::fd::OwnedFd;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process;
 
+use coldpool_linux::mapping::Mapping;
 use coldpool_linux::memfd::create_memfd;
 use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
 use coldpool_protocol::operator::OperatorRequest;
+use coldpool_protocol::paths::get_domain_socket_path;
 use coldpool_protocol::*;
-use coldpool_segment::{EncodingSet, SegmentId};
+use coldpool_segment::{DomainId, EncodingSet, SegmentId};
+use coldpool_service::{Config, DomainConfig};
 use coldpool_sim::ServiceProcess;
 use rustix::fs::FlockOperation;
+use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 
 use crate::support::*;
 
@@ -34,6 +40,17 @@ fn send_blindly(client: &MockClient, message: &ClientMessage, descriptors: &[Own
     client.peer.get_socket().send_packet(&encode_message(message), descriptors).is_ok()
 }
 
+fn publish_blindly(client: &MockClient, seed: usize) -> Result<()> {
+    send_blindly(client, &ClientMessage::RequestCredit { page_count: 1 }, &[]);
+    // The credit is granted after the message is handled, so the request must not overtake it.
+    std::thread::sleep(std::time::Duration::from_millis(1));
+    let request = create_sealed_file(&generate_bytes(seed, PAGE_SIZE))?;
+    send_blindly(client, &ClientMessage::Publish { pledged_bytes: 0, may_deduplicate: true }, &[request]);
+    std::thread::sleep(std::time::Duration::from_millis(2));
+    send_blindly(client, &ClientMessage::ReturnCredit, &[]);
+    Ok(())
+}
+
 #[test]
 fn clients_that_stall_at_each_step_of_publication_block_nobody() -> Result<()> {
     let mut host = Host::start()?;
@@ -55,6 +72,16 @@ fn clients_that_stall_at_each_step_of_publication_block_nobody() -> Result<()> {
     }
     host.check_bystanders()?;
     drop(clients);
+    host.check_recovery()
+}
+
+#[test]
+fn client_that_never_reads_cannot_use_up_the_descriptors_in_flight() -> Result<()> {
+    let mut host = Host::with_service(start_unprivileged_service(61_003, 128)?)?;
+    let client = MockClient::connect(&host.socket_path)?;
+    (0..300).try_for_each(|seed| publish_blindly(&client, seed))?;
+    host.check_bystanders()?;
+    drop(client);
     host.check_recovery()
 }
 
@@ -106,6 +133,144 @@ fn flood_of_messages_and_descriptors_blocks_nobody_and_leaks_nothing() -> Result
         read_proc_size(&format!("/proc/{}/status", host.service.get_pid().unwrap()), "RssAnon")?;
     assert!(service_bytes < 64 * MIB, "the service uses {service_bytes} bytes");
     host.check_recovery()
+}
+
+#[test]
+fn extreme_figures_neither_crash_the_service_nor_free_the_budget() -> Result<()> {
+    let mut host = Host::start()?;
+    for value in [usize::MAX, usize::MAX / 2, 0] {
+        let segment = SegmentId(list_segments(host.bystanders[0].get_pid())?[0].1);
+        let needs =
+            MemoryNeeds { minimum_bytes: 0, used_bytes: value, demand_bytes: value, is_under_pressure: true };
+        let statistics = ClientStatistics {
+            region_bytes: value,
+            resident_bytes: value,
+            evicted_bytes: value,
+            ..Default::default()
+        };
+        let report = Report {
+            needs,
+            returned_bytes: value,
+            answers_reclaim: true,
+            dropped_references: vec![(segment, value); 3],
+            finished_command_count: value as u64,
+            statistics,
+            ..Report::default()
+        };
+        let messages = [
+            ClientMessage::Report(Box::new(Report { returned_bytes: 0, ..report.clone() })),
+            ClientMessage::Report(Box::new(report)),
+            ClientMessage::Admit { needs: create_needs(value) },
+            ClientMessage::RequestCredit { page_count: value },
+            ClientMessage::Release { segments: vec![segment; 3] },
+            ClientMessage::SuspectSegment { segment },
+            ClientMessage::LivePages { round: RoundId(value as u64), segment, bitmap: vec![0xff; 40_000] },
+            ClientMessage::RelocationFinished { round: RoundId(value as u64) },
+            ClientMessage::ReturnCredit,
+        ];
+        let mut clients = Vec::new();
+        for message in messages {
+            let mut client = MockClient::connect(&host.socket_path)?;
+            client.peer.send_message(&message)?;
+            clients.push(client);
+        }
+        let mut pledging_client = MockClient::connect(&host.socket_path)?;
+        pledging_client.request_credit(1)?;
+        pledging_client.send_request(create_sealed_file(&generate_bytes(1, PAGE_SIZE))?, value)?;
+        let _ = pledging_client.receive_delivery();
+        host.check_bystanders()?;
+    }
+    host.check_recovery()
+}
+
+/// Without a quota, one client may take the whole budget, by admission as well as by a claim.
+#[test]
+fn invented_memory_use_is_confined_to_the_quota() {
+    run_isolated(|| {
+        let directory = tempfile::tempdir_in("/dev/shm")?;
+        let domains = vec![
+            DomainConfig { quota_bytes: Some(256 * MIB), ..DomainConfig::new(DOMAIN.parse()?) },
+            DomainConfig::new(OTHER_DOMAIN.parse()?),
+        ];
+        let [socket_path, other_socket_path] =
+            [0, 1].map(|index| get_domain_socket_path(directory.path(), &domains[index].name));
+        spawn_service_thread(Config::new(directory.path(), 1024 * MIB, domains))?;
+        // The address space bounds a claim, and costs nothing.
+        let _address_space = Mapping::new(4096 * MIB)?;
+
+        let mut client = MockClient::connect(&socket_path)?;
+        let report = Report { unpooled_bytes: usize::MAX, ..Report::default() };
+        client.peer.send_message(&ClientMessage::Report(Box::new(report)))?;
+        let claim_state = |(index, domain_id): (u64, DomainId)| {
+            let segments = [usize::MAX, 1 << 40]
+                .map(|size| HeldSegment { id: SegmentId(index + size as u64 % 2), size });
+            let client_id = ClientId(index.into());
+            let state = PreviousState {
+                client_id,
+                domain_id,
+                allowance_bytes: usize::MAX,
+                segments: segments.into(),
+            };
+            MockClient::connect_with(&socket_path, &create_hello(EncodingSet::SUPPORTED, Some(state)))
+        };
+        let domain_ids = [client.domain_id].into_iter().chain((1..8).map(DomainId));
+        let _claimants = (0..).step_by(2).zip(domain_ids).map(claim_state).collect::<Result<Vec<_>>>()?;
+        spawn_evicted_vm(&other_socket_path, BYSTANDER_SEED, BYSTANDER_PAGE_COUNT)?.verify_all().map(drop)
+    });
+}
+
+#[test]
+fn client_that_abandons_its_requests_cannot_fill_the_queue_of_the_workers() -> Result<()> {
+    let mut service = start_service()?;
+    // A larger budget permits larger requests.
+    service.spec.budget_bytes = 16_384 * MIB;
+    service.restart()?;
+    let socket_path = service.get_socket_path(DOMAIN);
+    let request = create_sealed_file(&generate_bytes(1, MAX_BATCH_PAGES * PAGE_SIZE))?;
+    let credit_limit = 4 * std::thread::available_parallelism()?.get();
+    for _ in 0..8 * credit_limit {
+        let mut client = MockClient::connect(&socket_path)?;
+        assert_eq!(client.request_credit(MAX_BATCH_PAGES)?, MAX_BATCH_PAGES);
+        client.send_request(request.try_clone()?, 0)?;
+    }
+    let descriptors = list_descriptors(service.get_pid().unwrap())?;
+    let request_count = descriptors.iter().filter(|(_, target)| target.contains("memfd:test")).count();
+    assert!(request_count <= credit_limit, "the service holds {request_count} requests");
+    Ok(())
+}
+
+#[test]
+fn client_that_hoards_segments_cannot_stop_another_domain() -> Result<()> {
+    let mut host = Host::with_service(start_unprivileged_service(61_007, 256)?)?;
+    let mut client = MockClient::connect(&host.socket_path)?;
+    let error = (0..).find_map(|seed| client.publish_bytes(&generate_bytes(seed, PAGE_SIZE)).err()).unwrap();
+    assert_eq!(error.downcast::<Refusal>()?.reason, RefusalReason::Descriptors);
+    host.check_domain(OTHER_DOMAIN)?;
+    drop(client);
+    host.check_recovery()
+}
+
+/// Returns a socket that a process of its own has connected.
+fn connect_from_child(socket_path: &Path) -> Result<OwnedFd> {
+    let socket = net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
+    let (child_socket, address) = (socket.try_clone()?, SocketAddrUnix::new(socket_path)?);
+    let mut command = process::Command::new("true");
+    // SAFETY: `connect` is async-signal-safe.
+    unsafe { command.pre_exec(move || Ok(net::connect(&child_socket, &address)?)) };
+    assert!(command.status()?.success());
+    Ok(socket)
+}
+
+#[test]
+fn many_processes_of_one_domain_cannot_take_every_connection() {
+    run_isolated(|| {
+        let mut host = Host::with_service(start_unprivileged_service(61_008, 256)?)?;
+        let sockets = (0..200).map(|_| connect_from_child(&host.socket_path)).collect::<Result<Vec<_>>>()?;
+        host.service.wait_for_status(TIMEOUT, |status| status.usage.refused_request_count > 0)?;
+        host.check_domain(OTHER_DOMAIN)?;
+        drop(sockets);
+        host.check_recovery()
+    });
 }
 
 #[test]
