@@ -8,7 +8,7 @@ use std::thread;
 use std::time::Duration;
 
 use coldpool_protocol::paths::get_domain_socket_path;
-use coldpool_protocol::{HeldSegment, PreviousState, Refusal, RefusalReason};
+use coldpool_protocol::{ClientStatistics, HeldSegment, PreviousState, Refusal, RefusalReason};
 use coldpool_segment::EncodingSet;
 use coldpool_service::{Config, DomainConfig};
 use coldpool_sim::{Command, VmHandle};
@@ -145,8 +145,8 @@ fn recreated_domain_does_not_take_back_the_old_clients() -> Result<()> {
     let mut service = start_service()?;
     let socket_path = service.get_socket_path(DOMAIN);
     let mut old_vm = spawn_evicted_vm(&socket_path, 1, PAGE_COUNT)?;
-    old_vm.execute::<usize>(&Command::Verify { pages: 0..64 })?;
     let old_segments = measure_segments(&old_vm)?;
+    old_vm.execute::<usize>(&Command::Verify { pages: 0..64 })?;
     service.spec.domains = vec![OTHER_DOMAIN.into()];
     service.restart()?;
     service.spec.domains.push(DOMAIN.into());
@@ -155,7 +155,12 @@ fn recreated_domain_does_not_take_back_the_old_clients() -> Result<()> {
     let mut new_vm = spawn_evicted_vm(&socket_path, 1, PAGE_COUNT)?;
     assert!(measure_segments(&new_vm)?.is_disjoint(&old_segments));
     assert_eq!(old_vm.evict_all(Duration::from_secs(1)).unwrap_or(0), 0);
-    assert_eq!(measure_segments(&old_vm)?, old_segments);
+    // Compaction may have replaced the old VM's segment, but never with one of the new domain.
+    let (new_segments, current_segments) = (measure_segments(&new_vm)?, list_segments(old_vm.get_pid())?);
+    let is_new = |inode: u64| new_segments.iter().any(|(new_inode, _)| *new_inode == inode);
+    assert!(!current_segments.iter().any(|(_, inode)| is_new(*inode)), "{current_segments:?}");
+    let statistics: ClientStatistics = old_vm.execute(&Command::GetStatistics)?;
+    assert!((1..=(PAGE_COUNT - 64) * PAGE_SIZE).contains(&statistics.evicted_bytes), "{statistics:?}");
     let status = service.wait_for_status(TIMEOUT, |status| {
         status.usage.refusals.contains_key(&RefusalReason::DomainRemoved)
     })?;
