@@ -22,15 +22,27 @@ pub struct ServiceSpec {
     pub spill_directory: Option<PathBuf>,
     /// Further arguments of `coldpool serve`.
     pub extra_arguments: Vec<String>,
+    /// A configuration file without `runtime_dir`. It replaces the other fields.
+    pub config_text: Option<String>,
 }
 
 impl ServiceSpec {
     pub fn new(budget_bytes: usize, domains: &[impl AsRef<str>]) -> Self {
         let domains = domains.iter().map(|domain| domain.as_ref().to_owned()).collect();
-        Self { budget_bytes, domains, spill_directory: None, extra_arguments: Vec::new() }
+        Self { budget_bytes, domains, spill_directory: None, extra_arguments: Vec::new(), config_text: None }
     }
 
-    fn build_arguments(&self, runtime_directory: &Path) -> Vec<OsString> {
+    pub fn from_config(text: &str) -> Self {
+        Self { config_text: Some(text.to_owned()), ..Self::new(0, &[""; 0]) }
+    }
+
+    /// Also writes the configuration file, if there is one.
+    fn build_arguments(&self, runtime_directory: &Path) -> Result<Vec<OsString>> {
+        if let Some(text) = &self.config_text {
+            let path = runtime_directory.join("coldpool.toml");
+            std::fs::write(&path, format!("runtime_dir = {runtime_directory:?}\n{text}"))?;
+            return Ok(vec!["serve".into(), "--config".into(), path.into()]);
+        }
         let mut arguments = vec!["serve".into(), "--runtime-dir".into(), runtime_directory.into()];
         arguments.push(format!("--budget={}B", self.budget_bytes).into());
         arguments.extend(self.domains.iter().map(|domain| format!("--domain={domain}").into()));
@@ -38,7 +50,7 @@ impl ServiceSpec {
             arguments.extend(["--spill-dir".into(), directory.into()]);
         }
         arguments.extend(self.extra_arguments.iter().map(OsString::from));
-        arguments
+        Ok(arguments)
     }
 }
 
@@ -57,7 +69,7 @@ impl ServiceProcess {
     pub fn start(launcher: &Launcher, spec: ServiceSpec) -> Result<Self> {
         let runtime_directory = tempfile::Builder::new().prefix("coldpool-").tempdir_in("/dev/shm")?;
         let process =
-            launcher.spawn_process(spec.build_arguments(runtime_directory.path()), Stdio::null())?;
+            launcher.spawn_process(spec.build_arguments(runtime_directory.path())?, Stdio::null())?;
         let mut service =
             Self { launcher: launcher.clone(), spec, process, is_killed: false, runtime_directory };
         service.wait_for_status(START_TIMEOUT, |_| true)?;
@@ -72,7 +84,7 @@ impl ServiceProcess {
 
     pub fn restart_without_waiting(&mut self) -> Result<()> {
         self.kill();
-        let arguments = self.spec.build_arguments(self.get_runtime_directory());
+        let arguments = self.spec.build_arguments(self.get_runtime_directory())?;
         self.process = self.launcher.spawn_process(arguments, Stdio::null())?;
         self.is_killed = false;
         Ok(())
@@ -82,6 +94,13 @@ impl ServiceProcess {
     pub fn kill(&mut self) {
         self.process.kill();
         self.is_killed = true;
+    }
+
+    /// Rewrites the configuration file and sends `SIGHUP`. The reload completes later.
+    pub fn reload_config(&mut self, text: &str) -> Result<()> {
+        self.spec = ServiceSpec::from_config(text);
+        self.spec.build_arguments(self.get_runtime_directory())?;
+        Ok(self.process.send_signal(rustix::process::Signal::HUP)?)
     }
 
     pub fn pause(&mut self) -> Result<()> {

@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::Result;
-use coldpool_segment::PAGE_SIZE;
+use coldpool_sim::PAGE_SIZE;
 
-use crate::support::{MIB, Outcome, PROGRAM, run_command};
+use crate::support::{MIB, Outcome, PROGRAM, evict_vm, run_command, start_service, start_vm_from_file};
 
 fn run_estimate(paths: &[PathBuf], arguments: &[&str]) -> Outcome {
     run_command(Command::new(PROGRAM).arg("estimate").args(arguments).args(paths))
@@ -50,12 +50,38 @@ fn incompressible_guests_save_only_what_one_domain_shares() -> Result<()> {
             assert_near(&stage["stored_bytes"], unique_bytes, 0.02);
             let [bytes_per_vm, vm_count] =
                 ["bytes_per_vm", "vm_count"].map(|key| stage[key].as_u64().unwrap());
-            // Half of a guest's 8 MiB stays resident; the rest of its 16 MiB needs spill space.
+            // Half of a guest's 8 MiB stays resident; the rest of its 16 MiB and its buffers need spill space.
             assert!(bytes_per_vm > (4 * MIB + unique_bytes / 4) as u64 && bytes_per_vm * vm_count <= 8 << 30);
-            assert_eq!(stage["spill_bytes"], vm_count * 12 * MIB as u64);
+            let spill_bytes_per_vm = stage["spill_bytes"].as_u64().unwrap() / vm_count;
+            assert!((12 << 20..15 << 20).contains(&spill_bytes_per_vm), "{spill_bytes_per_vm}");
         }
     }
     assert!(run_estimate(&paths, &[]).assert_success().contains("one domain each, settled"));
+    Ok(())
+}
+
+#[test]
+fn the_estimate_matches_what_the_service_stores() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let mut program = fs::read(PROGRAM)?;
+    program.resize(16 * MIB + PAGE_SIZE, 0);
+    // Two overlapping ranges of this program's code and data, without its ELF header.
+    let parts = [&program[PAGE_SIZE..][..12 * MIB], &program[PAGE_SIZE + 4 * MIB..]];
+    let paths =
+        [write_dump(directory.path(), "a", &parts[..1])?, write_dump(directory.path(), "b", &parts[1..])?];
+    let report = run_estimate(&paths, &["--json"]).parse_json();
+
+    let mut service = start_service(&[])?;
+    let mut vms = Vec::new();
+    for path in paths {
+        let vm = start_vm_from_file(&service, path, 12 * MIB)?;
+        evict_vm(&service, &vm);
+        vms.push(vm);
+    }
+    let first_pass_bytes = service.get_status()?.compaction.published_bytes;
+    assert_near(&report["one_domain"]["first_pass"]["stored_bytes"], first_pass_bytes, 0.05);
+    let settled_bytes = service.compact(crate::support::TIMEOUT)?.usage.object_bytes;
+    assert_near(&report["one_domain"]["settled"]["stored_bytes"], settled_bytes, 0.05);
     Ok(())
 }
 

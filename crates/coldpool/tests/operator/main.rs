@@ -1,4 +1,12 @@
 //! Runs the operator's subcommands against real services and stand-in VMs.
 
+mod configuration;
+mod doctor;
 mod estimate;
+mod lifecycle;
+mod metrics;
+mod packaging;
+mod status;
 mod support;
+mod terminal;
+mod vm_commands;

@@ -1,9 +1,20 @@
 //! Runs the `coldpool` program and sets up a host for it to act on.
 
+use std::ffi::OsStr;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Duration;
+
+use anyhow::Result;
+use coldpool_protocol::status::{HostStatus, VmStatus};
+use coldpool_sim::{
+    ContentSource, Launcher, ServiceProcess, ServiceSpec, SyntheticContent, VmHandle, VmSpec,
+};
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_coldpool");
+pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const MIB: usize = 1 << 20;
+pub const VM_BYTES: usize = 16 * MIB;
 
 #[derive(Debug)]
 pub struct Outcome {
@@ -38,4 +49,53 @@ pub fn run_command(command: &mut Command) -> Outcome {
     let [stdout, stderr] =
         [output.stdout, output.stderr].map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
     Outcome { exit_code: output.status.code(), stdout, stderr }
+}
+
+pub fn run_coldpool(arguments: impl IntoIterator<Item = impl AsRef<OsStr>>) -> Outcome {
+    run_command(Command::new(PROGRAM).args(arguments))
+}
+
+pub fn run_against(service: &ServiceProcess, arguments: &[&str]) -> Outcome {
+    run_command(
+        Command::new(PROGRAM).args(arguments).arg("--runtime-dir").arg(service.get_runtime_directory()),
+    )
+}
+
+pub fn get_packaging_path(relative_path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging").join(relative_path)
+}
+
+/// The service has the domains `a` and `b`.
+pub fn start_service(extra_arguments: &[&str]) -> Result<ServiceProcess> {
+    let extra_arguments = extra_arguments.iter().map(ToString::to_string).collect();
+    let spec = ServiceSpec { extra_arguments, ..ServiceSpec::new(1024 * MIB, &["a", "b"]) };
+    ServiceProcess::start(&Launcher::new(PROGRAM), spec)
+}
+
+/// Returns an attached and filled VM. All such VMs have the same content.
+pub fn start_vm(service: &ServiceProcess, domain: &str, name: &str) -> Result<VmHandle> {
+    let spec = VmSpec::new(name, VM_BYTES, ContentSource::Synthetic(SyntheticContent::new(1)));
+    start_vm_with_spec(service, domain, &spec)
+}
+
+/// Returns an attached VM of domain `a` that is filled from the first `size_bytes` of the file at `path`.
+pub fn start_vm_from_file(service: &ServiceProcess, path: PathBuf, size_bytes: usize) -> Result<VmHandle> {
+    let spec = VmSpec::new("vm", size_bytes, ContentSource::Dump { path, offset_bytes: 0 });
+    start_vm_with_spec(service, "a", &spec)
+}
+
+fn start_vm_with_spec(service: &ServiceProcess, domain: &str, spec: &VmSpec) -> Result<VmHandle> {
+    let mut vm = VmHandle::spawn(&Launcher::new(PROGRAM), spec)?;
+    vm.attach(service.get_socket_path(domain))?;
+    vm.fill()?;
+    Ok(vm)
+}
+
+/// Evicts `vm` through the command, so that the service's status reflects it on return.
+pub fn evict_vm(service: &ServiceProcess, vm: &VmHandle) {
+    run_against(service, &["evict", &vm.get_pid().to_string()]).assert_success();
+}
+
+pub fn find_vm<'a>(status: &'a HostStatus, vm: &VmHandle) -> Option<&'a VmStatus> {
+    status.domains.iter().flat_map(|domain| &domain.vms).find(|status| status.pid == vm.get_pid())
 }

@@ -1,0 +1,123 @@
+//! How `serve` reads its options and its file, observed through `--check`.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::support::{Outcome, get_packaging_path, run_coldpool};
+
+fn check_file(content: impl AsRef<[u8]>) -> Outcome {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, content).unwrap();
+    run_coldpool(["serve", "--check", "--config", file.path().to_str().unwrap()])
+}
+
+/// Passes `budget` as an option and in a file.
+fn check_budget(budget: &str) -> [Outcome; 2] {
+    let from_option = run_coldpool(["serve", "--check", "--domain=a", &format!("--budget={budget}")]);
+    [from_option, check_file(format!("budget = {budget:?}\n[[domain]]\nname = 'a'"))]
+}
+
+#[test]
+fn every_spelling_of_a_size_is_binary() {
+    for text in ["8G", "8g", "8GB", "8GiB", "8Gi", "8 gib", " 8 GiB ", "8192M", "0.0078125T", "8589934592"] {
+        for outcome in check_budget(text) {
+            assert_eq!(outcome.parse_json()["budget"], 8_u64 << 30, "{text:?}");
+        }
+    }
+    assert_eq!(
+        check_file("budget = 8_589_934_592\ndomain = [{name = 'a'}]").parse_json()["budget"],
+        8_u64 << 30
+    );
+}
+
+#[test]
+fn a_percentage_budget_refers_to_mem_total() {
+    let meminfo = fs::read_to_string("/proc/meminfo").unwrap();
+    let total_kibibytes: u64 = meminfo.split_whitespace().nth(1).unwrap().parse().unwrap();
+    for outcome in ["75%", "75 %", "75.0%"].into_iter().flat_map(check_budget) {
+        assert_eq!(outcome.parse_json()["budget"], total_kibibytes * 768);
+    }
+}
+
+#[test]
+fn an_ambiguous_or_impossible_size_is_refused_with_its_value() {
+    for text in
+        ["8", "8192", "0.75", "1,5G", "8 gigs", "-8G", "150%", "-5%", "NaN%", "8G%", "", "99999999999T"]
+    {
+        for outcome in check_budget(text) {
+            outcome.assert_failure(&format!("{text:?}"));
+        }
+    }
+}
+
+#[test]
+fn a_file_sets_every_key_whatever_its_line_endings() {
+    let spill_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let spill_path = spill_directory.path();
+    let text = format!(
+        "runtime_dir = '/run/other'\nbudget = '8G'\nmode = 'observe'\nencoder_threads = 3\n\
+         settle_after = '90s'\nmetrics_address = '127.0.0.1:9847'\n\
+         spill_dir = {spill_path:?}\nspill_free_floor = '1M'\nspill_thin = true\n\
+         [[domain]]\nname = 'a'\nusers = ['root', 1001, '1002']\ngroups = ['root', 36]\nquota = '25%'\n\
+         [[domain]]\nname = 'b'\n"
+    );
+    let expected = json!({
+        "runtime_dir": "/run/other", "budget": 8_u64 << 30, "mode": "observe", "encoder_threads": 3,
+        "settle_after": "1m 30s", "metrics_address": "127.0.0.1:9847",
+        "spill_dir": spill_path, "spill_free_floor": 1 << 20, "spill_thin": true,
+        "domain": [
+            {"name": "a", "users": [0, 1001, 1002], "groups": [0, 36], "quota": 2_u64 << 30},
+            {"name": "b", "users": [], "groups": [], "quota": null},
+        ],
+    });
+    for variant in [text.replace('\n', "\r\n"), format!("\u{feff}{text}"), text] {
+        assert_eq!(check_file(variant).parse_json(), expected);
+    }
+}
+
+#[test]
+fn a_mistake_in_the_file_is_named() {
+    let domain = "[[domain]]\nname = 'a'";
+    for (text, expected) in [
+        (format!("budgte = '8G'\n{domain}"), "unknown field `budgte`"),
+        (format!("budget = '8G'\n{domain}\nmode = 'off'"), "unknown field `mode`"),
+        (format!("budget = 8G\n{domain}"), "must be quoted"),
+        (format!("budget = 8\n{domain}"), "has no unit"),
+        (format!("budget = '8M'\n{domain}"), "outside the supported range"),
+        (domain.to_owned(), "missing field `budget`"),
+        (format!("budget = '8G'\n{domain}\n{domain}"), "twice"),
+        (
+            format!("budget = '8G'\n{domain}\nusers = ['no-such-user']"),
+            "user \"no-such-user\" does not exist",
+        ),
+        (format!("budget = '8G'\n{domain}\ngroups = [4294967296]"), "group \"4294967296\" does not exist"),
+        (format!("budget = '8G'\nsettle_after = '5M'\n{domain}"), "M means months"),
+        (format!("budget = '8G'\nsettle_after = 300\n{domain}"), "not a duration"),
+        (format!("budget = '8G'\nspill_thin = true\n{domain}"), "without spill_dir"),
+        (format!("budget = '8G'\nspill_dir = 'spill'\n{domain}"), "absolute path"),
+        ("budget = '8G'\n[[domain]]\nname = '../a'".to_owned(), "domain name \"../a\""),
+        ("#".repeat(5 << 20), "exceeds the limit"),
+    ] {
+        check_file(text).assert_failure(expected);
+    }
+}
+
+#[test]
+fn options_are_not_silently_overridden_by_a_file() {
+    run_coldpool(["serve", "--config=/dev/null", "--budget=8G"]).assert_failure("cannot be used with");
+}
+
+#[test]
+fn the_packaged_file_is_closed_by_default_and_its_examples_are_valid() {
+    let text = fs::read_to_string(get_packaging_path("coldpool.toml")).unwrap();
+    let config = check_file(&text).parse_json();
+    assert_eq!(config["metrics_address"], json!(null));
+    assert_eq!(config["domain"], json!([{"name": "default", "users": [], "groups": [], "quota": null}]));
+
+    let lines = text.lines().filter(|line| !line.starts_with("# ")).map(|line| line.trim_start_matches('#'));
+    let uncommented = lines.collect::<Vec<_>>().join("\n");
+    let uncommented =
+        uncommented.replace("/var/lib/coldpool", env!("CARGO_TARGET_TMPDIR")).replace("kvm", "root");
+    assert_eq!(check_file(uncommented).parse_json()["metrics_address"], "127.0.0.1:9847");
+}

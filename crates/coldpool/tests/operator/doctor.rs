@@ -1,0 +1,71 @@
+//! `coldpool doctor`.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::Result;
+
+use crate::support::{Outcome, PROGRAM, run_against, run_command, start_service};
+
+/// Runs the checks under `wrapper`, with a runtime directory that has no service.
+fn run_doctor(wrapper: &[&str], arguments: &[&str]) -> Outcome {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    let mut command = Command::new("env");
+    command.args(wrapper).args([PROGRAM, "doctor"]).args(arguments);
+    if !arguments.contains(&"--config") {
+        command.arg("--runtime-dir").arg(directory.path());
+    }
+    run_command(&mut command)
+}
+
+#[track_caller]
+fn assert_failed_check(outcome: &Outcome, subject: &str, expected_remedy: &str) {
+    outcome.assert_failure(&format!("FAIL  {subject}: "));
+    let (_, rest) = outcome.stdout.split_once(&format!("FAIL  {subject}: ")).unwrap();
+    let remedy = rest.lines().find(|line| line.contains("remedy: "));
+    assert!(remedy.is_some_and(|remedy| remedy.contains(expected_remedy)), "{rest}");
+}
+
+#[test]
+fn a_working_host_passes_and_a_missing_service_is_only_a_warning() -> Result<()> {
+    let text = run_against(&start_service(&[])?, &["doctor", "--spill-dir", env!("CARGO_TARGET_TMPDIR")])
+        .assert_success();
+    assert!(text.contains("ok    service") && text.contains("can hold spill files"), "{text}");
+    assert!(run_doctor(&[], &[]).assert_success().contains("warn  service"));
+    Ok(())
+}
+
+#[test]
+fn a_low_descriptor_limit_fails_with_its_remedy() {
+    assert_failed_check(&run_doctor(&["prlimit", "--nofile=256"], &[]), "descriptors", "ulimit -n");
+}
+
+#[test]
+fn a_spill_directory_in_ram_or_missing_fails_with_its_remedy() {
+    for directory in ["/dev/shm", "/nonexistent"] {
+        assert_failed_check(&run_doctor(&[], &["--spill-dir", directory]), "spill directory", "disk");
+    }
+}
+
+#[test]
+fn an_invalid_configuration_fails_with_its_cause() -> Result<()> {
+    let file = tempfile::NamedTempFile::new()?;
+    fs::write(&file, "budget = '8 gigs'")?;
+    let outcome = run_doctor(&[], &["--config", file.path().to_str().unwrap()]);
+    assert_failed_check(&outcome, "configuration", "correct the file");
+    outcome.assert_failure("\"8 gigs\" is not a size");
+    Ok(())
+}
+
+#[test]
+fn a_user_without_userfaultfd_permission_fails_with_its_remedy() -> Result<()> {
+    // Capabilities in a user namespace do not count for the system call, and the mount hides the device.
+    let script = r#"mount -t tmpfs tmpfs /dev && exec "$@""#;
+    let outcome = run_doctor(&["unshare", "--map-root-user", "--mount", "sh", "-c", script, "sh"], &[]);
+    if fs::read_to_string("/proc/sys/vm/unprivileged_userfaultfd")?.trim() == "1" {
+        assert!(outcome.assert_success().contains("ok    userfaultfd"));
+    } else {
+        assert_failed_check(&outcome, "userfaultfd", "udev rule");
+    }
+    Ok(())
+}

@@ -1,0 +1,123 @@
+//! The OpenMetrics endpoint, and the alert rules and the dashboard that query it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::io::{self, Write};
+use std::net::TcpStream;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use coldpool_sim::{ServiceProcess, wait_until};
+
+use crate::support::{MIB, TIMEOUT, evict_vm, get_packaging_path, run_command, start_service, start_vm};
+
+const ENDPOINT_OPTION: &str = "--metrics-address=127.0.0.1:0";
+
+fn connect_to_endpoint(service: &ServiceProcess) -> Result<TcpStream> {
+    let find_address =
+        || Some(service.read_log().split_once("http://")?.1.split_once("/metrics")?.0.to_owned());
+    wait_until(TIMEOUT, "the address in the log", || Ok(find_address().is_some()))?;
+    let stream = TcpStream::connect(find_address().context("the log has shrunk")?)?;
+    stream.set_read_timeout(Some(TIMEOUT))?;
+    Ok(stream)
+}
+
+fn send_http_request(service: &ServiceProcess, path: &str) -> Result<String> {
+    let mut stream = connect_to_endpoint(service)?;
+    write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n")?;
+    Ok(io::read_to_string(stream)?)
+}
+
+/// Maps each series, with its labels, to its value.
+fn scrape_metrics(service: &ServiceProcess) -> Result<BTreeMap<String, f64>> {
+    let response = send_http_request(service, "/metrics")?;
+    let (head, body) = response.split_once("\r\n\r\n").context("the response has no body")?;
+    assert!(head.starts_with("HTTP/1.1 200") && head.contains("application/openmetrics-text"), "{head}");
+    assert!(body.ends_with("# EOF\n"));
+    let mut samples = BTreeMap::new();
+    for line in body.lines().filter(|line| !line.starts_with('#')) {
+        let (series, value) = line.rsplit_once(' ').context("a sample has no value")?;
+        assert!(samples.insert(series.replace("{}", ""), value.parse()?).is_none(), "{series} is repeated");
+    }
+    Ok(samples)
+}
+
+#[test]
+fn metrics_agree_with_the_status_and_escape_repeated_vm_names() -> Result<()> {
+    let mut service = start_service(&[ENDPOINT_OPTION])?;
+    let name = r#"a"} 1 \ ü"#;
+    let mut vms = [start_vm(&service, "a", name)?, start_vm(&service, "a", name)?];
+    vms.iter().for_each(|vm| evict_vm(&service, vm));
+    let evicted_bytes = service.get_status()?.usage.statistics.evicted_bytes / 2;
+    vms[1].verify_all()?;
+    let status =
+        service.wait_for_status(TIMEOUT, |status| status.usage.statistics.evicted_bytes == evicted_bytes)?;
+
+    let samples = scrape_metrics(&service)?;
+
+    for (vm, expected) in vms.iter().zip([evicted_bytes, 0]) {
+        let series =
+            format!(r#"coldpool_vm_evicted_bytes{{domain="a",vm="a\"}} 1 \\ ü",pid="{}"}}"#, vm.get_pid());
+        assert_eq!(samples[&series], expected as f64);
+    }
+    let refault_count = status.usage.statistics.refault_count as f64;
+    assert!(refault_count > 0.0);
+    assert_eq!(samples["coldpool_host_budget_bytes"], (1024 * MIB) as f64);
+    assert_eq!(samples[r#"coldpool_domain_evicted_bytes{domain="a"}"#], evicted_bytes as f64);
+    assert_eq!(samples[r#"coldpool_host_refault_latency_seconds_bucket{le="+Inf"}"#], refault_count);
+    assert_eq!(samples["coldpool_host_refaults_total"], refault_count);
+
+    vms[1].kill();
+    service.wait_for_status(TIMEOUT, |status| status.usage.client_count == 1)?;
+    assert_eq!(scrape_metrics(&service)?["coldpool_host_refaults_total"], refault_count, "a counter fell");
+    Ok(())
+}
+
+#[test]
+fn a_silent_or_malformed_request_does_not_stop_the_endpoint() -> Result<()> {
+    let service = start_service(&[ENDPOINT_OPTION])?;
+    let _silent_stream = connect_to_endpoint(&service)?;
+    connect_to_endpoint(&service)?.write_all(b"\0\xff not HTTP\r\n\r\n")?;
+    connect_to_endpoint(&service)?.write_all(format!("GET /{}", "a".repeat(20_000)).as_bytes())?;
+    assert!(send_http_request(&service, "/other")?.starts_with("HTTP/1.1 404"));
+    assert_eq!(scrape_metrics(&service)?["coldpool_host_clients"], 0.0);
+    Ok(())
+}
+
+#[test]
+fn the_alerts_and_the_dashboard_name_only_metrics_that_exist() -> Result<()> {
+    let service = start_service(&[ENDPOINT_OPTION])?;
+    let _vm = start_vm(&service, "a", "vm")?;
+    let samples = scrape_metrics(&service)?;
+    let exported_names: BTreeSet<_> = samples.keys().filter_map(|series| series.split('{').next()).collect();
+    for file_name in ["monitoring/alerts.yml", "monitoring/dashboard.json"] {
+        let text = fs::read_to_string(get_packaging_path(file_name))?;
+        let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');
+        let names: BTreeSet<_> = words.filter(|word| word.starts_with("coldpool_")).collect();
+        let unknown_names: Vec<_> = names.difference(&exported_names).collect();
+        assert!(!names.is_empty() && unknown_names.is_empty(), "{file_name} names {unknown_names:?}");
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "needs promtool; .ci/run installs it and runs this test"]
+fn promtool_accepts_the_alerts_and_the_queries_of_the_dashboard() -> Result<()> {
+    let dashboard = fs::read_to_string(get_packaging_path("monitoring/dashboard.json"))?;
+    let dashboard: serde_json::Value = serde_json::from_str(&dashboard.replace("$__rate_interval", "5m"))?;
+    let panels = dashboard["panels"].as_array().context("the dashboard has no panels")?;
+    let targets = panels.iter().flat_map(|panel| panel["targets"].as_array().unwrap());
+    let create_rule =
+        |target: &serde_json::Value| serde_json::json!({"record": "query", "expr": target["expr"]});
+    let rules: Vec<_> = targets.map(create_rule).collect();
+    let rule_file = tempfile::NamedTempFile::new()?;
+    serde_json::to_writer(
+        &rule_file,
+        &serde_json::json!({"groups": [{"name": "dashboard", "rules": rules}]}),
+    )?;
+
+    let mut command = Command::new("promtool");
+    command.args(["check", "rules", "--lint=none"]).arg(rule_file.path());
+    run_command(command.arg(get_packaging_path("monitoring/alerts.yml"))).assert_success();
+    Ok(())
+}

@@ -1,0 +1,45 @@
+//! The generated documentation and the systemd unit.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::Result;
+
+use crate::support::{PROGRAM, get_packaging_path, run_coldpool, run_command};
+
+#[test]
+fn every_listed_subcommand_has_a_man_page_and_completions() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    run_coldpool(["generate".as_ref(), directory.path()]).assert_success();
+    let help = run_coldpool(["--help"]).assert_success();
+    let lines = help.lines().skip_while(|line| *line != "Commands:").skip(1);
+    let names =
+        lines.filter_map(|line| line.strip_prefix("  ")?.split(' ').next()).filter(|name| !name.is_empty());
+    let names: Vec<_> = names.take_while(|name| *name != "help").collect();
+    assert!(names.contains(&"serve") && names.contains(&"estimate"), "{help}");
+
+    let read_file = |relative_path: &str| fs::read_to_string(directory.path().join(relative_path));
+    for name in names {
+        assert!(read_file(&format!("man/man1/coldpool-{name}.1"))?.contains(".SH OPTIONS"));
+        for path in ["bash-completion/completions/coldpool.bash", "zsh/vendor-completions/_coldpool"] {
+            assert!(read_file(path)?.contains(name), "{path} lacks {name}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn systemd_accepts_the_unit_and_rates_its_exposure_below_2() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let unit_path = directory.path().join("coldpool.service");
+    let unit = fs::read_to_string(get_packaging_path("coldpool.service"))?;
+    fs::write(&unit_path, unit.replace("/usr/bin/coldpool", PROGRAM))?;
+    let analyze_unit =
+        |arguments: &[&str]| run_command(Command::new("systemd-analyze").args(arguments).arg(&unit_path));
+
+    let outcome = analyze_unit(&["verify", "--man=no"]);
+    assert!(!outcome.stderr.contains("coldpool.service"), "{}", outcome.stderr);
+    outcome.assert_success();
+    analyze_unit(&["security", "--offline=true", "--threshold=20"]).assert_success();
+    Ok(())
+}
