@@ -1,6 +1,5 @@
 //! The settings of `serve`. One definition yields both its options and the keys of its TOML file.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read};
 use std::net::SocketAddr;
@@ -95,11 +94,10 @@ impl Settings {
     }
 
     /// Applies the defaults, and looks up accounts and the totals that percentages refer to.
+    /// Validates everything but the spill directory, which `doctor` reports separately.
     pub fn resolve_config(&self) -> anyhow::Result<Config> {
         let budget_bytes = self.budget.context("budget is missing")?.resolve_bytes(get_host_memory_bytes());
-        let mut names = BTreeSet::new();
         let domains = self.domains.iter().map(|domain| {
-            ensure!(names.insert(&domain.name), "domain {} is defined twice", domain.name);
             domain.resolve_config(budget_bytes).with_context(|| format!("domain {}", domain.name))
         });
         let runtime_directory = self.runtime_dir.as_deref().unwrap_or(Path::new(DEFAULT_RUNTIME_DIRECTORY));
@@ -108,6 +106,7 @@ impl Settings {
             budget_bytes,
             domains.collect::<Result<_, _>>()?,
         );
+        defaults.validate()?;
         Ok(Config {
             spill: self.resolve_spill_config()?,
             encoder_thread_count: self.encoder_threads.unwrap_or(defaults.encoder_thread_count),

@@ -1,15 +1,10 @@
 //! Scales the measured guests to a host.
 
-use coldpool_segment::PAGE_SIZE;
+use coldpool_client::Footprint;
+use coldpool_service::{Config, MAX_INDEX_BYTES_PER_PAGE};
 use serde::Serialize;
 
 use crate::units::Amount;
-
-/// Planning figures for the overhead that the budget is charged.
-const CLIENT_FIXED_BYTES: usize = 2 << 20;
-const CLIENT_BYTES_PER_PAGE: usize = 25;
-const INDEX_BYTES_PER_PAGE: usize = 32;
-const BUDGET_PER_RESERVE: usize = 128;
 
 /// A host that runs many guests like the measured ones.
 pub struct CapacityModel {
@@ -41,13 +36,18 @@ impl CapacityModel {
     pub fn compute_with_pool(&self, stored_bytes: usize, indexed_page_count: usize) -> Capacity {
         let get_cold_part =
             |total_bytes| Amount::Fraction(self.cold_fraction).resolve_bytes(total_bytes) / self.guest_count;
-        let vm_bytes = self.guest_bytes / self.guest_count;
-        let resident_bytes = self.non_zero_bytes / self.guest_count - get_cold_part(self.non_zero_bytes);
-        let pool_bytes = get_cold_part(stored_bytes + indexed_page_count * INDEX_BYTES_PER_PAGE);
-        let bytes_per_vm =
-            resident_bytes + pool_bytes + CLIENT_FIXED_BYTES + vm_bytes / PAGE_SIZE * CLIENT_BYTES_PER_PAGE;
-        let reserve_bytes = self.budget_bytes / BUDGET_PER_RESERVE;
+        let footprint = Footprint {
+            region_bytes: self.guest_bytes / self.guest_count,
+            charged_bytes: self.non_zero_bytes / self.guest_count - get_cold_part(self.non_zero_bytes),
+            ..Footprint::default()
+        };
+        let needs = footprint.get_needs(usize::MAX);
+        let allowance_bytes = needs.used_bytes.max(needs.minimum_bytes);
+        let pool_bytes = get_cold_part(stored_bytes + indexed_page_count * MAX_INDEX_BYTES_PER_PAGE);
+        let bytes_per_vm = allowance_bytes + pool_bytes;
+        let reserve_bytes = Config::new("", self.budget_bytes, Vec::new()).get_working_reserve_bytes();
         let vm_count = self.budget_bytes.saturating_sub(reserve_bytes) / bytes_per_vm;
-        Capacity { bytes_per_vm, vm_count, spill_bytes: vm_count * (vm_bytes - resident_bytes) }
+        let spill_bytes = vm_count.saturating_mul(footprint.get_required_spill_bytes(allowance_bytes));
+        Capacity { bytes_per_vm, vm_count, spill_bytes }
     }
 }
