@@ -25,9 +25,13 @@ mod segment_table;
 mod shared;
 mod spill_file;
 mod supervisor;
+#[cfg(feature = "vm-memory")]
+mod vm_memory;
 
 pub use allowance::Footprint;
 pub use client::{Client, ClientOptions, FailureAction, MAX_REGION_BYTES, MAX_REGIONS};
 pub use coldpool_linux::userfaultfd::FaultScope;
 pub use coldpool_protocol::{ClientStatistics, VmName};
 pub use error::Error;
+#[cfg(feature = "vm-memory")]
+pub use vm_memory::PooledMemory;

@@ -3,6 +3,7 @@
 #![forbid(unsafe_code)]
 
 mod channel;
+pub mod launch;
 mod message;
 mod name;
 pub mod operator;

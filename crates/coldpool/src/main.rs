@@ -28,6 +28,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Serve(commands::serve::Arguments),
+    Run(commands::run::Arguments),
     Status(commands::status::Arguments),
     Top(commands::top::Arguments),
     /// Evict all memory of a VM now, and resume its eviction if it is suspended
@@ -51,6 +52,7 @@ enum Command {
 fn main() -> ExitCode {
     let result = match Cli::parse().command {
         Command::Serve(arguments) => commands::serve::execute(arguments),
+        Command::Run(arguments) => commands::run::execute(arguments),
         Command::Status(arguments) => commands::status::execute(arguments),
         Command::Top(arguments) => commands::top::execute(arguments),
         Command::Evict(arguments) => commands::vm::execute(VmCommand::Evict, arguments),

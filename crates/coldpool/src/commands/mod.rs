@@ -6,6 +6,7 @@ pub mod doctor;
 pub mod estimate;
 pub mod generate;
 pub mod mode;
+pub mod run;
 pub mod serve;
 pub mod status;
 pub mod top;

@@ -1,0 +1,142 @@
+//! The memory that the program has advised `MADV_MERGEABLE`, and what became of each range.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Instant;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum State {
+    /// The range is exactly one region of the client. `is_inherited`: the program expects a forked
+    /// child to have it.
+    Pooled { is_inherited: bool },
+    /// Registration is due at `due_time`. `reason` says why the previous attempt failed.
+    Pending { due_time: Instant, reason: Option<String> },
+    /// Only a change to the mapping can make the range poolable.
+    Unsupported { reason: String },
+    /// The program advised `MADV_UNMERGEABLE`.
+    OptedOut,
+}
+
+impl State {
+    /// Returns why the last registration failed.
+    pub fn get_reason(&self) -> Option<&str> {
+        match self {
+            Self::Pending { reason: Some(reason), .. } | Self::Unsupported { reason } => Some(reason),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct AdvisedRange {
+    pub addresses: Range<usize>,
+    pub state: State,
+}
+
+/// Disjoint ranges in address order. Neighbours never merge, since their mappings may differ.
+#[derive(Default)]
+pub struct AdvisedRanges(pub Vec<AdvisedRange>);
+
+pub fn are_overlapping(first: &Range<usize>, second: &Range<usize>) -> bool {
+    first.start.max(second.start) < first.end.min(second.end)
+}
+
+impl AdvisedRanges {
+    /// Adds the parts of `addresses` that no range covers.
+    pub fn fill_gaps(&mut self, addresses: &Range<usize>, state: &State) {
+        let gaps = self.find_gaps(addresses);
+        self.0.extend(gaps.into_iter().map(|addresses| AdvisedRange { addresses, state: state.clone() }));
+        self.0.sort_by_key(|range| range.addresses.start);
+    }
+
+    fn find_gaps(&self, addresses: &Range<usize>) -> Vec<Range<usize>> {
+        let mut gaps = Vec::new();
+        let mut start = addresses.start;
+        for range in self.0.iter().filter(|range| are_overlapping(&range.addresses, addresses)) {
+            gaps.push(start..range.addresses.start);
+            start = range.addresses.end;
+        }
+        gaps.push(start..addresses.end);
+        gaps.retain(|gap| !gap.is_empty());
+        gaps
+    }
+
+    /// Splits the ranges that cross an end of `addresses`, except pooled ones, and returns those that overlap it.
+    pub fn split_around(&mut self, addresses: &Range<usize>) -> impl Iterator<Item = &mut AdvisedRange> {
+        for address in [addresses.start, addresses.end] {
+            let index = self.0.partition_point(|range| range.addresses.end <= address);
+            if let Some(head) = self.0.get_mut(index)
+                && head.addresses.start < address
+                && !matches!(head.state, State::Pooled { .. })
+            {
+                let tail = AdvisedRange { addresses: address..head.addresses.end, state: head.state.clone() };
+                head.addresses.end = address;
+                self.0.insert(index + 1, tail);
+            }
+        }
+        self.0.iter_mut().filter(|range| are_overlapping(&range.addresses, addresses))
+    }
+
+    /// Removes `addresses`, which no pooled range overlaps, and returns the removed parts.
+    pub fn remove_ranges(&mut self, addresses: &Range<usize>) -> Vec<AdvisedRange> {
+        let removed = self.split_around(addresses).map(|range| range.clone()).collect();
+        self.0.retain(|range| !are_overlapping(&range.addresses, addresses));
+        removed
+    }
+
+    pub fn get_next_due_time(&self) -> Option<Instant> {
+        self.0.iter().filter_map(AdvisedRange::get_due_time).min()
+    }
+
+    /// Returns the bytes that are not pooled, by reason.
+    pub fn sum_unpooled_bytes(&self) -> BTreeMap<&str, usize> {
+        let mut sums = BTreeMap::new();
+        for range in &self.0 {
+            let reason = match &range.state {
+                State::Pooled { .. } => continue,
+                State::OptedOut => "the program opted out with MADV_UNMERGEABLE",
+                state => state.get_reason().unwrap_or("registration is pending"),
+            };
+            *sums.entry(reason).or_default() += range.addresses.len();
+        }
+        sums
+    }
+}
+
+impl AdvisedRange {
+    pub fn get_due_time(&self) -> Option<Instant> {
+        if let State::Pending { due_time, .. } = self.state { Some(due_time) } else { None }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn ranges_match_a_per_address_model(
+            operations in prop::collection::vec((any::<bool>(), 0..32_usize, 1..16_usize), 0..24)
+        ) {
+            let mut ranges = AdvisedRanges::default();
+            let mut expected = vec![None; 48];
+            for (index, (is_insertion, start, length)) in operations.into_iter().enumerate() {
+                let (addresses, state) = (start..start + length, State::Unsupported { reason: index.to_string() });
+                if is_insertion {
+                    ranges.fill_gaps(&addresses, &state);
+                    expected[addresses].iter_mut().for_each(|slot| _ = slot.get_or_insert(state.clone()));
+                } else {
+                    ranges.remove_ranges(&addresses);
+                    expected[addresses].fill(None);
+                }
+                let mut actual = vec![None; 48];
+                ranges.0.iter().for_each(|range| actual[range.addresses.clone()].fill(Some(range.state.clone())));
+                prop_assert_eq!(&actual, &expected);
+                prop_assert!(ranges.0.is_sorted_by(|first, second| first.addresses.end <= second.addresses.start));
+                prop_assert!(ranges.0.iter().all(|range| !range.addresses.is_empty()));
+            }
+        }
+    }
+}

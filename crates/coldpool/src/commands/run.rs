@@ -1,0 +1,138 @@
+//! `coldpool run`: replaces this process with a program that has the preload library loaded.
+
+use std::env;
+use std::ffi::{OsStr, OsString};
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::IntoRawFd;
+use std::os::unix::process::CommandExt;
+use std::path::{self, Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::Context;
+use coldpool_linux::memfd::{SealedFile, create_memfd};
+use coldpool_protocol::{VmName, launch};
+use elf::ElfStream;
+use elf::endian::AnyEndian;
+use rustix::fs::Mode;
+use rustix::io::FdFlags;
+
+use crate::units::parse_duration;
+
+#[cfg(not(clippy))]
+const EMBEDDED_LIBRARY: &[u8] = include_bytes!(env!("PRELOAD_LIBRARY_PATH"));
+#[cfg(clippy)]
+const EMBEDDED_LIBRARY: &[u8] = &[];
+
+/// Where a package installs the library, relative to the parent of the executable's directory.
+const INSTALLED_LIBRARY_PATH: &str = "lib/coldpool/libcoldpool_preload.so";
+
+/// Above the descriptors that shell scripts redirect.
+const MIN_LIBRARY_DESCRIPTOR: i32 = 100;
+
+/// Run an unmodified program, such as QEMU, with its memory in the pool
+///
+/// Pools the memory that the program advises MADV_MERGEABLE, as QEMU does for guest RAM. The program must
+/// be dynamically linked. It replaces this process, and starts even if the service is down. Memory that
+/// cannot be pooled is charged to the budget, and `coldpool status` gives the reason.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Socket of the trust domain, such as /run/coldpool/domains/NAME/pool.sock
+    #[arg(long, value_name = "PATH")]
+    socket: PathBuf,
+    /// Name in the status [default: the value of QEMU's -name, or else the program's file name]
+    #[arg(long, value_name = "VM")]
+    name: Option<VmName>,
+    /// Evict pages that were neither read nor written for this long; 0s evicts only on request
+    #[arg(long, value_name = "DURATION", default_value = "120s", value_parser = parse_duration)]
+    idle_threshold: Duration,
+    /// The program and its arguments
+    #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
+    command_line: Vec<OsString>,
+}
+
+pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
+    let (program, program_arguments) = arguments.command_line.split_first().context("PROGRAM is missing")?;
+    let vm_name = match arguments.name {
+        Some(name) => name,
+        None => {
+            derive_vm_name(program, program_arguments).parse().context("cannot derive a name; pass --name")?
+        }
+    };
+    if is_statically_linked(program) == Some(true) {
+        eprintln!("coldpool: {program:?} is statically linked, so it runs outside the pool and its budget");
+    }
+    let mut preload_list = provide_library().context("cannot provide the preload library")?.into_os_string();
+    if let Some(other_libraries) = env::var_os("LD_PRELOAD") {
+        preload_list.extend([OsStr::new(":"), &other_libraries]);
+    }
+    let error = Command::new(program)
+        .args(program_arguments)
+        .env("LD_PRELOAD", preload_list)
+        // The program may change its working directory before it connects.
+        .env(launch::SOCKET_VARIABLE, path::absolute(&arguments.socket).context("--socket")?)
+        .env(launch::VM_NAME_VARIABLE, vm_name.as_str())
+        .env(
+            launch::IDLE_THRESHOLD_VARIABLE,
+            arguments.idle_threshold.as_nanos().div_ceil(1_000_000).to_string(),
+        )
+        .exec();
+    Err(error).with_context(|| format!("cannot run {program:?}"))
+}
+
+/// Reads `-name web` or libvirt's `-name guest=web,debug-threads=on`, in which `,,` stands for a comma.
+fn derive_vm_name(program: &OsStr, arguments: &[OsString]) -> String {
+    let Some([_, value]) = arguments.array_windows().find(|[option, _]| option == "-name") else {
+        return Path::new(program).file_name().unwrap_or(program).to_string_lossy().into();
+    };
+    let value = value.to_string_lossy().replace(",,", "\0");
+    let guest_name = value.split(',').find_map(|option| option.strip_prefix("guest="));
+    guest_name.or(value.split(',').next()).unwrap_or_default().replace('\0', ",")
+}
+
+/// Returns `None` for a script, and for a program that cannot be found or read.
+fn is_statically_linked(program: &OsStr) -> Option<bool> {
+    let file = File::open(which::which(program).ok()?).ok()?;
+    let executable = ElfStream::<AnyEndian, _>::open_stream(file).ok()?;
+    Some(executable.segments().iter().all(|segment| segment.p_type != elf::abi::PT_INTERP))
+}
+
+/// Returns a path for `LD_PRELOAD`. All VMs share an installed file; the embedded copy is per VM.
+fn provide_library() -> anyhow::Result<PathBuf> {
+    if let Some(prefix) = env::current_exe()?.ancestors().nth(2)
+        && let installed_path = prefix.join(INSTALLED_LIBRARY_PATH)
+        && installed_path.exists()
+        // LD_PRELOAD cannot escape its separators.
+        && !installed_path.to_string_lossy().contains([' ', ':'])
+    {
+        return Ok(installed_path);
+    }
+    let mut file = create_memfd("libcoldpool_preload.so")?;
+    file.write_all(EMBEDDED_LIBRARY)?;
+    // A wrapper may change the uid before it runs the VMM.
+    rustix::fs::fchmod(&file, Mode::RUSR | Mode::RGRP | Mode::ROTH)?;
+    let descriptor =
+        rustix::io::fcntl_dupfd_cloexec(SealedFile::seal(file)?.get_file(), MIN_LIBRARY_DESCRIPTOR)?;
+    rustix::io::fcntl_setfd(&descriptor, FdFlags::empty())?;
+    Ok(format!("/proc/self/fd/{}", descriptor.into_raw_fd()).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn name_comes_from_the_qemu_option_or_the_program() {
+        for (arguments, expected_name) in [
+            ("-m 1G", "qemu"),
+            ("-m 1G -name", "qemu"),
+            ("-name web -m 1G", "web"),
+            ("-name web,debug-threads=on", "web"),
+            ("-name debug-threads=on,guest=web,,1", "web,1"),
+        ] {
+            let arguments: Vec<_> = arguments.split(' ').map(OsString::from).collect();
+            assert_eq!(derive_vm_name("/usr/bin/qemu".as_ref(), &arguments), expected_name);
+        }
+    }
+}

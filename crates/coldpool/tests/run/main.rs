@@ -1,0 +1,11 @@
+//! Tests of `coldpool run`, with a small C program and with real QEMU guests.
+
+mod interposition;
+mod kvm;
+mod pool;
+mod program;
+mod qemu;
+mod qemu_features;
+mod rollout;
+mod service_lifecycle;
+mod unpooled_memory;

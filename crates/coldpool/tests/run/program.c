@@ -1,0 +1,154 @@
+/* An unmodified program for `coldpool run`. It reads one command per line from the socket on standard
+ * input and answers "errno=N". OFFSET and LENGTH are in MiB within its 16 MiB of patterned memory. */
+
+#define _GNU_SOURCE
+#include <errno.h>
+#include <fcntl.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <linux/userfaultfd.h>
+#include <signal.h>
+#include <stddef.h>
+#include <stdint.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/ioctl.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#ifdef __x86_64__
+#include "kvm.h"
+#endif
+
+enum { MIB = 1 << 20, SIZE = 16 * MIB, READ_WRITE = PROT_READ | PROT_WRITE, PRIVATE = MAP_PRIVATE | MAP_ANONYMOUS };
+
+static char *memory;
+static uint64_t seed;
+
+static uint64_t get_expected_word(char *address) {
+    uint64_t index = (uint64_t)(address - memory);
+    return index << 32 | (index + seed) * 0x9e3779b97f4a7c15 >> 52;
+}
+
+static int fill_memory(void *allocation) {
+    if (allocation == MAP_FAILED || allocation == NULL) return -1;
+    memory = allocation;
+    for (char *address = memory; address < memory + SIZE; address += 8) *(uint64_t *)address = get_expected_word(address);
+    return 0;
+}
+
+static int verify_range(char *start, size_t length, int expects_zeros) {
+    errno = EBADMSG;
+    for (char *address = start; address < start + length; address += 8) {
+        if (*(uint64_t *)address != (expects_zeros ? 0 : get_expected_word(address))) return -1;
+    }
+    return 0;
+}
+
+static int verify_in_child(void) {
+    int status;
+    pid_t pid = fork();
+    if (pid == 0) _exit(verify_range(memory, SIZE, 0) != 0);
+    if (pid < 0 || waitpid(pid, &status, 0) != pid) return -1;
+    errno = WIFSIGNALED(status) ? EFAULT : EBADMSG;
+    return status == 0 ? 0 : -1;
+}
+
+static int move_memory(size_t new_length) {
+    char *destination = mmap(NULL, new_length, PROT_NONE, PRIVATE, -1, 0);
+    memory = mremap(memory, SIZE, new_length, MREMAP_MAYMOVE | MREMAP_FIXED, destination);
+    return memory == destination ? 0 : -1;
+}
+
+static int register_userfaultfd(char *start, size_t length) {
+    int descriptor = syscall(SYS_userfaultfd, 0);
+    struct uffdio_api api = {.api = UFFD_API};
+    struct uffdio_register request = {{(uintptr_t)start, length}, UFFDIO_REGISTER_MODE_MISSING, 0};
+    return ioctl(descriptor, UFFDIO_API, &api) < 0 ? -1 : ioctl(descriptor, UFFDIO_REGISTER, &request);
+}
+
+static int filter_system_call(uint32_t number, uint32_t action) {
+    struct sock_filter instructions[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, number, 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, action),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    struct sock_fprog filter = {4, instructions};
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    return syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter);
+}
+
+/* Makes every evicted page unrestorable: the client's segments become /dev/zero. */
+static int replace_segments(void) {
+    int zeros = open("/dev/zero", O_RDONLY);
+    for (int descriptor = 3; descriptor < 100; descriptor++) {
+        int seals = fcntl(descriptor, F_GET_SEALS);
+        if (seals > 0 && seals & F_SEAL_WRITE) dup2(zeros, descriptor);
+    }
+    return 0;
+}
+
+static void survive_sigbus(int number) {
+    (void)number;
+    _exit(0);
+}
+
+static int execute_command(char *line) {
+    char name[32], text[256] = "";
+    size_t offset = 0, length = 0;
+    int value = 0;
+    sscanf(line, "%31s %255s", name, text);
+    sscanf(line, "%*s %zu %zu %d", &offset, &length, &value);
+    char *start = memory + offset * MIB;
+    length *= MIB;
+#define COMMAND(command_name, result) if (strcmp(name, command_name) == 0) return (result)
+    COMMAND("set_seed", (seed = offset, 0));
+    COMMAND("map_private", fill_memory(mmap(NULL, SIZE, READ_WRITE, PRIVATE, -1, 0)));
+    COMMAND("map_shared", fill_memory(mmap(NULL, SIZE, READ_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0)));
+    COMMAND("allocate", fill_memory(aligned_alloc(4096, SIZE)));
+    COMMAND("fill", fill_memory(memory));
+    COMMAND("exit", (_exit(0), 0));
+    COMMAND("free", (free(memory), 0));
+    COMMAND("realloc", (memory = realloc(memory, 2 * SIZE)) ? 0 : -1);
+    COMMAND("verify", verify_range(start, length, 0));
+    COMMAND("verify_zeros", verify_range(start, length, 1));
+    COMMAND("verify_in_child", verify_in_child());
+    COMMAND("mergeable", madvise(start, length, MADV_MERGEABLE));
+    COMMAND("mergeable_unaligned", madvise(start + 1, length, MADV_MERGEABLE));
+    COMMAND("unmergeable", madvise(start, length, MADV_UNMERGEABLE));
+    COMMAND("hugepage", madvise(start, length, MADV_HUGEPAGE));
+    COMMAND("dontfork", madvise(start, length, MADV_DONTFORK));
+    COMMAND("dontneed", madvise(start, length, MADV_DONTNEED));
+    COMMAND("munmap", munmap(start, length));
+    COMMAND("munmap_unaligned", munmap(start + 1, length));
+    COMMAND("map_fixed", mmap(start, length, READ_WRITE, PRIVATE | MAP_FIXED, -1, 0) == start ? 0 : -1);
+    COMMAND("map_fixed_bad_file", mmap(start, length, READ_WRITE, MAP_PRIVATE | MAP_FIXED, -1, 0) == start ? 0 : -1);
+    COMMAND("move_and_grow", move_memory(2 * SIZE));
+    COMMAND("mprotect", mprotect(start, length, value));
+    COMMAND("mlock", mlock(start, length));
+    COMMAND("mlockall", mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT));
+    COMMAND("munlockall", munlockall());
+    COMMAND("register_userfaultfd", register_userfaultfd(start, length));
+    COMMAND("daemonize", daemon(1, 1));
+    COMMAND("chroot", chroot(text) < 0 ? -1 : chdir("/"));
+    COMMAND("access", access(text, F_OK));
+    COMMAND("deny_userfaultfd", filter_system_call(SYS_userfaultfd, SECCOMP_RET_ERRNO | EPERM));
+    COMMAND("forbid_unshare", filter_system_call(SYS_unshare, SECCOMP_RET_KILL_PROCESS));
+    COMMAND("replace_segments", (signal(SIGBUS, survive_sigbus), replace_segments()));
+#ifdef __x86_64__
+    COMMAND("copy_with_vcpu", copy_with_vcpu(memory, SIZE, (size_t)value * MIB, offset * MIB, length));
+#endif
+    errno = ENOSYS;
+    return -1;
+}
+
+int main(void) {
+    char line[512];
+    while (fgets(line, sizeof line, stdin)) dprintf(STDIN_FILENO, "errno=%d\n", execute_command(line) < 0 ? errno : 0);
+    return 0;
+}

@@ -1,0 +1,68 @@
+//! Drives `program.c` under `coldpool run`.
+
+use std::fs;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use coldpool_sim::ChildProcess;
+
+use crate::pool::{LineChannel, MIB, Pool};
+
+pub const VM_NAME: &str = "program";
+pub const AS_NOBODY: [&str; 4] = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"];
+
+pub struct Program {
+    pub process: ChildProcess,
+    channel: LineChannel,
+}
+
+impl Program {
+    /// Starts the program through `wrapper`, a command that executes its remaining arguments.
+    pub fn spawn(pool: &Pool, vm_name: &str, wrapper: &[&str]) -> Result<Self> {
+        let program_path = pool.scratch_directory.path().join("program");
+        if !program_path.exists() {
+            let flags = ["-O1", "-Wall", "-Wextra", "-Werror", "tests/run/program.c", "-o"];
+            ensure!(Command::new("cc").args(flags).arg(&program_path).status()?.success());
+        }
+        let mut arguments = pool.build_run_arguments(vm_name);
+        arguments.extend(wrapper.iter().map(Into::into).chain([program_path.into()]));
+        let (stream, input) = UnixStream::pair()?;
+        let process = pool.launcher.spawn_process(arguments, OwnedFd::from(input).into())?;
+        Ok(Self { process, channel: LineChannel::new(stream)? })
+    }
+
+    /// Returns a pool, and a program that has executed `commands` and had all its memory evicted.
+    pub fn spawn_evicted(commands: &str) -> Result<(Pool, Self)> {
+        let mut pool = Pool::start(256 * MIB)?;
+        let mut program = Self::spawn(&pool, VM_NAME, &[])?;
+        program.execute_all(commands)?;
+        pool.evict_vm(VM_NAME, 16 * MIB)?;
+        Ok((pool, program))
+    }
+
+    /// Returns the command's errno, or 0.
+    pub fn execute(&mut self, command: &str) -> Result<i32> {
+        Ok(self
+            .channel
+            .exchange_lines(command, "errno=")
+            .with_context(|| self.process.read_log())?
+            .parse()?)
+    }
+
+    /// Executes commands that are separated by semicolons and must all succeed.
+    pub fn execute_all(&mut self, commands: &str) -> Result<()> {
+        for command in commands.split(';') {
+            let errno = self.execute(command)?;
+            ensure!(errno == 0, "{command:?} failed with errno {errno}: {}", self.process.read_log());
+        }
+        Ok(())
+    }
+
+    /// Whether some mapping has this flag in the kernel's `smaps`.
+    pub fn has_mapping_flag(&self, flag: &str) -> Result<bool> {
+        let smaps = fs::read_to_string(format!("/proc/{}/smaps", self.process.get_pid()))?;
+        Ok(smaps.lines().filter_map(|line| line.strip_prefix("VmFlags:")).any(|flags| flags.contains(flag)))
+    }
+}

@@ -1,0 +1,144 @@
+//! QEMU's start-up options and memory features, each with a real guest.
+
+use std::fs;
+
+use anyhow::Result;
+use coldpool_sim::{measure_memory, wait_until};
+
+use crate::pool::{MIB, Pool, TIMEOUT};
+use crate::qemu::{Guest, GuestSpec, SMALL_GUEST_QUERY};
+
+const BUDGET_BYTES: usize = 2048 * MIB;
+/// Less than a booted small guest has touched.
+const TOUCHED_BYTES: usize = 64 * MIB;
+
+/// Evicts the guest, reads its files with the service dead, and evicts it again after a restart.
+fn check_service_restart(pool: &mut Pool, guest: &mut Guest) -> Result<()> {
+    let expected_checksum = guest.run_command(SMALL_GUEST_QUERY)?;
+    for _ in 0..2 {
+        let resident_bytes = measure_memory(&[guest.pid])?.anonymous_bytes;
+        pool.evict_vm(&guest.name, TOUCHED_BYTES)?;
+        assert!(measure_memory(&[guest.pid])?.anonymous_bytes < resident_bytes - 8 * MIB);
+        pool.service.kill();
+        assert_eq!(guest.run_command(SMALL_GUEST_QUERY)?, expected_checksum);
+        pool.service.restart()?;
+    }
+    assert_eq!(
+        pool.wait_for_vm(&guest.name, |vm| vm.usage.statistics.region_bytes > 0)?.unpooled_reason,
+        None
+    );
+    Ok(())
+}
+
+#[test]
+fn every_sandbox_option_is_tolerated() -> Result<()> {
+    let mut pool = Pool::start(BUDGET_BYTES)?;
+    let options = "-sandbox on,obsolete=deny,elevateprivileges=deny,spawn=deny,resourcecontrol=deny";
+    let mut guest = Guest::boot(&pool, &GuestSpec::new_small("guest", 1, options))?;
+    check_service_restart(&mut pool, &mut guest)
+}
+
+#[test]
+fn a_guest_reconnects_after_chroot_and_a_change_of_uid() -> Result<()> {
+    // QEMU cannot daemonize under spawn=deny, which also forbids `unshare`.
+    for options in ["-daemonize", "-sandbox on,obsolete=deny,spawn=deny,resourcecontrol=deny"] {
+        let mut pool = Pool::start_for_nobody(BUDGET_BYTES)?;
+        let root_directory = pool.scratch_directory.path().join("root");
+        fs::create_dir(&root_directory)?;
+        let options = format!("{options} -runas nobody -chroot {}", root_directory.display());
+        let mut guest = Guest::boot(&pool, &GuestSpec::new_small("guest", 1, &options))?;
+        assert_eq!(fs::read_link(format!("/proc/{}/root", guest.pid))?, root_directory);
+        check_service_restart(&mut pool, &mut guest)?;
+        assert_eq!(fs::read_link(format!("/proc/{}/cwd", guest.pid))?, root_directory);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_balloon_takes_evicted_pages_while_the_guest_reads() -> Result<()> {
+    let mut pool = Pool::start(BUDGET_BYTES)?;
+    let mut guest =
+        Guest::boot(&pool, &GuestSpec::new_small("guest", 1, "-smp 2 -device virtio-balloon-pci"))?;
+    let expected_checksum = guest.run_command(SMALL_GUEST_QUERY)?;
+    guest.run_command(
+        "for _ in 1 2 3 4; do cat /data/fs/*/*.ko*; done | head -c 64000000 >/dev/shm/f; rm /dev/shm/f",
+    )?;
+    let get_touched_bytes = |vm: coldpool_protocol::status::VmStatus| {
+        vm.usage.statistics.evicted_bytes + vm.usage.statistics.resident_bytes
+    };
+    let touched_bytes = get_touched_bytes(pool.evict_vm("guest", TOUCHED_BYTES)?);
+    guest.run_monitor_command("balloon 192")?;
+    assert_eq!(guest.run_command(SMALL_GUEST_QUERY)?, expected_checksum);
+    guest.wait_for_monitor_output("info balloon", "actual=192")?;
+    assert!(get_touched_bytes(pool.evict_vm("guest", 0)?) < touched_bytes - 16 * MIB);
+    guest.run_monitor_command("balloon 384")?;
+    guest.wait_for_monitor_output("info balloon", "actual=384")?;
+    assert_eq!(guest.run_command(SMALL_GUEST_QUERY)?, expected_checksum);
+    Ok(())
+}
+
+#[test]
+fn an_evicted_guest_migrates_by_precopy_and_by_postcopy() -> Result<()> {
+    let mut pool = Pool::start(BUDGET_BYTES)?;
+    let mut source = Guest::boot(&pool, &GuestSpec::new_small("first", 1, ""))?;
+    let expected_checksum = source.run_command(SMALL_GUEST_QUERY)?;
+    for (name, is_postcopy) in [("precopy", false), ("postcopy", true)] {
+        pool.evict_vm(&source.name, TOUCHED_BYTES)?;
+        let mut destination = Guest::spawn(&pool, &GuestSpec::new_small(name, 1, "-incoming defer"))?;
+        if is_postcopy {
+            source.run_monitor_command("migrate_set_capability postcopy-ram on")?;
+            source.run_monitor_command("migrate_set_parameter max-bandwidth 4M")?;
+            destination.run_monitor_command("migrate_set_capability postcopy-ram on")?;
+        }
+        let address = format!("unix:{}/{name}.migration", pool.scratch_directory.path().display());
+        destination.run_monitor_command(&format!("migrate_incoming {address}"))?;
+        source.run_monitor_command(&format!("migrate -d {address}"))?;
+        if is_postcopy {
+            // The destination has evicted pages when QEMU's own userfaultfd takes over.
+            pool.wait_for_vm(name, |vm| vm.usage.statistics.resident_bytes > 4 * MIB)?;
+            pool.evict_vm(name, MIB)?;
+            source.run_monitor_command("migrate_start_postcopy")?;
+        }
+        source.wait_for_monitor_output("info migrate", "status: completed")?;
+        assert_eq!(source.run_monitor_command("info migrate")?.contains("postcopy ram:"), is_postcopy);
+        assert_eq!(destination.run_command(SMALL_GUEST_QUERY)?, expected_checksum);
+        source = destination;
+    }
+    pool.wait_for_vm("postcopy", |vm| vm.unpooled_reason.is_none())?;
+    check_service_restart(&mut pool, &mut source)
+}
+
+#[test]
+fn shared_or_locked_guest_ram_is_charged_with_its_reason() -> Result<()> {
+    let mut pool = Pool::start(BUDGET_BYTES)?;
+    for (name, options, expected_reason) in [
+        (
+            "shared",
+            "-S -object memory-backend-memfd,id=ram,size=384M -machine memory-backend=ram",
+            "shared memory",
+        ),
+        ("locked", "-S -overcommit mem-lock=on", "locked"),
+    ] {
+        let _guest = Guest::spawn(&pool, &GuestSpec::new_small(name, 1, options))?;
+        pool.wait_for_unpooled_reason(name, expected_reason)?;
+        pool.wait_for_vm(name, |vm| vm.usage.unpooled_bytes >= 384 * MIB)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_guest_opts_out_at_start_or_while_it_runs() -> Result<()> {
+    let mut pool = Pool::start(BUDGET_BYTES)?;
+    let mut absent = Guest::spawn(&pool, &GuestSpec::new_small("absent", 1, "-S -machine mem-merge=off"))?;
+    absent.wait_for_monitor_output("info status", "paused")?;
+    assert_eq!(pool.service.get_status()?.usage.client_count, 0);
+
+    let mut guest = Guest::boot(&pool, &GuestSpec::new_small("guest", 1, ""))?;
+    let expected_checksum = guest.run_command(SMALL_GUEST_QUERY)?;
+    pool.evict_vm("guest", TOUCHED_BYTES)?;
+    guest.run_monitor_command("qom-set /objects/pc.ram merge false")?;
+    pool.wait_for_unpooled_reason("guest", "opted out")?;
+    wait_until(TIMEOUT, "the pages", || Ok(measure_memory(&[guest.pid])?.anonymous_bytes > TOUCHED_BYTES))?;
+    assert_eq!(guest.run_command(SMALL_GUEST_QUERY)?, expected_checksum);
+    Ok(())
+}

@@ -1,0 +1,197 @@
+//! Idle guests free host memory, and notice nothing when the service is killed, upgraded and rolled back.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use anyhow::{Context, Result, ensure};
+use coldpool_protocol::EvictionMode;
+use coldpool_protocol::operator::OperatorRequest;
+use coldpool_protocol::status::HostStatus;
+use coldpool_sim::{MemoryUsage, ServiceSpec, measure_memory};
+
+use crate::pool::{MIB, Pool, TIMEOUT};
+use crate::qemu::{Guest, GuestSpec, SMALL_GUEST_QUERY};
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(900);
+/// Size of the random data that all guests load around each restart, and that must be stored once.
+const PROBE_MEBIBYTES: usize = 32;
+
+struct Rollout {
+    pool: Pool,
+    guests: Vec<Guest>,
+    /// For each guest, commands whose output must never change.
+    queries: Vec<Vec<&'static str>>,
+    start: Instant,
+}
+
+impl Rollout {
+    /// Boots the guests with eviction off, so that their memory can be measured before it.
+    fn boot(
+        program: &Path,
+        idle_threshold: &'static str,
+        specs: Vec<(GuestSpec, Vec<&'static str>)>,
+    ) -> Result<Self> {
+        let mut service_spec = ServiceSpec::new(specs.len() * 2048 * MIB, &["test"]);
+        service_spec.extra_arguments.push("--mode=off".into());
+        let mut pool = Pool::start_with(program, service_spec)?;
+        pool.service.spec.extra_arguments.clear();
+        pool.idle_threshold = idle_threshold;
+        let probe_path = pool.scratch_directory.path().join("probe.raw");
+        let mut random_bytes = File::open("/dev/urandom")?.take((2 * PROBE_MEBIBYTES * MIB) as u64);
+        io::copy(&mut random_bytes, &mut File::create(&probe_path)?)?;
+
+        let mut rollout = Self { pool, guests: Vec::new(), queries: Vec::new(), start: Instant::now() };
+        for (mut spec, queries) in specs {
+            spec.qemu_options +=
+                &format!(" -drive file={},format=raw,if=virtio,readonly=on", probe_path.display());
+            rollout.guests.push(Guest::spawn(&rollout.pool, &spec)?);
+            rollout.queries.push(queries);
+        }
+        rollout.guests.iter().try_for_each(Guest::wait_for_workload)?;
+        Ok(rollout)
+    }
+
+    fn run_queries(&mut self) -> Result<Vec<Vec<String>>> {
+        thread::scope(|scope| {
+            let spawn_queries = |(guest, queries): (_, _)| {
+                let (guest, queries): (&mut Guest, &Vec<&str>) = (guest, queries);
+                scope.spawn(move || queries.iter().map(|query| guest.run_command(query)).collect())
+            };
+            let threads: Vec<_> = self.guests.iter_mut().zip(&self.queries).map(spawn_queries).collect();
+            threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+        })
+    }
+
+    /// Measures the whole QEMU processes, the service and the segments.
+    fn measure_memory(&self) -> Result<MemoryUsage> {
+        let pids: Vec<_> =
+            self.guests.iter().map(|guest| guest.pid).chain(self.pool.service.get_pid()).collect();
+        measure_memory(&pids)
+    }
+
+    fn print_memory(&self, stage: &str) -> Result<MemoryUsage> {
+        let usage = self.measure_memory()?;
+        let (seconds, total, segments) =
+            (self.start.elapsed().as_secs(), usage.get_total_bytes(), usage.memfd_bytes);
+        println!("{seconds:5} s {:6} MiB, of which memfds {:5} MiB: {stage}", total / MIB, segments / MIB);
+        Ok(usage)
+    }
+
+    /// Waits until idle detection alone has brought host memory to `limit_bytes` and it has stopped falling.
+    fn wait_for_idle_eviction(&self, limit_bytes: usize, interval: Duration) -> Result<()> {
+        let start = Instant::now();
+        let mut previous_bytes = self.measure_memory()?.get_total_bytes();
+        loop {
+            thread::sleep(interval);
+            let total_bytes = self.measure_memory()?.get_total_bytes();
+            if total_bytes <= limit_bytes && total_bytes >= previous_bytes - previous_bytes / 50 {
+                return self.print_memory("idle").map(drop);
+            }
+            ensure!(
+                start.elapsed() < IDLE_TIMEOUT,
+                "host memory is {total_bytes} bytes, above {limit_bytes}"
+            );
+            previous_bytes = total_bytes;
+        }
+    }
+
+    /// Returns the size of the segments once every page is in one and no garbage is left.
+    fn evict_and_measure_segments(&mut self, stage: &str) -> Result<usize> {
+        for guest in &self.guests {
+            self.pool.evict_vm(&guest.name, PROBE_MEBIBYTES * MIB)?;
+        }
+        self.pool.service.compact(IDLE_TIMEOUT)?;
+        Ok(self.print_memory(stage)?.memfd_bytes)
+    }
+
+    fn check_rollout(
+        &mut self,
+        probe_device: &str,
+        programs: [PathBuf; 2],
+        interval: Duration,
+    ) -> Result<()> {
+        let expected_answers = self.run_queries()?;
+        println!("answers: {expected_answers:#?}");
+        let limit_bytes = self.print_memory("booted, eviction off")?.get_total_bytes() / 2;
+        self.pool.service.send_request(&OperatorRequest::SetEvictionMode(Some(EvictionMode::On)))?;
+        self.wait_for_idle_eviction(limit_bytes, interval)?;
+
+        for (index, program) in programs.into_iter().enumerate() {
+            let load_probe = format!(
+                "dd if={probe_device} of=/dev/shm/probe-{index} bs={PROBE_MEBIBYTES}M count=1 skip={index} \
+                 iflag=direct 2>/dev/null && md5sum </dev/shm/probe-{index}"
+            );
+            let expected_checksum = self.guests[0].run_command(&load_probe)?;
+            let previous_bytes =
+                self.evict_and_measure_segments("one guest loaded the probe, all evicted")?;
+
+            self.pool.service.kill();
+            assert_eq!(self.run_queries()?, expected_answers);
+            self.print_memory("service killed, answers unchanged")?;
+
+            println!("starting {}", program.display());
+            self.pool.service.launcher.program = program;
+            self.pool.service.restart()?;
+            let guest_count = self.guests.len();
+            let is_recovered =
+                |status: &HostStatus| status.usage.client_count == guest_count && !status.is_recovering;
+            self.pool.service.wait_for_status(TIMEOUT, is_recovered)?;
+            for guest in &mut self.guests[1..] {
+                assert_eq!(guest.run_command(&load_probe)?, expected_checksum);
+            }
+            self.wait_for_idle_eviction(limit_bytes + (index + 1) * PROBE_MEBIBYTES * MIB, interval)?;
+            let bytes = self.evict_and_measure_segments("the other guests loaded the probe, all evicted")?;
+            // One more copy would mean that the new service did not find the old service's segments.
+            assert!(bytes < previous_bytes + PROBE_MEBIBYTES * MIB, "the probe was stored again");
+            for guest in &mut self.guests {
+                assert_eq!(guest.run_command(&format!("md5sum </dev/shm/probe-{index}"))?, expected_checksum);
+            }
+        }
+        assert_eq!(self.run_queries()?, expected_answers);
+        let statistics = self.pool.service.get_status()?.usage.statistics;
+        assert_eq!((statistics.poisoned_page_count, statistics.rejected_delivery_count), (0, 0));
+        self.print_memory("answers unchanged").map(drop)
+    }
+}
+
+#[test]
+fn three_small_guests_survive_two_replacements_of_the_service() -> Result<()> {
+    let program = PathBuf::from(env!("CARGO_BIN_EXE_coldpool"));
+    let specs = (1..=3)
+        .map(|seed| (GuestSpec::new_small(&format!("guest-{seed}"), seed, ""), vec![SMALL_GUEST_QUERY]));
+    let mut rollout = Rollout::boot(&program, "1s", specs.collect())?;
+    rollout.check_rollout("/dev/vda", [program.clone(), program], Duration::from_secs(2))
+}
+
+#[test]
+#[ignore = "needs the corpus image and two builds; run tools/check-guests"]
+fn six_debian_guests_survive_an_upgrade_and_a_rollback() -> Result<()> {
+    const FILES: &str =
+        "set -o pipefail; find /usr/bin /var/lib/dpkg /var/www /var/tmp -type f | sort | xargs cat | md5sum";
+    const REDIS: &str =
+        "set -o pipefail; seq -f user:%.0f 0 119999 | xargs redis-cli mget | grep token | cksum";
+    const POSTGRESQL: &str = "runuser -u postgres -- psql -Atc \
+                              'select count(*), sum(amount), sum(hashtext(token || body)) from orders'";
+    let read_path = |name| env::var_os(name).map(PathBuf::from).context(name);
+    let image_directory = read_path("COLDPOOL_GUEST_IMAGE")?;
+    let (older_program, newer_program) =
+        (read_path("COLDPOOL_OLDER_PROGRAM")?, read_path("COLDPOOL_NEWER_PROGRAM")?);
+    let roles = [("web", vec![FILES, REDIS]), ("database", vec![FILES, POSTGRESQL]), ("java", vec![FILES])];
+    let specs = roles.into_iter().cycle().zip(1..=6).map(|((role, queries), seed)| {
+        let spec = GuestSpec {
+            name: format!("{role}-{seed}"),
+            kernel_arguments: format!("root=/dev/vda rw systemd.debug_shell=ttyS1 role={role} seed={seed}"),
+            qemu_options: format!(
+                "-m 1G -drive file={}/rootfs.ext4,format=raw,if=virtio,snapshot=on",
+                image_directory.display()
+            ),
+            image_directory: image_directory.clone(),
+        };
+        (spec, queries)
+    });
+    let mut rollout = Rollout::boot(&older_program, "10s", specs.collect())?;
+    rollout.check_rollout("/dev/vdb", [newer_program, older_program], Duration::from_secs(15))
+}
