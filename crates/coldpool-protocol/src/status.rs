@@ -63,6 +63,8 @@ pub struct VmStatus {
     pub is_command_pending: bool,
     pub segment_count: usize,
     pub unpooled_reason: Option<String>,
+    /// Why the service refused the VM's latest batch. The next delivery or command clears it.
+    pub eviction_refusal: Option<String>,
     /// `object_bytes` is the VM's share: each segment's size divided among its holders.
     #[serde(flatten)]
     pub usage: Usage,

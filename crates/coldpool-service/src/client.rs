@@ -1,9 +1,9 @@
 //! What the service knows about one client. It outlasts the client's connections.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Instant;
 
-use coldpool_protocol::{ClientId, MemoryNeeds, Report, VmName};
+use coldpool_protocol::{ClientId, MemoryNeeds, Refusal, RefusalReason, Report, VmName};
 use coldpool_segment::{DomainId, EncodingSet, SegmentId};
 
 use crate::service::ConnectionKey;
@@ -56,6 +56,8 @@ pub struct Session {
     /// A compaction round has given up waiting for the client, and it has sent nothing since.
     pub is_unresponsive: bool,
     pub sent_command_count: u64,
+    /// The answer to the latest publication, if that was a refusal.
+    pub publication_refusal: Option<Refusal>,
     /// The segments of the unanswered `FetchSegments`.
     pub fetched_segments: Vec<SegmentId>,
     /// Segments whose descriptors the client has yet to be asked for.
@@ -75,6 +77,7 @@ impl Session {
             last_message_time: Instant::now(),
             is_unresponsive: false,
             sent_command_count: 0,
+            publication_refusal: None,
             fetched_segments: Vec::new(),
             unfetched_segments: HashSet::new(),
         }
@@ -97,6 +100,7 @@ pub struct Client {
     /// The latest report, with its byte counts bounded.
     pub report: Report,
     pub segments: BTreeSet<SegmentId>,
+    pub refusals: BTreeMap<RefusalReason, u64>,
     pub session: Option<Session>,
 }
 
@@ -113,6 +117,7 @@ impl Client {
             claim_limit_bytes: 0,
             report: Report::default(),
             segments: BTreeSet::new(),
+            refusals: BTreeMap::new(),
             session: None,
         }
     }
@@ -139,6 +144,7 @@ impl Client {
     pub fn set_credit(&mut self, credit: CreditState) {
         if let Some(session) = &mut self.session {
             session.credit = credit;
+            session.publication_refusal.take_if(|_| matches!(credit, CreditState::Delivered { .. }));
         }
     }
 

@@ -235,10 +235,4 @@ impl Service {
             connection.send(message, descriptors);
         }
     }
-
-    pub(super) fn count_refusal(&mut self, domain_id: DomainId, refusal: &Refusal) {
-        tracing::debug!(%refusal, "refusing a request");
-        *self.get_domain_mut(domain_id).counters.refusals.entry(refusal.reason).or_default() += 1;
-        *self.host_counters.refusals.entry(refusal.reason).or_default() += 1;
-    }
 }

@@ -123,8 +123,10 @@ impl Service {
     pub(super) fn refuse_publication(&mut self, key: ClientKey, refusal: Refusal) {
         let client = self.get_client_mut(key);
         client.set_credit(CreditState::None);
-        let domain_id = client.domain_id;
-        self.count_refusal(domain_id, &refusal);
+        if let Some(session) = &mut client.session {
+            session.publication_refusal = Some(refusal.clone());
+        }
+        self.count_client_refusal(key, &refusal);
         self.send(key, &ServiceMessage::Refused(refusal));
     }
 }

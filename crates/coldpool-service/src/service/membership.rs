@@ -59,6 +59,7 @@ impl Service {
         (client.name, client.pid, client.claim_limit_bytes) = (name, pid, claim_limit_bytes);
         client.allowance_bytes = state.allowance_bytes.min(claim_limit_bytes.max(client.allowance_bytes));
         client.report.finished_command_count = 0;
+        tracing::info!(vm = %client.name, pid, "a VM connected");
         client.session = Some(Session::new(connection_key, encodings));
         let size_limit =
             (claim_limit_bytes / state.segments.len().max(1)).min(get_max_segment_size(MAX_SEGMENT_PAGES));
@@ -183,6 +184,7 @@ impl Service {
         {
             return;
         }
+        tracing::info!(vm = %client.name, pid = client.pid, "a VM left");
         self.ledger.remove_record(client.id);
         let (domain_id, counters) = (client.domain_id, client.report.statistics.to_counters());
         self.get_domain_mut(domain_id).counters.departed_clients.merge(&counters);

@@ -2,11 +2,11 @@
 
 use coldpool_protocol::operator::{OperatorRequest, OperatorResponse};
 use coldpool_protocol::status::{CompactionStatus, DomainStatus, HostStatus, Usage, VmStatus};
-use coldpool_protocol::{ServiceMessage, VmCommand};
+use coldpool_protocol::{Refusal, ServiceMessage, VmCommand};
 use coldpool_segment::DomainId;
 
 use super::Service;
-use crate::client::Client;
+use crate::client::{Client, ClientKey};
 use crate::domain::{Counters, Domain};
 
 impl Service {
@@ -50,11 +50,32 @@ impl Service {
         for (key, client) in self.clients.iter_mut().filter(|(_, client)| client.pid == pid) {
             if let Some(session) = &mut client.session {
                 session.sent_command_count += 1;
+                session.publication_refusal = None;
                 keys.push(*key);
             }
         }
         keys.iter().for_each(|key| self.send(*key, &ServiceMessage::Command(command)));
         if keys.is_empty() { Err(format!("no connected VM has pid {pid}")) } else { Ok(()) }
+    }
+
+    /// A peer can repeat a refused request at will, so only occurrences 1, 2, 4, ... of a reason are `info`.
+    pub(super) fn count_refusal(&mut self, domain_id: DomainId, refusal: &Refusal) {
+        *self.host_counters.refusals.entry(refusal.reason).or_default() += 1;
+        let domain = self.get_domain_mut(domain_id);
+        let count = domain.counters.refusals.entry(refusal.reason).or_default();
+        *count += 1;
+        if count.is_power_of_two() {
+            tracing::info!(domain = %domain.config.name, count, %refusal, "refusing a request");
+        } else {
+            tracing::debug!(domain = %domain.config.name, count, %refusal, "refusing a request");
+        }
+    }
+
+    pub(super) fn count_client_refusal(&mut self, key: ClientKey, refusal: &Refusal) {
+        let client = self.get_client_mut(key);
+        *client.refusals.entry(refusal.reason).or_default() += 1;
+        let domain_id = client.domain_id;
+        self.count_refusal(domain_id, refusal);
     }
 
     fn build_status(&self) -> HostStatus {
@@ -123,14 +144,19 @@ fn build_vm_status(client: &Client, domain: &Domain) -> VmStatus {
             .is_some_and(|session| session.sent_command_count > report.finished_command_count),
         segment_count: client.segments.len(),
         unpooled_reason: Some(report.unpooled_reason.clone()).filter(|reason| !reason.is_empty()),
+        eviction_refusal: client
+            .session
+            .as_ref()
+            .and_then(|session| Some(session.publication_refusal.as_ref()?.to_string())),
         usage: Usage {
             client_count: usize::from(client.session.is_some()),
             used_bytes: own_bytes + report.unpooled_bytes + object_bytes,
             object_bytes,
             allowance_bytes: client.allowance_bytes,
             unpooled_bytes: report.unpooled_bytes,
+            refused_request_count: client.refusals.values().sum(),
+            refusals: client.refusals.clone(),
             statistics: report.statistics.clone(),
-            ..Usage::default()
         },
     }
 }

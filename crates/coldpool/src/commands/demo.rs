@@ -18,7 +18,7 @@ const SYNTHETIC_VM_COUNT: usize = 8;
 const MAX_SYNTHETIC_VM_BYTES: usize = 256 << 20;
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(540);
 
-/// Pools the memory of stand-in VMs, kills the service, and reads every page back
+/// Pool the memory of stand-in VMs, kill the service, and read every page back
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Fill one VM from each raw RAM dump (*.ram) in this directory instead of using synthetic pages

@@ -27,7 +27,6 @@ pub fn execute(command: VmCommand, Arguments { vm: selector, options }: Argument
         "the eviction mode is {}; change it with `coldpool mode on`",
         get_variant_name(status.eviction_mode)
     );
-    let before = summarize_process(&status, *pid)?;
 
     let action = match command {
         VmCommand::Evict => "evicting",
@@ -50,8 +49,8 @@ pub fn execute(command: VmCommand, Arguments { vm: selector, options }: Argument
     let suffix = if after.is_drained { "; eviction is suspended until `coldpool resume`" } else { "" };
     writeln!(io::stdout(), "{name}: {resident} resident, {evicted} evicted, {spilled} spilled{suffix}")?;
     match command {
-        VmCommand::Evict if after.refusal_count > before.refusal_count => {
-            bail!("the service refused part of the eviction of {name}; `coldpool status` shows the reason")
+        VmCommand::Evict if let Some(refusal) = after.eviction_refusal => {
+            bail!("the service refused the rest of the eviction of {name}: {refusal}")
         }
         VmCommand::Restore if after.get_absent_bytes() > 0 => bail!(
             "{} of {name} did not return to RAM; raise the budget or the quota, or evict another VM, and repeat",
@@ -90,7 +89,7 @@ fn select_vm<'a>(status: &'a HostStatus, selector: &str) -> anyhow::Result<&'a V
 struct ProcessSummary {
     is_command_pending: bool,
     is_drained: bool,
-    refusal_count: u64,
+    eviction_refusal: Option<String>,
     statistics: ClientStatistics,
 }
 
@@ -106,7 +105,7 @@ fn summarize_process(status: &HostStatus, pid: u32) -> anyhow::Result<ProcessSum
         let summary: &mut ProcessSummary = summary.get_or_insert_default();
         summary.is_command_pending |= vm.is_command_pending;
         summary.is_drained |= vm.is_drained;
-        summary.refusal_count += vm.usage.refused_request_count;
+        summary.eviction_refusal = summary.eviction_refusal.take().or(vm.eviction_refusal.clone());
         summary.statistics.merge(&vm.usage.statistics);
     }
     summary.with_context(|| format!("the VM with pid {pid} has exited or is not connected"))

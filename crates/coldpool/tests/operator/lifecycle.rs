@@ -39,6 +39,20 @@ fn a_reload_changes_domains_and_the_budget_without_disturbing_vms() -> Result<()
 }
 
 #[test]
+fn evict_fails_with_the_refusal_and_the_status_counts_it_for_the_vm() -> Result<()> {
+    let mut service = start_configured_service(&Launcher::new(PROGRAM))?;
+    let mut vm = start_vm(&service, "b", "vm")?;
+    service.reload_config("budget = '1G'\ndomain = [{name = 'a'}]")?;
+    service.wait_for_status(TIMEOUT, |status| list_active_domains(status) == ["a"])?;
+
+    run_against(&service, &["evict", "vm"]).assert_failure("domain was removed");
+
+    assert_eq!(find_vm(&service.get_status()?, &vm).unwrap().usage.refused_request_count, 1);
+    assert!(service.read_log().contains("domain was removed"));
+    vm.verify_all().map(drop)
+}
+
+#[test]
 fn a_failed_reload_keeps_the_old_configuration() -> Result<()> {
     let mut service = start_configured_service(&Launcher::new(PROGRAM))?;
     for (text, expected_cause) in [
