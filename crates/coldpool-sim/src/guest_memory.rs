@@ -55,6 +55,27 @@ impl GuestMemory {
         }
     }
 
+    pub fn load_first_word(&self, page_index: usize) -> u64 {
+        std::hint::black_box(self.get_words(page_index)[0].load(Ordering::Relaxed))
+    }
+
+    pub fn store_first_word(&self, page_index: usize, word: u64) {
+        self.get_words(page_index)[0].store(word, Ordering::Relaxed);
+    }
+
+    /// Pins pages until the process exits, as a device's long-term mapping does.
+    pub fn pin_pages(&self, pages: Range<usize>) -> io::Result<()> {
+        let (ring, addresses) = (io_uring::IoUring::new(1)?, self.get_addresses(pages));
+        let buffer = libc::iovec {
+            iov_base: ptr::with_exposed_provenance_mut(addresses.start),
+            iov_len: addresses.len(),
+        };
+        // SAFETY: the range stays mapped, and no operation is ever submitted to the ring.
+        unsafe { ring.submitter().register_buffers(&[buffer]) }?;
+        std::mem::forget(ring);
+        Ok(())
+    }
+
     /// Writes `page` and reads what it replaces. The first access is a write, and so is its fault.
     pub fn replace_page(&self, page_index: usize, page: &Page, previous_page: &mut Page) {
         let first_word = u64::from_ne_bytes(array::from_fn(|offset| page[offset]));

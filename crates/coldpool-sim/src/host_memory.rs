@@ -3,10 +3,13 @@
 use std::collections::HashMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use procfs::process::{FDTarget, Process};
+use coldpool_linux::memfd::create_memfd;
+use procfs::process::Process;
 use procfs::{ProcError, ProcResult};
 use serde::{Deserialize, Serialize};
 
@@ -77,7 +80,10 @@ pub fn get_cpu_time(pids: &[u32]) -> Result<Duration> {
     Ok(Duration::from_secs_f64(tick_count as f64 / procfs::ticks_per_second() as f64))
 }
 
-fn visit_processes(pids: &[u32], mut visit_process: impl FnMut(&Process) -> ProcResult<()>) -> Result<()> {
+pub(crate) fn visit_processes(
+    pids: &[u32],
+    mut visit_process: impl FnMut(&Process) -> ProcResult<()>,
+) -> Result<()> {
     for pid in pids {
         match Process::new(pid.cast_signed()).and_then(|process| visit_process(&process)) {
             Ok(()) | Err(ProcError::NotFound(_)) => {}
@@ -89,7 +95,7 @@ fn visit_processes(pids: &[u32], mut visit_process: impl FnMut(&Process) -> Proc
     Ok(())
 }
 
-fn convert_size(bytes: u64) -> usize {
+pub(crate) fn convert_size(bytes: u64) -> usize {
     usize::try_from(bytes).expect("a memory size fits in the address space")
 }
 
@@ -112,15 +118,29 @@ fn add_process(
     };
     usage.anonymous_bytes +=
         convert_size(rollup.iter().filter_map(|map| map.extension.map.get("Pss_Anon")).sum());
-    for descriptor in process.fd()?.flatten() {
-        usage.descriptor_count += 1;
-        if matches!(descriptor.target, FDTarget::MemFD(_))
-            && let Ok(metadata) = fs::metadata(format!("/proc/{}/fd/{}", process.pid, descriptor.fd))
-        {
-            memfd_sizes.insert(metadata.ino(), convert_size(metadata.blocks() * 512));
-        }
-    }
+    usage.descriptor_count += process.fd_count()?;
+    memfd_sizes.extend(list_memfds(process)?.into_iter().map(|memfd| (memfd.inode, memfd.allocated_bytes)));
     Ok(())
+}
+
+pub(crate) struct OpenMemfd {
+    pub path: PathBuf,
+    pub inode: u64,
+    pub allocated_bytes: usize,
+}
+
+/// Recognizes a memfd by its device. The target of its link would be a second query, by which time the
+/// descriptor may belong to another file.
+pub(crate) fn list_memfds(process: &Process) -> ProcResult<Vec<OpenMemfd>> {
+    static MEMFD_DEVICE: LazyLock<u64> = LazyLock::new(|| {
+        create_memfd("probe").and_then(|file| file.metadata()).expect("a memfd can be created").dev()
+    });
+    let inspect_descriptor = |entry: fs::DirEntry| {
+        let metadata = fs::metadata(entry.path()).ok().filter(|metadata| metadata.dev() == *MEMFD_DEVICE)?;
+        let allocated_bytes = convert_size(metadata.blocks() * 512);
+        Some(OpenMemfd { path: entry.path(), inode: metadata.ino(), allocated_bytes })
+    };
+    Ok(fs::read_dir(format!("/proc/{}/fd", process.pid))?.flatten().filter_map(inspect_descriptor).collect())
 }
 
 #[cfg(test)]
@@ -131,7 +151,7 @@ mod tests {
 
     #[test]
     fn a_memfd_counts_once_and_without_its_holes() {
-        let mut file = coldpool_linux::memfd::create_memfd("test").unwrap();
+        let mut file = create_memfd("test").unwrap();
         file.write_all(&[1; 8192]).unwrap();
         file.set_len(1 << 20).unwrap();
         let _duplicate = file.try_clone().unwrap();

@@ -34,6 +34,11 @@ static SPAWNER: LazyLock<Sender<Option<SpawnRequest>>> = LazyLock::new(|| {
     sender
 });
 
+/// Kills every child, and makes later spawns fail.
+pub(crate) fn kill_children() {
+    let _ = SPAWNER.send(None);
+}
+
 /// Runs `operation`. A termination signal kills every child and makes later spawns fail, so that
 /// `operation` returns early and its destructors clean up.
 pub fn run_interruptibly(operation: impl FnOnce() -> Result<()>) -> Result<()> {
@@ -42,7 +47,7 @@ pub fn run_interruptibly(operation: impl FnOnce() -> Result<()>) -> Result<()> {
     thread::spawn(move || {
         signals.forever().next();
         IS_INTERRUPTED.store(true, Ordering::SeqCst);
-        let _ = SPAWNER.send(None);
+        kill_children();
     });
     let result = operation();
     ensure!(!IS_INTERRUPTED.load(Ordering::SeqCst), "interrupted");

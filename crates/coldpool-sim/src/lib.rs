@@ -1,6 +1,7 @@
 //! Stand-in VMs that check every byte they read, and handles that drive and measure them from outside.
 
 mod content;
+pub mod faults;
 mod fleet;
 mod guest;
 mod guest_memory;

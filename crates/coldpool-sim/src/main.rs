@@ -9,12 +9,14 @@ use clap::Parser;
 #[command(name = "coldpool-sim", version)]
 enum Cli {
     Bench(bench::Arguments),
+    Faults(coldpool_sim::faults::FaultsCommand),
     UpdateDocs(bench::docs::Arguments),
 }
 
 fn main() -> anyhow::Result<()> {
     match Cli::parse() {
         Cli::Bench(arguments) => coldpool_sim::run_interruptibly(|| bench::execute(&arguments)),
+        Cli::Faults(command) => coldpool_sim::run_interruptibly(|| command.execute()),
         Cli::UpdateDocs(arguments) => bench::docs::execute(&arguments),
     }
 }

@@ -87,6 +87,12 @@ pub enum Command {
     GetAccessCount,
     /// Waits for the workloads that have a duration and stops the others. Reply: [`crate::WorkloadReport`].
     FinishWorkloads,
+    /// Pins the pages for the rest of the VM's life.
+    Pin {
+        pages: Range<usize>,
+    },
+    /// Attaches once the service admits the VM, and replies when the load has ended. It bypasses the shadow model.
+    RunRecordedLoad(crate::faults::RecordedLoad),
     /// Reads every written page in order, in one thread; a later `Verify` checks them. Reply: `Duration`.
     TimeSequentialRead,
     /// Causes a write fault on every page in order, in one thread. Reply: `Duration`.

@@ -89,6 +89,13 @@ impl VmProcess {
                 self.workload_threads.extend(WorkloadThread::spawn_all(guest, &workload)?);
                 encode_reply(())
             }
+            Command::Pin { pages } => encode_reply(guest.memory.pin_pages(pages)?),
+            Command::RunRecordedLoad(load) => {
+                while self.attach(load.socket_path.clone()).is_err() {
+                    thread::sleep(crate::faults::ATTACH_RETRY_INTERVAL);
+                }
+                encode_reply(load.run(guest, self.get_client()?).map_err(VmError::from_message)?)
+            }
             Command::GetAccessCount => {
                 encode_reply(self.workload_threads.iter().map(WorkloadThread::get_access_count).sum::<u64>())
             }

@@ -1,0 +1,138 @@
+//! A service with a monitor, to which scenarios add VMs.
+
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use coldpool_protocol::ClientStatistics;
+use coldpool_protocol::status::HostStatus;
+use rustix::process::Signal;
+use tempfile::TempDir;
+
+use super::monitor::Monitor;
+use crate::{
+    Command, ContentSource, Fleet, Launcher, PageClass, ServiceProcess, ServiceSpec, SyntheticContent,
+    VmHandle, VmSpec,
+};
+
+/// Turns a hang into a violation. Nothing that works comes near it.
+pub const HANG_TIMEOUT: Duration = Duration::from_secs(120);
+pub const DOMAINS: [&str; 2] = ["red", "blue"];
+
+/// Where scenarios run.
+#[derive(Clone, Debug)]
+pub struct Environment {
+    pub launcher: Launcher,
+    /// A directory on disk, in which each host makes its spill directory.
+    pub disk_directory: PathBuf,
+}
+
+pub struct Host {
+    pub monitor: Monitor,
+    pub service: ServiceProcess,
+    launcher: Launcher,
+    spill_directory: Option<TempDir>,
+}
+
+/// A VM of the default content mix. All VMs share one image.
+pub fn create_vm_spec(vm_index: usize, size_bytes: usize) -> VmSpec {
+    let content = ContentSource::Synthetic(SyntheticContent::new(vm_index as u64));
+    VmSpec::new(format!("vm-{vm_index}"), size_bytes, content)
+}
+
+impl Host {
+    pub fn start(environment: &Environment, budget_bytes: usize, has_spill_directory: bool) -> Result<Self> {
+        let parent = &environment.disk_directory;
+        let spill_directory = has_spill_directory
+            .then(|| TempDir::with_prefix_in("coldpool-spill-", parent))
+            .transpose()
+            .with_context(|| format!("cannot create a spill directory in {}", parent.display()))?;
+        let mut spec = ServiceSpec::new(budget_bytes, &DOMAINS);
+        spec.spill_directory = spill_directory.as_ref().map(|directory| directory.path().into());
+        let service = ServiceProcess::start(&environment.launcher, spec)?;
+        Ok(Self {
+            monitor: Monitor::start(&service),
+            service,
+            launcher: environment.launcher.clone(),
+            spill_directory,
+        })
+    }
+
+    pub fn get_spill_directory(&self) -> Option<&Path> {
+        self.spill_directory.as_ref().map(TempDir::path)
+    }
+
+    pub fn get_socket_path(&self, domain_index: usize) -> PathBuf {
+        self.service.get_socket_path(DOMAINS[domain_index])
+    }
+
+    /// Starts VMs that the monitor counts in `domain_index`, without attaching them.
+    pub fn spawn_vms(&self, specs: impl IntoIterator<Item = VmSpec>, domain_index: usize) -> Result<Fleet> {
+        let fleet = Fleet::spawn(&self.launcher, specs)?;
+        fleet.iter().try_for_each(|vm| self.monitor.watch_vm(vm.get_pid(), domain_index))?;
+        Ok(fleet)
+    }
+
+    pub fn spawn_vm(&self, spec: VmSpec, domain_index: usize) -> Result<VmHandle> {
+        Ok(self.spawn_vms([spec], domain_index)?.remove(0))
+    }
+
+    /// Starts VMs and attaches them to the first domain.
+    pub fn attach_vms(&self, specs: impl IntoIterator<Item = VmSpec>) -> Result<Fleet> {
+        let mut fleet = self.spawn_vms(specs, 0)?;
+        fleet.attach_all(|_| self.get_socket_path(0))?;
+        Ok(fleet)
+    }
+
+    pub fn attach_vm(&self, spec: VmSpec) -> Result<VmHandle> {
+        Ok(self.attach_vms([spec])?.remove(0))
+    }
+
+    pub fn kill_service(&mut self) {
+        self.service.kill();
+        self.monitor.watch_service(&self.service);
+    }
+
+    /// Returns without waiting for the new service.
+    pub fn restart_service(&mut self) -> Result<()> {
+        self.service.restart_without_waiting()?;
+        self.monitor.watch_service(&self.service);
+        Ok(())
+    }
+
+    pub fn wait_for_recovery(&mut self) -> Result<HostStatus> {
+        self.service.wait_for_status(HANG_TIMEOUT, |status| !status.is_recovering)
+    }
+}
+
+/// Writes random pages until the VM has spilled 4 MiB more or has written them all. By then it occupies all
+/// the RAM that its allowance permits.
+pub fn exhaust_allowance(vm: &mut VmHandle) -> Result<()> {
+    const STEP_PAGES: usize = 1024;
+    let get_spilled_bytes = |vm: &mut VmHandle| {
+        anyhow::Ok(vm.execute::<ClientStatistics>(&Command::GetStatistics)?.spilled_bytes)
+    };
+    let target_bytes = get_spilled_bytes(vm)? + (4 << 20);
+    for start in vm.get_all_pages().step_by(STEP_PAGES) {
+        let pages = start..vm.get_page_count().min(start + STEP_PAGES);
+        vm.send_command(&Command::Rewrite { pages, class: PageClass::Random })?;
+        vm.receive_reply::<()>(HANG_TIMEOUT)?;
+        if get_spilled_bytes(vm)? >= target_bytes {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Checks that a VM that has exited did so as P4 requires: by `SIGBUS`, after a line with the address.
+pub fn check_reported_stop(vm: &mut VmHandle) -> Result<()> {
+    let (status, log) = (vm.wait_for_exit()?, vm.read_log());
+    ensure!(
+        status.signal() == Some(Signal::BUS.as_raw())
+            && log.lines().any(|line| line.starts_with("coldpool:") && line.contains("0x")),
+        "VM {} stopped ({status}) without SIGBUS and a report of the address: {log}",
+        vm.get_spec().name
+    );
+    Ok(())
+}

@@ -1,0 +1,31 @@
+//! Checks the five promises from outside while processes are killed, paused and restarted.
+//!
+//! Each `run_*` function fails with the first violation. Tests run them small, and [`FaultsCommand`] at any size.
+
+mod cgroup;
+mod checker;
+mod command;
+mod crash_points;
+mod damage;
+mod history;
+mod host;
+mod monitor;
+mod overcommit;
+mod recorded_load;
+mod recorded_vm;
+mod recovery;
+mod reference_race;
+mod round;
+mod storm;
+
+pub use command::FaultsCommand;
+pub use crash_points::run_crash_points;
+pub use damage::{LedgerDamage, SpillDamage, damage_spill_file};
+pub use host::{Environment, HANG_TIMEOUT, Host, check_reported_stop, create_vm_spec};
+pub use overcommit::run_overcommit;
+pub(crate) use recorded_load::ATTACH_RETRY_INTERVAL;
+pub use recorded_load::RecordedLoad;
+pub use recovery::{run_deduplication_recovery, run_ledger_recovery};
+pub use reference_race::run_reference_race;
+pub use round::{RoundSpec, run_round};
+pub use storm::{StormSpec, run_storm};

@@ -1,0 +1,207 @@
+//! Samples `/proc` in the background, and checks the budget (P5) and the separation of domains (P3).
+//!
+//! A pass over the processes is not atomic: memory that moves from one VM to another during it can count
+//! twice. So the budget is checked against what two consecutive passes both saw, process by process and
+//! memfd by memfd. Resident set sizes are used because they need no page table walk, which would take
+//! long and could count a page before and after `UFFDIO_MOVE`.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use crate::ServiceProcess;
+use crate::host_memory::{convert_size, list_memfds, visit_processes};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(2);
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct MemoryReport {
+    pub budget_bytes: usize,
+    /// The most that two consecutive passes both saw.
+    pub peak_bytes: usize,
+    /// The most that one pass saw.
+    pub single_pass_peak_bytes: usize,
+    pub sample_count: u64,
+    /// Segments that were seen in more than one VM.
+    pub shared_segment_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Allocation {
+    /// Anonymous memory and page tables of a process.
+    Process(u32),
+    /// A memfd, by inode number.
+    Memfd(u64),
+}
+
+#[derive(Clone, Copy)]
+struct WatchedVm {
+    domain_index: usize,
+    /// What the process used before it had a client.
+    baseline_bytes: usize,
+}
+
+#[derive(Clone, Default)]
+struct WatchedProcesses {
+    service_pid: Option<u32>,
+    vms: HashMap<u32, WatchedVm>,
+}
+
+struct FirstHolder {
+    pid: u32,
+    domain_index: usize,
+    is_shared: bool,
+}
+
+#[derive(Default)]
+struct Sampler {
+    previous_pass: HashMap<Allocation, usize>,
+    first_holders: HashMap<u64, FirstHolder>,
+    report: MemoryReport,
+    violation: Option<String>,
+}
+
+#[derive(Default)]
+struct SharedState {
+    processes: Mutex<WatchedProcesses>,
+    sampler: Mutex<Sampler>,
+}
+
+/// Samples until it is dropped.
+pub struct Monitor(Arc<SharedState>);
+
+fn read_private_bytes(process: &procfs::process::Process) -> procfs::ProcResult<usize> {
+    let status = process.status()?;
+    Ok(convert_size((status.rssanon.unwrap_or(0) + status.vmpte.unwrap_or(0)) << 10))
+}
+
+impl Monitor {
+    pub fn start(service: &ServiceProcess) -> Self {
+        let monitor = Self(Arc::default());
+        monitor.watch_service(service);
+        let weak_state = Arc::downgrade(&monitor.0);
+        thread::spawn(move || {
+            while let Some(state) = weak_state.upgrade() {
+                state.take_sample();
+                thread::sleep(SAMPLE_INTERVAL);
+            }
+        });
+        monitor
+    }
+
+    /// Follows the service's current process and budget. A changed budget starts a new report.
+    pub fn watch_service(&self, service: &ServiceProcess) {
+        self.0.processes.lock().service_pid = service.get_pid();
+        let budget_bytes = service.spec.budget_bytes;
+        let report = &mut self.0.sampler.lock().report;
+        if report.budget_bytes != budget_bytes {
+            *report = MemoryReport { budget_bytes, ..MemoryReport::default() };
+        }
+    }
+
+    /// Starts to count a VM that has no client yet.
+    pub fn watch_vm(&self, pid: u32, domain_index: usize) -> Result<()> {
+        let mut baseline_bytes = 0;
+        visit_processes(&[pid], |process| read_private_bytes(process).map(|bytes| baseline_bytes = bytes))?;
+        self.0.processes.lock().vms.insert(pid, WatchedVm { domain_index, baseline_bytes });
+        Ok(())
+    }
+
+    pub fn forget_vm(&self, pid: u32) {
+        self.0.processes.lock().vms.remove(&pid);
+    }
+
+    /// Samples twice, so that the report covers the present, and returns the bytes in use.
+    pub fn measure_bytes(&self) -> usize {
+        self.0.take_sample();
+        self.0.take_sample();
+        self.0.sampler.lock().previous_pass.values().sum()
+    }
+
+    /// Fails if any sample so far violated a promise.
+    pub fn get_report(&self) -> Result<MemoryReport> {
+        let sampler = self.0.sampler.lock();
+        sampler.violation.as_ref().map_or(Ok(sampler.report), |violation| Err(anyhow::anyhow!("{violation}")))
+    }
+}
+
+impl SharedState {
+    fn take_sample(&self) {
+        let mut sampler = self.sampler.lock();
+        let processes = self.processes.lock().clone();
+        if let Err(error) = sampler.check_processes(&processes) {
+            sampler.violation.get_or_insert(format!("{error:#}"));
+        }
+        // The sampling thread would otherwise take the lock again ahead of a waiter.
+        parking_lot::MutexGuard::unlock_fair(sampler);
+    }
+}
+
+impl Sampler {
+    fn check_processes(&mut self, processes: &WatchedProcesses) -> Result<()> {
+        let pids: Vec<u32> = processes.vms.keys().copied().chain(processes.service_pid).collect();
+        let (mut pass, mut holdings) = (HashMap::new(), Vec::new());
+        visit_processes(&pids, |process| {
+            let pid = process.pid.cast_unsigned();
+            let vm = processes.vms.get(&pid);
+            let baseline_bytes = vm.map_or(0, |vm| vm.baseline_bytes);
+            pass.insert(
+                Allocation::Process(pid),
+                read_private_bytes(process)?.saturating_sub(baseline_bytes),
+            );
+            for memfd in list_memfds(process)? {
+                pass.insert(Allocation::Memfd(memfd.inode), memfd.allocated_bytes);
+                holdings.extend(vm.map(|vm| (memfd.inode, pid, vm.domain_index)));
+            }
+            Ok(())
+        })?;
+        self.check_budget(pass).context("P5 is violated")?;
+        holdings.into_iter().try_for_each(|(inode, pid, domain_index)| {
+            self.check_holder(inode, pid, domain_index).context("P3 is violated")
+        })
+    }
+
+    fn check_budget(&mut self, pass: HashMap<Allocation, usize>) -> Result<()> {
+        let (mut process_bytes, mut memfd_bytes) = (0, 0);
+        for (allocation, bytes) in &pass {
+            let confirmed_bytes =
+                self.previous_pass.get(allocation).map_or(0, |previous| *previous.min(bytes));
+            match allocation {
+                Allocation::Process(_) => process_bytes += confirmed_bytes,
+                Allocation::Memfd(_) => memfd_bytes += confirmed_bytes,
+            }
+        }
+        let report = &mut self.report;
+        report.sample_count += 1;
+        report.peak_bytes = report.peak_bytes.max(process_bytes + memfd_bytes);
+        report.single_pass_peak_bytes = report.single_pass_peak_bytes.max(pass.values().sum());
+        self.previous_pass = pass;
+        ensure!(
+            process_bytes + memfd_bytes <= report.budget_bytes,
+            "processes use {process_bytes} bytes and memfds {memfd_bytes}, but the budget is {}",
+            report.budget_bytes
+        );
+        Ok(())
+    }
+
+    fn check_holder(&mut self, inode: u64, pid: u32, domain_index: usize) -> Result<()> {
+        let first =
+            self.first_holders.entry(inode).or_insert(FirstHolder { pid, domain_index, is_shared: false });
+        ensure!(
+            first.domain_index == domain_index,
+            "memfd {inode} was held by process {} of domain {} and by process {pid} of domain {domain_index}",
+            first.pid,
+            first.domain_index
+        );
+        if first.pid != pid && !first.is_shared {
+            first.is_shared = true;
+            self.report.shared_segment_count += 1;
+        }
+        Ok(())
+    }
+}

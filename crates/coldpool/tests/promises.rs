@@ -1,0 +1,168 @@
+//! The fault harness and its scenarios at small sizes. `tools/check-promises` runs them at full size.
+
+use std::time::Duration;
+
+use coldpool_protocol::ClientStatistics;
+use coldpool_sim::faults::{
+    self, Environment, HANG_TIMEOUT, Host, LedgerDamage, RoundSpec, SpillDamage, StormSpec, create_vm_spec,
+};
+use coldpool_sim::{Command, Launcher, PageClass, ServiceProcess, ServiceSpec, VmError, VmHandle};
+use rustix::io::Errno;
+
+const MIB: usize = 1 << 20;
+
+fn create_environment() -> Environment {
+    Environment {
+        launcher: Launcher::new(env!("CARGO_BIN_EXE_coldpool")),
+        disk_directory: env!("CARGO_TARGET_TMPDIR").into(),
+    }
+}
+
+fn run_short_round(has_spill_directory: bool) {
+    let spec = RoundSpec {
+        seed: 1,
+        vm_count: 6,
+        vm_size_bytes: 24 * MIB,
+        has_spill_directory,
+        failure_count: 30,
+        read_count: 200_000,
+        mean_action_interval: Duration::from_millis(100),
+        vm_pages_per_second: 10_000,
+    };
+    println!("{:#?}", faults::run_round(&create_environment(), spec).unwrap());
+}
+
+#[test]
+fn random_failures_on_an_overcommitted_host_violate_no_promise() {
+    run_short_round(true);
+}
+
+#[test]
+fn random_failures_on_a_full_host_without_spilling_violate_no_promise() {
+    run_short_round(false);
+}
+
+#[test]
+fn storm_at_a_full_budget_drains_within_the_budget() {
+    let spec = StormSpec { vm_count: 8, vm_size_bytes: 104 * MIB, parent_cgroup: None };
+    faults::run_storm(&create_environment(), &spec).unwrap();
+}
+
+#[test]
+fn guests_of_twice_the_budget_rewrite_their_memory_without_the_service() {
+    let report = faults::run_overcommit(&create_environment(), 4, 64 * MIB).unwrap();
+    assert!(report.spilled_bytes >= report.guest_bytes / 2, "{report:?}");
+}
+
+#[test]
+fn shared_segment_outlives_racing_holders_and_is_freed_after_the_last() {
+    faults::run_reference_race(&create_environment(), 40, 1).unwrap();
+}
+
+#[test]
+fn service_killed_during_a_publication_or_a_grant_does_not_overgrant() {
+    faults::run_crash_points(&create_environment(), 8, 2).unwrap();
+}
+
+#[test]
+fn restart_with_a_paused_vm_and_a_lost_or_stale_ledger_does_not_overgrant() {
+    for damage in LedgerDamage::ALL {
+        faults::run_ledger_recovery(&create_environment(), damage).unwrap();
+    }
+}
+
+#[test]
+fn deduplication_against_earlier_segments_resumes_after_a_restart() {
+    for damage in [LedgerDamage::None, LedgerDamage::Deleted] {
+        faults::run_deduplication_recovery(&create_environment(), 10, 64, damage).unwrap();
+    }
+}
+
+/// Returns the message of the refusal of a VM that is twice the budget, which leaves its memory intact.
+fn get_refusal_of_oversized_vm(host: &Host) -> String {
+    let mut vm = host.spawn_vm(create_vm_spec(0, 2 * host.service.spec.budget_bytes), 0).unwrap();
+    vm.execute::<()>(&Command::Rewrite { pages: 0..64, class: PageClass::Random }).unwrap();
+    let error = vm.attach(host.get_socket_path(0)).unwrap_err();
+    vm.execute::<usize>(&Command::Verify { pages: 0..64 }).unwrap();
+    match error.downcast_ref() {
+        Some(VmError::Client { errno, message }) if *errno == Errno::NOMEM.raw_os_error() => message.clone(),
+        _ => panic!("expected ENOMEM: {error:#}"),
+    }
+}
+
+#[test]
+fn region_beyond_the_budget_is_refused_and_counted_without_a_spill_directory() {
+    let host = Host::start(&create_environment(), 64 * MIB, false).unwrap();
+    let message = get_refusal_of_oversized_vm(&host);
+    assert!(message.contains("--spill-dir"), "{message}");
+    let usage = host.service.get_status().unwrap().usage;
+    assert_eq!(usage.refused_request_count, 1);
+    assert_eq!(usage.refusals.get(&coldpool_protocol::RefusalReason::Budget), Some(&1));
+}
+
+#[test]
+fn region_beyond_the_budget_is_refused_without_spill_space() {
+    let mut host = Host::start(&create_environment(), 64 * MIB, true).unwrap();
+    drop(host.attach_vm(create_vm_spec(0, 128 * MIB)).unwrap());
+    host.service.spec.extra_arguments.push("--spill-free-floor=100%".into());
+    host.restart_service().unwrap();
+    host.wait_for_recovery().unwrap();
+    get_refusal_of_oversized_vm(&host);
+    host.attach_vm(create_vm_spec(1, 16 * MIB)).unwrap();
+}
+
+#[test]
+fn spill_directory_on_tmpfs_is_refused() {
+    let spec =
+        ServiceSpec { spill_directory: Some("/dev/shm".into()), ..ServiceSpec::new(64 * MIB, &["red"]) };
+    let error =
+        ServiceProcess::start(&create_environment().launcher, spec).err().expect("the service started");
+    assert!(format!("{error:#}").contains("tmpfs"), "{error:#}");
+}
+
+fn spill_random_pages(vm: &mut VmHandle) {
+    vm.execute::<()>(&Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Random }).unwrap();
+    assert!(vm.execute::<ClientStatistics>(&Command::GetStatistics).unwrap().spilled_bytes > 0);
+}
+
+#[test]
+fn corrupt_or_failed_spill_read_stops_that_vm_alone() {
+    for damage in [SpillDamage::Zeroed, SpillDamage::Truncated] {
+        let host = Host::start(&create_environment(), 48 * MIB, true).unwrap();
+        let mut fleet = host.attach_vms((0..2).map(|index| create_vm_spec(index, 48 * MIB))).unwrap();
+        fleet.iter_mut().for_each(spill_random_pages);
+        assert!(
+            faults::damage_spill_file(fleet[0].get_pid(), host.get_spill_directory().unwrap(), damage)
+                .unwrap()
+        );
+        let error = fleet[0].verify_all().unwrap_err();
+        assert!(matches!(error.downcast_ref(), Some(VmError::Exited { .. })), "{error:#}");
+        faults::check_reported_stop(&mut fleet[0]).unwrap();
+        fleet[1].verify_all().unwrap();
+        assert!(fleet[1].evict_all(HANG_TIMEOUT).unwrap() > 0);
+        host.monitor.get_report().unwrap();
+    }
+}
+
+#[test]
+fn vm_whose_resident_pages_are_all_pinned_fails_instead_of_hanging() {
+    let mut host = Host::start(&create_environment(), 48 * MIB, true).unwrap();
+    let mut vm = host.attach_vm(create_vm_spec(0, 96 * MIB)).unwrap();
+    spill_random_pages(&mut vm);
+    host.kill_service();
+    // The kernel keeps the pins of a buffer's first pages while it faults on the next.
+    let first_refused_page = vm.get_all_pages().step_by(256).find(|start| {
+        vm.send_command(&Command::Pin { pages: *start..start + 256 }).unwrap();
+        let error = vm.receive_reply::<()>(HANG_TIMEOUT).err();
+        let is_timeout = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(VmError::Timeout(_)));
+        assert!(!error.as_ref().is_some_and(is_timeout), "the VM hangs");
+        error.is_some()
+    });
+    let pinned_pages = 0..first_refused_page.expect("the VM pinned twice the budget");
+    assert!(vm.read_log().contains("coldpool: cannot restore the page"), "{}", vm.read_log());
+    host.monitor.measure_bytes();
+    host.monitor.get_report().unwrap();
+    vm.execute::<usize>(&Command::Verify { pages: pinned_pages }).unwrap();
+    vm.verify_all().unwrap_err();
+    faults::check_reported_stop(&mut vm).unwrap();
+}
