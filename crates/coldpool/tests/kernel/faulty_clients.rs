@@ -13,8 +13,10 @@ use coldpool_protocol::paths::get_domain_socket_path;
 use coldpool_protocol::*;
 use coldpool_segment::{DomainId, EncodingSet, SegmentId};
 use coldpool_service::{Config, DomainConfig};
-use coldpool_sim::ServiceProcess;
+use coldpool_sim::{ServiceProcess, wait_until};
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::FlockOperation;
+use rustix::io::ioctl_fionread;
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 
 use crate::support::*;
@@ -35,20 +37,35 @@ fn start_unprivileged_service(uid: u32, descriptor_limit: usize) -> Result<Servi
     Ok(service)
 }
 
+/// The size of its address space bounds what a process can claim.
+fn map_address_space() -> Result<Mapping> {
+    Ok(Mapping::new(4096 * MIB)?)
+}
+
 /// Sends without waiting or reading. The service may close the connection at any time.
 fn send_blindly(client: &MockClient, message: &ClientMessage, descriptors: &[OwnedFd]) -> bool {
     client.peer.get_socket().send_packet(&encode_message(message), descriptors).is_ok()
 }
 
-fn publish_blindly(client: &MockClient, seed: usize) -> Result<()> {
-    send_blindly(client, &ClientMessage::RequestCredit { page_count: 1 }, &[]);
-    // The credit is granted after the message is handled, so the request must not overtake it.
-    std::thread::sleep(std::time::Duration::from_millis(1));
+/// Publishes one page and leaves the answers unread. Returns false once the service has closed its end.
+fn publish_blindly(host: &Host, client: &MockClient, seed: usize) -> Result<bool> {
+    let socket = client.peer.get_socket();
+    let send_and_await_answer = |message, descriptors: &[OwnedFd]| -> Result<bool> {
+        let unread_bytes = ioctl_fionread(socket)?;
+        let is_closed =
+            || poll(&mut [PollFd::new(socket, PollFlags::RDHUP)], Some(&Default::default())) == Ok(1);
+        send_blindly(client, message, descriptors);
+        wait_until(TIMEOUT, "an answer", || Ok(is_closed() || ioctl_fionread(socket)? > unread_bytes))?;
+        // The status comes after every packet of that answer.
+        host.service.get_status()?;
+        Ok(!is_closed())
+    };
     let request = create_sealed_file(&generate_bytes(seed, PAGE_SIZE))?;
-    send_blindly(client, &ClientMessage::Publish { pledged_bytes: 0, may_deduplicate: true }, &[request]);
-    std::thread::sleep(std::time::Duration::from_millis(2));
-    send_blindly(client, &ClientMessage::ReturnCredit, &[]);
-    Ok(())
+    Ok(send_and_await_answer(&ClientMessage::RequestCredit { page_count: 1 }, &[])?
+        && send_and_await_answer(
+            &ClientMessage::Publish { pledged_bytes: 0, may_deduplicate: true },
+            &[request],
+        )?)
 }
 
 #[test]
@@ -79,7 +96,11 @@ fn clients_that_stall_at_each_step_of_publication_block_nobody() -> Result<()> {
 fn client_that_never_reads_cannot_use_up_the_descriptors_in_flight() -> Result<()> {
     let mut host = Host::with_service(start_unprivileged_service(61_003, 128)?)?;
     let client = MockClient::connect(&host.socket_path)?;
-    (0..300).try_for_each(|seed| publish_blindly(&client, seed))?;
+    let mut publication_count = 0;
+    while publish_blindly(&host, &client, publication_count)? {
+        publication_count += 1;
+    }
+    assert!(publication_count > 1);
     host.check_bystanders()?;
     drop(client);
     host.check_recovery()
@@ -138,6 +159,7 @@ fn flood_of_messages_and_descriptors_blocks_nobody_and_leaks_nothing() -> Result
 #[test]
 fn extreme_figures_neither_crash_the_service_nor_free_the_budget() -> Result<()> {
     let mut host = Host::start()?;
+    let _address_space = map_address_space()?;
     for value in [usize::MAX, usize::MAX / 2, 0] {
         let segment = SegmentId(list_segments(host.bystanders[0].get_pid())?[0].1);
         let needs =
@@ -195,8 +217,7 @@ fn invented_memory_use_is_confined_to_the_quota() {
         let [socket_path, other_socket_path] =
             [0, 1].map(|index| get_domain_socket_path(directory.path(), &domains[index].name));
         spawn_service_thread(Config::new(directory.path(), 1024 * MIB, domains))?;
-        // The address space bounds a claim, and costs nothing.
-        let _address_space = Mapping::new(4096 * MIB)?;
+        let _address_space = map_address_space()?;
 
         let mut client = MockClient::connect(&socket_path)?;
         let report = Report { unpooled_bytes: usize::MAX, ..Report::default() };
@@ -224,18 +245,18 @@ fn client_that_abandons_its_requests_cannot_fill_the_queue_of_the_workers() -> R
     let mut service = start_service()?;
     // A larger budget permits larger requests.
     service.spec.budget_bytes = 16_384 * MIB;
+    service.spec.extra_arguments.push("--encoder-threads=1".into());
     service.restart()?;
     let socket_path = service.get_socket_path(DOMAIN);
     let request = create_sealed_file(&generate_bytes(1, MAX_BATCH_PAGES * PAGE_SIZE))?;
-    let credit_limit = 4 * std::thread::available_parallelism()?.get();
-    for _ in 0..8 * credit_limit {
+    for _ in 0..100 {
         let mut client = MockClient::connect(&socket_path)?;
         assert_eq!(client.request_credit(MAX_BATCH_PAGES)?, MAX_BATCH_PAGES);
         client.send_request(request.try_clone()?, 0)?;
     }
     let descriptors = list_descriptors(service.get_pid().unwrap())?;
     let request_count = descriptors.iter().filter(|(_, target)| target.contains("memfd:test")).count();
-    assert!(request_count <= credit_limit, "the service holds {request_count} requests");
+    assert!(request_count <= 2, "the service holds {request_count} requests");
     Ok(())
 }
 
