@@ -43,11 +43,16 @@ fn closing_the_userfaultfd_aborts() {
 
 #[test]
 fn closing_every_descriptor_aborts() {
-    assert_aborts_after(|| {
+    let outcome = observe_isolated(|| {
+        let vm = LocalVm::start_evicted(64)?;
         // SAFETY: as in `close_userfaultfds`.
         assert_eq!(unsafe { libc::close_range(3, u32::MAX, 0) }, 0);
-        Ok(())
+        vm.verify_all()
     });
+    outcome.assert_signal(libc::SIGABRT);
+    // In a debug build, the standard library aborts first if the control thread drops its closed socket.
+    let log = outcome.get_log();
+    assert!(log.contains("coldpool: ") || log.contains("owned file descriptor already closed"), "{log}");
 }
 
 #[test]

@@ -25,10 +25,15 @@ impl Outcome {
         assert_eq!(self.status.code(), Some(SUCCESS_CODE), "{}\n{}", self.status, self.log);
     }
 
+    #[track_caller]
+    pub fn assert_signal(&self, signal: i32) {
+        assert_eq!(self.status.signal(), Some(signal), "{}\n{}", self.status, self.log);
+    }
+
     /// Asserts that `signal` killed the process, and returns its first line that starts with `coldpool:`.
     #[track_caller]
     pub fn assert_stopped_by(&self, signal: i32) -> &str {
-        assert_eq!(self.status.signal(), Some(signal), "{}\n{}", self.status, self.log);
+        self.assert_signal(signal);
         let line = self.log.lines().find(|line| line.starts_with("coldpool:"));
         line.unwrap_or_else(|| panic!("no line starts with `coldpool:`\n{}", self.log))
     }
