@@ -15,6 +15,7 @@ use coldpool_protocol::status::{HostStatus, VmStatus};
 use coldpool_sim::{Launcher, ServiceProcess, ServiceSpec};
 use tempfile::TempDir;
 
+pub const PROGRAM_PATH: &str = env!("CARGO_BIN_EXE_coldpool");
 pub const MIB: usize = 1 << 20;
 pub const TIMEOUT: Duration = Duration::from_secs(180);
 
@@ -30,7 +31,7 @@ pub struct Pool {
 
 impl Pool {
     pub fn start(budget_bytes: usize) -> Result<Self> {
-        Self::start_with(env!("CARGO_BIN_EXE_coldpool").as_ref(), ServiceSpec::new(budget_bytes, &["test"]))
+        Self::start_with(PROGRAM_PATH.as_ref(), ServiceSpec::new(budget_bytes, &["test"]))
     }
 
     pub fn start_with(program: &Path, spec: ServiceSpec) -> Result<Self> {
@@ -47,20 +48,9 @@ impl Pool {
 
     /// Starts a pool that the user `nobody` may join.
     pub fn start_for_nobody(budget_bytes: usize) -> Result<Self> {
-        let mut pool = Self::start(budget_bytes)?;
-        let runtime_directory = pool.service.get_runtime_directory();
-        fs::set_permissions(runtime_directory, Permissions::from_mode(0o755))?;
-        let config_path = pool.scratch_directory.path().join("coldpool.toml");
-        let domain = "[[domain]]\nname = 'test'\nusers = ['nobody']";
-        fs::write(
-            &config_path,
-            format!("runtime_dir = {runtime_directory:?}\nbudget = '{budget_bytes}B'\n{domain}"),
-        )?;
-        // Only a configuration file can allow other users, so the wrapper replaces the arguments.
-        pool.service.launcher.wrapper =
-            vec!["sh".into(), "-c".into(), r#"exec "$1" serve --config "$0""#.into()];
-        pool.service.launcher.wrapper.push(config_path.into());
-        pool.service.restart()?;
+        let config = format!("budget = '{budget_bytes}B'\n[[domain]]\nname = 'test'\nusers = ['nobody']");
+        let pool = Self::start_with(PROGRAM_PATH.as_ref(), ServiceSpec::from_config(&config))?;
+        fs::set_permissions(pool.service.get_runtime_directory(), Permissions::from_mode(0o755))?;
         Ok(pool)
     }
 

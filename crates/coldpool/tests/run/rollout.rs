@@ -12,7 +12,7 @@ use coldpool_protocol::operator::OperatorRequest;
 use coldpool_protocol::status::HostStatus;
 use coldpool_sim::{MemoryUsage, ServiceSpec, measure_memory};
 
-use crate::pool::{MIB, Pool, TIMEOUT};
+use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};
 use crate::qemu::{Guest, GuestSpec, SMALL_GUEST_QUERY};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(900);
@@ -159,7 +159,7 @@ impl Rollout {
 
 #[test]
 fn three_small_guests_survive_two_replacements_of_the_service() -> Result<()> {
-    let program = PathBuf::from(env!("CARGO_BIN_EXE_coldpool"));
+    let program = PathBuf::from(PROGRAM_PATH);
     let specs = (1..=3)
         .map(|seed| (GuestSpec::new_small(&format!("guest-{seed}"), seed, ""), vec![SMALL_GUEST_QUERY]));
     let mut rollout = Rollout::boot(&program, "1s", specs.collect())?;

@@ -6,7 +6,7 @@ use std::{fs, thread};
 use anyhow::Result;
 use coldpool_sim::{ServiceSpec, get_cpu_time};
 
-use crate::pool::{MIB, Pool};
+use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};
 use crate::program::{Program, VM_NAME};
 
 #[test]
@@ -64,7 +64,7 @@ fn kept_directory_descriptors_do_not_lead_out_of_a_chroot() -> Result<()> {
 fn twenty_clones_stay_under_the_cpu_cap_and_one_opts_out() -> Result<()> {
     let mut spec = ServiceSpec::new(2048 * MIB, &["test"]);
     spec.extra_arguments.push("--encoder-threads=1".into());
-    let mut pool = Pool::start_with(env!("CARGO_BIN_EXE_coldpool").as_ref(), spec)?;
+    let mut pool = Pool::start_with(PROGRAM_PATH.as_ref(), spec)?;
     pool.idle_threshold = "500ms";
     let mut programs = Vec::new();
     for index in 0..20 {
@@ -76,7 +76,7 @@ fn twenty_clones_stay_under_the_cpu_cap_and_one_opts_out() -> Result<()> {
     programs[1..].iter_mut().try_for_each(|program| program.execute_all("mergeable 0 16"))?;
 
     let service_pids = [pool.service.get_pid().unwrap()];
-    let deadline = Instant::now() + crate::pool::TIMEOUT;
+    let deadline = Instant::now() + TIMEOUT;
     while pool.service.get_status()?.usage.statistics.evicted_bytes < 19 * 16 * MIB {
         let (start, start_cpu_time) = (Instant::now(), get_cpu_time(&service_pids)?);
         thread::sleep(Duration::from_millis(250));
