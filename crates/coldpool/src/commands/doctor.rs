@@ -171,7 +171,7 @@ fn check_runtime_directory(directory: &Path) -> Outcome {
     } else {
         Err(Severity::Warning.with_remedy(
             format!("{} is not on tmpfs, so the ledger causes disk writes", directory.display()),
-            "use a directory in /run",
+            "set runtime_dir to a directory on tmpfs, such as one in /dev/shm",
         ))
     }
 }
