@@ -8,6 +8,7 @@ mod guest_memory;
 mod host_memory;
 mod latency;
 mod launcher;
+pub mod longrun;
 pub mod plot;
 mod service;
 mod testbed;

@@ -1,6 +1,7 @@
 //! The `coldpool-sim` command: benchmarks and long-running checks that drive the `coldpool` program.
 
 mod bench;
+mod longrun_command;
 
 use clap::Parser;
 
@@ -10,6 +11,7 @@ use clap::Parser;
 enum Cli {
     Bench(bench::Arguments),
     Faults(coldpool_sim::faults::FaultsCommand),
+    Longrun(longrun_command::Arguments),
     UpdateDocs(bench::docs::Arguments),
 }
 
@@ -17,6 +19,7 @@ fn main() -> anyhow::Result<()> {
     match Cli::parse() {
         Cli::Bench(arguments) => coldpool_sim::run_interruptibly(|| bench::execute(&arguments)),
         Cli::Faults(command) => coldpool_sim::run_interruptibly(|| command.execute()),
+        Cli::Longrun(arguments) => coldpool_sim::run_interruptibly(|| longrun_command::execute(&arguments)),
         Cli::UpdateDocs(arguments) => bench::docs::execute(&arguments),
     }
 }
