@@ -80,6 +80,13 @@ pub fn get_cpu_time(pids: &[u32]) -> Result<Duration> {
     Ok(Duration::from_secs_f64(tick_count as f64 / procfs::ticks_per_second() as f64))
 }
 
+/// Returns the largest number of open descriptors that one of `pids` has.
+pub fn count_descriptors(pids: &[u32]) -> Result<usize> {
+    let mut max_count = 0;
+    visit_processes(pids, |process| process.fd_count().map(|count| max_count = max_count.max(count)))?;
+    Ok(max_count)
+}
+
 pub(crate) fn visit_processes(
     pids: &[u32],
     mut visit_process: impl FnMut(&Process) -> ProcResult<()>,

@@ -6,11 +6,33 @@ use std::time::Duration;
 
 use anyhow::Result;
 use coldpool_sim::Launcher;
-use coldpool_sim::longrun::{self, Scale};
+use coldpool_sim::longrun::{self, GarbageCause, PauseMoment, Scale};
 use serde::Serialize;
 
 #[derive(clap::Subcommand)]
 enum Scenario {
+    /// Pool memory after 90% of the pages were refaulted, or 90% of the VMs exited
+    Garbage { cause: GarbageCause },
+    /// Pool memory and write amplification over rounds of Zipf accesses and VM replacements
+    Churn {
+        #[arg(long, value_name = "COUNT", default_value_t = 20)]
+        rounds: usize,
+    },
+    /// What compaction copies while a holder of its segments is paused
+    PausedHolder { moment: PauseMoment },
+    /// Compaction while the guests need twice the budget
+    FullBudget {
+        #[arg(long, value_name = "DIR")]
+        spill_dir: PathBuf,
+    },
+    /// Descriptors while the VMs evict four pages at a time
+    Trickle {
+        /// RLIMIT_NOFILE of the service
+        #[arg(long, value_name = "COUNT")]
+        descriptor_limit: Option<usize>,
+    },
+    /// Descriptors of one VM of --vm-mib that shares a part of its pages with each of --vms others
+    Sharing,
     /// Idle tracking, Zipf accesses and VMs that arrive and leave; also draws SVG charts
     Soak {
         #[arg(long, default_value = "30m", value_parser = humantime::parse_duration)]
@@ -42,9 +64,24 @@ fn print_json(figures: &impl Serialize) -> Result<()> {
 }
 
 pub fn execute(arguments: &Arguments) -> Result<()> {
-    let launcher = &arguments.coldpool.as_ref().map_or_else(Launcher::find_sibling, |path| Ok(Launcher::new(path)))?;
+    let launcher =
+        &arguments.coldpool.as_ref().map_or_else(Launcher::find_sibling, |path| Ok(Launcher::new(path)))?;
     let scale = Scale { vm_count: arguments.vms, vm_bytes: arguments.vm_mib << 20 };
     match &arguments.scenario {
+        Scenario::Garbage { cause } => print_json(&longrun::measure_garbage(launcher, scale, *cause)?),
+        Scenario::Churn { rounds } => {
+            longrun::run_churn(launcher, scale, *rounds, |round| print_json(&round))
+        }
+        Scenario::PausedHolder { moment } => {
+            print_json(&longrun::measure_paused_holder(launcher, scale, *moment)?)
+        }
+        Scenario::FullBudget { spill_dir } => {
+            print_json(&longrun::measure_full_budget(launcher, scale, &spill_dir.canonicalize()?)?)
+        }
+        Scenario::Trickle { descriptor_limit } => {
+            print_json(&longrun::measure_trickle(launcher, scale, *descriptor_limit)?)
+        }
+        Scenario::Sharing => print_json(&longrun::measure_sharing(launcher, scale)?),
         Scenario::Soak { duration, output_dir } => {
             fs::create_dir_all(output_dir)?;
             let mut samples = Vec::new();

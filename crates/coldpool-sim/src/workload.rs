@@ -47,6 +47,8 @@ pub struct Workload {
     pub thread_count: usize,
     /// `None` runs until the workload is stopped.
     pub duration: Option<Duration>,
+    /// Each thread ends after this many accesses, which makes a workload reproducible.
+    pub max_access_count: Option<usize>,
     pub seed: u64,
 }
 
@@ -62,6 +64,7 @@ impl Workload {
             write_class: PageClass::Private,
             thread_count: 1,
             duration: None,
+            max_access_count: None,
             seed: 0,
         }
     }
@@ -104,18 +107,17 @@ struct ThreadControl {
 pub(crate) struct WorkloadThread {
     handle: JoinHandle<Result<WorkloadReport, VmError>>,
     control: Arc<ThreadControl>,
-    has_duration: bool,
+    is_bounded: bool,
 }
 
 impl WorkloadThread {
     pub fn spawn_all(guest: &'static Guest, workload: &Workload) -> Result<Vec<Self>, VmError> {
         let mut seed_generator = SmallRng::seed_from_u64(workload.seed);
-        let absent_pages = match workload.pattern {
-            AccessPattern::AbsentPages => {
-                find_absent_pages(guest, workload.pages.clone(), &mut seed_generator)?
-            }
+        let mut absent_pages = match workload.pattern {
+            AccessPattern::AbsentPages => find_absent_pages(guest, workload.pages.clone())?,
             _ => Vec::new(),
         };
+        absent_pages.shuffle(&mut seed_generator);
         let spawn_thread = |thread_index| {
             let generator = SmallRng::from_rng(&mut seed_generator);
             let page_generator = SmallRng::from_rng(&mut seed_generator);
@@ -125,7 +127,11 @@ impl WorkloadThread {
             let handle = thread::Builder::new().name("guest".into()).spawn(move || {
                 run_thread(guest, &thread_workload, page_indexes, generator, &thread_control)
             })?;
-            Ok(Self { handle, control, has_duration: workload.duration.is_some() })
+            Ok(Self {
+                handle,
+                control,
+                is_bounded: workload.duration.is_some() || workload.max_access_count.is_some(),
+            })
         };
         (0..workload.thread_count).map(spawn_thread).collect()
     }
@@ -134,11 +140,11 @@ impl WorkloadThread {
         self.control.access_count.load(Ordering::Relaxed)
     }
 
-    /// Waits for the threads that have a duration, then stops the others.
+    /// Waits for the threads that have a duration or an access limit, then stops the others.
     pub fn finish_all(threads: Vec<Self>) -> Result<WorkloadReport, VmError> {
         let join_thread = |thread: Self| thread.handle.join().expect("a panic aborts the process");
         let (timed_threads, other_threads): (Vec<_>, Vec<_>) =
-            threads.into_iter().partition(|thread| thread.has_duration);
+            threads.into_iter().partition(|thread| thread.is_bounded);
         let mut reports: Vec<_> = timed_threads.into_iter().map(join_thread).collect();
         for thread in &other_threads {
             thread.control.is_stopping.store(true, Ordering::Relaxed);
@@ -155,11 +161,7 @@ pub(crate) fn split_range(range: &Range<usize>, part_index: usize, part_count: u
     get_boundary(part_index)..get_boundary(part_index + 1)
 }
 
-fn find_absent_pages(
-    guest: &Guest,
-    pages: Range<usize>,
-    generator: &mut SmallRng,
-) -> Result<Vec<usize>, VmError> {
+pub(crate) fn find_absent_pages(guest: &Guest, pages: Range<usize>) -> Result<Vec<usize>, VmError> {
     let addresses = guest.memory.get_addresses(pages.clone());
     let entries = Process::myself()
         .and_then(|process| {
@@ -169,13 +171,11 @@ fn find_absent_pages(
     let is_present = entries.iter().map(
         |entry| matches!(entry, PageInfo::MemoryPage(flags) if flags.contains(MemoryPageFlags::PRESENT)),
     );
-    let mut absent_pages: Vec<_> = pages
+    Ok(pages
         .zip(is_present)
         .filter(|(index, is_present)| !is_present && guest.get_state(*index).class != Some(PageClass::Zero))
         .map(|(index, _)| index)
-        .collect();
-    absent_pages.shuffle(generator);
-    Ok(absent_pages)
+        .collect())
 }
 
 fn choose_pages(
@@ -222,7 +222,7 @@ fn run_thread(
     let mut report = WorkloadReport::default();
     let start = Instant::now();
     let mut arrival = start;
-    for page_index in page_indexes {
+    for page_index in page_indexes.take(workload.max_access_count.unwrap_or(usize::MAX)) {
         arrival = mean_interval.map_or_else(Instant::now, |mean| {
             arrival + Duration::from_secs_f64(mean * generator.sample::<f64, _>(Exp1))
         });

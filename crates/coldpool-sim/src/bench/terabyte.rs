@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::Result;
 use coldpool_sim::{
     ContentMix, ContentSource, PAGE_SIZE, PageClass, ServiceSpec, SyntheticContent, Testbed, VmSpec,
-    measure_memory,
+    count_descriptors, measure_peak,
 };
 
 use super::report::{Section, record};
@@ -40,15 +40,20 @@ pub fn measure(environment: &Environment) -> Result<Section> {
     let socket_path = testbed.service.get_socket_path(DOMAIN);
 
     let start = Instant::now();
-    let page_counts = testbed.fleet.map_concurrently(RESIDENT_VM_COUNT, |_, vm| {
-        vm.fill()?;
-        vm.attach(&socket_path)?;
-        vm.evict_all(OPERATION_TIMEOUT)
-    })?;
+    let service_pid = testbed.service.get_pid();
+    let evict_fleet = || {
+        testbed.fleet.map_concurrently(RESIDENT_VM_COUNT, |_, vm| {
+            vm.fill()?;
+            vm.attach(&socket_path)?;
+            vm.evict_all(OPERATION_TIMEOUT)
+        })
+    };
+    let (page_counts, service_descriptor_count) =
+        measure_peak(|| count_descriptors(service_pid.as_slice()), evict_fleet)?;
     let eviction_time = start.elapsed();
     let page_count = page_counts.iter().sum();
     let usage = testbed.measure_memory_when_stable()?;
-    let service_usage = measure_memory(testbed.service.get_pid().as_slice())?;
+    let vm_descriptor_count = count_descriptors(&testbed.fleet.get_pids())?;
     let spilled_bytes = testbed.service.get_status()?.usage.statistics.spilled_bytes;
 
     testbed.service.kill();
@@ -67,7 +72,8 @@ pub fn measure(environment: &Environment) -> Result<Section> {
         "Host memory, GiB" => usage.get_total_bytes() as f64 / GIB,
         "Service and clients, B per page" => usage.anonymous_bytes as f64 / page_count as f64,
         "Page tables, B per page" => usage.page_table_bytes as f64 / page_count as f64,
-        "Service descriptors" => service_usage.descriptor_count,
+        "Service descriptors, peak" => service_descriptor_count,
+        "Descriptors of a VM, maximum" => vm_descriptor_count,
         "Restart, s" => recovery_time.as_secs_f64(),
         "Read back, s" => start.elapsed().as_secs_f64(),
     };

@@ -2,10 +2,19 @@
 //!
 //! Each takes a [`Scale`], checks every byte that it reads, and returns figures from the kernel.
 
+mod churn;
+mod descriptors;
+mod garbage;
 mod host;
 mod soak;
 
-pub use host::{Host, Scale};
+pub use churn::{ChurnRound, run_churn};
+pub use descriptors::{SharingReport, TrickleReport, measure_sharing, measure_trickle};
+pub use garbage::{
+    FullBudgetReport, GarbageCause, GarbageReport, PauseMoment, PausedHolderReport, measure_full_budget,
+    measure_garbage, measure_paused_holder,
+};
+pub use host::Scale;
 pub use soak::{SoakSample, draw_soak_charts, run_soak};
 
 const MIB: f64 = 1024.0 * 1024.0;

@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use super::{Host, MIB, Scale};
+use super::host::Host;
+use super::{MIB, Scale};
 use crate::plot::draw_line_chart;
-use crate::{AccessPattern, Command, Launcher, ServiceProcess, VmHandle, Workload, WorkloadReport};
+use crate::{AccessPattern, Command, Launcher, VmHandle, Workload, WorkloadReport};
 
 // Both times are shortened, so that a run covers many cycles of eviction and settling.
 const IDLE_THRESHOLD: Duration = Duration::from_secs(10);
@@ -77,7 +78,7 @@ pub fn run_soak(
 ) -> Result<()> {
     let mut service_spec = scale.create_service_spec();
     service_spec.extra_arguments.push(SETTLE_AFTER.into());
-    let mut host = Host::start(launcher, scale, ServiceProcess::start(launcher, service_spec)?)?;
+    let mut host = Host::start(launcher, scale, service_spec)?;
     host.fleet.iter_mut().enumerate().try_for_each(|(vm_index, vm)| start_guest(vm, vm_index))?;
     let step_count = scale.vm_count * GENERATION_COUNT as usize;
     let start = Instant::now();
@@ -85,7 +86,9 @@ pub fn run_soak(
         if step.is_multiple_of(step_count.div_ceil(SAMPLE_COUNT)) {
             record_sample(take_sample(&host, start)?)?;
         }
-        thread::sleep(duration.mul_f64((step + 1) as f64 / step_count as f64).saturating_sub(start.elapsed()));
+        thread::sleep(
+            duration.mul_f64((step + 1) as f64 / step_count as f64).saturating_sub(start.elapsed()),
+        );
         let vm_index = step % scale.vm_count;
         host.fleet[vm_index].execute::<WorkloadReport>(&Command::FinishWorkloads)?;
         start_guest(host.replace_vm(vm_index)?, vm_index)?;
@@ -103,7 +106,13 @@ pub fn draw_soak_charts(samples: &[SoakSample], output_directory: &Path) -> Resu
             (label.to_string(), samples.iter().map(|sample| (sample.minutes, get_value(sample))).collect())
         };
         let series: Vec<_> = lines.iter().map(build_series).collect();
-        draw_line_chart(&output_directory.join(format!("soak-{name}.svg")), title, "minutes", y_label, &series)
+        draw_line_chart(
+            &output_directory.join(format!("soak-{name}.svg")),
+            title,
+            "minutes",
+            y_label,
+            &series,
+        )
     };
     let memory_lines: [Line; 3] = [
         ("VM processes, segments and service", |sample| sample.host_mib),

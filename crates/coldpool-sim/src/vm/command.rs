@@ -66,6 +66,8 @@ pub enum Command {
     Discard {
         pages: Range<usize>,
     },
+    /// Discards every page that is in RAM, so that only the evicted ones keep their content.
+    DiscardResidentPages,
     /// Reads and checks every byte. Reply: the page count, as `usize`.
     Verify {
         pages: Range<usize>,
@@ -85,7 +87,7 @@ pub enum Command {
     StartWorkload(Workload),
     /// Reply: the accesses of the running workloads so far, as `u64`.
     GetAccessCount,
-    /// Waits for the workloads that have a duration and stops the others. Reply: [`crate::WorkloadReport`].
+    /// Waits for the workloads that end by themselves and stops the others. Reply: [`crate::WorkloadReport`].
     FinishWorkloads,
     /// Pins the pages for the rest of the VM's life.
     Pin {

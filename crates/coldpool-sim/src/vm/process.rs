@@ -16,7 +16,7 @@ use serde::Serialize;
 
 use super::command::{Reply, write_message};
 use super::floor_handler::spawn_floor_handler;
-use crate::workload::{WorkloadThread, split_range};
+use crate::workload::{WorkloadThread, find_absent_pages, split_range};
 use crate::{Command, Guest, VmError, VmSpec};
 
 /// Runs a stand-in VM until its parent closes the socket on standard input.
@@ -72,6 +72,17 @@ impl VmProcess {
                 encode_reply(())
             }
             Command::Discard { pages } => encode_reply(guest.discard_pages(pages)?),
+            Command::DiscardResidentPages => {
+                let page_count = self.spec.get_page_count();
+                let mut start = 0;
+                for end in find_absent_pages(guest, 0..page_count)?.into_iter().chain([page_count]) {
+                    if start < end {
+                        guest.discard_pages(start..end)?;
+                    }
+                    start = end + 1;
+                }
+                encode_reply(())
+            }
             Command::Verify { pages } => {
                 encode_reply(self.sum_over_pages(pages, |index| guest.verify_page(index).map(|_| 1_usize))?)
             }

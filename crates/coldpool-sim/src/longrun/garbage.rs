@@ -1,0 +1,203 @@
+//! Most pages of a pool die at once, and compaction must return their memory.
+
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde::Serialize;
+
+use super::host::{Host, OPERATION_TIMEOUT};
+use super::{MIB, Scale};
+use crate::{
+    AccessPattern, Command, Launcher, ServiceSpec, Workload, get_cpu_time, measure_memory, measure_peak,
+};
+
+/// Lets running VMs answer a survey, and is well below the survey's timeout.
+const SURVEY_DELAY: Duration = Duration::from_millis(500);
+/// Covers the service's timeouts for a silent holder and several retries after them.
+const PAUSE_DURATION: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum GarbageCause {
+    Refault,
+    Exit,
+}
+
+#[derive(Debug, Serialize)]
+pub struct GarbageReport {
+    pub initial_mib: f64,
+    pub compacted_mib: f64,
+    /// The segments of an empty pool into which the same live pages were evicted.
+    pub fresh_mib: f64,
+    pub rewritten_mib: f64,
+    /// Guest memory that is still evicted, without zero pages.
+    pub live_guest_mib: f64,
+    /// From the moment when the service can see the garbage to its first round.
+    pub start_seconds: f64,
+    /// From the same moment to the last segment freed.
+    pub end_seconds: f64,
+    /// Of the service and the VMs, in that time.
+    pub cpu_seconds: f64,
+    /// Duration of the eviction of the whole pool, for comparison.
+    pub storm_seconds: f64,
+}
+
+/// Reads nine tenths of each VM's evicted pages, chosen at random.
+fn refault_most_pages(host: &mut Host) -> Result<()> {
+    // A tenth of the pages is zero.
+    host.run_workloads(|vm_index, vm| Workload {
+        max_access_count: Some(vm.get_page_count() * 81 / 100),
+        seed: vm_index as u64,
+        ..Workload::new(vm.get_all_pages(), AccessPattern::AbsentPages)
+    })
+}
+
+/// Resumes the paused service and waits for its next round.
+fn resume_compaction(host: &mut Host, finished_round_count: u64) -> Result<()> {
+    host.service.resume()?;
+    let wait = host.service.wait_for_status(OPERATION_TIMEOUT, |status| {
+        status.compaction.active_round_count > 0
+            || status.compaction.finished_round_count > finished_round_count
+    });
+    wait.map(drop)
+}
+
+fn measure_fresh_pool_of_evicted_pages(host: &mut Host) -> Result<f64> {
+    host.fleet.execute_all::<()>(|_, _| Command::DiscardResidentPages)?;
+    host.measure_fresh_pool()
+}
+
+fn get_live_guest_mib(host: &Host) -> Result<f64> {
+    let statistics = host.service.get_status()?.usage.statistics;
+    Ok((statistics.evicted_bytes - statistics.filled_bytes) as f64 / MIB)
+}
+
+/// The service is paused while the garbage appears, so that the times are those of compaction alone.
+pub fn measure_garbage(launcher: &Launcher, scale: Scale, cause: GarbageCause) -> Result<GarbageReport> {
+    let mut host = Host::start(launcher, scale, scale.create_service_spec())?;
+    let start = Instant::now();
+    host.fleet.evict_all(OPERATION_TIMEOUT)?;
+    let storm_seconds = start.elapsed().as_secs_f64();
+    host.wait_for_compaction()?;
+    let (initial_mib, initial_rewritten_mib) = (host.measure_segment_mib()?, host.get_rewritten_mib()?);
+    let round_count = host.service.get_status()?.compaction.finished_round_count;
+    host.service.pause()?;
+    match cause {
+        GarbageCause::Refault => refault_most_pages(&mut host)?,
+        GarbageCause::Exit => host.fleet.truncate(scale.vm_count.div_ceil(10)),
+    }
+    let (start_cpu_time, start) = (get_cpu_time(&host.get_pids())?, Instant::now());
+    resume_compaction(&mut host, round_count)?;
+    let start_seconds = start.elapsed().as_secs_f64();
+    Ok(GarbageReport {
+        initial_mib,
+        start_seconds,
+        storm_seconds,
+        end_seconds: (host.wait_for_compaction()? - start).as_secs_f64(),
+        cpu_seconds: (get_cpu_time(&host.get_pids())? - start_cpu_time).as_secs_f64(),
+        compacted_mib: host.measure_segment_mib()?,
+        rewritten_mib: host.get_rewritten_mib()? - initial_rewritten_mib,
+        live_guest_mib: get_live_guest_mib(&host)?,
+        fresh_mib: measure_fresh_pool_of_evicted_pages(&mut host)?,
+    })
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum PauseMoment {
+    BeforeSurvey,
+    /// The holder's pages are copied, and it does not switch to the copies.
+    AfterSurvey,
+}
+
+#[derive(Debug, Serialize)]
+pub struct PausedHolderReport {
+    pub initial_mib: f64,
+    /// At the end of the pause.
+    pub paused_mib: f64,
+    pub rewritten_during_pause_mib: f64,
+    /// After the holder resumed.
+    pub compacted_mib: f64,
+    pub rewritten_mib: f64,
+    pub fresh_mib: f64,
+}
+
+/// Pauses the first VM while 90% of the pages are garbage. Needs at least two VMs.
+pub fn measure_paused_holder(
+    launcher: &Launcher,
+    scale: Scale,
+    moment: PauseMoment,
+) -> Result<PausedHolderReport> {
+    let mut host = Host::start_evicted(launcher, scale, scale.create_service_spec())?;
+    let (initial_mib, initial_rewritten_mib) = (host.measure_segment_mib()?, host.get_rewritten_mib()?);
+    let round_count = host.service.get_status()?.compaction.finished_round_count;
+    host.service.pause()?;
+    refault_most_pages(&mut host)?;
+    if moment == PauseMoment::BeforeSurvey {
+        host.fleet[0].pause()?;
+    }
+    // The last VM with the same image holds the survey open until the first one is paused.
+    let neighbour_index = (scale.vm_count - 1) / scale.get_image_count() * scale.get_image_count();
+    host.fleet[neighbour_index].pause()?;
+    resume_compaction(&mut host, round_count)?;
+    thread::sleep(SURVEY_DELAY);
+    host.fleet[0].pause()?;
+    host.fleet[neighbour_index].resume()?;
+    thread::sleep(PAUSE_DURATION);
+    host.wait_for_compaction()?;
+    let (paused_mib, paused_rewritten_mib) = (host.measure_segment_mib()?, host.get_rewritten_mib()?);
+    host.fleet[0].resume()?;
+    host.wait_for_compaction()?;
+    Ok(PausedHolderReport {
+        initial_mib,
+        paused_mib,
+        rewritten_during_pause_mib: paused_rewritten_mib - initial_rewritten_mib,
+        compacted_mib: host.measure_segment_mib()?,
+        rewritten_mib: host.get_rewritten_mib()? - initial_rewritten_mib,
+        fresh_mib: measure_fresh_pool_of_evicted_pages(&mut host)?,
+    })
+}
+
+#[derive(Debug, Serialize)]
+pub struct FullBudgetReport {
+    pub budget_mib: f64,
+    /// Of the service and the VM processes, sampled during the refaults and the compaction.
+    pub peak_mib: f64,
+    pub spilled_mib: f64,
+    pub initial_mib: f64,
+    pub compacted_mib: f64,
+    pub live_guest_mib: f64,
+    pub rewritten_mib: f64,
+}
+
+/// Refaults 90% of the pages under a budget of half the guests' size, so that the VMs must spill.
+pub fn measure_full_budget(
+    launcher: &Launcher,
+    scale: Scale,
+    spill_directory: &Path,
+) -> Result<FullBudgetReport> {
+    let budget_bytes = scale.vm_count * scale.vm_bytes / 2;
+    let service_spec = ServiceSpec {
+        budget_bytes,
+        spill_directory: Some(spill_directory.to_owned()),
+        ..scale.create_service_spec()
+    };
+    let mut host = Host::start_evicted(launcher, scale, service_spec)?;
+    let (initial_mib, initial_rewritten_mib) = (host.measure_segment_mib()?, host.get_rewritten_mib()?);
+    let pids = host.get_pids();
+    let (_, peak_bytes) = measure_peak(
+        || Ok(measure_memory(&pids)?.get_total_bytes()),
+        || refault_most_pages(&mut host).and_then(|()| host.wait_for_compaction()),
+    )?;
+    let report = FullBudgetReport {
+        budget_mib: budget_bytes as f64 / MIB,
+        peak_mib: peak_bytes as f64 / MIB,
+        spilled_mib: host.service.get_status()?.usage.statistics.spilled_bytes as f64 / MIB,
+        initial_mib,
+        compacted_mib: host.measure_segment_mib()?,
+        live_guest_mib: get_live_guest_mib(&host)?,
+        rewritten_mib: host.get_rewritten_mib()? - initial_rewritten_mib,
+    };
+    host.fleet.verify_all()?;
+    Ok(report)
+}

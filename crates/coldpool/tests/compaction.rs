@@ -1,0 +1,89 @@
+//! Compaction returns memory and descriptors. These are the `coldpool-sim longrun` scenarios at a small scale.
+
+use coldpool_sim::Launcher;
+use coldpool_sim::longrun::{self, GarbageCause, PauseMoment, Scale};
+
+const SCALE: Scale = Scale { vm_count: 10, vm_bytes: 8 << 20 };
+/// The pool may be this many times larger than a fresh one with the same live pages.
+const MAX_SIZE_RATIO: f64 = 1.25;
+const MAX_VM_DESCRIPTORS: usize = 256;
+
+fn create_launcher() -> Launcher {
+    Launcher::new(env!("CARGO_BIN_EXE_coldpool"))
+}
+
+fn check_garbage_is_collected(cause: GarbageCause) {
+    let report = longrun::measure_garbage(&create_launcher(), SCALE, cause).unwrap();
+    assert!(report.initial_mib > 2.0 * report.fresh_mib, "{report:?}");
+    assert!(report.compacted_mib <= MAX_SIZE_RATIO * report.fresh_mib, "{report:?}");
+}
+
+#[test]
+fn memory_returns_after_most_pages_are_refaulted() {
+    check_garbage_is_collected(GarbageCause::Refault);
+}
+
+#[test]
+fn memory_returns_after_most_vms_exit() {
+    check_garbage_is_collected(GarbageCause::Exit);
+}
+
+#[test]
+fn pool_stays_near_its_fresh_size_under_churn() {
+    let check_round = |round: longrun::ChurnRound| {
+        assert!(round.segment_mib <= MAX_SIZE_RATIO * round.fresh_mib, "{round:?}");
+        Ok(())
+    };
+    longrun::run_churn(&create_launcher(), SCALE, 6, check_round).unwrap();
+}
+
+fn check_live_pages_are_copied_once(moment: PauseMoment) {
+    let report = longrun::measure_paused_holder(&create_launcher(), SCALE, moment).unwrap();
+    assert!(report.rewritten_mib <= MAX_SIZE_RATIO * report.fresh_mib, "{report:?}");
+    assert!(report.compacted_mib <= MAX_SIZE_RATIO * report.fresh_mib, "{report:?}");
+}
+
+#[test]
+fn holder_paused_before_the_survey_causes_no_repeated_copy() {
+    check_live_pages_are_copied_once(PauseMoment::BeforeSurvey);
+}
+
+#[test]
+fn holder_paused_after_the_survey_causes_no_repeated_copy() {
+    check_live_pages_are_copied_once(PauseMoment::AfterSurvey);
+}
+
+#[test]
+fn memory_returns_at_a_full_budget() {
+    let spill_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let scale = Scale { vm_count: 4, vm_bytes: 64 << 20 };
+    let report = longrun::measure_full_budget(&create_launcher(), scale, spill_directory.path()).unwrap();
+    let ample_report = longrun::measure_garbage(&create_launcher(), scale, GarbageCause::Refault).unwrap();
+    assert!(report.spilled_mib > 0.0, "{report:?}");
+    assert!(report.compacted_mib <= MAX_SIZE_RATIO * ample_report.fresh_mib, "{report:?}, {ample_report:?}");
+}
+
+#[test]
+fn vm_that_evicts_a_few_pages_at_a_time_holds_few_descriptors() {
+    let scale = Scale { vm_count: 1, vm_bytes: 32 << 20 };
+    let report = longrun::measure_trickle(&create_launcher(), scale, None).unwrap();
+    assert_eq!(report.eviction_count, 2048);
+    assert!(report.peak_vm_descriptor_count <= MAX_VM_DESCRIPTORS, "{report:?}");
+}
+
+#[test]
+fn compaction_frees_descriptors_under_a_low_limit() {
+    const DESCRIPTOR_LIMIT: usize = 200;
+    let scale = Scale { vm_count: 8, vm_bytes: 4 << 20 };
+    let report = longrun::measure_trickle(&create_launcher(), scale, Some(DESCRIPTOR_LIMIT)).unwrap();
+    assert!(report.eviction_count > 10 * DESCRIPTOR_LIMIT, "{report:?}");
+    assert!(report.peak_service_descriptor_count < DESCRIPTOR_LIMIT, "{report:?}");
+}
+
+#[test]
+fn vm_that_shares_with_hundreds_of_others_holds_few_descriptors() {
+    let scale = Scale { vm_count: 300, vm_bytes: 10 << 20 };
+    let report = longrun::measure_sharing(&create_launcher(), scale).unwrap();
+    assert!(report.peak_vm_descriptor_count <= MAX_VM_DESCRIPTORS, "{report:?}");
+    assert!(report.settled_mib <= MAX_SIZE_RATIO * report.initial_mib, "{report:?}");
+}
