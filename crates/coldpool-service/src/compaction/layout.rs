@@ -12,6 +12,7 @@ use crate::segment_store::Segment;
 pub const MIN_OUTPUT_PAGES: usize = MAX_SEGMENT_PAGES / 4;
 /// Set in the owner of a page that exactly one client references.
 const PRIVATE_OWNER: u64 = 1 << 63;
+const SHARED_GROUP: u64 = 0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -102,7 +103,7 @@ impl Layout {
 
 /// All shared pages form one group, and each client's private pages another.
 fn get_group(owner: u64) -> u64 {
-    if owner & PRIVATE_OWNER == 0 { 0 } else { owner }
+    if owner & PRIVATE_OWNER == 0 { SHARED_GROUP } else { owner }
 }
 
 /// Returns the blocks of each new segment.
@@ -116,42 +117,33 @@ pub fn plan_layout(
     max_segment_pages: usize,
 ) -> Vec<Vec<Vec<SourcePage>>> {
     let effort = if sketches.is_some() { Effort::Dense } else { Effort::Fast };
-    let summarize =
-        |(page, sketch): (&LivePage, Sketch)| PageSummary { sketch, owner: get_group(page.owner) };
-    let summaries: Option<Vec<_>> =
-        sketches.map(|sketches| pages.iter().zip(sketches).map(summarize).collect());
-    let is_same_part = |first: &LivePage, second: &LivePage| {
-        may_mix_owners && summaries.is_some() || get_group(first.owner) == get_group(second.owner)
-    };
-    let (mut blocks, mut start) = (Vec::new(), 0);
-    for part in pages.chunk_by(is_same_part) {
-        let mut add_block = |members: &mut dyn Iterator<Item = &LivePage>| {
-            let mut group = None;
-            let locations = members.map(|page| {
-                group = Some(if group.is_none_or(|group| group == get_group(page.owner)) {
-                    get_group(page.owner)
-                } else {
-                    0
-                });
-                page.location
-            });
-            let locations: Vec<_> = locations.collect();
-            blocks.push((group.unwrap_or(0), locations));
-        };
-        match &summaries {
-            Some(summaries) => {
-                for indexes in arrange_pages(&summaries[start..start + part.len()]) {
-                    add_block(&mut indexes.iter().map(|index| &part[*index as usize]));
-                }
+    let is_one_part = may_mix_owners && sketches.is_some();
+    let mut sketches = sketches.map(Vec::into_iter);
+    let mut blocks = Vec::new();
+    for part in
+        pages.chunk_by(|first, second| is_one_part || get_group(first.owner) == get_group(second.owner))
+    {
+        if let Some(sketches) = &mut sketches {
+            let summarize =
+                |(page, sketch): (&LivePage, _)| PageSummary { sketch, owner: get_group(page.owner) };
+            let summaries: Vec<_> = part.iter().zip(sketches).map(summarize).collect();
+            for indexes in arrange_pages(&summaries) {
+                blocks.push(build_block(indexes.iter().map(|index| &part[*index as usize])));
             }
-            None => {
-                part.chunks(effort.get_pages_per_block()).for_each(|members| add_block(&mut members.iter()))
-            }
+        } else {
+            blocks
+                .extend(part.chunks(effort.get_pages_per_block()).map(|members| build_block(members.iter())));
         }
-        start += part.len();
     }
     blocks.sort_by_key(|(group, _)| *group);
     split_into_segments(blocks, effort.get_pages_per_block(), max_segment_pages)
+}
+
+/// Returns a block's group and pages. A block with pages of several groups counts as shared.
+fn build_block<'a>(members: impl Iterator<Item = &'a LivePage> + Clone) -> (u64, Vec<SourcePage>) {
+    let groups = members.clone().map(|page| get_group(page.owner));
+    let group = groups.reduce(|first, second| if first == second { first } else { SHARED_GROUP });
+    (group.unwrap_or(SHARED_GROUP), members.map(|page| page.location).collect())
 }
 
 fn split_into_segments(
@@ -160,7 +152,7 @@ fn split_into_segments(
     max_segment_pages: usize,
 ) -> Vec<Vec<Vec<SourcePage>>> {
     let mut segments: Vec<Vec<Vec<SourcePage>>> = Vec::new();
-    let (mut previous_group, mut page_count) = (0, 0);
+    let (mut previous_group, mut page_count) = (SHARED_GROUP, 0);
     for (group, block) in blocks {
         let is_full = |segment: &Vec<_>| {
             (segment.len() + 1) * pages_per_block > MAX_SEGMENT_PAGES || page_count >= max_segment_pages

@@ -80,12 +80,19 @@ impl Source {
 }
 
 /// How far one holder has been told of its moves.
-#[derive(Default)]
 pub struct Relocation {
     pub source_index: usize,
     pub page_index: usize,
     /// `EndRelocation` was sent.
     pub is_complete: bool,
+    /// When the holder's socket last took a message.
+    pub progress_time: Instant,
+}
+
+impl Default for Relocation {
+    fn default() -> Self {
+        Self { source_index: 0, page_index: 0, is_complete: false, progress_time: Instant::now() }
+    }
 }
 
 /// Consecutive blocks of one new segment.

@@ -1,5 +1,6 @@
 //! Chooses the source segments of a round. No I/O.
 
+use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 use coldpool_segment::{MAX_SEGMENT_PAGES, SegmentId};
@@ -13,7 +14,7 @@ const MAX_ROUND_PAGES: usize = 16 * MAX_SEGMENT_PAGES;
 /// Garbage rounds are kept short, since memory returns only at their end.
 const MAX_COLLECTION_PAGES: usize = 4 * MAX_SEGMENT_PAGES;
 /// Leaves a holder enough descriptors for the outputs, and bounds its survey.
-const MAX_MERGE_SOURCES: usize = 96;
+const MAX_SOURCES: usize = 96;
 
 pub struct Conditions<'a> {
     pub now: Instant,
@@ -34,65 +35,93 @@ pub struct Selection {
     pub cost_bytes: usize,
 }
 
-pub fn select_sources(store: &SegmentStore, conditions: &Conditions<'_>) -> Option<Selection> {
-    let is_settled = |segment: &Segment| segment.file.as_ref().is_some_and(|file| file.header.is_settled());
-    let has_age =
-        |segment: &Segment, age| conditions.now.duration_since(segment.history.creation_time) >= age;
-    let list_candidates = |is_candidate: &dyn Fn(&Segment) -> bool| -> Vec<(&SegmentId, &Segment)> {
-        let is_usable =
-            |segment: &Segment| segment.get_usable_file().is_some() && !segment.holders.is_empty();
-        let segments = store
-            .get_segments()
-            .iter()
-            .filter(|(_, segment)| segment.history.is_available(conditions.now) && is_usable(segment));
-        segments
-            .filter(|(_, segment)| is_candidate(segment) && (conditions.has_responsive_holders)(segment))
-            .collect()
-    };
+type Candidate<'a> = (&'a SegmentId, &'a Segment);
 
-    let mut crowded = list_candidates(&|segment| {
+/// Scarce descriptors come first, then garbage, then settling.
+pub fn select_sources(store: &SegmentStore, conditions: &Conditions<'_>) -> Option<Selection> {
+    select_merge(store, conditions)
+        .or_else(|| select_collection(store, conditions))
+        .or_else(|| select_settling(store, conditions))
+}
+
+fn is_settled(segment: &Segment) -> bool {
+    segment.file.as_ref().is_some_and(|file| file.header.is_settled())
+}
+
+/// The segments that satisfy `is_candidate` and can be rewritten now.
+fn list_candidates<'a>(
+    store: &'a SegmentStore,
+    conditions: &Conditions<'_>,
+    is_candidate: impl Fn(&Segment) -> bool,
+) -> Vec<Candidate<'a>> {
+    let segments = store.get_segments().iter().filter(|(_, segment)| {
+        segment.history.is_available(conditions.now)
+            && segment.get_usable_file().is_some()
+            && !segment.holders.is_empty()
+            && is_candidate(segment)
+            && (conditions.has_responsive_holders)(segment)
+    });
+    segments.collect()
+}
+
+fn select_merge(store: &SegmentStore, conditions: &Conditions<'_>) -> Option<Selection> {
+    let mut candidates = list_candidates(store, conditions, |segment| {
         (segment.history.is_published || segment.history.page_count < MIN_OUTPUT_PAGES)
             && (conditions.is_crowded)(segment)
     });
-    crowded.sort_by_key(|(_, segment)| segment.history.page_count);
-    crowded.truncate(MAX_MERGE_SOURCES);
-    let merge = take_affordable(Purpose::Merge, crowded, MAX_ROUND_PAGES, conditions)
-        .filter(|selection| selection.segments.len() > 1);
+    candidates.sort_by_key(|(_, segment)| segment.history.page_count);
+    let page_counts = candidates.iter().take(MAX_SOURCES).map(|(_, segment)| segment.history.page_count);
+    candidates.truncate(count_merge_sources(page_counts));
+    take_affordable(Purpose::Merge, candidates, MAX_ROUND_PAGES, conditions)
+        .filter(|selection| selection.segments.len() > 1)
+}
 
-    merge
-        .or_else(|| {
-            // A requested segment that is not settled loses its garbage when it is settled.
-            let mut sparse = list_candidates(&|segment| {
-                if segment.history.is_requested {
-                    is_settled(segment)
-                } else {
-                    segment.history.may_have_garbage()
-                }
-            });
-            sparse.sort_by_key(|(_, segment)| {
-                std::cmp::Reverse(
-                    segment.history.get_dropped_count() * 16 / segment.history.page_count.max(1),
-                )
-            });
-            sparse.truncate(MAX_MERGE_SOURCES);
-            take_affordable(Purpose::Collect, sparse, MAX_COLLECTION_PAGES, conditions)
-        })
-        .or_else(|| {
-            let is_due = |segment: &Segment, age| {
-                !is_settled(segment) && (segment.history.is_requested || has_age(segment, age))
-            };
-            let cold = list_candidates(&|segment| {
-                conditions.may_settle && is_due(segment, conditions.settle_after / 2)
-            });
-            let has_due_segment = cold.iter().any(|(_, segment)| is_due(segment, conditions.settle_after));
-            take_affordable(Purpose::Settle, cold, MAX_ROUND_PAGES, conditions).filter(|_| has_due_segment)
-        })
+/// Returns the length of the longest prefix of the ascending `page_counts` whose merge at least doubles
+/// each of its segments. So merging copies a page only a logarithmic number of times.
+fn count_merge_sources(page_counts: impl Iterator<Item = usize>) -> usize {
+    let (mut source_count, mut smaller_page_count) = (0, 0);
+    for (index, page_count) in page_counts.enumerate() {
+        if page_count <= smaller_page_count {
+            source_count = index + 1;
+        }
+        smaller_page_count += page_count;
+    }
+    source_count
+}
+
+fn select_collection(store: &SegmentStore, conditions: &Conditions<'_>) -> Option<Selection> {
+    // A requested segment that is not settled loses its garbage when it is settled.
+    let mut candidates = list_candidates(store, conditions, |segment| {
+        if segment.history.is_requested { is_settled(segment) } else { segment.history.may_have_garbage() }
+    });
+    // Sixteen classes of sparseness keep segments of similar age together.
+    candidates.sort_by_key(|(_, segment)| {
+        Reverse(segment.history.get_dropped_count() * 16 / segment.history.page_count.max(1))
+    });
+    candidates.truncate(MAX_SOURCES);
+    take_affordable(Purpose::Collect, candidates, MAX_COLLECTION_PAGES, conditions)
+}
+
+/// Once one segment is due, those of half its age join it.
+fn select_settling(store: &SegmentStore, conditions: &Conditions<'_>) -> Option<Selection> {
+    let is_due = |segment: &Segment, age| {
+        let history = &segment.history;
+        !is_settled(segment)
+            && (history.is_requested || conditions.now.duration_since(history.creation_time) >= age)
+    };
+    let candidates = list_candidates(store, conditions, |segment| {
+        conditions.may_settle && is_due(segment, conditions.settle_after / 2)
+    });
+    if !candidates.iter().any(|(_, segment)| is_due(segment, conditions.settle_after)) {
+        return None;
+    }
+    take_affordable(Purpose::Settle, candidates, MAX_ROUND_PAGES, conditions)
 }
 
 /// Takes candidates in order while they fit. The first is always taken: most of it may be dead.
 fn take_affordable(
     purpose: Purpose,
-    candidates: Vec<(&SegmentId, &Segment)>,
+    candidates: Vec<Candidate<'_>>,
     max_page_count: usize,
     conditions: &Conditions<'_>,
 ) -> Option<Selection> {
@@ -115,4 +144,16 @@ fn take_affordable(
         }
     }
     Some(selection).filter(|selection| !selection.segments.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merge_leaves_out_segments_larger_than_the_smaller_ones_together() {
+        assert_eq!(count_merge_sources([4, 4, 4, 12, 1000].into_iter()), 4);
+        assert_eq!(count_merge_sources([4, 100, 100, 1000].into_iter()), 3);
+        assert_eq!(count_merge_sources([4, 8, 16].into_iter()), 0);
+    }
 }

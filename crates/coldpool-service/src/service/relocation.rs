@@ -1,7 +1,7 @@
 //! The end of a compaction round: offers each holder the new locations of its pages.
 
 use std::collections::{BTreeMap, HashSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use coldpool_protocol::{MAX_HELD_SEGMENTS, RoundId, ServiceMessage};
 
@@ -12,6 +12,8 @@ use crate::compaction::{Phase, Relocation};
 
 /// A holder validates one message between two reports, so it may be silent for a while.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// A holder that talks, but neither reads its moves nor finishes, must not keep the round's memory.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(15);
 const RELOCATION_TIMEOUT: Duration = Duration::from_secs(600);
 
 impl Service {
@@ -35,14 +37,17 @@ impl Service {
         let Phase::Relocating(relocations) = &mut round.phase else { return };
         let mut relocations: BTreeMap<_, _> = std::mem::take(relocations);
         relocations.retain(|holder, relocation| {
-            let has_given_up =
-                self.check_silence(*holder, since, SILENCE_TIMEOUT) || since.elapsed() > RELOCATION_TIMEOUT;
+            let has_given_up = self.check_silence(*holder, since, SILENCE_TIMEOUT)
+                || relocation.progress_time.elapsed() > PROGRESS_TIMEOUT
+                || since.elapsed() > RELOCATION_TIMEOUT;
             // Messages are built as the socket takes them, so a slow holder costs no memory.
             while !has_given_up
                 && !relocation.is_complete
                 && self.get_connection(*holder).is_some_and(|connection| !connection.has_queued_output())
                 && self.send_next_moves(id, *holder, relocation)
-            {}
+            {
+                relocation.progress_time = Instant::now();
+            }
             if has_given_up && !relocation.is_complete {
                 self.send(*holder, &ServiceMessage::EndRelocation { round: id });
             }

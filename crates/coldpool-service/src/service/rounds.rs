@@ -38,7 +38,7 @@ impl Service {
                 || segment.file.as_ref().is_some_and(|file| crowded_segments.contains(&file.get_id()))
         };
         for domain_id in domain_ids {
-            while self.rounds.len() <= self.config.get_worker_count()
+            while self.has_round_slot(domain_id)
                 && let Some(selection) = self.select_round(domain_id, &is_crowded)
             {
                 self.begin_round(domain_id, selection);
@@ -53,8 +53,20 @@ impl Service {
         }
     }
 
+    fn count_rounds(&self, domain_id: DomainId) -> usize {
+        self.rounds.values().filter(|round| round.domain_id == domain_id).count()
+    }
+
+    /// The last slots go only to domains without a round, so that no domain can lock out the others.
+    fn has_round_slot(&self, domain_id: DomainId) -> bool {
+        let limit = self.config.get_worker_count() + 1;
+        match self.count_rounds(domain_id) {
+            0 => self.rounds.len() < 2 * limit,
+            round_count => round_count < MAX_ROUNDS_PER_DOMAIN && self.rounds.len() < limit,
+        }
+    }
+
     fn select_round(&self, domain_id: DomainId, is_crowded: &dyn Fn(&Segment) -> bool) -> Option<Selection> {
-        let round_count = self.rounds.values().filter(|round| round.domain_id == domain_id).count();
         let mut conditions = Conditions {
             now: Instant::now(),
             settle_after: self.config.settle_after,
@@ -63,11 +75,11 @@ impl Service {
                 segment.holders.iter().all(|key| self.clients[key].is_responsive())
             },
             is_crowded,
-            may_settle: round_count == 0,
+            may_settle: self.count_rounds(domain_id) == 0,
         };
         // The budget is consulted only when there is something to do.
         let store = &self.domains[&domain_id].store;
-        let unlimited = select_sources(store, &conditions).filter(|_| round_count < MAX_ROUNDS_PER_DOMAIN)?;
+        let unlimited = select_sources(store, &conditions)?;
         // Beyond its reserve, compaction borrows at most half of the free budget.
         let balance = self.get_budget_balance();
         conditions.available_bytes =

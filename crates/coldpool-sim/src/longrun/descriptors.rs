@@ -112,7 +112,7 @@ pub fn measure_sharing(launcher: &Launcher, scale: Scale) -> Result<SharingRepor
         Scale { vm_count: scale.vm_count + 1, ..scale }.create_service_spec(),
     )?;
     let mut fleet = Fleet::spawn(launcher, (0..=scale.vm_count).map(create_spec))?;
-    fleet.attach_all(|_| service.get_socket_path(DOMAIN))?;
+    fleet.iter_mut().try_for_each(|vm| vm.attach(service.get_socket_path(DOMAIN)))?;
     let pids = fleet.get_pids();
     let measure_segment_mib = || anyhow::Ok(measure_memory(&pids)?.memfd_bytes as f64 / MIB);
     let mut large_vm = fleet.pop().expect("the fleet has one VM more than vm_count");
