@@ -1,6 +1,7 @@
 //! `coldpool-sim longrun`: runs one scenario and prints its figures as JSON lines.
 
 use std::fs;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -25,8 +26,11 @@ enum Scenario {
         #[arg(long, value_name = "DIR")]
         spill_dir: PathBuf,
     },
-    /// Descriptors while the VMs evict four pages at a time
+    /// Descriptors while the VMs evict their pages in steps
     Trickle {
+        /// Pages of each eviction
+        #[arg(long, value_name = "COUNT", default_value = "4")]
+        step_pages: NonZeroUsize,
         /// RLIMIT_NOFILE of the service
         #[arg(long, value_name = "COUNT")]
         descriptor_limit: Option<usize>,
@@ -78,8 +82,8 @@ pub fn execute(arguments: &Arguments) -> Result<()> {
         Scenario::FullBudget { spill_dir } => {
             print_json(&longrun::measure_full_budget(launcher, scale, &spill_dir.canonicalize()?)?)
         }
-        Scenario::Trickle { descriptor_limit } => {
-            print_json(&longrun::measure_trickle(launcher, scale, *descriptor_limit)?)
+        Scenario::Trickle { step_pages, descriptor_limit } => {
+            print_json(&longrun::measure_trickle(launcher, scale, step_pages.get(), *descriptor_limit)?)
         }
         Scenario::Sharing => print_json(&longrun::measure_sharing(launcher, scale)?),
         Scenario::Soak { duration, output_dir } => {

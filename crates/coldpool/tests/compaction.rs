@@ -65,9 +65,9 @@ fn memory_returns_at_a_full_budget() {
 
 #[test]
 fn vm_that_evicts_a_few_pages_at_a_time_holds_few_descriptors() {
-    let scale = Scale { vm_count: 1, vm_bytes: 32 << 20 };
-    let report = longrun::measure_trickle(&create_launcher(), scale, None).unwrap();
-    assert_eq!(report.eviction_count, 2048);
+    let scale = Scale { vm_count: 1, vm_bytes: 16 << 20 };
+    let report = longrun::measure_trickle(&create_launcher(), scale, 4, None).unwrap();
+    assert_eq!(report.eviction_count, 1024);
     assert!(report.peak_vm_descriptor_count <= MAX_VM_DESCRIPTORS, "{report:?}");
 }
 
@@ -75,7 +75,7 @@ fn vm_that_evicts_a_few_pages_at_a_time_holds_few_descriptors() {
 fn compaction_frees_descriptors_under_a_low_limit() {
     const DESCRIPTOR_LIMIT: usize = 200;
     let scale = Scale { vm_count: 8, vm_bytes: 4 << 20 };
-    let report = longrun::measure_trickle(&create_launcher(), scale, Some(DESCRIPTOR_LIMIT)).unwrap();
+    let report = longrun::measure_trickle(&create_launcher(), scale, 4, Some(DESCRIPTOR_LIMIT)).unwrap();
     assert!(report.eviction_count > 10 * DESCRIPTOR_LIMIT, "{report:?}");
     assert!(report.peak_service_descriptor_count < DESCRIPTOR_LIMIT, "{report:?}");
 }

@@ -17,6 +17,8 @@ pub struct SegmentHistory {
     pub has_duplicates: bool,
     /// The operator asked for its compaction.
     pub is_requested: bool,
+    /// It is settled, and has enough garbage to be settled again.
+    pub is_sparse: bool,
     pub is_in_round: bool,
     /// Upper bound of the pages that died since the last survey.
     dropped_count: usize,
@@ -34,6 +36,7 @@ impl SegmentHistory {
             is_published: origin != Origin::Compaction,
             has_duplicates: false,
             is_requested: false,
+            is_sparse: false,
             is_in_round: false,
             dropped_count: if origin == Origin::Recovery { page_count } else { 0 },
             failure_count: 0,
@@ -77,6 +80,11 @@ impl SegmentHistory {
             + Duration::from_millis(10) * u32::try_from(holder_count).unwrap_or(u32::MAX);
         (self.is_in_round, self.is_requested, self.failure_count) = (false, false, 0);
         self.next_round_time = Instant::now() + interval;
+    }
+
+    /// The survey found garbage that only a settling round can free.
+    pub fn end_round_sparse(&mut self) {
+        (self.is_in_round, self.is_sparse) = (false, true);
     }
 
     /// The segment was left out for reasons that are not its own, and stays a candidate.

@@ -4,11 +4,13 @@
 //! segments, and offers each holder the new locations. Holders validate and switch on their own; one that
 //! does not keeps its old segment, still charged. This module decides and computes; `service::rounds` drives.
 
+mod assessment;
 mod history;
 mod layout;
 mod round;
 mod selection;
 
+pub use assessment::{Assessment, Exclusion, assess_sources};
 pub use history::SegmentHistory;
 pub use layout::{Layout, Purpose, SourcePage, plan_layout};
 pub use round::{EncodingTask, Phase, Relocation, Round, Source};

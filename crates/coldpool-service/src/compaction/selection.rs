@@ -25,8 +25,8 @@ pub struct Conditions<'a> {
     pub has_responsive_holders: &'a dyn Fn(&Segment) -> bool,
     /// Whether a segment's descriptor is scarce, in the service or in one of its holders.
     pub is_crowded: &'a dyn Fn(&Segment) -> bool,
-    /// No other round is active in the domain.
-    pub may_settle: bool,
+    /// The purposes of the domain's active rounds.
+    pub active_purposes: Vec<Purpose>,
 }
 
 pub struct Selection {
@@ -44,8 +44,8 @@ pub fn select_sources(store: &SegmentStore, conditions: &Conditions<'_>) -> Opti
         .or_else(|| select_settling(store, conditions))
 }
 
-fn is_settled(segment: &Segment) -> bool {
-    segment.file.as_ref().is_some_and(|file| file.header.is_settled())
+fn needs_settling(segment: &Segment) -> bool {
+    segment.history.is_sparse || segment.file.as_ref().is_some_and(|file| !file.header.is_settled())
 }
 
 /// The segments that satisfy `is_candidate` and can be rewritten now.
@@ -92,7 +92,11 @@ fn count_merge_sources(page_counts: impl Iterator<Item = usize>) -> usize {
 fn select_collection(store: &SegmentStore, conditions: &Conditions<'_>) -> Option<Selection> {
     // A requested segment that is not settled loses its garbage when it is settled.
     let mut candidates = list_candidates(store, conditions, |segment| {
-        if segment.history.is_requested { is_settled(segment) } else { segment.history.may_have_garbage() }
+        if segment.history.is_requested {
+            !needs_settling(segment)
+        } else {
+            segment.history.may_have_garbage()
+        }
     });
     // Sixteen classes of sparseness keep segments of similar age together.
     candidates.sort_by_key(|(_, segment)| {
@@ -104,13 +108,17 @@ fn select_collection(store: &SegmentStore, conditions: &Conditions<'_>) -> Optio
 
 /// Once one segment is due, those of half its age join it.
 fn select_settling(store: &SegmentStore, conditions: &Conditions<'_>) -> Option<Selection> {
+    if conditions.active_purposes.contains(&Purpose::Settle) {
+        return None;
+    }
+    // A request waits for the active rounds, so that their outputs are settled together with the rest.
+    // Age does not wait, because a busy domain may never be without a round.
     let is_due = |segment: &Segment, age| {
-        let history = &segment.history;
-        !is_settled(segment)
-            && (history.is_requested || conditions.now.duration_since(history.creation_time) >= age)
+        segment.history.is_requested && conditions.active_purposes.is_empty()
+            || conditions.now.duration_since(segment.history.creation_time) >= age
     };
     let candidates = list_candidates(store, conditions, |segment| {
-        conditions.may_settle && is_due(segment, conditions.settle_after / 2)
+        needs_settling(segment) && is_due(segment, conditions.settle_after / 2)
     });
     if !candidates.iter().any(|(_, segment)| is_due(segment, conditions.settle_after)) {
         return None;

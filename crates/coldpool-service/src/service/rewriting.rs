@@ -11,56 +11,19 @@ use coldpool_segment::{
 };
 
 use super::Service;
-use crate::compaction::{EncodingTask, Layout, Phase, Purpose, Source, SourcePage, plan_layout};
+use crate::compaction::{
+    Assessment, EncodingTask, Exclusion, Layout, Phase, Purpose, SourcePage, assess_sources, plan_layout,
+};
 use crate::segment_file::SegmentFile;
 use crate::segment_store::Origin;
 use crate::segment_writer::{SegmentWriter, WriteLimit};
 
-/// A segment is rewritten once this many hundredths of its bytes are dead.
-const MIN_GARBAGE_PERCENT: usize = 14;
 const SKETCH_TASK_PAGES: usize = 2048;
 const ENCODING_TASK_BLOCKS: usize = 64;
 /// Private pages of different clients share blocks only while every holder stays below this many segments.
 const MAX_SEGMENTS_FOR_MIXING: usize = 128;
 /// A new segment's block table, fingerprints and index entries, per page index.
 const TABLE_BYTES_PER_INDEX: usize = 24;
-
-/// The outcome of the survey.
-struct Assessment {
-    sources: Vec<Source>,
-    layout: Layout,
-    live_bytes: usize,
-    /// Too little garbage.
-    unchanged: Vec<SegmentId>,
-    /// Too large for what remains of the round's memory.
-    postponed: Vec<SegmentId>,
-}
-
-/// Keeps the sources that are worth rewriting and fit into `available_bytes`.
-fn assess_sources(candidates: Vec<Source>, purpose: Purpose, available_bytes: usize) -> Assessment {
-    let (mut sources, mut pages, mut unchanged, mut postponed) =
-        (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-    let mut total_bytes = 0;
-    for source in candidates {
-        let live_pages =
-            source.list_live_pages(u32::try_from(sources.len()).expect("descriptors bound the sources"));
-        let size = source.file.header.get_size();
-        let live_bytes = source.estimate_bytes(&live_pages).unwrap_or(size);
-        if purpose == Purpose::Collect && live_bytes * 100 > size * (100 - MIN_GARBAGE_PERCENT) {
-            unchanged.push(source.file.get_id());
-        } else if !sources.is_empty()
-            && purpose.estimate_output_bytes(total_bytes + live_bytes)
-                > available_bytes + available_bytes / 32
-        {
-            postponed.push(source.file.get_id());
-        } else {
-            total_bytes += live_bytes;
-            pages.extend(live_pages);
-            sources.push(source);
-        }
-    }
-    Assessment { sources, layout: Layout::new(pages), live_bytes: total_bytes, unchanged, postponed }
-}
 
 /// Reads `locations` in source order, which decodes each block once, and passes each page to `visit`.
 fn visit_pages(
@@ -154,14 +117,15 @@ impl Service {
     fn apply_assessment(
         &mut self,
         id: RoundId,
-        Assessment { sources, layout, live_bytes, unchanged, postponed }: Assessment,
+        Assessment { sources, layout, live_bytes, exclusions }: Assessment,
     ) {
-        unchanged.into_iter().for_each(|segment| {
-            self.return_source(id, segment, |history, holder_count| history.end_round_unchanged(holder_count))
-        });
-        postponed
-            .into_iter()
-            .for_each(|segment| self.return_source(id, segment, |history, _| history.end_round_postponed()));
+        for (segment, exclusion) in exclusions {
+            self.return_source(id, segment, |history, holder_count| match exclusion {
+                Exclusion::LittleGarbage => history.end_round_unchanged(holder_count),
+                Exclusion::NeedsSettling => history.end_round_sparse(),
+                Exclusion::NoMemory => history.end_round_postponed(),
+            });
+        }
         let round = self.get_round_mut(id);
         round.sources = sources;
         round.live_bytes = live_bytes;

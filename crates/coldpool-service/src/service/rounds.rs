@@ -53,14 +53,14 @@ impl Service {
         }
     }
 
-    fn count_rounds(&self, domain_id: DomainId) -> usize {
-        self.rounds.values().filter(|round| round.domain_id == domain_id).count()
+    fn list_active_purposes(&self, domain_id: DomainId) -> Vec<Purpose> {
+        self.rounds.values().filter(|round| round.domain_id == domain_id).map(|round| round.purpose).collect()
     }
 
     /// The last slots go only to domains without a round, so that no domain can lock out the others.
     fn has_round_slot(&self, domain_id: DomainId) -> bool {
         let limit = self.config.get_worker_count() + 1;
-        match self.count_rounds(domain_id) {
+        match self.list_active_purposes(domain_id).len() {
             0 => self.rounds.len() < 2 * limit,
             round_count => round_count < MAX_ROUNDS_PER_DOMAIN && self.rounds.len() < limit,
         }
@@ -75,7 +75,7 @@ impl Service {
                 segment.holders.iter().all(|key| self.clients[key].is_responsive())
             },
             is_crowded,
-            may_settle: self.count_rounds(domain_id) == 0,
+            active_purposes: self.list_active_purposes(domain_id),
         };
         // The budget is consulted only when there is something to do.
         let store = &self.domains[&domain_id].store;

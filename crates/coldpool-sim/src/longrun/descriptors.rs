@@ -14,8 +14,6 @@ use crate::{
     SyntheticContent, VmError, VmHandle, VmSpec, count_descriptors, measure_memory, measure_peak, wait_until,
 };
 
-const TRICKLE_PAGE_COUNT: usize = 4;
-
 #[derive(Debug, Serialize)]
 pub struct TrickleReport {
     pub eviction_count: usize,
@@ -44,10 +42,11 @@ fn evict_with_retries(vm: &mut VmHandle, pages: Range<usize>) -> Result<usize> {
     Ok(retry_count)
 }
 
-/// Every VM evicts all its pages, four at a time.
+/// Every VM evicts all its pages, `step_page_count` at a time.
 pub fn measure_trickle(
     launcher: &Launcher,
     scale: Scale,
+    step_page_count: usize,
     descriptor_limit: Option<usize>,
 ) -> Result<TrickleReport> {
     let mut host = Host::start(launcher, scale, scale.create_service_spec())?;
@@ -59,9 +58,9 @@ pub fn measure_trickle(
     let (vm_pids, service_pid) = (host.fleet.get_pids(), host.service.get_pid());
     let (eviction_count, retry_count) = (AtomicUsize::new(0), AtomicUsize::new(0));
     let evict_in_steps = |_, vm: &mut VmHandle| {
-        for start in vm.get_all_pages().step_by(TRICKLE_PAGE_COUNT) {
-            retry_count
-                .fetch_add(evict_with_retries(vm, start..start + TRICKLE_PAGE_COUNT)?, Ordering::Relaxed);
+        for start in vm.get_all_pages().step_by(step_page_count) {
+            let pages = start..vm.get_page_count().min(start + step_page_count);
+            retry_count.fetch_add(evict_with_retries(vm, pages)?, Ordering::Relaxed);
             eviction_count.fetch_add(1, Ordering::Relaxed);
         }
         Ok(())
