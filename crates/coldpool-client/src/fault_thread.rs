@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::thread::request_low_latency;
 use coldpool_linux::userfaultfd::{Event, MAX_EVENTS_PER_READ};
+
 use coldpool_segment::PAGE_SIZE;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
-use crate::addresses::get_page_range;
+use crate::addresses::{CHUNK_PAGES, get_page_range};
 use crate::error::abort_process;
 use crate::page_state::PageState;
 use crate::pager::{FaultOutcome, Pager};
@@ -20,8 +21,10 @@ use crate::shared::Shared;
 use crate::supervisor::SupervisorRequest;
 
 /// How often an idle thread checks that the program has not closed or replaced the userfaultfd.
-const IDLE_TIMEOUT: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
-const RETRY_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 20_000 };
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_micros(20);
+/// Limit on the time that a fault waits for a readahead worker.
+const MAX_STEP_WAIT: Duration = Duration::from_millis(1);
 /// After two events this close together, the thread polls for as long instead of sleeping: waking an idle
 /// core costs more than a whole fault.
 const SPIN_DURATION: Duration = Duration::from_micros(100);
@@ -32,6 +35,8 @@ struct Fault {
     address: usize,
     is_write: bool,
     event_time: Instant,
+    /// Readahead has been told of the fault.
+    was_seen: bool,
 }
 
 pub struct FaultThread {
@@ -44,6 +49,8 @@ pub struct FaultThread {
     /// Until then a discard may hold the mmap lock. Readahead's `mmap` calls would queue for it, and every
     /// woken guest thread behind them.
     discard_end_time: Instant,
+    /// When the first of `faults` is due.
+    retry_time: Option<Instant>,
 }
 
 impl FaultThread {
@@ -55,6 +62,7 @@ impl FaultThread {
             events: Vec::with_capacity(MAX_EVENTS_PER_READ),
             faults: Vec::with_capacity(MAX_EVENTS_PER_READ),
             discard_end_time: Instant::now(),
+            retry_time: None,
         })
     }
 
@@ -63,17 +71,15 @@ impl FaultThread {
         let mut idle_since = Instant::now();
         let mut should_spin = false;
         loop {
-            let is_spinning = should_spin && idle_since.elapsed() < SPIN_DURATION;
-            let timeout = match (is_spinning, self.faults.is_empty()) {
-                (true, _) => Timespec::default(),
-                (false, true) => IDLE_TIMEOUT,
-                (false, false) => RETRY_TIMEOUT,
-            };
+            let is_spinning = should_spin && self.faults.is_empty() && idle_since.elapsed() < SPIN_DURATION;
+            let idle_timeout = if is_spinning { Duration::ZERO } else { IDLE_TIMEOUT };
+            let timeout =
+                self.retry_time.map_or(idle_timeout, |time| time.saturating_duration_since(Instant::now()));
             let mut descriptors = [
                 PollFd::new(&self.shared.handles.guest_faults, PollFlags::IN),
                 PollFd::new(&self.shared.shutdown_waker, PollFlags::IN),
             ];
-            let _ = poll(&mut descriptors, Some(&timeout));
+            let _ = poll(&mut descriptors, Timespec::try_from(timeout).ok().as_ref());
             let [fault_flags, shutdown_flags] = descriptors.map(|descriptor| descriptor.revents());
             if fault_flags == PollFlags::IN || !self.faults.is_empty() {
                 should_spin = idle_since.elapsed() < SPIN_DURATION;
@@ -113,16 +119,15 @@ impl FaultThread {
                     self.discard_end_time = self.discard_end_time.max(event_time + duration);
                 }
                 Event::Fault { address, is_write } => {
-                    self.faults.push(Fault { address, is_write, event_time })
+                    self.faults.push(Fault { address, is_write, event_time, was_seen: false })
                 }
             }
         }
-        self.faults.retain(|fault| {
-            let outcome = resolve_fault(&mut pager, fault);
-            if outcome == FaultOutcome::Obsolete {
-                let _ = shared.handles.guest_faults.wake(get_page_range(fault.address));
-            }
-            outcome == FaultOutcome::Retry
+        self.retry_time = None;
+        self.faults.retain_mut(|fault| {
+            let retry_time = handle_fault(&mut pager, shared, fault);
+            self.retry_time = self.retry_time.into_iter().chain(retry_time).min();
+            retry_time.is_some()
         });
         if event_time < self.discard_end_time {
             pager.readahead.cancel();
@@ -147,21 +152,33 @@ impl FaultThread {
     }
 }
 
-fn resolve_fault(pager: &mut Pager, fault: &Fault) -> FaultOutcome {
-    let address = fault.address;
+/// Returns when to try `fault` again, unless it is finished.
+fn handle_fault(pager: &mut Pager, shared: &Shared, fault: &mut Fault) -> Option<Instant> {
+    let Fault { address, is_write, event_time, .. } = *fault;
     let state = pager.table.get_state(address);
-    let outcome = pager.resolve_fault(address, fault.is_write, fault.event_time);
-    if outcome == FaultOutcome::Resolved
-        && state.is_some_and(|state| !state.is_staged())
+    let is_absent = state.is_some_and(|state| !state.is_charged());
+    let is_new = !std::mem::replace(&mut fault.was_seen, true);
+    // A worker that is decoding the page wakes the guest itself. Racing it page by page would slow both.
+    let step_deadline = pager.readahead.get_step_deadline(address).filter(|_| is_absent);
+    let wait_deadline = step_deadline.map(|deadline| deadline.min(event_time + MAX_STEP_WAIT));
+    let retry_time = wait_deadline.filter(|deadline| Instant::now() < *deadline).or_else(|| {
+        let outcome = pager.resolve_fault(address, is_write, event_time);
+        if outcome == FaultOutcome::Obsolete {
+            let _ = shared.handles.guest_faults.wake(get_page_range(address));
+        }
+        (outcome == FaultOutcome::Retry).then(|| Instant::now() + RETRY_INTERVAL)
+    });
+    if is_new
+        && is_absent
         && let Some(region) = pager.table.get_region(address)
     {
-        // The next fault of a sequential reader comes after whatever is mapped already.
+        // A first touch may have mapped a huge page.
         let rest_of_chunk = address..region.get_chunk_range(address).end;
-        let mapped_run = region.find_run(&rest_of_chunk, |state| state == PageState::Resident);
-        let is_fresh = state == Some(PageState::Unpopulated);
-        let mapped_end = mapped_run.filter(|_| is_fresh).map_or(address + PAGE_SIZE, |run| run.end);
+        let is_huge =
+            state == Some(PageState::Unpopulated) && region.get_chunk(address).counts.charged == CHUNK_PAGES;
+        let mapped = if is_huge { rest_of_chunk } else { get_page_range(address) };
         let region_addresses = region.get_addresses();
-        pager.readahead.record_fault(address, mapped_end, &region_addresses);
+        pager.readahead.record_fault(&mapped, is_write, &region_addresses);
     }
-    outcome
+    retry_time
 }

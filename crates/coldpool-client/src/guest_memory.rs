@@ -228,6 +228,22 @@ impl GuestMemory {
         })
     }
 
+    /// Like [`Self::install_pages`], but a long run is moved, which leaves `pages` zeroed. The pages were
+    /// allocated without the pager's lock, so several threads can restore at once.
+    pub fn transfer_pages(&self, address: usize, pages: &mut [Page]) -> Progress {
+        /// A move interrupts every running guest thread, which costs about as much as copying this many pages.
+        const MIN_MOVE_PAGES: usize = 16;
+        let source = pages.as_mut_ptr_range();
+        if pages.len() >= MIN_MOVE_PAGES
+// SAFETY: the move is a write of zeros through the exclusive borrow; the kernel refuses other memory
+// than whole private anonymous pages.
+&& let Ok(byte_count) = unsafe { self.handles.guest_faults.move_pages(address, source.start as usize..source.end as usize) }
+        {
+            return Ok(byte_count);
+        }
+        self.install_pages(address, pages)
+    }
+
     pub fn install_zero_pages(&self, addresses: &Addresses) -> Progress {
         self.fill_missing_pages(addresses, Userfaultfd::map_zero_pages)
     }

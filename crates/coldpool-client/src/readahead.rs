@@ -1,5 +1,7 @@
 //! Detects sequential faults and decides which pages to map ahead of them. No I/O.
 
+use std::time::{Duration, Instant};
+
 use coldpool_segment::PAGE_SIZE;
 
 use crate::addresses::{Addresses, CHUNK_SIZE, intersect};
@@ -8,6 +10,8 @@ use crate::addresses::{Addresses, CHUNK_SIZE, intersect};
 const MIN_SEQUENCE_LENGTH: usize = 4;
 /// Limit on the memory that one stream brings in for nothing.
 const MAX_WINDOW: usize = 8 << 20;
+/// A step that takes longer is not waited for: its worker has lost its core.
+const STEP_TIMEOUT: Duration = Duration::from_millis(4);
 /// A worker's buffer, decoder and stack.
 pub const WORKER_BYTES: usize = 1 << 20;
 pub const MAX_WORKER_COUNT: usize = 4;
@@ -21,39 +25,51 @@ struct Stream {
     /// Pages that no worker has claimed yet.
     unclaimed: Addresses,
     fault_count: usize,
+    /// The latest fault was a write.
+    is_write: bool,
     last_use: u64,
+}
+
+/// Pages that one worker is about to map.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Step {
+    pub addresses: Addresses,
+    /// The guest is writing, so the shared zero page would only cost it a second fault.
+    pub is_write: bool,
+    deadline: Instant,
 }
 
 #[derive(Default)]
 pub struct Readahead {
     streams: [Stream; 8],
     clock: u64,
+    active_steps: Vec<Step>,
     /// Worker threads that exist.
     pub worker_count: usize,
 }
 
 impl Readahead {
-    /// Records a fault at `address` of `region` whose resolution mapped the pages up to `mapped_end`.
-    pub fn record_fault(&mut self, address: usize, mapped_end: usize, region: &Addresses) {
+    /// Records a fault in `region`. `mapped` starts at its address and has the pages that need no readahead.
+    pub fn record_fault(&mut self, mapped: &Addresses, is_write: bool, region: &Addresses) {
         self.clock += 1;
+        let (address, last_use) = (mapped.start, self.clock);
         let Some(stream) = self.streams.iter_mut().find(|stream| stream.expected.contains(&address)) else {
             let oldest =
                 self.streams.iter_mut().min_by_key(|stream| stream.last_use).expect("there are streams");
-            let expected = address + PAGE_SIZE..mapped_end + PAGE_SIZE;
+            let expected = address + PAGE_SIZE..mapped.end + PAGE_SIZE;
             *oldest =
-                Stream { start: address, expected, unclaimed: 0..0, fault_count: 1, last_use: self.clock };
+                Stream { start: address, expected, unclaimed: 0..0, fault_count: 1, is_write, last_use };
             return;
         };
-        stream.fault_count += 1;
-        stream.last_use = self.clock;
+        (stream.fault_count, stream.is_write, stream.last_use) = (stream.fault_count + 1, is_write, last_use);
         // A window is no larger than what the stream has consumed, which bounds the waste at one half.
         let window = if stream.fault_count < MIN_SEQUENCE_LENGTH {
             0
         } else {
             (address - stream.start).min(MAX_WINDOW)
         };
-        let end = (mapped_end + window).max(stream.unclaimed.end);
-        stream.unclaimed = intersect(&(stream.unclaimed.start.max(mapped_end)..end), region);
+        let end = (mapped.end + window).max(stream.unclaimed.end);
+        stream.unclaimed = intersect(&(stream.unclaimed.start.max(mapped.end)..end), region);
         stream.expected = address + PAGE_SIZE..end + PAGE_SIZE;
     }
 
@@ -62,7 +78,8 @@ impl Readahead {
     }
 
     /// Claims the next pages, up to the multiple of `get_alignment(start)` above their start.
-    pub fn claim_range(&mut self, get_alignment: impl FnOnce(usize) -> usize) -> Option<Addresses> {
+    /// [`Self::finish_step`] must follow.
+    pub fn claim_step(&mut self, get_alignment: impl FnOnce(usize) -> usize) -> Option<Step> {
         let streams = self.streams.iter_mut().filter(|stream| !stream.unclaimed.is_empty());
         let stream = streams.max_by_key(|stream| stream.unclaimed.len())?;
         let start = stream.unclaimed.start;
@@ -72,7 +89,22 @@ impl Readahead {
         let end = if alignment == CHUNK_SIZE { aligned_end } else { aligned_end.min(stream.unclaimed.end) };
         stream.unclaimed = end..end.max(stream.unclaimed.end);
         stream.expected.end = stream.expected.end.max(end + PAGE_SIZE);
-        Some(start..end)
+        let step = Step {
+            addresses: start..end,
+            is_write: stream.is_write,
+            deadline: Instant::now() + STEP_TIMEOUT,
+        };
+        self.active_steps.push(step.clone());
+        Some(step)
+    }
+
+    pub fn finish_step(&mut self, step: &Step) {
+        self.active_steps.retain(|other| other != step);
+    }
+
+    /// If a worker is about to map `address`, the time until which that is worth waiting for.
+    pub fn get_step_deadline(&self, address: usize) -> Option<Instant> {
+        self.active_steps.iter().find(|step| step.addresses.contains(&address)).map(|step| step.deadline)
     }
 
     pub fn cancel(&mut self) {
@@ -89,7 +121,7 @@ mod tests {
     fn record_pages(page_numbers: impl IntoIterator<Item = usize>) -> Readahead {
         let mut readahead = Readahead::default();
         for address in page_numbers.into_iter().map(|number| number * PAGE_SIZE) {
-            readahead.record_fault(address, address + PAGE_SIZE, &REGION);
+            readahead.record_fault(&(address..address + PAGE_SIZE), false, &REGION);
         }
         readahead
     }
@@ -103,7 +135,17 @@ mod tests {
     #[test]
     fn window_is_no_larger_than_the_sequence_so_far() {
         let mut readahead = record_pages(100..110);
-        assert_eq!(readahead.claim_range(|_| 1 << 20), Some(110 * PAGE_SIZE..119 * PAGE_SIZE));
-        assert_eq!(readahead.claim_range(|_| 1 << 20), None);
+        assert_eq!(readahead.claim_step(|_| 1 << 20).unwrap().addresses, 110 * PAGE_SIZE..119 * PAGE_SIZE);
+        assert_eq!(readahead.claim_step(|_| 1 << 20), None);
+    }
+
+    #[test]
+    fn only_pages_of_an_unfinished_step_are_waited_for() {
+        let mut readahead = record_pages(100..110);
+        let step = readahead.claim_step(|_| 1 << 20).unwrap();
+        assert!(readahead.get_step_deadline(110 * PAGE_SIZE).is_some());
+        assert_eq!(readahead.get_step_deadline(119 * PAGE_SIZE), None);
+        readahead.finish_step(&step);
+        assert_eq!(readahead.get_step_deadline(110 * PAGE_SIZE), None);
     }
 }

@@ -20,8 +20,7 @@ use crate::shared::Shared;
 
 const STEP_PAGES: usize = 128;
 const STEP_SIZE: usize = STEP_PAGES * PAGE_SIZE;
-/// Pages that are mapped in one hold of the lock.
-const INSTALL_SIZE: usize = 64 * PAGE_SIZE;
+
 const WORKER_IDLE_TIMEOUT: Duration = Duration::from_millis(50);
 /// How long an explicit restore waits for a larger allowance.
 const ALLOWANCE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -31,6 +30,8 @@ struct PlannedPage {
     index: usize,
     state: PageState,
     segment: Option<Arc<ValidatedSegment>>,
+    /// The page gets the shared zero page, and has no content in the buffer.
+    is_shared_zero: bool,
 }
 
 struct Restorer {
@@ -46,19 +47,28 @@ impl Restorer {
 
     /// Maps the evicted, filled and unpopulated pages of `step` that satisfy `is_selected`, as far as the
     /// allowance permits. A page that fails to decode is left for its fault to report.
-    fn restore_step(&mut self, shared: &Shared, step: &Addresses, is_selected: fn(PageState) -> bool) {
-        let mut pages = shared.run_step(&mut self.yielder, |pager| plan_pages(pager, step, is_selected));
+    fn restore_step(
+        &mut self,
+        shared: &Shared,
+        step: &Addresses,
+        is_selected: fn(PageState) -> bool,
+        is_write: bool,
+    ) {
+        let mut pages =
+            shared.run_step(&mut self.yielder, |pager| plan_pages(pager, step, is_selected, is_write));
+        let mut buffer_indexes = pages.iter().filter(|page| !page.is_shared_zero).map(|page| page.index);
+        if let Some(first) = buffer_indexes.next() {
+            self.buffer.populate(first..buffer_indexes.next_back().unwrap_or(first) + 1);
+        }
         // Decoding in segment order reads each block once.
         pages.sort_unstable_by_key(|page| match page.state {
             PageState::Evicted { location, .. } => Some(location),
             _ => None,
         });
-        pages.retain(|page| self.prepare_page(shared, page));
+        pages.retain(|page| page.is_shared_zero || self.prepare_page(shared, page));
         pages.sort_unstable_by_key(|page| page.index);
-        let get_part = |page: &PlannedPage| page.index * PAGE_SIZE / INSTALL_SIZE;
-        for part in pages.chunk_by(|first, second| get_part(first) == get_part(second)) {
-            shared.run_step(&mut self.yielder, |pager| install_pages(pager, step.start, part, &self.buffer));
-        }
+        shared
+            .run_step(&mut self.yielder, |pager| install_pages(pager, step.start, &pages, &mut self.buffer));
     }
 
     fn prepare_page(&mut self, shared: &Shared, page: &PlannedPage) -> bool {
@@ -92,32 +102,33 @@ impl Restorer {
 
     /// Serves the readahead queue until it stays empty.
     fn run_readahead(&mut self, shared: &Shared) {
+        let mut finished_step = None;
         loop {
             let mut pager = shared.pager.lock();
+            finished_step.iter().for_each(|step| pager.readahead.finish_step(step));
             if pager.readahead.get_unclaimed_bytes() == 0 {
                 shared.readahead_condition.wait_for(&mut pager, WORKER_IDLE_TIMEOUT);
             }
             let Pager { readahead, table, .. } = &mut *pager;
             let mut is_huge = false;
-            let Some(step) = readahead.claim_range(|start| {
+            let Some(step) = readahead.claim_step(|start| {
                 is_huge = table.get_region(start).is_some_and(|region| region.is_fresh_huge_chunk(start));
                 if is_huge { CHUNK_SIZE } else { STEP_SIZE }
             }) else {
                 return;
             };
             // Speculation must not take the room that faults need.
-            if !pager.check_room(2 * step.len())
-                && pager.allowance_bytes < pager.get_footprint().get_demand_bytes()
-            {
+            if !has_room(&mut pager, 2 * step.addresses.len()) {
                 pager.readahead.cancel();
                 shared.unlock(pager);
             } else if !is_huge {
                 shared.unlock(pager);
-                self.restore_step(shared, &step, |_| true);
+                self.restore_step(shared, &step.addresses, |_| true, step.is_write);
             } else if pager.reserve_readahead_buffer(CHUNK_SIZE) {
                 shared.unlock(pager);
-                self.populate_huge_page(shared, step.start);
+                self.populate_huge_page(shared, step.addresses.start);
             }
+            finished_step = Some(step);
         }
     }
 }
@@ -126,29 +137,27 @@ fn is_fresh_huge_chunk(pager: &Pager, address: usize) -> bool {
     pager.table.get_region(address).is_some_and(|region| region.is_fresh_huge_chunk(address))
 }
 
-fn plan_pages(pager: &Pager, step: &Addresses, is_selected: fn(PageState) -> bool) -> Vec<PlannedPage> {
+fn plan_pages(
+    pager: &Pager,
+    step: &Addresses,
+    is_selected: fn(PageState) -> bool,
+    is_write: bool,
+) -> Vec<PlannedPage> {
     let Some(region) = pager.table.get_region(step.start) else { return Vec::new() };
-    let plan_page = |(index, (_, state))| match state {
-        PageState::Evicted { location, .. } => Some(PlannedPage {
-            index,
-            state,
-            segment: Some(pager.segments.get_segment(location.slot).clone()),
-        }),
-        PageState::Filled(_) | PageState::Zeroed | PageState::Unpopulated => {
-            Some(PlannedPage { index, state, segment: None })
-        }
-        _ => None,
+    let plan_page = |(index, (_, state))| {
+        let segment = match state {
+            PageState::Evicted { location, .. } => Some(pager.segments.get_segment(location.slot).clone()),
+            PageState::Filled(_) | PageState::Zeroed | PageState::Unpopulated => None,
+            _ => return None,
+        };
+        let is_shared_zero = !is_write && (state == PageState::Unpopulated || state.is_unmapped_zeros());
+        is_selected(state).then_some(PlannedPage { index, state, segment, is_shared_zero })
     };
-    region
-        .iterate_states(step)
-        .enumerate()
-        .filter_map(plan_page)
-        .filter(|page| is_selected(page.state))
-        .collect()
+    region.iterate_states(step).enumerate().filter_map(plan_page).collect()
 }
 
 /// Maps the pages whose state is still the planned one. Equal states in the same segment imply equal content.
-fn install_pages(pager: &mut Pager, start: usize, pages: &[PlannedPage], buffer: &[Page]) {
+fn install_pages(pager: &mut Pager, start: usize, pages: &[PlannedPage], buffer: &mut [Page]) {
     let is_current = |page: &&PlannedPage| {
         pager.table.get_state(start + page.index * PAGE_SIZE) == Some(page.state)
             && match (page.state, &page.segment) {
@@ -158,15 +167,21 @@ fn install_pages(pager: &mut Pager, start: usize, pages: &[PlannedPage], buffer:
                 _ => true,
             }
     };
-    let indexes: Vec<usize> = pages.iter().filter(is_current).map(|page| page.index).collect();
-    for run in indexes.chunk_by(|first, second| first + 1 == *second) {
-        let address = start + run[0] * PAGE_SIZE;
-        if pager.check_room(run.len() * PAGE_SIZE)
-            && let Some(region) = pager.table.get_region(address)
-            && let Ok(byte_count) = region.memory.install_pages(address, &buffer[run[0]..][..run.len()])
-        {
-            pager.apply_to_range(&(address..address + byte_count), Transition::Install);
+    let pages: Vec<_> = pages.iter().filter(is_current).collect();
+    for run in pages.chunk_by(|first, second| {
+        first.index + 1 == second.index && first.is_shared_zero == second.is_shared_zero
+    }) {
+        let (address, length) = (start + run[0].index * PAGE_SIZE, run.len() * PAGE_SIZE);
+        if !pager.check_room(length) {
+            return;
         }
+        let memory = &pager.table.get_region(address).expect("a page with a state is registered").memory;
+        let progress = if run[0].is_shared_zero {
+            memory.install_zero_pages(&(address..address + length))
+        } else {
+            memory.transfer_pages(address, &mut buffer[run[0].index..][..run.len()])
+        };
+        pager.apply_to_range(&(address..address + progress.unwrap_or(0)), Transition::Install);
     }
 }
 
@@ -244,7 +259,7 @@ pub fn restore_range(shared: &Shared, addresses: &Addresses) -> Result<(), Error
             let step_bytes =
                 (count_missing_pages(&mut shared.pager.lock(), &step) * PAGE_SIZE).min(awaited_bytes);
             awaited_bytes -= step_bytes;
-            restorer.restore_step(shared, &step, needs_restore);
+            restorer.restore_step(shared, &step, needs_restore, true);
             shared.run_step(&mut restorer.yielder, |pager| {
                 pager.awaited_bytes -= step_bytes;
                 restore_remaining_pages(pager, &step)

@@ -96,6 +96,13 @@ impl<T: FromBytes> MappedArray<T> {
         mapping.set_huge_pages(false);
         Ok(Self { mapping, length, element_type: PhantomData })
     }
+
+    /// Allocates the memory of `indexes` in one call instead of one fault per page. They must start at a page boundary.
+    pub fn populate(&self, indexes: Range<usize>) {
+        let elements = self[indexes].as_ptr_range();
+        // SAFETY: the range lies in the mapping, and populating does not change the content of memory.
+        let _ = unsafe { advise(elements.start as usize..elements.end as usize, Advice::LinuxPopulateWrite) };
+    }
 }
 
 impl<T: FromBytes> Deref for MappedArray<T> {
