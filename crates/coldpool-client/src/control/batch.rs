@@ -8,7 +8,7 @@ use coldpool_linux::direct_io::DescriptorDirectory;
 use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_linux::thread::Yielder;
 use coldpool_protocol::PageReference;
-use coldpool_segment::{PAGE_SIZE, PageReader, SegmentId, SegmentSource};
+use coldpool_segment::{PAGE_SIZE, Page, PageReader, SegmentId};
 
 use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, iterate_pages, split_aligned};
 use crate::page_state::{PageState, SegmentLocation, SegmentSlot, Ticket, Transition};
@@ -114,23 +114,21 @@ impl Batch {
         references: &[PageReference],
     ) -> Vec<Option<ValidatedPage>> {
         let mut results = vec![None; self.addresses.len()];
-        let Some(request) = self.request.take().filter(|_| references.len() == results.len()) else {
-            return results;
-        };
+        let request = self.request.take().filter(|_| references.len() == results.len());
+        let Some(Ok(request)) = request.map(|request| request.map_tail(0)) else { return results };
         let segments = resolve_segments(shared, segment_ids);
         // Decoding in segment order reads each block once.
         let mut order: Vec<usize> = (0..references.len()).collect();
         order.sort_unstable_by_key(|index| (references[*index].segment_index, references[*index].page));
-        let (mut reader, mut yielder, mut expected) =
-            (PageReader::default(), Yielder::default(), [0; PAGE_SIZE]);
+        let (mut reader, mut yielder) = (PageReader::default(), Yielder::default());
         for index in order {
             yielder.yield_if_due();
             let PageReference { segment_index, page } = references[index];
+            let expected: &Page = &request.as_chunks().0[index];
             if let Some(Some((slot, segment))) = segments.get(usize::from(segment_index))
-                && request.get_file().read_bytes(index * PAGE_SIZE, &mut expected).is_ok()
-                && segment.read_page(&mut reader, page).is_ok_and(|decoded| *decoded == expected)
+                && segment.read_page(&mut reader, page).is_ok_and(|decoded| decoded == expected)
             {
-                let checksum = shared.checksum_key.compute_checksum(&expected);
+                let checksum = shared.checksum_key.compute_checksum(expected);
                 results[index] =
                     Some(ValidatedPage { location: SegmentLocation { slot: *slot, page }, checksum });
             }

@@ -8,11 +8,11 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use coldpool_linux::memfd::SealedFile;
+use coldpool_linux::memfd::{SealedFile, SealedMapping};
 use coldpool_linux::thread::Yielder;
 use coldpool_protocol::{PageReference, Refusal, RefusalReason, ServiceMessage};
 use coldpool_segment::{
-    DomainId, Effort, EncodingSet, Fingerprint, MAX_SEGMENT_PAGES, PAGE_SIZE, Page, SegmentId, SegmentSource,
+    DomainId, Effort, EncodingSet, Fingerprint, MAX_SEGMENT_PAGES, PAGE_SIZE, Page, SegmentId,
     get_max_segment_size,
 };
 
@@ -105,9 +105,12 @@ impl Service {
         client.pledged_bytes += pledged_bytes;
         client.set_credit(CreditState::Received);
         self.get_domain_mut(job.domain_id).job_count += 1;
-        match request.map(Arc::new) {
+        match request {
             Some(request) => self.workers.submit(
-                |buffer| compute_fingerprints(&request, buffer).map(|fingerprints| (request, fingerprints)),
+                // The seals make a mapping as safe as a copy.
+                move |_| {
+                    request.map_tail(0).map(|request| (compute_fingerprints(&request), Arc::new(request)))
+                },
                 move |service, result| service.continue_job(job, result),
             ),
             None => self.finish_job(job, 0, Err(self.build_descriptor_refusal())),
@@ -115,12 +118,12 @@ impl Service {
         Ok(())
     }
 
-    fn continue_job(&mut self, job: Job, result: io::Result<(Arc<SealedFile>, Vec<Fingerprint>)>) {
+    fn continue_job(&mut self, job: Job, result: io::Result<(Vec<Fingerprint>, Arc<SealedMapping>)>) {
         let result = match result {
             _ if !self.is_job_awaited(&job) => {
                 Err(RefusalReason::Internal.with_detail("the connection has ended"))
             }
-            Ok((request, fingerprints)) => self.plan_job(job, &request, &fingerprints),
+            Ok((fingerprints, request)) => self.plan_job(job, &request, &fingerprints),
             Err(error) => {
                 Err(RefusalReason::Internal.with_detail(format_args!("cannot read the request: {error}")))
             }
@@ -140,7 +143,7 @@ impl Service {
     fn plan_job(
         &mut self,
         job: Job,
-        request: &Arc<SealedFile>,
+        request: &Arc<SealedMapping>,
         fingerprints: &[Fingerprint],
     ) -> Result<(), Refusal> {
         self.open_epoch(&job, fingerprints.len())
@@ -175,13 +178,11 @@ impl Service {
             self.workers.submit(
                 move |buffer| {
                     let blocks: Vec<_> = pages.chunks(PAGES_PER_BLOCK).collect();
-                    writer.write_blocks(
-                        job.encodings,
-                        block_index,
-                        &blocks,
-                        |indexes, pages| read_pages(&request, indexes, pages),
-                        buffer,
-                    )
+                    let load_pages = |indexes: &[usize], pages: &mut [Page]| {
+                        copy_pages(&request, indexes, pages);
+                        Ok(())
+                    };
+                    writer.write_blocks(job.encodings, block_index, &blocks, load_pages, buffer)
                 },
                 move |service, result| service.finish_task(job.domain_id, epoch_id, result),
             );
@@ -345,23 +346,11 @@ impl Service {
     }
 }
 
-fn compute_fingerprints(request: &SealedFile, buffer: &mut [Page]) -> io::Result<Vec<Fingerprint>> {
-    /// Small enough to stay in the cache between the copy and the hash.
-    const STEP_PAGES: usize = 32;
-    let page_count = request.get_size() / PAGE_SIZE;
-    let (mut fingerprints, mut yielder) = (Vec::with_capacity(page_count), Yielder::default());
-    while fingerprints.len() < page_count {
-        let pages = &mut buffer[..STEP_PAGES.min(page_count - fingerprints.len())];
-        request.get_file().read_bytes(fingerprints.len() * PAGE_SIZE, pages.as_flattened_mut())?;
-        fingerprints.extend(pages.iter().map(Fingerprint::compute));
-        yielder.yield_if_due();
-    }
-    Ok(fingerprints)
+fn compute_fingerprints(request: &SealedMapping) -> Vec<Fingerprint> {
+    let mut yielder = Yielder::default();
+    request.as_chunks().0.iter().map(Fingerprint::compute).inspect(|_| yielder.yield_if_due()).collect()
 }
 
-fn read_pages(request: &SealedFile, indexes: &[usize], mut pages: &mut [Page]) -> io::Result<()> {
-    indexes.chunk_by(|first, second| first + 1 == *second).try_for_each(|run| {
-        let run_pages = pages.split_off_mut(..run.len()).expect("there is one page per index");
-        request.get_file().read_bytes(run[0] * PAGE_SIZE, run_pages.as_flattened_mut())
-    })
+fn copy_pages(request: &SealedMapping, indexes: &[usize], pages: &mut [Page]) {
+    pages.iter_mut().zip(indexes).for_each(|(page, index)| *page = request.as_chunks().0[*index]);
 }
