@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use coldpool_linux::userfaultfd::{FaultScope, OpenError, Userfaultfd};
-use coldpool_protocol::operator::{OperatorRequest, send_request};
+use coldpool_protocol::operator::{OperatorError, OperatorRequest, send_request};
 use coldpool_segment::PAGE_SIZE;
 use coldpool_service::SpillConfig;
 use rustix::process::{Resource, getrlimit, getuid};
@@ -78,7 +78,12 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     }
     if let Some((runtime_directory, spill)) = directories {
         outcomes.push(("runtime directory", check_runtime_directory(&runtime_directory)));
-        outcomes.push(("spill directory", check_spill_directory(spill.as_ref())));
+        let spill_outcome = match (&spill, &arguments.config) {
+            (Some(spill), _) => check_spill_directory(spill),
+            (None, Some(_)) => Ok("none, so guest memory cannot exceed the budget".to_owned()),
+            (None, None) => Ok("not checked without --config or --spill-dir".to_owned()),
+        };
+        outcomes.push(("spill directory", spill_outcome));
         outcomes.push(("service", check_service(&runtime_directory)));
     }
 
@@ -176,8 +181,7 @@ fn check_runtime_directory(directory: &Path) -> Outcome {
     }
 }
 
-fn check_spill_directory(spill: Option<&SpillConfig>) -> Outcome {
-    let Some(spill) = spill else { return Ok("none, so guest memory cannot exceed the budget".to_owned()) };
+fn check_spill_directory(spill: &SpillConfig) -> Outcome {
     match spill.check_directory() {
         Ok(()) => Ok(format!("{} can hold spill files", spill.directory.display())),
         Err(error) => Err(Severity::Failure.with_remedy(
@@ -196,9 +200,9 @@ fn check_service(runtime_directory: &Path) -> Outcome {
             format!("version {} runs, but this is version {}", status.version, env!("CARGO_PKG_VERSION")),
             "run `systemctl restart coldpool`; VMs keep running",
         )),
-        Err(error) => Err(Severity::Warning.with_remedy(
-            error,
-            "run `systemctl start coldpool`; only root and the service's user may query it",
-        )),
+        Err(OperatorError::Unreachable { cause, .. }) if cause.kind() == io::ErrorKind::PermissionDenied => {
+            Ok("not checked, since only root and the service's user may query it".to_owned())
+        }
+        Err(error) => Err(Severity::Warning.with_remedy(error, "run `systemctl start coldpool`")),
     }
 }
