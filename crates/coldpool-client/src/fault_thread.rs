@@ -31,12 +31,11 @@ const SPIN_DURATION: Duration = Duration::from_micros(100);
 /// An upper estimate of the time that the kernel takes to drop a discarded page.
 const PAGE_DISCARD_DURATION: Duration = Duration::from_micros(2);
 
-struct Fault {
+/// A fault that could not be resolved when it was read. Its thread is woken at `wake_time`, and faults again
+/// if it still needs the page. Resolving it later instead could restore a page that has been evicted since.
+struct DeferredFault {
     address: usize,
-    is_write: bool,
-    event_time: Instant,
-    /// Readahead has been told of the fault.
-    was_seen: bool,
+    wake_time: Instant,
 }
 
 pub struct FaultThread {
@@ -44,13 +43,10 @@ pub struct FaultThread {
     supervisor: Sender<SupervisorRequest>,
     inode_number: u64,
     events: Vec<Event>,
-    /// Faults that were read and are not yet resolved.
-    faults: Vec<Fault>,
+    deferred_faults: Vec<DeferredFault>,
     /// Until then a discard may hold the mmap lock. Readahead's `mmap` calls would queue for it, and every
     /// woken guest thread behind them.
     discard_end_time: Instant,
-    /// When the first of `faults` is due.
-    retry_time: Option<Instant>,
 }
 
 impl FaultThread {
@@ -60,9 +56,8 @@ impl FaultThread {
             shared,
             supervisor,
             events: Vec::with_capacity(MAX_EVENTS_PER_READ),
-            faults: Vec::with_capacity(MAX_EVENTS_PER_READ),
+            deferred_faults: Vec::with_capacity(MAX_EVENTS_PER_READ),
             discard_end_time: Instant::now(),
-            retry_time: None,
         })
     }
 
@@ -71,17 +66,18 @@ impl FaultThread {
         let mut idle_since = Instant::now();
         let mut should_spin = false;
         loop {
-            let is_spinning = should_spin && self.faults.is_empty() && idle_since.elapsed() < SPIN_DURATION;
+            let wake_time = self.deferred_faults.iter().map(|fault| fault.wake_time).min();
+            let is_spinning = should_spin && wake_time.is_none() && idle_since.elapsed() < SPIN_DURATION;
             let idle_timeout = if is_spinning { Duration::ZERO } else { IDLE_TIMEOUT };
             let timeout =
-                self.retry_time.map_or(idle_timeout, |time| time.saturating_duration_since(Instant::now()));
+                wake_time.map_or(idle_timeout, |time| time.saturating_duration_since(Instant::now()));
             let mut descriptors = [
                 PollFd::new(&self.shared.handles.guest_faults, PollFlags::IN),
                 PollFd::new(&self.shared.shutdown_waker, PollFlags::IN),
             ];
             let _ = poll(&mut descriptors, Timespec::try_from(timeout).ok().as_ref());
             let [fault_flags, shutdown_flags] = descriptors.map(|descriptor| descriptor.revents());
-            if fault_flags == PollFlags::IN || !self.faults.is_empty() {
+            if fault_flags == PollFlags::IN || wake_time.is_some() {
                 should_spin = idle_since.elapsed() < SPIN_DURATION;
                 self.handle_events();
                 idle_since = Instant::now();
@@ -111,24 +107,24 @@ impl FaultThread {
             self.check_userfaultfd();
         }
         let event_time = Instant::now();
-        for event in self.events.drain(..) {
-            match event {
-                Event::Remove(addresses) => {
-                    pager.discard_range(&addresses);
-                    let duration = PAGE_DISCARD_DURATION.mul_f64((addresses.len() / PAGE_SIZE) as f64);
-                    self.discard_end_time = self.discard_end_time.max(event_time + duration);
-                }
-                Event::Fault { address, is_write } => {
-                    self.faults.push(Fault { address, is_write, event_time, was_seen: false })
-                }
+        for event in &self.events {
+            if let Event::Remove(addresses) = event {
+                pager.discard_range(addresses);
+                let duration = PAGE_DISCARD_DURATION.mul_f64((addresses.len() / PAGE_SIZE) as f64);
+                self.discard_end_time = self.discard_end_time.max(event_time + duration);
             }
         }
-        self.retry_time = None;
-        self.faults.retain_mut(|fault| {
-            let retry_time = handle_fault(&mut pager, shared, fault);
-            self.retry_time = self.retry_time.into_iter().chain(retry_time).min();
-            retry_time.is_some()
-        });
+        for event in self.events.drain(..) {
+            if let Event::Fault { address, is_write } = event
+                && let Some(wake_time) = handle_fault(&mut pager, shared, address, is_write, event_time)
+            {
+                self.deferred_faults.push(DeferredFault { address, wake_time });
+            }
+        }
+        for fault in self.deferred_faults.extract_if(.., |fault| fault.wake_time <= event_time) {
+            pager.readahead.stop_awaiting(fault.address);
+            let _ = shared.handles.guest_faults.wake(get_page_range(fault.address));
+        }
         if event_time < self.discard_end_time {
             pager.readahead.cancel();
         }
@@ -152,26 +148,27 @@ impl FaultThread {
     }
 }
 
-/// Returns when to try `fault` again, unless it is finished.
-fn handle_fault(pager: &mut Pager, shared: &Shared, fault: &mut Fault) -> Option<Instant> {
-    let Fault { address, is_write, event_time, .. } = *fault;
+/// Resolves a fault, or returns when to wake its thread.
+fn handle_fault(
+    pager: &mut Pager,
+    shared: &Shared,
+    address: usize,
+    is_write: bool,
+    event_time: Instant,
+) -> Option<Instant> {
     let state = pager.table.get_state(address);
     let is_absent = state.is_some_and(|state| !state.is_charged());
-    let is_new = !std::mem::replace(&mut fault.was_seen, true);
     // A worker that is decoding the page wakes the guest itself. Racing it page by page would slow both.
-    let step_deadline = pager.readahead.get_step_deadline(address).filter(|_| is_absent);
-    let wait_deadline = step_deadline.map(|deadline| deadline.min(event_time + MAX_STEP_WAIT));
-    let retry_time = wait_deadline.filter(|deadline| Instant::now() < *deadline).or_else(|| {
+    let wake_time = if is_absent && pager.readahead.is_worth_awaiting(address) {
+        Some(event_time + MAX_STEP_WAIT)
+    } else {
         let outcome = pager.resolve_fault(address, is_write, event_time);
         if outcome == FaultOutcome::Obsolete {
             let _ = shared.handles.guest_faults.wake(get_page_range(address));
         }
         (outcome == FaultOutcome::Retry).then(|| Instant::now() + RETRY_INTERVAL)
-    });
-    if is_new
-        && is_absent
-        && let Some(region) = pager.table.get_region(address)
-    {
+    };
+    if is_absent && let Some(region) = pager.table.get_region(address) {
         // A first touch may have mapped a huge page.
         let rest_of_chunk = address..region.get_chunk_range(address).end;
         let is_huge =
@@ -180,5 +177,5 @@ fn handle_fault(pager: &mut Pager, shared: &Shared, fault: &mut Fault) -> Option
         let region_addresses = region.get_addresses();
         pager.readahead.record_fault(&mapped, is_write, &region_addresses);
     }
-    retry_time
+    wake_time
 }

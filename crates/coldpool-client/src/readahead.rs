@@ -1,7 +1,5 @@
 //! Detects sequential faults and decides which pages to map ahead of them. No I/O.
 
-use std::time::{Duration, Instant};
-
 use coldpool_segment::PAGE_SIZE;
 
 use crate::addresses::{Addresses, CHUNK_SIZE, intersect};
@@ -10,8 +8,6 @@ use crate::addresses::{Addresses, CHUNK_SIZE, intersect};
 const MIN_SEQUENCE_LENGTH: usize = 4;
 /// Limit on the memory that one stream brings in for nothing.
 const MAX_WINDOW: usize = 8 << 20;
-/// A step that takes longer is not waited for: its worker has lost its core.
-const STEP_TIMEOUT: Duration = Duration::from_millis(4);
 /// A worker's buffer, decoder and stack.
 pub const WORKER_BYTES: usize = 1 << 20;
 pub const MAX_WORKER_COUNT: usize = 4;
@@ -36,13 +32,13 @@ pub struct Step {
     pub addresses: Addresses,
     /// The guest is writing, so the shared zero page would only cost it a second fault.
     pub is_write: bool,
-    deadline: Instant,
 }
 
 #[derive(Default)]
 pub struct Readahead {
     streams: [Stream; 8],
     clock: u64,
+    /// Steps in progress, except those that a fault has waited for in vain.
     active_steps: Vec<Step>,
     /// Worker threads that exist.
     pub worker_count: usize,
@@ -89,11 +85,7 @@ impl Readahead {
         let end = if alignment == CHUNK_SIZE { aligned_end } else { aligned_end.min(stream.unclaimed.end) };
         stream.unclaimed = end..end.max(stream.unclaimed.end);
         stream.expected.end = stream.expected.end.max(end + PAGE_SIZE);
-        let step = Step {
-            addresses: start..end,
-            is_write: stream.is_write,
-            deadline: Instant::now() + STEP_TIMEOUT,
-        };
+        let step = Step { addresses: start..end, is_write: stream.is_write };
         self.active_steps.push(step.clone());
         Some(step)
     }
@@ -102,9 +94,14 @@ impl Readahead {
         self.active_steps.retain(|other| other != step);
     }
 
-    /// If a worker is about to map `address`, the time until which that is worth waiting for.
-    pub fn get_step_deadline(&self, address: usize) -> Option<Instant> {
-        self.active_steps.iter().find(|step| step.addresses.contains(&address)).map(|step| step.deadline)
+    /// Whether a worker is about to map `address`.
+    pub fn is_worth_awaiting(&self, address: usize) -> bool {
+        self.active_steps.iter().any(|step| step.addresses.contains(&address))
+    }
+
+    /// Lets no further fault wait for the step that contains `address`: its worker has lost its core.
+    pub fn stop_awaiting(&mut self, address: usize) {
+        self.active_steps.retain(|step| !step.addresses.contains(&address));
     }
 
     pub fn cancel(&mut self) {
@@ -143,9 +140,9 @@ mod tests {
     fn only_pages_of_an_unfinished_step_are_waited_for() {
         let mut readahead = record_pages(100..110);
         let step = readahead.claim_step(|_| 1 << 20).unwrap();
-        assert!(readahead.get_step_deadline(110 * PAGE_SIZE).is_some());
-        assert_eq!(readahead.get_step_deadline(119 * PAGE_SIZE), None);
+        assert!(readahead.is_worth_awaiting(110 * PAGE_SIZE));
+        assert!(!readahead.is_worth_awaiting(119 * PAGE_SIZE));
         readahead.finish_step(&step);
-        assert_eq!(readahead.get_step_deadline(110 * PAGE_SIZE), None);
+        assert!(!readahead.is_worth_awaiting(110 * PAGE_SIZE));
     }
 }
