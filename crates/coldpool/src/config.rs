@@ -32,7 +32,8 @@ pub struct Settings {
     budget: Option<Amount>,
     /// Trust domain that root and the service's uid may join; repeat the option for several
     #[arg(long = "domain", value_name = "NAME", value_parser = parse_domain, required_unless_present = "config")]
-    #[serde(rename = "domain", default)]
+    // Not defaulted: reloading a truncated file would remove every domain, and their VMs could not rejoin.
+    #[serde(rename = "domain")]
     domains: Vec<DomainSettings>,
     /// Directory on disk for spill files; with it, guest memory may exceed the budget
     #[arg(long, value_name = "DIR")]

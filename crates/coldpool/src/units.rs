@@ -12,6 +12,11 @@ const MAX_DURATION: Duration = Duration::from_secs(28 * 24 * 3600);
 
 /// Every prefix is binary, as is usual for RAM: `8G`, `8GB` and `8 gib` are all 8 * 2^30 bytes.
 pub fn parse_size(text: &str) -> anyhow::Result<usize> {
+    // The parser skips spaces between digits, so a mistyped `1.5G` would be 15 GiB.
+    ensure!(
+        text.split_whitespace().skip(1).all(|word| word.starts_with(char::is_alphabetic)),
+        "{text:?} has a space in its number"
+    );
     let byte_count = parse_size::Config::new().with_binary().parse_size(text.trim());
     let byte_count =
         byte_count.map_err(|cause| anyhow!("{text:?} is not a size such as 8GiB or 1.5G: {cause}"))?;
@@ -61,6 +66,11 @@ impl FromStr for Amount {
         if text.contains('%') {
             parse_percentage(text).map(Self::Fraction)
         } else {
+            let is_fraction = text.trim().parse::<f64>().is_ok_and(|number| 0.0 < number && number < 1.0);
+            ensure!(
+                !is_fraction,
+                "{text:?} has no unit; write a percentage such as 75%, or a size such as 8GiB"
+            );
             parse_size(text).map(Self::Bytes)
         }
     }

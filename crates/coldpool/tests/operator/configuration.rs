@@ -42,9 +42,21 @@ fn a_percentage_budget_refers_to_mem_total() {
 
 #[test]
 fn an_ambiguous_or_impossible_size_is_refused_with_its_value() {
-    for text in
-        ["8", "8192", "0.75", "1,5G", "8 gigs", "-8G", "150%", "-5%", "NaN%", "8G%", "", "99999999999T"]
-    {
+    for text in [
+        "8",
+        "8192",
+        "0.75",
+        "1,5G",
+        "1 5G",
+        "8 gigs",
+        "-8G",
+        "150%",
+        "-5%",
+        "NaN%",
+        "8G%",
+        "",
+        "99999999999T",
+    ] {
         for outcome in check_budget(text) {
             outcome.assert_failure(&format!("{text:?}"));
         }
@@ -85,7 +97,9 @@ fn a_mistake_in_the_file_is_named() {
         (format!("budget = 8G\n{domain}"), "must be quoted"),
         (format!("budget = 8\n{domain}"), "has no unit"),
         (format!("budget = '8M'\n{domain}"), "outside the supported range"),
+        (format!("budget = '0.75'\n{domain}"), "such as 75%"),
         (domain.to_owned(), "missing field `budget`"),
+        ("budget = '8G'".to_owned(), "missing field `domain`"),
         (format!("budget = '8G'\n{domain}\n{domain}"), "twice"),
         (
             format!("budget = '8G'\n{domain}\nusers = ['no-such-user']"),
