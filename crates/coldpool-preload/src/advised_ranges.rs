@@ -1,6 +1,5 @@
 //! The memory that the program has advised `MADV_MERGEABLE`, and what became of each range.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Instant;
 
@@ -88,18 +87,17 @@ impl AdvisedRanges {
         self.0.iter().filter_map(AdvisedRange::get_due_time).min()
     }
 
-    /// Returns the bytes that are not pooled, by reason.
-    pub fn sum_unpooled_bytes(&self) -> BTreeMap<&str, usize> {
-        let mut sums = BTreeMap::new();
-        for range in &self.0 {
-            let reason = match &range.state {
-                State::Pooled { .. } => continue,
-                State::OptedOut => "the program opted out with MADV_UNMERGEABLE",
-                state => state.get_reason().unwrap_or("registration is pending"),
-            };
-            *sums.entry(reason).or_default() += range.addresses.len();
-        }
-        sums
+    pub fn sum_unpooled_bytes(&self) -> usize {
+        self.iterate_unpooled().map(|range| range.addresses.len()).sum()
+    }
+
+    /// Returns the range whose reason stands for all: in QEMU, guest RAM rather than one of a dozen ROMs.
+    pub fn find_largest_unpooled(&self) -> Option<&AdvisedRange> {
+        self.iterate_unpooled().max_by_key(|range| range.addresses.len())
+    }
+
+    fn iterate_unpooled(&self) -> impl Iterator<Item = &AdvisedRange> {
+        self.0.iter().filter(|range| !matches!(range.state, State::Pooled { .. }))
     }
 }
 

@@ -63,12 +63,13 @@ impl Connection {
 
     /// Reports the unpooled ranges, apart from `admitted_bytes` that an admission is about to charge.
     fn report_unpooled(&self, ranges: &AdvisedRanges, admitted_bytes: usize) {
-        let sums = ranges.sum_unpooled_bytes();
-        let reasons = sums.keys().copied().collect::<Vec<_>>().join("; ");
-        let byte_count = sums.values().sum::<usize>() - admitted_bytes;
-        if let Err(error) =
-            self.client.set_unpooled_memory(byte_count, if byte_count > 0 { &reasons } else { "" })
-        {
+        let byte_count = ranges.sum_unpooled_bytes() - admitted_bytes;
+        let reason = match ranges.find_largest_unpooled().filter(|_| byte_count > 0) {
+            None => "",
+            Some(range) if range.state == State::OptedOut => "the program opted out with MADV_UNMERGEABLE",
+            Some(range) => range.state.get_reason().unwrap_or("registration is pending"),
+        };
+        if let Err(error) = self.client.set_unpooled_memory(byte_count, reason) {
             print_warning(format_args!("cannot report {byte_count} unpooled bytes: {error}"));
         }
     }
@@ -105,13 +106,13 @@ impl Connection {
 pub struct Attachment {
     pub ranges: AdvisedRanges,
     connection: Option<Connection>,
-    /// Keeps a reason from being printed again for each of QEMU's RAM blocks.
-    printed_reason: String,
+    /// QEMU advises its RAM twice and then each ROM, and every refusal names other sizes.
+    has_printed_reason: bool,
 }
 
 impl Attachment {
     pub const fn new() -> Self {
-        Self { ranges: AdvisedRanges(Vec::new()), connection: None, printed_reason: String::new() }
+        Self { ranges: AdvisedRanges(Vec::new()), connection: None, has_printed_reason: false }
     }
 
     /// Handles `MADV_MERGEABLE`. Pooled parts of `addresses` stay as they are.
@@ -196,14 +197,13 @@ impl Attachment {
                 None => State::Unsupported { reason: open_error.clone().unwrap_or_default() },
             };
             if let Some(reason) = state.get_reason()
-                && range.state.get_reason().is_none()
-                && reason != self.printed_reason
+                && !mem::replace(&mut self.has_printed_reason, true)
             {
                 print_warning(format_args!("memory is not pooled: {reason}"));
-                self.printed_reason = reason.to_owned();
             }
             self.ranges.0[index].state = state;
         }
+        self.has_printed_reason &= self.ranges.sum_unpooled_bytes() > 0;
         if let Some(connection) = &self.connection {
             connection.report_unpooled(&self.ranges, 0);
         }

@@ -250,7 +250,7 @@ impl Service {
 
     fn refuse_admission(&mut self, key: ClientKey, refusal: Refusal) {
         let client = &self.clients[&key];
-        tracing::info!(vm = %client.name, pid = client.pid, %refusal, "refusing a region");
+        tracing::debug!(vm = %client.name, pid = client.pid, %refusal, "refusing a region");
         self.count_client_refusal(key, &refusal);
         self.send(key, &ServiceMessage::AdmissionRefused(refusal));
     }

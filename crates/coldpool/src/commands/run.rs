@@ -83,7 +83,8 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
 
 /// Reads `-name web` or libvirt's `-name guest=web,debug-threads=on`, in which `,,` stands for a comma.
 fn derive_vm_name(program: &OsStr, arguments: &[OsString]) -> String {
-    let Some([_, value]) = arguments.array_windows().find(|[option, _]| option == "-name") else {
+    let is_name_option = |[option, _]: &&[OsString; 2]| option == "-name" || option == "--name";
+    let Some([_, value]) = arguments.array_windows().find(is_name_option) else {
         return Path::new(program).file_name().unwrap_or(program).to_string_lossy().into();
     };
     let value = value.to_string_lossy().replace(",,", "\0");
@@ -128,6 +129,7 @@ mod tests {
             ("-m 1G", "qemu"),
             ("-m 1G -name", "qemu"),
             ("-name web -m 1G", "web"),
+            ("--name web", "web"),
             ("-name web,debug-threads=on", "web"),
             ("-name debug-threads=on,guest=web,,1", "web,1"),
         ] {

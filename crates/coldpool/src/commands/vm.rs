@@ -47,7 +47,14 @@ pub fn execute(command: VmCommand, Arguments { vm: selector, options }: Argument
     let ClientStatistics { resident_bytes, evicted_bytes, spilled_bytes, .. } = after.statistics;
     let [resident, evicted, spilled] = [resident_bytes, evicted_bytes, spilled_bytes].map(format_bytes);
     let suffix = if after.is_drained { "; eviction is suspended until `coldpool resume`" } else { "" };
-    writeln!(io::stdout(), "{name}: {resident} resident, {evicted} evicted, {spilled} spilled{suffix}")?;
+    let unpooled = match after.unpooled_bytes {
+        0 => String::new(),
+        byte_count => format!(", {} unpooled", format_bytes(byte_count)),
+    };
+    writeln!(
+        io::stdout(),
+        "{name}: {resident} resident, {evicted} evicted, {spilled} spilled{unpooled}{suffix}"
+    )?;
     match command {
         VmCommand::Evict if let Some(refusal) = after.eviction_refusal => {
             bail!("the service refused the rest of the eviction of {name}: {refusal}")
@@ -90,6 +97,7 @@ struct ProcessSummary {
     is_command_pending: bool,
     is_drained: bool,
     eviction_refusal: Option<String>,
+    unpooled_bytes: usize,
     statistics: ClientStatistics,
 }
 
@@ -106,6 +114,7 @@ fn summarize_process(status: &HostStatus, pid: u32) -> anyhow::Result<ProcessSum
         summary.is_command_pending |= vm.is_command_pending;
         summary.is_drained |= vm.is_drained;
         summary.eviction_refusal = summary.eviction_refusal.take().or(vm.eviction_refusal.clone());
+        summary.unpooled_bytes = summary.unpooled_bytes.saturating_add(vm.usage.unpooled_bytes);
         summary.statistics.merge(&vm.usage.statistics);
     }
     summary.with_context(|| format!("the VM with pid {pid} has exited or is not connected"))

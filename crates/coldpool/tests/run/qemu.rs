@@ -22,8 +22,10 @@ pub const SMALL_GUEST_QUERY: &str = "find /data -type f | sort | xargs cat | md5
 static SMALL_IMAGE_DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| {
     let directory = env::var_os("COLDPOOL_TEST_GUEST").map(PathBuf::from);
     let directory = directory.unwrap_or(Path::new(env!("CARGO_TARGET_TMPDIR")).join("test-guest"));
-    if !directory.join("initrd.img").exists() {
-        let status = Command::new("../../tools/build-test-guest").arg(&directory).status().unwrap();
+    let script_path = Path::new("../../tools/build-test-guest");
+    let get_change_time = |path: &Path| fs::metadata(path).and_then(|metadata| metadata.modified()).ok();
+    if get_change_time(&directory.join("initrd.img")) < get_change_time(script_path) {
+        let status = Command::new(script_path).arg(&directory).status().unwrap();
         assert!(status.success(), "tools/build-test-guest failed; it needs Debian's apt package lists");
     }
     directory
@@ -115,6 +117,11 @@ impl Guest {
             }
             Ok(console.contains("WORKLOAD-DONE"))
         })
+    }
+
+    /// Returns QEMU's standard error.
+    pub fn read_log(&self) -> String {
+        self.process.read_log()
     }
 
     /// Runs a command that prints one line in the guest's shell, and returns that line.
