@@ -7,7 +7,7 @@ use coldpool_linux::thread::Yielder;
 use coldpool_segment::PAGE_SIZE;
 
 use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned};
-use crate::idle_policy::{ChunkProbe, ChunkView, FaultBudget, ProbeAction};
+use crate::idle_policy::{ChunkProbe, ChunkView, ProbeAction, ProbeBudget};
 use crate::page_state::PageState;
 use crate::page_table::Region;
 use crate::pager::Pager;
@@ -16,7 +16,7 @@ use crate::shared::Shared;
 pub struct IdleTracker {
     threshold: Duration,
     last_tick: Instant,
-    budget: FaultBudget,
+    budget: ProbeBudget,
     /// Index of the chunk that gets the next fine probe first, so that every chunk has its turn.
     first_chunk_index: usize,
 }
@@ -37,7 +37,7 @@ impl IdleTracker {
         for (index, chunk) in chunks.iter().enumerate() {
             reset_chunk(shared, chunk, now + threshold.mul_f64(index as f64 / (2 * chunks.len()) as f64));
         }
-        Self { threshold, last_tick: now, budget: FaultBudget::default(), first_chunk_index: 0 }
+        Self { threshold, last_tick: now, budget: ProbeBudget::default(), first_chunk_index: 0 }
     }
 
     /// Returns every probed page to the guest.
@@ -59,7 +59,7 @@ impl IdleTracker {
     }
 
     pub fn get_next_tick(&self) -> Instant {
-        self.last_tick + (self.threshold / 16).clamp(Duration::from_millis(5), Duration::from_secs(1))
+        self.last_tick + (self.threshold / 32).clamp(Duration::from_millis(5), Duration::from_secs(4))
     }
 
     /// Advances every probe. With `can_publish`, earlier results have been handled, and the function
@@ -67,18 +67,22 @@ impl IdleTracker {
     pub fn tick(&mut self, shared: &Shared, can_publish: bool, is_observing: bool) -> Vec<Addresses> {
         let now = Instant::now();
         self.budget.refill(now - std::mem::replace(&mut self.last_tick, now));
-        let chunks = list_chunks(shared);
+        let mut chunks = list_chunks(shared);
+        // In bit-reversed order, the latest fine probes are a sample of the whole guest.
+        chunks.sort_unstable_by_key(|chunk| (chunk.start / CHUNK_SIZE).reverse_bits());
         let mut cold = ColdChunks::default();
         let mut yielder = Yielder::default();
         let first_index = self.first_chunk_index;
         for index in (0..chunks.len()).map(|offset| (first_index + offset) % chunks.len()) {
             let chunk = &chunks[index];
-            match shared
-                .run_step(&mut yielder, |pager| self.advance_chunk(pager, chunk, can_publish, &mut cold))
-            {
-                Some(ProbeAction::UnstageAndCollapse) => drop(collapse_huge_pages(chunk.clone())),
-                Some(ProbeAction::StageAndSplit) => self.first_chunk_index = index + 1,
-                _ => {}
+            let had_credit = self.budget.has_credit();
+            let action = shared
+                .run_step(&mut yielder, |pager| self.advance_chunk(pager, chunk, can_publish, &mut cold));
+            if action == Some(ProbeAction::UnstageAndCollapse) {
+                let _ = collapse_huge_pages(chunk.clone());
+            }
+            if had_credit && !self.budget.has_credit() {
+                self.first_chunk_index = index + 1;
             }
         }
         let mut pager = shared.pager.lock();
@@ -164,10 +168,10 @@ impl ChunkView for RegionChunk<'_> {
         self.region.get_chunk(self.addresses.start).counts.staged
     }
 
-    fn count_resident_runs(&self) -> usize {
+    fn iterate_resident_runs(&self) -> impl Iterator<Item = Addresses> {
         let find_run =
             |start: usize| self.region.find_run(&(start..self.addresses.end), PageState::can_stage);
-        std::iter::successors(find_run(self.addresses.start), |run| find_run(run.end)).count()
+        std::iter::successors(find_run(self.addresses.start), move |run| find_run(run.end))
     }
 
     fn is_huge(&self) -> bool {

@@ -1,0 +1,332 @@
+//! Runs the policy against simulated chunks and a simulated clock.
+
+use super::*;
+use crate::addresses::iterate_pages;
+
+const THRESHOLD: Duration = Duration::from_secs(120);
+const TICKS_PER_PERIOD: usize = 32;
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Resident,
+    Staged,
+    Evicted,
+}
+
+struct Pages {
+    addresses: Addresses,
+    states: [State; CHUNK_PAGES],
+    is_huge: bool,
+}
+
+impl Pages {
+    fn count(&self, state: State) -> usize {
+        self.states.iter().filter(|other| **other == state).count()
+    }
+
+    fn replace_all(&mut self, old_state: State, new_state: State) {
+        self.replace(&self.addresses.clone(), old_state, new_state);
+    }
+
+    fn replace(&mut self, addresses: &Addresses, old_state: State, new_state: State) {
+        for address in iterate_pages(addresses) {
+            let state = &mut self.states[(address - self.addresses.start) / PAGE_SIZE];
+            if *state == old_state {
+                *state = new_state;
+            }
+        }
+    }
+}
+
+impl ChunkView for Pages {
+    fn get_resident_count(&self) -> usize {
+        self.count(State::Resident)
+    }
+
+    fn get_staged_count(&self) -> usize {
+        self.count(State::Staged)
+    }
+
+    fn iterate_resident_runs(&self) -> impl Iterator<Item = Addresses> {
+        let mut end = self.addresses.start;
+        self.states.chunk_by(PartialEq::eq).filter_map(move |run| {
+            let start = end;
+            end += run.len() * PAGE_SIZE;
+            (run[0] == State::Resident).then_some(start..end)
+        })
+    }
+
+    fn is_huge(&self) -> bool {
+        self.is_huge && self.get_staged_count() == 0
+    }
+}
+
+struct Guest {
+    chunks: Vec<(ChunkProbe, Pages)>,
+    budget: ProbeBudget,
+    now: Instant,
+    probe_fault_count: usize,
+    refault_count: usize,
+    split_count: usize,
+}
+
+impl Guest {
+    fn new(chunk_count: usize, is_huge: bool) -> Self {
+        let now = Instant::now();
+        let create_chunk = |index: usize| {
+            let addresses = index * CHUNK_SIZE..(index + 1) * CHUNK_SIZE;
+            (ChunkProbe::new(now), Pages { addresses, states: [State::Resident; _], is_huge })
+        };
+        let chunks = (1..=chunk_count).map(create_chunk).collect();
+        Self {
+            chunks,
+            budget: ProbeBudget::default(),
+            now,
+            probe_fault_count: 0,
+            refault_count: 0,
+            split_count: 0,
+        }
+    }
+
+    /// Leaves only coarse and run probes.
+    fn disable_fine_probes(mut self) -> Self {
+        self.budget.available_faults = f64::NEG_INFINITY;
+        self
+    }
+
+    /// Reads the pages for which `is_hot` holds, in an order that jumps around each chunk.
+    fn read_pages(&mut self, is_hot: impl Fn(usize) -> bool) {
+        for (chunk_index, (probe, pages)) in self.chunks.iter_mut().enumerate() {
+            let indexes = (0..CHUNK_PAGES).map(|step| (step * 197 + 100) % CHUNK_PAGES);
+            for index in indexes.filter(|index| is_hot(chunk_index * CHUNK_PAGES + index)) {
+                match pages.states[index] {
+                    State::Resident => {}
+                    State::Staged => {
+                        self.probe_fault_count += 1;
+                        let chunk = pages.addresses.clone();
+                        let addresses = probe.record_touch(&chunk, chunk.start + index * PAGE_SIZE);
+                        pages.replace(
+                            if pages.is_huge { &chunk } else { &addresses },
+                            State::Staged,
+                            State::Resident,
+                        );
+                        assert!(pages.states[index] == State::Resident, "the touched page must return");
+                    }
+                    State::Evicted => {
+                        self.refault_count += 1;
+                        probe.record_refault();
+                        pages.states[index] = State::Resident;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Like the idle tracker's tick, with the longest wait for a batch to fill.
+    fn tick(&mut self) {
+        let interval = THRESHOLD.div_f64(TICKS_PER_PERIOD as f64);
+        self.now += interval;
+        self.budget.refill(interval);
+        for (probe, pages) in &mut self.chunks {
+            match probe.advance(self.now, THRESHOLD, pages, &mut self.budget) {
+                Some(action @ (ProbeAction::Stage | ProbeAction::StageAndSplit)) => {
+                    pages.replace_all(State::Resident, State::Staged);
+                    if action == ProbeAction::StageAndSplit {
+                        self.split_count += usize::from(std::mem::take(&mut pages.is_huge));
+                    }
+                }
+                Some(action) => {
+                    pages.replace_all(State::Staged, State::Resident);
+                    pages.is_huge |= action == ProbeAction::UnstageAndCollapse;
+                }
+                None => {}
+            }
+            if probe.get_cold_time().is_some_and(|time| self.now >= time + THRESHOLD / 4) {
+                probe.mark_queued(self.now, pages.get_staged_count());
+                pages.replace_all(State::Staged, State::Evicted);
+                pages.is_huge = false;
+                probe.finish_publication(self.now, THRESHOLD);
+            }
+        }
+    }
+
+    fn run_ticks(&mut self, tick_count: usize, is_hot: impl Fn(usize) -> bool) {
+        for _ in 0..tick_count {
+            self.tick();
+            self.read_pages(&is_hot);
+        }
+    }
+
+    fn run_periods(&mut self, period_count: usize, is_hot: impl Fn(usize) -> bool) {
+        self.run_ticks(period_count * TICKS_PER_PERIOD, is_hot);
+    }
+
+    fn get_page_count(&self) -> usize {
+        self.chunks.len() * CHUNK_PAGES
+    }
+
+    fn compute_evicted_cold_fraction(&self, is_hot: impl Fn(usize) -> bool) -> f64 {
+        let evicted_count: usize = self.chunks.iter().map(|(_, pages)| pages.count(State::Evicted)).sum();
+        evicted_count as f64 / (0..self.get_page_count()).filter(|index| !is_hot(*index)).count() as f64
+    }
+}
+
+/// Cold runs of exactly one chunk, at every alignment.
+fn is_hot_unaligned(index: usize) -> bool {
+    index % (341 + CHUNK_PAGES) < 341
+}
+
+fn is_hot_scattered(index: usize) -> bool {
+    index % 5 < 2
+}
+
+#[test]
+fn no_page_is_evicted_before_it_was_idle_for_the_threshold() {
+    let mut guest = Guest::new(1, false);
+    guest.run_periods(1, |_| false);
+    assert_eq!(guest.chunks[0].0.get_cold_time(), None);
+    guest.run_periods(1, |_| false);
+    assert_eq!(guest.compute_evicted_cold_fraction(|_| false), 1.0);
+}
+
+#[test]
+fn pages_that_are_read_once_per_threshold_are_never_evicted() {
+    for is_huge in [false, true] {
+        let mut guest = Guest::new(4, is_huge);
+        for _ in 0..40 {
+            guest.run_ticks(TICKS_PER_PERIOD - 1, |_| false);
+            guest.read_pages(|_| true);
+        }
+        assert_eq!(guest.refault_count, 0);
+    }
+}
+
+#[test]
+fn unaligned_runs_are_evicted_without_fine_probes() {
+    for is_huge in [false, true] {
+        let mut guest = Guest::new(128, is_huge).disable_fine_probes();
+        // The tracker delays a first probe by up to half a period.
+        guest.run_ticks(TICKS_PER_PERIOD * 5 / 2, is_hot_unaligned);
+        assert!(guest.compute_evicted_cold_fraction(is_hot_unaligned) >= 0.95);
+        assert_eq!(guest.refault_count, 0);
+    }
+}
+
+#[test]
+fn a_run_that_turns_cold_at_any_time_is_evicted_within_three_thresholds() {
+    for is_huge in [false, true] {
+        for hot_tick_count in (1..4 * TICKS_PER_PERIOD).step_by(5) {
+            let mut guest = Guest::new(20, is_huge).disable_fine_probes();
+            guest.run_ticks(hot_tick_count, |_| true);
+            guest.run_periods(3, is_hot_unaligned);
+            let fraction = guest.compute_evicted_cold_fraction(is_hot_unaligned);
+            assert!(fraction >= 0.95, "{fraction} after {hot_tick_count} ticks, is_huge: {is_huge}");
+        }
+    }
+}
+
+#[test]
+fn a_working_set_that_moves_into_evicted_pages_is_followed_within_three_thresholds() {
+    let is_hot_after_move = |index| is_hot_unaligned(index + 341);
+    for is_huge in [false, true] {
+        let mut guest = Guest::new(40, is_huge).disable_fine_probes();
+        guest.run_periods(3, is_hot_unaligned);
+        guest.run_periods(3, is_hot_after_move);
+        let fraction = guest.compute_evicted_cold_fraction(is_hot_after_move);
+        assert!(fraction >= 0.95, "{fraction}, is_huge: {is_huge}");
+    }
+}
+
+#[test]
+fn edges_that_are_touched_late_cause_at_most_one_sweep_per_interval() {
+    let mut guest = Guest::new(32, true).disable_fine_probes();
+    let period_count = 8 * SWEEP_PERIODS as usize;
+    for _ in 0..period_count * 2 {
+        guest.run_ticks(TICKS_PER_PERIOD / 2, |index| index % CHUNK_PAGES >= 32);
+        guest.read_pages(|_| true);
+    }
+    let max_split_count = 1 + 8 + period_count / EDGE_SAMPLE_INTERVAL;
+    assert!((32 * 4..=32 * max_split_count).contains(&guest.split_count), "{}", guest.split_count);
+    assert_eq!(guest.refault_count, 0);
+}
+
+#[test]
+fn a_hot_chunk_costs_at_most_three_coarse_faults_per_period() {
+    let mut guest = Guest::new(1, false).disable_fine_probes();
+    guest.run_periods(20, |_| true);
+    assert!((20..=60).contains(&guest.probe_fault_count), "{}", guest.probe_fault_count);
+}
+
+#[test]
+fn a_hot_huge_page_is_split_rarely_and_collapsed_again() {
+    let mut guest = Guest::new(1, true).disable_fine_probes();
+    guest.run_periods(2 * EDGE_SAMPLE_INTERVAL + 4, |_| true);
+    assert_eq!(guest.split_count, 3, "the first sweep and two samples");
+    assert!(guest.chunks[0].1.is_huge);
+}
+
+#[test]
+fn a_huge_page_with_few_cold_pages_stays_whole() {
+    let layouts: [fn(usize) -> bool; 2] = [|index| index >= 48, |index| index % 4 != 0];
+    for is_hot in layouts {
+        let mut guest = Guest::new(1, true);
+        guest.run_periods(6, is_hot);
+        assert_eq!(guest.split_count, 2, "one probe of the edges and one fine probe");
+        assert_eq!(guest.compute_evicted_cold_fraction(is_hot), 0.0);
+        assert!(guest.chunks[0].1.is_huge);
+    }
+}
+
+#[test]
+fn scattered_pages_are_evicted_at_the_fine_fault_rate() {
+    for is_huge in [false, true] {
+        // A tenth of 2.5 GiB, in a tenth of an hour plus the duration of the last probe.
+        let mut guest = Guest::new(128, is_huge);
+        guest.run_periods(1, is_hot_scattered);
+        let allowed_faults = FINE_FAULT_RATE * THRESHOLD.as_secs_f64();
+        assert!((guest.probe_fault_count as f64) < allowed_faults);
+        guest.run_periods(3, is_hot_scattered);
+        assert_eq!(guest.compute_evicted_cold_fraction(is_hot_scattered), 1.0);
+        assert_eq!(guest.refault_count, 0);
+    }
+}
+
+#[test]
+fn fine_probes_slow_down_while_they_find_nothing_and_recover() {
+    let mut budget = ProbeBudget::default();
+    let mut measure_rate = |cold_count| {
+        (0..32).for_each(|_| budget.settle(CHUNK_PAGES, 0, CHUNK_PAGES - cold_count, cold_count));
+        budget.available_faults = 0.0;
+        budget.refill(Duration::from_secs(1));
+        budget.available_faults
+    };
+    assert_eq!(measure_rate(0), FINE_FAULT_RATE * MIN_RATE_FRACTION);
+    assert_eq!(measure_rate(CHUNK_PAGES / 10), FINE_FAULT_RATE);
+}
+
+#[test]
+fn a_nightly_scan_refaults_each_page_once_and_does_not_delay_eviction() {
+    let mut guest = Guest::new(1, false);
+    for scan_count in 1..=5 {
+        guest.run_periods(3, |_| false);
+        assert_eq!(guest.compute_evicted_cold_fraction(|_| false), 1.0);
+        guest.run_periods(717, |_| false);
+        guest.read_pages(|_| true);
+        assert_eq!(guest.refault_count, scan_count * CHUNK_PAGES);
+    }
+}
+
+#[test]
+fn a_frequent_scan_stops_eviction_after_a_few_rounds() {
+    for (interval_periods, max_round_count) in [(2, 2), (3, 2), (6, 3)] {
+        let mut guest = Guest::new(1, false);
+        for _ in 0..50 {
+            guest.run_periods(interval_periods, |_| false);
+            guest.read_pages(|_| true);
+        }
+        let round_count = guest.refault_count / CHUNK_PAGES;
+        assert!((1..=max_round_count).contains(&round_count), "{round_count} at {interval_periods} periods");
+        guest.run_periods(20, |_| false);
+        assert_eq!(guest.compute_evicted_cold_fraction(|_| false), 1.0, "after the last scan");
+    }
+}
