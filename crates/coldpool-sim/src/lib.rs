@@ -6,6 +6,7 @@ mod fleet;
 mod guest;
 mod guest_memory;
 mod host_memory;
+pub mod idle;
 mod latency;
 mod launcher;
 pub mod longrun;

@@ -1,6 +1,7 @@
 //! The `coldpool-sim` command: benchmarks and long-running checks that drive the `coldpool` program.
 
 mod bench;
+mod idle_command;
 mod longrun_command;
 
 use clap::Parser;
@@ -12,6 +13,7 @@ enum Cli {
     Bench(bench::Arguments),
     Faults(coldpool_sim::faults::FaultsCommand),
     Longrun(longrun_command::Arguments),
+    Idle(idle_command::Arguments),
     UpdateDocs(bench::docs::Arguments),
 }
 
@@ -20,6 +22,7 @@ fn main() -> anyhow::Result<()> {
         Cli::Bench(arguments) => coldpool_sim::run_interruptibly(|| bench::execute(&arguments)),
         Cli::Faults(command) => coldpool_sim::run_interruptibly(|| command.execute()),
         Cli::Longrun(arguments) => coldpool_sim::run_interruptibly(|| longrun_command::execute(&arguments)),
+        Cli::Idle(arguments) => coldpool_sim::run_interruptibly(|| idle_command::execute(&arguments)),
         Cli::UpdateDocs(arguments) => bench::docs::execute(&arguments),
     }
 }

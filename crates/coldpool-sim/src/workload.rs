@@ -16,6 +16,7 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp1, Zipf};
 use serde::{Deserialize, Serialize};
 
+use crate::idle::PageLayout;
 use crate::{Guest, LatencyDistribution, PageClass, VmError};
 
 /// Multiplying by a prime above any page count permutes the page indexes.
@@ -33,6 +34,8 @@ pub enum AccessPattern {
     /// Each non-zero page that is not in RAM at the start, once, in random order, so that every access
     /// needs a restore. The workload ends early when these pages run out.
     AbsentPages,
+    /// The hot pages of a layout in one random order, repeated, so that none is skipped by chance.
+    HotPages(PageLayout),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -161,6 +164,10 @@ pub(crate) fn split_range(range: &Range<usize>, part_index: usize, part_count: u
     get_boundary(part_index)..get_boundary(part_index + 1)
 }
 
+pub(crate) fn is_present(entry: &PageInfo) -> bool {
+    matches!(entry, PageInfo::MemoryPage(flags) if flags.contains(MemoryPageFlags::PRESENT))
+}
+
 pub(crate) fn find_absent_pages(guest: &Guest, pages: Range<usize>) -> Result<Vec<usize>, VmError> {
     let addresses = guest.memory.get_addresses(pages.clone());
     let entries = Process::myself()
@@ -168,11 +175,8 @@ pub(crate) fn find_absent_pages(guest: &Guest, pages: Range<usize>) -> Result<Ve
             process.pagemap()?.get_range_info(addresses.start / PAGE_SIZE..addresses.end / PAGE_SIZE)
         })
         .map_err(VmError::from_message)?;
-    let is_present = entries.iter().map(
-        |entry| matches!(entry, PageInfo::MemoryPage(flags) if flags.contains(MemoryPageFlags::PRESENT)),
-    );
     Ok(pages
-        .zip(is_present)
+        .zip(entries.iter().map(is_present))
         .filter(|(index, is_present)| !is_present && guest.get_state(*index).class != Some(PageClass::Zero))
         .map(|(index, _)| index)
         .collect())
@@ -200,6 +204,12 @@ fn choose_pages(
                     pages.start + (rank as u64 * SCATTER_PRIME % pages.len() as u64) as usize
                 }),
             )
+        }
+        AccessPattern::HotPages(layout) => {
+            let part = split_range(&pages, thread_index, workload.thread_count);
+            let mut hot_pages: Vec<_> = part.filter(|index| layout.is_hot(*index)).collect();
+            hot_pages.shuffle(&mut generator);
+            Box::new(hot_pages.into_iter().cycle())
         }
         AccessPattern::AbsentPages => {
             let part = split_range(&(0..absent_pages.len()), thread_index, workload.thread_count);
