@@ -10,6 +10,7 @@ pub mod memfd;
 pub mod memory_map;
 pub mod pagemap;
 pub mod process;
+pub mod shared_buffer;
 pub mod socket;
 pub mod thread;
 pub mod userfaultfd;

@@ -7,7 +7,7 @@
 use std::fmt;
 use std::path::Path;
 
-use coldpool_segment::{DomainId, EncodingSet, PageIndex, SegmentId};
+use coldpool_segment::{DomainId, EncodingSet, Fingerprint, PageIndex, SegmentId};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClientStatistics, VmName};
@@ -46,8 +46,10 @@ pub enum ClientMessage {
     RequestCredit {
         page_count: usize,
     },
-    /// Spends the credit. Carries a sealed memfd of pages. Answered by `Published` or `Refused`.
+    /// Spends the credit. Carries a memfd of fixed size that starts with one page per fingerprint, and
+    /// that the client leaves unchanged until the answer: `Published` or `Refused`.
     Publish {
+        fingerprints: Vec<Fingerprint>,
         pledged_bytes: usize,
         may_deduplicate: bool,
     },

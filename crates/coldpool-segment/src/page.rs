@@ -1,5 +1,6 @@
 //! Pages and the properties computed from their content.
 
+use serde::{Deserialize, Serialize};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 pub const PAGE_SIZE: usize = 4096;
@@ -8,7 +9,19 @@ pub type Page = [u8; PAGE_SIZE];
 
 /// XXH3-64 of a page. Equal fingerprints only propose a match; a byte comparison decides.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, Hash, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Hash,
+    FromBytes,
+    IntoBytes,
+    Immutable,
+    KnownLayout,
+    Unaligned,
+    Serialize,
+    Deserialize,
 )]
 #[repr(transparent)]
 pub struct Fingerprint([u8; 8]);

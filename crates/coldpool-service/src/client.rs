@@ -24,10 +24,8 @@ pub enum CreditState {
         page_count: usize,
         time: Instant,
     },
-    /// The request is being fingerprinted.
+    /// The request is being encoded, or waits for its segment to be sealed.
     Received,
-    /// The request's pages have their places in a segment that is not sealed yet.
-    Planned,
     /// The client is validating.
     Delivered {
         time: Instant,

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -9,8 +10,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::{
-    BlockEncoder, BlockEntry, DomainId, Effort, EncodingSet, Fingerprint, HEADER_SIZE, Page, SegmentId,
-    SegmentTables,
+    BlockEncoder, BlockEntry, DomainId, Effort, Encoding, EncodingSet, Fingerprint, HEADER_SIZE, Page,
+    SegmentId, SegmentTables,
 };
 use parking_lot::Mutex;
 use zerocopy::IntoBytes;
@@ -18,7 +19,7 @@ use zerocopy::IntoBytes;
 use crate::segment_file::SegmentFile;
 
 /// Limit on the pages that a worker holds at once.
-pub const GROUP_PAGES: usize = 128;
+pub const GROUP_PAGES: usize = 64;
 
 /// The bytes of blocks that some writers may still write. It keeps them within what the budget has set aside.
 #[derive(Clone)]
@@ -36,6 +37,13 @@ impl WriteLimit {
             io::Error::new(io::ErrorKind::QuotaExceeded, "the segment outgrew its reserved memory")
         })
     }
+}
+
+struct EncodedBlock {
+    encoding: Encoding,
+    /// The block's bytes within the output of its group.
+    range: Range<usize>,
+    fingerprints: Vec<Fingerprint>,
 }
 
 pub struct SegmentWriter {
@@ -72,30 +80,47 @@ impl SegmentWriter {
     ) -> io::Result<()> {
         let mut encoder = BlockEncoder::new(self.effort, encodings);
         let mut yielder = Yielder::default();
-        let mut block_index = first_block_index;
+        let (mut block_index, mut output) = (first_block_index, Vec::new());
         for group in blocks.chunks(GROUP_PAGES / self.effort.get_pages_per_block()) {
             let sources: Vec<T> = group.iter().flat_map(AsRef::as_ref).copied().collect();
             load_pages(&sources, &mut buffer[..sources.len()])?;
-            let mut remaining = &*buffer;
+            let (mut remaining, mut encoded_blocks) = (&*buffer, Vec::new());
+            output.clear();
             for block in group {
                 let pages =
                     remaining.split_off(..block.as_ref().len()).expect("the buffer holds the whole group");
-                self.write_block(&mut encoder, block_index, pages)?;
-                block_index += 1;
+                let fingerprints = pages.iter().map(Fingerprint::compute).collect();
+                let (encoding, bytes) = encoder.encode_block(pages);
+                encoded_blocks.push(EncodedBlock {
+                    encoding,
+                    range: output.len()..output.len() + bytes.len(),
+                    fingerprints,
+                });
+                output.extend_from_slice(bytes);
                 yielder.yield_if_due();
             }
+            self.write_group(block_index, &encoded_blocks, &output)?;
+            block_index += group.len();
         }
         Ok(())
     }
 
-    fn write_block(&self, encoder: &mut BlockEncoder, block_index: usize, pages: &[Page]) -> io::Result<()> {
-        let fingerprints: Vec<_> = pages.iter().map(Fingerprint::compute).collect();
-        let (encoding, bytes) = encoder.encode_block(pages);
-        self.limit.consume(bytes.len())?;
-        let offset = self.end_offset.fetch_add(bytes.len(), Ordering::Relaxed);
-        self.file.write_all_at(bytes, offset as u64)?;
-        let entry = BlockEntry::new(offset, encoding, pages.len(), bytes);
-        self.tables.lock().set_block(block_index, entry, &fingerprints);
+    /// Writers of one file exclude each other in the kernel, so a group takes one call.
+    fn write_group(
+        &self,
+        first_block_index: usize,
+        blocks: &[EncodedBlock],
+        output: &[u8],
+    ) -> io::Result<()> {
+        self.limit.consume(output.len())?;
+        let offset = self.end_offset.fetch_add(output.len(), Ordering::Relaxed);
+        self.file.write_all_at(output, offset as u64)?;
+        for (block_index, EncodedBlock { encoding, range, fingerprints }) in (first_block_index..).zip(blocks)
+        {
+            let entry =
+                BlockEntry::new(offset + range.start, *encoding, fingerprints.len(), &output[range.clone()]);
+            self.tables.lock().set_block(block_index, entry, fingerprints);
+        }
         Ok(())
     }
 

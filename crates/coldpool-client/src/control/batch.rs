@@ -1,17 +1,17 @@
-//! One publication: stage pages, copy them into a sealed request, validate the answer, commit.
+//! One publication: stage pages, copy them into the request buffer, validate the answer, commit.
 
-use std::io::{self, Write};
-use std::os::fd::{OwnedFd, RawFd};
+use std::io;
+use std::os::fd::RawFd;
 use std::sync::Arc;
 
 use coldpool_linux::direct_io::DescriptorDirectory;
-use coldpool_linux::memfd::{SealedFile, create_memfd};
+use coldpool_linux::shared_buffer::SharedBuffer;
 use coldpool_linux::thread::Yielder;
 use coldpool_protocol::PageReference;
-use coldpool_segment::{PAGE_SIZE, Page, PageReader, SegmentId};
+use coldpool_segment::{Fingerprint, PAGE_SIZE, Page, PageReader, SegmentId};
 
 use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, iterate_pages, split_aligned};
-use crate::page_state::{PageState, SegmentLocation, SegmentSlot, Ticket, Transition};
+use crate::page_state::{SegmentLocation, SegmentSlot, Ticket, Transition};
 use crate::pager::Pager;
 use crate::segment_table::ValidatedSegment;
 use crate::shared::Shared;
@@ -50,7 +50,7 @@ pub fn resolve_segments(shared: &Shared, ids: &[SegmentId]) -> Vec<ResolvedSegme
 pub struct Batch {
     first_ticket: u64,
     addresses: Vec<usize>,
-    request: Option<SealedFile>,
+
     /// Pages that left RAM as a fill pattern.
     pub filled_count: usize,
 }
@@ -64,58 +64,63 @@ pub struct ValidatedPage {
 
 impl Batch {
     pub fn new(first_ticket: u64) -> Self {
-        Self { first_ticket, addresses: Vec::new(), request: None, filled_count: 0 }
+        Self { first_ticket, addresses: Vec::new(), filled_count: 0 }
     }
 
     pub fn get_page_count(&self) -> usize {
         self.addresses.len()
     }
 
-    /// Copies the staged pages of `parts`, each within one chunk, into a request, and returns a descriptor of it.
+    /// Copies the staged pages of `parts`, each within one chunk, into `request`, and returns their fingerprints.
     pub fn prepare(
         &mut self,
         shared: &Shared,
         parts: &[Addresses],
+        request: &mut SharedBuffer,
         descriptors: &mut DescriptorDirectory,
-    ) -> Result<OwnedFd, PrepareError> {
+    ) -> Result<Vec<Fingerprint>, PrepareError> {
         // Checked after staging: a transfer that began earlier has either ended or still has its descriptor.
         check_direct_io(descriptors)?;
-        let mut file = create_memfd("coldpool-request")?;
-        let mut yielder = Yielder::default();
+        let (mut fingerprints, mut yielder) = (Vec::new(), Yielder::default());
         for step in parts.iter().flat_map(|part| split_aligned(part, COPY_STEP_SIZE)) {
-            shared.run_step(&mut yielder, |pager| self.copy_pages(pager, &step, &mut file))?;
+            request.populate(fingerprints.len() * PAGE_SIZE + step.len())?;
+            let pages = request.as_chunks_mut().0;
+            shared.run_step(&mut yielder, |pager| self.copy_pages(pager, &step, pages));
+            // The copies are still in the cache, so hashing them here costs a fraction of a later pass.
+            fingerprints
+                .extend(pages[fingerprints.len()..self.addresses.len()].iter().map(Fingerprint::compute));
         }
-        let request = self.request.insert(SealedFile::seal(file)?);
-        Ok(request.get_file().try_clone()?.into())
+        Ok(fingerprints)
     }
 
-    fn copy_pages(&mut self, pager: &mut Pager, step: &Addresses, file: &mut impl Write) -> io::Result<()> {
+    fn copy_pages(&mut self, pager: &mut Pager, step: &Addresses, request: &mut [Page]) {
         if !pager.split_staged_chunk(step.start) {
             let _ = pager.unstage_range(step);
-            return Ok(());
+            return;
         }
         self.filled_count += pager.evict_filled_pages(step);
-        while let Some(run) = pager.table.find_run(step, |state| state == PageState::Staged) {
-            file.write_all(pager.get_staged_pages(&run).as_flattened())?;
-            for address in iterate_pages(&run) {
-                pager.apply(address, Transition::Publish(self.get_ticket(self.addresses.len())));
+        for address in iterate_pages(step) {
+            let index = self.addresses.len();
+            if index < request.len() && pager.apply(address, Transition::Publish(self.get_ticket(index))) {
+                request[index] = pager.get_staged_pages(&get_page_range(address))[0];
                 self.addresses.push(address);
             }
         }
-        Ok(())
     }
 
-    /// Decodes every reference and compares it with the request, which is a sealed copy of the staged bytes.
-    /// Returns one result per page.
+    /// Decodes every reference and compares it with `request`, a copy of the staged bytes that no other
+    /// process can write. Returns one result per page.
     pub fn validate(
-        &mut self,
+        &self,
         shared: &Shared,
+        request: &SharedBuffer,
         segment_ids: &[SegmentId],
         references: &[PageReference],
     ) -> Vec<Option<ValidatedPage>> {
         let mut results = vec![None; self.addresses.len()];
-        let request = self.request.take().filter(|_| references.len() == results.len());
-        let Some(Ok(request)) = request.map(|request| request.map_tail(0)) else { return results };
+        if references.len() != results.len() {
+            return results;
+        }
         let segments = resolve_segments(shared, segment_ids);
         // Decoding in segment order reads each block once.
         let mut order: Vec<usize> = (0..references.len()).collect();

@@ -1,13 +1,15 @@
 //! The client's side of publication: one credit and one batch at a time, for the job at the front.
 
 use std::collections::VecDeque;
+use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::direct_io::DescriptorDirectory;
+use coldpool_linux::shared_buffer::SharedBuffer;
 use coldpool_protocol::{ClientMessage, PageReference, RefusalReason};
-use coldpool_segment::{PAGE_SIZE, SegmentId, get_max_segment_size};
+use coldpool_segment::{Fingerprint, PAGE_SIZE, SegmentId, get_max_segment_size};
 
-use super::batch::{Batch, check_direct_io};
+use super::batch::{Batch, PrepareError, check_direct_io};
 use super::connection::Connection;
 use super::escrow::Escrow;
 use super::eviction_job::{EvictionJob, JobOrigin};
@@ -25,11 +27,10 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 enum Exchange {
     Idle,
     AwaitingCredit,
-    /// The request's memory stays charged until the answer, even if `batch` was aborted: it lives on in
-    /// the socket's queue.
+    /// `request` stays charged until the answer, even if `batch` was aborted: it lives on in the socket's queue.
     AwaitingAnswer {
         batch: Option<SentBatch>,
-        request_bytes: usize,
+        request: SharedBuffer,
     },
 }
 
@@ -39,10 +40,21 @@ struct SentBatch {
     deadline: Instant,
 }
 
+struct PreparedBatch {
+    sent: SentBatch,
+    fingerprints: Vec<Fingerprint>,
+    descriptor: OwnedFd,
+    may_deduplicate: bool,
+}
+
 pub struct Publisher {
     jobs: VecDeque<EvictionJob>,
     finished_jobs: Vec<EvictionJob>,
     exchange: Exchange,
+    /// The previous batch's buffer, still charged. Allocating one per batch takes a fifth of a storm's CPU time.
+    spare_request: Option<SharedBuffer>,
+    /// False while the host is short of memory.
+    should_reuse_request: bool,
     next_ticket: u64,
     retry_count: usize,
     retry_time: Option<Instant>,
@@ -57,6 +69,8 @@ impl Publisher {
             jobs: VecDeque::new(),
             finished_jobs: Vec::new(),
             exchange: Exchange::Idle,
+            spare_request: None,
+            should_reuse_request: false,
             next_ticket: 0,
             retry_count: 0,
             retry_time: None,
@@ -141,6 +155,9 @@ impl Publisher {
             }
             break;
         }
+        if !self.should_reuse_request || self.jobs.is_empty() || shared.pager.lock().is_under_pressure() {
+            self.free_spare_request(shared);
+        }
     }
 
     pub fn handle_credit(
@@ -155,45 +172,87 @@ impl Publisher {
             return;
         }
         self.exchange = Exchange::Idle;
-        let page_count = reserve_request_pages(shared, escrow, credit_pages, needs_pledge);
-        let request_bytes = page_count * PAGE_SIZE;
-        if page_count == 0 {
-            self.retry_later();
-        } else if let Some((sent, request, may_deduplicate)) = self.prepare_batch(shared, page_count) {
-            let segment_bytes = get_max_segment_size(sent.batch.get_page_count());
-            let pledged_bytes = if needs_pledge { escrow.pledge(shared, segment_bytes) } else { 0 };
-            connection.send_with_descriptors(
-                &ClientMessage::Publish { pledged_bytes, may_deduplicate },
-                vec![request],
-            );
-            self.exchange = Exchange::AwaitingAnswer { batch: Some(sent), request_bytes };
-            return;
+        self.should_reuse_request = !needs_pledge;
+        let fits_credit = |request: &SharedBuffer| request.len() / PAGE_SIZE >= credit_pages;
+        if needs_pledge || !self.spare_request.as_ref().is_some_and(fits_credit) {
+            self.free_spare_request(shared);
+            self.allocate_request(shared, reserve_request_pages(shared, escrow, credit_pages, needs_pledge));
         }
-        shared.pager.lock().release_buffer(request_bytes);
+        if let Some(mut request) = self.spare_request.take() {
+            if let Some(prepared) = self.prepare_batch(shared, &mut request, credit_pages) {
+                let PreparedBatch { sent, fingerprints, descriptor, may_deduplicate } = prepared;
+                let segment_bytes = get_max_segment_size(fingerprints.len());
+                let pledged_bytes = if needs_pledge { escrow.pledge(shared, segment_bytes) } else { 0 };
+                let message = ClientMessage::Publish { fingerprints, pledged_bytes, may_deduplicate };
+                connection.send_with_descriptors(&message, vec![descriptor]);
+                self.exchange = Exchange::AwaitingAnswer { batch: Some(sent), request };
+                return;
+            }
+            self.spare_request = Some(request);
+        }
         connection.send(&ClientMessage::ReturnCredit);
     }
 
-    /// Returns the front job's next batch with its request, unless no page needs a segment.
+    /// Makes a buffer of `page_count` pages, which are already charged, the spare one.
+    fn allocate_request(&mut self, shared: &Shared, page_count: usize) {
+        if page_count == 0 {
+            return self.retry_later();
+        }
+        match SharedBuffer::new("coldpool-request", page_count * PAGE_SIZE) {
+            Ok(request) => self.spare_request = Some(request),
+            Err(error) => {
+                shared.pager.lock().release_buffer(page_count * PAGE_SIZE);
+                self.obstacle = Some(PrepareError::from(error).to_string());
+                self.finish_front_job();
+            }
+        }
+    }
+
+    fn free_spare_request(&mut self, shared: &Shared) {
+        if let Some(request_bytes) = self.spare_request.take().map(|request| request.len()) {
+            shared.pager.lock().release_buffer(request_bytes);
+        }
+    }
+
+    /// Ends the exchange, and makes its buffer the spare one.
+    fn keep_request(&mut self) {
+        if let Exchange::AwaitingAnswer { request, .. } =
+            std::mem::replace(&mut self.exchange, Exchange::Idle)
+        {
+            self.spare_request = Some(request);
+        }
+    }
+
+    /// Copies the front job's next batch into `request`. Returns `None` if no page needs a segment.
     fn prepare_batch(
         &mut self,
         shared: &Shared,
-        page_count: usize,
-    ) -> Option<(SentBatch, std::os::fd::OwnedFd, bool)> {
+        request: &mut SharedBuffer,
+        credit_pages: usize,
+    ) -> Option<PreparedBatch> {
         if !self.check_staging(shared) {
             self.finish_front_job();
             return None;
         }
         let job = self.jobs.front_mut()?;
+        let page_count = credit_pages.min(request.len() / PAGE_SIZE);
         let parts = job.stage_pages(shared, page_count);
         let mut batch = Batch::new(self.next_ticket);
-        let result = batch.prepare(shared, &parts, &mut self.descriptors);
+        let result = batch
+            .prepare(shared, &parts, request, &mut self.descriptors)
+            .and_then(|fingerprints| Ok((fingerprints, request.duplicate_descriptor()?)));
         self.next_ticket += batch.get_page_count() as u64;
         job.evicted_count += batch.filled_count;
         self.obstacle = result.as_ref().err().map(ToString::to_string);
         match result {
-            Ok(request) if batch.get_page_count() > 0 => {
+            Ok((fingerprints, descriptor)) if !fingerprints.is_empty() => {
                 let sent = SentBatch { batch, parts, deadline: Instant::now() + ANSWER_TIMEOUT };
-                return Some((sent, request, job.may_deduplicate));
+                return Some(PreparedBatch {
+                    sent,
+                    fingerprints,
+                    descriptor,
+                    may_deduplicate: job.may_deduplicate,
+                });
             }
             Ok(_) => {}
             Err(_) => {
@@ -212,9 +271,9 @@ impl Publisher {
         segments: &[SegmentId],
         references: &[PageReference],
     ) {
-        let Exchange::AwaitingAnswer { batch, .. } = &mut self.exchange else { return };
-        if let (Some(SentBatch { mut batch, parts, .. }), Some(job)) = (batch.take(), self.jobs.front_mut()) {
-            let results = batch.validate(shared, segments, references);
+        let Exchange::AwaitingAnswer { batch, request } = &mut self.exchange else { return };
+        if let (Some(SentBatch { batch, parts, .. }), Some(job)) = (batch.take(), self.jobs.front_mut()) {
+            let results = batch.validate(shared, request, segments, references);
             job.evicted_count += batch.commit(shared, &results);
             self.retry_count = 0;
             if results.iter().all(Option::is_some) {
@@ -229,7 +288,7 @@ impl Publisher {
                 self.finish_front_job();
             }
         }
-        self.end_exchange(shared);
+        self.keep_request();
         connection.send(&ClientMessage::ReturnCredit);
     }
 
@@ -244,11 +303,8 @@ impl Publisher {
     /// Aborts the batch, if any, and uncharges its request. Call it when the service can no longer hold the request.
     pub fn end_exchange(&mut self, shared: &Shared) {
         self.abort_batch(shared);
-        if let Exchange::AwaitingAnswer { request_bytes, .. } =
-            std::mem::replace(&mut self.exchange, Exchange::Idle)
-        {
-            shared.pager.lock().release_buffer(request_bytes);
-        }
+        self.keep_request();
+        self.free_spare_request(shared);
     }
 
     /// Returns the batch's pages to the front job. Pages found cold stay staged, since that is their proof.

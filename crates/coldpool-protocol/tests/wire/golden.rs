@@ -60,7 +60,11 @@ pub fn list_client_messages() -> Vec<ClientMessage> {
         Report(Box::new(report)),
         Admit { needs: NEEDS },
         RequestCredit { page_count: 4096 },
-        Publish { pledged_bytes: 65_536, may_deduplicate: true },
+        Publish {
+            fingerprints: vec![coldpool_segment::Fingerprint::compute(&[7; coldpool_segment::PAGE_SIZE])],
+            pledged_bytes: 65_536,
+            may_deduplicate: true,
+        },
         ReturnCredit,
         Release { segments: vec![SEGMENT] },
         Segments,

@@ -22,7 +22,7 @@ impl CreditState {
     fn is_counted(self, now: Instant) -> bool {
         match self {
             // The domain counts a request in progress, because the request can outlive the session.
-            Self::None | Self::Queued { .. } | Self::Received | Self::Planned => false,
+            Self::None | Self::Queued { .. } | Self::Received => false,
             Self::Granted { time, .. } | Self::Delivered { time } => now < time + LEASE_DURATION,
         }
     }

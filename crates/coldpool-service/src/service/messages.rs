@@ -39,12 +39,18 @@ impl Service {
             ClientMessage::Report(report) => self.handle_report(key, *report)?,
             ClientMessage::Admit { needs } => self.begin_admission(key, needs),
             ClientMessage::RequestCredit { page_count } => self.queue_credit_request(key, page_count)?,
-            ClientMessage::Publish { pledged_bytes, may_deduplicate } => {
+            ClientMessage::Publish { fingerprints, pledged_bytes, may_deduplicate } => {
                 check_protocol(
                     descriptors.len() == 1 || has_lost_descriptors,
                     "Publish must carry one descriptor",
                 )?;
-                self.handle_publish(key, pledged_bytes, may_deduplicate, descriptors.into_iter().next())?;
+                self.handle_publish(
+                    key,
+                    &fingerprints,
+                    pledged_bytes,
+                    may_deduplicate,
+                    descriptors.into_iter().next(),
+                )?;
             }
             ClientMessage::ReturnCredit => {
                 if matches!(client.get_credit(), CreditState::Granted { .. } | CreditState::Delivered { .. })

@@ -1,16 +1,20 @@
-//! Turns requests into segments: fingerprint, place, encode, seal, deliver.
+//! Turns requests into segments: place, encode, seal, deliver.
 //!
 //! The requests of a domain that overlap in time form an epoch and share one segment. Identical pages
 //! that arrive together are therefore stored once, and a storm makes few segments.
+//!
+//! The client's fingerprints select the matches. A segment records those of the bytes that were encoded,
+//! so a wrong one misleads only the requests of the same moment, whose clients then retry without matches.
 
+use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use coldpool_linux::memfd::{SealedFile, SealedMapping};
-use coldpool_linux::thread::Yielder;
-use coldpool_protocol::{PageReference, Refusal, RefusalReason, ServiceMessage};
+use coldpool_linux::shared_buffer::get_fixed_size;
+use coldpool_protocol::{MAX_BATCH_PAGES, PageReference, Refusal, RefusalReason, ServiceMessage};
 use coldpool_segment::{
     DomainId, Effort, EncodingSet, Fingerprint, MAX_SEGMENT_PAGES, PAGE_SIZE, Page, SegmentId,
     get_max_segment_size,
@@ -71,6 +75,7 @@ impl Service {
     pub(super) fn handle_publish(
         &mut self,
         key: ClientKey,
+        fingerprints: &[Fingerprint],
         pledged_bytes: usize,
         may_deduplicate: bool,
         request: Option<OwnedFd>,
@@ -81,15 +86,16 @@ impl Service {
             return check_protocol(false, "Publish needs a credit");
         };
         check_protocol(pledged_bytes <= client.allowance_bytes, "pledged_bytes exceeds the allowance")?;
-        let request = request
-            .map(SealedFile::verify)
-            .transpose()
-            .map_err(|error| RefusalReason::Protocol.with_detail(error))?;
-        let is_valid_size =
-            |size: usize| size.is_multiple_of(PAGE_SIZE) && (1..=page_count).contains(&(size / PAGE_SIZE));
+        let request = request.map(File::from);
+        let valid_sizes = fingerprints.len() * PAGE_SIZE..=MAX_BATCH_PAGES * PAGE_SIZE;
+        let is_valid_size = |size: usize| size.is_multiple_of(PAGE_SIZE) && valid_sizes.contains(&size);
         check_protocol(
-            request.as_ref().is_none_or(|request| is_valid_size(request.get_size())),
-            "a request must have whole pages, within the credit",
+            (1..=page_count).contains(&fingerprints.len()),
+            "a request must have pages, within the credit",
+        )?;
+        check_protocol(
+            request.as_ref().is_none_or(|request| get_fixed_size(request).is_some_and(is_valid_size)),
+            "a request must be a memfd of fixed size, with a whole page per fingerprint",
         )?;
         let (connection, encodings) =
             (session.connection, session.encodings.intersect(EncodingSet::SUPPORTED));
@@ -105,33 +111,15 @@ impl Service {
         client.pledged_bytes += pledged_bytes;
         client.set_credit(CreditState::Received);
         self.get_domain_mut(job.domain_id).job_count += 1;
-        match request {
-            Some(request) => self.workers.submit(
-                // The seals make a mapping as safe as a copy.
-                move |_| {
-                    request.map_tail(0).map(|request| (compute_fingerprints(&request), Arc::new(request)))
-                },
-                move |service, result| service.continue_job(job, result),
-            ),
-            None => self.finish_job(job, 0, Err(self.build_descriptor_refusal())),
-        }
-        Ok(())
-    }
-
-    fn continue_job(&mut self, job: Job, result: io::Result<(Vec<Fingerprint>, Arc<SealedMapping>)>) {
-        let result = match result {
-            _ if !self.is_job_awaited(&job) => {
-                Err(RefusalReason::Internal.with_detail("the connection has ended"))
-            }
-            Ok((fingerprints, request)) => self.plan_job(job, &request, &fingerprints),
-            Err(error) => {
-                Err(RefusalReason::Internal.with_detail(format_args!("cannot read the request: {error}")))
-            }
+        let result = match request {
+            Some(request) => self.plan_job(job, &Arc::new(request), fingerprints),
+            None => Err(self.build_descriptor_refusal()),
         };
         match result {
             Ok(()) => self.seal_finished_epochs(job.domain_id),
             Err(refusal) => self.finish_job(job, 0, Err(refusal)),
         }
+        Ok(())
     }
 
     fn is_job_awaited(&self, job: &Job) -> bool {
@@ -143,7 +131,7 @@ impl Service {
     fn plan_job(
         &mut self,
         job: Job,
-        request: &Arc<SealedMapping>,
+        request: &Arc<File>,
         fingerprints: &[Fingerprint],
     ) -> Result<(), Refusal> {
         self.open_epoch(&job, fingerprints.len())
@@ -158,7 +146,7 @@ impl Service {
         if reserved_bytes > free_bytes {
             return Err(self.build_memory_refusal(reason, "the segment", cost_bytes));
         }
-        self.get_client_mut(job.client).set_credit(CreditState::Planned);
+
         let domain = self.domains.get_mut(&job.domain_id).expect("the client's domain exists");
         domain.reserved_bytes += reserved_bytes;
         let epoch = domain.epochs.back_mut().expect("an epoch was opened");
@@ -178,10 +166,8 @@ impl Service {
             self.workers.submit(
                 move |buffer| {
                     let blocks: Vec<_> = pages.chunks(PAGES_PER_BLOCK).collect();
-                    let load_pages = |indexes: &[usize], pages: &mut [Page]| {
-                        copy_pages(&request, indexes, pages);
-                        Ok(())
-                    };
+                    let load_pages =
+                        |indexes: &[usize], pages: &mut [Page]| read_pages(&request, indexes, pages);
                     writer.write_blocks(job.encodings, block_index, &blocks, load_pages, buffer)
                 },
                 move |service, result| service.finish_task(job.domain_id, epoch_id, result),
@@ -270,10 +256,7 @@ impl Service {
         {
             let is_open =
                 self.domains[&domain_id].epochs.len() == 1 && epoch.start_time.elapsed() < EPOCH_DURATION;
-            let is_about_to_publish = |credit| match credit {
-                CreditState::Granted { time, .. } => Instant::now() < time + EPOCH_DURATION,
-                credit => credit == CreditState::Received,
-            };
+            let is_about_to_publish = |credit| matches!(credit, CreditState::Granted { time, .. } if time.elapsed() < EPOCH_DURATION);
             if is_open
                 && self
                     .clients
@@ -346,11 +329,10 @@ impl Service {
     }
 }
 
-fn compute_fingerprints(request: &SealedMapping) -> Vec<Fingerprint> {
-    let mut yielder = Yielder::default();
-    request.as_chunks().0.iter().map(Fingerprint::compute).inspect(|_| yielder.yield_if_due()).collect()
-}
-
-fn copy_pages(request: &SealedMapping, indexes: &[usize], pages: &mut [Page]) {
-    pages.iter_mut().zip(indexes).for_each(|(page, index)| *page = request.as_chunks().0[*index]);
+/// Copies the pages with the ascending `indexes` out of `request`, which its client may be rewriting.
+fn read_pages(request: &File, indexes: &[usize], mut pages: &mut [Page]) -> io::Result<()> {
+    indexes.chunk_by(|first, second| first + 1 == *second).try_for_each(|run| {
+        let destination = pages.split_off_mut(..run.len()).expect("there is a page per index");
+        request.read_exact_at(destination.as_flattened_mut(), (run[0] * PAGE_SIZE) as u64)
+    })
 }

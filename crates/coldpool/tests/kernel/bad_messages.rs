@@ -8,7 +8,9 @@ use std::process::Stdio;
 
 use coldpool_linux::memfd::create_memfd;
 use coldpool_protocol::paths::get_operator_socket_path;
-use coldpool_protocol::{ClientMessage, MAX_MESSAGE_SIZE, Refusal, RefusalReason, encode_message};
+use coldpool_protocol::{
+    ClientMessage, MAX_BATCH_PAGES, MAX_MESSAGE_SIZE, Refusal, RefusalReason, encode_message,
+};
 use coldpool_segment::EncodingSet;
 
 use crate::support::*;
@@ -65,23 +67,26 @@ fn messages_out_of_order_are_refused() -> Result<()> {
 #[test]
 fn invalid_requests_are_refused() -> Result<()> {
     let mut host = Host::start()?;
-    let mut writable = create_memfd("request")?;
-    writable.write_all(&generate_bytes(1, PAGE_SIZE))?;
+    let mut resizable = create_memfd("request")?;
+    resizable.write_all(&generate_bytes(1, PAGE_SIZE))?;
     let (pipe, _writer) = std::io::pipe()?;
-    let requests: [Vec<OwnedFd>; 7] = [
-        vec![writable.into()],
-        vec![pipe.into()],
-        vec![File::open("/dev/zero")?.into()],
-        vec![],
-        vec![create_sealed_file(&[])?],
-        vec![create_sealed_file(&generate_bytes(1, PAGE_SIZE + 8))?],
+    // Each is a number of fingerprints and the descriptors.
+    let requests: [(usize, Vec<OwnedFd>); 9] = [
+        (1, vec![resizable.into()]),
+        (1, vec![pipe.into()]),
+        (1, vec![File::open("/dev/zero")?.into()]),
+        (1, vec![]),
+        (0, vec![create_sealed_file(&[])?]),
+        (1, vec![create_sealed_file(&generate_bytes(1, PAGE_SIZE + 8))?]),
+        (2, vec![create_sealed_file(&generate_bytes(1, PAGE_SIZE))?]),
+        (1, vec![create_sealed_file(&generate_bytes(1, (MAX_BATCH_PAGES + 1) * PAGE_SIZE))?]),
         // One page more than the credit permits.
-        vec![create_sealed_file(&generate_bytes(1, 5 * PAGE_SIZE))?],
+        (5, vec![create_sealed_file(&generate_bytes(1, 5 * PAGE_SIZE))?]),
     ];
-    for (index, descriptors) in requests.into_iter().enumerate() {
+    for (index, (page_count, descriptors)) in requests.into_iter().enumerate() {
         let mut client = MockClient::connect(&host.socket_path)?;
         assert_eq!(client.request_credit(4)?, 4);
-        let message = ClientMessage::Publish { pledged_bytes: 0, may_deduplicate: true };
+        let message = create_publish(&generate_bytes(1, page_count * PAGE_SIZE), 0);
         client.peer.send_with_descriptors(&message, descriptors)?;
         let error = client.receive_delivery().err().unwrap_or_else(|| panic!("request {index} was encoded"));
         assert_eq!(error.downcast::<Refusal>()?.reason, RefusalReason::Protocol, "request {index}");

@@ -60,12 +60,9 @@ fn publish_blindly(host: &Host, client: &MockClient, seed: usize) -> Result<bool
         host.service.get_status()?;
         Ok(!is_closed())
     };
-    let request = create_sealed_file(&generate_bytes(seed, PAGE_SIZE))?;
+    let bytes = generate_bytes(seed, PAGE_SIZE);
     Ok(send_and_await_answer(&ClientMessage::RequestCredit { page_count: 1 }, &[])?
-        && send_and_await_answer(
-            &ClientMessage::Publish { pledged_bytes: 0, may_deduplicate: true },
-            &[request],
-        )?)
+        && send_and_await_answer(&create_publish(&bytes, 0), &[create_sealed_file(&bytes)?])?)
 }
 
 #[test]
@@ -356,5 +353,31 @@ fn forged_segment_in_the_index_costs_a_retry_and_no_wrong_byte() -> Result<()> {
     let mut vm = spawn_evicted_vm(&socket_path, 1, 64)?;
     let statistics: ClientStatistics = vm.execute(&coldpool_sim::Command::GetStatistics)?;
     assert_eq!(statistics.rejected_delivery_count, 1, "the forged segment was never offered");
+    vm.verify_all().map(drop)
+}
+
+#[test]
+fn client_that_rewrites_its_request_under_false_fingerprints_leaves_the_index_true() -> Result<()> {
+    let service = start_service()?;
+    let socket_path = service.get_socket_path(DOMAIN);
+    let real_bytes = read_memory(create_filled_guest(&create_vm_spec(1, 64))?.get_addresses(0..64));
+    let mut request = coldpool_linux::shared_buffer::SharedBuffer::new("request", real_bytes.len())?;
+    let mut client = MockClient::connect(&socket_path)?;
+    assert_eq!(client.request_credit(64)?, 64);
+    client
+        .peer
+        .send_with_descriptors(&create_publish(&real_bytes, 0), vec![request.duplicate_descriptor()?])?;
+    let delivery = std::thread::scope(|scope| {
+        let receiver = scope.spawn(|| client.receive_delivery());
+        for seed in (2..).take_while(|_| !receiver.is_finished()) {
+            request.copy_from_slice(&generate_bytes(seed, real_bytes.len()));
+        }
+        receiver.join().unwrap()
+    })?;
+    assert_eq!(delivery.files.len(), 1);
+
+    let mut vm = spawn_evicted_vm(&socket_path, 1, 64)?;
+    let statistics: ClientStatistics = vm.execute(&coldpool_sim::Command::GetStatistics)?;
+    assert_eq!(statistics.rejected_delivery_count, 0, "the index has a false fingerprint");
     vm.verify_all().map(drop)
 }

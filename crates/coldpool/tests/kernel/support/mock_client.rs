@@ -9,7 +9,7 @@ use coldpool_linux::socket::PacketSocket;
 use coldpool_protocol::{
     ClientId, ClientMessage, MemoryNeeds, PageReference, PreviousState, Refusal, ServiceMessage,
 };
-use coldpool_segment::{DomainId, EncodingSet, Header, PAGE_SIZE, SegmentId, read_header};
+use coldpool_segment::{DomainId, EncodingSet, Fingerprint, Header, PAGE_SIZE, SegmentId, read_header};
 
 use super::{Peer, create_sealed_file};
 
@@ -33,6 +33,11 @@ pub fn connect_peer(socket_path: &Path) -> Result<Peer<ServiceMessage>> {
 
 pub fn create_hello(encodings: EncodingSet, previous_state: Option<PreviousState>) -> ClientMessage {
     ClientMessage::Hello { vm_name: "mock".parse().unwrap(), encodings, previous_state }
+}
+
+pub fn create_publish(bytes: &[u8], pledged_bytes: usize) -> ClientMessage {
+    let fingerprints = bytes.as_chunks().0.iter().map(Fingerprint::compute).collect();
+    ClientMessage::Publish { fingerprints, pledged_bytes, may_deduplicate: true }
 }
 
 pub fn create_needs(bytes: usize) -> MemoryNeeds {
@@ -77,7 +82,9 @@ impl MockClient {
     }
 
     pub fn send_request(&mut self, request: OwnedFd, pledged_bytes: usize) -> Result<()> {
-        let message = ClientMessage::Publish { pledged_bytes, may_deduplicate: true };
+        let mut bytes = vec![0; usize::try_from(rustix::fs::fstat(&request)?.st_size)?];
+        rustix::io::pread(&request, &mut bytes[..], 0)?;
+        let message = create_publish(&bytes, pledged_bytes);
         self.peer.send_with_descriptors(&message, vec![request])
     }
 

@@ -10,7 +10,7 @@ use anyhow::Result;
 use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_linux::socket::PacketListener;
 use coldpool_protocol::{ClientId, ClientMessage, EvictionMode, PageReference, ServiceMessage};
-use coldpool_segment::{DomainId, Effort, EncodingSet, Page, PageIndex, SegmentId};
+use coldpool_segment::{DomainId, Effort, EncodingSet, PAGE_SIZE, Page, PageIndex, SegmentId};
 use rustix::event::PollFlags;
 
 use super::segment::{DOMAIN_ID, assemble_segment, encode_blocks};
@@ -108,13 +108,16 @@ impl MockService {
             _ => None,
         })?;
         self.peer.send_message(&ServiceMessage::Credit { page_count, needs_pledge })?;
-        let (request, pledged_bytes) = self.peer.receive_until(|message, mut descriptors| match message {
-            ClientMessage::Publish { pledged_bytes, .. } => Some((descriptors.remove(0), pledged_bytes)),
-            _ => None,
-        })?;
-        let request = SealedFile::verify(request)?;
-        let mut bytes = vec![0; request.get_size()];
-        request.get_file().read_exact_at(&mut bytes, 0)?;
+        let (request, page_count, pledged_bytes) =
+            self.peer.receive_until(|message, mut descriptors| match message {
+                ClientMessage::Publish { fingerprints, pledged_bytes, .. } => {
+                    Some((File::from(descriptors.remove(0)), fingerprints.len(), pledged_bytes))
+                }
+                _ => None,
+            })?;
+        assert!(request.write_all_at(&[1], 0).is_err(), "the service can write to the request");
+        let mut bytes = vec![0; page_count * PAGE_SIZE];
+        request.read_exact_at(&mut bytes, 0)?;
         Ok((bytes.as_chunks().0.to_vec(), pledged_bytes))
     }
 
