@@ -15,6 +15,8 @@ const MAX_ROUND_PAGES: usize = 16 * MAX_SEGMENT_PAGES;
 const MAX_COLLECTION_PAGES: usize = 4 * MAX_SEGMENT_PAGES;
 /// Leaves a holder enough descriptors for the outputs, and bounds its survey.
 const MAX_SOURCES: usize = 96;
+/// A higher factor copies less and leaves more segments; see `journal/compaction-policy.md`.
+const MIN_MERGE_GROWTH: usize = 4;
 
 pub struct Conditions<'a> {
     pub now: Instant,
@@ -76,15 +78,15 @@ fn select_merge(store: &SegmentStore, conditions: &Conditions<'_>) -> Option<Sel
         .filter(|selection| selection.segments.len() > 1)
 }
 
-/// Returns the length of the longest prefix of the ascending `page_counts` whose merge at least doubles
-/// each of its segments. So merging copies a page only a logarithmic number of times.
+/// Returns the length of the longest prefix of the ascending `page_counts` whose merge makes each of its
+/// segments [`MIN_MERGE_GROWTH`] times larger. So a page is merged a logarithmic number of times.
 fn count_merge_sources(page_counts: impl Iterator<Item = usize>) -> usize {
-    let (mut source_count, mut smaller_page_count) = (0, 0);
+    let (mut source_count, mut total_page_count) = (0, 0);
     for (index, page_count) in page_counts.enumerate() {
-        if page_count <= smaller_page_count {
+        total_page_count += page_count;
+        if page_count * MIN_MERGE_GROWTH <= total_page_count {
             source_count = index + 1;
         }
-        smaller_page_count += page_count;
     }
     source_count
 }
@@ -159,9 +161,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn merge_leaves_out_segments_larger_than_the_smaller_ones_together() {
-        assert_eq!(count_merge_sources([4, 4, 4, 12, 1000].into_iter()), 4);
-        assert_eq!(count_merge_sources([4, 100, 100, 1000].into_iter()), 3);
+    fn merge_leaves_out_segments_that_would_grow_little() {
+        assert_eq!(count_merge_sources([4, 4, 4, 4, 1000].into_iter()), 4);
+        assert_eq!(count_merge_sources([4, 99, 99, 99, 99, 1000].into_iter()), 5);
         assert_eq!(count_merge_sources([4, 8, 16].into_iter()), 0);
     }
 }

@@ -51,6 +51,7 @@ pub fn measure(environment: &Environment) -> Result<Section> {
     let (page_counts, service_descriptor_count) =
         measure_peak(|| count_descriptors(service_pid.as_slice()), evict_fleet)?;
     let eviction_time = start.elapsed();
+    eprintln!("Evicted in {eviction_time:.0?}, with at most {service_descriptor_count} service descriptors");
     let page_count = page_counts.iter().sum();
     let usage = testbed.measure_memory_when_stable()?;
     let vm_descriptor_count = count_descriptors(&testbed.fleet.get_pids())?;
@@ -61,6 +62,7 @@ pub fn measure(environment: &Environment) -> Result<Section> {
     testbed.service.restart()?;
     testbed.service.wait_for_recovery(vm_count, OPERATION_TIMEOUT)?;
     let recovery_time = start.elapsed();
+    eprintln!("Restarted in {recovery_time:.1?}; reading every page back");
 
     let start = Instant::now();
     testbed.fleet.map_concurrently(RESIDENT_VM_COUNT, |_, vm| vm.verify_all().map(|_| vm.kill()))?;
