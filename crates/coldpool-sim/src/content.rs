@@ -32,10 +32,13 @@ pub enum PageClass {
     Private,
     /// Incompressible and unique.
     Random,
+    /// Unique, and zero apart from one word, so that a terabyte of such pages fits in a pool.
+    Sparse,
 }
 
 impl PageClass {
-    pub const ALL: [Self; 5] = [Self::Zero, Self::Shared, Self::Similar, Self::Private, Self::Random];
+    pub const ALL: [Self; 6] =
+        [Self::Zero, Self::Shared, Self::Similar, Self::Private, Self::Random, Self::Sparse];
 }
 
 /// Relative weights of the page classes.
@@ -46,22 +49,24 @@ pub struct ContentMix {
     pub similar: u32,
     pub private: u32,
     pub random: u32,
+    pub sparse: u32,
 }
 
 impl Default for ContentMix {
     fn default() -> Self {
-        Self { zero: 10, shared: 40, similar: 12, private: 35, random: 3 }
+        Self { zero: 10, shared: 40, similar: 12, private: 35, random: 3, sparse: 0 }
     }
 }
 
 impl ContentMix {
     pub fn only(class: PageClass) -> Self {
-        let [zero, shared, similar, private, random] = PageClass::ALL.map(|other| u32::from(other == class));
-        Self { zero, shared, similar, private, random }
+        let [zero, shared, similar, private, random, sparse] =
+            PageClass::ALL.map(|other| u32::from(other == class));
+        Self { zero, shared, similar, private, random, sparse }
     }
 
     fn choose_class(&self, generator: &mut SmallRng) -> PageClass {
-        let weights = [self.zero, self.shared, self.similar, self.private, self.random];
+        let weights = [self.zero, self.shared, self.similar, self.private, self.random, self.sparse];
         let point = generator.random_range(0..weights.iter().sum::<u32>());
         let mut cumulative_weight = 0;
         let class_index = weights.iter().position(|weight| {
@@ -104,6 +109,10 @@ impl SyntheticContent {
             }
             PageClass::Private => generate_records(private_generator, page),
             PageClass::Random => private_generator.fill_bytes(page),
+            PageClass::Sparse => {
+                page.fill(0);
+                private_generator.fill_bytes(&mut page[..8]);
+            }
         }
     }
 }

@@ -6,14 +6,22 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use coldpool_sim::Launcher;
 use coldpool_sim::longrun::{self, GarbageCause, PauseMoment, Scale};
+use coldpool_sim::{Launcher, load_dump_specs};
 use serde::Serialize;
 
 #[derive(clap::Subcommand)]
 enum Scenario {
     /// Pool memory after 90% of the pages were refaulted, or 90% of the VMs exited
-    Garbage { cause: GarbageCause },
+    Garbage {
+        cause: GarbageCause,
+        /// Run one VM per raw RAM dump (*.ram) of this directory, instead of synthetic VMs
+        #[arg(long, value_name = "DIR")]
+        dumps: Option<PathBuf>,
+        /// Settle the pool before the garbage appears
+        #[arg(long)]
+        settle: bool,
+    },
     /// Pool memory and write amplification over rounds of Zipf accesses and VM replacements
     Churn {
         #[arg(long, value_name = "COUNT", default_value_t = 20)]
@@ -72,7 +80,10 @@ pub fn execute(arguments: &Arguments) -> Result<()> {
         &arguments.coldpool.as_ref().map_or_else(Launcher::find_sibling, |path| Ok(Launcher::new(path)))?;
     let scale = Scale { vm_count: arguments.vms, vm_bytes: arguments.vm_mib << 20 };
     match &arguments.scenario {
-        Scenario::Garbage { cause } => print_json(&longrun::measure_garbage(launcher, scale, *cause)?),
+        Scenario::Garbage { cause, dumps, settle } => {
+            let vm_specs = dumps.as_deref().map_or_else(|| Ok(scale.create_vm_specs()), load_dump_specs)?;
+            print_json(&longrun::measure_garbage(launcher, vm_specs, *cause, *settle)?)
+        }
         Scenario::Churn { rounds } => {
             longrun::run_churn(launcher, scale, *rounds, |round| print_json(&round))
         }

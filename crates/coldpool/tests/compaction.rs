@@ -13,7 +13,7 @@ fn create_launcher() -> Launcher {
 }
 
 fn check_garbage_is_collected(cause: GarbageCause) {
-    let report = longrun::measure_garbage(&create_launcher(), SCALE, cause).unwrap();
+    let report = longrun::measure_garbage(&create_launcher(), SCALE.create_vm_specs(), cause, false).unwrap();
     assert!(report.initial_mib > 2.0 * report.fresh_mib, "{report:?}");
     assert!(report.compacted_mib <= MAX_SIZE_RATIO * report.fresh_mib, "{report:?}");
 }
@@ -58,7 +58,9 @@ fn memory_returns_at_a_full_budget() {
     let spill_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let scale = Scale { vm_count: 4, vm_bytes: 64 << 20 };
     let report = longrun::measure_full_budget(&create_launcher(), scale, spill_directory.path()).unwrap();
-    let ample_report = longrun::measure_garbage(&create_launcher(), scale, GarbageCause::Refault).unwrap();
+    let ample_report =
+        longrun::measure_garbage(&create_launcher(), scale.create_vm_specs(), GarbageCause::Refault, false)
+            .unwrap();
     assert!(report.spilled_mib > 0.0, "{report:?}");
     assert!(report.compacted_mib <= MAX_SIZE_RATIO * ample_report.fresh_mib, "{report:?}, {ample_report:?}");
 }

@@ -96,7 +96,7 @@ impl Service {
             service_bytes: self.get_service_bytes(),
             working_reserve_bytes: self.config.get_working_reserve_bytes(),
             unknown_client_bytes: self.unknown_clients.get_charged_bytes(),
-            is_recovering: self.recovery_deadline.is_some(),
+            is_recovering: self.is_recovering(),
             compaction: CompactionStatus {
                 active_round_count: self.rounds.len(),
                 requested_bytes: segments

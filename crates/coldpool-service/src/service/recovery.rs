@@ -61,6 +61,14 @@ impl Service {
         }
     }
 
+    /// Grants resume at the deadline, but a large pool takes longer to index.
+    pub(super) fn is_recovering(&self) -> bool {
+        let mut sessions = self.clients.values().filter_map(|client| client.session.as_ref());
+        self.recovery_deadline.is_some()
+            || sessions
+                .any(|session| !session.fetched_segments.is_empty() || !session.unfetched_segments.is_empty())
+    }
+
     /// Starts to fetch the segments of a client that has just reconnected.
     pub(super) fn request_segments(&mut self, key: ClientKey) {
         let client = self.get_client_mut(key);

@@ -1,7 +1,7 @@
 //! 1 TiB evicted from 1,000 VMs, and the time that a restarted service needs to catch up.
 //!
-//! To fit one machine, the VMs repeat a dozen synthetic images, only a few are resident at a time, and
-//! spill space is thin.
+//! To fit one machine, half of each VM repeats one of a few synthetic images, the other half consists of
+//! distinct but nearly empty pages, only a few VMs are resident at a time, and spill space is thin.
 
 use std::time::Instant;
 
@@ -16,7 +16,7 @@ use super::{Environment, GIB, OPERATION_TIMEOUT, convert_to_bytes};
 
 const VM_BYTES: usize = (1_usize << 40).div_ceil(1000).next_multiple_of(PAGE_SIZE);
 const IMAGE_COUNT: u64 = 12;
-const RESIDENT_VM_COUNT: usize = 20;
+const RESIDENT_VM_COUNT: usize = 8;
 const BUDGET_BYTES: usize = 64 << 30;
 const DOMAIN: &str = "terabyte";
 
@@ -26,7 +26,7 @@ pub fn measure(environment: &Environment) -> Result<Section> {
         let content = SyntheticContent {
             image_seed: vm_seed % IMAGE_COUNT,
             vm_seed,
-            mix: ContentMix::only(PageClass::Shared),
+            mix: ContentMix { sparse: 1, ..ContentMix::only(PageClass::Shared) },
         };
         VmSpec::new(format!("vm-{vm_seed}"), VM_BYTES, ContentSource::Synthetic(content))
     });
@@ -69,6 +69,7 @@ pub fn measure(environment: &Environment) -> Result<Section> {
     let record = record! {
         "VMs" => vm_count,
         "Evicted, GiB" => convert_to_bytes(page_count) / GIB,
+        "Segments" => usage.memfd_count,
         "Spilled, GiB" => spilled_bytes as f64 / GIB,
         "Fill and evict, s" => eviction_time.as_secs_f64(),
         "Host memory, GiB" => usage.get_total_bytes() as f64 / GIB,

@@ -25,12 +25,12 @@ pub struct ChurnRound {
 }
 
 /// Depends only on `round_index`, so two hosts end a round with the same pages.
-fn change_guests(host: &mut Host, round_index: usize) -> Result<()> {
-    let vm_count = host.fleet.len();
+fn change_guests(host: &mut Host, scale: Scale, round_index: usize) -> Result<()> {
+    let vm_count = scale.vm_count;
     let mut generator = SmallRng::seed_from_u64(round_index as u64);
     for vm_index in rand::seq::index::sample(&mut generator, vm_count, vm_count.div_ceil(REPLACEMENT_DIVISOR))
     {
-        host.replace_vm(vm_index)?;
+        host.replace_vm(vm_index, scale)?;
     }
     // Zipf's law holds over the VMs, whose ranks rotate, and over the pages of each.
     host.run_workloads(|vm_index, vm| Workload {
@@ -48,14 +48,15 @@ pub fn run_churn(
     round_count: usize,
     mut record_round: impl FnMut(ChurnRound) -> Result<()>,
 ) -> Result<()> {
-    let mut twin = Host::start(launcher, scale, scale.create_service_spec())?;
+    let mut twin = Host::start(launcher, scale.create_vm_specs(), scale.create_service_spec())?;
     let mut host = Host::start_evicted(launcher, scale, scale.create_service_spec())?;
     let initial = host.service.get_status()?.compaction;
     for round_index in 0..round_count {
         let fresh_mib = thread::scope(|scope| {
-            let twin_thread = scope
-                .spawn(|| change_guests(&mut twin, round_index).and_then(|()| twin.measure_fresh_pool()));
-            change_guests(&mut host, round_index)?;
+            let twin_thread = scope.spawn(|| {
+                change_guests(&mut twin, scale, round_index).and_then(|()| twin.measure_fresh_pool())
+            });
+            change_guests(&mut host, scale, round_index)?;
             host.fleet.evict_all(OPERATION_TIMEOUT)?;
             host.wait_for_compaction()?;
             twin_thread.join().expect("the twin does not panic")

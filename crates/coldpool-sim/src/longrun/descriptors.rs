@@ -49,7 +49,7 @@ pub fn measure_trickle(
     step_page_count: usize,
     descriptor_limit: Option<usize>,
 ) -> Result<TrickleReport> {
-    let mut host = Host::start(launcher, scale, scale.create_service_spec())?;
+    let mut host = Host::start(launcher, scale.create_vm_specs(), scale.create_service_spec())?;
     if let Some(limit) = descriptor_limit {
         host.service.launcher.wrapper = vec!["prlimit".into(), format!("--nofile={limit}").into()];
         host.service.restart()?;

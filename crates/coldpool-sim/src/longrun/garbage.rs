@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use serde::Serialize;
 
-use super::host::{Host, OPERATION_TIMEOUT};
+use super::host::{Host, OPERATION_TIMEOUT, create_service_spec};
 use super::{MIB, Scale};
 use crate::{
-    AccessPattern, Command, Launcher, ServiceSpec, Workload, get_cpu_time, measure_memory, measure_peak,
+    AccessPattern, Command, Launcher, ServiceSpec, VmSpec, Workload, get_cpu_time, measure_memory,
+    measure_peak,
 };
 
 /// Lets running VMs answer a survey, and is well below the survey's timeout.
@@ -30,6 +31,11 @@ pub struct GarbageReport {
     pub compacted_mib: f64,
     /// The segments of an empty pool into which the same live pages were evicted.
     pub fresh_mib: f64,
+    /// Of a pool that was settled at first: the compacted and the fresh pool, once both are settled.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub settled_mib: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fresh_settled_mib: Option<f64>,
     pub rewritten_mib: f64,
     /// Guest memory that is still evicted, without zero pages.
     pub live_guest_mib: f64,
@@ -45,9 +51,9 @@ pub struct GarbageReport {
 
 /// Reads nine tenths of each VM's evicted pages, chosen at random.
 fn refault_most_pages(host: &mut Host) -> Result<()> {
-    // A tenth of the pages is zero.
+    let fill_reports = host.fill_reports.clone();
     host.run_workloads(|vm_index, vm| Workload {
-        max_access_count: Some(vm.get_page_count() * 81 / 100),
+        max_access_count: Some(fill_reports[vm_index].non_zero_page_count * 9 / 10),
         seed: vm_index as u64,
         ..Workload::new(vm.get_all_pages(), AccessPattern::AbsentPages)
     })
@@ -74,18 +80,30 @@ fn get_live_guest_mib(host: &Host) -> Result<f64> {
 }
 
 /// The service is paused while the garbage appears, so that the times are those of compaction alone.
-pub fn measure_garbage(launcher: &Launcher, scale: Scale, cause: GarbageCause) -> Result<GarbageReport> {
-    let mut host = Host::start(launcher, scale, scale.create_service_spec())?;
+pub fn measure_garbage(
+    launcher: &Launcher,
+    vm_specs: Vec<VmSpec>,
+    cause: GarbageCause,
+    should_settle: bool,
+) -> Result<GarbageReport> {
+    let (vm_count, service_spec) = (vm_specs.len(), create_service_spec(&vm_specs));
+    let mut host = Host::start(launcher, vm_specs, service_spec)?;
+    let settle_pool = |host: &mut Host| {
+        should_settle
+            .then(|| host.service.compact(OPERATION_TIMEOUT).and_then(|_| host.measure_segment_mib()))
+            .transpose()
+    };
     let start = Instant::now();
     host.fleet.evict_all(OPERATION_TIMEOUT)?;
     let storm_seconds = start.elapsed().as_secs_f64();
+    settle_pool(&mut host)?;
     host.wait_for_compaction()?;
     let (initial_mib, initial_rewritten_mib) = (host.measure_segment_mib()?, host.get_rewritten_mib()?);
     let round_count = host.service.get_status()?.compaction.finished_round_count;
     host.service.pause()?;
     match cause {
         GarbageCause::Refault => refault_most_pages(&mut host)?,
-        GarbageCause::Exit => host.fleet.truncate(scale.vm_count.div_ceil(10)),
+        GarbageCause::Exit => host.fleet.truncate(vm_count.div_ceil(10)),
     }
     let (start_cpu_time, start) = (get_cpu_time(&host.get_pids())?, Instant::now());
     resume_compaction(&mut host, round_count)?;
@@ -99,7 +117,9 @@ pub fn measure_garbage(launcher: &Launcher, scale: Scale, cause: GarbageCause) -
         compacted_mib: host.measure_segment_mib()?,
         rewritten_mib: host.get_rewritten_mib()? - initial_rewritten_mib,
         live_guest_mib: get_live_guest_mib(&host)?,
+        settled_mib: settle_pool(&mut host)?,
         fresh_mib: measure_fresh_pool_of_evicted_pages(&mut host)?,
+        fresh_settled_mib: settle_pool(&mut host)?,
     })
 }
 

@@ -6,8 +6,8 @@ use anyhow::Result;
 
 use super::MIB;
 use crate::{
-    Command, ContentSource, Fleet, Launcher, MemoryUsage, ServiceProcess, ServiceSpec, SyntheticContent,
-    Testbed, VmHandle, VmSpec, Workload, WorkloadReport, measure_memory,
+    Command, ContentSource, FillReport, Fleet, Launcher, MemoryUsage, ServiceProcess, ServiceSpec,
+    SyntheticContent, Testbed, VmHandle, VmSpec, Workload, WorkloadReport, measure_memory,
 };
 
 pub(super) const DOMAIN: &str = "longrun";
@@ -37,39 +37,44 @@ impl Scale {
         VmSpec::new(format!("vm-{vm_seed}"), self.vm_bytes, ContentSource::Synthetic(content))
     }
 
-    pub(super) fn create_vm_specs(self) -> Vec<VmSpec> {
+    pub fn create_vm_specs(self) -> Vec<VmSpec> {
         (0..self.vm_count).map(|vm_seed| self.create_vm_spec(vm_seed)).collect()
     }
 
-    /// A service whose budget never binds.
     pub(super) fn create_service_spec(self) -> ServiceSpec {
-        ServiceSpec::new(Testbed::compute_ample_budget(&self.create_vm_specs()), &[DOMAIN])
+        create_service_spec(&self.create_vm_specs())
     }
+}
+
+/// A service whose budget never binds.
+pub(super) fn create_service_spec(vm_specs: &[VmSpec]) -> ServiceSpec {
+    ServiceSpec::new(Testbed::compute_ample_budget(vm_specs), &[DOMAIN])
 }
 
 pub(super) struct Host {
     pub fleet: Fleet,
     pub service: ServiceProcess,
+    /// Of the first VM at each index.
+    pub fill_reports: Vec<FillReport>,
     launcher: Launcher,
-    scale: Scale,
     next_vm_seed: usize,
 }
 
 impl Host {
     /// Starts the service and its VMs, which are attached and filled.
-    pub fn start(launcher: &Launcher, scale: Scale, service_spec: ServiceSpec) -> Result<Self> {
+    pub fn start(launcher: &Launcher, vm_specs: Vec<VmSpec>, service_spec: ServiceSpec) -> Result<Self> {
         let service = ServiceProcess::start(launcher, service_spec)?;
-        let mut fleet = Fleet::spawn(launcher, scale.create_vm_specs())?;
+        let mut fleet = Fleet::spawn(launcher, vm_specs)?;
         fleet.attach_all(|_| service.get_socket_path(DOMAIN))?;
-        fleet.fill_all()?;
-        Ok(Self { fleet, service, launcher: launcher.clone(), scale, next_vm_seed: scale.vm_count })
+        let fill_reports = fleet.fill_each()?;
+        Ok(Self { next_vm_seed: fleet.len(), fleet, service, fill_reports, launcher: launcher.clone() })
     }
 
     /// Checks and kills VM `vm_index`, and returns its successor, which is attached and filled.
-    pub fn replace_vm(&mut self, vm_index: usize) -> Result<&mut VmHandle> {
+    pub fn replace_vm(&mut self, vm_index: usize, scale: Scale) -> Result<&mut VmHandle> {
         let vm = &mut self.fleet[vm_index];
         vm.verify_all()?;
-        *vm = VmHandle::spawn(&self.launcher, &self.scale.create_vm_spec(self.next_vm_seed))?;
+        *vm = VmHandle::spawn(&self.launcher, &scale.create_vm_spec(self.next_vm_seed))?;
         self.next_vm_seed += 1;
         vm.attach(self.service.get_socket_path(DOMAIN))?;
         vm.fill()?;
@@ -90,7 +95,7 @@ impl Host {
 
     /// Like [`Self::start`], and evicts every page.
     pub fn start_evicted(launcher: &Launcher, scale: Scale, service_spec: ServiceSpec) -> Result<Self> {
-        let mut host = Self::start(launcher, scale, service_spec)?;
+        let mut host = Self::start(launcher, scale.create_vm_specs(), service_spec)?;
         host.fleet.evict_all(OPERATION_TIMEOUT)?;
         host.wait_for_compaction()?;
         Ok(host)

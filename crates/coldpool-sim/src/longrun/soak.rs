@@ -78,7 +78,7 @@ pub fn run_soak(
 ) -> Result<()> {
     let mut service_spec = scale.create_service_spec();
     service_spec.extra_arguments.push(SETTLE_AFTER.into());
-    let mut host = Host::start(launcher, scale, service_spec)?;
+    let mut host = Host::start(launcher, scale.create_vm_specs(), service_spec)?;
     host.fleet.iter_mut().enumerate().try_for_each(|(vm_index, vm)| start_guest(vm, vm_index))?;
     let step_count = scale.vm_count * GENERATION_COUNT as usize;
     let start = Instant::now();
@@ -91,7 +91,7 @@ pub fn run_soak(
         );
         let vm_index = step % scale.vm_count;
         host.fleet[vm_index].execute::<WorkloadReport>(&Command::FinishWorkloads)?;
-        start_guest(host.replace_vm(vm_index)?, vm_index)?;
+        start_guest(host.replace_vm(vm_index, scale)?, vm_index)?;
     }
     record_sample(take_sample(&host, start)?)?;
     host.fleet.execute_all::<WorkloadReport>(|_, _| Command::FinishWorkloads)?;
