@@ -91,6 +91,11 @@ impl Config {
     pub(crate) fn get_compaction_reserve_bytes(&self) -> usize {
         self.get_working_reserve_bytes() - self.get_worker_count() * WORKER_BYTES
     }
+
+    /// A segment of this size can be rewritten within the compaction reserve.
+    pub(crate) fn get_max_segment_bytes(&self) -> usize {
+        self.get_compaction_reserve_bytes() / 2
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -125,7 +125,7 @@ impl SegmentStore {
         if let Some(segment) = self.segments.get_mut(&id)
             && segment.holders.remove(&holder)
         {
-            segment.history.record_departure();
+            segment.history.record_departure(segment.holders.len() + 1);
             self.release_candidates.insert(id);
         }
     }

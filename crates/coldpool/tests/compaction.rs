@@ -28,6 +28,15 @@ fn memory_returns_after_most_vms_exit() {
     check_garbage_is_collected(GarbageCause::Exit);
 }
 
+/// The synthetic pages of one VM are larger in dense blocks.
+#[test]
+fn settling_never_enlarges_the_pool() {
+    let vm_specs = Scale { vm_count: 1, vm_bytes: 64 << 20 }.create_vm_specs();
+    let report = longrun::measure_garbage(&create_launcher(), vm_specs, GarbageCause::Refault, true).unwrap();
+    assert!(report.settled_mib.unwrap() <= report.compacted_mib, "{report:?}");
+    assert!(report.fresh_settled_mib.unwrap() <= report.fresh_mib, "{report:?}");
+}
+
 #[test]
 fn pool_stays_near_its_fresh_size_under_churn() {
     let check_round = |round: longrun::ChurnRound| {
@@ -54,6 +63,14 @@ fn holder_paused_after_the_survey_causes_no_repeated_copy() {
 }
 
 #[test]
+fn pages_that_die_while_they_are_copied_are_collected() {
+    let scale = Scale { vm_count: 2, vm_bytes: 16 << 20 };
+    let report =
+        longrun::measure_paused_holder(&create_launcher(), scale, PauseMoment::AfterRefault).unwrap();
+    assert!(report.compacted_mib <= MAX_SIZE_RATIO * report.fresh_mib, "{report:?}");
+}
+
+#[test]
 fn memory_returns_at_a_full_budget() {
     let spill_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let scale = Scale { vm_count: 4, vm_bytes: 64 << 20 };
@@ -67,10 +84,12 @@ fn memory_returns_at_a_full_budget() {
 
 #[test]
 fn vm_that_evicts_a_few_pages_at_a_time_holds_few_descriptors() {
-    let scale = Scale { vm_count: 1, vm_bytes: 16 << 20 };
-    let report = longrun::measure_trickle(&create_launcher(), scale, 4, None).unwrap();
+    let scale = Scale { vm_count: 1, vm_bytes: 128 << 20 };
+    let report = longrun::measure_trickle(&create_launcher(), scale, 32, None).unwrap();
     assert_eq!(report.eviction_count, 1024);
     assert!(report.peak_vm_descriptor_count <= MAX_VM_DESCRIPTORS, "{report:?}");
+    // Each merge grows a segment fourfold, and this budget limits it to 64 evictions.
+    assert!(report.rewritten_mib <= 3.0 * report.fresh_mib, "{report:?}");
 }
 
 #[test]

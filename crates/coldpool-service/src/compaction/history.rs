@@ -19,9 +19,13 @@ pub struct SegmentHistory {
     pub is_requested: bool,
     /// It is settled, and has enough garbage to be settled again.
     pub is_sparse: bool,
+    /// A dense copy turned out to be no smaller.
+    pub is_settling_futile: bool,
     pub is_in_round: bool,
-    /// Upper bound of the pages that died since the last survey.
+    /// Estimate of the pages that died since the last survey.
     dropped_count: usize,
+    /// Pages may have died that `dropped_count` does not include.
+    needs_survey: bool,
     /// Consecutive rounds that should have freed the segment and did not.
     failure_count: u32,
     next_round_time: Instant,
@@ -37,8 +41,11 @@ impl SegmentHistory {
             has_duplicates: false,
             is_requested: false,
             is_sparse: false,
+            is_settling_futile: false,
             is_in_round: false,
-            dropped_count: if origin == Origin::Recovery { page_count } else { 0 },
+            dropped_count: 0,
+            // No client reports the pages that died while compaction copied them.
+            needs_survey: origin != Origin::Publication,
             failure_count: 0,
             next_round_time: now,
         }
@@ -48,9 +55,10 @@ impl SegmentHistory {
         self.dropped_count = self.dropped_count.saturating_add(count).min(self.page_count);
     }
 
-    /// A holder left, and any page may have been its own.
-    pub fn record_departure(&mut self) {
-        self.dropped_count = self.page_count;
+    /// One of `holder_count` holders left. Any page may have been its own.
+    pub fn record_departure(&mut self, holder_count: usize) {
+        self.record_dropped_references(self.page_count / holder_count);
+        self.needs_survey = true;
     }
 
     pub fn record_duplicates(&mut self, count: usize) {
@@ -63,7 +71,7 @@ impl SegmentHistory {
     }
 
     pub fn may_have_garbage(&self) -> bool {
-        self.dropped_count * SURVEY_DIVISOR >= self.page_count.max(1)
+        self.needs_survey || self.dropped_count * SURVEY_DIVISOR >= self.page_count.max(1)
     }
 
     pub fn is_available(&self, now: Instant) -> bool {
@@ -71,7 +79,7 @@ impl SegmentHistory {
     }
 
     pub fn begin_round(&mut self) {
-        (self.is_in_round, self.dropped_count) = (true, 0);
+        (self.is_in_round, self.needs_survey, self.dropped_count) = (true, false, 0);
     }
 
     /// The survey found too little garbage. A survey costs each holder a scan, so they are spaced.
@@ -87,10 +95,14 @@ impl SegmentHistory {
         (self.is_in_round, self.is_sparse) = (false, true);
     }
 
+    /// The round's dense copy was no smaller than its sources.
+    pub fn end_round_futile(&mut self) {
+        (self.is_in_round, self.is_requested, self.is_settling_futile) = (false, false, true);
+    }
+
     /// The segment was left out for reasons that are not its own, and stays a candidate.
     pub fn end_round_postponed(&mut self) {
-        self.is_in_round = false;
-        self.record_departure();
+        (self.is_in_round, self.dropped_count) = (false, self.page_count);
     }
 
     /// The segment outlived a round that should have freed it.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use coldpool_protocol::MAX_RELOCATION_MOVES;
-use coldpool_segment::{DomainId, EncodingSet, PageIndex, SegmentId, Sketch};
+use coldpool_segment::{DomainId, EncodingSet, HEADER_SIZE, PageIndex, SegmentId, Sketch};
 
 use super::layout::{LivePage, add_owner, get_single_owner};
 use super::{Layout, Purpose, SourcePage};
@@ -57,16 +57,17 @@ impl Source {
             .collect()
     }
 
-    /// Estimates the stored bytes of `pages` from the sizes of their blocks.
+    /// Estimates the stored bytes of `pages` from the sizes of their blocks. All pages together get at least
+    /// the segment's size, so a segment without dead pages is never collected.
     pub fn estimate_bytes(&self, pages: &[LivePage]) -> io::Result<usize> {
         let (header, table) = (&self.file.header, self.file.read_block_table()?);
-        let table_bytes = header.get_size() - header.get_entry_offset(0);
+        let overhead_bytes = HEADER_SIZE + header.get_size() - header.get_entry_offset(0);
         let estimate_page = |page: &LivePage| {
             let entry = &table[page.location.page.to_usize() / header.get_pages_per_block()];
-            entry.get_byte_range().len().min(header.get_size()) / entry.get_page_count().max(1)
+            entry.get_byte_range().len().min(header.get_size()).div_ceil(entry.get_page_count().max(1))
         };
         Ok(pages.iter().map(estimate_page).sum::<usize>()
-            + table_bytes * pages.len() / self.file.iterate_pages().count().max(1))
+            + overhead_bytes * pages.len() / self.file.iterate_pages().count().max(1))
     }
 
     /// The holder's next moves, from page index `start` on.

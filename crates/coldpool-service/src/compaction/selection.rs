@@ -17,12 +17,16 @@ const MAX_COLLECTION_PAGES: usize = 4 * MAX_SEGMENT_PAGES;
 const MAX_SOURCES: usize = 96;
 /// A higher factor copies less and leaves more segments; see `journal/compaction-policy.md`.
 const MIN_MERGE_GROWTH: usize = 4;
+/// Settling merges small segments. Where it is futile, those below this many pages are merged instead.
+const SMALL_SEGMENT_PAGES: usize = 1024;
 
 pub struct Conditions<'a> {
     pub now: Instant,
     pub settle_after: Duration,
     /// Memory that the round may use.
     pub available_bytes: usize,
+    /// A round splits its output into segments of about this size.
+    pub max_segment_bytes: usize,
     /// Whether every holder of a segment is connected and answers.
     pub has_responsive_holders: &'a dyn Fn(&Segment) -> bool,
     /// Whether a segment's descriptor is scarce, in the service or in one of its holders.
@@ -47,7 +51,8 @@ pub fn select_sources(store: &SegmentStore, conditions: &Conditions<'_>) -> Opti
 }
 
 fn needs_settling(segment: &Segment) -> bool {
-    segment.history.is_sparse || segment.file.as_ref().is_some_and(|file| !file.header.is_settled())
+    let is_fast = segment.file.as_ref().is_some_and(|file| !file.header.is_settled());
+    (is_fast || segment.history.is_sparse) && !segment.history.is_settling_futile
 }
 
 /// The segments that satisfy `is_candidate` and can be rewritten now.
@@ -68,8 +73,11 @@ fn list_candidates<'a>(
 
 fn select_merge(store: &SegmentStore, conditions: &Conditions<'_>) -> Option<Selection> {
     let mut candidates = list_candidates(store, conditions, |segment| {
-        (segment.history.is_published || segment.history.page_count < MIN_OUTPUT_PAGES)
-            && (conditions.is_crowded)(segment)
+        let history = &segment.history;
+        let can_grow =
+            history.page_count < MIN_OUTPUT_PAGES && segment.size < conditions.max_segment_bytes / 2;
+        let is_left_small = history.is_settling_futile && history.page_count < SMALL_SEGMENT_PAGES;
+        (history.is_published || can_grow) && (is_left_small || (conditions.is_crowded)(segment))
     });
     candidates.sort_by_key(|(_, segment)| segment.history.page_count);
     let page_counts = candidates.iter().take(MAX_SOURCES).map(|(_, segment)| segment.history.page_count);
@@ -117,6 +125,7 @@ fn select_settling(store: &SegmentStore, conditions: &Conditions<'_>) -> Option<
     // Age does not wait, because a busy domain may never be without a round.
     let is_due = |segment: &Segment, age| {
         segment.history.is_requested && conditions.active_purposes.is_empty()
+            || segment.history.is_sparse
             || conditions.now.duration_since(segment.history.creation_time) >= age
     };
     let candidates = list_candidates(store, conditions, |segment| {

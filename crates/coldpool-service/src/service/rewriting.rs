@@ -7,7 +7,7 @@ use std::sync::Arc;
 use coldpool_linux::thread::Yielder;
 use coldpool_protocol::RoundId;
 use coldpool_segment::{
-    MAX_SEGMENT_PAGES, Page, PageIndex, PageReader, SegmentId, Sketch, get_max_segment_size,
+    MAX_SEGMENT_PAGES, PAGE_SIZE, Page, PageIndex, PageReader, SegmentId, Sketch, get_max_segment_size,
 };
 
 use super::Service;
@@ -41,6 +41,11 @@ fn visit_pages(
         yielder.yield_if_due();
     }
     Ok(())
+}
+
+fn seal_outputs(writers: Vec<Arc<SegmentWriter>>) -> io::Result<Vec<SegmentFile>> {
+    let writers = writers.into_iter().map(Arc::into_inner);
+    writers.map(|writer| writer.expect("a task drops its writer before it completes").seal()).collect()
 }
 
 impl Service {
@@ -151,8 +156,15 @@ impl Service {
         }
         match std::mem::replace(&mut round.phase, Phase::Planning) {
             Phase::Sketching { layout, sketches, .. } => self.plan_segments(id, layout, Some(sketches)),
-            Phase::Encoding { writers, .. } => match self.seal_outputs(id, writers) {
-                Ok(()) => self.begin_relocation(id),
+            Phase::Encoding { writers, .. } => match seal_outputs(writers) {
+                Ok(files) if self.is_settling_futile(id, &files) => {
+                    self.return_sources(id, |history, _| history.end_round_futile());
+                    self.end_round(id);
+                }
+                Ok(files) => {
+                    self.insert_outputs(id, files);
+                    self.begin_relocation(id);
+                }
                 Err(error) => self.cancel_round(id, &error),
             },
             phase => round.phase = phase,
@@ -210,9 +222,8 @@ impl Service {
         let may_mix_owners = holders.all(|client| {
             client.segments.iter().filter(is_kept).count() + output_count <= MAX_SEGMENTS_FOR_MIXING
         });
-        // A new segment must be small enough to be rewritten within the reserve later.
         let max_segment_pages =
-            self.config.get_compaction_reserve_bytes() / 2 / (round.live_bytes / page_count.max(1) + 256);
+            self.config.get_max_segment_bytes() / (round.live_bytes / page_count.max(1) + 256);
         self.submit_round_task(
             id,
             move |_| Ok((plan_layout(&layout.pages, sketches, may_mix_owners, max_segment_pages), layout)),
@@ -262,13 +273,16 @@ impl Service {
         Ok(())
     }
 
-    fn seal_outputs(&mut self, id: RoundId, writers: Vec<Arc<SegmentWriter>>) -> io::Result<()> {
-        let seal = |writer| {
-            Arc::<SegmentWriter>::into_inner(writer)
-                .expect("a task drops its writer before it completes")
-                .seal()
-        };
-        let files = writers.into_iter().map(seal).collect::<io::Result<Vec<_>>>()?;
+    /// Dense blocks have fewer pages where they would be slow to decode, so some content grows.
+    fn is_settling_futile(&self, id: RoundId, outputs: &[SegmentFile]) -> bool {
+        let round = &self.rounds[&id];
+        let get_charged_bytes = |file: &SegmentFile| file.file.get_size().next_multiple_of(PAGE_SIZE);
+        let source_bytes: usize = round.sources.iter().map(|source| get_charged_bytes(&source.file)).sum();
+        round.purpose == Purpose::Settle
+            && outputs.iter().map(get_charged_bytes).sum::<usize>() > source_bytes
+    }
+
+    fn insert_outputs(&mut self, id: RoundId, files: Vec<SegmentFile>) {
         let is_requested = self.is_round_requested(id) && self.rounds[&id].purpose != Purpose::Settle;
         let round = self.rounds.get_mut(&id).expect("the round exists");
         let store = &mut self.domains.get_mut(&round.domain_id).expect("the round's domain exists").store;
@@ -280,6 +294,5 @@ impl Service {
         }
         round.reserved_bytes = round.planning_bytes.min(round.reserved_bytes) / 4;
         self.compaction_counters.rewritten_bytes += round.output_bytes;
-        Ok(())
     }
 }

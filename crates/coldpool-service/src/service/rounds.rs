@@ -71,6 +71,7 @@ impl Service {
             now: Instant::now(),
             settle_after: self.config.settle_after,
             available_bytes: usize::MAX,
+            max_segment_bytes: self.config.get_max_segment_bytes(),
             has_responsive_holders: &|segment| {
                 segment.holders.iter().all(|key| self.clients[key].is_responsive())
             },
@@ -203,6 +204,9 @@ impl Service {
             _ if round.is_cancelled || is_outdated => {
                 self.get_round_mut(id).is_cancelled = true;
                 if self.rounds[&id].task_count == 0 {
+                    if is_outdated {
+                        self.return_sources(id, |history, _| history.end_round_postponed());
+                    }
                     self.end_round(id);
                 }
             }
@@ -272,15 +276,19 @@ impl Service {
         }
     }
 
-    pub(super) fn end_round(&mut self, id: RoundId) {
-        let round = &self.rounds[&id];
-        let has_outputs = !round.outputs.is_empty();
-        for segment_id in round.segments.clone() {
-            self.return_source(id, segment_id, |history, _| {
-                history.has_duplicates |= has_outputs;
-                history.end_round_failed();
-            });
+    /// Like [`Self::return_source`], for all remaining segments.
+    pub(super) fn return_sources(&mut self, id: RoundId, update: impl Fn(&mut SegmentHistory, usize)) {
+        for segment_id in std::mem::take(&mut self.get_round_mut(id).segments) {
+            self.return_source(id, segment_id, &update);
         }
+    }
+
+    pub(super) fn end_round(&mut self, id: RoundId) {
+        let has_outputs = !self.rounds[&id].outputs.is_empty();
+        self.return_sources(id, |history, _| {
+            history.has_duplicates |= has_outputs;
+            history.end_round_failed();
+        });
         let round = self.rounds.remove(&id).expect("the round exists");
         for segment_id in round.outputs {
             if let Some(segment) = self.get_domain_mut(round.domain_id).store.get_segment_mut(segment_id) {

@@ -19,9 +19,11 @@ const SURVEY_DELAY: Duration = Duration::from_millis(500);
 /// Covers the service's timeouts for a silent holder and several retries after them.
 const PAUSE_DURATION: Duration = Duration::from_secs(10);
 
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum GarbageCause {
     Refault,
+    /// The service keeps running, so pages also die while it copies them. Times count from the last refault.
+    GradualRefault,
     Exit,
 }
 
@@ -100,9 +102,11 @@ pub fn measure_garbage(
     host.wait_for_compaction()?;
     let (initial_mib, initial_rewritten_mib) = (host.measure_segment_mib()?, host.get_rewritten_mib()?);
     let round_count = host.service.get_status()?.compaction.finished_round_count;
-    host.service.pause()?;
+    if cause != GarbageCause::GradualRefault {
+        host.service.pause()?;
+    }
     match cause {
-        GarbageCause::Refault => refault_most_pages(&mut host)?,
+        GarbageCause::Refault | GarbageCause::GradualRefault => refault_most_pages(&mut host)?,
         GarbageCause::Exit => host.fleet.truncate(vm_count.div_ceil(10)),
     }
     let (start_cpu_time, start) = (get_cpu_time(&host.get_pids())?, Instant::now());
@@ -128,6 +132,8 @@ pub enum PauseMoment {
     BeforeSurvey,
     /// The holder's pages are copied, and it does not switch to the copies.
     AfterSurvey,
+    /// Between the survey and the pause, the holder reads most of its pages, whose copies are then dead.
+    AfterRefault,
 }
 
 #[derive(Debug, Serialize)]
@@ -161,6 +167,10 @@ pub fn measure_paused_holder(
     host.fleet[neighbour_index].pause()?;
     resume_compaction(&mut host, round_count)?;
     thread::sleep(SURVEY_DELAY);
+    if moment == PauseMoment::AfterRefault {
+        let pages = 0..host.fleet[0].get_page_count() * 9 / 10;
+        host.fleet[0].execute::<usize>(&Command::Verify { pages })?;
+    }
     host.fleet[0].pause()?;
     host.fleet[neighbour_index].resume()?;
     thread::sleep(PAUSE_DURATION);

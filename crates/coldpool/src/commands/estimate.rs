@@ -116,17 +116,16 @@ fn measure_layout(
     model: &CapacityModel,
 ) -> io::Result<Layout> {
     let page_count: usize = plans.iter().map(DomainPlan::get_page_count).sum();
-    let measure_stage = |stage_label, effort| {
+    let measure_stage = |stage_label, effort, max_bytes| {
         let progress = start_progress_bar(format!("{label}, {stage_label}"), page_count * PAGE_SIZE);
         let sizes = plans.par_iter().map(|plan| measure_stored_bytes(dumps, plan, effort, &progress));
-        let stored_bytes = sizes.sum::<io::Result<usize>>()?;
+        let stored_bytes = sizes.sum::<io::Result<usize>>()?.min(max_bytes);
         io::Result::Ok(Stage { stored_bytes, capacity: model.compute_with_pool(stored_bytes, page_count) })
     };
-    Ok(Layout {
-        unique_bytes: page_count * PAGE_SIZE,
-        first_pass: measure_stage("first pass", Effort::Fast)?,
-        settled: measure_stage("settled", Effort::Dense)?,
-    })
+    let first_pass = measure_stage("first pass", Effort::Fast, usize::MAX)?;
+    // The service discards a dense copy that is larger.
+    let settled = measure_stage("settled", Effort::Dense, first_pass.stored_bytes)?;
+    Ok(Layout { unique_bytes: page_count * PAGE_SIZE, first_pass, settled })
 }
 
 fn format_report(report: &Report) -> String {
