@@ -73,6 +73,17 @@ pub unsafe fn advise(addresses: Range<usize>, advice: Advice) -> io::Result<()> 
     Ok(unsafe { madvise(addresses.start as *mut c_void, addresses.len(), advice) }?)
 }
 
+/// Asks for huge pages wherever whole ones fit into `elements`. A kernel without them ignores that.
+pub fn advise_huge_pages<T>(elements: &[T]) {
+    let pointers = elements.as_ptr_range();
+    let start = (pointers.start as usize).next_multiple_of(HUGE_PAGE_SIZE);
+    let end = pointers.end as usize / HUGE_PAGE_SIZE * HUGE_PAGE_SIZE;
+    if start < end {
+        // SAFETY: the advice does not change the content of memory.
+        let _ = unsafe { advise(start..end, Advice::LinuxHugepage) };
+    }
+}
+
 /// Asks the kernel to back `addresses` with huge pages now. The content does not change.
 pub fn collapse_huge_pages(addresses: Range<usize>) -> io::Result<()> {
     let advice = linux_raw_sys::general::MADV_COLLAPSE.cast_signed();

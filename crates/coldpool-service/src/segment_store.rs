@@ -52,6 +52,8 @@ pub struct SegmentStore {
     open_count: usize,
     /// Segments that may have no holder.
     release_candidates: HashSet<SegmentId>,
+    /// Recovered segments that are not indexed yet, with their page counts.
+    unindexed_segments: BTreeMap<SegmentId, usize>,
 }
 
 impl SegmentStore {
@@ -62,6 +64,7 @@ impl SegmentStore {
             charged_bytes: 0,
             open_count: 0,
             release_candidates: HashSet::new(),
+            unindexed_segments: BTreeMap::new(),
         }
     }
 
@@ -107,18 +110,42 @@ impl SegmentStore {
         })
     }
 
-    /// The segment must not have a file yet.
+    /// The segment must not have a file yet. A recovered one waits for [`Self::index_recovered_segments`].
     pub fn insert_file(&mut self, file: SegmentFile, origin: Origin) -> &mut Segment {
         let (id, size, file) = (file.get_id(), file.file.get_size(), Arc::new(file));
-        let duplicate_count = self.index.insert_segment(&file, origin == Origin::Compaction);
+        let (page_count, mut duplicate_count) = (file.iterate_pages().count(), 0);
+        if origin == Origin::Recovery {
+            self.unindexed_segments.insert(id, page_count);
+        } else {
+            duplicate_count = self.index.insert_segment(&file, origin == Origin::Compaction);
+        }
         self.open_count += 1;
         let declared_bytes = self.declare_segment(id, size).get_charged_bytes();
         self.charged_bytes = self.charged_bytes - declared_bytes + size.next_multiple_of(PAGE_SIZE);
         let segment = self.declare_segment(id, size);
-        segment.history = SegmentHistory::new(file.iterate_pages().count(), origin);
+        segment.history = SegmentHistory::new(page_count, origin);
         segment.history.record_duplicates(duplicate_count);
         (segment.size, segment.file, segment.inquiry_time) = (size, Some(file), None);
         segment
+    }
+
+    pub fn has_unindexed_segments(&self) -> bool {
+        !self.unindexed_segments.is_empty()
+    }
+
+    /// Indexes recovered segments until `deadline`, in an index that has room for all of them.
+    pub fn index_recovered_segments(&mut self, deadline: Instant) {
+        self.index.reserve(self.unindexed_segments.values().sum());
+        while Instant::now() < deadline
+            && let Some((id, _)) = self.unindexed_segments.pop_first()
+        {
+            if let Some(segment) = self.segments.get_mut(&id)
+                && let Some(file) = segment.get_usable_file()
+            {
+                let duplicate_count = self.index.insert_segment(file, false);
+                segment.history.record_duplicates(duplicate_count);
+            }
+        }
     }
 
     pub fn remove_holder(&mut self, id: SegmentId, holder: ClientKey) {
@@ -150,6 +177,9 @@ impl SegmentStore {
             self.charged_bytes -= segment.get_charged_bytes();
             self.open_count -= usize::from(segment.file.is_some());
             segment.file.iter().for_each(|file| self.index.remove_segment(file));
+        }
+        if !self.has_unindexed_segments() {
+            self.index.shrink();
         }
         removed
     }

@@ -226,7 +226,10 @@ impl Service {
             || self.recovery_deadline.is_some()
             || !self.rounds.is_empty()
             || !self.credit_rotation.is_empty()
-            || self.domains.values().any(|domain| !domain.epochs.is_empty())
+            || self
+                .domains
+                .values()
+                .any(|domain| !domain.epochs.is_empty() || domain.store.has_unindexed_segments())
             || self.connections.values().any(Connection::has_queued_output)
     }
 

@@ -24,7 +24,7 @@ use super::messages::check_protocol;
 use super::placement::{Location, PendingPages, build_references, limit_new_segments};
 use super::{ConnectionKey, Service};
 use crate::client::{ClientKey, CreditState};
-use crate::index::MAX_INDEX_BYTES_PER_PAGE;
+use crate::index::{MAX_INDEX_BYTES_PER_PAGE, Match};
 use crate::segment_store::Origin;
 use crate::segment_writer::{SegmentWriter, WriteLimit};
 
@@ -214,12 +214,8 @@ impl Service {
     /// Looks the pages up in the domain's index and in its unsealed segments.
     fn find_matches(&self, job: &Job, fingerprints: &[Fingerprint]) -> Vec<Option<Location>> {
         let (domain, held_segments) = (&self.domains[&job.domain_id], &self.clients[&job.client].segments);
-        let find_match = |fingerprint: &Fingerprint| {
-            let sealed = domain
-                .store
-                .index
-                .find_page(*fingerprint)
-                .filter(|(file, _)| job.encodings.contains_all(file.header.get_encodings()));
+        let find_match = |fingerprint: &Fingerprint, sealed: Option<Match<'_>>| {
+            let sealed = sealed.filter(|(file, _)| job.encodings.contains_all(file.header.get_encodings()));
             sealed.map(|(file, page)| (file.get_id(), page)).or_else(|| {
                 let mut epochs =
                     domain.epochs.iter().filter(|epoch| job.encodings.contains_all(epoch.encodings));
@@ -228,7 +224,8 @@ impl Service {
         };
         let mut matches: Vec<_> = fingerprints
             .iter()
-            .map(|fingerprint| job.may_deduplicate.then(|| find_match(fingerprint))?)
+            .zip(domain.store.index.find_pages(fingerprints))
+            .map(|(fingerprint, sealed)| job.may_deduplicate.then(|| find_match(fingerprint, sealed))?)
             .collect();
         let own_id = domain.epochs.back().map(|epoch| epoch.id);
         let is_held = |id| Some(id) == own_id || held_segments.contains(&id);

@@ -21,6 +21,8 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(5);
 /// After this long, another holder is asked for the same segment.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(400);
+/// How long the event loop indexes recovered segments before it serves its clients again.
+const INDEXING_SLICE: Duration = Duration::from_millis(50);
 
 impl Service {
     pub(super) fn recover_clients(&mut self) -> io::Result<()> {
@@ -46,7 +48,7 @@ impl Service {
     }
 
     pub(super) fn advance_recovery(&mut self) {
-        let Some(deadline) = self.recovery_deadline else { return };
+        let Some(deadline) = self.recovery_deadline else { return self.index_recovered_segments() };
         let is_back = |client: &Client| {
             client
                 .session
@@ -56,17 +58,22 @@ impl Service {
         if Instant::now() >= deadline.min(self.recovery_start_time + MAX_RECOVERY_DURATION)
             || self.unknown_clients.is_empty() && self.clients.values().all(is_back)
         {
+            self.index_recovered_segments();
             self.recovery_deadline = None;
             self.needs_rebalancing = true;
         }
     }
 
+    /// Starts once the segments have arrived, so that each index is allocated once and never rehashed.
+    fn index_recovered_segments(&mut self) {
+        let deadline = Instant::now() + INDEXING_SLICE;
+        self.domains.values_mut().for_each(|domain| domain.store.index_recovered_segments(deadline));
+    }
+
     /// Grants resume at the deadline, but a large pool takes longer to index.
     pub(super) fn is_recovering(&self) -> bool {
-        let mut sessions = self.clients.values().filter_map(|client| client.session.as_ref());
         self.recovery_deadline.is_some()
-            || sessions
-                .any(|session| !session.fetched_segments.is_empty() || !session.unfetched_segments.is_empty())
+            || self.domains.values().any(|domain| domain.store.has_unindexed_segments())
     }
 
     /// Starts to fetch the segments of a client that has just reconnected.

@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::Result;
 use coldpool_sim::{
     ContentMix, ContentSource, PAGE_SIZE, PageClass, ServiceSpec, SyntheticContent, Testbed, VmSpec,
-    count_descriptors, measure_peak,
+    count_descriptors, measure_memory, measure_peak,
 };
 
 use super::report::{Section, record};
@@ -62,7 +62,11 @@ pub fn measure(environment: &Environment) -> Result<Section> {
     testbed.service.restart()?;
     testbed.service.wait_for_recovery(vm_count, OPERATION_TIMEOUT)?;
     let recovery_time = start.elapsed();
-    eprintln!("Restarted in {recovery_time:.1?}; reading every page back");
+    let recovered_count = measure_memory(testbed.service.get_pid().as_slice())?.memfd_count;
+    eprintln!(
+        "Indexed {recovered_count} of {} segments in {recovery_time:.1?}; reading every page back",
+        usage.memfd_count
+    );
 
     let start = Instant::now();
     testbed.fleet.map_concurrently(RESIDENT_VM_COUNT, |_, vm| vm.verify_all().map(|_| vm.kill()))?;
@@ -77,6 +81,7 @@ pub fn measure(environment: &Environment) -> Result<Section> {
         "Page tables, B per page" => usage.page_table_bytes as f64 / page_count as f64,
         "Service descriptors, peak" => service_descriptor_count,
         "Descriptors of a VM, maximum" => vm_descriptor_count,
+        "Segments after the restart" => recovered_count,
         "Restart, s" => recovery_time.as_secs_f64(),
         "Read back, s" => start.elapsed().as_secs_f64(),
     };
