@@ -25,6 +25,7 @@
 #endif
 
 enum { MIB = 1 << 20, SIZE = 16 * MIB, READ_WRITE = PROT_READ | PROT_WRITE, PRIVATE = MAP_PRIVATE | MAP_ANONYMOUS };
+enum { HUGETLB = PRIVATE | MAP_HUGETLB | MAP_NORESERVE };
 
 static char *memory;
 static uint64_t seed;
@@ -110,6 +111,8 @@ static int execute_command(char *line) {
     COMMAND("set_seed", (seed = offset, 0));
     COMMAND("map_private", fill_memory(mmap(NULL, SIZE, READ_WRITE, PRIVATE, -1, 0)));
     COMMAND("map_shared", fill_memory(mmap(NULL, SIZE, READ_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0)));
+    /* Not filled, since the host may have no huge page to give. */
+    COMMAND("map_hugetlb", (memory = mmap(NULL, SIZE, READ_WRITE, HUGETLB, -1, 0)) == MAP_FAILED ? -1 : 0);
     COMMAND("allocate", fill_memory(aligned_alloc(4096, SIZE)));
     COMMAND("fill", fill_memory(memory));
     COMMAND("exit", (_exit(0), 0));

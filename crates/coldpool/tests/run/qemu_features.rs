@@ -116,7 +116,7 @@ fn an_evicted_guest_migrates_by_precopy_and_by_postcopy() -> Result<()> {
 }
 
 #[test]
-fn shared_or_locked_guest_ram_is_charged_with_its_reason() -> Result<()> {
+fn shared_file_backed_or_locked_guest_ram_is_charged_with_its_reason() -> Result<()> {
     let mut pool = Pool::start(BUDGET_BYTES)?;
     for (name, options, expected_reason) in [
         (
@@ -124,6 +124,7 @@ fn shared_or_locked_guest_ram_is_charged_with_its_reason() -> Result<()> {
             "-S -object memory-backend-memfd,id=ram,size=384M -machine memory-backend=ram",
             "shared memory",
         ),
+        ("file", "-S -mem-path /var/tmp", "file"),
         ("locked", "-S -overcommit mem-lock=on", "locked"),
     ] {
         let _guest = Guest::spawn(&pool, &GuestSpec::new_small(name, 1, options))?;

@@ -21,6 +21,15 @@ fn shared_memory_is_refused_by_name_and_charged() -> Result<()> {
 }
 
 #[test]
+fn hugetlb_memory_is_refused_by_name_and_charged() -> Result<()> {
+    let mut pool = Pool::start(256 * MIB)?;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all("map_hugetlb; mergeable 0 16")?;
+    pool.wait_for_unpooled_reason(VM_NAME, "hugetlb")?;
+    pool.wait_for_mebibytes(VM_NAME, 0, 16).map(drop)
+}
+
+#[test]
 fn a_vm_that_the_budget_refuses_attaches_once_there_is_room() -> Result<()> {
     let mut pool = Pool::start(256 * MIB)?;
     let mut programs = Vec::new();
