@@ -4,39 +4,35 @@
 //! page costs the guest a fault, so probes go from cheap to expensive:
 //!
 //! 1. `Coarse`: the whole chunk. A touch returns all but its two edges, so a hot chunk costs three faults.
-//!    A huge page returns whole, and must be split to probe its edges. That is done for a rotating sample,
-//!    and for all huge pages (a sweep) at the start and when the sample has a cold edge.
+//!    A huge page returns whole, and must be split to probe its edges.
 //! 2. `Runs`: after an edge stayed cold. Any cold run of a chunk's size includes an edge, so a touch
 //!    returns everything between it and the other touches.
 //! 3. `Fine`: page by page, for scattered cold pages, paced by a [`ProbeBudget`].
 //!
+//! Chunks that proved hot are probed in a rotating sample, and all at once when the sample has turned cold.
 //! `journal/idle-detection.md` compares the alternatives.
+
+mod budget;
 
 use std::time::{Duration, Instant};
 
 use coldpool_segment::PAGE_SIZE;
 
-use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, get_page_range, intersect};
+pub use self::budget::ProbeBudget;
+use self::budget::SweepTimes;
+use crate::addresses::{Addresses, CHUNK_PAGES, get_page_range, intersect};
 
 const EDGE_SIZE: usize = 16 * PAGE_SIZE;
 /// Returned on each side of a touch in a `Runs` probe, which shortens the series of faults of a scan.
 const RUN_MARGIN: usize = 4 * PAGE_SIZE;
 /// A chunk whose resident pages form more runs than this is too expensive to stage without pacing.
 const MAX_COARSE_RUNS: usize = 8;
-/// Faults per second that fine probes may cause: under 1% of a thread at 80 µs each.
-const FINE_FAULT_RATE: f64 = 120.0;
-/// Fine probes run at the full rate while at least this fraction of their pages turn out to be cold.
-const FULL_RATE_COLD_RATIO: f64 = 0.05;
-/// The fraction of the full rate that remains when fine probes find nothing.
-const MIN_RATE_FRACTION: f64 = 0.125;
 /// A huge page stays whole unless it has this many cold pages at its edges. Runs of 2 MiB lose 1.6% by it.
 const MIN_EDGE_PAGES_TO_SPLIT: usize = CHUNK_PAGES / 8;
 /// A huge page stays whole unless it has this many scattered cold pages.
 const MIN_SCATTERED_PAGES_TO_SPLIT: usize = CHUNK_PAGES / 2;
-/// One in this many probes of a hot huge page includes its edges, and so ends in a 2 MiB copy.
-const EDGE_SAMPLE_INTERVAL: usize = 16;
-/// Minimum number of thresholds between two sweeps.
-const SWEEP_PERIODS: u32 = 4;
+/// A sweep starts its probes in this many groups, over a quarter of a threshold.
+const SWEEP_GROUP_COUNT: usize = 8;
 /// Pages that return within this many idle periods were evicted too early.
 const THRASH_PERIODS: u32 = 8;
 /// The idle period in thresholds, by thrash level. One early return may be a single scan, and changes nothing.
@@ -71,67 +67,11 @@ pub enum ProbeAction {
 
 /// What the policy needs to know of a chunk's pages.
 pub trait ChunkView {
+    fn get_index(&self) -> usize;
     fn get_resident_count(&self) -> usize;
     fn get_staged_count(&self) -> usize;
     fn iterate_resident_runs(&self) -> impl Iterator<Item = Addresses>;
     fn is_huge(&self) -> bool;
-}
-
-/// Paces the expensive probes of one guest.
-pub struct ProbeBudget {
-    /// A token bucket of the faults that fine probes cause.
-    available_faults: f64,
-    /// Running estimate of the fraction of probed pages that get touched.
-    touch_ratio: f64,
-    /// Running estimate of the fraction of probed pages that get evicted.
-    cold_ratio: f64,
-    /// When the latest sweep began.
-    sweep_time: Option<Instant>,
-}
-
-impl Default for ProbeBudget {
-    fn default() -> Self {
-        Self { available_faults: 0.0, touch_ratio: 0.5, cold_ratio: FULL_RATE_COLD_RATIO, sweep_time: None }
-    }
-}
-
-impl ProbeBudget {
-    pub fn refill(&mut self, elapsed: Duration) {
-        let rate_fraction = (self.cold_ratio / FULL_RATE_COLD_RATIO).clamp(MIN_RATE_FRACTION, 1.0);
-        self.add_faults(elapsed.as_secs_f64() * FINE_FAULT_RATE * rate_fraction);
-    }
-
-    fn add_faults(&mut self, fault_count: f64) {
-        self.available_faults = (self.available_faults + fault_count).min(4.0 * CHUNK_PAGES as f64);
-    }
-
-    /// Whether another fine probe may start.
-    pub fn has_credit(&self) -> bool {
-        self.available_faults > 0.0
-    }
-
-    /// Charges the expected faults of probing `page_count` pages, unless the bucket is in debt.
-    #[expect(clippy::cast_possible_truncation, reason = "the estimate is at most page_count + 1")]
-    fn try_charge(&mut self, page_count: usize) -> Option<usize> {
-        self.has_credit().then(|| {
-            let expected_faults = (page_count as f64 * self.touch_ratio) as usize + 1;
-            self.available_faults -= expected_faults as f64;
-            expected_faults
-        })
-    }
-
-    fn request_sweep(&mut self, now: Instant, threshold: Duration) {
-        if self.sweep_time.is_none_or(|time| now >= time + threshold * SWEEP_PERIODS) {
-            self.sweep_time = Some(now);
-        }
-    }
-
-    fn settle(&mut self, page_count: usize, charged_faults: usize, actual_faults: usize, cold_count: usize) {
-        self.add_faults(charged_faults as f64 - actual_faults as f64);
-        let weight = page_count as f64 / (8 * CHUNK_PAGES) as f64;
-        self.touch_ratio += weight * ((actual_faults as f64 / page_count as f64).min(1.0) - self.touch_ratio);
-        self.cold_ratio += weight * (cold_count as f64 / page_count as f64 - self.cold_ratio);
-    }
 }
 
 #[derive(Clone)]
@@ -141,11 +81,15 @@ pub struct ChunkProbe {
     phase_time: Instant,
     /// When a fine probe is due; `None` until a coarse probe has proved insufficient.
     fine_probe_time: Option<Instant>,
-    /// The latest sweep that the chunk has joined.
-    sweep_time: Option<Instant>,
-    /// A sweep has yet to probe the edges.
-    is_in_sweep: bool,
-    coarse_probe_count: usize,
+    last_fine_probe_time: Option<Instant>,
+    /// The latest sweeps that the chunk has joined.
+    sweep_times: SweepTimes,
+    /// The last coarse probe found nothing, so the chunk is probed only as part of a sample.
+    is_hot: bool,
+    /// A sweep awaits the probe of this huge page's edges.
+    is_edge_probe_due: bool,
+    /// How often a coarse probe has been due.
+    period_count: usize,
     eviction_time: Instant,
     /// From the first to the last page of the coarse probe. Its ends are the edges.
     probed_span: Addresses,
@@ -168,9 +112,11 @@ impl ChunkProbe {
             phase: Phase::Waiting,
             phase_time: start_time,
             fine_probe_time: None,
-            sweep_time: None,
-            is_in_sweep: true,
-            coarse_probe_count: 0,
+            last_fine_probe_time: None,
+            sweep_times: SweepTimes::default(),
+            is_hot: false,
+            is_edge_probe_due: false,
+            period_count: 0,
             eviction_time: start_time,
             probed_span: 0..0,
             touch_count: 0,
@@ -192,12 +138,9 @@ impl ChunkProbe {
         self.touch_count += 1;
         let addresses = match self.phase {
             Phase::Coarse => {
-                let (start, end) = (self.probed_span.start + EDGE_SIZE, self.probed_span.end - EDGE_SIZE);
-                (if address < start { chunk.start } else { start })..if address >= end {
-                    chunk.end
-                } else {
-                    end
-                }
+                let middle = self.probed_span.start + EDGE_SIZE..self.probed_span.end - EDGE_SIZE;
+                let start = if address < middle.start { chunk.start } else { middle.start };
+                start..if address < middle.end { middle.end } else { chunk.end }
             }
             Phase::Runs => {
                 let span = if self.touch_count == 1 { address..address } else { self.touched_span.clone() };
@@ -215,9 +158,19 @@ impl ChunkProbe {
         intersect(&addresses, chunk)
     }
 
-    /// Since when the staged pages have been cold, if they await publication.
-    pub fn get_cold_time(&self) -> Option<Instant> {
-        (self.phase == Phase::Cold).then_some(self.phase_time)
+    /// Chunks advance in this order, so the fault budget goes to those that have waited longest. Ties are in
+    /// bit-reversed order, which makes the latest fine probes a sample of the whole guest.
+    pub fn get_order_key(&self, chunk_index: usize) -> (Option<Instant>, usize) {
+        (self.last_fine_probe_time, chunk_index.reverse_bits())
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.phase == Phase::Waiting
+    }
+
+    /// If the staged pages are cold, until when they may wait for others to fill a batch.
+    pub fn get_publication_deadline(&self, threshold: Duration) -> Option<Instant> {
+        (self.phase == Phase::Cold).then(|| self.phase_time + threshold / 8)
     }
 
     pub fn is_queued(&self) -> bool {
@@ -247,26 +200,26 @@ impl ChunkProbe {
         let staged_count = chunk.get_staged_count();
         let is_touched = self.touch_count > 0;
         let is_finished = staged_count == 0 || age >= idle_period;
+        let seems_cold = self.phase == Phase::Coarse && staged_count > 0 && age >= idle_period / 4;
+        if seems_cold && std::mem::take(&mut self.is_hot) {
+            budget.request_coarse_sweep(now, threshold);
+        }
+        // The guest's first cold run may end inside huge pages that no sample includes.
+        if seems_cold && (self.was_huge || budget.sweep_times.edge.is_none()) {
+            budget.request_edge_sweep(now, threshold);
+        }
         match self.phase {
-            Phase::Waiting => self.start_probe(now, idle_period, chunk, budget),
-            Phase::Coarse if is_touched && staged_count > 0 && age >= idle_period / 4 => {
-                if self.was_huge && !self.is_in_sweep {
-                    budget.request_sweep(now, threshold);
-                }
+            Phase::Waiting => self.start_probe(now, threshold, chunk, budget),
+            Phase::Coarse if is_touched && seems_cold => {
                 self.enter_phase(Phase::Runs, now);
-                Some(ProbeAction::StageAndSplit)
-            }
-            Phase::Coarse if is_touched && is_finished && self.is_edge_probe_due() && chunk.is_huge() => {
-                self.was_huge = true;
-                self.enter_phase(Phase::Coarse, now);
                 Some(ProbeAction::StageAndSplit)
             }
             Phase::Coarse | Phase::Runs if is_finished => {
                 if is_touched {
                     self.fine_probe_time.get_or_insert(now);
                 }
-                self.is_in_sweep = false;
                 let cold_count = self.count_evictable_pages(staged_count, MIN_EDGE_PAGES_TO_SPLIT);
+                self.is_hot = cold_count == 0;
                 self.finish_probe(now, threshold, cold_count)
             }
             Phase::Fine { page_count, charged_faults } if is_finished => {
@@ -285,7 +238,7 @@ impl ChunkProbe {
     fn start_probe(
         &mut self,
         now: Instant,
-        idle_period: Duration,
+        threshold: Duration,
         chunk: &impl ChunkView,
         budget: &mut ProbeBudget,
     ) -> Option<ProbeAction> {
@@ -297,36 +250,46 @@ impl ChunkProbe {
         if page_count == 0 {
             return None;
         }
-        if std::mem::replace(&mut self.sweep_time, budget.sweep_time) != budget.sweep_time && chunk.is_huge()
-        {
-            (self.is_in_sweep, self.phase_time) = (true, now);
-        }
-        if !self.is_in_sweep
+        self.join_sweeps(budget.sweep_times, threshold, chunk);
+        if !self.is_edge_probe_due
             && self.fine_probe_time.is_some_and(|time| time <= now)
             && let Some(charged_faults) = budget.try_charge(page_count)
         {
-            self.was_huge = chunk.is_huge();
+            (self.was_huge, self.last_fine_probe_time) = (chunk.is_huge(), Some(now));
             self.enter_phase(Phase::Fine { page_count, charged_faults }, now);
             return Some(ProbeAction::StageAndSplit);
         }
         if now < self.phase_time {
             return None;
         }
+        (self.phase_time, self.period_count) = (now + threshold, self.period_count + 1);
+        let sample_index = chunk.get_index() + self.period_count;
+        let is_edge_probe_due =
+            std::mem::take(&mut self.is_edge_probe_due) || budget.is_in_edge_sample(sample_index);
+        let should_split = is_edge_probe_due && chunk.is_huge();
+        if self.is_hot && !should_split && !budget.is_in_coarse_sample(sample_index) {
+            return None;
+        }
         let runs: Vec<_> = chunk.iterate_resident_runs().take(MAX_COARSE_RUNS + 1).collect();
         if runs.len() > MAX_COARSE_RUNS {
             self.fine_probe_time.get_or_insert(now);
-            (self.is_in_sweep, self.phase_time) = (false, now + idle_period);
             return None;
         }
         self.probed_span = runs.first()?.start..runs.last()?.end;
-        self.coarse_probe_count += 1;
+        self.was_huge = should_split;
         self.enter_phase(Phase::Coarse, now);
-        Some(ProbeAction::Stage)
+        Some(if should_split { ProbeAction::StageAndSplit } else { ProbeAction::Stage })
     }
 
-    fn is_edge_probe_due(&self) -> bool {
-        let sample_index = self.probed_span.start / CHUNK_SIZE + self.coarse_probe_count;
-        !self.was_huge && (self.is_in_sweep || sample_index.is_multiple_of(EDGE_SAMPLE_INTERVAL))
+    fn join_sweeps(&mut self, latest: SweepTimes, threshold: Duration, chunk: &impl ChunkView) {
+        let joined = std::mem::replace(&mut self.sweep_times, latest);
+        let edge_time = latest.edge.filter(|_| latest.edge != joined.edge && chunk.is_huge());
+        if let Some(sweep_time) = edge_time.or(latest.coarse.filter(|_| latest.coarse != joined.coarse)) {
+            let group_fraction = (chunk.get_index() % SWEEP_GROUP_COUNT) as f64 / SWEEP_GROUP_COUNT as f64;
+            self.phase_time = self.phase_time.min(sweep_time + threshold.mul_f64(group_fraction / 4.0));
+            self.is_edge_probe_due |= edge_time.is_some();
+            self.is_hot = false;
+        }
     }
 
     fn get_idle_period(&self, threshold: Duration) -> Duration {
@@ -337,8 +300,6 @@ impl ChunkProbe {
         if self.was_huge && staged_count < min_pages_to_split { 0 } else { staged_count }
     }
 
-    /// A hot chunk is probed again after one threshold. With a longer wait, a chunk that turns cold
-    /// could stay in RAM for more than three.
     fn finish_probe(&mut self, now: Instant, threshold: Duration, cold_count: usize) -> Option<ProbeAction> {
         let was_huge = std::mem::take(&mut self.was_huge);
         if cold_count > 0 {

@@ -68,8 +68,8 @@ fn hot_huge_pages_are_collapsed_after_their_probes() {
     let huge_page_bytes = guest.take_sample().unwrap().huge_page_bytes;
     guest.read_hot_pages(PageLayout::ALL_HOT, Some(THRESHOLD / 4)).unwrap();
     guest.set_threshold(Some(THRESHOLD)).unwrap();
-    // A whole huge page costs one fault per probe, so this many prove that some were split.
-    wait_for_sample(&mut guest, |sample| sample.statistics.probe_fault_count > 512);
+    // A fine probe gives up on a huge page after this many faults.
+    wait_for_sample(&mut guest, |sample| sample.statistics.probe_fault_count > 256);
     let sample = wait_for_sample(&mut guest, |sample| sample.huge_page_bytes >= huge_page_bytes);
     assert_eq!(sample.statistics.evicted_bytes, 0);
     guest.finish().unwrap();

@@ -1,4 +1,4 @@
-//! Carries out the idle policy: visits every chunk once per tick and collects the cold ones.
+//! Carries out the idle policy: visits every chunk with pages in RAM once per tick and collects the cold ones.
 
 use std::time::{Duration, Instant};
 
@@ -17,8 +17,6 @@ pub struct IdleTracker {
     threshold: Duration,
     last_tick: Instant,
     budget: ProbeBudget,
-    /// Index of the chunk that gets the next fine probe first, so that every chunk has its turn.
-    first_chunk_index: usize,
 }
 
 /// The cold chunks found in one tick.
@@ -37,7 +35,7 @@ impl IdleTracker {
         for (index, chunk) in chunks.iter().enumerate() {
             reset_chunk(shared, chunk, now + threshold.mul_f64(index as f64 / (2 * chunks.len()) as f64));
         }
-        Self { threshold, last_tick: now, budget: ProbeBudget::default(), first_chunk_index: 0 }
+        Self { threshold, last_tick: now, budget: ProbeBudget::default() }
     }
 
     /// Returns every probed page to the guest.
@@ -66,23 +64,15 @@ impl IdleTracker {
     /// returns cold chunks once they fill a batch or have waited long enough.
     pub fn tick(&mut self, shared: &Shared, can_publish: bool, is_observing: bool) -> Vec<Addresses> {
         let now = Instant::now();
-        self.budget.refill(now - std::mem::replace(&mut self.last_tick, now));
-        let mut chunks = list_chunks(shared);
-        // In bit-reversed order, the latest fine probes are a sample of the whole guest.
-        chunks.sort_unstable_by_key(|chunk| (chunk.start / CHUNK_SIZE).reverse_bits());
+        let chunks = list_active_chunks(shared);
+        self.budget.begin_tick(now - std::mem::replace(&mut self.last_tick, now), chunks.len());
         let mut cold = ColdChunks::default();
         let mut yielder = Yielder::default();
-        let first_index = self.first_chunk_index;
-        for index in (0..chunks.len()).map(|offset| (first_index + offset) % chunks.len()) {
-            let chunk = &chunks[index];
-            let had_credit = self.budget.has_credit();
+        for chunk in &chunks {
             let action = shared
                 .run_step(&mut yielder, |pager| self.advance_chunk(pager, chunk, can_publish, &mut cold));
             if action == Some(ProbeAction::UnstageAndCollapse) {
                 let _ = collapse_huge_pages(chunk.clone());
-            }
-            if had_credit && !self.budget.has_credit() {
-                self.first_chunk_index = index + 1;
             }
         }
         let mut pager = shared.pager.lock();
@@ -121,10 +111,10 @@ impl IdleTracker {
         }
         let action = probe.advance(now, self.threshold, &RegionChunk { region, addresses }, &mut self.budget);
         let chunk = region.get_chunk_mut(addresses.start);
-        if let Some(cold_time) = probe.get_cold_time() {
+        if let Some(deadline) = probe.get_publication_deadline(self.threshold) {
             cold.chunks.push(addresses.clone());
             cold.page_count += chunk.counts.staged;
-            cold.has_overdue_chunk |= now >= cold_time + self.threshold / 4;
+            cold.has_overdue_chunk |= now >= deadline;
         }
         chunk.probe = probe;
         match action? {
@@ -144,6 +134,22 @@ pub fn list_chunks(shared: &Shared) -> Vec<Addresses> {
     regions.iter().flat_map(|region| split_aligned(region, CHUNK_SIZE)).collect()
 }
 
+/// Returns the chunks in the order of their probes, without those that have nothing to probe.
+fn list_active_chunks(shared: &Shared) -> Vec<Addresses> {
+    let chunks = list_chunks(shared).into_iter();
+    let pager = shared.pager.lock();
+    let mut active_chunks: Vec<_> = chunks
+        .filter_map(|addresses| {
+            let chunk = pager.table.get_region(addresses.start)?.get_chunk(addresses.start);
+            let is_active = chunk.counts.charged > 0 || !chunk.probe.is_waiting();
+            is_active.then(|| (chunk.probe.get_order_key(addresses.start / CHUNK_SIZE), addresses))
+        })
+        .collect();
+    shared.unlock(pager);
+    active_chunks.sort_unstable_by_key(|(order_key, _)| *order_key);
+    active_chunks.into_iter().map(|(_, addresses)| addresses).collect()
+}
+
 fn reset_chunk(shared: &Shared, addresses: &Addresses, start_time: Instant) {
     let mut pager = shared.pager.lock();
     let _ = pager.unstage_range(addresses);
@@ -159,6 +165,10 @@ struct RegionChunk<'a> {
 }
 
 impl ChunkView for RegionChunk<'_> {
+    fn get_index(&self) -> usize {
+        self.addresses.start / CHUNK_SIZE
+    }
+
     fn get_resident_count(&self) -> usize {
         let counts = &self.region.get_chunk(self.addresses.start).counts;
         counts.charged - counts.staged - counts.discarding

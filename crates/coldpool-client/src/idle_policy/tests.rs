@@ -1,7 +1,8 @@
 //! Runs the policy against simulated chunks and a simulated clock.
 
+use super::budget::{EDGE_SWEEP_PERIODS, FINE_FAULT_RATE, MAX_SAMPLE_INTERVAL, MIN_RATE_FRACTION};
 use super::*;
-use crate::addresses::iterate_pages;
+use crate::addresses::{CHUNK_SIZE, iterate_pages};
 
 const THRESHOLD: Duration = Duration::from_secs(120);
 const TICKS_PER_PERIOD: usize = 32;
@@ -39,6 +40,10 @@ impl Pages {
 }
 
 impl ChunkView for Pages {
+    fn get_index(&self) -> usize {
+        self.addresses.start / CHUNK_SIZE
+    }
+
     fn get_resident_count(&self) -> usize {
         self.count(State::Resident)
     }
@@ -126,8 +131,10 @@ impl Guest {
     fn tick(&mut self) {
         let interval = THRESHOLD.div_f64(TICKS_PER_PERIOD as f64);
         self.now += interval;
-        self.budget.refill(interval);
-        for (probe, pages) in &mut self.chunks {
+        self.budget.begin_tick(interval, self.chunks.len());
+        let mut chunks: Vec<_> = self.chunks.iter_mut().collect();
+        chunks.sort_unstable_by_key(|(probe, pages)| probe.get_order_key(pages.get_index()));
+        for (probe, pages) in chunks {
             match probe.advance(self.now, THRESHOLD, pages, &mut self.budget) {
                 Some(action @ (ProbeAction::Stage | ProbeAction::StageAndSplit)) => {
                     pages.replace_all(State::Resident, State::Staged);
@@ -141,7 +148,7 @@ impl Guest {
                 }
                 None => {}
             }
-            if probe.get_cold_time().is_some_and(|time| self.now >= time + THRESHOLD / 4) {
+            if probe.get_publication_deadline(THRESHOLD).is_some_and(|time| self.now >= time) {
                 probe.mark_queued(self.now, pages.get_staged_count());
                 pages.replace_all(State::Staged, State::Evicted);
                 pages.is_huge = false;
@@ -159,6 +166,10 @@ impl Guest {
 
     fn run_periods(&mut self, period_count: usize, is_hot: impl Fn(usize) -> bool) {
         self.run_ticks(period_count * TICKS_PER_PERIOD, is_hot);
+    }
+
+    fn count_huge_pages(&self) -> usize {
+        self.chunks.iter().filter(|(_, pages)| pages.is_huge).count()
     }
 
     fn get_page_count(&self) -> usize {
@@ -184,7 +195,7 @@ fn is_hot_scattered(index: usize) -> bool {
 fn no_page_is_evicted_before_it_was_idle_for_the_threshold() {
     let mut guest = Guest::new(1, false);
     guest.run_periods(1, |_| false);
-    assert_eq!(guest.chunks[0].0.get_cold_time(), None);
+    assert_eq!(guest.chunks[0].0.get_publication_deadline(THRESHOLD), None);
     guest.run_periods(1, |_| false);
     assert_eq!(guest.compute_evicted_cold_fraction(|_| false), 1.0);
 }
@@ -215,8 +226,10 @@ fn unaligned_runs_are_evicted_without_fine_probes() {
 #[test]
 fn a_run_that_turns_cold_at_any_time_is_evicted_within_three_thresholds() {
     for is_huge in [false, true] {
-        for hot_tick_count in (1..4 * TICKS_PER_PERIOD).step_by(5) {
-            let mut guest = Guest::new(20, is_huge).disable_fine_probes();
+        // The larger guest is probed by sample.
+        let cases = (1..4 * TICKS_PER_PERIOD).step_by(3).map(|tick_count| (20, tick_count));
+        for (chunk_count, hot_tick_count) in cases.chain([(1280, 36), (1280, 60)]) {
+            let mut guest = Guest::new(chunk_count, is_huge).disable_fine_probes();
             guest.run_ticks(hot_tick_count, |_| true);
             guest.run_periods(3, is_hot_unaligned);
             let fraction = guest.compute_evicted_cold_fraction(is_hot_unaligned);
@@ -240,12 +253,12 @@ fn a_working_set_that_moves_into_evicted_pages_is_followed_within_three_threshol
 #[test]
 fn edges_that_are_touched_late_cause_at_most_one_sweep_per_interval() {
     let mut guest = Guest::new(32, true).disable_fine_probes();
-    let period_count = 8 * SWEEP_PERIODS as usize;
+    let period_count = 8 * EDGE_SWEEP_PERIODS as usize;
     for _ in 0..period_count * 2 {
         guest.run_ticks(TICKS_PER_PERIOD / 2, |index| index % CHUNK_PAGES >= 32);
         guest.read_pages(|_| true);
     }
-    let max_split_count = 1 + 8 + period_count / EDGE_SAMPLE_INTERVAL;
+    let max_split_count = 1 + 8 + period_count / MAX_SAMPLE_INTERVAL;
     assert!((32 * 4..=32 * max_split_count).contains(&guest.split_count), "{}", guest.split_count);
     assert_eq!(guest.refault_count, 0);
 }
@@ -258,35 +271,52 @@ fn a_hot_chunk_costs_at_most_three_coarse_faults_per_period() {
 }
 
 #[test]
-fn a_hot_huge_page_is_split_rarely_and_collapsed_again() {
-    let mut guest = Guest::new(1, true).disable_fine_probes();
-    guest.run_periods(2 * EDGE_SAMPLE_INTERVAL + 4, |_| true);
-    assert_eq!(guest.split_count, 3, "the first sweep and two samples");
-    assert!(guest.chunks[0].1.is_huge);
+fn a_large_hot_guest_is_probed_by_sample() {
+    let mut guest = Guest::new(1024, false).disable_fine_probes();
+    guest.run_periods(1, |_| true);
+    guest.probe_fault_count = 0;
+    guest.run_periods(4, |_| true);
+    assert_eq!(guest.probe_fault_count, 3 * 1024, "one probe of each chunk");
 }
 
 #[test]
-fn a_huge_page_with_few_cold_pages_stays_whole() {
+fn a_hot_huge_page_is_split_once_per_sample_interval_and_collapsed_again() {
+    let mut guest = Guest::new(64, true).disable_fine_probes();
+    guest.run_periods(MAX_SAMPLE_INTERVAL, |_| true);
+    assert_eq!((guest.split_count, guest.count_huge_pages()), (64, 64));
+}
+
+#[test]
+fn a_huge_page_with_few_cold_pages_is_collapsed_and_not_evicted() {
     let layouts: [fn(usize) -> bool; 2] = [|index| index >= 48, |index| index % 4 != 0];
     for is_hot in layouts {
         let mut guest = Guest::new(1, true);
         guest.run_periods(6, is_hot);
-        assert_eq!(guest.split_count, 2, "one probe of the edges and one fine probe");
+        assert!(guest.probe_fault_count > CHUNK_PAGES / 2, "a fine probe must have run");
         assert_eq!(guest.compute_evicted_cold_fraction(is_hot), 0.0);
-        assert!(guest.chunks[0].1.is_huge);
+        assert!((0..2 * TICKS_PER_PERIOD).any(|_| {
+            guest.run_ticks(1, is_hot);
+            guest.count_huge_pages() == 1
+        }));
     }
 }
 
 #[test]
-fn scattered_pages_are_evicted_at_the_fine_fault_rate() {
+fn the_ends_of_long_runs_in_huge_pages_are_evicted() {
+    let is_hot = |index| (index + CHUNK_PAGES / 2) % (16 * CHUNK_PAGES) < 10 * CHUNK_PAGES;
+    let mut guest = Guest::new(64, true).disable_fine_probes();
+    guest.run_ticks(TICKS_PER_PERIOD * 5 / 2, is_hot);
+    assert!(guest.compute_evicted_cold_fraction(is_hot) >= 0.99);
+}
+
+#[test]
+fn scattered_pages_of_2560_mib_are_evicted_in_an_hour_at_the_fine_fault_rate() {
     for is_huge in [false, true] {
-        // A tenth of 2.5 GiB, in a tenth of an hour plus the duration of the last probe.
-        let mut guest = Guest::new(128, is_huge);
-        guest.run_periods(1, is_hot_scattered);
-        let allowed_faults = FINE_FAULT_RATE * THRESHOLD.as_secs_f64();
-        assert!((guest.probe_fault_count as f64) < allowed_faults);
-        guest.run_periods(3, is_hot_scattered);
-        assert_eq!(guest.compute_evicted_cold_fraction(is_hot_scattered), 1.0);
+        let mut guest = Guest::new(1280, is_huge);
+        guest.run_periods(30, is_hot_scattered);
+        let fraction = guest.compute_evicted_cold_fraction(is_hot_scattered);
+        assert!(fraction >= 0.95, "{fraction}, is_huge: {is_huge}");
+        assert!((guest.probe_fault_count as f64) < 1.1 * FINE_FAULT_RATE * 3600.0);
         assert_eq!(guest.refault_count, 0);
     }
 }
@@ -297,7 +327,7 @@ fn fine_probes_slow_down_while_they_find_nothing_and_recover() {
     let mut measure_rate = |cold_count| {
         (0..32).for_each(|_| budget.settle(CHUNK_PAGES, 0, CHUNK_PAGES - cold_count, cold_count));
         budget.available_faults = 0.0;
-        budget.refill(Duration::from_secs(1));
+        budget.begin_tick(Duration::from_secs(1), 1);
         budget.available_faults
     };
     assert_eq!(measure_rate(0), FINE_FAULT_RATE * MIN_RATE_FRACTION);
