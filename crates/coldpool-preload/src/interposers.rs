@@ -113,6 +113,11 @@ unsafe extern "C" fn madvise(address: *mut c_void, length: usize, advice: c_int)
         libc::MADV_UNMERGEABLE if ADVISED_FILTER.may_overlap(&pages) => {
             update_attachment(|attachment| attachment.opt_out(&pages)).map(|()| 0)
         }
+        // The client cannot tell a lazily freed page from one that is about to be dropped, and would never
+        // evict it. The advice permits dropping the pages at once, and succeeds on private anonymous memory only.
+        libc::MADV_FREE if ADVISED_FILTER.may_overlap(&pages) => {
+            call().and_then(|_| (forward_call!(SYS_madvise, address, length, libc::MADV_DONTNEED))())
+        }
         _ if is_transparent_advice(advice) => call(),
         _ => change_mappings(pages, call),
     })

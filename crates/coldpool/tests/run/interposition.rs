@@ -120,6 +120,14 @@ fn dontneed_zeroes_evicted_pages() -> Result<()> {
 }
 
 #[test]
+fn pages_that_are_written_after_madv_free_are_evicted() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    program.execute_all("verify 0 16; free_lazily 4 8; verify 0 4; verify 12 4; fill")?;
+    pool.evict_vm(VM_NAME, 16 * MIB)?;
+    program.execute_all("verify 0 16")
+}
+
+#[test]
 fn hugepage_advice_after_the_first_mergeable_takes_effect() -> Result<()> {
     let (mut pool, mut program) =
         Program::spawn_evicted("map_private; mergeable 0 16; hugepage 0 16; mergeable 0 16")?;

@@ -127,6 +127,7 @@ static int execute_command(char *line) {
     COMMAND("hugepage", madvise(start, length, MADV_HUGEPAGE));
     COMMAND("dontfork", madvise(start, length, MADV_DONTFORK));
     COMMAND("dontneed", madvise(start, length, MADV_DONTNEED));
+    COMMAND("free_lazily", madvise(start, length, MADV_FREE));
     COMMAND("munmap", munmap(start, length));
     COMMAND("munmap_unaligned", munmap(start + 1, length));
     COMMAND("map_fixed", mmap(start, length, READ_WRITE, PRIVATE | MAP_FIXED, -1, 0) == start ? 0 : -1);
