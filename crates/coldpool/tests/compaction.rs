@@ -95,9 +95,10 @@ fn vm_that_evicts_a_few_pages_at_a_time_holds_few_descriptors() {
 #[test]
 fn compaction_frees_descriptors_under_a_low_limit() {
     const DESCRIPTOR_LIMIT: usize = 200;
-    let scale = Scale { vm_count: 8, vm_bytes: 4 << 20 };
+    let scale = Scale { vm_count: 40, vm_bytes: 2 << 20 };
     let report = longrun::measure_trickle(&create_launcher(), scale, 4, Some(DESCRIPTOR_LIMIT)).unwrap();
     assert!(report.eviction_count > 10 * DESCRIPTOR_LIMIT, "{report:?}");
+    assert!(report.first_segment_count > DESCRIPTOR_LIMIT / 2, "{report:?}");
     assert!(report.peak_service_descriptor_count < DESCRIPTOR_LIMIT, "{report:?}");
 }
 

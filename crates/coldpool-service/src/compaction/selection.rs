@@ -128,12 +128,12 @@ fn select_settling(store: &SegmentStore, conditions: &Conditions<'_>) -> Option<
             || segment.history.is_sparse
             || conditions.now.duration_since(segment.history.creation_time) >= age
     };
-    let candidates = list_candidates(store, conditions, |segment| {
-        needs_settling(segment) && is_due(segment, conditions.settle_after / 2)
-    });
-    if !candidates.iter().any(|(_, segment)| is_due(segment, conditions.settle_after)) {
+    let list_due =
+        |age| list_candidates(store, conditions, |segment| needs_settling(segment) && is_due(segment, age));
+    if list_due(conditions.settle_after).is_empty() {
         return None;
     }
+    let candidates = list_due(conditions.settle_after / 2);
     take_affordable(Purpose::Settle, candidates, MAX_ROUND_PAGES, conditions)
 }
 

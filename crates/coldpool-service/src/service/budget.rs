@@ -103,9 +103,12 @@ impl Service {
         )
     }
 
-    /// Descriptors that publication and recovery may open. The rest is reserved, so that compaction can free more.
+    /// Descriptors that publication and recovery may open. The rest is reserved for compaction, which frees
+    /// more, and for disconnected clients, without which their segments cannot be compacted.
     pub(super) fn get_spare_descriptor_count(&self) -> usize {
-        self.get_free_descriptor_count().saturating_sub(self.descriptor_limit / 16)
+        let disconnected_count =
+            self.clients.len().min(self.descriptor_limit / 2).saturating_sub(self.connections.len());
+        self.get_free_descriptor_count().saturating_sub(self.descriptor_limit / 16 + disconnected_count)
     }
 
     pub(super) fn build_descriptor_refusal(&self) -> Refusal {

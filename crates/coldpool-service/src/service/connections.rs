@@ -119,11 +119,12 @@ impl Service {
             return Err(RefusalReason::Descriptors
                 .with_detail(format_args!("a process may have {MAX_CLIENTS_PER_PROCESS} connections")));
         }
-        // Segments yield to connections, which the clients of an earlier service need.
+        // Segments yield to connections, which the clients of an earlier service need. Half of the
+        // reserve stays for compaction.
         let capacity = self.descriptor_limit / 2;
         if self.connections.len() >= capacity
             || !self.has_connection_share(domain_id, capacity)
-            || self.get_free_descriptor_count() == 0
+            || self.get_free_descriptor_count() <= self.descriptor_limit / 32
         {
             return Err(self.build_descriptor_refusal());
         }

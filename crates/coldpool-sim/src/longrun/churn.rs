@@ -24,15 +24,20 @@ pub struct ChurnRound {
     pub write_amplification: f64,
 }
 
-/// Depends only on `round_index`, so two hosts end a round with the same pages.
-fn change_guests(host: &mut Host, scale: Scale, round_index: usize) -> Result<()> {
+/// Like [`access_pages`], depends only on `round_index`, so two hosts end a round with the same pages.
+fn replace_vms(host: &mut Host, scale: Scale, round_index: usize) -> Result<()> {
     let vm_count = scale.vm_count;
     let mut generator = SmallRng::seed_from_u64(round_index as u64);
     for vm_index in rand::seq::index::sample(&mut generator, vm_count, vm_count.div_ceil(REPLACEMENT_DIVISOR))
     {
         host.replace_vm(vm_index, scale)?;
     }
-    // Zipf's law holds over the VMs, whose ranks rotate, and over the pages of each.
+    Ok(())
+}
+
+/// Zipf's law holds over the VMs, whose ranks rotate, and over the pages of each.
+fn access_pages(host: &mut Host, round_index: usize) -> Result<()> {
+    let vm_count = host.fleet.len();
     host.run_workloads(|vm_index, vm| Workload {
         max_access_count: Some(4 * vm.get_page_count() / ((vm_index + round_index) % vm_count + 1)),
         write_fraction: 0.5,
@@ -52,11 +57,12 @@ pub fn run_churn(
     let mut host = Host::start_evicted(launcher, scale, scale.create_service_spec())?;
     let initial = host.service.get_status()?.compaction;
     for round_index in 0..round_count {
+        // The twin keeps all its VMs runnable at once, so beside it an attach could time out in the run queue.
+        [&mut twin, &mut host].into_iter().try_for_each(|host| replace_vms(host, scale, round_index))?;
         let fresh_mib = thread::scope(|scope| {
-            let twin_thread = scope.spawn(|| {
-                change_guests(&mut twin, scale, round_index).and_then(|()| twin.measure_fresh_pool())
-            });
-            change_guests(&mut host, scale, round_index)?;
+            let twin_thread =
+                scope.spawn(|| access_pages(&mut twin, round_index).and_then(|()| twin.measure_fresh_pool()));
+            access_pages(&mut host, round_index)?;
             host.fleet.evict_all(OPERATION_TIMEOUT)?;
             host.wait_for_compaction()?;
             twin_thread.join().expect("the twin does not panic")

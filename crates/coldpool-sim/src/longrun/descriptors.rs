@@ -14,12 +14,17 @@ use crate::{
     SyntheticContent, VmError, VmHandle, VmSpec, count_descriptors, measure_memory, measure_peak, wait_until,
 };
 
+/// Too few steps to bring a VM near its own descriptor limit.
+const MAX_FIRST_STEPS: usize = 150;
+
 #[derive(Debug, Serialize)]
 pub struct TrickleReport {
     pub eviction_count: usize,
     /// Evictions that failed and were repeated.
     pub retry_count: usize,
     pub seconds: f64,
+    /// After the first steps. The peaks are those of the remaining steps.
+    pub first_segment_count: usize,
     pub peak_vm_descriptor_count: usize,
     pub peak_service_descriptor_count: usize,
     pub segment_mib: f64,
@@ -42,7 +47,8 @@ fn evict_with_retries(vm: &mut VmHandle, pages: Range<usize>) -> Result<usize> {
     Ok(retry_count)
 }
 
-/// Every VM evicts all its pages, `step_page_count` at a time.
+/// Every VM evicts all its pages, `step_page_count` at a time. A `descriptor_limit` takes effect through a
+/// restart after the first steps, when the VMs may hold more segments than it lets the service open.
 pub fn measure_trickle(
     launcher: &Launcher,
     scale: Scale,
@@ -50,28 +56,33 @@ pub fn measure_trickle(
     descriptor_limit: Option<usize>,
 ) -> Result<TrickleReport> {
     let mut host = Host::start(launcher, scale.create_vm_specs(), scale.create_service_spec())?;
+    let (eviction_count, retry_count) = (AtomicUsize::new(0), AtomicUsize::new(0));
+    let evict_in_steps = |fleet: &mut Fleet, step_indexes: Range<usize>| {
+        fleet.map_concurrently(scale.vm_count, |_, vm| {
+            for start in step_indexes.clone().map(|index| index * step_page_count) {
+                let pages = start..vm.get_page_count().min(start + step_page_count);
+                retry_count.fetch_add(evict_with_retries(vm, pages)?, Ordering::Relaxed);
+                eviction_count.fetch_add(1, Ordering::Relaxed);
+            }
+            Ok(())
+        })
+    };
+    let (step_count, start) = (host.fleet[0].get_page_count().div_ceil(step_page_count), Instant::now());
+    let first_step_count = MAX_FIRST_STEPS.min(step_count / 2);
+    evict_in_steps(&mut host.fleet, 0..first_step_count)?;
+    let first_segment_count = host.measure_memory()?.memfd_count;
     if let Some(limit) = descriptor_limit {
         host.service.launcher.wrapper = vec!["prlimit".into(), format!("--nofile={limit}").into()];
         host.service.restart()?;
         host.service.wait_for_recovery(scale.vm_count, OPERATION_TIMEOUT)?;
     }
     let (vm_pids, service_pid) = (host.fleet.get_pids(), host.service.get_pid());
-    let (eviction_count, retry_count) = (AtomicUsize::new(0), AtomicUsize::new(0));
-    let evict_in_steps = |_, vm: &mut VmHandle| {
-        for start in vm.get_all_pages().step_by(step_page_count) {
-            let pages = start..vm.get_page_count().min(start + step_page_count);
-            retry_count.fetch_add(evict_with_retries(vm, pages)?, Ordering::Relaxed);
-            eviction_count.fetch_add(1, Ordering::Relaxed);
-        }
-        Ok(())
-    };
-    let start = Instant::now();
     let ((_, peak_vm_descriptor_count), peak_service_descriptor_count) = measure_peak(
         || count_descriptors(service_pid.as_slice()),
         || {
             measure_peak(
                 || count_descriptors(&vm_pids),
-                || host.fleet.map_concurrently(scale.vm_count, evict_in_steps),
+                || evict_in_steps(&mut host.fleet, first_step_count..step_count),
             )
         },
     )?;
@@ -81,6 +92,7 @@ pub fn measure_trickle(
         eviction_count: eviction_count.into_inner(),
         retry_count: retry_count.into_inner(),
         seconds,
+        first_segment_count,
         peak_vm_descriptor_count,
         peak_service_descriptor_count,
         segment_mib: host.measure_segment_mib()?,
