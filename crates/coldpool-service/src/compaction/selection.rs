@@ -17,7 +17,7 @@ const MAX_COLLECTION_PAGES: usize = 4 * MAX_SEGMENT_PAGES;
 const MAX_SOURCES: usize = 96;
 /// A higher factor copies less and leaves more segments; see `journal/compaction-policy.md`.
 const MIN_MERGE_GROWTH: usize = 4;
-/// Settling merges small segments. Where it is futile, those below this many pages are merged instead.
+/// Segments with fewer pages are merged even while descriptors are plentiful.
 const SMALL_SEGMENT_PAGES: usize = 1024;
 
 pub struct Conditions<'a> {
@@ -43,10 +43,11 @@ pub struct Selection {
 
 type Candidate<'a> = (&'a SegmentId, &'a Segment);
 
-/// Scarce descriptors come first, then garbage, then settling.
+/// Scarce descriptors come first, then garbage, small segments and settling.
 pub fn select_sources(store: &SegmentStore, conditions: &Conditions<'_>) -> Option<Selection> {
-    select_merge(store, conditions)
+    select_crowded(store, conditions)
         .or_else(|| select_collection(store, conditions))
+        .or_else(|| select_small(store, conditions))
         .or_else(|| select_settling(store, conditions))
 }
 
@@ -71,14 +72,28 @@ fn list_candidates<'a>(
     segments.collect()
 }
 
-fn select_merge(store: &SegmentStore, conditions: &Conditions<'_>) -> Option<Selection> {
-    let mut candidates = list_candidates(store, conditions, |segment| {
-        let history = &segment.history;
-        let can_grow =
-            history.page_count < MIN_OUTPUT_PAGES && segment.size < conditions.max_segment_bytes / 2;
-        let is_left_small = history.is_settling_futile && history.page_count < SMALL_SEGMENT_PAGES;
-        (history.is_published || can_grow) && (is_left_small || (conditions.is_crowded)(segment))
+/// Whether a merge would put the segment's pages into a larger one, or group them by holder.
+fn can_merge(segment: &Segment, conditions: &Conditions<'_>) -> bool {
+    segment.history.is_published
+        || segment.history.page_count < MIN_OUTPUT_PAGES && segment.size < conditions.max_segment_bytes / 2
+}
+
+fn select_crowded(store: &SegmentStore, conditions: &Conditions<'_>) -> Option<Selection> {
+    let is_candidate = |segment: &Segment| can_merge(segment, conditions) && (conditions.is_crowded)(segment);
+    select_merge(list_candidates(store, conditions, is_candidate), conditions)
+}
+
+/// Idle tracking makes a small segment for each scan of each VM. Those that stay are merged in bulk.
+fn select_small(store: &SegmentStore, conditions: &Conditions<'_>) -> Option<Selection> {
+    let candidates = list_candidates(store, conditions, |segment| {
+        segment.history.page_count < SMALL_SEGMENT_PAGES
+            && conditions.now.duration_since(segment.history.creation_time) >= conditions.settle_after / 8
+            && can_merge(segment, conditions)
     });
+    select_merge(Some(candidates).filter(|candidates| candidates.len() >= MAX_SOURCES)?, conditions)
+}
+
+fn select_merge(mut candidates: Vec<Candidate<'_>>, conditions: &Conditions<'_>) -> Option<Selection> {
     candidates.sort_by_key(|(_, segment)| segment.history.page_count);
     let page_counts = candidates.iter().take(MAX_SOURCES).map(|(_, segment)| segment.history.page_count);
     candidates.truncate(count_merge_sources(page_counts));
