@@ -1,10 +1,10 @@
 //! Decides, for each page of a request, between an existing copy and a new one. No I/O.
 
 use std::cmp::Reverse;
-use std::collections::HashMap;
 
 use coldpool_protocol::{MAX_HELD_SEGMENTS, PageReference};
 use coldpool_segment::{Fingerprint, PageIndex, SegmentId};
+use hashbrown::HashMap;
 
 /// A client with this many segments publishes no more. The rest of its limit is left to compaction.
 pub const MAX_SEGMENTS_FOR_PUBLICATION: usize = MAX_HELD_SEGMENTS - 32;
