@@ -16,6 +16,8 @@ use crate::client::{ClientKey, CreditState};
 
 /// How long a credit counts while the service waits for its client.
 const LEASE_DURATION: Duration = Duration::from_millis(300);
+/// A client spends most of a credit's time outside the service, so fewer would leave cores idle.
+const CREDITS_PER_WORKER: usize = 4;
 const MIN_CREDIT_PAGES: usize = 32;
 
 impl CreditState {
@@ -58,7 +60,7 @@ impl Service {
             *domain_counts.entry(client.domain_id).or_default() += 1;
         }
         let mut total_count: usize = domain_counts.values().sum();
-        let limit = 2 * self.config.get_worker_count();
+        let limit = CREDITS_PER_WORKER * self.config.get_worker_count();
         // The last credits go only to domains that have none, so no domain can lock out the others.
         while let Some(position) = self
             .credit_rotation

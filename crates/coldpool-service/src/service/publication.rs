@@ -23,7 +23,7 @@ use coldpool_segment::{
 use super::messages::check_protocol;
 use super::placement::{Location, PendingPages, build_references, limit_new_segments};
 use super::{ConnectionKey, Service};
-use crate::client::{ClientKey, CreditState};
+use crate::client::{Client, ClientKey, CreditState};
 use crate::index::{MAX_INDEX_BYTES_PER_PAGE, Match};
 use crate::segment_store::Origin;
 use crate::segment_writer::{SegmentWriter, WriteLimit};
@@ -33,6 +33,9 @@ const PAGES_PER_BLOCK: usize = Effort::Fast.get_pages_per_block();
 const TASK_PAGES: usize = 512;
 /// How long an epoch accepts requests.
 const EPOCH_DURATION: Duration = Duration::from_millis(60);
+/// An epoch takes this share of the domain's publishing clients, so that some validate while others wait for it.
+const EPOCH_SHARE_DIVISOR: usize = 3;
+const MIN_EPOCH_CAPACITY: usize = 4;
 
 /// A request and the connection that awaits its answer.
 #[derive(Clone, Copy)]
@@ -59,6 +62,7 @@ pub struct Epoch {
     writer: Arc<SegmentWriter>,
     encodings: EncodingSet,
     start_time: Instant,
+    max_job_count: usize,
     pages: PendingPages,
     jobs: Vec<PlannedJob>,
     task_count: usize,
@@ -66,6 +70,10 @@ pub struct Epoch {
 }
 
 impl Epoch {
+    fn is_open(&self) -> bool {
+        self.start_time.elapsed() < EPOCH_DURATION && self.jobs.len() < self.max_job_count
+    }
+
     pub fn refers_to(&self, id: SegmentId) -> bool {
         self.jobs.iter().any(|job| job.segments.contains(&id))
     }
@@ -187,21 +195,33 @@ impl Service {
     /// Makes sure that the domain's last epoch can take `page_count` pages of `job`.
     fn open_epoch(&mut self, job: &Job, page_count: usize) -> io::Result<()> {
         let max_index_count = MAX_SEGMENT_PAGES.min(self.config.get_compaction_reserve_bytes() / PAGE_SIZE);
-        let epochs = &mut self.get_domain_mut(job.domain_id).epochs;
+        let epochs = &self.domains[&job.domain_id].epochs;
         let can_join = |epoch: &Epoch| {
             epoch.encodings == job.encodings
-                && epoch.start_time.elapsed() < EPOCH_DURATION
+                && epoch.is_open()
                 && epoch.pages.index_count + page_count.next_multiple_of(PAGES_PER_BLOCK) <= max_index_count
         };
         if !epochs.back().is_some_and(can_join) {
             // Each job pays for the worst case, so the writer needs no limit of its own.
             let writer =
                 Arc::new(SegmentWriter::create(job.domain_id, Effort::Fast, WriteLimit::new(usize::MAX))?);
-            epochs.push_back(Epoch {
+            let is_publishing = |client: &&Client| {
+                client.domain_id == job.domain_id
+                    && !matches!(client.get_credit(), CreditState::None | CreditState::Queued { .. })
+            };
+            let max_job_count = self
+                .clients
+                .values()
+                .filter(is_publishing)
+                .count()
+                .div_ceil(EPOCH_SHARE_DIVISOR)
+                .max(MIN_EPOCH_CAPACITY);
+            self.get_domain_mut(job.domain_id).epochs.push_back(Epoch {
                 id: writer.get_id(),
                 writer,
                 encodings: job.encodings,
                 start_time: Instant::now(),
+                max_job_count,
                 pages: PendingPages::default(),
                 jobs: Vec::new(),
                 task_count: 0,
@@ -251,8 +271,7 @@ impl Service {
     pub(super) fn seal_finished_epochs(&mut self, domain_id: DomainId) {
         while let Some(epoch) = self.domains[&domain_id].epochs.front().filter(|epoch| epoch.task_count == 0)
         {
-            let is_open =
-                self.domains[&domain_id].epochs.len() == 1 && epoch.start_time.elapsed() < EPOCH_DURATION;
+            let is_open = self.domains[&domain_id].epochs.len() == 1 && epoch.is_open();
             let is_about_to_publish = |credit| matches!(credit, CreditState::Granted { time, .. } if time.elapsed() < EPOCH_DURATION);
             if is_open
                 && self
