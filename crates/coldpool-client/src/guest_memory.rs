@@ -6,7 +6,7 @@ use std::{io, slice};
 
 use coldpool_linux::mapping::{Mapping, advise};
 use coldpool_linux::memory_map::MappingProperties;
-use coldpool_linux::pagemap::Pagemap;
+use coldpool_linux::pagemap::{PageRun, Pagemap};
 use coldpool_linux::userfaultfd::{FaultScope, Progress, Userfaultfd};
 use coldpool_segment::{PAGE_SIZE, Page};
 use rustix::io::Errno;
@@ -49,17 +49,15 @@ impl AdoptedRange {
 pub struct ZeroedChunk(Mapping);
 
 impl ZeroedChunk {
-    pub fn allocate() -> io::Result<Self> {
-        let mapping = Mapping::with_huge_page_offset(CHUNK_SIZE, 0)?;
-        mapping.set_huge_pages(true);
-        Self(mapping).populate()
-    }
-
-    /// Allocates another page after a move. Unlike a new mapping, it needs the mmap lock only for reading.
-    pub fn populate(self) -> io::Result<Self> {
+    /// Reuses the mapping of a chunk that was moved whole. A new mapping needs the mmap lock for writing,
+    /// and so waits for every other thread that is zeroing a page.
+    pub fn allocate(moved_chunk: Option<Self>) -> io::Result<Self> {
+        let create_mapping =
+            || Mapping::with_huge_page_offset(CHUNK_SIZE, 0).inspect(|mapping| mapping.set_huge_pages(true));
+        let mapping = moved_chunk.map_or_else(create_mapping, |chunk| Ok(chunk.0))?;
         // SAFETY: populating does not change the content of memory.
-        unsafe { advise(self.0.get_addresses(), Advice::LinuxPopulateWrite) }?;
-        Ok(self)
+        unsafe { advise(mapping.get_addresses(), Advice::LinuxPopulateWrite) }?;
+        Ok(Self(mapping))
     }
 }
 
@@ -143,11 +141,17 @@ impl GuestMemory {
 
     /// Whether the page at `address` is mapped as part of a huge page.
     pub fn is_huge(&self, address: usize) -> bool {
-        let mut is_huge = false;
-        let scan = self.handles.pagemap.visit_populated_pages(get_page_range(address), |run| {
-            is_huge = run.is_huge && !run.is_zero_page;
-        });
-        is_huge || scan.is_err()
+        self.may_be_mapped_as(address, |run| run.is_huge && !run.is_zero_page)
+    }
+
+    /// Whether the page at `address` is populated and satisfies `predicate`, or cannot be examined.
+    fn may_be_mapped_as(&self, address: usize, predicate: fn(&PageRun) -> bool) -> bool {
+        let mut is_match = false;
+        let scan = self
+            .handles
+            .pagemap
+            .visit_populated_pages(get_page_range(address), |run| is_match = predicate(&run));
+        is_match || scan.is_err()
     }
 
     /// Splits the huge page at `address`, if there is one, and returns whether none remains.
@@ -166,6 +170,10 @@ impl GuestMemory {
 
     pub fn stage_pages(&self, addresses: &Addresses) -> Progress {
         let destination = self.translate(addresses).start;
+        // Some kernels map a wrong frame when they move the huge zero page whole. Moving one page splits it.
+        let is_huge_zero_page = addresses.len() == CHUNK_SIZE
+            && self.may_be_mapped_as(addresses.start, |run| run.is_huge && run.is_zero_page);
+        let addresses = if is_huge_zero_page { &get_page_range(addresses.start) } else { addresses };
         // SAFETY: the range was adopted, and an access to a moved page waits until the client returns it.
         retry_with_one_page(addresses, |source| unsafe {
             self.handles.staging_faults.move_pages(destination, source)
@@ -234,10 +242,12 @@ impl GuestMemory {
         /// A move interrupts every running guest thread, which costs about as much as copying this many pages.
         const MIN_MOVE_PAGES: usize = 16;
         let source = pages.as_mut_ptr_range();
+        let source = source.start as usize..source.end as usize;
+        // SAFETY: the move is a write of zeros through the exclusive borrow; the kernel refuses other memory
+        // than whole private anonymous pages.
+        let move_pages = || unsafe { self.handles.guest_faults.move_pages(address, source) };
         if pages.len() >= MIN_MOVE_PAGES
-// SAFETY: the move is a write of zeros through the exclusive borrow; the kernel refuses other memory
-// than whole private anonymous pages.
-&& let Ok(byte_count) = unsafe { self.handles.guest_faults.move_pages(address, source.start as usize..source.end as usize) }
+            && let Ok(byte_count) = move_pages()
         {
             return Ok(byte_count);
         }

@@ -73,13 +73,13 @@ impl Readahead {
         self.streams.iter().map(|stream| stream.unclaimed.len()).sum()
     }
 
-    /// Claims the next pages, up to the multiple of `get_alignment(start)` above their start.
+    /// Claims the next pages, up to the multiple of `get_alignment(start, is_write)` above their start.
     /// [`Self::finish_step`] must follow.
-    pub fn claim_step(&mut self, get_alignment: impl FnOnce(usize) -> usize) -> Option<Step> {
+    pub fn claim_step(&mut self, get_alignment: impl FnOnce(usize, bool) -> usize) -> Option<Step> {
         let streams = self.streams.iter_mut().filter(|stream| !stream.unclaimed.is_empty());
         let stream = streams.max_by_key(|stream| stream.unclaimed.len())?;
         let start = stream.unclaimed.start;
-        let alignment = get_alignment(start);
+        let alignment = get_alignment(start, stream.is_write);
         let aligned_end = (start + 1).next_multiple_of(alignment);
         // A huge page is mapped whole, even past the window.
         let end = if alignment == CHUNK_SIZE { aligned_end } else { aligned_end.min(stream.unclaimed.end) };
@@ -132,14 +132,14 @@ mod tests {
     #[test]
     fn window_is_no_larger_than_the_sequence_so_far() {
         let mut readahead = record_pages(100..110);
-        assert_eq!(readahead.claim_step(|_| 1 << 20).unwrap().addresses, 110 * PAGE_SIZE..119 * PAGE_SIZE);
-        assert_eq!(readahead.claim_step(|_| 1 << 20), None);
+        assert_eq!(readahead.claim_step(|_, _| 1 << 20).unwrap().addresses, 110 * PAGE_SIZE..119 * PAGE_SIZE);
+        assert_eq!(readahead.claim_step(|_, _| 1 << 20), None);
     }
 
     #[test]
     fn only_pages_of_an_unfinished_step_are_waited_for() {
         let mut readahead = record_pages(100..110);
-        let step = readahead.claim_step(|_| 1 << 20).unwrap();
+        let step = readahead.claim_step(|_, _| 1 << 20).unwrap();
         assert!(readahead.is_worth_awaiting(110 * PAGE_SIZE));
         assert!(!readahead.is_worth_awaiting(119 * PAGE_SIZE));
         readahead.finish_step(&step);

@@ -37,12 +37,18 @@ struct PlannedPage {
 struct Restorer {
     reader: Option<PageReader>,
     buffer: MappedArray<Page>,
+    moved_chunk: Option<ZeroedChunk>,
     yielder: Yielder,
 }
 
 impl Restorer {
     fn new() -> io::Result<Self> {
-        Ok(Self { reader: None, buffer: MappedArray::new(STEP_PAGES)?, yielder: Yielder::default() })
+        Ok(Self {
+            reader: None,
+            buffer: MappedArray::new(STEP_PAGES)?,
+            moved_chunk: None,
+            yielder: Yielder::default(),
+        })
     }
 
     /// Maps the evicted, filled and unpopulated pages of `step` that satisfy `is_selected`, as far as the
@@ -88,14 +94,14 @@ impl Restorer {
 
     /// Zeroes a huge page without the lock, then maps it if the chunk is still untouched.
     fn populate_huge_page(&mut self, shared: &Shared, address: usize) {
-        let zeros = ZeroedChunk::allocate();
+        let zeros = ZeroedChunk::allocate(self.moved_chunk.take());
         shared.run_step(&mut self.yielder, |pager| {
             pager.release_readahead_buffer(CHUNK_SIZE);
-            if let Ok(mut zeros) = zeros
+            if let Ok(zeros) = zeros
                 && is_fresh_huge_chunk(pager, address)
                 && pager.check_room(CHUNK_SIZE)
             {
-                pager.install_zeroed_chunk(address, &mut zeros);
+                self.moved_chunk = pager.install_zeroed_chunk(address, zeros);
             }
         });
     }
@@ -111,8 +117,9 @@ impl Restorer {
             }
             let Pager { readahead, table, .. } = &mut *pager;
             let mut is_huge = false;
-            let Some(step) = readahead.claim_step(|start| {
-                is_huge = table.get_region(start).is_some_and(|region| region.is_fresh_huge_chunk(start));
+            let Some(step) = readahead.claim_step(|start, is_write| {
+                is_huge = is_write
+                    && table.get_region(start).is_some_and(|region| region.is_fresh_huge_chunk(start));
                 if is_huge { CHUNK_SIZE } else { STEP_SIZE }
             }) else {
                 return;

@@ -75,7 +75,8 @@ impl Pager {
     }
 
     fn install_page(&mut self, address: usize, state: PageState, is_write: bool) -> Result<(), RestoreError> {
-        if state == PageState::Unpopulated && self.install_fresh_huge_page(address) {
+        // As without the client, reading untouched memory allocates none.
+        if is_write && state == PageState::Unpopulated && self.install_fresh_huge_page(address) {
             return Ok(());
         }
         if !state.is_charged() && state != PageState::Poisoned && !self.make_room_for_page() {
@@ -126,24 +127,22 @@ impl Pager {
     fn install_fresh_huge_page(&mut self, address: usize) -> bool {
         if self.get_region_mut(address).is_fresh_huge_chunk(address)
             && self.check_room(CHUNK_SIZE)
-            && let Ok(mut zeros) =
-                self.empty_chunk.take().map_or_else(ZeroedChunk::allocate, ZeroedChunk::populate)
+            && let Ok(zeros) = ZeroedChunk::allocate(self.moved_chunk.take())
         {
-            self.install_zeroed_chunk(address, &mut zeros);
-            // Any other outcome leaves pages or a page table in the mapping.
-            let is_moved_whole = self.table.get_state(address) == Some(PageState::Resident)
-                && self.get_region_mut(address).memory.is_huge(address);
-            self.empty_chunk = is_moved_whole.then_some(zeros);
+            self.moved_chunk = self.install_zeroed_chunk(address, zeros);
         }
         self.table.get_state(address) == Some(PageState::Resident)
     }
 
-    /// Moves `zeros` into the chunk at `address`, which must be a fresh huge chunk.
-    pub fn install_zeroed_chunk(&mut self, address: usize, zeros: &mut ZeroedChunk) {
+    /// Moves `zeros` into the chunk at `address`, which must be a fresh huge chunk. Returns it if it moved
+    /// whole; any other outcome leaves pages or a page table in its mapping.
+    pub fn install_zeroed_chunk(&mut self, address: usize, mut zeros: ZeroedChunk) -> Option<ZeroedChunk> {
         let region = self.get_region_mut(address);
         let start = region.get_chunk_range(address).start;
-        let byte_count = region.memory.install_chunk(start, zeros).unwrap_or(0);
+        let byte_count = region.memory.install_chunk(start, &mut zeros).unwrap_or(0);
+        let is_moved_whole = byte_count == CHUNK_SIZE && region.memory.is_huge(start);
         self.apply_to_range(&(start..start + byte_count), Transition::Install);
+        is_moved_whole.then_some(zeros)
     }
 
     fn fail_page(&mut self, address: usize, state: PageState, error: &RestoreError) {

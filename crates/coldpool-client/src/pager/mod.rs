@@ -47,7 +47,7 @@ pub struct Pager {
     /// Decodes for faults; other threads have their own.
     reader: PageReader,
     /// The mapping from which the last fault took its huge page.
-    empty_chunk: Option<ZeroedChunk>,
+    moved_chunk: Option<ZeroedChunk>,
     checksum_key: ChecksumKey,
     descriptors: DescriptorDirectory,
     failure_action: FailureAction,
@@ -77,7 +77,7 @@ impl Pager {
             has_wake_request: false,
             spill_clock: SpillClock::default(),
             reader: PageReader::default(),
-            empty_chunk: None,
+            moved_chunk: None,
             checksum_key,
             descriptors,
             failure_action,

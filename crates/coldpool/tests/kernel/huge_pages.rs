@@ -100,3 +100,21 @@ fn first_touch_of_a_huge_page_region_is_charged_as_the_kernel_maps_it() {
         vm.verify_all()
     });
 }
+
+#[test]
+fn reading_untouched_huge_page_memory_allocates_none() {
+    run_isolated(|| {
+        let service = start_service()?;
+        let spec = VmSpec { uses_huge_pages: true, ..create_vm_spec(1, HUGE_PAGE_COUNT * SUBPAGE_COUNT) };
+        let guest = coldpool_sim::Guest::new(&spec)?;
+        // Before registration, a read maps the huge zero page.
+        (0..2 * SUBPAGE_COUNT).try_for_each(|index| guest.verify_page(index).map(drop))?;
+        let vm = LocalVm::attach(create_options(&service.get_socket_path(DOMAIN)), guest)?;
+        let bytes_before = read_anonymous_bytes()?;
+        vm.verify_all()?;
+        let added_bytes = read_anonymous_bytes()?.saturating_sub(bytes_before);
+        assert!(added_bytes < 2 * MIB, "reading allocated {added_bytes} bytes");
+        vm.evict_all()?;
+        vm.verify_all()
+    });
+}
