@@ -47,7 +47,9 @@ pub struct Session {
     pub admission: Option<PendingAdmission>,
     /// When the unanswered `Reclaim` was sent.
     pub reclaim_time: Option<Instant>,
-    /// When the client last answered a `Reclaim` by returning nothing.
+    /// What the latest `Reclaim` asked for.
+    pub reclaim_bytes: usize,
+    /// When the client last answered a `Reclaim` by returning less than half of it.
     pub reclaim_failure_time: Option<Instant>,
     pub has_reported: bool,
     pub last_message_time: Instant,
@@ -70,6 +72,7 @@ impl Session {
             credit: CreditState::None,
             admission: None,
             reclaim_time: None,
+            reclaim_bytes: 0,
             reclaim_failure_time: None,
             has_reported: false,
             last_message_time: Instant::now(),

@@ -91,7 +91,10 @@ impl Service {
         client.allowance_bytes -= report.returned_bytes;
         if let Some(session) = &mut client.session {
             session.has_reported = true;
-            if report.answers_reclaim && session.reclaim_time.take().is_some() && report.returned_bytes == 0 {
+            if report.answers_reclaim
+                && session.reclaim_time.take().is_some()
+                && report.returned_bytes < session.reclaim_bytes.div_ceil(2)
+            {
                 session.reclaim_failure_time = Some(Instant::now());
             }
         }

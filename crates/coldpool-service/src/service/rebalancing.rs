@@ -120,7 +120,7 @@ impl Service {
             if let Some(session) =
                 client.session.as_mut().filter(|session| session.reclaim_time.is_none() && bytes >= threshold)
             {
-                session.reclaim_time = Some(Instant::now());
+                (session.reclaim_time, session.reclaim_bytes) = (Some(Instant::now()), bytes);
                 let may_spill = share.target_bytes < client.report.needs.used_bytes;
                 self.send(share.key, &ServiceMessage::Reclaim { bytes, may_spill });
             }

@@ -13,7 +13,7 @@ use coldpool_protocol::paths::get_domain_socket_path;
 use coldpool_protocol::*;
 use coldpool_segment::{DomainId, EncodingSet, SegmentId};
 use coldpool_service::{Config, DomainConfig};
-use coldpool_sim::{ServiceProcess, wait_until};
+use coldpool_sim::{ServiceProcess, ServiceSpec, wait_until};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::FlockOperation;
 use rustix::io::ioctl_fionread;
@@ -200,6 +200,49 @@ fn extreme_figures_neither_crash_the_service_nor_free_the_budget() -> Result<()>
         host.check_bystanders()?;
     }
     host.check_recovery()
+}
+
+#[test]
+fn client_that_answers_each_reclaim_with_one_byte_cannot_block_an_admission() -> Result<()> {
+    let spill_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let spec = ServiceSpec {
+        spill_directory: Some(spill_directory.path().into()),
+        ..ServiceSpec::new(64 * MIB, &[DOMAIN])
+    };
+    let mut service = ServiceProcess::start(&create_launcher(), spec)?;
+    let socket_path = service.get_socket_path(DOMAIN);
+    let admit_client = |needs| {
+        let mut client = MockClient::connect(&socket_path)?;
+        client.peer.send_message(&ClientMessage::Admit { needs })?;
+        client.peer.receive_until(|message, _| match message {
+            ServiceMessage::Admitted => Some(Ok(())),
+            ServiceMessage::AdmissionRefused(refusal) => Some(Err(refusal)),
+            _ => None,
+        })??;
+        anyhow::Ok(client)
+    };
+    let needs = MemoryNeeds { demand_bytes: 64 * MIB, ..create_needs(MIB) };
+    let spawn_holder = |max_returned_bytes: usize| {
+        let MockClient { mut peer, .. } = admit_client(needs)?;
+        peer.send_message(&ClientMessage::Report(Box::new(Report { needs, ..Report::default() })))?;
+        let mut answer_reclaim = move || {
+            let returned_bytes = peer.receive_until(|message, _| match message {
+                ServiceMessage::Reclaim { bytes, .. } => Some(bytes.min(max_returned_bytes)),
+                _ => None,
+            })?;
+            let report = Report { needs, returned_bytes, answers_reclaim: true, ..Report::default() };
+            peer.send_message(&ClientMessage::Report(Box::new(report)))
+        };
+        std::thread::spawn(move || while answer_reclaim().is_ok() {});
+        anyhow::Ok(())
+    };
+    spawn_holder(usize::MAX)?;
+    spawn_holder(1)?;
+    service.wait_for_status(TIMEOUT, |status| {
+        status.domains[0].vms.iter().all(|vm| vm.usage.allowance_bytes > 16 * MIB)
+    })?;
+    // Fits only if the first holder also gives up what the second was asked for.
+    admit_client(create_needs(20 * MIB)).map(drop)
 }
 
 /// Without a quota, one client may take the whole budget, by admission as well as by a claim.
