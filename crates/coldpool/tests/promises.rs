@@ -8,6 +8,7 @@ use coldpool_sim::faults::{
 };
 use coldpool_sim::{Command, Launcher, PageClass, ServiceProcess, ServiceSpec, VmError, VmHandle};
 use rustix::io::Errno;
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
 
 const MIB: usize = 1 << 20;
 
@@ -142,6 +143,25 @@ fn corrupt_or_failed_spill_read_stops_that_vm_alone() {
         assert!(fleet[1].evict_all(HANG_TIMEOUT).unwrap() > 0);
         host.monitor.get_report().unwrap();
     }
+}
+
+#[test]
+fn thin_spilling_reserves_no_disk_and_a_failed_write_stops_that_vm_alone() {
+    let mut host = Host::start(&create_environment(), 48 * MIB, true).unwrap();
+    // With this floor, any reservation would fail.
+    host.service.spec.extra_arguments.extend(["--spill-thin".into(), "--spill-free-floor=100%".into()]);
+    host.restart_service().unwrap();
+    host.wait_for_recovery().unwrap();
+    let mut fleet = host.attach_vms((0..2).map(|index| create_vm_spec(index, 64 * MIB))).unwrap();
+    // A file size limit stands in for a full disk.
+    let limit = Rlimit { current: Some(4 * MIB as u64), maximum: None };
+    prlimit(Pid::from_raw(fleet[0].get_pid().cast_signed()), Resource::Fsize, limit).unwrap();
+    let rewrite = Command::Rewrite { pages: fleet[0].get_all_pages(), class: PageClass::Random };
+    fleet[0].execute::<()>(&rewrite).unwrap_err();
+    faults::check_reported_stop(&mut fleet[0]).unwrap();
+    spill_random_pages(&mut fleet[1]);
+    fleet[1].verify_all().unwrap();
+    host.monitor.get_report().unwrap();
 }
 
 #[test]

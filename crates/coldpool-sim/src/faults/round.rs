@@ -25,6 +25,7 @@ use crate::{VmSpec, wait_until};
 
 /// Actions that a violation's message lists.
 const REPORTED_ACTION_COUNT: usize = 20;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug)]
 pub struct RoundSpec {
@@ -164,10 +165,14 @@ impl Round {
             let slot = self.start_vm(slot_index)?;
             self.slots.push(slot);
         }
-        let mut completion_time = None;
+        let (mut completion_time, mut progress_time) = (None, start_time + PROGRESS_INTERVAL);
         loop {
             thread::sleep(self.spec.mean_action_interval.mul_f64(generator.sample(Exp1)));
             self.check_host()?;
+            if get_monotonic_time() >= progress_time {
+                progress_time += PROGRESS_INTERVAL;
+                self.print_progress();
+            }
             if self.report.failure_count >= self.spec.failure_count
                 && self.report.history.checked_read_count >= self.spec.read_count
             {
@@ -181,6 +186,17 @@ impl Round {
         self.read_all_pages_without_service()?;
         self.report.seconds = (get_monotonic_time() - start_time).as_secs_f64();
         Ok(())
+    }
+
+    fn print_progress(&self) {
+        eprintln!(
+            "host {} a spill directory: {} of {} failures, {} of {} reads",
+            if self.spec.has_spill_directory { "with" } else { "without" },
+            self.report.failure_count,
+            self.spec.failure_count,
+            self.report.history.checked_read_count,
+            self.spec.read_count
+        );
     }
 
     fn choose_action(&self, generator: &mut SmallRng, slot_index: usize) -> Action {
