@@ -33,7 +33,7 @@ enum Scenario {
     Storm {
         #[arg(long, default_value_t = 300)]
         vm_count: usize,
-        #[arg(long, default_value_t = 96)]
+        #[arg(long, default_value_t = 80)]
         vm_size_mib: usize,
         /// Run in a new child of this cgroup directory, with the budget as its memory limit
         #[arg(long)]
