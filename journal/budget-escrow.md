@@ -1,0 +1,87 @@
+# Keeping the budget while the service is dead
+
+## Problem
+
+Two promises conflict on an overcommitted host. A fault may never wait for the service, and memory may never exceed the
+budget. When every guest wakes up while the service is dead, the pages must go somewhere, and nobody is there to say where.
+
+## Who owns the headroom
+
+| Option | Needs the service | Weakness |
+|---|---|---|
+| Ask the service at each fault | yes | Breaks the first promise. |
+| A token file: each byte stands for memory, and a client claims some with `F_OFD_SETLK` | no | One client can lock all of it. |
+| Escrow: the service hands out all unused budget as allowances, and each client spills at its own | no | The headroom is split. |
+
+The token file is attractive. A claim took 50 µs with 4,200 locks held, the kernel returns a dead client's tokens, and a waking
+VM can use all free memory with no acknowledgements and no ledger. It lost for two reasons:
+
+- Whoever can claim can hoard, across trust domains, and the service cannot take a lock back or apply a quota.
+- A segment must stay charged until its last holder is gone, which takes one shared lock for each holder of each segment. At
+  1,000 VMs of 256 segments that is about 256,000 locks, and the kernel keeps a file's locks on one linear list.
+
+The second reason is an argument, not a measurement: the token file was never built. Nor was a mix, with tokens for the
+headroom only, which would keep the first weakness.
+
+What escrow costs shows in the overcommit scenario. 32 VMs of 256 MiB evict everything under a 4 GiB budget, the service is
+killed, and they rewrite all of their memory. That frees every segment, but nobody can grant that memory again. The VMs ended
+with 5.7 GiB spilled and only 2.3 GiB resident. The rewrite took 19 s.
+
+## Credits are pipeline slots
+
+The obvious design gives a credit a share of the working reserve, as memory for the request. Then a few VMs that are paused
+between credit and commit hold the reserve, and it cannot be taken back, because they may resume.
+
+So a credit stands for no memory. The request is charged to the client's own allowance. When the free budget cannot pay for the
+segment, the client also pledges its worst-case size from that allowance, and gets back what the segment did not need. A credit
+only bounds the work in flight, so one that is unused after 300 ms simply stops counting.
+
+A client at its allowance must still be able to start. It borrows half of its 1 MiB emergency margin for a small batch, and each
+commit makes room for a larger one. The first version let a pledge go below the floor of the allowance; now the minimum
+is the floor plus 512 KiB, and only that part can be pledged.
+
+A client without a spill file cannot pledge at all, since its allowance must cover its whole size. The service pays for its
+segments from free budget, and therefore keeps half of the memory above the minimums free on such a host.
+
+## Thin spilling
+
+By default an allowance falls only after `fallocate` has reserved the difference. That is expensive on disk: in a storm of 300 VMs
+of 96 MiB, 7.9 GiB were reserved while 0.7 GiB were spilled. `--spill-thin` reserves nothing, and admits more than the disk
+holds. It is off because a full disk then stops a VM that did nothing wrong. It suits hosts whose guests are known not to wake together.
+
+## A lost ledger
+
+A lost ledger looks like a first boot, and a paused client cannot speak up. Its descriptors in `/proc` are closed to a service
+without privileges, but thread names and `VmData` are not. So each client names a thread after its socket's path, and the service
+charges such a process its `VmData`, which holds each region twice (the staging area is the second copy).
+
+That overcharges: a stand-in VM of 64 MiB comes to about 146 MiB. The estimate therefore takes headroom, but makes nobody spill.
+
+Old content written over a record is worse than a lost record, because the client's lock vouches for it. A record holds the time
+of its write, and one whose `ctime` is more than 20 ms later is ignored.
+
+## What the harness found
+
+The harness was written without sight of the budget code, and that code had never run. On first contact 11 of 13 tests passed,
+and both failures were the harness's own:
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 238 pages deduplicated where 144 were expected | Readahead maps zero pages after a sequential fill, and the probe evicted those too. | The probe evicts exactly the filled pages. |
+| A VM with a truncated spill file aborted instead of taking `SIGBUS` | `restore_range` found the bad page first and returned an error, as it should. The load took any error for a bug. | The load logs it and goes on. The round fails if an undamaged VM ever logs a lost page. |
+
+One bug in the service came from reading it. A client that answered each `Reclaim` with one byte counted as cooperating, so
+the others were never asked for its part, and an admission that would have fit was refused after 10 s. A client that returns
+less than half is now planned around for 500 ms.
+
+Wrong guesses:
+
+- The storm was expected to fail, because its budget is 2% above the kernel's figure, and the reserve and the charged overhead
+  (2.7% at 96 MiB for each VM) do not fit in that. They do not, and the clients spill the difference before the storm starts:
+  197 MiB of 28 GiB. Of the 2.6 MiB charged for each VM, `/proc` showed 0.8 MiB, and the cgroup, which also counts slab, 0.2 MiB more.
+- The rolled-back ledger was expected to slip past the `ctime` check. No run showed it. The window of 20 ms exists all the same.
+- The recovery scenario peaks at 70% of its budget, so it looked too slack to notice a forgotten allowance. With that bug
+  planted, and with the search in `/proc` disabled, it fails both times.
+
+Still open: in a storm the event loop is the bottleneck. On a heavily loaded machine it spent 42% of its time in index lookups and 26% in
+searching the unsealed segments, and `status` sometimes took longer than its 2 s timeout.
