@@ -4,7 +4,7 @@ use std::ffi::c_void;
 use std::fs::File;
 use std::io;
 use std::ops::{Deref, DerefMut, Range};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::{ptr, slice};
 
 use rustix::fs::SealFlags;
@@ -55,9 +55,9 @@ impl SharedBuffer {
 
 /// Returns the size of another process's buffer, or `None` unless it is a memfd of fixed size.
 /// Reading such a file cannot block. Its content can change at any time.
-pub fn get_fixed_size(file: &File) -> Option<usize> {
-    rustix::fs::fcntl_get_seals(file).ok().filter(|seals| seals.contains(SIZE_SEALS))?;
-    file.metadata().ok()?.len().try_into().ok()
+pub fn get_fixed_size(file: impl AsFd) -> Option<usize> {
+    rustix::fs::fcntl_get_seals(&file).ok().filter(|seals| seals.contains(SIZE_SEALS))?;
+    rustix::fs::fstat(file).ok()?.st_size.try_into().ok()
 }
 
 impl Deref for SharedBuffer {

@@ -11,10 +11,13 @@ use rustix::net::{
     SendAncillaryBuffer, SendAncillaryMessage, SendFlags, SocketAddrUnix, SocketFlags, SocketType,
 };
 
-/// Limit on the descriptors of one packet.
+/// Limit on the descriptors of one message.
 pub const MAX_PACKET_DESCRIPTORS: usize = 32;
 
-const CONTROL_SIZE: usize = rustix::cmsg_space!(ScmRights(MAX_PACKET_DESCRIPTORS));
+/// The kernel's limit on the descriptors of one packet. It closes those that a receiver has no room for in
+/// the receiving thread, which that can block.
+const SCM_MAX_FD: usize = 253;
+const CONTROL_SIZE: usize = rustix::cmsg_space!(ScmRights(SCM_MAX_FD));
 const SOCKET_FLAGS: SocketFlags = SocketFlags::CLOEXEC.union(SocketFlags::NONBLOCK);
 
 /// The process at the other end of a socket, as the kernel saw it at `connect` or `listen`.
@@ -30,7 +33,7 @@ pub struct Packet {
     /// The sender's length, which exceeds the buffer if the packet was truncated. Zero at end of file.
     pub length: usize,
     pub descriptors: Vec<OwnedFd>,
-    /// The kernel closed descriptors that exceeded [`MAX_PACKET_DESCRIPTORS`] or `RLIMIT_NOFILE`.
+    /// The kernel closed descriptors that exceeded `RLIMIT_NOFILE`.
     pub has_lost_descriptors: bool,
 }
 

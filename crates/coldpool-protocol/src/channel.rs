@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-use coldpool_linux::socket::PacketSocket;
+use coldpool_linux::socket::{Packet, PacketSocket};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -40,6 +40,15 @@ pub fn decode_message<T: DeserializeOwned>(packet: &[u8]) -> Result<T, ProtocolE
             (_, rest) => Err(ProtocolError::TrailingBytes(rest.len())),
         },
         version => Err(ProtocolError::Version(version)),
+    }
+}
+
+/// Decodes the packet of `length` bytes that [`Channel::receive_packet`] has put into `buffer`.
+pub fn decode_packet<T: DeserializeOwned>(buffer: &[u8], length: usize) -> Result<T, ProtocolError> {
+    match buffer.get(..length) {
+        Some([]) => Err(ProtocolError::Closed),
+        Some(packet) => decode_message(packet),
+        None => Err(ProtocolError::Oversized(length)),
     }
 }
 
@@ -95,21 +104,25 @@ impl Channel {
         &self,
         buffer: &mut [u8],
     ) -> Result<Option<Received<T>>, ProtocolError> {
-        let packet = match self.socket.receive_packet(buffer) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(None),
-            // Reported once when the peer closed with unread input. What it sent is still queued.
-            Err(error) if error.kind() == io::ErrorKind::ConnectionReset => return self.receive(buffer),
-            result => result?,
+        let Some(Packet { length, descriptors, has_lost_descriptors }) = self.receive_packet(buffer)? else {
+            return Ok(None);
         };
-        if packet.length == 0 {
-            return Err(ProtocolError::Closed);
+        Ok(Some(Received { message: decode_packet(buffer, length)?, descriptors, has_lost_descriptors }))
+    }
+
+    /// For a receiver that must own the descriptors of a malformed packet too.
+    pub fn receive_packet(&self, buffer: &mut [u8]) -> io::Result<Option<Packet>> {
+        match self.socket.receive_packet(buffer) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
+            // Reported once when the peer closed with unread input. What it sent is still queued.
+            Err(error) if error.kind() == io::ErrorKind::ConnectionReset => self.receive_packet(buffer),
+            result => result.map(Some),
         }
-        let message =
-            decode_message(buffer.get(..packet.length).ok_or(ProtocolError::Oversized(packet.length))?)?;
-        Ok(Some(Received {
-            message,
-            descriptors: packet.descriptors,
-            has_lost_descriptors: packet.has_lost_descriptors,
-        }))
+    }
+}
+
+impl AsFd for Channel {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
     }
 }

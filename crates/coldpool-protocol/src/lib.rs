@@ -12,7 +12,8 @@ mod statistics;
 pub mod status;
 
 pub use channel::{
-    Channel, MAX_MESSAGE_SIZE, PROTOCOL_VERSION, ProtocolError, Received, decode_message, encode_message,
+    Channel, MAX_MESSAGE_SIZE, PROTOCOL_VERSION, ProtocolError, Received, decode_message, decode_packet,
+    encode_message,
 };
 pub use message::*;
 pub use name::{DomainName, MAX_NAME_LENGTH, NameError, VmName};

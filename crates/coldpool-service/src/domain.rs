@@ -10,7 +10,8 @@ use coldpool_segment::SegmentId;
 use crate::client::ClientKey;
 use crate::config::DomainConfig;
 use crate::segment_store::{Segment, SegmentStore};
-use crate::service::Epoch;
+use crate::service::{Epoch, Service};
+use crate::workers::{Mailbox, Workers};
 
 /// Counters that must not fall when a client or a domain goes away.
 #[derive(Clone, Default)]
@@ -33,11 +34,19 @@ pub struct Domain {
     pub reserved_bytes: usize,
     /// Segments that no client admits to holding, but that the kernel has not freed.
     pub lingering_bytes: usize,
+    /// One thread, which a client of this domain can block.
+    pub closer: Workers<Service>,
+    /// Descriptors that `closer` has yet to close.
+    pub closing_count: usize,
+    /// Keys of the event sources that wait for `closer`.
+    pub suspended_sources: Vec<u64>,
     pub counters: Counters,
 }
 
 impl Domain {
-    pub fn new(config: DomainConfig, index_seed: u64) -> Self {
+    pub fn new(config: DomainConfig, index_seed: u64, mailbox: Mailbox<Service>) -> Self {
+        let closer = Workers::new("coldpool-close", mailbox);
+        closer.set_max_thread_count(1);
         Self {
             config,
             listener: None,
@@ -47,6 +56,9 @@ impl Domain {
             job_count: 0,
             reserved_bytes: 0,
             lingering_bytes: 0,
+            closer,
+            closing_count: 0,
+            suspended_sources: Vec::new(),
             counters: Counters::default(),
         }
     }
@@ -55,9 +67,9 @@ impl Domain {
         self.listener.is_none()
     }
 
-    /// Its listener, segments and requests.
+    /// Its listener, segments and requests, and what is being closed.
     pub fn get_descriptor_count(&self) -> usize {
-        1 + self.store.get_open_count() + self.epochs.len() + self.job_count
+        1 + self.store.get_open_count() + self.epochs.len() + self.job_count + self.closing_count
     }
 
     pub fn get_object_bytes(&self) -> usize {

@@ -55,13 +55,14 @@ struct Queue {
 }
 
 pub struct Workers<S> {
+    thread_name: &'static str,
     queue: Arc<(Mutex<Queue>, Condvar)>,
     mailbox: Mailbox<S>,
 }
 
 impl<S: 'static> Workers<S> {
-    pub fn new(mailbox: Mailbox<S>) -> Self {
-        Self { queue: Arc::default(), mailbox }
+    pub fn new(thread_name: &'static str, mailbox: Mailbox<S>) -> Self {
+        Self { thread_name, queue: Arc::default(), mailbox }
     }
 
     pub fn set_max_thread_count(&self, count: usize) {
@@ -93,7 +94,7 @@ impl<S: 'static> Workers<S> {
         if queue.tasks.len() > queue.idle_count && queue.thread_count < queue.max_thread_count {
             let shared_queue = self.queue.clone();
             let spawn =
-                |buffer| spawn_critical_thread("coldpool-encode", move || run_worker(&shared_queue, buffer));
+                |buffer| spawn_critical_thread(self.thread_name, move || run_worker(&shared_queue, buffer));
             match MappedArray::new(GROUP_PAGES).and_then(spawn) {
                 Ok(_) => queue.thread_count += 1,
                 Err(error) => tracing::warn!(%error, "cannot start a worker thread"),

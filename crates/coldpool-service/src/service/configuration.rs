@@ -24,15 +24,17 @@ impl Service {
             self.declare_domain(id, &domain_config.name)?.listener = Some(listener);
             tracing::info!(domain = %domain_config.name, "listening");
         }
-        for domain in self.domains.values_mut().filter(|domain| !domain.is_removed()) {
+        let mut removed_listeners = Vec::new();
+        for (id, domain) in self.domains.iter_mut().filter(|(_, domain)| !domain.is_removed()) {
             match config.domains.iter().find(|domain_config| domain_config.name == domain.config.name) {
                 Some(domain_config) => {
                     domain.config = domain_config.clone();
                     self.runtime_directory.update_socket_mode(domain_config)?;
                 }
-                None => domain.listener = None,
+                None => removed_listeners.extend(domain.listener.take().map(|listener| (*id, listener))),
             }
         }
+        removed_listeners.into_iter().for_each(|(id, listener)| self.close_socket(id, listener));
         for name in self.runtime_directory.list_domains() {
             if self.find_active_domain(&name).is_none() {
                 tracing::info!(domain = %name, "removing the domain");
@@ -53,14 +55,16 @@ impl Service {
     /// Returns domain `id`, which counts as removed if it was not known.
     pub(super) fn declare_domain(&mut self, id: DomainId, name: &DomainName) -> std::io::Result<&mut Domain> {
         let index_seed = generate_random()?;
-        Ok(self.domains.entry(id).or_insert_with(|| Domain::new(DomainConfig::new(name.clone()), index_seed)))
+        Ok(self.domains.entry(id).or_insert_with(|| {
+            Domain::new(DomainConfig::new(name.clone()), index_seed, self.handle.0.clone())
+        }))
     }
 
     pub(super) fn remove_empty_domains(&mut self) {
         self.domains.retain(|id, domain| {
             !domain.is_removed()
                 || domain.get_charged_bytes() > 0
-                || domain.job_count > 0
+                || domain.job_count + domain.closing_count > 0
                 || !domain.epochs.is_empty()
                 || self.clients.values().any(|client| client.domain_id == *id)
                 || self.connections.values().any(|connection| connection.domain_id == *id)

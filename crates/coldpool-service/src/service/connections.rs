@@ -1,10 +1,10 @@
 //! Accepts, reads, writes and closes the connections of clients. Nothing here blocks.
 
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::{Duration, Instant};
 
 use coldpool_linux::socket::PacketSocket;
-use coldpool_protocol::{Channel, ProtocolError, Refusal, RefusalReason, ServiceMessage};
+use coldpool_protocol::{Channel, ProtocolError, Refusal, RefusalReason, ServiceMessage, decode_packet};
 use coldpool_segment::DomainId;
 use rustix::event::epoll::{self, EventData, EventFlags};
 
@@ -78,6 +78,12 @@ impl Connection {
     }
 }
 
+impl AsFd for Connection {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.channel.as_fd()
+    }
+}
+
 impl Service {
     pub(super) fn accept_connection(&mut self, domain_id: DomainId) {
         let listener = self.domains.get(&domain_id).and_then(|domain| domain.listener.as_ref());
@@ -99,6 +105,7 @@ impl Service {
                 self.count_refusal(domain_id, &refusal);
                 channel.enqueue(&ServiceMessage::Refused(refusal), Vec::new());
                 let _ = channel.flush();
+                self.close_socket(domain_id, channel);
             }
         }
     }
@@ -133,25 +140,35 @@ impl Service {
 
     pub(super) fn read_connection(&mut self, key: ConnectionKey, flags: EventFlags, buffer: &mut [u8]) {
         for _ in 0..MAX_MESSAGES_PER_TURN {
+            if self.suspend_if_congested(key.0) {
+                return;
+            }
             let Some(connection) = self.connections.get(&key) else { return };
-            let result = match connection.phase {
+            let (domain_id, phase) = (connection.domain_id, connection.phase);
+            let mut packet = match phase {
                 Phase::Closing if flags.intersects(EventFlags::HUP | EventFlags::ERR) => {
                     return self.remove_connection(key);
                 }
                 Phase::Closing => return,
-                _ if connection.channel.get_queue_length() > MAX_QUEUE_LENGTH => Err(RefusalReason::Protocol
-                    .with_detail(format_args!("more than {MAX_QUEUE_LENGTH} answers are unread"))),
-                phase => match connection.channel.receive(buffer) {
+                _ if connection.channel.get_queue_length() > MAX_QUEUE_LENGTH => {
+                    let refusal = RefusalReason::Protocol
+                        .with_detail(format_args!("more than {MAX_QUEUE_LENGTH} answers are unread"));
+                    return self.close_connection(key, Some(refusal));
+                }
+                _ => match connection.channel.receive_packet(buffer) {
+                    Ok(Some(packet)) => packet,
                     Ok(None) => return,
-                    Ok(Some(received)) => self.handle_message(key, phase, received),
-                    Err(ProtocolError::Closed | ProtocolError::Io(_)) => {
-                        return self.close_connection(key, None);
-                    }
-                    Err(error) => Err(RefusalReason::Protocol.with_detail(error)),
+                    Err(_) => return self.close_connection(key, None),
                 },
             };
+            let result = match decode_packet(buffer, packet.length) {
+                Ok(message) => self.handle_message(key, phase, message, &mut packet).map_err(Some),
+                Err(ProtocolError::Closed) => Err(None),
+                Err(error) => Err(Some(RefusalReason::Protocol.with_detail(error))),
+            };
+            self.close_descriptors(domain_id, packet.descriptors);
             if let Err(refusal) = result {
-                return self.close_connection(key, Some(refusal));
+                return self.close_connection(key, refusal);
             }
         }
     }
@@ -185,9 +202,11 @@ impl Service {
     fn remove_connection(&mut self, key: ConnectionKey) {
         if let Some(connection) = self.connections.get_mut(&key) {
             connection.update_unread_descriptor_count();
-            if connection.unread_descriptor_count == 0 {
-                self.connections.remove(&key);
+            if connection.unread_descriptor_count == 0
+                && let Some(connection) = self.connections.remove(&key)
+            {
                 self.event_sources.remove(&key.0);
+                self.close_socket(connection.domain_id, connection);
             }
         }
     }

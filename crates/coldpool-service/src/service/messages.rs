@@ -2,9 +2,12 @@
 
 use std::time::Instant;
 
+use coldpool_linux::shared_buffer::get_fixed_size;
+use coldpool_linux::socket::{MAX_PACKET_DESCRIPTORS, Packet};
 use coldpool_protocol::{
-    ClientMessage, MAX_HELD_SEGMENTS, MAX_REASON_LENGTH, Received, Refusal, RefusalReason, Report,
+    ClientMessage, MAX_BATCH_PAGES, MAX_HELD_SEGMENTS, MAX_REASON_LENGTH, Refusal, RefusalReason, Report,
 };
+use coldpool_segment::PAGE_SIZE;
 
 use super::Service;
 use super::connections::{ConnectionKey, Phase};
@@ -16,14 +19,23 @@ pub fn check_protocol(condition: bool, violation: &str) -> Result<(), Refusal> {
 }
 
 impl Service {
-    /// An error closes the connection.
+    /// An error closes the connection. The caller closes the descriptors that are left in `packet`.
     pub(super) fn handle_message(
         &mut self,
         connection: ConnectionKey,
         phase: Phase,
-        received: Received<ClientMessage>,
+        message: ClientMessage,
+        packet: &mut Packet,
     ) -> Result<(), Refusal> {
-        let Received { message, descriptors, has_lost_descriptors } = received;
+        let max_descriptor_count = match message {
+            ClientMessage::Publish { .. } => 1,
+            ClientMessage::Segments => MAX_PACKET_DESCRIPTORS,
+            _ => 0,
+        };
+        check_protocol(
+            packet.descriptors.len() <= max_descriptor_count,
+            "the message carries too many descriptors",
+        )?;
         let Phase::Established(key) = phase else {
             let ClientMessage::Hello { vm_name, encodings, previous_state } = message else {
                 return check_protocol(false, "the first message must be Hello");
@@ -40,16 +52,21 @@ impl Service {
             ClientMessage::Admit { needs } => self.begin_admission(key, needs),
             ClientMessage::RequestCredit { page_count } => self.queue_credit_request(key, page_count)?,
             ClientMessage::Publish { fingerprints, pledged_bytes, may_deduplicate } => {
+                let valid_sizes = fingerprints.len() * PAGE_SIZE..=MAX_BATCH_PAGES * PAGE_SIZE;
+                let is_valid_size =
+                    |size: usize| size.is_multiple_of(PAGE_SIZE) && valid_sizes.contains(&size);
+                let request =
+                    packet.descriptors.pop_if(|request| get_fixed_size(&*request).is_some_and(is_valid_size));
                 check_protocol(
-                    descriptors.len() == 1 || has_lost_descriptors,
-                    "Publish must carry one descriptor",
+                    request.is_some() || packet.has_lost_descriptors,
+                    "Publish must carry a memfd of fixed size, with a whole page per fingerprint",
                 )?;
                 self.handle_publish(
                     key,
                     &fingerprints,
                     pledged_bytes,
                     may_deduplicate,
-                    descriptors.into_iter().next(),
+                    request.map(Into::into),
                 )?;
             }
             ClientMessage::ReturnCredit => {
@@ -59,7 +76,7 @@ impl Service {
                 }
             }
             ClientMessage::Release { segments } => self.handle_release(key, &segments),
-            ClientMessage::Segments => self.adopt_segments(key, descriptors, has_lost_descriptors),
+            ClientMessage::Segments => self.adopt_segments(key, packet)?,
             ClientMessage::LivePages { round, segment, bitmap } => {
                 self.record_live_pages(key, round, segment, bitmap)
             }

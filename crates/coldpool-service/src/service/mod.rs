@@ -2,6 +2,7 @@
 
 mod budget;
 mod claims;
+mod closing;
 mod configuration;
 mod connections;
 mod credits;
@@ -131,7 +132,7 @@ impl Service {
             callbacks,
             operator_listener: runtime_directory.bind_operator_socket()?,
             deletion_watcher: DeletionWatcher::new()?,
-            workers: Workers::new(mailbox),
+            workers: Workers::new("coldpool-encode", mailbox),
             next_key: 0,
             recovery_start_time: Instant::now(),
             is_stopping: false,
@@ -215,6 +216,7 @@ impl Service {
             }
             Some(EventSource::OperatorSocket) => self.accept_operator(),
             Some(EventSource::DeletionWatcher) => self.uncharge_deleted_segments(),
+            Some(EventSource::Listener(_)) if self.suspend_if_congested(key) => {}
             Some(EventSource::Listener(domain_id)) => self.accept_connection(domain_id),
             Some(EventSource::Connection) => self.read_connection(ConnectionKey(key), flags, message_buffer),
             None => {}
@@ -252,6 +254,7 @@ impl Service {
         self.remove_empty_domains();
         self.fetch_missing_segments();
         self.workers.spawn_if_needed();
+        self.domains.values().for_each(|domain| domain.closer.spawn_if_needed());
         self.start_rounds();
         // Timeouts change the claims without any message.
         self.needs_rebalancing = true;

@@ -8,13 +8,11 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use coldpool_linux::shared_buffer::get_fixed_size;
-use coldpool_protocol::{MAX_BATCH_PAGES, PageReference, Refusal, RefusalReason, ServiceMessage};
+use coldpool_protocol::{PageReference, Refusal, RefusalReason, ServiceMessage};
 use coldpool_segment::{
     DomainId, Effort, EncodingSet, Fingerprint, MAX_SEGMENT_PAGES, PAGE_SIZE, Page, SegmentId,
     get_max_segment_size,
@@ -86,7 +84,7 @@ impl Service {
         fingerprints: &[Fingerprint],
         pledged_bytes: usize,
         may_deduplicate: bool,
-        request: Option<OwnedFd>,
+        request: Option<File>,
     ) -> Result<(), Refusal> {
         let client = self.get_client_mut(key);
         let (CreditState::Granted { page_count, .. }, Some(session)) = (client.get_credit(), &client.session)
@@ -94,16 +92,9 @@ impl Service {
             return check_protocol(false, "Publish needs a credit");
         };
         check_protocol(pledged_bytes <= client.allowance_bytes, "pledged_bytes exceeds the allowance")?;
-        let request = request.map(File::from);
-        let valid_sizes = fingerprints.len() * PAGE_SIZE..=MAX_BATCH_PAGES * PAGE_SIZE;
-        let is_valid_size = |size: usize| size.is_multiple_of(PAGE_SIZE) && valid_sizes.contains(&size);
         check_protocol(
             (1..=page_count).contains(&fingerprints.len()),
             "a request must have pages, within the credit",
-        )?;
-        check_protocol(
-            request.as_ref().is_none_or(|request| get_fixed_size(request).is_some_and(is_valid_size)),
-            "a request must be a memfd of fixed size, with a whole page per fingerprint",
         )?;
         let (connection, encodings) =
             (session.connection, session.encodings.intersect(EncodingSet::SUPPORTED));

@@ -6,11 +6,13 @@ use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::memfd::SealedFile;
-use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
-use coldpool_protocol::ServiceMessage;
+use coldpool_linux::shared_buffer::get_fixed_size;
+use coldpool_linux::socket::{MAX_PACKET_DESCRIPTORS, Packet};
+use coldpool_protocol::{Refusal, ServiceMessage};
 use coldpool_segment::{DomainId, SegmentId};
 
 use super::Service;
+use super::messages::check_protocol;
 use crate::client::{Client, ClientKey};
 use crate::segment_file::SegmentFile;
 use crate::segment_store::Origin;
@@ -129,20 +131,16 @@ impl Service {
         }
     }
 
-    pub(super) fn adopt_segments(
-        &mut self,
-        key: ClientKey,
-        descriptors: Vec<OwnedFd>,
-        has_lost_descriptors: bool,
-    ) {
+    pub(super) fn adopt_segments(&mut self, key: ClientKey, packet: &Packet) -> Result<(), Refusal> {
         let Some(Client { domain_id, session: Some(session), .. }) = self.clients.get_mut(&key) else {
-            return;
+            return Ok(());
         };
         let (domain_id, requested_ids) = (*domain_id, std::mem::take(&mut session.fetched_segments));
-        if has_lost_descriptors {
+        check_protocol(!requested_ids.is_empty(), "Segments must answer FetchSegments")?;
+        if packet.has_lost_descriptors {
             session.unfetched_segments.extend(&requested_ids);
         }
-        for descriptor in descriptors {
+        for descriptor in &packet.descriptors {
             let has_room = self.get_spare_descriptor_count() > 0;
             let store = &mut self.get_domain_mut(domain_id).store;
             let is_missing = |id| {
@@ -158,14 +156,17 @@ impl Service {
         }
         self.needs_rebalancing = true;
         self.continue_fetching(key);
+        Ok(())
     }
 }
 
 fn open_segment(
-    descriptor: OwnedFd,
+    descriptor: &OwnedFd,
     domain_id: DomainId,
     is_missing: impl Fn(SegmentId) -> bool,
 ) -> Option<SegmentFile> {
+    // Closing even a duplicate of any other kind of file can block.
+    let descriptor = get_fixed_size(descriptor).and_then(|_| descriptor.try_clone().ok())?;
     let file =
         SealedFile::verify(descriptor).ok().filter(|file| is_missing(SegmentId(file.get_inode_number())))?;
     // A file that another user made could change its mode, and mapping a sparse one would allocate.

@@ -63,7 +63,6 @@ fn messages_out_of_order_are_refused() -> Result<()> {
     host.check_recovery()
 }
 
-/// The service takes only sealed requests, so no client can rewrite one while it is encoded.
 #[test]
 fn invalid_requests_are_refused() -> Result<()> {
     let mut host = Host::start()?;

@@ -1,6 +1,9 @@
 //! A client that stalls, floods or lies must not stop or damage any other VM.
 
+use std::io::Write;
+use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process;
@@ -15,7 +18,7 @@ use coldpool_segment::{DomainId, EncodingSet, SegmentId};
 use coldpool_service::{Config, DomainConfig};
 use coldpool_sim::{ServiceProcess, ServiceSpec, wait_until};
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::fs::FlockOperation;
+use rustix::fs::{FlockOperation, SealFlags};
 use rustix::io::ioctl_fionread;
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 
@@ -137,10 +140,13 @@ fn flood_of_messages_and_descriptors_blocks_nobody_and_leaks_nothing() -> Result
         (0..MAX_PACKET_DESCRIPTORS).map(|_| create_sealed_file(&[1])).collect::<Result<Vec<_>>>()?;
     let socket_path = host.socket_path.clone();
     let flood = || {
+        for message in [ClientMessage::Report(Box::default()), ClientMessage::Segments] {
+            let client = MockClient::connect(&socket_path)?;
+            (0..1000).for_each(|_| _ = send_blindly(&client, &message, &descriptors));
+        }
         let client = MockClient::connect(&socket_path)?;
         for _ in 0..1000 {
-            send_blindly(&client, &ClientMessage::Report(Box::default()), &descriptors);
-            send_blindly(&client, &ClientMessage::Segments, &descriptors);
+            send_blindly(&client, &ClientMessage::Report(Box::default()), &[]);
             send_blindly(&client, &ClientMessage::Admit { needs: create_needs(MIB) }, &[]);
             send_blindly(&client, &ClientMessage::SuspectSegment { segment: SegmentId(1) }, &[]);
         }
@@ -150,6 +156,90 @@ fn flood_of_messages_and_descriptors_blocks_nobody_and_leaks_nothing() -> Result
     let service_bytes =
         read_proc_size(&format!("/proc/{}/status", host.service.get_pid().unwrap()), "RssAnon")?;
     assert!(service_bytes < 64 * MIB, "the service uses {service_bytes} bytes");
+    host.check_recovery()
+}
+
+/// Returns a socket whose last `close` blocks for as long as `listener` is open.
+fn create_lingering_socket(listener: &TcpListener) -> Result<OwnedFd> {
+    let mut stream = TcpStream::connect(listener.local_addr()?)?;
+    stream.set_nonblocking(true)?;
+    while stream.write(&[0; 1 << 16]).is_ok() {}
+    net::sockopt::set_socket_linger(&stream, Some(TIMEOUT * 10))?;
+    Ok(stream.into())
+}
+
+/// Isolated, because a concurrent `fork` could be the last to close a socket.
+#[test]
+fn descriptors_whose_close_blocks_cannot_stop_another_domain() {
+    run_isolated(|| {
+        let mut host = Host::start()?;
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        let [publish, segments] = [create_publish(&[0; PAGE_SIZE], 0), ClientMessage::Segments]
+            .map(|message| encode_message(&message));
+        // Each is the packets of one connection, and the number of other descriptors in the last one.
+        let cases: [(&[&[u8]], usize); 6] = [
+            (&[&publish], 0),
+            (&[&segments], 0),
+            (&[b""], 0),
+            (&[b"malformed"], 0),
+            (&[b"malformed", b"never read"], 0),
+            (&[&segments], 200),
+        ];
+        for (packets, other_count) in cases {
+            let client = MockClient::connect(&host.socket_path)?;
+            let mut descriptors =
+                (0..other_count).map(|_| create_sealed_file(&[])).collect::<Result<Vec<_>>>()?;
+            descriptors.push(create_lingering_socket(&listener)?);
+            // The pause leaves the last reference to the service.
+            host.service.pause()?;
+            let (last_packet, earlier_packets) = packets.split_last().unwrap();
+            earlier_packets
+                .iter()
+                .try_for_each(|packet| client.peer.get_socket().send_packet(packet, &[]))?;
+            client.peer.get_socket().send_packet(last_packet, &descriptors)?;
+            drop(descriptors);
+            host.service.resume()?;
+            while client.peer.receive_message()?.is_some() {}
+            host.check_domain(OTHER_DOMAIN)?;
+        }
+        // The domain now has too much to close, so its connections wait instead of taking descriptors.
+        let mut waiting_peer = connect_peer(&host.socket_path)?;
+        waiting_peer.send_message(&create_hello(EncodingSet::SUPPORTED, None))?;
+        host.check_domain(OTHER_DOMAIN)?;
+        assert_eq!(ioctl_fionread(waiting_peer.get_socket())?, 0);
+        drop(listener);
+        waiting_peer
+            .receive_until(|message, _| matches!(message, ServiceMessage::Welcome { .. }).then_some(()))?;
+        drop(waiting_peer);
+        host.check_recovery()
+    });
+}
+
+#[test]
+fn client_that_rewrites_its_request_during_the_encoding_misleads_no_other_vm() -> Result<()> {
+    let mut host = Host::start()?;
+    let guest = create_filled_guest(&create_vm_spec(2, BYSTANDER_PAGE_COUNT))?;
+    let contents = [read_memory(guest.get_addresses(0..BYSTANDER_PAGE_COUNT)), generate_bytes(1, MIB)];
+    let request = create_memfd("request")?;
+    request.set_len(MIB as u64)?;
+    rustix::fs::fcntl_add_seals(&request, SealFlags::SHRINK | SealFlags::GROW)?;
+    let rewrite = || contents.iter().try_for_each(|bytes| Ok(request.write_all_at(bytes, 0)?));
+    let socket_path = host.socket_path.clone();
+    // The fingerprints are those of the pages that the other VMs publish at the same time.
+    let publish = || {
+        let mut client = MockClient::connect(&socket_path)?;
+        client.request_credit(BYSTANDER_PAGE_COUNT)?;
+        client
+            .peer
+            .send_with_descriptors(&create_publish(&contents[0], 0), vec![request.try_clone()?.into()])?;
+        client.receive_delivery().map(drop)
+    };
+    run_with_background_loops(&[&rewrite, &publish], || {
+        (0..10).try_for_each(|_| {
+            spawn_evicted_vm(&socket_path, 2, BYSTANDER_PAGE_COUNT)?.verify_all().map(drop)
+        })?;
+        host.check_bystanders()
+    })?;
     host.check_recovery()
 }
 
