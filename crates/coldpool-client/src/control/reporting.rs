@@ -47,6 +47,10 @@ impl ControlThread {
     }
 
     pub(super) fn report_if_due(&mut self) {
+        if self.shared.pager.lock().has_unreported_failure() {
+            self.send_report();
+            self.shared.pager.lock().finish_failure_report();
+        }
         if self.get_report_deadline().is_some_and(|deadline| deadline <= Instant::now()) {
             self.confirm_discards();
             self.escrow.release_spill_space(&self.shared);

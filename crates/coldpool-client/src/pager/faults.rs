@@ -1,6 +1,6 @@
 //! Resolves one fault, with nothing but this process's own descriptors.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use coldpool_segment::{PAGE_SIZE, Page};
 use rustix::io::Errno;
@@ -14,6 +14,9 @@ use crate::guest_memory::ZeroedChunk;
 use crate::page_state::{FaultAction, PageState, Transition};
 use crate::segment_table::SegmentError;
 use crate::spill_file::SpillError;
+
+/// How long the first failed page waits for the control thread to send a report, before the process may die of it.
+const FAILURE_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FaultOutcome {
@@ -86,7 +89,13 @@ impl Pager {
         let install = |page: &Page| memory.install_pages(address, std::slice::from_ref(page));
         match state.plan_fault() {
             FaultAction::Unstage => return Ok(self.return_touched_page(address, state)?),
-            FaultAction::Poison => memory.poison_page(address)?,
+            FaultAction::Poison if self.failure_report_deadline.is_some_and(|time| Instant::now() < time) => {
+                return Err(Errno::AGAIN.into());
+            }
+            FaultAction::Poison => {
+                self.apply_failure_action();
+                memory.poison_page(address)?
+            }
             // The shared zero page is charged too: a later write copies it without an event.
             FaultAction::InstallZeros | FaultAction::InstallPattern([0, 0, 0, 0]) if !is_write => {
                 memory.install_zero_pages(&get_page_range(address))?
@@ -147,8 +156,9 @@ impl Pager {
 
     fn fail_page(&mut self, address: usize, state: PageState, error: &RestoreError) {
         print_error(format_args!("cannot restore the page at {address:#x}: {error}"));
-        if self.failure_action == FailureAction::TerminateProcess {
-            let _ = kill_process(getpid(), Signal::KILL);
+        if self.counters.poisoned_page_count == 0 {
+            self.failure_report_deadline = Some(Instant::now() + FAILURE_REPORT_TIMEOUT);
+            self.has_wake_request = true;
         }
         if let (PageState::Evicted { location, .. }, RestoreError::Segment(_)) = (state, error) {
             self.segments.mark_suspect(location.slot);
@@ -156,5 +166,21 @@ impl Pager {
         self.counters.poisoned_page_count += 1;
         self.apply(address, Transition::Poison);
         self.free_unused_staging(&get_page_range(address));
+    }
+
+    pub fn has_unreported_failure(&self) -> bool {
+        self.failure_report_deadline.is_some()
+    }
+
+    /// The service has been sent the first failure, or cannot be sent it now.
+    pub fn finish_failure_report(&mut self) {
+        self.failure_report_deadline = None;
+        self.apply_failure_action();
+    }
+
+    fn apply_failure_action(&self) {
+        if self.failure_action == FailureAction::TerminateProcess {
+            let _ = kill_process(getpid(), Signal::KILL);
+        }
     }
 }

@@ -51,6 +51,8 @@ pub struct Pager {
     checksum_key: ChecksumKey,
     descriptors: DescriptorDirectory,
     failure_action: FailureAction,
+    /// Set from the first failed page until it is reported.
+    failure_report_deadline: Option<Instant>,
 }
 
 impl Pager {
@@ -81,6 +83,7 @@ impl Pager {
             checksum_key,
             descriptors,
             failure_action,
+            failure_report_deadline: None,
         }
     }
 

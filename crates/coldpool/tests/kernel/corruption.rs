@@ -118,6 +118,29 @@ fn terminating_failure_action_kills_the_process() {
 }
 
 #[test]
+fn service_hears_of_an_unrestorable_page_before_it_stops_the_vm() -> Result<()> {
+    run_if_child(|argument| {
+        let (signal, socket_path) = argument.split_once(' ').unwrap();
+        let mut options = create_options(Path::new(socket_path));
+        if signal.parse() == Ok(libc::SIGKILL) {
+            options.failure_action = FailureAction::TerminateProcess;
+        }
+        let vm = LocalVm::attach(options, create_filled_guest(&create_vm_spec(1, PAGE_COUNT))?)?;
+        vm.evict_all()?;
+        corrupt_first_block()?;
+        read_all_pages(&vm)
+    });
+    for signal in [libc::SIGBUS, libc::SIGKILL] {
+        let mut service = start_service()?;
+        let outcome = spawn_child(&format!("{signal} {}", service.get_socket_path(DOMAIN).display()));
+        assert_first_page_is_reported(&outcome, signal, "checksum");
+        let status = service.wait_for_status(TIMEOUT, |status| status.usage.client_count == 0)?;
+        assert_eq!(status.usage.statistics.poisoned_page_count, 1, "signal {signal}");
+    }
+    Ok(())
+}
+
+#[test]
 fn unrestorable_page_fails_system_calls_and_unregistration_until_it_is_discarded() {
     run_isolated(|| {
         let vm = LocalVm::start_evicted(PAGE_COUNT)?;
