@@ -274,6 +274,8 @@ impl fmt::Display for EvictionMode {
     }
 }
 
+pub const MARKER_THREAD_PREFIX: &str = "coldp-";
+
 /// Name of a thread that every client of the socket at the absolute `socket_path` runs.
 ///
 /// Any user can read thread names, so a service that lost its ledger finds paused clients by it.
@@ -284,5 +286,5 @@ pub fn get_marker_thread_name(socket_path: &Path) -> String {
     let resolved_path =
         socket_path.ancestors().skip(1).find_map(resolve).unwrap_or_else(|| socket_path.to_owned());
     let hash = xxhash_rust::xxh3::xxh3_64(resolved_path.as_os_str().as_encoded_bytes());
-    format!("coldp-{:09x}", hash >> 28)
+    format!("{MARKER_THREAD_PREFIX}{:09x}", hash >> 28)
 }

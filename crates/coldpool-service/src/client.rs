@@ -98,6 +98,9 @@ pub struct Client {
     pub admitted_minimum_bytes: usize,
     /// Bound on every byte count that the client reports.
     pub claim_limit_bytes: usize,
+    /// The part of the reported unpooled memory that counts against the budget, and when it was determined.
+    pub unpooled_charge_bytes: usize,
+    pub unpooled_charge_time: Instant,
     /// The latest report, with its byte counts bounded.
     pub report: Report,
     pub segments: BTreeSet<SegmentId>,
@@ -116,6 +119,8 @@ impl Client {
             pledged_bytes: 0,
             admitted_minimum_bytes: 0,
             claim_limit_bytes: 0,
+            unpooled_charge_bytes: 0,
+            unpooled_charge_time: Instant::now(),
             report: Report::default(),
             segments: BTreeSet::new(),
             refusals: BTreeMap::new(),

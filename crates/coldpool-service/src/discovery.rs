@@ -7,8 +7,10 @@ use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use coldpool_protocol::{get_marker_thread_name, paths};
+use coldpool_protocol::{MARKER_THREAD_PREFIX, get_marker_thread_name, paths};
 use procfs::process::{Process, Status};
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 
 use crate::config::{DomainConfig, MAX_BYTES};
 
@@ -22,7 +24,22 @@ struct UnknownProcess {
 }
 
 #[derive(Default)]
-pub struct UnknownClients(HashMap<u32, UnknownProcess>);
+pub struct UnknownClients {
+    processes: HashMap<u32, UnknownProcess>,
+    /// By pid, the clients that ran when the service started and have not connected since. These are of any
+    /// socket, because a jailed client knows this service's under another path.
+    earlier_client_counts: HashMap<u32, usize>,
+}
+
+/// Returns the `comm` files of the marker threads of process `pid`, with their content.
+fn list_markers(pid: u32) -> Vec<(PathBuf, String)> {
+    let tasks = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let read_marker = |path| {
+        let name = fs::read_to_string(&path).ok()?;
+        name.starts_with(MARKER_THREAD_PREFIX).then_some((path, name))
+    };
+    tasks.map(|task| task.path().join("comm")).filter_map(read_marker).collect()
+}
 
 impl UnknownClients {
     pub fn discover(runtime_directory: &Path, domains: &[DomainConfig]) -> Self {
@@ -31,18 +48,8 @@ impl UnknownClients {
         };
         let domains: HashMap<_, _> =
             domains.iter().map(|domain| (get_marker(domain) + "\n", domain)).collect();
-        let inspect_process = |pid: u32| {
-            let tasks = fs::read_dir(format!("/proc/{pid}/task"))
-                .ok()?
-                .flatten()
-                .map(|task| task.path().join("comm"));
-            let read_marker = |path| {
-                fs::read_to_string(&path)
-                    .ok()
-                    .filter(|name| domains.contains_key(name))
-                    .map(|name| (path, name))
-            };
-            let markers: Vec<_> = tasks.filter_map(read_marker).collect();
+        let inspect_process = |pid: u32, mut markers: Vec<(PathBuf, String)>| {
+            markers.retain(|(_, name)| domains.contains_key(name));
             let domain = domains[&markers.first()?.1];
             let status = read_status(pid)?;
             // Any process can take the name, so only those that could have joined are believed.
@@ -55,21 +62,34 @@ impl UnknownClients {
             };
             is_allowed.then_some((pid, process))
         };
+        let mut clients = Self::default();
         let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-        Self(
-            entries
-                .filter_map(|entry| entry.file_name().to_str()?.parse().ok())
-                .filter_map(inspect_process)
-                .collect(),
-        )
+        for pid in entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
+            let markers = list_markers(pid);
+            if !markers.is_empty() {
+                clients.earlier_client_counts.insert(pid, markers.len());
+                clients.processes.extend(inspect_process(pid, markers));
+            }
+        }
+        clients
+    }
+
+    /// Whether process `pid` can have a client of an earlier service that has not connected to this one.
+    pub fn may_be_earlier_client(&self, pid: u32) -> bool {
+        self.earlier_client_counts.get(&pid).is_some_and(|count| *count > 0) || is_process_hidden(pid)
+    }
+
+    /// Notes that a client of process `pid` has stated what it holds.
+    pub fn count_reconnection(&mut self, pid: u32) {
+        self.earlier_client_counts.entry(pid).and_modify(|count| *count = count.saturating_sub(1));
     }
 
     /// Notes that one client of process `pid` is accounted for.
     pub fn identify_client(&mut self, pid: u32) {
-        if let Some(process) = self.0.get_mut(&pid) {
+        if let Some(process) = self.processes.get_mut(&pid) {
             process.unknown_client_count -= 1;
             if process.unknown_client_count == 0 {
-                self.0.remove(&pid);
+                self.processes.remove(&pid);
             }
         }
     }
@@ -77,15 +97,15 @@ impl UnknownClients {
     pub fn remove_exited_processes(&mut self) {
         let is_running =
             |(path, name): &(PathBuf, String)| fs::read_to_string(path).is_ok_and(|content| content == *name);
-        self.0.retain(|_, process| process.markers.iter().any(is_running));
+        self.processes.retain(|_, process| process.markers.iter().any(is_running));
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.processes.is_empty()
     }
 
     pub fn get_charged_bytes(&self) -> usize {
-        self.0.values().map(|process| process.charged_bytes).sum()
+        self.processes.values().map(|process| process.charged_bytes).sum()
     }
 }
 
@@ -98,7 +118,14 @@ pub fn get_claim_limit(pid: u32) -> usize {
 
 /// Zero if the process is not visible.
 pub fn get_resident_bytes(pid: u32) -> usize {
-    read_status(pid).and_then(|status| convert_kibibytes(status.vmrss)).unwrap_or(0)
+    let get_kibibytes = |status: Status| Some(status.vmrss? + status.hugetlbpages.unwrap_or(0));
+    convert_kibibytes(read_status(pid).and_then(get_kibibytes)).unwrap_or(0)
+}
+
+/// Whether process `pid` exists, but a pid namespace or `hidepid` keeps it from this one.
+pub fn is_process_hidden(pid: u32) -> bool {
+    Pid::from_raw(pid.cast_signed())
+        .is_none_or(|id| read_status(pid).is_none() && test_kill_process(id) != Err(Errno::SRCH))
 }
 
 pub fn is_process_running(pid: u32) -> bool {

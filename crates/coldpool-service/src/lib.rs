@@ -15,6 +15,7 @@ mod domain;
 mod handle;
 mod index;
 mod ledger;
+mod log_limit;
 mod runtime_directory;
 mod segment_file;
 mod segment_store;

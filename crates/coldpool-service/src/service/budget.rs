@@ -25,7 +25,7 @@ const BASE_DESCRIPTOR_COUNT: usize = 24 + 2 * MAX_PACKET_DESCRIPTORS;
 pub type Balance = isize;
 
 pub fn get_client_charge(client: &Client) -> usize {
-    client.get_held_bytes() + client.report.unpooled_bytes
+    client.get_held_bytes() + client.unpooled_charge_bytes
 }
 
 impl Service {

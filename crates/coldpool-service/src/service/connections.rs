@@ -102,7 +102,8 @@ impl Service {
                     .insert(key, Connection { channel, domain_id, pid, phase, unread_descriptor_count: 0 });
             }
             Err(refusal) => {
-                self.count_refusal(domain_id, &refusal);
+                let pid = channel.get_socket().get_peer_credentials().map_or(0, |peer| peer.pid);
+                self.count_refusal(domain_id, pid, &refusal);
                 channel.enqueue(&ServiceMessage::Refused(refusal), Vec::new());
                 let _ = channel.flush();
                 self.close_socket(domain_id, channel);
@@ -176,11 +177,10 @@ impl Service {
     /// Ends the connection. Its client stays charged for as long as it holds its ledger record.
     pub(super) fn close_connection(&mut self, key: ConnectionKey, refusal: Option<Refusal>) {
         let Some(connection) = self.connections.get_mut(&key) else { return };
-        let (domain_id, phase) =
-            (connection.domain_id, std::mem::replace(&mut connection.phase, Phase::Closing));
+        let (domain_id, pid) = (connection.domain_id, connection.pid);
+        let phase = std::mem::replace(&mut connection.phase, Phase::Closing);
         connection.channel.clear_queue();
         if let Some(refusal) = &refusal {
-            tracing::warn!(pid = connection.pid, %refusal, "closing a connection");
             connection.send(&ServiceMessage::Refused(refusal.clone()), Vec::new());
             connection.channel.clear_queue();
         }
@@ -192,7 +192,7 @@ impl Service {
         if !is_lingering {
             self.remove_connection(key);
         }
-        refusal.iter().for_each(|refusal| self.count_refusal(domain_id, refusal));
+        refusal.iter().for_each(|refusal| self.count_refusal(domain_id, pid, refusal));
         if let Phase::Established(client_key) = phase {
             self.end_session(client_key);
         }

@@ -30,6 +30,7 @@ impl Service {
         let refuse_internal = |error: io::Error| RefusalReason::Internal.with_detail(error);
         let (socket_domain_id, pid) =
             (self.connections[&connection_key].domain_id, self.connections[&connection_key].pid);
+        let is_reconnection = previous_state.is_some();
         let mut state = match previous_state {
             Some(state) => state,
             None => {
@@ -53,13 +54,13 @@ impl Service {
             .and_modify(|connection| connection.phase = Phase::Established(key));
 
         // The client's own account replaces the ledger's, which may include grants that it never received.
+        self.get_client_mut(key).pid = pid;
         self.limit_previous_state(key, &mut state);
         let claim_limit_bytes = get_claim_limit(pid);
         let client = self.get_client_mut(key);
-        (client.name, client.pid, client.claim_limit_bytes) = (name, pid, claim_limit_bytes);
+        (client.name, client.claim_limit_bytes) = (name, claim_limit_bytes);
         client.allowance_bytes = state.allowance_bytes.min(claim_limit_bytes.max(client.allowance_bytes));
         client.report.finished_command_count = 0;
-        tracing::info!(vm = %client.name, pid, "a VM connected");
         client.session = Some(Session::new(connection_key, encodings));
         let size_limit =
             (claim_limit_bytes / state.segments.len().max(1)).min(get_max_segment_size(MAX_SEGMENT_PAGES));
@@ -67,6 +68,10 @@ impl Service {
             |segment: &HeldSegment| HeldSegment { size: segment.size.min(size_limit), ..*segment };
         self.set_held_segments(key, &state.segments.iter().map(bound_size).collect::<Vec<_>>());
         self.send_welcome(key).map_err(refuse_internal)?;
+        if is_reconnection {
+            self.unknown_clients.count_reconnection(pid);
+        }
+        self.log_client_event(key, "a VM connected");
         self.request_segments(key);
         Ok(())
     }
@@ -153,7 +158,7 @@ impl Service {
             vm_name: client.name.clone(),
             pid: client.pid,
             allowance_bytes: client.allowance_bytes,
-            unpooled_bytes: client.report.unpooled_bytes,
+            unpooled_bytes: client.unpooled_charge_bytes,
             segments: client.segments.iter().filter_map(describe_segment).collect(),
             write_time: get_unix_time(),
         };
@@ -184,9 +189,9 @@ impl Service {
         {
             return;
         }
-        tracing::info!(vm = %client.name, pid = client.pid, "a VM left");
         self.ledger.remove_record(client.id);
         let (domain_id, counters) = (client.domain_id, client.report.statistics.to_counters());
+        self.log_client_event(key, "a VM left");
         self.get_domain_mut(domain_id).counters.departed_clients.merge(&counters);
         self.host_counters.departed_clients.merge(&counters);
         self.set_held_segments(key, &[]);

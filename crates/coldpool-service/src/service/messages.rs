@@ -87,7 +87,6 @@ impl Service {
     }
 
     fn handle_report(&mut self, key: ClientKey, mut report: Report) -> Result<(), Refusal> {
-        report.unpooled_bytes = self.limit_unpooled_bytes(key, report.unpooled_bytes);
         let client = self.get_client_mut(key);
         check_protocol(
             report.returned_bytes <= client.allowance_bytes,
@@ -103,8 +102,8 @@ impl Service {
         }
         report.unpooled_bytes = report.unpooled_bytes.min(client.claim_limit_bytes);
         report.unpooled_reason = report.unpooled_reason.replace(char::is_control, " ");
-        let has_new_charge =
-            report.returned_bytes > 0 || report.unpooled_bytes != client.report.unpooled_bytes;
+        let has_returned = report.returned_bytes > 0;
+        let has_new_unpooled_bytes = report.unpooled_bytes != client.report.unpooled_bytes;
         client.allowance_bytes -= report.returned_bytes;
         if let Some(session) = &mut client.session {
             session.has_reported = true;
@@ -125,7 +124,7 @@ impl Service {
                 segment.history.record_dropped_references(count);
             }
         }
-        if has_new_charge {
+        if has_new_unpooled_bytes && self.charge_unpooled_memory(key) || has_returned {
             // A record that stays too high is safe.
             let _ = self.write_record(key);
         }

@@ -30,7 +30,7 @@ use std::time::{Duration, Instant};
 use coldpool_linux::process::{configure_allocator, trim_allocator};
 use coldpool_linux::waker::Waker;
 use coldpool_protocol::status::CompactionStatus;
-use coldpool_protocol::{EvictionMode, MAX_MESSAGE_SIZE, RoundId};
+use coldpool_protocol::{DomainName, EvictionMode, MAX_MESSAGE_SIZE, RoundId};
 use coldpool_segment::DomainId;
 use crossbeam_channel::Receiver;
 use rustix::buffer::spare_capacity;
@@ -46,6 +46,7 @@ use crate::compaction::Round;
 use crate::discovery::UnknownClients;
 use crate::domain::{Counters, Domain};
 use crate::ledger::Ledger;
+use crate::log_limit::LogLimit;
 use crate::runtime_directory::RuntimeDirectory;
 use crate::workers::{Callback, Mailbox, Workers};
 use crate::{Config, ServiceHandle, StartError};
@@ -108,6 +109,7 @@ pub struct Service {
     recovery_deadline: Option<Instant>,
     needs_rebalancing: bool,
     host_counters: Counters,
+    log_limits: HashMap<DomainName, LogLimit>,
     compaction_counters: CompactionStatus,
 }
 
@@ -145,6 +147,7 @@ impl Service {
             recovery_deadline: None,
             needs_rebalancing: false,
             host_counters: Counters::default(),
+            log_limits: HashMap::new(),
             compaction_counters: CompactionStatus::default(),
             runtime_directory,
         };
@@ -251,6 +254,7 @@ impl Service {
     fn run_maintenance(&mut self) {
         self.close_silent_connections();
         self.remove_exited_clients();
+        self.measure_unpooled_memory();
         self.remove_empty_domains();
         self.fetch_missing_segments();
         self.workers.spawn_if_needed();

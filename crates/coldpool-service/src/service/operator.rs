@@ -8,6 +8,7 @@ use coldpool_segment::DomainId;
 use super::Service;
 use crate::client::{Client, ClientKey};
 use crate::domain::{Counters, Domain};
+use crate::log_limit::LogLimit;
 
 impl Service {
     /// Each connection gets a thread, so that a slow reader cannot stall the event loop.
@@ -59,23 +60,33 @@ impl Service {
     }
 
     /// A peer can repeat a refused request at will, so only occurrences 1, 2, 4, ... of a reason are `info`.
-    pub(super) fn count_refusal(&mut self, domain_id: DomainId, refusal: &Refusal) {
+    pub(super) fn count_refusal(&mut self, domain_id: DomainId, pid: u32, refusal: &Refusal) {
         *self.host_counters.refusals.entry(refusal.reason).or_default() += 1;
         let domain = self.get_domain_mut(domain_id);
         let count = domain.counters.refusals.entry(refusal.reason).or_default();
         *count += 1;
         if count.is_power_of_two() {
-            tracing::info!(domain = %domain.config.name, count, %refusal, "refusing a request");
+            tracing::info!(domain = %domain.config.name, pid, count, %refusal, "refusing a request");
         } else {
-            tracing::debug!(domain = %domain.config.name, count, %refusal, "refusing a request");
+            tracing::debug!(domain = %domain.config.name, pid, count, %refusal, "refusing a request");
         }
     }
 
     pub(super) fn count_client_refusal(&mut self, key: ClientKey, refusal: &Refusal) {
         let client = self.get_client_mut(key);
         *client.refusals.entry(refusal.reason).or_default() += 1;
-        let domain_id = client.domain_id;
-        self.count_refusal(domain_id, refusal);
+        let (domain_id, pid) = (client.domain_id, client.pid);
+        self.count_refusal(domain_id, pid, refusal);
+    }
+
+    /// For an event that a client can repeat at will.
+    pub(super) fn log_client_event(&mut self, key: ClientKey, event: impl std::fmt::Display) {
+        let client = &self.clients[&key];
+        // A client can name any identity of a removed domain, so all of one name share a limit.
+        let name = self.domains[&client.domain_id].config.name.clone();
+        if self.log_limits.entry(name.clone()).or_insert_with(LogLimit::new).admit_line(name.as_str()) {
+            tracing::info!(domain = %name, vm = %client.name, pid = client.pid, "{event}");
+        }
     }
 
     fn build_status(&self) -> HostStatus {
@@ -150,7 +161,7 @@ fn build_vm_status(client: &Client, domain: &Domain) -> VmStatus {
             .and_then(|session| Some(session.publication_refusal.as_ref()?.to_string())),
         usage: Usage {
             client_count: usize::from(client.session.is_some()),
-            used_bytes: own_bytes + report.unpooled_bytes + object_bytes,
+            used_bytes: own_bytes + client.unpooled_charge_bytes + object_bytes,
             object_bytes,
             allowance_bytes: client.allowance_bytes,
             unpooled_bytes: report.unpooled_bytes,

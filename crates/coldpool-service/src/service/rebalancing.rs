@@ -21,6 +21,8 @@ const MIN_GROWTH_BYTES: usize = 32 << 20;
 /// How long an admission waits for its full share before it settles for its minimum.
 const FULL_SHARE_TIMEOUT: Duration = Duration::from_millis(700);
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+/// An equal share of the budget counts as no less than one of this many, so that a large VM can join many small ones.
+const MAX_SHARE_COUNT: usize = 16;
 
 fn build_claim(client: &Client) -> Claim {
     let held_bytes = client.get_held_bytes();
@@ -89,7 +91,7 @@ impl Service {
         }
         // Unknown clients and unpooled memory are estimates and claims. They take headroom, but make nobody spill.
         let unverified_bytes = self.unknown_clients.get_charged_bytes()
-            + self.clients.values().map(|client| client.report.unpooled_bytes).sum::<usize>();
+            + self.clients.values().map(|client| client.unpooled_charge_bytes).sum::<usize>();
         let headroom_bytes: usize =
             shares.iter().map(|share| share.held_bytes.saturating_sub(share.claim[1])).sum();
         let mut balance = self.get_budget_balance();
@@ -186,6 +188,20 @@ impl Service {
         self.needs_rebalancing = true;
     }
 
+    /// Whether other VMs may be made to spill for the client's minimum. With spill space a minimum is about 1% of
+    /// a VM, so a process that asks for more than an equal share gets only memory that is not in use.
+    fn may_displace_others(&self, key: ClientKey, minimum_bytes: usize) -> bool {
+        let pid = self.clients[&key].pid;
+        let siblings = self
+            .clients
+            .iter()
+            .filter(|(other_key, client)| **other_key != key && pid != 0 && client.pid == pid);
+        let process_bytes =
+            minimum_bytes.saturating_add(siblings.map(|(_, client)| build_claim(client)[0]).sum());
+        self.config.spill.is_none()
+            || process_bytes <= self.config.budget_bytes / self.clients.len().min(MAX_SHARE_COUNT)
+    }
+
     /// Refuses at once what could not fit even if every other client fell to its minimum.
     fn check_admission(
         &mut self,
@@ -198,14 +214,18 @@ impl Service {
                 RefusalReason::DomainRemoved.with_detail("the client's domain was removed or recreated")
             );
         }
-        if self.recovery_deadline.is_some() {
+        let may_displace = self.may_displace_others(key, minimum_bytes);
+        if self.recovery_deadline.is_some() && may_displace {
             return Ok(());
         }
         let get_room = |balance: Balance, is_counted: &dyn Fn(&Client) -> bool| {
             let clients = self.clients.iter().filter(|(_, client)| is_counted(client));
             let get_surplus = |(other_key, client): (&ClientKey, &Client)| {
-                client.get_held_bytes().cast_signed()
-                    - if *other_key == key { 0 } else { build_claim(client)[0].cast_signed() }
+                let (held_bytes, [minimum_bytes, used_bytes, ..]) =
+                    (client.get_held_bytes(), build_claim(client));
+                let kept_bytes =
+                    if may_displace { minimum_bytes } else { used_bytes.min(held_bytes).max(minimum_bytes) };
+                held_bytes.cast_signed() - if *other_key == key { 0 } else { kept_bytes.cast_signed() }
             };
             add_balance(0, balance + clients.map(get_surplus).sum::<Balance>())
         };
@@ -249,8 +269,6 @@ impl Service {
     }
 
     fn refuse_admission(&mut self, key: ClientKey, refusal: Refusal) {
-        let client = &self.clients[&key];
-        tracing::debug!(vm = %client.name, pid = client.pid, %refusal, "refusing a region");
         self.count_client_refusal(key, &refusal);
         self.send(key, &ServiceMessage::AdmissionRefused(refusal));
     }

@@ -9,7 +9,7 @@ use coldpool_linux::memfd::SealedFile;
 use coldpool_linux::shared_buffer::get_fixed_size;
 use coldpool_linux::socket::{MAX_PACKET_DESCRIPTORS, Packet};
 use coldpool_protocol::{Refusal, ServiceMessage};
-use coldpool_segment::{DomainId, SegmentId};
+use coldpool_segment::SegmentId;
 
 use super::Service;
 use super::messages::check_protocol;
@@ -31,8 +31,9 @@ impl Service {
         for (id, record) in self.ledger.load_records()? {
             self.declare_domain(record.domain_id, &record.domain_name)?;
             let mut client = Client::new(id, record.domain_id, record.vm_name, record.pid);
-            (client.allowance_bytes, client.report.unpooled_bytes) =
+            (client.allowance_bytes, client.unpooled_charge_bytes) =
                 (record.allowance_bytes, record.unpooled_bytes);
+            client.report.unpooled_bytes = record.unpooled_bytes;
             let key = self.add_client(client);
             self.set_held_segments(key, &record.segments);
         }
@@ -148,10 +149,16 @@ impl Service {
                     && requested_ids.contains(&id)
                     && store.get_segment(id).is_some_and(|segment| segment.file.is_none())
             };
-            if let Some(file) = open_segment(descriptor, domain_id, is_missing) {
-                store.insert_file(file, Origin::Recovery);
-                self.recovery_deadline =
-                    self.recovery_deadline.map(|deadline| deadline.max(Instant::now() + FETCH_TIMEOUT));
+            match open_segment(descriptor, is_missing).map(|file| SegmentFile::open(file, domain_id)) {
+                Some(Ok(file)) => {
+                    store.insert_file(file, Origin::Recovery);
+                    self.recovery_deadline =
+                        self.recovery_deadline.map(|deadline| deadline.max(Instant::now() + FETCH_TIMEOUT));
+                }
+                Some(Err(error)) => {
+                    self.log_client_event(key, format_args!("ignoring a VM's segment: {error}"))
+                }
+                None => {}
             }
         }
         self.needs_rebalancing = true;
@@ -160,11 +167,7 @@ impl Service {
     }
 }
 
-fn open_segment(
-    descriptor: &OwnedFd,
-    domain_id: DomainId,
-    is_missing: impl Fn(SegmentId) -> bool,
-) -> Option<SegmentFile> {
+fn open_segment(descriptor: &OwnedFd, is_missing: impl Fn(SegmentId) -> bool) -> Option<SealedFile> {
     // Closing even a duplicate of any other kind of file can block.
     let descriptor = get_fixed_size(descriptor).and_then(|_| descriptor.try_clone().ok())?;
     let file =
@@ -174,8 +177,5 @@ fn open_segment(
     let is_own =
         metadata.uid() == rustix::process::geteuid().as_raw() && metadata.blocks() * 512 >= metadata.len();
     // The client's description, with its flags and locks, is not kept.
-    let file = SealedFile::verify(file.reopen().ok().filter(|_| is_own)?).ok()?;
-    SegmentFile::open(file, domain_id)
-        .inspect_err(|error| tracing::warn!(%error, "ignoring a client's segment"))
-        .ok()
+    SealedFile::verify(file.reopen().ok().filter(|_| is_own)?).ok()
 }

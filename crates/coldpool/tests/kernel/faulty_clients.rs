@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process;
+use std::sync::{Arc, Barrier};
 
 use coldpool_linux::mapping::Mapping;
 use coldpool_linux::memfd::create_memfd;
@@ -16,11 +17,12 @@ use coldpool_protocol::paths::get_domain_socket_path;
 use coldpool_protocol::*;
 use coldpool_segment::{DomainId, EncodingSet, SegmentId};
 use coldpool_service::{Config, DomainConfig};
-use coldpool_sim::{ServiceProcess, ServiceSpec, wait_until};
+use coldpool_sim::{Command, PageClass, ServiceProcess, ServiceSpec, wait_until};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FlockOperation, SealFlags};
 use rustix::io::ioctl_fionread;
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
+use tempfile::TempDir;
 
 use crate::support::*;
 
@@ -292,28 +294,33 @@ fn extreme_figures_neither_crash_the_service_nor_free_the_budget() -> Result<()>
     host.check_recovery()
 }
 
+fn start_spilling_service(budget_bytes: usize) -> Result<(ServiceProcess, TempDir)> {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let spec = ServiceSpec {
+        spill_directory: Some(directory.path().into()),
+        ..ServiceSpec::new(budget_bytes, &[DOMAIN, OTHER_DOMAIN])
+    };
+    Ok((ServiceProcess::start(&create_launcher(), spec)?, directory))
+}
+
+fn admit_client(socket_path: &Path, needs: MemoryNeeds) -> Result<MockClient> {
+    let mut client = MockClient::connect(socket_path)?;
+    client.peer.send_message(&ClientMessage::Admit { needs })?;
+    client.peer.receive_until(|message, _| match message {
+        ServiceMessage::Admitted => Some(Ok(())),
+        ServiceMessage::AdmissionRefused(refusal) => Some(Err(refusal)),
+        _ => None,
+    })??;
+    Ok(client)
+}
+
 #[test]
 fn client_that_answers_each_reclaim_with_one_byte_cannot_block_an_admission() -> Result<()> {
-    let spill_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
-    let spec = ServiceSpec {
-        spill_directory: Some(spill_directory.path().into()),
-        ..ServiceSpec::new(64 * MIB, &[DOMAIN])
-    };
-    let mut service = ServiceProcess::start(&create_launcher(), spec)?;
+    let (mut service, _spill_directory) = start_spilling_service(64 * MIB)?;
     let socket_path = service.get_socket_path(DOMAIN);
-    let admit_client = |needs| {
-        let mut client = MockClient::connect(&socket_path)?;
-        client.peer.send_message(&ClientMessage::Admit { needs })?;
-        client.peer.receive_until(|message, _| match message {
-            ServiceMessage::Admitted => Some(Ok(())),
-            ServiceMessage::AdmissionRefused(refusal) => Some(Err(refusal)),
-            _ => None,
-        })??;
-        anyhow::Ok(client)
-    };
     let needs = MemoryNeeds { demand_bytes: 64 * MIB, ..create_needs(MIB) };
     let spawn_holder = |max_returned_bytes: usize| {
-        let MockClient { mut peer, .. } = admit_client(needs)?;
+        let MockClient { mut peer, .. } = admit_client(&socket_path, needs)?;
         peer.send_message(&ClientMessage::Report(Box::new(Report { needs, ..Report::default() })))?;
         let mut answer_reclaim = move || {
             let returned_bytes = peer.receive_until(|message, _| match message {
@@ -329,13 +336,59 @@ fn client_that_answers_each_reclaim_with_one_byte_cannot_block_an_admission() ->
     spawn_holder(usize::MAX)?;
     spawn_holder(1)?;
     service.wait_for_status(TIMEOUT, |status| {
-        status.domains[0].vms.iter().all(|vm| vm.usage.allowance_bytes > 16 * MIB)
+        get_domain_status(status, DOMAIN).vms.iter().all(|vm| vm.usage.allowance_bytes > 16 * MIB)
     })?;
     // Fits only if the first holder also gives up what the second was asked for.
-    admit_client(create_needs(20 * MIB)).map(drop)
+    admit_client(&socket_path, create_needs(20 * MIB)).map(drop)
 }
 
-/// Without a quota, one client may take the whole budget, by admission as well as by a claim.
+#[test]
+fn invented_minimum_cannot_make_another_vm_spill() -> Result<()> {
+    let (service, _spill_directory) = start_spilling_service(128 * MIB)?;
+    let mut vm = spawn_evicted_vm(&service.get_socket_path(OTHER_DOMAIN), 1, 48 * MIB / PAGE_SIZE)?;
+    vm.execute::<()>(&Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Private })?;
+    // An eviction ends with a report.
+    vm.execute::<usize>(&Command::Evict { pages: 0..1, timeout: TIMEOUT })?;
+    let _address_space = map_address_space()?;
+    let error = admit_client(&service.get_socket_path(DOMAIN), create_needs(90 * MIB)).err().unwrap();
+    assert_eq!(error.downcast::<Refusal>()?.reason, RefusalReason::Budget);
+    assert_eq!(vm.execute::<ClientStatistics>(&Command::GetStatistics)?.spilled_bytes, 0);
+    Ok(())
+}
+
+/// Connects clients that claim all the memory they can without an admission.
+fn claim_memory(socket_path: &Path) -> Result<Vec<MockClient>> {
+    let _address_space = map_address_space()?;
+    let mut client = MockClient::connect(socket_path)?;
+    let report = Report { unpooled_bytes: usize::MAX, ..Report::default() };
+    client.peer.send_message(&ClientMessage::Report(Box::new(report)))?;
+    let claim_state = |(index, domain_id): (u64, DomainId)| {
+        let segments =
+            [usize::MAX, 1 << 40].map(|size| HeldSegment { id: SegmentId(index + size as u64 % 2), size });
+        let client_id = ClientId(index.into());
+        let state =
+            PreviousState { client_id, domain_id, allowance_bytes: usize::MAX, segments: segments.into() };
+        MockClient::connect_with(socket_path, &create_hello(EncodingSet::SUPPORTED, Some(state)))
+    };
+    let domain_ids = [client.domain_id].into_iter().chain((1..8).map(DomainId));
+    (0..).step_by(2).zip(domain_ids).map(claim_state).chain([Ok(client)]).collect()
+}
+
+#[test]
+fn invented_memory_use_is_charged_only_as_far_as_it_is_resident() {
+    run_isolated(|| {
+        let mut host = Host::start()?;
+        let clients = claim_memory(&host.socket_path)?;
+        host.check_bystanders()?;
+        let initial_bytes = host.service.get_status()?.committed_bytes;
+        assert!(initial_bytes < 128 * MIB, "{initial_bytes} bytes are committed");
+        let _resident_memory = std::hint::black_box(vec![1_u8; 256 * MIB]);
+        host.service.wait_for_status(TIMEOUT, |status| status.committed_bytes > 256 * MIB)?;
+        drop(clients);
+        host.check_recovery()
+    });
+}
+
 #[test]
 fn invented_memory_use_is_confined_to_the_quota() {
     run_isolated(|| {
@@ -346,27 +399,63 @@ fn invented_memory_use_is_confined_to_the_quota() {
         ];
         let [socket_path, other_socket_path] =
             [0, 1].map(|index| get_domain_socket_path(directory.path(), &domains[index].name));
+        // The threads make this process pass for eight clients of an earlier service.
+        let barrier = Arc::new(Barrier::new(9));
+        for barrier in std::iter::repeat_n(barrier.clone(), 8) {
+            let builder = std::thread::Builder::new().name(MARKER_THREAD_PREFIX.into());
+            builder.spawn(move || (barrier.wait(), barrier.wait()))?;
+        }
+        barrier.wait();
         spawn_service_thread(Config::new(directory.path(), 1024 * MIB, domains))?;
-        let _address_space = map_address_space()?;
+        let _clients = claim_memory(&socket_path)?;
+        spawn_evicted_vm(&other_socket_path, BYSTANDER_SEED, BYSTANDER_PAGE_COUNT)?.verify_all().map(drop)
+    });
+}
 
-        let mut client = MockClient::connect(&socket_path)?;
-        let report = Report { unpooled_bytes: usize::MAX, ..Report::default() };
-        client.peer.send_message(&ClientMessage::Report(Box::new(report)))?;
-        let claim_state = |(index, domain_id): (u64, DomainId)| {
-            let segments = [usize::MAX, 1 << 40]
-                .map(|size| HeldSegment { id: SegmentId(index + size as u64 % 2), size });
-            let client_id = ClientId(index.into());
+/// As after the loss of the ledger, for a client that knows the socket under another path.
+#[test]
+fn client_that_ran_before_the_service_is_believed_once() {
+    run_isolated(|| {
+        let (_other_service, _vm) = LocalVm::start(1)?;
+        let (service, _address_space) = (start_service()?, map_address_space()?);
+        let socket_path = service.get_socket_path(DOMAIN);
+        let domain_id = MockClient::connect(&socket_path)?.domain_id;
+        let claim_allowance = |id| {
             let state = PreviousState {
-                client_id,
+                client_id: ClientId(id),
                 domain_id,
-                allowance_bytes: usize::MAX,
-                segments: segments.into(),
+                allowance_bytes: 400 * MIB,
+                segments: Vec::new(),
             };
             MockClient::connect_with(&socket_path, &create_hello(EncodingSet::SUPPORTED, Some(state)))
         };
-        let domain_ids = [client.domain_id].into_iter().chain((1..8).map(DomainId));
-        let _claimants = (0..).step_by(2).zip(domain_ids).map(claim_state).collect::<Result<Vec<_>>>()?;
-        spawn_evicted_vm(&other_socket_path, BYSTANDER_SEED, BYSTANDER_PAGE_COUNT)?.verify_all().map(drop)
+        let _clients = [claim_allowance(1)?, claim_allowance(2)?];
+        assert_eq!(service.get_status()?.usage.allowance_bytes, 400 * MIB);
+        Ok(())
+    });
+}
+
+#[test]
+fn repeated_bad_connections_write_a_bounded_log() {
+    run_isolated(|| {
+        let mut service = start_service()?;
+        for _ in 0..1024 {
+            let MockClient { peer, .. } = MockClient::connect(&service.get_socket_path(DOMAIN))?;
+            peer.get_socket().send_packet(b"malformed", &[])?;
+            receive_refusal(&peer)?;
+        }
+        let _client = MockClient::connect(&service.get_socket_path(OTHER_DOMAIN))?;
+        service.wait_for_status(TIMEOUT, |status| status.usage.refused_request_count == 1024)?;
+        let log = service.read_log();
+        let count_lines =
+            |texts: &[&str]| log.lines().filter(|line| texts.iter().all(|text| line.contains(text))).count();
+        assert_eq!(count_lines(&["protocol version"]), 11, "{log}");
+        assert!(
+            (1..=1000).contains(&count_lines(&["a VM", DOMAIN])) && count_lines(&["omitting"]) > 0,
+            "{log}"
+        );
+        assert_eq!(count_lines(&["a VM connected", OTHER_DOMAIN]), 1, "{log}");
+        Ok(())
     });
 }
 
@@ -484,7 +573,7 @@ fn forged_segment_in_the_index_costs_a_retry_and_no_wrong_byte() -> Result<()> {
     service.wait_for_status(TIMEOUT, |status| !status.is_recovering)?;
 
     let mut vm = spawn_evicted_vm(&socket_path, 1, 64)?;
-    let statistics: ClientStatistics = vm.execute(&coldpool_sim::Command::GetStatistics)?;
+    let statistics: ClientStatistics = vm.execute(&Command::GetStatistics)?;
     assert_eq!(statistics.rejected_delivery_count, 1, "the forged segment was never offered");
     vm.verify_all().map(drop)
 }
@@ -510,7 +599,7 @@ fn client_that_rewrites_its_request_under_false_fingerprints_leaves_the_index_tr
     assert_eq!(delivery.files.len(), 1);
 
     let mut vm = spawn_evicted_vm(&socket_path, 1, 64)?;
-    let statistics: ClientStatistics = vm.execute(&coldpool_sim::Command::GetStatistics)?;
+    let statistics: ClientStatistics = vm.execute(&Command::GetStatistics)?;
     assert_eq!(statistics.rejected_delivery_count, 0, "the index has a false fingerprint");
     vm.verify_all().map(drop)
 }
