@@ -96,9 +96,16 @@ impl Service {
         if let Some((key, _)) = known_client {
             return Ok(*key);
         }
-        if pid != 0
-            && self.clients.values().filter(|client| client.pid == pid).count() >= MAX_CLIENTS_PER_PROCESS
-        {
+        let is_at_limit = |service: &Self| {
+            pid != 0
+                && service.clients.values().filter(|client| client.pid == pid).count()
+                    >= MAX_CLIENTS_PER_PROCESS
+        };
+        // No event says when a disconnected client closes its record.
+        if is_at_limit(self) {
+            self.remove_exited_clients();
+        }
+        if is_at_limit(self) {
             return Err(RefusalReason::Descriptors
                 .with_detail(format_args!("a process may have {MAX_CLIENTS_PER_PROCESS} clients")));
         }

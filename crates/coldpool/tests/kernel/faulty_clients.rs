@@ -440,9 +440,9 @@ fn repeated_bad_connections_write_a_bounded_log() {
     run_isolated(|| {
         let mut service = start_service()?;
         for _ in 0..1024 {
-            let MockClient { peer, .. } = MockClient::connect(&service.get_socket_path(DOMAIN))?;
-            peer.get_socket().send_packet(b"malformed", &[])?;
-            receive_refusal(&peer)?;
+            let client = MockClient::connect(&service.get_socket_path(DOMAIN))?;
+            client.peer.get_socket().send_packet(b"malformed", &[])?;
+            receive_refusal(&client.peer)?;
         }
         let _client = MockClient::connect(&service.get_socket_path(OTHER_DOMAIN))?;
         service.wait_for_status(TIMEOUT, |status| status.usage.refused_request_count == 1024)?;
