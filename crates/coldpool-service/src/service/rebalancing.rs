@@ -18,8 +18,9 @@ const RECLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 const MIN_TRANSFER_BYTES: usize = 256 << 10;
 /// The least that a growing client is expected to need next.
 const MIN_GROWTH_BYTES: usize = 32 << 20;
-/// How long an admission waits for its full share before it settles for its minimum.
-const FULL_SHARE_TIMEOUT: Duration = Duration::from_millis(700);
+/// How long an admission waits for its full share before it settles for its minimum, and spills the rest. On a
+/// busy host, that share comes from hundreds of clients, and some are planned around only after `RECLAIM_TIMEOUT`.
+const FULL_SHARE_TIMEOUT: Duration = Duration::from_secs(4);
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 /// An equal share of the budget counts as no less than one of this many, so that a large VM can join many small ones.
 const MAX_SHARE_COUNT: usize = 16;
