@@ -21,6 +21,9 @@ use crate::{
 
 const PAGE_COUNT: usize = 64;
 const ROUND_COUNT: usize = 6;
+/// Among many holders some always have the segment, so further rounds with few race for its last reference.
+const FINAL_HOLDER_COUNT: usize = 2;
+const FINAL_ROUND_COUNT: usize = 60;
 const BUDGET_BYTES_PER_VM: usize = 8 << 20;
 
 #[derive(Debug, Default, Serialize)]
@@ -185,12 +188,18 @@ pub fn run_reference_race(
         first_watches.len()
     );
 
-    for round_index in 0..ROUND_COUNT {
+    for round_index in 0..ROUND_COUNT + FINAL_ROUND_COUNT {
+        if round_index == ROUND_COUNT {
+            for mut vm in holders.drain(FINAL_HOLDER_COUNT.min(vm_count)..) {
+                vm.verify_all()?;
+                host.monitor.forget_vm(vm.get_pid());
+            }
+        }
         // In every other round no VM keeps the segment, so its last release races with publications.
         let all_steps = [Step::Hold, Step::Republish, Step::Exit, Step::Kill, Step::KillWhilePublishing];
         let choices = &all_steps[round_index % 2..];
         let steps: Vec<_> =
-            (0..vm_count).map(|_| choices[generator.random_range(0..choices.len())]).collect();
+            (0..holders.len()).map(|_| choices[generator.random_range(0..choices.len())]).collect();
         run_steps(&host, &mut holders, &steps, &mut report)
             .with_context(|| format!("round {round_index}"))?;
         holders.iter().try_for_each(|vm| watcher.watch_segments(vm).map(drop))?;
