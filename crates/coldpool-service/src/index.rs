@@ -3,8 +3,11 @@
 mod table;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{array, thread};
 
 use coldpool_segment::{Fingerprint, MAX_SEGMENT_PAGES, PageIndex};
+use parking_lot::Mutex;
 
 use self::table::{Slot, Table};
 use crate::segment_file::SegmentFile;
@@ -12,7 +15,7 @@ use crate::segment_file::SegmentFile;
 /// A full table has 8 bytes per entry, and grows by less than half.
 pub const MAX_INDEX_BYTES_PER_PAGE: usize = 12;
 
-/// Shards keep each rehash short.
+/// Shards keep each rehash short, and let several threads insert.
 const SHARD_COUNT: usize = 16;
 /// Probes whose cache misses overlap.
 const BATCH_SIZE: usize = 64;
@@ -20,94 +23,37 @@ const PAGE_BITS: u32 = MAX_SEGMENT_PAGES.ilog2();
 
 pub type Match<'a> = (&'a Arc<SegmentFile>, PageIndex);
 
-/// A location has a position in `Index::files` in its high bits, and a page index in its low ones.
-fn pack_location(file_index: usize, page: PageIndex) -> u32 {
-    u32::try_from(file_index << PAGE_BITS).expect("the descriptor limit bounds the segments") | page.0
-}
-
 fn get_shard_index(hash: u64) -> usize {
     (hash >> 48) as usize % SHARD_COUNT
 }
 
-pub struct Index {
-    shards: [Table; SHARD_COUNT],
+/// Calls `visit` with the items in batches of [`BATCH_SIZE`].
+fn visit_batches<T>(mut items: impl Iterator<Item = T>, mut visit: impl FnMut(&[T])) {
+    let mut batch = Vec::with_capacity(BATCH_SIZE);
+    loop {
+        batch.clear();
+        batch.extend(items.by_ref().take(BATCH_SIZE));
+        if batch.is_empty() {
+            return;
+        }
+        visit(&batch);
+    }
+}
+
+/// The keys of the tables, which store only locations: a position in `files` in the high bits, and a page
+/// index in the low ones.
+struct Keys {
     files: Vec<Option<Arc<SegmentFile>>>,
     /// Keys the hash, so that a guest cannot aim its pages at one bucket.
     seed: u64,
 }
 
-impl Index {
-    pub fn new(seed: u64) -> Self {
-        Self { shards: Default::default(), files: Vec::new(), seed }
-    }
-
-    pub fn find_page(&self, fingerprint: Fingerprint) -> Option<Match<'_>> {
-        let hash = self.compute_hash(fingerprint);
-        let slot = self.find_slot(hash, fingerprint)?;
-        Some(self.resolve_location(self.shards[get_shard_index(hash)].get_value(slot)))
-    }
-
-    /// Like [`Self::find_page`] for each fingerprint, but faster.
-    pub fn find_pages(&self, fingerprints: &[Fingerprint]) -> impl Iterator<Item = Option<Match<'_>>> {
-        let batches = fingerprints.chunks(BATCH_SIZE).inspect(|batch| self.prefetch_buckets(batch));
-        batches.flatten().map(|fingerprint| self.find_page(*fingerprint))
-    }
-
-    /// Makes room for `page_count` more pages at once, which spares the rehashes on the way.
-    pub fn reserve(&mut self, page_count: usize) {
-        for shard_index in 0..SHARD_COUNT {
-            self.reserve_shard(shard_index, page_count / SHARD_COUNT);
-        }
-    }
-
-    /// Indexes the pages of `file`, and returns how many were indexed already. Those keep their present
-    /// location, unless `should_replace` is set.
-    pub fn insert_segment(&mut self, file: &Arc<SegmentFile>, should_replace: bool) -> usize {
+impl Keys {
+    fn add_file(&mut self, file: &Arc<SegmentFile>) -> usize {
         let file_index = self.files.iter().position(Option::is_none).unwrap_or(self.files.len());
         self.files.resize(self.files.len().max(file_index + 1), None);
         self.files[file_index] = Some(file.clone());
-        let mut duplicate_count = 0;
-        self.visit_pages(file, |index, page, fingerprint| {
-            let (hash, location) = (index.compute_hash(fingerprint), pack_location(file_index, page));
-            let shard_index = get_shard_index(hash);
-            match index.find_slot(hash, fingerprint) {
-                Some(slot) if should_replace => index.shards[shard_index].set_value(slot, location),
-                Some(_) => duplicate_count += 1,
-                None => {
-                    index.reserve_shard(shard_index, 1);
-                    index.shards[shard_index].insert(hash, location);
-                }
-            }
-        });
-        duplicate_count
-    }
-
-    pub fn remove_segment(&mut self, file: &Arc<SegmentFile>) {
-        let is_file =
-            |other: &Option<Arc<SegmentFile>>| other.as_ref().is_some_and(|other| Arc::ptr_eq(other, file));
-        let Some(file_index) = self.files.iter().position(is_file) else { return };
-        self.visit_pages(file, |index, page, fingerprint| {
-            let (hash, location) = (index.compute_hash(fingerprint), pack_location(file_index, page));
-            let shard = &mut index.shards[get_shard_index(hash)];
-            if let Some(slot) = shard.find(hash, |other| other == location) {
-                shard.remove(hash, slot);
-            }
-        });
-        self.files[file_index] = None;
-    }
-
-    /// Returns the memory of the shards that are less than half full.
-    pub fn shrink(&mut self) {
-        for shard_index in 0..SHARD_COUNT {
-            let shard = &self.shards[shard_index];
-            if shard.get_capacity() > 2 * shard.get_entry_count() + BATCH_SIZE {
-                self.resize_shard(shard_index, shard.get_entry_count());
-            }
-        }
-    }
-
-    pub fn get_memory_bytes(&self) -> usize {
-        self.shards.iter().map(Table::get_memory_bytes).sum()
+        file_index
     }
 
     fn compute_hash(&self, fingerprint: Fingerprint) -> u64 {
@@ -124,51 +70,211 @@ impl Index {
         file.get_fingerprints()[page.to_usize()]
     }
 
-    fn find_slot(&self, hash: u64, fingerprint: Fingerprint) -> Option<Slot> {
-        self.shards[get_shard_index(hash)]
-            .find(hash, |location| self.get_fingerprint(location) == fingerprint)
+    /// Calls `visit` with the shard, hash and location of each page of a file that belongs to the
+    /// consecutive `shards`. The page's bucket is in the cache by then.
+    fn visit_pages(
+        &self,
+        file_index: usize,
+        shards: &mut [Shard],
+        mut visit: impl FnMut(&mut Shard, u64, u32),
+    ) {
+        let base = u32::try_from(file_index << PAGE_BITS).expect("the descriptor limit bounds the segments");
+        let (first_index, shard_count) = (shards[0].index, shards.len());
+        let get_offset = |hash| get_shard_index(hash).wrapping_sub(first_index);
+        let pages = self.resolve_location(base).0.iterate_pages();
+        let entries = pages.map(|(page, fingerprint)| (self.compute_hash(fingerprint), base | page.0));
+        visit_batches(entries.filter(|(hash, _)| get_offset(*hash) < shard_count), |batch| {
+            batch.iter().for_each(|(hash, _)| shards[get_offset(*hash)].table.prefetch(*hash));
+            batch.iter().for_each(|(hash, location)| visit(&mut shards[get_offset(*hash)], *hash, *location));
+        });
     }
 
-    fn prefetch_buckets(&self, fingerprints: &[Fingerprint]) {
-        for hash in fingerprints.iter().map(|fingerprint| self.compute_hash(*fingerprint)) {
-            self.shards[get_shard_index(hash)].prefetch(hash);
-        }
-    }
-
-    /// Calls `visit` for each page of `file`, with its bucket in the cache.
-    fn visit_pages(&mut self, file: &SegmentFile, mut visit: impl FnMut(&mut Self, PageIndex, Fingerprint)) {
-        let mut prefetch_end = 0;
-        for (page, fingerprint) in file.iterate_pages() {
-            if page.to_usize() >= prefetch_end {
-                prefetch_end = file.get_fingerprints().len().min(page.to_usize() + BATCH_SIZE);
-                self.prefetch_buckets(&file.get_fingerprints()[page.to_usize()..prefetch_end]);
+    /// Returns how many of the pages kept a location in another file.
+    fn insert_pages(&self, file_index: usize, shards: &mut [Shard], should_replace: bool) -> usize {
+        let mut duplicate_count = 0;
+        self.visit_pages(file_index, shards, |shard, hash, location| {
+            match shard.find_slot(self, hash, self.get_fingerprint(location)) {
+                Some(slot) if should_replace => shard.table.set_value(slot, location),
+                Some(_) => duplicate_count += 1,
+                None => {
+                    shard.reserve(self, 1);
+                    shard.table.insert(hash, location);
+                }
             }
-            visit(self, page, fingerprint);
-        }
+        });
+        duplicate_count
+    }
+}
+
+struct Shard {
+    index: usize,
+    table: Table,
+}
+
+impl Shard {
+    fn find_slot(&self, keys: &Keys, hash: u64, fingerprint: Fingerprint) -> Option<Slot> {
+        self.table.find(hash, |location| keys.get_fingerprint(location) == fingerprint)
     }
 
-    fn reserve_shard(&mut self, shard_index: usize, page_count: usize) {
-        let shard = &self.shards[shard_index];
-        if shard.get_entry_count() + page_count > shard.get_capacity() {
-            self.resize_shard(shard_index, shard.get_entry_count() + page_count);
+    fn reserve(&mut self, keys: &Keys, page_count: usize) {
+        if self.table.get_entry_count() + page_count > self.table.get_capacity() {
+            self.resize(keys, self.table.get_entry_count() + page_count);
         }
     }
 
     /// The headroom above `page_count` differs by shard, so that the shards do not all rehash together.
-    fn resize_shard(&mut self, shard_index: usize, page_count: usize) {
-        let headroom = page_count * (SHARD_COUNT + shard_index) / (4 * SHARD_COUNT);
-        let mut table = Table::with_capacity(page_count + headroom);
-        let mut locations = self.shards[shard_index].iterate_values().peekable();
-        let (mut batch, mut fingerprints) = (Vec::new(), Vec::new());
-        while locations.peek().is_some() {
+    fn resize(&mut self, keys: &Keys, page_count: usize) {
+        let headroom = page_count * (SHARD_COUNT + self.index) / (4 * SHARD_COUNT);
+        let (mut table, mut fingerprints) = (Table::with_capacity(page_count + headroom), Vec::new());
+        visit_batches(self.table.iterate_values(), |locations| {
             // A loop that does nothing but read the fingerprints overlaps its cache misses.
-            batch.extend(locations.by_ref().take(BATCH_SIZE));
-            fingerprints.extend(batch.iter().map(|location| self.get_fingerprint(*location)));
-            for (location, fingerprint) in batch.drain(..).zip(fingerprints.drain(..)) {
-                table.insert(self.compute_hash(fingerprint), location);
+            fingerprints.extend(locations.iter().map(|location| keys.get_fingerprint(*location)));
+            for (location, fingerprint) in locations.iter().zip(fingerprints.drain(..)) {
+                table.insert(keys.compute_hash(fingerprint), *location);
+            }
+        });
+        self.table = table;
+    }
+}
+
+pub struct Index {
+    keys: Keys,
+    shards: [Shard; SHARD_COUNT],
+}
+
+impl Index {
+    pub fn new(seed: u64) -> Self {
+        let shards = array::from_fn(|index| Shard { index, table: Table::default() });
+        Self { keys: Keys { files: Vec::new(), seed }, shards }
+    }
+
+    pub fn find_page(&self, fingerprint: Fingerprint) -> Option<Match<'_>> {
+        let hash = self.keys.compute_hash(fingerprint);
+        let shard = &self.shards[get_shard_index(hash)];
+        let slot = shard.find_slot(&self.keys, hash, fingerprint)?;
+        Some(self.keys.resolve_location(shard.table.get_value(slot)))
+    }
+
+    /// Like [`Self::find_page`] for each fingerprint, but faster.
+    pub fn find_pages(&self, fingerprints: &[Fingerprint]) -> impl Iterator<Item = Option<Match<'_>>> {
+        let batches = fingerprints.chunks(BATCH_SIZE).inspect(|batch| {
+            let hashes = batch.iter().map(|fingerprint| self.keys.compute_hash(*fingerprint));
+            hashes.for_each(|hash| self.shards[get_shard_index(hash)].table.prefetch(hash));
+        });
+        batches.flatten().map(|fingerprint| self.find_page(*fingerprint))
+    }
+
+    /// Indexes the pages of `file`, and returns how many were indexed already. Those keep their present
+    /// location, unless `should_replace` is set.
+    pub fn insert_segment(&mut self, file: &Arc<SegmentFile>, should_replace: bool) -> usize {
+        let file_index = self.keys.add_file(file);
+        self.keys.insert_pages(file_index, &mut self.shards, should_replace)
+    }
+
+    /// Like [`Self::insert_segment`] for each file, without replacement, on up to `thread_count` threads.
+    /// First makes room for `expected_page_count` more pages, which spares the rehashes on the way.
+    pub fn insert_segments(
+        &mut self,
+        files: &[Arc<SegmentFile>],
+        expected_page_count: usize,
+        thread_count: usize,
+    ) -> Vec<usize> {
+        let jobs: Vec<_> = files.iter().map(|file| (self.keys.add_file(file), AtomicUsize::new(0))).collect();
+        let groups = self.shards.chunks_mut(SHARD_COUNT.div_ceil(thread_count));
+        let (keys, group_count, groups) = (&self.keys, groups.len(), Mutex::new(groups));
+        let take_group = || groups.lock().next();
+        let insert_groups = || {
+            while let Some(shards) = take_group() {
+                shards.iter_mut().for_each(|shard| shard.reserve(keys, expected_page_count / SHARD_COUNT));
+                for (file_index, duplicate_count) in &jobs {
+                    duplicate_count
+                        .fetch_add(keys.insert_pages(*file_index, shards, false), Ordering::Relaxed);
+                }
+            }
+        };
+        thread::scope(|scope| {
+            // The other threads take the group of one that cannot start.
+            (1..group_count).for_each(|_| drop(thread::Builder::new().spawn_scoped(scope, insert_groups)));
+            insert_groups();
+        });
+        jobs.into_iter().map(|(_, duplicate_count)| duplicate_count.into_inner()).collect()
+    }
+
+    pub fn remove_segment(&mut self, file: &Arc<SegmentFile>) {
+        let is_file =
+            |other: &Option<Arc<SegmentFile>>| other.as_ref().is_some_and(|other| Arc::ptr_eq(other, file));
+        let Some(file_index) = self.keys.files.iter().position(is_file) else { return };
+        self.keys.visit_pages(file_index, &mut self.shards, |shard, hash, location| {
+            if let Some(slot) = shard.table.find(hash, |other| other == location) {
+                shard.table.remove(hash, slot);
+            }
+        });
+        self.keys.files[file_index] = None;
+    }
+
+    /// Returns the memory of the shards that are less than half full.
+    pub fn shrink(&mut self) {
+        for shard in &mut self.shards {
+            if shard.table.get_capacity() > 2 * shard.table.get_entry_count() + BATCH_SIZE {
+                shard.resize(&self.keys, shard.table.get_entry_count());
             }
         }
-        drop(locations);
-        self.shards[shard_index] = table;
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        self.shards.iter().map(|shard| shard.table.get_memory_bytes()).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use coldpool_segment::{DomainId, Effort, EncodingSet, PAGE_SIZE, Page, build_filled_page};
+
+    use super::*;
+    use crate::segment_writer::{GROUP_PAGES, SegmentWriter, WriteLimit};
+
+    fn build_page(content: u32) -> Page {
+        build_filled_page(content.to_le_bytes())
+    }
+
+    fn write_segment(contents: Range<u32>) -> Arc<SegmentFile> {
+        let writer = SegmentWriter::create(DomainId(1), Effort::Fast, WriteLimit::new(usize::MAX)).unwrap();
+        let contents: Vec<_> = contents.collect();
+        let blocks: Vec<_> = contents.chunks(Effort::Fast.get_pages_per_block()).collect();
+        let load_pages = |contents: &[u32], pages: &mut [Page]| {
+            pages.iter_mut().zip(contents).for_each(|(page, content)| *page = build_page(*content));
+            Ok(())
+        };
+        let buffer = &mut vec![[0; PAGE_SIZE]; GROUP_PAGES];
+        writer.write_blocks(EncodingSet::SUPPORTED, 0, &blocks, load_pages, buffer).unwrap();
+        Arc::new(writer.seal().unwrap())
+    }
+
+    #[test]
+    fn first_copy_of_a_page_is_found_for_any_number_of_threads() {
+        let files = [write_segment(0..3000), write_segment(2000..5000)];
+        let fingerprints: Vec<_> =
+            (0..6000).map(|content| Fingerprint::compute(&build_page(content))).collect();
+        let list_matches = |index: &Index| -> Vec<_> {
+            index
+                .find_pages(&fingerprints)
+                .map(|entry| entry.map(|(file, page)| (file.get_id(), page.0)))
+                .collect()
+        };
+        let mut expected = vec![None; 6000];
+        (0..3000).for_each(|page| expected[page as usize] = Some((files[0].get_id(), page)));
+        (1000..3000).for_each(|page| expected[page as usize + 2000] = Some((files[1].get_id(), page)));
+        for thread_count in [1, 3, 32] {
+            let mut index = Index::new(7);
+            assert_eq!(index.insert_segments(&files, 0, thread_count), [0, 1000]);
+            assert_eq!(list_matches(&index), expected);
+            assert!(index.get_memory_bytes() <= 5000 * MAX_INDEX_BYTES_PER_PAGE);
+            index.remove_segment(&files[0]);
+            index.shrink();
+            assert_eq!(list_matches(&index), [&[None; 3000], &expected[3000..]].concat());
+            assert!(index.get_memory_bytes() <= 2500 * MAX_INDEX_BYTES_PER_PAGE);
+        }
     }
 }

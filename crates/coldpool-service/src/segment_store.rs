@@ -14,6 +14,9 @@ use crate::compaction::SegmentHistory;
 use crate::index::Index;
 use crate::segment_file::SegmentFile;
 
+/// Takes about 40 ms.
+const INDEXED_PAGES_PER_THREAD: usize = 1 << 18;
+
 pub struct Segment {
     pub size: usize,
     /// `None` until a holder has sent its descriptor to a restarted service.
@@ -133,18 +136,21 @@ impl SegmentStore {
         !self.unindexed_segments.is_empty()
     }
 
-    /// Indexes recovered segments until `deadline`, in an index that has room for all of them.
-    pub fn index_recovered_segments(&mut self, deadline: Instant) {
-        self.index.reserve(self.unindexed_segments.values().sum());
-        while Instant::now() < deadline
-            && let Some((id, _)) = self.unindexed_segments.pop_first()
+    /// Indexes the next recovered segments, in an index that has room for all of them.
+    pub fn index_recovered_segments(&mut self, max_thread_count: usize) {
+        let expected_page_count = self.unindexed_segments.values().sum();
+        let (mut files, mut page_count) = (Vec::new(), 0);
+        while page_count < max_thread_count * INDEXED_PAGES_PER_THREAD
+            && let Some((id, count)) = self.unindexed_segments.pop_first()
         {
-            if let Some(segment) = self.segments.get_mut(&id)
-                && let Some(file) = segment.get_usable_file()
-            {
-                let duplicate_count = self.index.insert_segment(file, false);
-                segment.history.record_duplicates(duplicate_count);
-            }
+            files.extend(self.segments.get(&id).and_then(Segment::get_usable_file).cloned());
+            page_count += count;
+        }
+        let thread_count = page_count.div_ceil(INDEXED_PAGES_PER_THREAD).clamp(1, max_thread_count);
+        for (file, count) in
+            files.iter().zip(self.index.insert_segments(&files, expected_page_count, thread_count))
+        {
+            self.segments.entry(file.get_id()).and_modify(|segment| segment.history.record_duplicates(count));
         }
     }
 

@@ -70,7 +70,12 @@ impl Service {
     /// Starts once the segments have arrived, so that each index is allocated once and never rehashed.
     fn index_recovered_segments(&mut self) {
         let deadline = Instant::now() + INDEXING_SLICE;
-        self.domains.values_mut().for_each(|domain| domain.store.index_recovered_segments(deadline));
+        let stores = self.domains.values_mut().map(|domain| &mut domain.store);
+        for store in
+            stores.filter(|store| store.has_unindexed_segments()).take_while(|_| Instant::now() < deadline)
+        {
+            store.index_recovered_segments(self.config.get_worker_count());
+        }
     }
 
     /// Grants resume at the deadline, but a large pool takes longer to index.

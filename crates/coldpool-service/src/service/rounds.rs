@@ -22,7 +22,7 @@ const SURVEY_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Service {
     pub(super) fn start_rounds(&mut self) {
-        if self.recovery_deadline.is_some() {
+        if self.is_recovering() {
             return;
         }
         // The domains with most segments come first, because descriptors may be what is scarce.
