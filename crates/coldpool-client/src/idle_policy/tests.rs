@@ -302,11 +302,25 @@ fn a_huge_page_with_few_cold_pages_is_collapsed_and_not_evicted() {
 }
 
 #[test]
-fn the_ends_of_long_runs_in_huge_pages_are_evicted() {
-    let is_hot = |index| (index + CHUNK_PAGES / 2) % (16 * CHUNK_PAGES) < 10 * CHUNK_PAGES;
-    let mut guest = Guest::new(64, true).disable_fine_probes();
-    guest.run_ticks(TICKS_PER_PERIOD * 5 / 2, is_hot);
-    assert!(guest.compute_evicted_cold_fraction(is_hot) >= 0.99);
+fn the_ends_of_a_long_run_are_evicted_from_huge_pages_outside_the_sample() {
+    for first_chunk in 0..4 {
+        let start = first_chunk * CHUNK_PAGES + CHUNK_PAGES / 2;
+        let is_hot = |index| !(start..start + 4 * CHUNK_PAGES).contains(&index);
+        let mut guest = Guest::new(64, true).disable_fine_probes();
+        guest.run_periods(3, is_hot);
+        let fraction = guest.compute_evicted_cold_fraction(is_hot);
+        assert!(fraction >= 0.99, "{fraction} from chunk {first_chunk}");
+    }
+}
+
+#[test]
+fn a_run_that_grows_from_evicted_pages_is_followed() {
+    let is_hot_after_shrinking = |index| index % (341 + CHUNK_PAGES) < 100;
+    let mut guest = Guest::new(40, false).disable_fine_probes();
+    guest.run_periods(3, is_hot_unaligned);
+    guest.run_periods(3, is_hot_after_shrinking);
+    let fraction = guest.compute_evicted_cold_fraction(is_hot_after_shrinking);
+    assert!(fraction >= 0.95, "{fraction}");
 }
 
 #[test]
