@@ -5,8 +5,6 @@ use std::collections::{BTreeMap, VecDeque};
 use coldpool_linux::socket::PacketListener;
 use coldpool_protocol::{ClientStatistics, RefusalReason};
 
-use coldpool_segment::SegmentId;
-
 use crate::client::ClientKey;
 use crate::config::DomainConfig;
 use crate::segment_store::{Segment, SegmentStore};
@@ -82,10 +80,8 @@ impl Domain {
     }
 
     /// Removes the segments that no client, pending publication or round refers to.
-    pub fn take_unheld_segments(&mut self, round_outputs: &[SegmentId]) -> Vec<Segment> {
+    pub fn take_unheld_segments(&mut self) -> Vec<Segment> {
         let epochs = &self.epochs;
-        self.store.take_unheld_segments(|id| {
-            round_outputs.contains(&id) || epochs.iter().any(|epoch| epoch.refers_to(id))
-        })
+        self.store.take_unheld_segments(|id| epochs.iter().any(|epoch| epoch.refers_to(id)))
     }
 }

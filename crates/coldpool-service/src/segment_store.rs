@@ -171,10 +171,14 @@ impl SegmentStore {
         }
     }
 
-    /// Removes and uncharges the segments without a holder, except those for which `is_needed`.
+    /// Removes and uncharges the segments without a holder, except those for which `is_needed` and those
+    /// that a round keeps open.
     pub fn take_unheld_segments(&mut self, is_needed: impl Fn(SegmentId) -> bool) -> Vec<Segment> {
         let mut removed = Vec::new();
-        for id in self.release_candidates.extract_if(|id| !is_needed(*id)) {
+        let is_in_round = |id| self.segments.get(&id).is_some_and(|segment| segment.history.is_in_round);
+        let ids: Vec<_> =
+            self.release_candidates.extract_if(|id| !is_needed(*id) && !is_in_round(*id)).collect();
+        for id in ids {
             if self.segments.get(&id).is_some_and(|segment| segment.holders.is_empty()) {
                 removed.extend(self.segments.remove(&id));
             }

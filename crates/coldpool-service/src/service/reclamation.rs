@@ -51,10 +51,8 @@ impl Service {
     pub(super) fn release_unheld_segments(&mut self) {
         // Each deletion queues two events, and the kernel drops those beyond its limit.
         self.uncharge_deleted_segments();
-        let round_outputs: Vec<_> =
-            self.rounds.values().flat_map(|round| round.outputs.iter().copied()).collect();
         for (domain_id, domain) in &mut self.domains {
-            for segment in domain.take_unheld_segments(&round_outputs) {
+            for segment in domain.take_unheld_segments() {
                 self.needs_rebalancing = true;
                 let Some(file) = &segment.file else { continue };
                 match inotify::add_watch(
