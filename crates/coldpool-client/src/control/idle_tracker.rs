@@ -13,6 +13,9 @@ use crate::page_table::Region;
 use crate::pager::Pager;
 use crate::shared::Shared;
 
+/// Bounds how long a fault waits for the lock, whatever the size of the guest.
+const CHUNKS_PER_LISTING_STEP: usize = 512;
+
 pub struct IdleTracker {
     threshold: Duration,
     last_tick: Instant,
@@ -136,16 +139,17 @@ pub fn list_chunks(shared: &Shared) -> Vec<Addresses> {
 
 /// Returns the chunks in the order of their probes, without those that have nothing to probe.
 fn list_active_chunks(shared: &Shared) -> Vec<Addresses> {
-    let chunks = list_chunks(shared).into_iter();
-    let pager = shared.pager.lock();
-    let mut active_chunks: Vec<_> = chunks
-        .filter_map(|addresses| {
-            let chunk = pager.table.get_region(addresses.start)?.get_chunk(addresses.start);
-            let is_active = chunk.counts.charged > 0 || !chunk.probe.is_waiting();
-            is_active.then(|| (chunk.probe.get_order_key(addresses.start / CHUNK_SIZE), addresses))
-        })
-        .collect();
-    shared.unlock(pager);
+    let (mut active_chunks, mut yielder) = (Vec::new(), Yielder::default());
+    for group in list_chunks(shared).chunks(CHUNKS_PER_LISTING_STEP) {
+        shared.run_step(&mut yielder, |pager| {
+            active_chunks.extend(group.iter().filter_map(|addresses| {
+                let chunk = pager.table.get_region(addresses.start)?.get_chunk(addresses.start);
+                let is_active = chunk.counts.charged > 0 || !chunk.probe.is_waiting();
+                is_active
+                    .then(|| (chunk.probe.get_order_key(addresses.start / CHUNK_SIZE), addresses.clone()))
+            }));
+        });
+    }
     active_chunks.sort_unstable_by_key(|(order_key, _)| *order_key);
     active_chunks.into_iter().map(|(_, addresses)| addresses).collect()
 }
