@@ -90,10 +90,14 @@ impl GuestMemory {
         let _ = self.get_words(page_index)[0].compare_exchange(0, 0, Ordering::SeqCst, Ordering::SeqCst);
     }
 
-    /// Offers all pages to KSM.
+    /// Offers all pages to KSM. The call goes through the C library, where `coldpool run` intercepts it.
     pub fn mark_mergeable(&self) -> io::Result<()> {
+        let addresses = self.mapping.get_addresses();
         // SAFETY: the advice does not change the content.
-        unsafe { advise(self.mapping.get_addresses(), Advice::LinuxMergeable) }
+        match unsafe { libc::madvise(addresses.start as *mut _, addresses.len(), libc::MADV_MERGEABLE) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
     }
 
     /// Drops pages as a balloon driver does.
