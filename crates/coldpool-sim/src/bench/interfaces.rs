@@ -36,7 +36,8 @@ pub fn measure(environment: &Environment) -> Result<Section> {
     let (mut client_records, mut command_records) = (Vec::new(), Vec::new());
     for (content_name, device) in INPUT_DEVICES {
         for size_bytes in INPUT_SIZES {
-            io::copy(&mut File::open(device)?.take(size_bytes as u64), &mut File::create(&path)?)?;
+            // `estimate` refuses a dump without any content, so the first byte is not zero.
+            io::copy(&mut [1].chain(File::open(device)?).take(size_bytes as u64), &mut File::create(&path)?)?;
             let input = format!("{} MiB, {content_name}", size_bytes >> 20);
             let content = ContentSource::Dump { path: path.clone(), offset_bytes: 0 };
             let spec = VmSpec { guest_thread_count: 1, ..VmSpec::new("vm", size_bytes, content) };
