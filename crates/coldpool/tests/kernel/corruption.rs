@@ -6,6 +6,7 @@ use std::path::Path;
 
 use coldpool_client::{ClientOptions, FailureAction};
 use coldpool_segment::HEADER_SIZE;
+use coldpool_sim::wait_until;
 
 use crate::support::*;
 
@@ -94,6 +95,8 @@ fn valid_segment_with_other_content_fails_the_clients_own_checksum() {
         evict_random_pages()?;
         let stale_bytes = fs::read(format!("/proc/self/fd/{}", list_segments(std::process::id())?[0].0))?;
         evict_random_pages()?;
+        // A readahead worker can keep the first segment open for a moment.
+        wait_until(TIMEOUT, "one segment", || Ok(list_segments(std::process::id())?.len() == 1))?;
         replace_segment(|bytes| *bytes = stale_bytes)?;
         read_all_pages(&vm)
     });
