@@ -3,7 +3,8 @@
 use std::collections::HashSet;
 use std::mem::MaybeUninit;
 use std::os::fd::OwnedFd;
-use std::time::Instant;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rand::rngs::SmallRng;
@@ -21,9 +22,10 @@ use crate::{
 
 const PAGE_COUNT: usize = 64;
 const ROUND_COUNT: usize = 6;
-/// Among many holders some always have the segment, so further rounds with few race for its last reference.
-const FINAL_HOLDER_COUNT: usize = 2;
+/// Among many holders some always have the segment, so further rounds with one race for its last reference.
 const FINAL_ROUND_COUNT: usize = 60;
+/// In those, the successor publishes at a random time up to this long after the holder was told to leave.
+const MAX_SUCCESSOR_DELAY: Duration = Duration::from_millis(20);
 const BUDGET_BYTES_PER_VM: usize = 8 << 20;
 
 #[derive(Debug, Default, Serialize)]
@@ -113,6 +115,7 @@ fn run_steps(
     host: &Host,
     holders: &mut Fleet,
     steps: &[Step],
+    successor_delay: Duration,
     report: &mut ReferenceRaceReport,
 ) -> Result<()> {
     let count_steps = |kinds: &[Step]| steps.iter().filter(|step| kinds.contains(step)).count();
@@ -133,6 +136,7 @@ fn run_steps(
             vm.send_signal(Signal::KILL)?;
         }
         if !matches!(step, Step::Hold | Step::Republish) {
+            thread::sleep(successor_delay);
             waiting_newcomers.next().expect("each VM that leaves has a successor").send_command(&EVICT)?;
         }
     }
@@ -190,17 +194,18 @@ pub fn run_reference_race(
 
     for round_index in 0..ROUND_COUNT + FINAL_ROUND_COUNT {
         if round_index == ROUND_COUNT {
-            for mut vm in holders.drain(FINAL_HOLDER_COUNT.min(vm_count)..) {
+            for mut vm in holders.drain(1..) {
                 vm.verify_all()?;
                 host.monitor.forget_vm(vm.get_pid());
             }
         }
-        // In every other round no VM keeps the segment, so its last release races with publications.
+        // In every other round no VM merely keeps the segment.
         let all_steps = [Step::Hold, Step::Republish, Step::Exit, Step::Kill, Step::KillWhilePublishing];
         let choices = &all_steps[round_index % 2..];
         let steps: Vec<_> =
             (0..holders.len()).map(|_| choices[generator.random_range(0..choices.len())]).collect();
-        run_steps(&host, &mut holders, &steps, &mut report)
+        let max_delay = if round_index < ROUND_COUNT { Duration::ZERO } else { MAX_SUCCESSOR_DELAY };
+        run_steps(&host, &mut holders, &steps, max_delay.mul_f64(generator.random()), &mut report)
             .with_context(|| format!("round {round_index}"))?;
         holders.iter().try_for_each(|vm| watcher.watch_segments(vm).map(drop))?;
     }
