@@ -1,4 +1,4 @@
-//! Hands out all unused budget as allowances, takes them back where needed, and admits new regions.
+//! Hands out the unused budget as allowances, takes them back where needed, and admits new regions.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -16,6 +16,8 @@ use crate::discovery::get_claim_limit;
 const RECLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 /// Headroom moves only in steps of at least this size.
 const MIN_TRANSFER_BYTES: usize = 256 << 10;
+/// Covers the minimums of two small VMs.
+const MIN_WITHHELD_BYTES: usize = 16 << 20;
 /// The least that a growing client is expected to need next.
 const MIN_GROWTH_BYTES: usize = 32 << 20;
 /// How long an admission waits for its full share before it settles for its minimum, and spills the rest. On a
@@ -96,17 +98,28 @@ impl Service {
         let headroom_bytes: usize =
             shares.iter().map(|share| share.held_bytes.saturating_sub(share.claim[1])).sum();
         let mut balance = self.get_budget_balance();
-        if self.config.spill.is_none() {
-            // No client is asked for a pledge, so half of the memory above the minimums stays free for segments.
-            let surplus_bytes: usize =
-                shares.iter().map(|share| share.held_bytes.saturating_sub(share.claim[0])).sum();
-            balance -= (add_balance(surplus_bytes, balance) / 2).cast_signed();
-        }
+        balance -= self.get_withheld_bytes(&shares, balance).cast_signed();
         assign_targets(
             &mut shares,
             balance.max((balance + unverified_bytes.cast_signed()).min(-headroom_bytes.cast_signed())),
         );
         shares
+    }
+
+    /// The part of the capacity that is not handed out.
+    fn get_withheld_bytes(&self, shares: &[Share], balance: Balance) -> usize {
+        let capacity = get_capacity(shares, balance);
+        let get_surplus =
+            |level: usize| capacity.checked_sub(shares.iter().map(|share| share.claim[level]).sum());
+        if self.config.spill.is_none() {
+            // No client is asked for a pledge, so half of the memory above the minimums stays free for segments.
+            get_surplus(0).unwrap_or(0) / 2
+        } else if get_surplus(LEVEL_COUNT - 1).is_none() {
+            // A paused client returns no headroom, so some stays free for new VMs.
+            (capacity / 64).max(MIN_WITHHELD_BYTES).min(get_surplus(2).unwrap_or(0) / 2)
+        } else {
+            0
+        }
     }
 
     fn reclaim_excess(&mut self, shares: &[Share]) {
@@ -275,9 +288,13 @@ impl Service {
     }
 }
 
+fn get_capacity(shares: &[Share], balance: Balance) -> usize {
+    add_balance(shares.iter().map(|share| share.held_bytes).sum(), balance)
+}
+
 /// Divides what the clients hold, plus `balance`, among them.
 fn assign_targets(shares: &mut [Share], balance: Balance) {
-    let capacity = add_balance(shares.iter().map(|share| share.held_bytes).sum(), balance);
+    let capacity = get_capacity(shares, balance);
     let targets = divide_capacity(capacity, &shares.iter().map(|share| share.claim).collect::<Vec<_>>());
     shares.iter_mut().zip(targets).for_each(|(share, target_bytes)| share.target_bytes = target_bytes);
 }

@@ -17,7 +17,7 @@ use coldpool_protocol::paths::get_domain_socket_path;
 use coldpool_protocol::*;
 use coldpool_segment::{DomainId, EncodingSet, SegmentId};
 use coldpool_service::{Config, DomainConfig};
-use coldpool_sim::{Command, PageClass, ServiceProcess, ServiceSpec, wait_until};
+use coldpool_sim::{Command, PageClass, ServiceProcess, ServiceSpec, VmHandle, wait_until};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FlockOperation, SealFlags};
 use rustix::io::ioctl_fionread;
@@ -316,9 +316,9 @@ fn admit_client(socket_path: &Path, needs: MemoryNeeds) -> Result<MockClient> {
 
 #[test]
 fn client_that_answers_each_reclaim_with_one_byte_cannot_block_an_admission() -> Result<()> {
-    let (mut service, _spill_directory) = start_spilling_service(64 * MIB)?;
+    let (mut service, _spill_directory) = start_spilling_service(128 * MIB)?;
     let socket_path = service.get_socket_path(DOMAIN);
-    let needs = MemoryNeeds { demand_bytes: 64 * MIB, ..create_needs(MIB) };
+    let needs = MemoryNeeds { demand_bytes: 128 * MIB, ..create_needs(MIB) };
     let spawn_holder = |max_returned_bytes: usize| {
         let MockClient { mut peer, .. } = admit_client(&socket_path, needs)?;
         peer.send_message(&ClientMessage::Report(Box::new(Report { needs, ..Report::default() })))?;
@@ -336,10 +336,20 @@ fn client_that_answers_each_reclaim_with_one_byte_cannot_block_an_admission() ->
     spawn_holder(usize::MAX)?;
     spawn_holder(1)?;
     service.wait_for_status(TIMEOUT, |status| {
-        get_domain_status(status, DOMAIN).vms.iter().all(|vm| vm.usage.allowance_bytes > 16 * MIB)
+        get_domain_status(status, DOMAIN).vms.iter().all(|vm| vm.usage.allowance_bytes > 32 * MIB)
     })?;
     // Fits only if the first holder also gives up what the second was asked for.
-    admit_client(&socket_path, create_needs(20 * MIB)).map(drop)
+    admit_client(&socket_path, create_needs(48 * MIB)).map(drop)
+}
+
+#[test]
+fn paused_vm_that_could_use_the_whole_budget_leaves_room_for_a_new_one() -> Result<()> {
+    let (mut service, _spill_directory) = start_spilling_service(128 * MIB)?;
+    let mut paused_vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(1, 256 * MIB / PAGE_SIZE))?;
+    paused_vm.attach(service.get_socket_path(DOMAIN))?;
+    service.wait_for_status(TIMEOUT, |status| status.usage.allowance_bytes > 64 * MIB)?;
+    paused_vm.pause()?;
+    spawn_evicted_vm(&service.get_socket_path(OTHER_DOMAIN), 2, BYSTANDER_PAGE_COUNT)?.verify_all().map(drop)
 }
 
 #[test]
