@@ -60,6 +60,8 @@ pub struct Session {
     pub publication_refusal: Option<Refusal>,
     /// The segments of the unanswered `FetchSegments`.
     pub fetched_segments: Vec<SegmentId>,
+    /// When that was sent.
+    pub fetch_time: Instant,
     /// Segments whose descriptors the client has yet to be asked for.
     pub unfetched_segments: HashSet<SegmentId>,
 }
@@ -80,6 +82,7 @@ impl Session {
             sent_command_count: 0,
             publication_refusal: None,
             fetched_segments: Vec::new(),
+            fetch_time: Instant::now(),
             unfetched_segments: HashSet::new(),
         }
     }

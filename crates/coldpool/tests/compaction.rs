@@ -100,6 +100,7 @@ fn compaction_frees_descriptors_under_a_low_limit() {
     assert!(report.eviction_count > 10 * DESCRIPTOR_LIMIT, "{report:?}");
     assert!(report.first_segment_count > DESCRIPTOR_LIMIT / 2, "{report:?}");
     assert!(report.peak_service_descriptor_count < DESCRIPTOR_LIMIT, "{report:?}");
+    assert_eq!(report.unfetched_segment_count, 0, "{report:?}");
 }
 
 #[test]

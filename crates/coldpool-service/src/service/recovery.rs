@@ -108,9 +108,19 @@ impl Service {
         }
     }
 
+    /// Descriptors that were asked for and may still arrive. A paused client's stop counting.
+    fn count_expected_descriptors(&self) -> usize {
+        let sessions = self.clients.values().filter_map(|client| client.session.as_ref());
+        let awaited = sessions.filter(|session| {
+            !session.fetched_segments.is_empty() && session.fetch_time.elapsed() < MAX_RECOVERY_DURATION
+        });
+        awaited.map(|session| session.fetched_segments.len()).sum()
+    }
+
     /// Asks for descriptors that the service lacks and no other client was just asked for.
     fn continue_fetching(&mut self, key: ClientKey) {
-        let max_count = MAX_PACKET_DESCRIPTORS.min(self.get_spare_descriptor_count());
+        let max_count = MAX_PACKET_DESCRIPTORS
+            .min(self.get_spare_descriptor_count().saturating_sub(self.count_expected_descriptors()));
         let Some(Client { domain_id, session: Some(session), .. }) = self.clients.get_mut(&key) else {
             return;
         };
@@ -132,6 +142,7 @@ impl Service {
             should_wait
         });
         if !session.fetched_segments.is_empty() {
+            session.fetch_time = Instant::now();
             let segments = session.fetched_segments.clone();
             self.send(key, &ServiceMessage::FetchSegments { segments });
         }
@@ -143,9 +154,6 @@ impl Service {
         };
         let (domain_id, requested_ids) = (*domain_id, std::mem::take(&mut session.fetched_segments));
         check_protocol(!requested_ids.is_empty(), "Segments must answer FetchSegments")?;
-        if packet.has_lost_descriptors {
-            session.unfetched_segments.extend(&requested_ids);
-        }
         for descriptor in &packet.descriptors {
             let has_room = self.get_spare_descriptor_count() > 0;
             let store = &mut self.get_domain_mut(domain_id).store;
@@ -165,6 +173,12 @@ impl Service {
                 }
                 None => {}
             }
+        }
+        // What was dropped for lack of descriptors is asked for again once compaction has freed some.
+        if (packet.has_lost_descriptors || self.get_spare_descriptor_count() == 0)
+            && let Some(session) = &mut self.get_client_mut(key).session
+        {
+            session.unfetched_segments.extend(requested_ids);
         }
         self.needs_rebalancing = true;
         self.continue_fetching(key);

@@ -27,6 +27,8 @@ pub struct TrickleReport {
     pub first_segment_count: usize,
     pub peak_vm_descriptor_count: usize,
     pub peak_service_descriptor_count: usize,
+    /// Segments that the VMs hold at the end and the service has not opened, so that it cannot compact them.
+    pub unfetched_segment_count: usize,
     pub segment_mib: f64,
     pub rewritten_mib: f64,
     pub fresh_mib: f64,
@@ -95,6 +97,10 @@ pub fn measure_trickle(
         first_segment_count,
         peak_vm_descriptor_count,
         peak_service_descriptor_count,
+        unfetched_segment_count: host
+            .measure_memory()?
+            .memfd_count
+            .saturating_sub(host.measure_service()?.memfd_count),
         segment_mib: host.measure_segment_mib()?,
         rewritten_mib: host.get_rewritten_mib()?,
         fresh_mib: host.measure_fresh_pool()?,
