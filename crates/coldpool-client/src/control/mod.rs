@@ -11,6 +11,7 @@ mod messages;
 mod publisher;
 mod relocation;
 mod reporting;
+mod request_cache;
 mod session;
 
 use std::sync::Arc;

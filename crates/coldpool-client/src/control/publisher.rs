@@ -13,8 +13,9 @@ use super::batch::{Batch, PrepareError, check_direct_io};
 use super::connection::Connection;
 use super::escrow::Escrow;
 use super::eviction_job::{EvictionJob, JobOrigin};
+use super::request_cache::RequestCache;
 use crate::addresses::Addresses;
-use crate::allowance::EMERGENCY_MARGIN;
+
 use crate::shared::Shared;
 
 /// How long pages stay staged for a service that does not answer.
@@ -51,10 +52,7 @@ pub struct Publisher {
     jobs: VecDeque<EvictionJob>,
     finished_jobs: Vec<EvictionJob>,
     exchange: Exchange,
-    /// The previous batch's buffer, still charged. Allocating one per batch takes a fifth of a storm's CPU time.
-    spare_request: Option<SharedBuffer>,
-    /// False while the host is short of memory.
-    should_reuse_request: bool,
+    request_cache: RequestCache,
     next_ticket: u64,
     retry_count: usize,
     retry_time: Option<Instant>,
@@ -69,8 +67,7 @@ impl Publisher {
             jobs: VecDeque::new(),
             finished_jobs: Vec::new(),
             exchange: Exchange::Idle,
-            spare_request: None,
-            should_reuse_request: false,
+            request_cache: RequestCache::default(),
             next_ticket: 0,
             retry_count: 0,
             retry_time: None,
@@ -155,9 +152,7 @@ impl Publisher {
             }
             break;
         }
-        if !self.should_reuse_request || self.jobs.is_empty() || shared.pager.lock().is_under_pressure() {
-            self.free_spare_request(shared);
-        }
+        self.request_cache.trim_buffer(shared, !self.jobs.is_empty());
     }
 
     pub fn handle_credit(
@@ -172,54 +167,34 @@ impl Publisher {
             return;
         }
         self.exchange = Exchange::Idle;
-        self.should_reuse_request = !needs_pledge;
-        let fits_credit = |request: &SharedBuffer| request.len() / PAGE_SIZE >= credit_pages;
-        if needs_pledge || !self.spare_request.as_ref().is_some_and(fits_credit) {
-            self.free_spare_request(shared);
-            self.allocate_request(shared, reserve_request_pages(shared, escrow, credit_pages, needs_pledge));
-        }
-        if let Some(mut request) = self.spare_request.take() {
-            if let Some(prepared) = self.prepare_batch(shared, &mut request, credit_pages) {
-                let PreparedBatch { sent, fingerprints, descriptor, may_deduplicate } = prepared;
-                let segment_bytes = get_max_segment_size(fingerprints.len());
-                let pledged_bytes = if needs_pledge { escrow.pledge(shared, segment_bytes) } else { 0 };
-                let message = ClientMessage::Publish { fingerprints, pledged_bytes, may_deduplicate };
-                connection.send_with_descriptors(&message, vec![descriptor]);
-                self.exchange = Exchange::AwaitingAnswer { batch: Some(sent), request };
-                return;
+        match self.request_cache.take_buffer(shared, escrow, credit_pages, needs_pledge) {
+            Ok(Some(mut request)) => {
+                if let Some(prepared) = self.prepare_batch(shared, &mut request, credit_pages) {
+                    let PreparedBatch { sent, fingerprints, descriptor, may_deduplicate } = prepared;
+                    let segment_bytes = get_max_segment_size(fingerprints.len());
+                    let pledged_bytes = if needs_pledge { escrow.pledge(shared, segment_bytes) } else { 0 };
+                    let message = ClientMessage::Publish { fingerprints, pledged_bytes, may_deduplicate };
+                    connection.send_with_descriptors(&message, vec![descriptor]);
+                    self.exchange = Exchange::AwaitingAnswer { batch: Some(sent), request };
+                    return;
+                }
+                self.request_cache.return_buffer(request);
             }
-            self.spare_request = Some(request);
-        }
-        connection.send(&ClientMessage::ReturnCredit);
-    }
-
-    /// Makes a buffer of `page_count` pages, which are already charged, the spare one.
-    fn allocate_request(&mut self, shared: &Shared, page_count: usize) {
-        if page_count == 0 {
-            return self.retry_later();
-        }
-        match SharedBuffer::new("coldpool-request", page_count * PAGE_SIZE) {
-            Ok(request) => self.spare_request = Some(request),
+            Ok(None) => self.retry_later(),
             Err(error) => {
-                shared.pager.lock().release_buffer(page_count * PAGE_SIZE);
                 self.obstacle = Some(PrepareError::from(error).to_string());
                 self.finish_front_job();
             }
         }
+        connection.send(&ClientMessage::ReturnCredit);
     }
 
-    fn free_spare_request(&mut self, shared: &Shared) {
-        if let Some(request_bytes) = self.spare_request.take().map(|request| request.len()) {
-            shared.pager.lock().release_buffer(request_bytes);
-        }
-    }
-
-    /// Ends the exchange, and makes its buffer the spare one.
-    fn keep_request(&mut self) {
+    /// Ends the exchange, and keeps its buffer.
+    fn return_request(&mut self) {
         if let Exchange::AwaitingAnswer { request, .. } =
             std::mem::replace(&mut self.exchange, Exchange::Idle)
         {
-            self.spare_request = Some(request);
+            self.request_cache.return_buffer(request);
         }
     }
 
@@ -288,7 +263,7 @@ impl Publisher {
                 self.finish_front_job();
             }
         }
-        self.keep_request();
+        self.return_request();
         connection.send(&ClientMessage::ReturnCredit);
     }
 
@@ -303,8 +278,8 @@ impl Publisher {
     /// Aborts the batch, if any, and uncharges its request. Call it when the service can no longer hold the request.
     pub fn end_exchange(&mut self, shared: &Shared) {
         self.abort_batch(shared);
-        self.keep_request();
-        self.free_spare_request(shared);
+        self.return_request();
+        self.request_cache.free_buffer(shared);
     }
 
     /// Returns the batch's pages to the front job. Pages found cold stay staged, since that is their proof.
@@ -333,42 +308,6 @@ impl Publisher {
         self.retry_count = 0;
         self.finished_jobs.extend(self.jobs.pop_front());
     }
-}
-
-/// Charges a request of up to `credit_pages` pages to the allowance, and returns its page count.
-///
-/// Request and pledge come out of the client's own allowance, so a paused client ties up no shared
-/// memory. Half of the emergency margin is enough to start; each commit then makes room for a larger batch.
-fn reserve_request_pages(shared: &Shared, escrow: &Escrow, credit_pages: usize, needs_pledge: bool) -> usize {
-    let mut pager = shared.pager.lock();
-    let mut page_count = credit_pages.min(pager.get_buffer_room(EMERGENCY_MARGIN / 2) / PAGE_SIZE);
-    if needs_pledge {
-        let free_bytes = (pager.allowance_bytes + EMERGENCY_MARGIN / 2)
-            .saturating_sub(pager.get_footprint().get_used_bytes());
-        page_count = page_count.min(count_payable_pages(free_bytes, PAGE_SIZE));
-        // A client that can pledge nothing publishes without a pledge, and the service decides.
-        if let pledge_pages @ 1.. = count_payable_pages(escrow.get_pledge_limit(&pager), 0) {
-            page_count = page_count.min(pledge_pages);
-        }
-    }
-    if page_count < credit_pages {
-        pager.signal_pressure();
-    }
-    pager.charge_buffer(page_count * PAGE_SIZE);
-    page_count
-}
-
-/// A number of pages whose largest segment, plus `extra_page_bytes` per page, fits in `bytes`.
-fn count_payable_pages(bytes: usize, extra_page_bytes: usize) -> usize {
-    // Covers a page's entries in the segment's tables. The size is also rounded up to a page.
-    const TABLE_BYTES: usize = 32;
-    const {
-        assert!(
-            get_max_segment_size(PAGE_SIZE) - get_max_segment_size(0)
-                <= PAGE_SIZE * (PAGE_SIZE + TABLE_BYTES)
-        )
-    };
-    bytes.saturating_sub(get_max_segment_size(0) + PAGE_SIZE) / (PAGE_SIZE + TABLE_BYTES + extra_page_bytes)
 }
 
 fn unstage_parts(shared: &Shared, parts: &[Addresses]) {
