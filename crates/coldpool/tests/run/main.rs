@@ -7,5 +7,6 @@ mod program;
 mod qemu;
 mod qemu_features;
 mod rollout;
+mod segments;
 mod service_lifecycle;
 mod unpooled_memory;

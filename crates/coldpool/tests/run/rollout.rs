@@ -1,7 +1,7 @@
 //! Idle guests free host memory, and notice nothing when the service is killed, upgraded and rolled back.
 
-use std::fs::File;
-use std::io::{self, Read};
+use std::fs::{self, File};
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{env, thread};
@@ -10,20 +10,25 @@ use anyhow::{Context, Result, ensure};
 use coldpool_protocol::EvictionMode;
 use coldpool_protocol::operator::OperatorRequest;
 use coldpool_protocol::status::HostStatus;
+use coldpool_segment::PAGE_SIZE;
 use coldpool_sim::{MemoryUsage, ServiceSpec, measure_memory};
 
 use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};
 use crate::qemu::{Guest, GuestSpec, SMALL_GUEST_QUERY};
+use crate::segments::count_pages;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(900);
 /// Size of the random data that all guests load around each restart, and that must be stored once.
 const PROBE_MEBIBYTES: usize = 32;
+const PROBE_PAGE_COUNT: usize = PROBE_MEBIBYTES * MIB / PAGE_SIZE;
 
 struct Rollout {
     pool: Pool,
     guests: Vec<Guest>,
     /// For each guest, commands whose output must never change.
     queries: Vec<Vec<&'static str>>,
+    /// The content of each guest's probe device: one probe for each restart.
+    probes: Vec<u8>,
     start: Instant,
 }
 
@@ -40,10 +45,12 @@ impl Rollout {
         pool.service.spec.extra_arguments.clear();
         pool.idle_threshold = idle_threshold;
         let probe_path = pool.scratch_directory.path().join("probe.raw");
-        let mut random_bytes = File::open("/dev/urandom")?.take((2 * PROBE_MEBIBYTES * MIB) as u64);
-        io::copy(&mut random_bytes, &mut File::create(&probe_path)?)?;
+        let mut probes = vec![0; 2 * PROBE_MEBIBYTES * MIB];
+        File::open("/dev/urandom")?.read_exact(&mut probes)?;
+        fs::write(&probe_path, &probes)?;
 
-        let mut rollout = Self { pool, guests: Vec::new(), queries: Vec::new(), start: Instant::now() };
+        let mut rollout =
+            Self { pool, guests: Vec::new(), queries: Vec::new(), probes, start: Instant::now() };
         for (mut spec, queries) in specs {
             spec.qemu_options +=
                 &format!(" -drive file={},format=raw,if=virtio,readonly=on", probe_path.display());
@@ -98,13 +105,19 @@ impl Rollout {
         }
     }
 
-    /// Returns the size of the segments once every page is in one and no garbage is left.
-    fn evict_and_measure_segments(&mut self, stage: &str) -> Result<usize> {
+    /// Evicts every page, checks that the first `holder_count` guests hold a probe, and counts its stored pages.
+    fn count_probe_copies(&mut self, probe_index: usize, holder_count: usize, stage: &str) -> Result<usize> {
         for guest in &self.guests {
             self.pool.evict_vm(&guest.name, PROBE_MEBIBYTES * MIB)?;
         }
         self.pool.service.compact(IDLE_TIMEOUT)?;
-        Ok(self.print_memory(stage)?.memfd_bytes)
+        self.print_memory(stage)?;
+        let pages = &self.probes.as_chunks().0[probe_index * PROBE_PAGE_COUNT..][..PROBE_PAGE_COUNT];
+        let pids: Vec<_> = self.guests[..holder_count].iter().map(|guest| guest.pid).collect();
+        let counts = count_pages(&mut self.pool, &pids, pages)?;
+        println!("the probe has {PROBE_PAGE_COUNT} pages, and segments store {}", counts.stored);
+        assert_eq!(counts.held, vec![PROBE_PAGE_COUNT; holder_count], "{stage}");
+        Ok(counts.stored)
     }
 
     fn check_rollout(
@@ -125,8 +138,7 @@ impl Rollout {
                  iflag=direct 2>/dev/null && md5sum </dev/shm/probe-{index}"
             );
             let expected_checksum = self.guests[0].run_command(&load_probe)?;
-            let previous_bytes =
-                self.evict_and_measure_segments("one guest loaded the probe, all evicted")?;
+            self.count_probe_copies(index, 1, "one guest loaded the probe, all evicted")?;
 
             self.pool.service.kill();
             assert_eq!(self.run_queries()?, expected_answers);
@@ -143,9 +155,14 @@ impl Rollout {
                 assert_eq!(guest.run_command(&load_probe)?, expected_checksum);
             }
             self.wait_for_idle_eviction(limit_bytes + (index + 1) * PROBE_MEBIBYTES * MIB, interval)?;
-            let bytes = self.evict_and_measure_segments("the other guests loaded the probe, all evicted")?;
-            // One more copy would mean that the new service did not find the old service's segments.
-            assert!(bytes < previous_bytes + PROBE_MEBIBYTES * MIB, "the probe was stored again");
+            let count = self.count_probe_copies(
+                index,
+                guest_count,
+                "the other guests loaded the probe, all evicted",
+            )?;
+            // A service that did not find the old segments stores a whole copy. A publication that overlaps a
+            // compaction round can leave a few pages twice.
+            assert!(count < PROBE_PAGE_COUNT * 3 / 2, "the probe was stored again");
             for guest in &mut self.guests {
                 assert_eq!(guest.run_command(&format!("md5sum </dev/shm/probe-{index}"))?, expected_checksum);
             }
