@@ -154,7 +154,8 @@ fn a_guest_opts_out_at_start_or_while_it_runs() -> Result<()> {
 #[test]
 fn a_guest_beyond_the_budget_reports_one_reason_for_all_its_ram_blocks() -> Result<()> {
     let mut pool = Pool::start(256 * MIB)?;
-    let mut guest = Guest::spawn(&pool, &GuestSpec::new_small("guest", 1, "-S"))?;
+    // Unpooled memory is charged as it becomes resident. Only then are the ROMs refused too.
+    let mut guest = Guest::spawn(&pool, &GuestSpec::new_small("guest", 1, "-S -mem-prealloc"))?;
     guest.wait_for_monitor_output("info status", "paused")?;
     let is_refused = |vm: &VmStatus| {
         vm.usage.unpooled_bytes > 400 * MIB
