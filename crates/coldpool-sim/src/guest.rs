@@ -12,6 +12,7 @@ use std::{hint, io, thread};
 use coldpool_segment::{PAGE_SIZE, Page};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::content::DumpFile;
 use crate::guest_memory::GuestMemory;
@@ -65,6 +66,13 @@ pub struct Guest {
     states: Box<[AtomicU32]>,
     synthetic_content: SyntheticContent,
     dump: Option<DumpFile>,
+}
+
+/// A read whose bytes have not been checked yet.
+pub struct PageDigest {
+    page_index: usize,
+    state: PageState,
+    hash: u128,
 }
 
 impl Guest {
@@ -146,14 +154,33 @@ impl Guest {
     /// Like [`Self::verify_page`]; also returns when the read started and ended, without the check.
     pub fn verify_page_timed(&self, page_index: usize) -> Result<(PageState, Range<Instant>), VmError> {
         let mut page = ZERO_PAGE;
+        let (state, interval) = self.read_page_timed(page_index, &mut page);
+        self.check_page(page_index, state, &page).map(|()| (state, interval))
+    }
+
+    /// Like [`Self::verify_page_timed`], but leaves the check to [`Self::check_digest`].
+    pub fn digest_page_timed(&self, page_index: usize) -> (PageDigest, Range<Instant>) {
+        let mut page = ZERO_PAGE;
+        let (state, interval) = self.read_page_timed(page_index, &mut page);
+        (PageDigest { page_index, state, hash: xxh3_128(&page) }, interval)
+    }
+
+    pub fn check_digest(&self, &PageDigest { page_index, state, hash }: &PageDigest) -> Result<(), VmError> {
+        let mut expected_page = ZERO_PAGE;
+        self.generate_page(page_index, state, &mut expected_page)?;
+        let build_error =
+            || VmError::Other(format!("the bytes read from page {page_index} differ from {state:?}"));
+        (xxh3_128(&expected_page) == hash).then_some(()).ok_or_else(build_error)
+    }
+
+    fn read_page_timed(&self, page_index: usize, page: &mut Page) -> (PageState, Range<Instant>) {
         let start = Instant::now();
         loop {
             let state = self.get_state(page_index);
-            self.memory.read_page(page_index, &mut page);
+            self.memory.read_page(page_index, page);
             fence(Ordering::Acquire);
             if self.states[page_index].load(Ordering::Relaxed) == state.pack() {
-                let interval = start..Instant::now();
-                return self.check_page(page_index, state, &page).map(|()| (state, interval));
+                return (state, start..Instant::now());
             }
         }
     }

@@ -21,6 +21,8 @@ use crate::{Guest, LatencyDistribution, PageClass, VmError};
 
 /// Multiplying by a prime above any page count permutes the page indexes.
 const SCATTER_PRIME: u64 = 2_654_435_761;
+/// Lets the workloads of VMs that were started later end first.
+const DEFERRED_CHECK_DELAY: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum AccessPattern {
@@ -52,6 +54,9 @@ pub struct Workload {
     pub duration: Option<Duration>,
     /// Each thread ends after this many accesses, which makes a workload reproducible.
     pub max_access_count: Option<usize>,
+    /// Hash each page that is read, and check the hashes at the end. The scheduler delays a thread in proportion
+    /// to its CPU time, so loads whose latencies are compared must not differ in the cost of their checks.
+    pub has_deferred_checks: bool,
     pub seed: u64,
 }
 
@@ -68,6 +73,7 @@ impl Workload {
             thread_count: 1,
             duration: None,
             max_access_count: None,
+            has_deferred_checks: false,
             seed: 0,
         }
     }
@@ -231,7 +237,7 @@ fn run_thread(
     let is_stopping = || control.is_stopping.load(Ordering::Relaxed);
     let mut report = WorkloadReport::default();
     let start = Instant::now();
-    let mut arrival = start;
+    let (mut arrival, mut digests) = (start, Vec::new());
     for page_index in page_indexes.take(workload.max_access_count.unwrap_or(usize::MAX)) {
         arrival = mean_interval.map_or_else(Instant::now, |mean| {
             arrival + Duration::from_secs_f64(mean * generator.sample::<f64, _>(Exp1))
@@ -258,6 +264,11 @@ fn run_thread(
                 report.discard_count += 1;
             }
             access_start..Instant::now()
+        } else if workload.has_deferred_checks {
+            report.read_count += 1;
+            let (digest, interval) = guest.digest_page_timed(page_index);
+            digests.push(digest);
+            interval
         } else {
             report.read_count += 1;
             guest.verify_page_timed(page_index)?.1
@@ -269,5 +280,8 @@ fn run_thread(
         control.access_count.fetch_add(1, Ordering::Relaxed);
     }
     report.elapsed = start.elapsed();
-    Ok(report)
+    if !digests.is_empty() {
+        thread::sleep(DEFERRED_CHECK_DELAY);
+    }
+    digests.iter().try_for_each(|digest| guest.check_digest(digest)).map(|()| report)
 }

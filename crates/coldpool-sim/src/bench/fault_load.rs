@@ -103,6 +103,7 @@ impl FaultLoad {
                 rate_per_second: Some(rate_per_weight * get_weight(vm_index)),
                 thread_count: vm.get_spec().guest_thread_count,
                 duration: Some(duration),
+                has_deferred_checks: true,
                 seed: run_count << 32 | vm_index as u64,
                 ..Workload::new(vm.get_all_pages(), pattern)
             })
