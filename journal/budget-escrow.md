@@ -25,7 +25,22 @@ headroom only, which would keep the first weakness.
 
 What escrow costs shows in the overcommit scenario. 32 VMs of 256 MiB evict everything under a 4 GiB budget, the service is
 killed, and they rewrite all of their memory. That frees every segment, but nobody can grant that memory again. The VMs ended
-with 5.7 GiB spilled and only 2.3 GiB resident. The rewrite took 19 s.
+with 5.7 GiB spilled and only 2.3 GiB resident.
+## Not all headroom is handed out
+
+The first version granted every free byte. A paused client returns nothing, so one paused VM that was larger than the budget kept
+every new VM out, of any domain: each was refused after 10 s. It also made every admission wait for reclaims. With 765 VMs on a
+busy machine those took longer than the 700 ms that an admission waited, and new VMs spilled 332 MiB on a host that used 15 of
+its 64 GiB.
+
+| Option | Cost |
+|---|---|
+| Always keep a part free | A host that just fits its guests would reserve disk. |
+| Take it from memory in use | Running VMs would spill for a VM that may never come. |
+| Keep it free only out of headroom, and only when the guests exceed the budget | That much less headroom while the service is dead. |
+
+The last is in use, with 1/64 of the capacity, at least 16 MiB and at most half of the headroom. An admission now waits 4 s. A paused VM
+that really uses the whole budget still keeps new ones out.
 
 ## Credits are pipeline slots
 
@@ -45,8 +60,8 @@ segments from free budget, and therefore keeps half of the memory above the mini
 
 ## Thin spilling
 
-By default an allowance falls only after `fallocate` has reserved the difference. That is expensive on disk: in a storm of 300 VMs
-of 96 MiB, 7.9 GiB were reserved while 0.7 GiB were spilled. `--spill-thin` reserves nothing, and admits more than the disk
+By default an allowance falls only after `fallocate` has reserved the difference. That takes disk for everything that a
+VM could touch, although little of it is ever written. `--spill-thin` reserves nothing, and admits more than the disk
 holds. It is off because a full disk then stops a VM that did nothing wrong. It suits hosts whose guests are known not to wake together.
 
 ## A lost ledger
@@ -55,22 +70,17 @@ A lost ledger looks like a first boot, and a paused client cannot speak up. Its 
 without privileges, but thread names and `VmData` are not. So each client names a thread after its socket's path, and the service
 charges such a process its `VmData`, which holds each region twice (the staging area is the second copy).
 
-That overcharges: a stand-in VM of 64 MiB comes to about 146 MiB. The estimate therefore takes headroom, but makes nobody spill.
+That overcharges by a factor of two or more. The estimate therefore takes headroom, but makes nobody spill.
 
 Old content written over a record is worse than a lost record, because the client's lock vouches for it. A record holds the time
 of its write, and one whose `ctime` is more than 20 ms later is ignored.
 
 ## What the harness found
 
-The harness was written without sight of the budget code, and that code had never run. On first contact 11 of 13 tests passed,
-and both failures were the harness's own:
+No run has shown a wrong byte, a blocked fault or an exceeded budget. The bugs in the budget code came from reading it and from
+other loads, and all were about who waits or spills, which the harness does not judge.
 
-| Symptom | Cause | Change |
-|---|---|---|
-| 238 pages deduplicated where 144 were expected | Readahead maps zero pages after a sequential fill, and the probe evicted those too. | The probe evicts exactly the filled pages. |
-| A VM with a truncated spill file aborted instead of taking `SIGBUS` | `restore_range` found the bad page first and returned an error, as it should. The load took any error for a bug. | The load logs it and goes on. The round fails if an undamaged VM ever logs a lost page. |
-
-One bug in the service came from reading it. A client that answered each `Reclaim` with one byte counted as cooperating, so
+A client that answered each `Reclaim` with one byte counted as cooperating, so
 the others were never asked for its part, and an admission that would have fit was refused after 10 s. A client that returns
 less than half is now planned around for 500 ms.
 
@@ -82,6 +92,6 @@ Wrong guesses:
 - The rolled-back ledger was expected to slip past the `ctime` check. No run showed it. The window of 20 ms exists all the same.
 - The recovery scenario peaks at 70% of its budget, so it looked too slack to notice a forgotten allowance. With that bug
   planted, and with the search in `/proc` disabled, it fails both times.
-
-Still open: in a storm the event loop is the bottleneck. On a heavily loaded machine it spent 42% of its time in index lookups and 26% in
-searching the unsealed segments, and `status` sometimes took longer than its 2 s timeout.
+- The reference race was believed to race for the last reference. Its own count of freed segments was 1: among 2,000 holders, and
+  even between two, somebody always had the segment. Rounds with one holder and a successor that is up to 20 ms late free it
+  about every other time.
