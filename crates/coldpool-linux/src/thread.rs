@@ -111,23 +111,32 @@ impl DescriptorKeeper {
 /// Asks the scheduler to run the calling thread promptly after each wake-up: a short time slice
 /// (Linux 6.12) and, where permitted, nice -20. A refusal costs only latency.
 pub fn request_low_latency() {
-    for nice in [-20, rustix::process::getpriority_process(None).unwrap_or(0)] {
-        let attributes = libc::sched_attr {
-            size: 0,
-            sched_policy: libc::SCHED_OTHER.cast_unsigned(),
-            // Threads that this one spawns get the default parameters.
-            sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
-            sched_nice: nice,
-            sched_priority: 0,
-            sched_runtime: 100_000,
-            sched_deadline: 0,
-            sched_period: 0,
-        };
-        // SAFETY: the call reads `attributes`; size 0 selects the first version of the structure, which this is.
-        if unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) } == 0 {
-            return;
-        }
+    const SLICE_NANOSECONDS: u64 = 100_000;
+    if !set_scheduling(-20, SLICE_NANOSECONDS) {
+        set_scheduling(rustix::process::getpriority_process(None).unwrap_or(0), SLICE_NANOSECONDS);
     }
+}
+
+/// Gives the calling thread a weight between that of ordinary threads and of [`request_low_latency`], if permitted.
+pub fn request_high_priority() {
+    set_scheduling(-10, 0);
+}
+
+/// A slice of zero is the default one. Returns whether the kernel accepted the parameters.
+fn set_scheduling(nice: i32, slice_nanoseconds: u64) -> bool {
+    let attributes = libc::sched_attr {
+        size: 0,
+        sched_policy: libc::SCHED_OTHER.cast_unsigned(),
+        // Threads that this one spawns get the default parameters.
+        sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
+        sched_nice: nice,
+        sched_priority: 0,
+        sched_runtime: slice_nanoseconds,
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the call reads `attributes`; size 0 selects the first version of the structure, which this is.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) == 0 }
 }
 
 /// Lets a long computation give way to threads that wake on its core, without starving on a busy host.

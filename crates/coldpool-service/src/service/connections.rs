@@ -15,6 +15,8 @@ use crate::client::ClientKey;
 pub const MAX_CLIENTS_PER_PROCESS: usize = 32;
 /// Messages that are read from one connection before the others get a turn.
 const MAX_MESSAGES_PER_TURN: usize = 8;
+/// With thousands of clients on a busy host, every turn includes a tick.
+const MAX_ACCEPTS_PER_TURN: usize = 32;
 /// A client that lets more messages than this queue up is disconnected.
 const MAX_QUEUE_LENGTH: usize = 256;
 /// A client that lets more messages than this queue up gets no credit.
@@ -85,9 +87,15 @@ impl AsFd for Connection {
 }
 
 impl Service {
-    pub(super) fn accept_connection(&mut self, domain_id: DomainId) {
-        let listener = self.domains.get(&domain_id).and_then(|domain| domain.listener.as_ref());
-        let Some(Ok(socket)) = listener.map(|listener| listener.accept()) else { return };
+    pub(super) fn accept_connections(&mut self, domain_id: DomainId) {
+        for _ in 0..MAX_ACCEPTS_PER_TURN {
+            let listener = self.domains.get(&domain_id).and_then(|domain| domain.listener.as_ref());
+            let Some(Ok(socket)) = listener.map(|listener| listener.accept()) else { return };
+            self.add_connection(socket, domain_id);
+        }
+    }
+
+    fn add_connection(&mut self, socket: PacketSocket, domain_id: DomainId) {
         let result = self.check_peer(&socket, domain_id).and_then(|pid| {
             let key = self.add_event_source(EventSource::Connection);
             self.watch_descriptor(&socket, key)

@@ -28,6 +28,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::process::{configure_allocator, trim_allocator};
+use coldpool_linux::thread::request_high_priority;
 use coldpool_linux::waker::Waker;
 use coldpool_protocol::status::CompactionStatus;
 use coldpool_protocol::{DomainName, EvictionMode, MAX_MESSAGE_SIZE, RoundId};
@@ -171,6 +172,8 @@ impl Service {
 
     /// Serves until [`ServiceHandle::shut_down`].
     pub fn run(mut self) -> io::Result<()> {
+        // Every client waits for this one thread, which busy guests and their fault threads would starve.
+        request_high_priority();
         let mut events = Vec::with_capacity(256);
         let mut message_buffer = vec![0; MAX_MESSAGE_SIZE];
         let (mut tick_time, mut maintenance_time) = (Instant::now(), Instant::now());
@@ -220,7 +223,7 @@ impl Service {
             Some(EventSource::OperatorSocket) => self.accept_operator(),
             Some(EventSource::DeletionWatcher) => self.uncharge_deleted_segments(),
             Some(EventSource::Listener(_)) if self.suspend_if_congested(key) => {}
-            Some(EventSource::Listener(domain_id)) => self.accept_connection(domain_id),
+            Some(EventSource::Listener(domain_id)) => self.accept_connections(domain_id),
             Some(EventSource::Connection) => self.read_connection(ConnectionKey(key), flags, message_buffer),
             None => {}
         }
