@@ -41,7 +41,7 @@ Segments use 32 KiB blocks at first and 64 KiB once settled; [block-encoding.md]
 
 Each block owns a fixed number of page indexes, so a client finds a table entry by division and keeps only the 64-byte header in memory.
 Fingerprints are stored in the segment, at 8 bytes per page. A restarted service rebuilds its index from them without decoding, and the
-index needs no copy of them: a slot has 5 bytes.
+index needs no copy of them.
 
 ## Reading a block
 
