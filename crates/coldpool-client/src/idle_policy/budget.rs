@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use crate::addresses::CHUNK_PAGES;
 
 /// Faults per second that fine probes may cause. A guest of 2.5 GiB that is 40% hot needs 73 to be probed
-/// in an hour, and 100 cost a thread 2% on a nested hypervisor.
+/// in an hour. They cost a thread 2% at 250 µs each.
 pub const FINE_FAULT_RATE: f64 = 80.0;
 /// Fine probes run at the full rate while at least this fraction of their pages turn out to be cold.
 const FULL_RATE_COLD_RATIO: f64 = 0.05;

@@ -1,0 +1,95 @@
+# Finding cold pages
+
+## Problem
+
+Reads count as use, and this kernel offers an unprivileged process no accessed bit. The only probe is to stage a page and see
+whether it faults. The targets, for a 2.5 GiB guest that is 60% cold at a threshold T of 120 s:
+
+- 95% of the cold pages in runs of 2 MiB leave within 3 T, and scattered ones within an hour;
+- the guest loses under 2% of its throughput.
+
+Staging every page once per threshold would cost 262,144 faults per 120 s. At the 43 µs of an early probe that is 9%, and at the
+200 µs measured later 44%. It was never built.
+
+The layouts and commands are in [the manual](../docs/idle-tracking.md). "Simulated" figures come from the policy's unit tests,
+with one rule removed at a time.
+
+## Policies
+
+1. **Chunks first** (before `08b71d7`). Stage a whole chunk; a touch returns all but 16 pages at each edge. A cold run of 2 MiB
+   includes an edge of every chunk that it enters, so a cold edge starts a closer probe. A huge page returns whole. Hot chunks
+   wait 1, 2, then 4 T. Page-by-page probes get 120 faults/s.
+2. **Every hot chunk, every threshold** (`08b71d7`). Also splits each huge page once to probe its edges, then a sample.
+3. **Samples and sweeps** (`dea47a2`, chosen). Hot chunks are probed in a rotating sample, and all at once when the sample
+   changes. Page-by-page probes start at 10 faults/s and rise to 80 when they find something.
+
+| | 1 | 2 | 3 |
+|---|---|---|---|
+| `unaligned` evicted after 3 T | 99.0%\* | 99.1% | 99.0% |
+| The same in huge pages | 4.8%\* | 99.1% | 99.1% |
+| `scattered` evicted after an hour | | 98.1% | 100% |
+| The same in huge pages | | 80.5% | 100% |
+| Probe faults in 3 T, `all-hot` | | 21,500 | 8,800 |
+| Loss in 3 T, %: `all-hot` | | 1.7, 1.5, 2.5 | -0.1, 0.8, 1.3 |
+| `all-hot`, huge pages | | 2.2, 1.5, 0.9 | 0.6, 0.4, 0.3 |
+| `unaligned` | | 3.6, 3.1, 2.5 | 1.0, 1.2, 1.7 |
+| `unaligned`, huge pages | | 12.0, 11.2, 11.1 | 10.7, 10.3, 11.0 |
+| `scattered` | | 2.9, 2.4, 5.1 | 0.7, 1.9, 1.4 |
+| `scattered`, huge pages | | 5.2, 7.5, 5.0 | 1.3, 1.5, 2.2 |
+
+\* 256 MiB at T = 10 s. Policies 2 and 3 ran one after the other on the same machines, each beside an untracked guest.
+
+The `scattered` rows flatter policy 3, which spends the first of the three thresholds at its lowest rate. Over six it loses
+2.9%, 4.4% and 1.95%, and in huge pages 3.0%, 3.6% and 3.0%.
+
+What each rule of policy 3 gains by itself (simulated):
+
+| Without | Case | Evicted in time; with the rule, 95% or more |
+|---|---|---|
+| The sweep of huge pages' edges | Unaligned runs turn cold in huge pages | 44% |
+| That sweep when the first cold run is found | One unaligned run of 8 MiB in huge pages | 75% |
+| The sweep of hot chunks | Unaligned runs turn cold in 2.5 GiB | 15% |
+| Edges taken from the resident pages, not from the chunk | A hot run shrinks between evicted ones | 89% |
+| Ignoring the first early return (idle periods 1, 2, 4... T) | The working set moves into evicted pages | 55% |
+| Least recently probed first (a fixed order) | Scattered pages, one hour | 46% |
+
+Without longer idle periods after early returns, 48 of 50 scans at an interval of 2 T fault the whole guest in. With them, at most 2 do.
+
+## Wrong guesses
+
+- **"A fault costs 80 µs, so 120 per second cost 1%."** The guest's thread was blocked for 120 to 430 µs per fault, depending on
+  the host's load, and lost about half as much again while it ran. A fault wakes two idle vCPUs, the handler's and then the guest's.
+- **"Three faults per hot chunk are negligible."** For 2.5 GiB they are 32 per second, over a third of what scattered pages need.
+- **"Splitting every huge page once is cheap."** With the collapse it blocked the guest for about 2 ms per page, estimated from the
+  difference in blocked time. A guest with nothing cold now splits only the sample.
+- **"Round robin reaches every chunk."** Policy 2 stayed at 80.5% in huge pages from minute 36 to the end of the hour, with 498 MiB
+  never split. The likely cause: the cursor passed chunks that were in another probe, and its second lap met finished chunks,
+  found nothing and lowered the rate. Short runs and a simulation of 128 chunks had both looked fine.
+- **"Two guests side by side cancel the noise."** On a loaded machine the tracked one came out 6% to 30% faster. Exchanging their
+  cores and calibrating the pair untracked left them within 1.1% of each other.
+
+## What still misses 2%
+
+**Scattered pages.** Each hot page must fault once, or else it hides its cold neighbours. Covering 95% of 262,144 hot pages in an
+hour takes 69 faults/s at the very least, so 2% allows 290 µs per fault. Over six thresholds it took 250 to 570 µs here.
+Only a cheaper fault can help: a
+handler on the faulting thread's core took 10 µs instead of 78 in a probe, and userfaultfd's read-write protection needs no handler.
+
+**Partly cold huge pages.** The tracked guest ran at 566,000 to 583,000 pages/s, about as fast as untracked guests without huge
+pages (562,000 to 564,000, on another machine), against 637,000 to 655,000 with them. No policy can evict half of a huge page and keep
+it whole. The policy gives one up for 64 cold pages at its edges, because a higher limit loses too much of the 2 MiB runs.
+
+## Pages written after `MADV_FREE`
+
+The kernel reports `MADV_FREE` and `MADV_DONTNEED` with the same event, before it acts, and never says when it has finished. A page
+that is still mapped may therefore be about to be dropped, and staging it would let old bytes survive a discard.
+
+| Option | Why not |
+|---|---|
+| Wait some seconds | The discarding thread can be descheduled for any time |
+| Take a later write as proof | Another thread can write between the event and the drop |
+| Read the page's flags | `/proc/kpageflags` needs root |
+| Wait until every thread was seen outside `madvise` | `/proc` shows no system call for a running thread, and io_uring can discard too |
+
+The preload library does know the advice. It follows `MADV_FREE` with `MADV_DONTNEED`, which the advice permits, and so removes the
+case for `coldpool run`. For programs that link the client, it is a documented limit.
