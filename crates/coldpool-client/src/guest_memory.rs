@@ -168,6 +168,15 @@ impl GuestMemory {
         self.split_huge_page(self.translate(&get_page_range(address)).start)
     }
 
+    /// Returns the first run of `addresses` that occupies the staging area, as guest addresses.
+    pub fn find_occupied_staging(&self, addresses: &Addresses) -> Option<Addresses> {
+        let (staged, mut first_run) = (self.translate(addresses), None);
+        let _ = self.visit_populated_pages(&staged, |run| _ = first_run.get_or_insert(run));
+        first_run.map(|run| {
+            addresses.start + (run.start - staged.start)..addresses.start + (run.end - staged.start)
+        })
+    }
+
     pub fn stage_pages(&self, addresses: &Addresses) -> Progress {
         let destination = self.translate(addresses).start;
         // Some kernels map a wrong frame when they move the huge zero page whole. Moving one page splits it.
@@ -176,7 +185,7 @@ impl GuestMemory {
         let addresses = if is_huge_zero_page { &get_page_range(addresses.start) } else { addresses };
         // SAFETY: the range was adopted, and an access to a moved page waits until the client returns it.
         retry_with_one_page(addresses, |source| unsafe {
-            self.handles.staging_faults.move_pages(destination, source)
+            self.handles.staging_faults.move_pages_checked(destination, source, &self.handles.pagemap)
         })
     }
 
@@ -201,7 +210,9 @@ impl GuestMemory {
     pub fn unstage_pages(&mut self, addresses: &Addresses) -> Progress {
         let staged = self.translate(addresses);
         // SAFETY: `&mut self` excludes the references that `get_staged_pages` returns.
-        unsafe { self.handles.guest_faults.move_pages(addresses.start, staged) }
+        unsafe {
+            self.handles.guest_faults.move_pages_checked(addresses.start, staged, &self.handles.pagemap)
+        }
     }
 
     /// Like [`Self::unstage_pages`], but the region gets new physical pages.
@@ -245,7 +256,9 @@ impl GuestMemory {
         let source = source.start as usize..source.end as usize;
         // SAFETY: the move is a write of zeros through the exclusive borrow; the kernel refuses other memory
         // than whole private anonymous pages.
-        let move_pages = || unsafe { self.handles.guest_faults.move_pages(address, source) };
+        let move_pages = || unsafe {
+            self.handles.guest_faults.move_pages_checked(address, source, &self.handles.pagemap)
+        };
         if pages.len() >= MIN_MOVE_PAGES
             && let Ok(byte_count) = move_pages()
         {
@@ -264,7 +277,13 @@ impl GuestMemory {
 
     pub fn install_chunk(&self, address: usize, chunk: &mut ZeroedChunk) -> Progress {
         // SAFETY: a `ZeroedChunk` hands out no reference into its mapping.
-        unsafe { self.handles.guest_faults.move_pages(address, chunk.0.get_addresses()) }
+        unsafe {
+            self.handles.guest_faults.move_pages_checked(
+                address,
+                chunk.0.get_addresses(),
+                &self.handles.pagemap,
+            )
+        }
     }
 
     /// The kernel answers `EAGAIN` on the guest's userfaultfd while any discard is in progress, so a

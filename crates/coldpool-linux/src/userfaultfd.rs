@@ -11,6 +11,8 @@ use rustix::io::Errno;
 use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
 use rustix::mm::UserfaultfdFlags;
 
+use crate::pagemap::Pagemap;
+
 const UFFDIO: u8 = 0xAA;
 const IOC_NEW: Opcode = opcode::none(UFFDIO, 0x00);
 const REGISTER: Opcode = opcode::read_write::<kernel::uffdio_register>(UFFDIO, 0x00);
@@ -150,6 +152,48 @@ impl Userfaultfd {
         // SAFETY: MOVE takes a `uffdio_move`; the caller vouches for `source`.
         let result = unsafe { self.call::<MOVE, _>(&mut request) };
         convert_progress(result, request.move_)
+    }
+
+    /// Like [`Self::move_pages`], but the progress includes the pages that the kernel moved without saying so.
+    ///
+    /// When a page table entry changes during a move, kernels with commit 50944692052b and without its fix move
+    /// some pages, try them again, and stop there with `EEXIST`. The destination must be empty beforehand.
+    ///
+    /// # Safety
+    /// As for [`Self::move_pages`].
+    pub unsafe fn move_pages_checked(
+        &self,
+        destination: usize,
+        source: Range<usize>,
+        pagemap: &Pagemap,
+    ) -> Progress {
+        // SAFETY: the caller vouches for `source`.
+        let progress = unsafe { self.move_pages(destination, source.clone()) };
+        let reported_bytes = progress.unwrap_or(0);
+        if reported_bytes == source.len() || progress.is_err_and(|errno| errno != Errno::EXIST) {
+            return progress;
+        }
+        let (from, to) = (source.start + reported_bytes, destination + reported_bytes);
+        let count_moved_bytes = || -> io::Result<usize> {
+            let mut filled_end = to;
+            pagemap.visit_populated_pages(to..destination + source.len(), |run| {
+                if run.addresses.start == filled_end {
+                    filled_end = run.addresses.end;
+                }
+            })?;
+            let mut vacated_end = from + (filled_end - to);
+            pagemap.visit_populated_pages(from..vacated_end, |run| {
+                vacated_end = vacated_end.min(run.addresses.start)
+            })?;
+            Ok(vacated_end - from)
+        };
+        match count_moved_bytes() {
+            Ok(moved_bytes @ 1..) => {
+                let _ = self.wake(to..to + moved_bytes);
+                Ok(reported_bytes + moved_bytes)
+            }
+            _ => progress,
+        }
     }
 
     /// Appends the pending events to `events`, without blocking.

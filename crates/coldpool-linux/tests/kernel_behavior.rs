@@ -152,3 +152,37 @@ fn verification_requires_each_seal() {
         Err(SealError::NotMemfd(_))
     ));
 }
+
+#[test]
+fn checked_move_counts_every_page_while_page_table_entries_change() {
+    const LENGTH: usize = 16 * PAGE_SIZE;
+    let (userfaultfd, pagemap) = (Userfaultfd::open_without_events().unwrap(), Pagemap::open().unwrap());
+    let mapping = Mapping::new(2 * LENGTH).unwrap();
+    let addresses = mapping.get_addresses();
+    let (mut source, mut destination) = (addresses.start, addresses.start + LENGTH);
+    // SAFETY: the mapping holds no Rust value.
+    unsafe { userfaultfd.register(addresses.clone()) }.unwrap();
+    assert_eq!(userfaultfd.copy_pages(source, &[1; LENGTH]), Ok(LENGTH));
+    std::thread::scope(|scope| {
+        let mover = scope.spawn(|| {
+            for _ in 0..50_000 {
+                let mut offset = 0;
+                while offset < LENGTH {
+                    let pages = source + offset..source + LENGTH;
+                    // SAFETY: the page is present. Reading it sets the accessed bit, which the other thread clears.
+                    assert_eq!(unsafe { (pages.start as *const u8).read_volatile() }, 1);
+                    // SAFETY: no reference points into the mapping.
+                    offset +=
+                        unsafe { userfaultfd.move_pages_checked(destination + offset, pages, &pagemap) }
+                            .unwrap();
+                }
+                (source, destination) = (destination, source);
+            }
+        });
+        while !mover.is_finished() {
+            // SAFETY: the advice does not change the content of memory.
+            unsafe { coldpool_linux::mapping::advise(addresses.clone(), rustix::mm::Advice::LinuxCold) }
+                .unwrap();
+        }
+    });
+}

@@ -5,7 +5,7 @@ use rustix::io::Errno;
 
 use super::Pager;
 use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, intersect, iterate_pages};
-use crate::error::abort_process;
+use crate::error::{abort_process, print_error};
 use crate::page_state::{PageState, Transition};
 
 impl Pager {
@@ -26,6 +26,11 @@ impl Pager {
         let may_be_large = is_huge || region.memory.uses_huge_pages();
         if may_be_large && !is_whole_huge_page && !region.memory.split_huge_page(run.start) {
             return run.end;
+        }
+        // The region has the content of a resident page. A leftover would stop the move, or pass for its result.
+        if let Some(leftover) = region.memory.find_occupied_staging(run) {
+            print_error(format_args!("freeing leftover staging pages behind {leftover:x?}"));
+            region.memory.free_staged_pages(run);
         }
         match region.memory.stage_pages(run) {
             Ok(byte_count) => {

@@ -107,6 +107,9 @@ impl Slot {
     fn kill_vm(&mut self) -> Result<()> {
         self.vm.kill()?;
         let log = self.vm.handle.read_log();
+        for line in log.lines().filter(|line| !line.contains(UNRESTORABLE_MESSAGE)) {
+            eprintln!("VM {}: {line}", self.vm.handle.get_spec().name);
+        }
         ensure!(
             self.has_damaged_spill_file || !log.contains(UNRESTORABLE_MESSAGE),
             "P4 is violated: VM {} was not damaged, but lost a page: {log}",

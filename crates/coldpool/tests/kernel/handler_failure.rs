@@ -101,3 +101,17 @@ fn guest_stays_blocked_between_the_close_and_the_abort() {
         Ok(())
     });
 }
+
+#[test]
+fn leftover_page_in_the_staging_area_is_freed_and_never_becomes_guest_content() {
+    run_isolated(|| {
+        let (_service, vm) = LocalVm::start(64)?;
+        let staging =
+            list_userfaultfd_mappings()?.into_iter().find(|mapping| *mapping != vm.get_region()).unwrap();
+        // The kernel lets any userfaultfd of the process fill a registered range.
+        let userfaultfd = coldpool_linux::userfaultfd::Userfaultfd::open_without_events()?;
+        userfaultfd.copy_pages(staging.start + 20 * PAGE_SIZE, &[1; PAGE_SIZE])?;
+        vm.evict_all()?;
+        vm.verify_all()
+    });
+}
