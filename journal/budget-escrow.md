@@ -25,7 +25,7 @@ headroom only, which would keep the first weakness.
 
 What escrow costs shows in the overcommit scenario. 32 VMs of 256 MiB evict everything under a 4 GiB budget, the service is
 killed, and they rewrite all of their memory. That frees every segment, but nobody can grant that memory again. The VMs ended
-with 5.7 GiB spilled and only 2.3 GiB resident.
+with 5.8 GiB spilled and only 2.2 GiB resident.
 ## Not all headroom is handed out
 
 The first version granted every free byte. A paused client returns nothing, so one paused VM that was larger than the budget kept
@@ -77,8 +77,12 @@ of its write, and one whose `ctime` is more than 20 ms later is ignored.
 
 ## What the harness found
 
-No run has shown a wrong byte, a blocked fault or an exceeded budget. The bugs in the budget code came from reading it and from
-other loads, and all were about who waits or spills, which the harness does not judge.
+No run has shown a wrong byte, a blocked fault or an exceeded budget. One VM aborted on a [leftover staging page](leftover-staging-page.md).
+The bugs in the budget code were all about who waits or spills.
+
+The reference race failed whenever a round ran beside it: connecting VMs passed their 5 s timeout. The first guess was that the
+event loop accepted only one connection per turn, but accepting 32 did not help. `schedstat` showed 0.9 s of running and 6.4 s
+of waiting, behind fault threads at nice -20. With the event loop at nice -10 the same run passed.
 
 A client that answered each `Reclaim` with one byte counted as cooperating, so
 the others were never asked for its part, and an admission that would have fit was refused after 10 s. A client that returns

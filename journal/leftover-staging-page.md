@@ -1,0 +1,28 @@
+# A leftover page in the staging area
+
+## Problem
+
+In one of six long rounds, an undamaged VM aborted: `UFFDIO_MOVE` into its staging area gave `EEXIST` for a page in the
+`Resident` state. The VM used huge pages on a host with a spill directory, the page was number 20 of its chunk, and 2,000 other
+processes were starting. The kernel had migrated no page. No read had been wrong. The cause is not known.
+
+## Guesses
+
+| Guess | Result |
+|---|---|
+| A path of the client leaves the staged state without freeing the page | None found by reading commit, fill, spill, discard, unstage and poison. |
+| The kernel moves more pages than it reports | Such a bug exists, but it could not be triggered on Linux 7.3. |
+
+Since commit 50944692052b, `move_pages` keeps an `EAGAIN` across its retry. It then moves a batch, does not count it, tries it
+again and stops with `EEXIST`. A fix was posted in August 2026. Moves that raced with `MADV_COLD`, `MADV_PAGEOUT`, `MADV_FREE`,
+`clear_refs`, a huge page split and `MADV_COLLAPSE` gave no `EEXIST` here, so this kernel probably has it. Others do not.
+
+## Choice
+
+The two causes need opposite handling. A leftover must be freed, and a miscounted page is the only copy of the guest's data.
+Afterwards they look alike whenever the guest has discarded the page, so the client looks at the page tables twice:
+
+- Before a move into the staging area, anything there is a leftover. It is reported with its extent, and freed.
+- After any short move, pages that have left the source and fill the destination count as moved.
+
+The first costs one `PAGEMAP_SCAN` per run of pages. A round prints the report, whose extent should tell the next reader more.
