@@ -263,11 +263,14 @@ mod tests {
         for (page_index, class) in PageClass::ALL.into_iter().enumerate() {
             let state = guest.write_page(page_index, class).unwrap();
             assert_eq!(guest.verify_page(page_index).unwrap(), state);
+            let (earlier_digest, _) = guest.digest_page_timed(page_index);
             let mut page = ZERO_PAGE;
             guest.memory.read_page(page_index, &mut page);
             page[4095] ^= 1;
             guest.memory.write_page(page_index, &page);
             assert!(matches!(guest.verify_page(page_index), Err(VmError::WrongBytes { offset: 4095, .. })));
+            assert!(guest.check_digest(&earlier_digest).is_ok());
+            assert!(guest.check_digest(&guest.digest_page_timed(page_index).0).is_err());
             assert!(matches!(guest.write_page(page_index, class), Err(VmError::WrongBytes { .. })));
         }
     }

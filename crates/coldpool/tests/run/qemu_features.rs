@@ -151,14 +151,13 @@ fn a_guest_opts_out_at_start_or_while_it_runs() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_guest_beyond_the_budget_reports_one_reason_for_all_its_ram_blocks() -> Result<()> {
+/// Starts a guest of 384 MiB under a budget of 256 MiB, and checks how its refusal is reported.
+fn check_single_refusal(qemu_options: &str, min_unpooled_bytes: usize) -> Result<()> {
     let mut pool = Pool::start(256 * MIB)?;
-    // Unpooled memory is charged as it becomes resident. Only then are the ROMs refused too.
-    let mut guest = Guest::spawn(&pool, &GuestSpec::new_small("guest", 1, "-S -mem-prealloc"))?;
+    let mut guest = Guest::spawn(&pool, &GuestSpec::new_small("guest", 1, qemu_options))?;
     guest.wait_for_monitor_output("info status", "paused")?;
     let is_refused = |vm: &VmStatus| {
-        vm.usage.unpooled_bytes > 400 * MIB
+        vm.usage.unpooled_bytes >= min_unpooled_bytes
             && vm.unpooled_reason.as_ref().is_some_and(|text| text.contains("budget"))
     };
     let reason = pool.wait_for_vm("guest", is_refused)?.unpooled_reason.unwrap();
@@ -170,6 +169,17 @@ fn a_guest_beyond_the_budget_reports_one_reason_for_all_its_ram_blocks() -> Resu
     let summary = String::from_utf8(evict.output()?.stdout)?;
     assert!(summary.contains("MiB unpooled"), "{summary}");
     Ok(())
+}
+
+#[test]
+fn a_guest_beyond_the_budget_reports_one_reason_for_all_its_ram_blocks() -> Result<()> {
+    // Unpooled memory is charged as it becomes resident. Only then are the ROMs refused too.
+    check_single_refusal("-S -mem-prealloc", 400 * MIB + 1)
+}
+
+#[test]
+fn an_untouched_guest_beyond_the_budget_reports_its_reason() -> Result<()> {
+    check_single_refusal("-S", 384 * MIB)
 }
 
 #[test]
