@@ -293,6 +293,7 @@ fn a_huge_page_with_few_cold_pages_is_collapsed_and_not_evicted() {
         let mut guest = Guest::new(1, true);
         guest.run_periods(6, is_hot);
         assert!(guest.probe_fault_count > CHUNK_PAGES / 2, "a fine probe must have run");
+        assert!(guest.split_count <= 6 + 1, "at most one probe of the edges per period, and one fine probe");
         assert_eq!(guest.compute_evicted_cold_fraction(is_hot), 0.0);
         assert!((0..2 * TICKS_PER_PERIOD).any(|_| {
             guest.run_ticks(1, is_hot);
@@ -328,9 +329,9 @@ fn scattered_pages_of_2560_mib_are_evicted_in_an_hour_at_the_fine_fault_rate() {
     for is_huge in [false, true] {
         let mut guest = Guest::new(1280, is_huge);
         guest.run_periods(30, is_hot_scattered);
-        let fraction = guest.compute_evicted_cold_fraction(is_hot_scattered);
-        assert!(fraction >= 0.95, "{fraction}, is_huge: {is_huge}");
-        assert!((guest.probe_fault_count as f64) < 1.1 * FINE_FAULT_RATE * 3600.0);
+        assert_eq!(guest.compute_evicted_cold_fraction(is_hot_scattered), 1.0, "is_huge: {is_huge}");
+        // The count includes the faults of coarse probes.
+        assert!((guest.probe_fault_count as f64) < 1.03 * FINE_FAULT_RATE * 3600.0);
         assert_eq!(guest.refault_count, 0);
     }
 }
