@@ -22,7 +22,8 @@ again and stops with `EEXIST`. A fix was posted in August 2026. Moves that raced
 The two causes need opposite handling. A leftover must be freed, and a miscounted page is the only copy of the guest's data.
 Afterwards they look alike whenever the guest has discarded the page, so the client looks at the page tables twice:
 
-- Before a move into the staging area, anything there is a leftover. It is reported with its extent, and freed.
+- Before a move into the staging area, anything there is a leftover. It is reported with its extent, and freed if the region
+  has every page of the run. Otherwise it may be the only copy, and the client aborts: freeing it gave the guest zeros in a test.
 - After any short move, pages that have left the source and fill the destination count as moved.
 
 The first costs one `PAGEMAP_SCAN` per run of pages. A round prints the report, whose extent should tell the next reader more.

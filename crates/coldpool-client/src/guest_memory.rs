@@ -139,6 +139,13 @@ impl GuestMemory {
         self.handles.pagemap.visit_populated_pages(addresses.clone(), |run| visit(run.addresses))
     }
 
+    /// Whether every page of `addresses` is known to be mapped or swapped.
+    pub fn is_populated(&self, addresses: &Addresses) -> bool {
+        let mut byte_count = 0;
+        let scan = self.visit_populated_pages(addresses, |run| byte_count += run.len());
+        scan.is_ok() && byte_count == addresses.len()
+    }
+
     /// Whether the page at `address` is mapped as part of a huge page.
     pub fn is_huge(&self, address: usize) -> bool {
         self.may_be_mapped_as(address, |run| run.is_huge && !run.is_zero_page)

@@ -27,8 +27,12 @@ impl Pager {
         if may_be_large && !is_whole_huge_page && !region.memory.split_huge_page(run.start) {
             return run.end;
         }
-        // The region has the content of a resident page. A leftover would stop the move, or pass for its result.
+        // A leftover would stop the move, or pass for its result.
         if let Some(leftover) = region.memory.find_occupied_staging(run) {
+            // Behind an absent page, it may be the result of a move that was not counted.
+            if !region.memory.is_populated(run) {
+                abort_process(format_args!("the staging area may hold the only copy of {leftover:x?}"));
+            }
             print_error(format_args!("freeing leftover staging pages behind {leftover:x?}"));
             region.memory.free_staged_pages(run);
         }

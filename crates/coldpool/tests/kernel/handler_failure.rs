@@ -6,6 +6,8 @@ use std::os::fd::{AsRawFd, RawFd};
 use std::thread;
 use std::time::Duration;
 
+use coldpool_linux::userfaultfd::Userfaultfd;
+
 use crate::support::*;
 
 fn list_userfaultfds() -> Result<Vec<RawFd>> {
@@ -102,16 +104,34 @@ fn guest_stays_blocked_between_the_close_and_the_abort() {
     });
 }
 
+/// The start of the staging area of `vm`.
+fn find_staging(vm: &LocalVm) -> Result<usize> {
+    Ok(list_userfaultfd_mappings()?.into_iter().find(|mapping| *mapping != vm.get_region()).unwrap().start)
+}
+
 #[test]
 fn leftover_page_in_the_staging_area_is_freed_and_never_becomes_guest_content() {
     run_isolated(|| {
         let (_service, vm) = LocalVm::start(64)?;
-        let staging =
-            list_userfaultfd_mappings()?.into_iter().find(|mapping| *mapping != vm.get_region()).unwrap();
         // The kernel lets any userfaultfd of the process fill a registered range.
-        let userfaultfd = coldpool_linux::userfaultfd::Userfaultfd::open_without_events()?;
-        userfaultfd.copy_pages(staging.start + 20 * PAGE_SIZE, &[1; PAGE_SIZE])?;
+        Userfaultfd::open_without_events()?
+            .copy_pages(find_staging(&vm)? + 20 * PAGE_SIZE, &[1; PAGE_SIZE])?;
         vm.evict_all()?;
         vm.verify_all()
     });
+}
+
+#[test]
+fn uncounted_move_into_the_staging_area_aborts() {
+    let outcome = observe_isolated(|| {
+        let (_service, vm) = LocalVm::start(64)?;
+        // A `uffdio_move`. Only the userfaultfd that registered the destination accepts it.
+        let mut request = [find_staging(&vm)?, vm.get_region().start, PAGE_SIZE, 0, 0];
+        // SAFETY: the call writes only `request`, and no reference points into the guest's memory.
+        let move_page = |number| unsafe { libc::ioctl(number, UFFDIO_MOVE as _, &raw mut request) } == 0;
+        assert!(list_userfaultfds()?.into_iter().any(move_page));
+        vm.client.evict_range(vm.get_region(), TIMEOUT)?;
+        vm.verify_all()
+    });
+    assert!(outcome.assert_stopped_by(libc::SIGABRT).contains("only copy"));
 }
