@@ -8,8 +8,7 @@
 use coldpool_protocol::{MAX_BATCH_PAGES, MemoryNeeds};
 use coldpool_segment::PAGE_SIZE;
 
-use crate::addresses::CHUNK_SIZE;
-use crate::readahead::{MAX_WORKER_COUNT, WORKER_BYTES};
+use crate::readahead::{MAX_READAHEAD_BYTES, WORKER_BYTES};
 use crate::spill_file::{SPILL_BATCH_PAGES, SPILL_SLOT_OVERHEAD};
 
 /// Threads, decoders, the spill buffer and the kernel's objects for them.
@@ -37,7 +36,7 @@ pub struct Footprint {
 
 impl Footprint {
     pub fn get_buffer_limit(&self) -> usize {
-        (self.region_bytes / 16).clamp(2 * WORKER_BYTES, 2 * MAX_WORKER_COUNT * (WORKER_BYTES + CHUNK_SIZE))
+        (self.region_bytes / 16).clamp(2 * WORKER_BYTES, 2 * MAX_READAHEAD_BYTES)
     }
 
     /// Readahead leaves half of the buffer limit, so that it never stops publication.

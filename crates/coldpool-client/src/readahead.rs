@@ -1,4 +1,5 @@
 //! Detects sequential faults and decides which pages to map ahead of them. No I/O.
+//! `journal/readahead.md` has the measurements behind the constants.
 
 use coldpool_segment::PAGE_SIZE;
 
@@ -10,7 +11,9 @@ const MIN_SEQUENCE_LENGTH: usize = 4;
 const MAX_WINDOW: usize = 8 << 20;
 /// A worker's buffer, decoder and stack.
 pub const WORKER_BYTES: usize = 1 << 20;
-pub const MAX_WORKER_COUNT: usize = 4;
+pub const MAX_WORKER_COUNT: usize = 8;
+/// Every worker, and a window of huge pages that are being zeroed.
+pub const MAX_READAHEAD_BYTES: usize = MAX_WORKER_COUNT * WORKER_BYTES + MAX_WINDOW;
 
 #[derive(Clone, Default)]
 struct Stream {

@@ -1,0 +1,62 @@
+# Readahead
+
+## Problem
+
+A fault costs a round trip between two threads, 45 µs or more when they are on different cores. A guest that reads its
+evicted memory in order, or touches fresh memory as it boots, therefore ran at under 90 MiB/s. zram restores 400 to
+500 MiB/s in the faulting thread, and plain memory is first touched at 1.2 GiB/s.
+
+## Window against waste
+
+After four consecutive faults, workers map the pages ahead. The window grows with the length of the run, so at most
+half of what a run brings in is unused. Commit `1d7ffa7` takes the window and the worker count from the environment.
+
+Restore speeds are medians of three guests from the `restore` row, in two runs on a busy 14-core VM, with 4 workers.
+The last columns give the pages in RAM per page read, for runs of a fixed length with gaps between them.
+
+| Largest window | First pass, MiB/s | Settled, MiB/s | Runs of 16 pages | 256 | 4,096 |
+|---|--:|--:|--:|--:|--:|
+| None | 88, 79 | 68, 69 | 1.00 | 1.00 | 1.00 |
+| 256 KiB | 278, 250 | 190, 191 | 1.66 | 1.13 | 1.01 |
+| 1 MiB | 478, 478 | 349, 378 | 1.68 | 1.65 | 1.04 |
+| **8 MiB** | 824, 1,035 | 652, 755 | 1.73 | 1.63 | 1.46 |
+
+The waste is temporary, since the idle tracker evicts the unused pages again, and readahead stops when the allowance is
+short. Scattered faults cause none.
+
+On an 8-core VM, two runs each:
+
+| Workers, window | First pass, MiB/s | Settled, MiB/s |
+|---|--:|--:|
+| 4, 8 MiB | 931, 832 | 866, 767 |
+| **8, 8 MiB** | 1,273, 1,071 | 1,047, 855 |
+| 8, 16 MiB (one run) | 1,028 | 834 |
+
+## Making the workers scale
+
+At first the workers decoded in parallel but called `UFFDIO_COPY` under the pager's lock, which allocates the pages, and
+the fault thread raced them page by page. Now a worker allocates its buffer without the lock and moves it into the
+region, and a fault on a page that a worker has claimed waits for it. The two changes were timed together, on a quiet
+32-core VM: restoring went from 741-795 to 1,164-1,215 MiB/s after the first pass, and from 576-693 to 710-950 when
+settled. First touch went from 0.67-0.72 of plain memory's speed to 1.09-1.27.
+
+Waiting had a bug. The fault thread resolved a waiting fault after a millisecond even if the worker had served it, and
+so restored a page that the caller had evicted again meanwhile. Up to three of the tests that count evicted pages failed
+in every run. A deferred fault is now only woken; the guest faults again if it still needs the page.
+
+## Huge pages
+
+A first write to an untouched 2 MiB chunk gets a huge page, as it would without the client: the client zeroes one in a
+mapping of its own and moves it in. With a new mapping per page this reached half of plain memory's speed, whatever the
+number of workers, because `mmap` waits for every thread that is zeroing. Each worker now reuses its mapping, and the
+median went from 0.56 to 1.76.
+
+A read gets the small zero page. The huge zero page would be the exact equivalent, but `UFFDIO_MOVE` maps a wrong frame
+for it on kernels without "mm/huge_memory: fix use of NULL folio in move_pages_huge_pmd()". For the same reason the
+client splits a huge zero page that the region had before registration, before it stages it.
+
+## What remains
+
+zstd takes about 5 µs per page and settled pages decode 2 to 3 blocks for each block's worth of pages
+([similar-pages.md](similar-pages.md)), so 8 workers could restore about 2 GiB/s. They reach half of that. The rest is
+page allocation, the TLB flush of each move, and the ramp-up after each hole in guest memory.
