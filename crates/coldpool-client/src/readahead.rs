@@ -9,11 +9,16 @@ use crate::addresses::{Addresses, CHUNK_SIZE, intersect};
 const MIN_SEQUENCE_LENGTH: usize = 4;
 /// Limit on the memory that one stream brings in for nothing.
 const MAX_WINDOW: usize = 8 << 20;
+/// The same for fresh huge pages, which a guest consumes twenty times as fast.
+const MAX_HUGE_WINDOW: usize = 64 << 20;
 /// A worker's buffer, decoder and stack.
 pub const WORKER_BYTES: usize = 1 << 20;
-pub const MAX_WORKER_COUNT: usize = 8;
-/// Every worker, and a window of huge pages that are being zeroed.
-pub const MAX_READAHEAD_BYTES: usize = MAX_WORKER_COUNT * WORKER_BYTES + MAX_WINDOW;
+pub const STEP_SIZE: usize = 128 * PAGE_SIZE;
+const MAX_WORKER_COUNT: usize = 8;
+/// Each holds a huge page while it zeroes it.
+const MAX_ZEROING_WORKER_COUNT: usize = 4;
+pub const MAX_READAHEAD_BYTES: usize =
+    MAX_WORKER_COUNT * WORKER_BYTES + MAX_ZEROING_WORKER_COUNT * CHUNK_SIZE;
 
 #[derive(Clone, Default)]
 struct Stream {
@@ -26,6 +31,8 @@ struct Stream {
     fault_count: usize,
     /// The latest fault was a write.
     is_write: bool,
+    /// The stream is running through fresh huge pages.
+    is_huge: bool,
     last_use: u64,
 }
 
@@ -35,6 +42,8 @@ pub struct Step {
     pub addresses: Addresses,
     /// The guest is writing, so the shared zero page would only cost it a second fault.
     pub is_write: bool,
+    /// The step is one fresh huge page.
+    pub is_huge: bool,
 }
 
 #[derive(Default)]
@@ -56,16 +65,24 @@ impl Readahead {
             let oldest =
                 self.streams.iter_mut().min_by_key(|stream| stream.last_use).expect("there are streams");
             let expected = address + PAGE_SIZE..mapped.end + PAGE_SIZE;
-            *oldest =
-                Stream { start: address, expected, unclaimed: 0..0, fault_count: 1, is_write, last_use };
+            *oldest = Stream {
+                start: address,
+                expected,
+                unclaimed: 0..0,
+                fault_count: 1,
+                is_write,
+                is_huge: false,
+                last_use,
+            };
             return;
         };
         (stream.fault_count, stream.is_write, stream.last_use) = (stream.fault_count + 1, is_write, last_use);
+        stream.is_huge |= mapped.len() > PAGE_SIZE;
         // A window is no larger than what the stream has consumed, which bounds the waste at one half.
         let window = if stream.fault_count < MIN_SEQUENCE_LENGTH {
             0
         } else {
-            (address - stream.start).min(MAX_WINDOW)
+            (address - stream.start).min(if stream.is_huge { MAX_HUGE_WINDOW } else { MAX_WINDOW })
         };
         let end = (mapped.end + window).max(stream.unclaimed.end);
         stream.unclaimed = intersect(&(stream.unclaimed.start.max(mapped.end)..end), region);
@@ -76,19 +93,29 @@ impl Readahead {
         self.streams.iter().map(|stream| stream.unclaimed.len()).sum()
     }
 
-    /// Claims the next pages, up to the multiple of `get_alignment(start, is_write)` above their start.
+    /// The number of workers that the unclaimed pages can keep busy.
+    pub fn count_useful_workers(&self) -> usize {
+        let is_zeroing = self.streams.iter().any(|stream| stream.is_huge && !stream.unclaimed.is_empty());
+        self.get_unclaimed_bytes().div_ceil(STEP_SIZE).min(if is_zeroing {
+            MAX_ZEROING_WORKER_COUNT
+        } else {
+            MAX_WORKER_COUNT
+        })
+    }
+
+    /// Claims the next pages: a whole chunk if the guest is writing and `is_fresh_huge_chunk` at their start.
     /// [`Self::finish_step`] must follow.
-    pub fn claim_step(&mut self, get_alignment: impl FnOnce(usize, bool) -> usize) -> Option<Step> {
+    pub fn claim_step(&mut self, is_fresh_huge_chunk: impl FnOnce(usize) -> bool) -> Option<Step> {
         let streams = self.streams.iter_mut().filter(|stream| !stream.unclaimed.is_empty());
         let stream = streams.max_by_key(|stream| stream.unclaimed.len())?;
         let start = stream.unclaimed.start;
-        let alignment = get_alignment(start, stream.is_write);
-        let aligned_end = (start + 1).next_multiple_of(alignment);
+        stream.is_huge = stream.is_write && is_fresh_huge_chunk(start);
+        let aligned_end = (start + 1).next_multiple_of(if stream.is_huge { CHUNK_SIZE } else { STEP_SIZE });
         // A huge page is mapped whole, even past the window.
-        let end = if alignment == CHUNK_SIZE { aligned_end } else { aligned_end.min(stream.unclaimed.end) };
+        let end = if stream.is_huge { aligned_end } else { aligned_end.min(stream.unclaimed.end) };
         stream.unclaimed = end..end.max(stream.unclaimed.end);
         stream.expected.end = stream.expected.end.max(end + PAGE_SIZE);
-        let step = Step { addresses: start..end, is_write: stream.is_write };
+        let step = Step { addresses: start..end, is_write: stream.is_write, is_huge: stream.is_huge };
         self.active_steps.push(step.clone());
         Some(step)
     }
@@ -135,14 +162,14 @@ mod tests {
     #[test]
     fn window_is_no_larger_than_the_sequence_so_far() {
         let mut readahead = record_pages(100..110);
-        assert_eq!(readahead.claim_step(|_, _| 1 << 20).unwrap().addresses, 110 * PAGE_SIZE..119 * PAGE_SIZE);
-        assert_eq!(readahead.claim_step(|_, _| 1 << 20), None);
+        assert_eq!(readahead.claim_step(|_| false).unwrap().addresses, 110 * PAGE_SIZE..119 * PAGE_SIZE);
+        assert_eq!(readahead.claim_step(|_| false), None);
     }
 
     #[test]
     fn only_pages_of_an_unfinished_step_are_waited_for() {
         let mut readahead = record_pages(100..110);
-        let step = readahead.claim_step(|_, _| 1 << 20).unwrap();
+        let step = readahead.claim_step(|_| false).unwrap();
         assert!(readahead.is_worth_awaiting(110 * PAGE_SIZE));
         assert!(!readahead.is_worth_awaiting(119 * PAGE_SIZE));
         readahead.finish_step(&step);

@@ -13,13 +13,11 @@ use crate::addresses::{Addresses, CHUNK_SIZE, iterate_pages, split_aligned};
 use crate::error::{Context, Error};
 use crate::guest_memory::ZeroedChunk;
 use crate::page_state::{PageState, Transition};
+use crate::page_table::PageTable;
 use crate::pager::{FaultOutcome, Pager};
-use crate::readahead::{MAX_WORKER_COUNT, WORKER_BYTES};
+use crate::readahead::{STEP_SIZE, WORKER_BYTES};
 use crate::segment_table::ValidatedSegment;
 use crate::shared::Shared;
-
-const STEP_PAGES: usize = 128;
-const STEP_SIZE: usize = STEP_PAGES * PAGE_SIZE;
 
 const WORKER_IDLE_TIMEOUT: Duration = Duration::from_millis(50);
 /// How long an explicit restore waits for a larger allowance.
@@ -45,7 +43,7 @@ impl Restorer {
     fn new() -> io::Result<Self> {
         Ok(Self {
             reader: None,
-            buffer: MappedArray::new(STEP_PAGES)?,
+            buffer: MappedArray::new(STEP_SIZE / PAGE_SIZE)?,
             moved_chunk: None,
             yielder: Yielder::default(),
         })
@@ -98,7 +96,7 @@ impl Restorer {
         shared.run_step(&mut self.yielder, |pager| {
             pager.release_readahead_buffer(CHUNK_SIZE);
             if let Ok(zeros) = zeros
-                && is_fresh_huge_chunk(pager, address)
+                && is_fresh_huge_chunk(&pager.table, address)
                 && pager.check_room(CHUNK_SIZE)
             {
                 self.moved_chunk = pager.install_zeroed_chunk(address, zeros);
@@ -116,19 +114,12 @@ impl Restorer {
                 shared.readahead_condition.wait_for(&mut pager, WORKER_IDLE_TIMEOUT);
             }
             let Pager { readahead, table, .. } = &mut *pager;
-            let mut is_huge = false;
-            let Some(step) = readahead.claim_step(|start, is_write| {
-                is_huge = is_write
-                    && table.get_region(start).is_some_and(|region| region.is_fresh_huge_chunk(start));
-                if is_huge { CHUNK_SIZE } else { STEP_SIZE }
-            }) else {
-                return;
-            };
+            let Some(step) = readahead.claim_step(|start| is_fresh_huge_chunk(table, start)) else { return };
             // Speculation must not take the room that faults need.
             if !has_room(&mut pager, 2 * step.addresses.len()) {
                 pager.readahead.cancel();
                 shared.unlock(pager);
-            } else if !is_huge {
+            } else if !step.is_huge {
                 shared.unlock(pager);
                 self.restore_step(shared, &step.addresses, |_| true, step.is_write);
             } else if pager.reserve_readahead_buffer(CHUNK_SIZE) {
@@ -140,8 +131,8 @@ impl Restorer {
     }
 }
 
-fn is_fresh_huge_chunk(pager: &Pager, address: usize) -> bool {
-    pager.table.get_region(address).is_some_and(|region| region.is_fresh_huge_chunk(address))
+fn is_fresh_huge_chunk(table: &PageTable, address: usize) -> bool {
+    table.get_region(address).is_some_and(|region| region.is_fresh_huge_chunk(address))
 }
 
 fn plan_pages(
@@ -194,7 +185,7 @@ fn install_pages(pager: &mut Pager, start: usize, pages: &[PlannedPage], buffer:
 
 /// Reserves one more readahead worker if the queue warrants it. [`spawn_worker`] must follow.
 pub fn reserve_worker(pager: &mut Pager) -> bool {
-    let expected_count = pager.readahead.get_unclaimed_bytes().div_ceil(STEP_SIZE).min(MAX_WORKER_COUNT);
+    let expected_count = pager.readahead.count_useful_workers();
     let is_reserved =
         pager.readahead.worker_count < expected_count && pager.reserve_readahead_buffer(WORKER_BYTES);
     pager.readahead.worker_count += usize::from(is_reserved);

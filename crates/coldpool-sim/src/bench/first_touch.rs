@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use coldpool_sim::{Command, ContentSource, SyntheticContent, VmSpec};
+use coldpool_sim::{Command, ContentSource, SyntheticContent, VmHandle, VmSpec};
 
 use super::report::{Section, record};
 use super::{Environment, MIB};
@@ -40,6 +40,11 @@ fn time_touch(environment: &Environment, spec: &VmSpec, is_attached: bool) -> Re
     if is_attached {
         testbed.attach_all()?;
     }
+    // Under a hypervisor, free memory may have no host pages, and touching it is ten times slower. Memory
+    // that a process has just freed has them.
+    let warmup_spec = VmSpec { size_bytes: 2 * VM_BYTES, ..spec.clone() };
+    VmHandle::spawn(&environment.launcher, &warmup_spec)?
+        .execute::<Duration>(&Command::TimeSequentialTouch)?;
     let elapsed: Duration = testbed.fleet[0].execute(&Command::TimeSequentialTouch)?;
     testbed.fleet.verify_all()?;
     Ok(VM_BYTES as f64 / MIB / elapsed.as_secs_f64())
