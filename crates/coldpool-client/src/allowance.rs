@@ -36,7 +36,7 @@ pub struct Footprint {
 
 impl Footprint {
     pub fn get_buffer_limit(&self) -> usize {
-        (self.region_bytes / 16).clamp(2 * WORKER_BYTES, 2 * MAX_READAHEAD_BYTES)
+        (self.region_bytes / 16).clamp(2 * WORKER_BYTES, MAX_BATCH_PAGES * PAGE_SIZE + MAX_READAHEAD_BYTES)
     }
 
     /// Readahead leaves half of the buffer limit, so that it never stops publication.

@@ -12,7 +12,7 @@ use coldpool_segment::{PAGE_SIZE, Page};
 use rustix::io::Errno;
 use rustix::mm::Advice;
 
-use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, iterate_pages};
+use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, intersect, iterate_pages};
 use crate::error::{Context, Error};
 
 /// The descriptors through which the client manipulates its address space.
@@ -106,14 +106,14 @@ impl GuestMemory {
         result
     }
 
-    pub fn start_trapping(&self) -> Result<(), Errno> {
+    pub fn start_trapping(&self, addresses: Addresses) -> Result<(), Errno> {
         // SAFETY: the owner of an `AdoptedRange` lets the client supply its missing pages.
-        unsafe { self.handles.guest_faults.register(self.get_addresses()) }
+        unsafe { self.handles.guest_faults.register(intersect(&addresses, &self.addresses)) }
     }
 
     /// Afterwards, missing pages read as zeros.
-    pub fn stop_trapping(&self) -> Result<(), Errno> {
-        self.handles.guest_faults.unregister(self.get_addresses())
+    pub fn stop_trapping(&self, addresses: Addresses) -> Result<(), Errno> {
+        self.handles.guest_faults.unregister(intersect(&addresses, &self.addresses))
     }
 
     /// Frees the mapped pages. It raises a discard event, so call it after [`Self::stop_trapping`].

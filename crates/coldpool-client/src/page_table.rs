@@ -143,6 +143,10 @@ pub struct PageTable {
 }
 
 impl PageTable {
+    pub fn is_fresh_huge_chunk(&self, address: usize) -> bool {
+        self.get_region(address).is_some_and(|region| region.is_fresh_huge_chunk(address))
+    }
+
     pub fn get_counts(&self) -> &PageCounts {
         &self.counts
     }

@@ -3,22 +3,20 @@
 
 use coldpool_segment::PAGE_SIZE;
 
-use crate::addresses::{Addresses, CHUNK_SIZE, intersect};
+use crate::addresses::{Addresses, CHUNK_SIZE, intersect, split_aligned};
 
 /// Consecutive faults after which an access pattern counts as sequential.
 const MIN_SEQUENCE_LENGTH: usize = 4;
 /// Limit on the memory that one stream brings in for nothing.
 const MAX_WINDOW: usize = 8 << 20;
-/// The same for fresh huge pages, which a guest consumes twenty times as fast.
+/// Fresh huge pages are not brought in, only charged, and a guest consumes them twenty times as fast.
 const MAX_HUGE_WINDOW: usize = 64 << 20;
 /// A worker's buffer, decoder and stack.
 pub const WORKER_BYTES: usize = 1 << 20;
 pub const STEP_SIZE: usize = 128 * PAGE_SIZE;
 const MAX_WORKER_COUNT: usize = 8;
-/// Each holds a huge page while it zeroes it.
-const MAX_ZEROING_WORKER_COUNT: usize = 4;
-pub const MAX_READAHEAD_BYTES: usize =
-    MAX_WORKER_COUNT * WORKER_BYTES + MAX_ZEROING_WORKER_COUNT * CHUNK_SIZE;
+
+pub const MAX_READAHEAD_BYTES: usize = MAX_WORKER_COUNT * WORKER_BYTES;
 
 #[derive(Clone, Default)]
 struct Stream {
@@ -42,7 +40,7 @@ pub struct Step {
     pub addresses: Addresses,
     /// The guest is writing, so the shared zero page would only cost it a second fault.
     pub is_write: bool,
-    /// The step is one fresh huge page.
+    /// The step consists of fresh huge chunks.
     pub is_huge: bool,
 }
 
@@ -77,7 +75,7 @@ impl Readahead {
             return;
         };
         (stream.fault_count, stream.is_write, stream.last_use) = (stream.fault_count + 1, is_write, last_use);
-        stream.is_huge |= mapped.len() > PAGE_SIZE;
+        stream.is_huge = is_write && (stream.is_huge || mapped.len() > PAGE_SIZE);
         // A window is no larger than what the stream has consumed, which bounds the waste at one half.
         let window = if stream.fault_count < MIN_SEQUENCE_LENGTH {
             0
@@ -95,24 +93,26 @@ impl Readahead {
 
     /// The number of workers that the unclaimed pages can keep busy.
     pub fn count_useful_workers(&self) -> usize {
-        let is_zeroing = self.streams.iter().any(|stream| stream.is_huge && !stream.unclaimed.is_empty());
-        self.get_unclaimed_bytes().div_ceil(STEP_SIZE).min(if is_zeroing {
-            MAX_ZEROING_WORKER_COUNT
-        } else {
-            MAX_WORKER_COUNT
-        })
+        // Fresh huge chunks are claimed all at once.
+        let is_huge = self.streams.iter().any(|stream| stream.is_huge && !stream.unclaimed.is_empty());
+        self.get_unclaimed_bytes().div_ceil(STEP_SIZE).min(if is_huge { 1 } else { MAX_WORKER_COUNT })
     }
 
-    /// Claims the next pages: a whole chunk if the guest is writing and `is_fresh_huge_chunk` at their start.
+    /// Claims the next pages. If the guest is writing, those are the chunks that satisfy `is_fresh_huge_chunk`.
     /// [`Self::finish_step`] must follow.
-    pub fn claim_step(&mut self, is_fresh_huge_chunk: impl FnOnce(usize) -> bool) -> Option<Step> {
+    pub fn claim_step(&mut self, is_fresh_huge_chunk: impl Fn(usize) -> bool) -> Option<Step> {
         let streams = self.streams.iter_mut().filter(|stream| !stream.unclaimed.is_empty());
         let stream = streams.max_by_key(|stream| stream.unclaimed.len())?;
+        let parts = split_aligned(&stream.unclaimed, CHUNK_SIZE);
+        let last_fresh_part =
+            parts.take_while(|part| stream.is_write && is_fresh_huge_chunk(part.start)).last();
+        stream.is_huge = last_fresh_part.is_some();
         let start = stream.unclaimed.start;
-        stream.is_huge = stream.is_write && is_fresh_huge_chunk(start);
-        let aligned_end = (start + 1).next_multiple_of(if stream.is_huge { CHUNK_SIZE } else { STEP_SIZE });
-        // A huge page is mapped whole, even past the window.
-        let end = if stream.is_huge { aligned_end } else { aligned_end.min(stream.unclaimed.end) };
+        let (start, end) = match last_fresh_part {
+            // A huge page is mapped whole, even past the window.
+            Some(part) => (start - start % CHUNK_SIZE, part.end.next_multiple_of(CHUNK_SIZE)),
+            None => (start, (start + 1).next_multiple_of(STEP_SIZE).min(stream.unclaimed.end)),
+        };
         stream.unclaimed = end..end.max(stream.unclaimed.end);
         stream.expected.end = stream.expected.end.max(end + PAGE_SIZE);
         let step = Step { addresses: start..end, is_write: stream.is_write, is_huge: stream.is_huge };

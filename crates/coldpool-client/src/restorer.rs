@@ -11,9 +11,9 @@ use coldpool_segment::{PAGE_SIZE, Page, PageReader, build_filled_page};
 
 use crate::addresses::{Addresses, CHUNK_SIZE, iterate_pages, split_aligned};
 use crate::error::{Context, Error};
-use crate::guest_memory::ZeroedChunk;
+
 use crate::page_state::{PageState, Transition};
-use crate::page_table::PageTable;
+
 use crate::pager::{FaultOutcome, Pager};
 use crate::readahead::{STEP_SIZE, WORKER_BYTES};
 use crate::segment_table::ValidatedSegment;
@@ -35,7 +35,7 @@ struct PlannedPage {
 struct Restorer {
     reader: Option<PageReader>,
     buffer: MappedArray<Page>,
-    moved_chunk: Option<ZeroedChunk>,
+
     yielder: Yielder,
 }
 
@@ -44,7 +44,7 @@ impl Restorer {
         Ok(Self {
             reader: None,
             buffer: MappedArray::new(STEP_SIZE / PAGE_SIZE)?,
-            moved_chunk: None,
+
             yielder: Yielder::default(),
         })
     }
@@ -90,20 +90,6 @@ impl Restorer {
         true
     }
 
-    /// Zeroes a huge page without the lock, then maps it if the chunk is still untouched.
-    fn populate_huge_page(&mut self, shared: &Shared, address: usize) {
-        let zeros = ZeroedChunk::allocate(self.moved_chunk.take());
-        shared.run_step(&mut self.yielder, |pager| {
-            pager.release_readahead_buffer(CHUNK_SIZE);
-            if let Ok(zeros) = zeros
-                && is_fresh_huge_chunk(&pager.table, address)
-                && pager.check_room(CHUNK_SIZE)
-            {
-                self.moved_chunk = pager.install_zeroed_chunk(address, zeros);
-            }
-        });
-    }
-
     /// Serves the readahead queue until it stays empty.
     fn run_readahead(&mut self, shared: &Shared) {
         let mut finished_step = None;
@@ -114,25 +100,23 @@ impl Restorer {
                 shared.readahead_condition.wait_for(&mut pager, WORKER_IDLE_TIMEOUT);
             }
             let Pager { readahead, table, .. } = &mut *pager;
-            let Some(step) = readahead.claim_step(|start| is_fresh_huge_chunk(table, start)) else { return };
+            let Some(step) = readahead.claim_step(|start| table.is_fresh_huge_chunk(start)) else { return };
             // Speculation must not take the room that faults need.
             if !has_room(&mut pager, 2 * step.addresses.len()) {
                 pager.readahead.cancel();
                 shared.unlock(pager);
             } else if !step.is_huge {
+                // A worker that stays busy must not leave earlier chunks charged.
+                pager.end_bypass();
                 shared.unlock(pager);
                 self.restore_step(shared, &step.addresses, |_| true, step.is_write);
-            } else if pager.reserve_readahead_buffer(CHUNK_SIZE) {
+            } else {
+                pager.begin_bypass(&step.addresses);
                 shared.unlock(pager);
-                self.populate_huge_page(shared, step.addresses.start);
             }
             finished_step = Some(step);
         }
     }
-}
-
-fn is_fresh_huge_chunk(table: &PageTable, address: usize) -> bool {
-    table.get_region(address).is_some_and(|region| region.is_fresh_huge_chunk(address))
 }
 
 fn plan_pages(
@@ -196,6 +180,7 @@ pub fn reserve_worker(pager: &mut Pager) -> bool {
 pub fn spawn_worker(shared: &Arc<Shared>) -> Option<ObservedThread> {
     let release_worker = |shared: &Shared| {
         let mut pager = shared.pager.lock();
+        pager.end_bypass();
         pager.readahead.worker_count -= 1;
         pager.release_readahead_buffer(WORKER_BYTES);
         shared.unlock(pager);

@@ -145,7 +145,7 @@ impl Pager {
 
     /// Moves `zeros` into the chunk at `address`, which must be a fresh huge chunk. Returns it if it moved
     /// whole; any other outcome leaves pages or a page table in its mapping.
-    pub fn install_zeroed_chunk(&mut self, address: usize, mut zeros: ZeroedChunk) -> Option<ZeroedChunk> {
+    fn install_zeroed_chunk(&mut self, address: usize, mut zeros: ZeroedChunk) -> Option<ZeroedChunk> {
         let region = self.get_region_mut(address);
         let start = region.get_chunk_range(address).start;
         let byte_count = region.memory.install_chunk(start, &mut zeros).unwrap_or(0);

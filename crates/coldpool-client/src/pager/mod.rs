@@ -2,6 +2,7 @@
 //! so the two agree whenever the lock is free.
 
 mod accounting;
+mod bypass;
 mod faults;
 mod regions;
 mod spilling;
@@ -48,6 +49,8 @@ pub struct Pager {
     reader: PageReader,
     /// The mapping from which the last fault took its huge page.
     moved_chunk: Option<ZeroedChunk>,
+    /// Chunks that are not registered with the userfaultfd at the moment.
+    bypassed_chunks: Option<Addresses>,
     checksum_key: ChecksumKey,
     descriptors: DescriptorDirectory,
     failure_action: FailureAction,
@@ -80,6 +83,7 @@ impl Pager {
             spill_clock: SpillClock::default(),
             reader: PageReader::default(),
             moved_chunk: None,
+            bypassed_chunks: None,
             checksum_key,
             descriptors,
             failure_action,

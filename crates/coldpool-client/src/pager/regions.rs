@@ -13,12 +13,18 @@ use crate::page_table::Region;
 impl Pager {
     /// Starts managing `region`. Faults wait for the lock, so no page appears between trapping and the scan.
     pub fn add_region(&mut self, region: Region) -> Result<(), Error> {
-        region.memory.start_trapping().context("register the region with userfaultfd")?;
+        region
+            .memory
+            .start_trapping(region.get_addresses())
+            .context("register the region with userfaultfd")?;
         let mut populated_runs = Vec::new();
         let scan =
             region.memory.visit_populated_pages(&region.get_addresses(), |run| populated_runs.push(run));
         if scan.is_err() {
-            region.memory.stop_trapping().context("unregister the region from userfaultfd")?;
+            region
+                .memory
+                .stop_trapping(region.get_addresses())
+                .context("unregister the region from userfaultfd")?;
         }
         scan.context("scan the region with PAGEMAP_SCAN")?;
         self.table.insert_region(region);
@@ -43,8 +49,9 @@ impl Pager {
 
     /// Stops managing the region at `addresses`. Every page that is not mapped becomes zeros.
     pub fn remove_region(&mut self, addresses: &Addresses) -> Result<GuestMemory, Error> {
+        self.end_bypass();
         let memory = &self.get_region_mut(addresses.start).memory;
-        memory.stop_trapping().context("unregister the region from userfaultfd")?;
+        memory.stop_trapping(addresses.clone()).context("unregister the region from userfaultfd")?;
         self.apply_to_range(addresses, Transition::Discard);
         self.apply_to_range(addresses, Transition::FindAbsent);
         self.mark_changed();

@@ -23,6 +23,14 @@ fn start_vm() -> Result<(ServiceProcess, LocalVm)> {
     Ok((service, vm))
 }
 
+fn start_untouched_vm(huge_page_count: usize) -> Result<(ServiceProcess, LocalVm)> {
+    let service = start_service()?;
+    let spec = VmSpec { uses_huge_pages: true, ..create_vm_spec(1, huge_page_count * SUBPAGE_COUNT) };
+    let vm =
+        LocalVm::attach(create_options(&service.get_socket_path(DOMAIN)), coldpool_sim::Guest::new(&spec)?)?;
+    Ok((service, vm))
+}
+
 /// Counts the mapped pages whose physical folio is huge. Any one of them keeps the whole folio allocated.
 fn count_pages_of_huge_folios(addresses: Range<usize>) -> Result<usize> {
     const PRESENT_BIT: u64 = 1 << 63;
@@ -86,12 +94,7 @@ fn collapse_never_fills_evicted_pages_with_zeros() {
 #[test]
 fn first_touch_of_a_huge_page_region_is_charged_as_the_kernel_maps_it() {
     run_isolated(|| {
-        let service = start_service()?;
-        let guest = coldpool_sim::Guest::new(&VmSpec {
-            uses_huge_pages: true,
-            ..create_vm_spec(1, 4 * SUBPAGE_COUNT)
-        })?;
-        let vm = LocalVm::attach(create_options(&service.get_socket_path(DOMAIN)), guest)?;
+        let (_service, vm) = start_untouched_vm(4)?;
         vm.verify_pages(3..4)?;
         vm.rewrite_pages(SUBPAGE_COUNT + 3..SUBPAGE_COUNT + 4)?;
         let populated_bytes = count_populated_pages(vm.get_region())? * PAGE_SIZE;
@@ -115,6 +118,36 @@ fn reading_untouched_huge_page_memory_allocates_none() {
         let added_bytes = read_anonymous_bytes()?.saturating_sub(bytes_before);
         assert!(added_bytes < 2 * MIB, "reading allocated {added_bytes} bytes");
         vm.evict_all()?;
+        vm.verify_all()
+    });
+}
+
+#[test]
+fn eviction_that_races_sequential_first_touches_loses_no_write() {
+    run_isolated(|| {
+        for chunk_count in [9, 17, 33, 60] {
+            let (_service, vm) = start_untouched_vm(64)?;
+            vm.rewrite_pages(0..chunk_count * SUBPAGE_COUNT)?;
+            // The last chunk is probably still bypassed.
+            let last_pages = (chunk_count - 1) * SUBPAGE_COUNT..chunk_count * SUBPAGE_COUNT;
+            assert_eq!(vm.evict_pages(last_pages.clone())?, SUBPAGE_COUNT);
+            vm.verify_pages(last_pages)?;
+            vm.verify_all()?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn chunks_that_a_sequential_writer_did_not_reach_are_neither_mapped_nor_charged() {
+    run_isolated(|| {
+        let (_service, vm) = start_untouched_vm(64)?;
+        vm.rewrite_pages(0..20 * SUBPAGE_COUNT)?;
+        coldpool_sim::wait_until(TIMEOUT, "a charge for the mapped pages only", || {
+            Ok(vm.client.get_statistics().resident_bytes
+                == count_populated_pages(vm.get_region())? * PAGE_SIZE)
+        })?;
+        assert!(count_populated_pages(vm.get_region())? <= 22 * SUBPAGE_COUNT);
         vm.verify_all()
     });
 }
