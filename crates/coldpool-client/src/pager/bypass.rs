@@ -9,9 +9,16 @@ use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned};
 use crate::error::abort_process;
 use crate::page_state::Transition;
 
+/// A bypass splits the region's mapping. If that happens while a discard waits for its event to be read,
+/// older kernels skip the part of the discard above the split, and the guest would read its old bytes there.
+pub(super) const MIN_BYPASS_KERNEL_VERSION: [u32; 2] = [6, 17];
+
 impl Pager {
     /// Bypasses `chunks`, which must be fresh huge chunks of one region and fit in the allowance.
     pub fn begin_bypass(&mut self, chunks: &Addresses) {
+        if !self.can_bypass {
+            return;
+        }
         self.end_bypass();
         let region = self.get_region_mut(chunks.start);
         // Even after an error, part of the range may be unregistered.
@@ -31,13 +38,13 @@ impl Pager {
         if let Err(errno) = memory.start_trapping(chunks.clone()) {
             abort_process(format_args!("cannot register {chunks:#x?} with the userfaultfd again: {errno}"));
         }
-        let (mut absent_runs, mut start) = (Vec::new(), chunks.start);
-        let scan = memory.visit_populated_pages(&chunks, |run| {
-            absent_runs.push(std::mem::replace(&mut start, run.end)..run.start)
-        });
-        if scan.is_ok() {
-            absent_runs.push(start..chunks.end);
-            absent_runs.iter().for_each(|run| self.apply_to_range(run, Transition::FindAbsent));
+        split_aligned(&chunks, CHUNK_SIZE).for_each(|chunk| self.uncharge_absent_pages(chunk.start));
+    }
+
+    /// Ends the bypass if it covers `address`.
+    pub(super) fn end_bypass_at(&mut self, address: usize) {
+        if self.bypassed_chunks.as_ref().is_some_and(|chunks| chunks.contains(&address)) {
+            self.end_bypass();
         }
     }
 }

@@ -11,6 +11,7 @@ mod staging;
 use std::time::Instant;
 
 use coldpool_linux::direct_io::DescriptorDirectory;
+use coldpool_linux::process::get_kernel_version;
 use coldpool_protocol::ClientStatistics;
 use coldpool_segment::PageReader;
 
@@ -51,6 +52,7 @@ pub struct Pager {
     moved_chunk: Option<ZeroedChunk>,
     /// Chunks that are not registered with the userfaultfd at the moment.
     bypassed_chunks: Option<Addresses>,
+    can_bypass: bool,
     checksum_key: ChecksumKey,
     descriptors: DescriptorDirectory,
     failure_action: FailureAction,
@@ -84,6 +86,7 @@ impl Pager {
             reader: PageReader::default(),
             moved_chunk: None,
             bypassed_chunks: None,
+            can_bypass: get_kernel_version() >= bypass::MIN_BYPASS_KERNEL_VERSION,
             checksum_key,
             descriptors,
             failure_action,

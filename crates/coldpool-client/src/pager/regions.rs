@@ -50,6 +50,8 @@ impl Pager {
     /// Stops managing the region at `addresses`. Every page that is not mapped becomes zeros.
     pub fn remove_region(&mut self, addresses: &Addresses) -> Result<GuestMemory, Error> {
         self.end_bypass();
+        // A stream must not outlive its region: other regions may divide the same addresses differently.
+        self.readahead.cancel();
         let memory = &self.get_region_mut(addresses.start).memory;
         memory.stop_trapping(addresses.clone()).context("unregister the region from userfaultfd")?;
         self.apply_to_range(addresses, Transition::Discard);
@@ -86,10 +88,20 @@ impl Pager {
 
     /// Uncharges the discarded pages of one chunk that the kernel has dropped by now.
     pub fn confirm_discards(&mut self, address: usize) {
-        let Some(region) = self.table.get_region(address) else { return };
-        if region.get_chunk(address).counts.discarding == 0 {
-            return;
+        if self
+            .table
+            .get_region(address)
+            .is_some_and(|region| region.get_chunk(address).counts.discarding > 0)
+        {
+            // An event can arrive after a bypass began. The guest could then map an uncharged page without a fault.
+            self.end_bypass_at(address);
+            self.uncharge_absent_pages(address);
         }
+    }
+
+    /// Uncharges the pages of one chunk that the kernel does not map. The chunk must not be bypassed.
+    pub(super) fn uncharge_absent_pages(&mut self, address: usize) {
+        let region = self.get_region_mut(address);
         let chunk = region.get_chunk_range(address);
         let get_index = |address: usize| address % CHUNK_SIZE / PAGE_SIZE;
         let mut is_populated = [false; CHUNK_PAGES];

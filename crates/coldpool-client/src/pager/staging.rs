@@ -11,9 +11,7 @@ use crate::page_state::{PageState, Transition};
 impl Pager {
     /// Stages the resident pages of `addresses`, except those that the kernel will not move.
     pub fn stage_range(&mut self, addresses: &Addresses) {
-        if self.bypassed_chunks.as_ref().is_some_and(|chunks| chunks.contains(&addresses.start)) {
-            self.end_bypass();
-        }
+        self.end_bypass_at(addresses.start);
         self.confirm_discards(addresses.start);
         let mut remaining = addresses.clone();
         while let Some(run) = self.table.find_run(&remaining, PageState::can_stage) {

@@ -151,3 +151,21 @@ fn chunks_that_a_sequential_writer_did_not_reach_are_neither_mapped_nor_charged(
         vm.verify_all()
     });
 }
+
+#[test]
+fn huge_page_that_is_partly_discarded_right_after_its_first_touch_is_split() {
+    run_isolated(|| {
+        for chunk_count in [9, 17, 33] {
+            let (_service, vm) = start_untouched_vm(64)?;
+            vm.rewrite_pages(0..chunk_count * SUBPAGE_COUNT)?;
+            // The last chunk is probably still bypassed, so the discard raises no event.
+            let last_pages = (chunk_count - 1) * SUBPAGE_COUNT..chunk_count * SUBPAGE_COUNT;
+            vm.guest.discard_pages(last_pages.start + 1..last_pages.end)?;
+            coldpool_sim::wait_until(TIMEOUT, "a split of the huge page", || {
+                Ok(count_pages_of_huge_folios(vm.guest.get_addresses(last_pages.clone()))? == 0)
+            })?;
+            vm.verify_all()?;
+        }
+        Ok(())
+    });
+}
