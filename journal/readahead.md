@@ -24,13 +24,13 @@ The last columns give the pages in RAM per page read, for runs of a fixed length
 The waste is temporary, since the idle tracker evicts the unused pages again, and readahead stops when the allowance is
 short. Scattered faults cause none.
 
-On an 8-core VM, two runs each:
+On an 8-core VM, three runs each:
 
 | Workers, window | First pass, MiB/s | Settled, MiB/s |
 |---|--:|--:|
-| 4, 8 MiB | 931, 832 | 866, 767 |
-| **8, 8 MiB** | 1,273, 1,071 | 1,047, 855 |
-| 8, 16 MiB (one run) | 1,028 | 834 |
+| 4, 8 MiB | 931, 832, 903 | 866, 767, 812 |
+| **8, 8 MiB** | 1,273, 1,071, 1,057 | 1,047, 855, 1,000 |
+| 8, 16 MiB | 1,028, 1,242, 1,142 | 834, 1,171, 1,047 |
 
 ## Making the workers scale
 
@@ -46,10 +46,21 @@ in every run. A deferred fault is now only woken; the guest faults again if it s
 
 ## Huge pages
 
-A first write to an untouched 2 MiB chunk gets a huge page, as it would without the client: the client zeroes one in a
-mapping of its own and moves it in. With a new mapping per page this reached half of plain memory's speed, whatever the
-number of workers, because `mmap` waits for every thread that is zeroing. Each worker now reuses its mapping, and the
-median went from 0.56 to 1.76.
+A first write to an untouched 2 MiB chunk gets a huge page, as it would without the client: the fault thread zeroes one in a
+mapping of its own and moves it in. For a booting guest that is too slow, since plain memory runs at 15 to 27 GiB/s.
+
+The first figures misled. Under a hypervisor, free memory may have no host pages, which slows plain memory to 4 GiB/s, and
+parallel workers then seemed to beat it (1.76). The benchmark now frees 2 GiB just before each run. Medians of five, against plain memory:
+
+| Ahead of the guest | Ratio | Limit |
+|---|--:|---|
+| Four workers zero huge pages and move them in (`8adcc56`) | 0.26 to 0.63 | Each move flushes the TLB of every thread, under the pager's lock |
+| One worker unregisters a chunk, populates it and registers it again (`e8346b9`) | 0.26 to 0.36 | Worker and guest probably wake each other for every chunk |
+| **One worker unregisters up to 64 MiB, and the guest takes ordinary faults** | 0.74 | One round trip per window |
+
+The last also allocates nothing in advance. Its risk is that a page which left RAM while unregistered would read as zeros, so the
+one function that stages pages registers the range again first. The chunks are charged in full until then, or until the worker
+has been idle for 50 ms.
 
 A read gets the small zero page. The huge zero page would be the exact equivalent, but `UFFDIO_MOVE` maps a wrong frame
 for it on kernels without "mm/huge_memory: fix use of NULL folio in move_pages_huge_pmd()". For the same reason the

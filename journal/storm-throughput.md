@@ -11,7 +11,7 @@ The figures here are from the `storm` row on the tuning seed: 18 guests in one d
 
 ## Roofline
 
-Per non-zero page of the corpus, of which 55% are distinct:
+Per non-zero page of the corpus, of which 55% are distinct, as estimated from the profile:
 
 | Work that the design requires | µs |
 |---|--:|
@@ -66,12 +66,12 @@ all joined the same epoch and ran in lockstep.
 The wrong guess was that smaller batches would win by staying in the cache. Whatever makes more segments loses with 300
 VMs, probably because clients run out of descriptors for shared segments and get duplicates instead.
 
-The event loop was the other cause. It hashed each page several times with SipHash (2.09 to 2.27 GiB/s with a fast keyed
+The event loop was the other cause. It hashed each page several times with SipHash (2.1 to 2.27 GiB/s with a fast keyed
 hasher), and all shards of the index doubled at the same moment, which stopped it for 70 ms. With the index's batched
 probes and staggered growth, the last row became 2.31 and 2.51 GiB/s with 18 VMs, and 2.61 with 300.
 
 ## What remains
 
 A VM has one batch in flight, so it alone evicts 300 to 500 MiB/s, and a storm of 18 unequal VMs ends with a few of
-them on idle cores. That, not a lock, is why 32 cores do not double the rate. A second batch in flight would hide the
+them on idle cores. That is probably why 32 cores do not double the rate. A second batch in flight would hide the
 wait for the service, for twice the buffer and a more complex abort.
