@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use coldpool_linux::mapping::MappedArray;
+use coldpool_linux::mapping::{MappedArray, release_buffer};
 use coldpool_linux::thread::{ObservedThread, Yielder};
 use coldpool_segment::{PAGE_SIZE, Page, PageReader, build_filled_page};
 
@@ -116,6 +116,13 @@ impl Restorer {
             }
             finished_step = Some(step);
         }
+    }
+}
+
+/// Each worker thread has an allocator arena of its own, which outlives it.
+impl Drop for Restorer {
+    fn drop(&mut self) {
+        self.reader.take().into_iter().flat_map(PageReader::into_buffers).for_each(release_buffer);
     }
 }
 

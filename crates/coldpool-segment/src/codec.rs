@@ -157,6 +157,10 @@ impl Default for BlockDecoder {
 }
 
 impl BlockDecoder {
+    pub(crate) fn into_buffer(self) -> Box<[u8]> {
+        self.streams
+    }
+
     /// Decodes untrusted `input` into exactly `pages`, without allocating.
     pub fn decode_block(
         &mut self,

@@ -104,6 +104,11 @@ impl PageReader {
         pages.get(index.to_usize() % header.get_pages_per_block()).ok_or(ReadError::MissingPage(index))
     }
 
+    /// Gives up the reader's memory, for a caller that returns it to the kernel before freeing it.
+    pub fn into_buffers(self) -> [Box<[u8]>; 3] {
+        [self.encoded, self.decoded, self.decoder.into_buffer()]
+    }
+
     /// Decodes a block into `self.decoded` and returns its page count.
     fn decode_block(
         &mut self,
