@@ -62,6 +62,9 @@ The last also allocates nothing in advance. Its risk is that a page which left R
 one function that stages pages registers the range again first. The chunks are charged in full until then, or until the worker
 has been idle for 50 ms.
 
+An independent review found four more gaps, all from discards or from a region that was replaced. The worst is in Linux before 6.17,
+where a discard skips the part of a mapping that was split off while it waited for its event, so those kernels get no bypass.
+
 A read gets the small zero page. The huge zero page would be the exact equivalent, but `UFFDIO_MOVE` maps a wrong frame
 for it on kernels without "mm/huge_memory: fix use of NULL folio in move_pages_huge_pmd()". For the same reason the
 client splits a huge zero page that the region had before registration, before it stages it.

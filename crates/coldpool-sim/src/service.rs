@@ -65,9 +65,17 @@ pub struct ServiceProcess {
 }
 
 impl ServiceProcess {
+    /// Names the directory that holds runtime directories, so that a parent can remove those of a killed child.
+    pub const RUNTIME_PARENT_VARIABLE: &str = "COLDPOOL_SIM_RUNTIME_PARENT";
+
+    pub fn create_runtime_directory() -> std::io::Result<TempDir> {
+        let parent = std::env::var_os(Self::RUNTIME_PARENT_VARIABLE).unwrap_or("/dev/shm".into());
+        tempfile::Builder::new().prefix("coldpool-").tempdir_in(parent)
+    }
+
     /// Returns once the service answers.
     pub fn start(launcher: &Launcher, spec: ServiceSpec) -> Result<Self> {
-        let runtime_directory = tempfile::Builder::new().prefix("coldpool-").tempdir_in("/dev/shm")?;
+        let runtime_directory = Self::create_runtime_directory()?;
         let process =
             launcher.spawn_process(spec.build_arguments(runtime_directory.path())?, Stdio::null())?;
         let mut service =

@@ -61,6 +61,11 @@ pub fn spawn_child(argument: &str) -> Outcome {
     let wait_for_outcome = || -> Result<Outcome> {
         let mut launcher = Launcher::new(env::current_exe()?);
         launcher.environment.push((ARGUMENT_VARIABLE.into(), argument.into()));
+        let runtime_parent = coldpool_sim::ServiceProcess::create_runtime_directory()?;
+        launcher.environment.push((
+            coldpool_sim::ServiceProcess::RUNTIME_PARENT_VARIABLE.into(),
+            runtime_parent.path().display().to_string(),
+        ));
         let test_name = thread::current().name().context("the test thread has no name")?.to_owned();
         let mut child =
             launcher.spawn_process([&test_name, "--exact", "--nocapture", "--quiet"], Stdio::null())?;
