@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use coldpool_linux::mapping::{MappedArray, release_buffer};
+use coldpool_linux::mapping::{MappedArray, release_pages};
 use coldpool_linux::thread::{ObservedThread, Yielder};
 use coldpool_segment::{PAGE_SIZE, Page, PageReader, build_filled_page};
 
@@ -122,7 +122,11 @@ impl Restorer {
 /// Each worker thread has an allocator arena of its own, which outlives it.
 impl Drop for Restorer {
     fn drop(&mut self) {
-        self.reader.take().into_iter().flat_map(PageReader::into_buffers).for_each(release_buffer);
+        self.reader
+            .take()
+            .into_iter()
+            .flat_map(PageReader::into_buffers)
+            .for_each(|mut buffer| release_pages(&mut buffer));
     }
 }
 

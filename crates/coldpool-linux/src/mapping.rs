@@ -84,12 +84,12 @@ pub fn advise_huge_pages<T>(elements: &[T]) {
     }
 }
 
-/// Frees `buffer` and returns its whole pages to the kernel. The allocator alone would keep them in RAM.
-pub fn release_buffer(mut buffer: Box<[u8]>) {
+/// Returns the whole pages of `buffer` to the kernel, which zeroes them. Freeing it would keep them in RAM.
+pub fn release_pages(buffer: &mut [u8]) {
     let (bytes, page_size) = (buffer.as_mut_ptr_range(), rustix::param::page_size());
     let pages =
         (bytes.start as usize).next_multiple_of(page_size)..bytes.end as usize / page_size * page_size;
-    // SAFETY: the pages lie within `buffer`, to which no reference exists.
+    // SAFETY: the pages lie within `buffer`, which is borrowed exclusively.
     let _ = unsafe { advise(pages, Advice::LinuxDontNeed) };
 }
 
