@@ -52,7 +52,8 @@ int coldpool_register_region(struct coldpool_client *client, void *address, size
  * Treats the range as cold now, and returns the number of pages that left RAM.
  *
  * That is smaller than the range when pages are in use, the request is refused in part, or `timeout_ms`
- * passes. Other threads may read and write the range meanwhile.
+ * passes. Other threads may read and write the range meanwhile. While their faults wait for the spill
+ * file, the call can return many seconds after its timeout.
  *
  * # Safety
  * `client` is open.
@@ -75,7 +76,7 @@ int coldpool_set_idle_threshold(struct coldpool_client *client, uint32_t idle_ms
 /**
  * Restores every page of the region and stops managing it. Needs no service.
  *
- * -ENOMEM: the pages do not fit the budget, and the region stays managed.
+ * -ENOMEM: the pages do not fit the budget. -EIO: a page cannot be restored. The region then stays managed.
  *
  * # Safety
  * `client` is open.
