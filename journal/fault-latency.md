@@ -44,13 +44,13 @@ p99 from 2,230-2,700 to 1,710-2,460 µs for unpinned VMs, and from 2,030-2,470 t
 
 What remains is decoding. On a noisy 32-core VM with Linux 7.3, where the floor was 2.1 to 3.1 ms, three runs each (`69e9b44`):
 
-| Pages per settled block | Access p50, µs | p99 from arrival above the floor, µs |
-|--:|--:|---|
-| 16 | 134 | 672, 770, 574 |
-| 8 | 101 | 868, 1,081, 524 |
-| 4 | 77 | 426, 491, 377 |
+| Pages per settled block | Access p50, µs | p99 from arrival above the floor, µs | Net ratio, one domain | One per guest |
+|--:|--:|---|--:|--:|
+| 16 | 134 | 672, 770, 574 | 8.20 | 3.65 |
+| 8 | 101 | 868, 1,081, 524 | 7.83 | 3.59 |
+| 4 | 77 | 426, 491, 377 | 7.28 | 3.45 |
 
-Only 4 pages met the limit. Their cost in memory has not been measured. A lower `MAX_BLOCK_COMPLEXITY` should be tried
+Only 4 pages met the limit, for 13% more memory. A lower `MAX_BLOCK_COMPLEXITY` should be tried
 first: it shortens only the blocks that are slow to decode.
 
 ## 200,000 faults/s
