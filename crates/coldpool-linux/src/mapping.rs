@@ -1,20 +1,56 @@
-//! Private anonymous mappings that unmap on drop.
+//! Mappings that unmap on drop.
 
 use std::ffi::c_void;
 use std::io;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut, Range};
+use std::os::fd::AsFd;
 use std::{ptr, slice};
 
-use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous, munlock, munmap};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munlock, munmap};
 use zerocopy::FromBytes;
 
 use crate::HUGE_PAGE_SIZE;
 
-/// An address range of zero-initialized memory that costs RAM only where it is touched.
-pub struct Mapping {
-    addresses: Range<usize>,
+/// Owns a mapped address range.
+pub(crate) struct MappedRange(Range<usize>);
+
+impl MappedRange {
+    pub(crate) fn map_file(
+        file: impl AsFd,
+        offsets: Range<usize>,
+        protection: ProtFlags,
+        flags: MapFlags,
+    ) -> io::Result<Self> {
+        // SAFETY: the kernel chooses an unused address.
+        let pointer =
+            unsafe { mmap(ptr::null_mut(), offsets.len(), protection, flags, file, offsets.start as u64) }?;
+        Ok(Self(pointer as usize..pointer as usize + offsets.len()))
+    }
+
+    pub(crate) fn get_addresses(&self) -> Range<usize> {
+        self.0.clone()
+    }
+
+    pub(crate) fn as_ptr(&self) -> *mut [u8] {
+        ptr::slice_from_raw_parts_mut(self.0.start as *mut u8, self.0.len())
+    }
+
+    /// Gives the part from `address` on, a page boundary, to a new owner.
+    fn split_off(&mut self, address: usize) -> Self {
+        Self(address..std::mem::replace(&mut self.0.end, address))
+    }
 }
+
+impl Drop for MappedRange {
+    fn drop(&mut self) {
+        // SAFETY: `self` owns the range, and no borrow of it outlives `self`. An empty range is refused.
+        let _ = unsafe { munmap(self.0.start as *mut c_void, self.0.len()) };
+    }
+}
+
+/// Private, zero-initialized memory that costs RAM only where it is touched.
+pub struct Mapping(MappedRange);
 
 impl Mapping {
     pub fn new(length: usize) -> io::Result<Self> {
@@ -23,21 +59,19 @@ impl Mapping {
         // SAFETY: the kernel chooses an unused address.
         let pointer =
             unsafe { mmap_anonymous(ptr::null_mut(), length, ProtFlags::READ | ProtFlags::WRITE, flags) }?;
-        Ok(Self { addresses: pointer as usize..pointer as usize + length })
+        Ok(Self(MappedRange(pointer as usize..pointer as usize + length)))
     }
 
     /// Maps `length` bytes that start `offset` bytes past a huge page boundary.
     pub fn with_huge_page_offset(length: usize, offset: usize) -> io::Result<Self> {
-        let mut outer = Self::new(length + HUGE_PAGE_SIZE)?;
-        let start = outer.addresses.start + offset.wrapping_sub(outer.addresses.start) % HUGE_PAGE_SIZE;
-        let tail = Self { addresses: start + length..outer.addresses.end };
-        outer.addresses.end = start;
-        drop((outer, tail));
-        Ok(Self { addresses: start..start + length })
+        let Self(mut head) = Self::new(length + HUGE_PAGE_SIZE)?;
+        let start = head.0.start + offset.wrapping_sub(head.0.start) % HUGE_PAGE_SIZE;
+        let _tail = head.split_off(start + length);
+        Ok(Self(head.split_off(start)))
     }
 
     pub fn get_addresses(&self) -> Range<usize> {
-        self.addresses.clone()
+        self.0.get_addresses()
     }
 
     /// Allows or forbids transparent huge pages. A kernel without them has neither to offer.
@@ -49,18 +83,12 @@ impl Mapping {
 
     /// Undoes the effect of an earlier `mlockall(MCL_FUTURE)` on this mapping, and frees its pages.
     pub fn unlock_and_clear(&mut self) -> io::Result<()> {
+        let addresses = self.get_addresses();
         // SAFETY: the range is this mapping, and `&mut self` excludes references into it.
         unsafe {
-            munlock(self.addresses.start as *mut c_void, self.addresses.len())?;
-            advise(self.get_addresses(), Advice::LinuxDontNeed)
+            munlock(addresses.start as *mut c_void, addresses.len())?;
+            advise(addresses, Advice::LinuxDontNeed)
         }
-    }
-}
-
-impl Drop for Mapping {
-    fn drop(&mut self) {
-        // SAFETY: the range is this mapping, and no borrow of it outlives `self`. An empty range is refused.
-        let _ = unsafe { munmap(self.addresses.start as *mut c_void, self.addresses.len()) };
     }
 }
 
@@ -130,13 +158,13 @@ impl<T: FromBytes> Deref for MappedArray<T> {
 
     fn deref(&self) -> &[T] {
         // SAFETY: the mapping is page-aligned and holds `length` elements, and any bytes are a valid `T`.
-        unsafe { slice::from_raw_parts(self.mapping.addresses.start as *const T, self.length) }
+        unsafe { slice::from_raw_parts(self.mapping.0.as_ptr().cast(), self.length) }
     }
 }
 
 impl<T: FromBytes> DerefMut for MappedArray<T> {
     fn deref_mut(&mut self) -> &mut [T] {
         // SAFETY: as in `deref`, and `&mut self` makes the borrow exclusive.
-        unsafe { slice::from_raw_parts_mut(self.mapping.addresses.start as *mut T, self.length) }
+        unsafe { slice::from_raw_parts_mut(self.mapping.0.as_ptr().cast(), self.length) }
     }
 }

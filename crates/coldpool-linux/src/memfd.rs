@@ -1,15 +1,15 @@
 //! Memfds that the kernel keeps immutable.
 
-use std::ffi::c_void;
 use std::fs::File;
 use std::io;
 use std::ops::Deref;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
-use std::{ptr, slice};
 
 use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags};
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::mm::{MapFlags, ProtFlags};
+
+use crate::mapping::MappedRange;
 
 const REQUIRED_SEALS: SealFlags =
     SealFlags::WRITE.union(SealFlags::SHRINK).union(SealFlags::GROW).union(SealFlags::SEAL);
@@ -85,14 +85,17 @@ impl SealedFile {
 
     /// Maps the bytes from `offset` to the end of the file.
     pub fn map_tail(&self, offset: usize) -> io::Result<SealedMapping> {
+        if offset > self.size {
+            return Err(io::ErrorKind::InvalidInput.into());
+        }
         let padding = offset % rustix::param::page_size();
-        let length = self.size.checked_sub(offset).ok_or(io::ErrorKind::InvalidInput)? + padding;
-        let file_offset = (offset - padding) as u64;
-        // SAFETY: the kernel chooses an unused address.
-        let pointer = unsafe {
-            mmap(ptr::null_mut(), length, ProtFlags::READ, MapFlags::PRIVATE, &self.file, file_offset)
-        }?;
-        Ok(SealedMapping { address: pointer as usize, length, padding })
+        let range = MappedRange::map_file(
+            &self.file,
+            offset - padding..self.size,
+            ProtFlags::READ,
+            MapFlags::PRIVATE,
+        )?;
+        Ok(SealedMapping { range, padding })
     }
 }
 
@@ -104,8 +107,7 @@ impl From<SealedFile> for OwnedFd {
 
 /// A read-only view of part of a [`SealedFile`]. It pins the file as a descriptor does.
 pub struct SealedMapping {
-    address: usize,
-    length: usize,
+    range: MappedRange,
     padding: usize,
 }
 
@@ -114,13 +116,7 @@ impl Deref for SealedMapping {
 
     fn deref(&self) -> &[u8] {
         // SAFETY: the range is mapped until drop, and the seals keep its bytes and the file's size constant.
-        unsafe { &slice::from_raw_parts(self.address as *const u8, self.length)[self.padding..] }
-    }
-}
-
-impl Drop for SealedMapping {
-    fn drop(&mut self) {
-        // SAFETY: the range is this mapping, and no borrow of it outlives `self`.
-        let _ = unsafe { munmap(self.address as *mut c_void, self.length) };
+        let bytes = unsafe { &*self.range.as_ptr() };
+        &bytes[self.padding..]
     }
 }

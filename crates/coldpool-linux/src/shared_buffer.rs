@@ -1,23 +1,21 @@
 //! A reusable memfd that only its creator can write, and that other processes can read.
 
-use std::ffi::c_void;
 use std::fs::File;
 use std::io;
-use std::ops::{Deref, DerefMut, Range};
+use std::ops::{Deref, DerefMut};
 use std::os::fd::{AsFd, OwnedFd};
-use std::{ptr, slice};
 
 use rustix::fs::SealFlags;
-use rustix::mm::{Advice, MapFlags, ProtFlags, mmap, munmap};
+use rustix::mm::{Advice, MapFlags, ProtFlags};
 
-use crate::mapping::advise;
+use crate::mapping::{MappedRange, advise};
 use crate::memfd::create_memfd;
 
 const SIZE_SEALS: SealFlags = SealFlags::SHRINK.union(SealFlags::GROW);
 
 pub struct SharedBuffer {
     file: File,
-    addresses: Range<usize>,
+    range: MappedRange,
     populated_length: usize,
 }
 
@@ -27,19 +25,16 @@ impl SharedBuffer {
         let file = create_memfd(name)?;
         file.set_len(length as u64)?;
         let protection = ProtFlags::READ | ProtFlags::WRITE;
-        // SAFETY: the kernel chooses an unused address.
-        let start =
-            unsafe { mmap(ptr::null_mut(), length, protection, MapFlags::SHARED, &file, 0) }? as usize;
-        let buffer = Self { file, addresses: start..start + length, populated_length: 0 };
+        let range = MappedRange::map_file(&file, 0..length, protection, MapFlags::SHARED)?;
         // SAFETY: the advice does not change the content of memory.
-        unsafe { advise(buffer.addresses.clone(), Advice::LinuxDontFork) }?;
-        rustix::fs::fcntl_add_seals(&buffer.file, SIZE_SEALS | SealFlags::FUTURE_WRITE | SealFlags::SEAL)?;
-        Ok(buffer)
+        unsafe { advise(range.get_addresses(), Advice::LinuxDontFork) }?;
+        rustix::fs::fcntl_add_seals(&file, SIZE_SEALS | SealFlags::FUTURE_WRITE | SealFlags::SEAL)?;
+        Ok(Self { file, range, populated_length: 0 })
     }
 
     /// Allocates the first `length` bytes, a whole number of pages, in one call instead of one fault per page.
     pub fn populate(&mut self, length: usize) -> io::Result<()> {
-        let (start, length) = (self.addresses.start, length.min(self.addresses.len()));
+        let (start, length) = (self.range.get_addresses().start, length.min(self.len()));
         if length > self.populated_length {
             // SAFETY: the range lies in the mapping, and populating does not change the content of memory.
             unsafe { advise(start + self.populated_length..start + length, Advice::LinuxPopulateWrite) }?;
@@ -65,20 +60,13 @@ impl Deref for SharedBuffer {
 
     fn deref(&self) -> &[u8] {
         // SAFETY: the range is mapped until drop. The seals fix the size, and allow no other way to write.
-        unsafe { slice::from_raw_parts(self.addresses.start as *const u8, self.addresses.len()) }
+        unsafe { &*self.range.as_ptr() }
     }
 }
 
 impl DerefMut for SharedBuffer {
     fn deref_mut(&mut self) -> &mut [u8] {
         // SAFETY: as in `deref`, and `&mut self` makes the borrow exclusive.
-        unsafe { slice::from_raw_parts_mut(self.addresses.start as *mut u8, self.addresses.len()) }
-    }
-}
-
-impl Drop for SharedBuffer {
-    fn drop(&mut self) {
-        // SAFETY: the range is this mapping, and no borrow of it outlives `self`.
-        let _ = unsafe { munmap(self.addresses.start as *mut c_void, self.addresses.len()) };
+        unsafe { &mut *self.range.as_ptr() }
     }
 }
