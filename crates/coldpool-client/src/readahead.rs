@@ -52,9 +52,15 @@ pub struct Readahead {
     active_steps: Vec<Step>,
     /// Worker threads that exist.
     pub worker_count: usize,
+    can_bypass: bool,
 }
 
 impl Readahead {
+    /// Without `can_bypass`, fresh huge chunks are left to their faults.
+    pub fn new(can_bypass: bool) -> Self {
+        Self { can_bypass, ..Self::default() }
+    }
+
     /// Records a fault in `region`. `mapped` starts at its address and has the pages that need no readahead.
     pub fn record_fault(&mut self, mapped: &Addresses, is_write: bool, region: &Addresses) {
         self.clock += 1;
@@ -75,9 +81,9 @@ impl Readahead {
             return;
         };
         (stream.fault_count, stream.is_write, stream.last_use) = (stream.fault_count + 1, is_write, last_use);
-        stream.is_huge = is_write && (stream.is_huge || mapped.len() > PAGE_SIZE);
+        stream.is_huge = is_write && (stream.is_huge && self.can_bypass || mapped.len() > PAGE_SIZE);
         // A window is no larger than what the stream has consumed, which bounds the waste at one half.
-        let window = if stream.fault_count < MIN_SEQUENCE_LENGTH {
+        let window = if stream.fault_count < MIN_SEQUENCE_LENGTH || stream.is_huge && !self.can_bypass {
             0
         } else {
             (address - stream.start).min(if stream.is_huge { MAX_HUGE_WINDOW } else { MAX_WINDOW })
@@ -115,6 +121,10 @@ impl Readahead {
         };
         stream.unclaimed = end..end.max(stream.unclaimed.end);
         stream.expected.end = stream.expected.end.max(end + PAGE_SIZE);
+        if stream.is_huge && !self.can_bypass {
+            // Mapping base pages instead would keep the chunks from becoming huge pages.
+            return self.claim_step(is_fresh_huge_chunk);
+        }
         let step = Step { addresses: start..end, is_write: stream.is_write, is_huge: stream.is_huge };
         self.active_steps.push(step.clone());
         Some(step)
@@ -164,6 +174,27 @@ mod tests {
         let mut readahead = record_pages(100..110);
         assert_eq!(readahead.claim_step(|_| false).unwrap().addresses, 110 * PAGE_SIZE..119 * PAGE_SIZE);
         assert_eq!(readahead.claim_step(|_| false), None);
+    }
+
+    #[test]
+    fn writer_of_fresh_huge_chunks_needs_a_worker_only_for_a_bypass() {
+        for can_bypass in [false, true] {
+            let mut readahead = Readahead::new(can_bypass);
+            for chunk in split_aligned(&(0..8 * CHUNK_SIZE), CHUNK_SIZE) {
+                readahead.record_fault(&chunk, true, &REGION);
+            }
+            assert_eq!(readahead.count_useful_workers(), usize::from(can_bypass));
+        }
+    }
+
+    #[test]
+    fn window_that_reaches_a_fresh_huge_chunk_stops_there_without_a_bypass() {
+        let mut readahead = Readahead::new(false);
+        for page in split_aligned(&(0..CHUNK_SIZE - PAGE_SIZE), PAGE_SIZE) {
+            readahead.record_fault(&page, true, &REGION);
+        }
+        let steps = std::iter::from_fn(|| readahead.claim_step(|address| address >= CHUNK_SIZE));
+        assert_eq!(steps.map(|step| step.addresses.end).collect::<Vec<_>>(), [CHUNK_SIZE]);
     }
 
     #[test]

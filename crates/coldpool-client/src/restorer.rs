@@ -180,10 +180,13 @@ fn install_pages(pager: &mut Pager, start: usize, pages: &[PlannedPage], buffer:
 
 /// Reserves one more readahead worker if the queue warrants it. [`spawn_worker`] must follow.
 pub fn reserve_worker(pager: &mut Pager) -> bool {
-    let expected_count = pager.readahead.count_useful_workers();
-    let is_reserved =
-        pager.readahead.worker_count < expected_count && pager.reserve_readahead_buffer(WORKER_BYTES);
-    pager.readahead.worker_count += usize::from(is_reserved);
+    let max_count = pager.get_footprint().get_readahead_limit() / WORKER_BYTES;
+    let is_reserved = pager.readahead.worker_count < pager.readahead.count_useful_workers().min(max_count)
+        && WORKER_BYTES <= pager.get_buffer_room(0);
+    if is_reserved {
+        pager.readahead.worker_count += 1;
+        pager.charge_buffer(WORKER_BYTES);
+    }
     is_reserved
 }
 
@@ -193,7 +196,7 @@ pub fn spawn_worker(shared: &Arc<Shared>) -> Option<ObservedThread> {
         let mut pager = shared.pager.lock();
         pager.end_bypass();
         pager.readahead.worker_count -= 1;
-        pager.release_readahead_buffer(WORKER_BYTES);
+        pager.release_buffer(WORKER_BYTES);
         shared.unlock(pager);
     };
     let worker_shared = Arc::clone(shared);

@@ -60,22 +60,6 @@ impl Pager {
         self.mark_changed();
     }
 
-    /// Charges `bytes` for readahead, and returns true, if they fit.
-    pub fn reserve_readahead_buffer(&mut self, bytes: usize) -> bool {
-        let has_room = bytes <= self.get_buffer_room(0)
-            && self.readahead_bytes + bytes <= self.get_footprint().get_readahead_limit();
-        if has_room {
-            self.readahead_bytes += bytes;
-            self.charge_buffer(bytes);
-        }
-        has_room
-    }
-
-    pub fn release_readahead_buffer(&mut self, bytes: usize) {
-        self.readahead_bytes -= bytes;
-        self.release_buffer(bytes);
-    }
-
     /// Asks for a larger allowance without waiting for it.
     pub fn signal_pressure(&mut self) {
         self.has_wake_request |= !std::mem::replace(&mut self.has_unreported_pressure, true);

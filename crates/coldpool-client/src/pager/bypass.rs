@@ -16,9 +16,6 @@ pub(super) const MIN_BYPASS_KERNEL_VERSION: [u32; 2] = [6, 17];
 impl Pager {
     /// Bypasses `chunks`, which must be fresh huge chunks of one region and fit in the allowance.
     pub fn begin_bypass(&mut self, chunks: &Addresses) {
-        if !self.can_bypass {
-            return;
-        }
         self.end_bypass();
         let region = self.get_region_mut(chunks.start);
         // Even after an error, part of the range may be unregistered.

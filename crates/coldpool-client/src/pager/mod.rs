@@ -7,6 +7,8 @@ mod faults;
 mod regions;
 mod spilling;
 mod staging;
+#[cfg(test)]
+mod tests;
 
 use std::time::Instant;
 
@@ -37,8 +39,6 @@ pub struct Pager {
     /// Room that restores in progress are waiting for.
     pub awaited_bytes: usize,
     buffer_bytes: usize,
-    /// The part of `buffer_bytes` that readahead uses.
-    readahead_bytes: usize,
     /// Use at which the client asks for a larger allowance.
     pressure_threshold_bytes: usize,
     pressure_time: Option<Instant>,
@@ -52,7 +52,6 @@ pub struct Pager {
     moved_chunk: Option<ZeroedChunk>,
     /// Chunks that are not registered with the userfaultfd at the moment.
     bypassed_chunks: Option<Addresses>,
-    can_bypass: bool,
     checksum_key: ChecksumKey,
     descriptors: DescriptorDirectory,
     failure_action: FailureAction,
@@ -71,12 +70,11 @@ impl Pager {
             table: PageTable::default(),
             segments: SegmentTable::default(),
             spill_file: None,
-            readahead: Readahead::default(),
+            readahead: Readahead::new(get_kernel_version() >= bypass::MIN_BYPASS_KERNEL_VERSION),
             counters: ClientStatistics::default(),
             allowance_bytes: 0,
             awaited_bytes: 0,
             buffer_bytes: 0,
-            readahead_bytes: 0,
             pressure_threshold_bytes: usize::MAX,
             pressure_time: None,
             has_unreported_changes: false,
@@ -86,7 +84,6 @@ impl Pager {
             reader: PageReader::default(),
             moved_chunk: None,
             bypassed_chunks: None,
-            can_bypass: get_kernel_version() >= bypass::MIN_BYPASS_KERNEL_VERSION,
             checksum_key,
             descriptors,
             failure_action,

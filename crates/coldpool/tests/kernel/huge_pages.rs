@@ -169,3 +169,22 @@ fn huge_page_that_is_partly_discarded_right_after_its_first_touch_is_split() {
         Ok(())
     });
 }
+
+#[test]
+fn kernel_before_6_17_gets_huge_pages_without_a_bypass() {
+    const UNAME26: libc::c_ulong = 0x2_0000;
+    run_isolated(|| {
+        // SAFETY: the personality only makes `uname` report version 2.6.
+        assert!(unsafe { libc::personality(UNAME26) } >= 0);
+        let (_service, vm) = start_untouched_vm(64)?;
+        filter_ioctl(UFFDIO_UNREGISTER, SeccompAction::KillProcess)?;
+        for start in vm.get_all_pages().step_by(SUBPAGE_COUNT) {
+            vm.rewrite_pages(start..start + SUBPAGE_COUNT)?;
+            assert_eq!(vm.client.get_statistics().resident_bytes, (start + SUBPAGE_COUNT) * PAGE_SIZE);
+        }
+        vm.verify_all()?;
+        // Dropping the client would unregister the region.
+        std::mem::forget(vm);
+        Ok(())
+    });
+}

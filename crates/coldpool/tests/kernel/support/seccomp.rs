@@ -5,6 +5,7 @@ pub use seccompiler::SeccompAction;
 use seccompiler::{BpfProgram, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter, SeccompRule};
 
 pub const USERFAULTFD_IOC_NEW: u64 = 0xaa00;
+pub const UFFDIO_UNREGISTER: u64 = 0x8010_aa01;
 pub const UFFDIO_COPY: u64 = 0xc028_aa03;
 pub const UFFDIO_MOVE: u64 = 0xc028_aa05;
 pub const UFFDIO_POISON: u64 = 0xc020_aa08;
