@@ -4,6 +4,7 @@ use coldpool_linux::memfd::SealedFile;
 use coldpool_protocol::operator::OperatorRequest;
 use coldpool_protocol::{ClientMessage, ServiceMessage};
 use coldpool_segment::EncodingSet;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::support::*;
 
@@ -19,6 +20,24 @@ fn generate_digests() -> Vec<u8> {
 
 fn uses_only_required_encodings(client: &MockClient, file: &SealedFile) -> bool {
     EncodingSet::REQUIRED.contains_all(client.read_header(file).unwrap().get_encodings())
+}
+
+/// The golden tests would accept a format change together with a rewritten fixture.
+#[test]
+fn fixtures_of_released_formats_are_unchanged() -> Result<()> {
+    // Path, length and XXH3-64 in release 0.1.0. A new message appends a line to its fixture.
+    let released_fixtures = [
+        ("ledger/v1.bin", 34, 0x9c82_794c_e246_0cbb),
+        ("protocol/v1.txt", 1274, 0xf7ad_aca1_5a32_6e73),
+        ("segments/v1-filtered.segment", 927, 0x18d0_4498_1c19_7105),
+        ("segments/v1-raw.segment", 4238, 0x4278_ffd8_1309_a05b),
+        ("segments/v1-zstd.segment", 2487, 0x8c1f_6956_0b76_64a2),
+    ];
+    for (path, length, checksum) in released_fixtures {
+        let bytes = std::fs::read(format!("{}/../../tests/fixtures/{path}", env!("CARGO_MANIFEST_DIR")))?;
+        assert_eq!(bytes.get(..length).map(xxh3_64), Some(checksum), "{path}");
+    }
+    Ok(())
 }
 
 #[test]

@@ -174,13 +174,19 @@ impl Rollout {
     }
 }
 
+/// The older and the newer build that `tools/check-guests` names, or else this build twice.
+fn get_programs() -> [PathBuf; 2] {
+    ["COLDPOOL_OLDER_PROGRAM", "COLDPOOL_NEWER_PROGRAM"]
+        .map(|name| env::var_os(name).map_or(PROGRAM_PATH.into(), PathBuf::from))
+}
+
 #[test]
 fn three_small_guests_survive_two_replacements_of_the_service() -> Result<()> {
-    let program = PathBuf::from(PROGRAM_PATH);
+    let [older_program, newer_program] = get_programs();
     let specs = (1..=3)
         .map(|seed| (GuestSpec::new_small(&format!("guest-{seed}"), seed, ""), vec![SMALL_GUEST_QUERY]));
-    let mut rollout = Rollout::boot(&program, "1s", specs.collect())?;
-    rollout.check_rollout("/dev/vda", [program.clone(), program], Duration::from_secs(2))
+    let mut rollout = Rollout::boot(&older_program, "1s", specs.collect())?;
+    rollout.check_rollout("/dev/vda", [newer_program, older_program], Duration::from_secs(2))
 }
 
 #[test]
@@ -192,10 +198,9 @@ fn six_debian_guests_survive_an_upgrade_and_a_rollback() -> Result<()> {
         "set -o pipefail; seq -f user:%.0f 0 119999 | xargs redis-cli mget | grep token | cksum";
     const POSTGRESQL: &str = "runuser -u postgres -- psql -Atc \
                               'select count(*), sum(amount), sum(hashtext(token || body)) from orders'";
-    let read_path = |name| env::var_os(name).map(PathBuf::from).context(name);
-    let image_directory = read_path("COLDPOOL_GUEST_IMAGE")?;
-    let (older_program, newer_program) =
-        (read_path("COLDPOOL_OLDER_PROGRAM")?, read_path("COLDPOOL_NEWER_PROGRAM")?);
+    let image_directory =
+        PathBuf::from(env::var_os("COLDPOOL_GUEST_IMAGE").context("COLDPOOL_GUEST_IMAGE is not set")?);
+    let [older_program, newer_program] = get_programs();
     let roles = [("web", vec![FILES, REDIS]), ("database", vec![FILES, POSTGRESQL]), ("java", vec![FILES])];
     let specs = roles.into_iter().cycle().zip(1..=6).map(|((role, queries), seed)| {
         let spec = GuestSpec {
