@@ -3,33 +3,28 @@
 use std::ops::Range;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use coldpool_linux::direct_io::DescriptorDirectory;
 use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::memory_map::MemoryMapFile;
-use coldpool_linux::process::generate_random;
 use coldpool_linux::thread::{DescriptorKeeper, ObservedThread, spawn_critical_thread};
 use coldpool_linux::userfaultfd::FaultScope;
-use coldpool_linux::waker::Waker;
 use coldpool_protocol::{ClientStatistics, MAX_MESSAGE_SIZE, VmName, get_marker_thread_name};
 use coldpool_segment::PAGE_SIZE;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 
 use crate::addresses::{Addresses, intersect};
 use crate::control::{ControlThread, Request};
 use crate::endpoint::Endpoint;
 use crate::error::{Context, Error};
 use crate::fault_thread::FaultThread;
-use crate::guest_memory::{AdoptedRange, GuestMemory, KernelHandles};
+use crate::guest_memory::{AdoptedRange, GuestMemory};
 use crate::page_state::PageState;
 use crate::page_table::Region;
-use crate::pager::Pager;
 use crate::restorer::{RestoreGuard, needs_restore, restore_range};
-use crate::segment_table::ChecksumKey;
 use crate::shared::Shared;
 use crate::supervisor::{SupervisorRequest, supervise_threads};
 
@@ -100,17 +95,7 @@ impl Client {
         }
         let endpoint = Endpoint::new(&options.socket_path).context("resolve the socket path")?;
         let marker_name = get_marker_thread_name(endpoint.get_path());
-        let checksum_key = ChecksumKey(generate_random().context("generate a checksum key")?);
-        let descriptors = DescriptorDirectory::open().context("open /proc/self/fd")?;
-        let shared = Arc::new(Shared {
-            pager: Mutex::new(Pager::new(checksum_key, descriptors, options.failure_action)),
-            handles: Arc::new(KernelHandles::open(options.fault_scope)?),
-            checksum_key,
-            control_waker: Waker::new().context("create an eventfd")?,
-            shutdown_waker: Waker::new().context("create an eventfd")?,
-            readahead_condition: Condvar::new(),
-            is_connected: AtomicBool::new(false),
-        });
+        let shared = Arc::new(Shared::new(options.fault_scope, options.failure_action)?);
         let (requests, request_receiver) = mpsc::channel();
         let control = ControlThread::new(
             shared.clone(),

@@ -25,6 +25,9 @@ mod segment_table;
 mod shared;
 mod spill_file;
 mod supervisor;
+#[cfg(test)]
+#[allow(unsafe_code)]
+mod test_support;
 #[cfg(feature = "vm-memory")]
 mod vm_memory;
 

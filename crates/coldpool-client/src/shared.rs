@@ -3,13 +3,17 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use coldpool_linux::direct_io::DescriptorDirectory;
+use coldpool_linux::process::generate_random;
 use coldpool_linux::thread::Yielder;
 use coldpool_linux::waker::Waker;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::error::{Context, Error};
 use crate::guest_memory::KernelHandles;
 use crate::pager::Pager;
 use crate::segment_table::ChecksumKey;
+use crate::{FailureAction, FaultScope};
 
 pub struct Shared {
     pub pager: Mutex<Pager>,
@@ -24,6 +28,20 @@ pub struct Shared {
 }
 
 impl Shared {
+    pub fn new(fault_scope: FaultScope, failure_action: FailureAction) -> Result<Self, Error> {
+        let checksum_key = ChecksumKey(generate_random().context("generate a checksum key")?);
+        let descriptors = DescriptorDirectory::open().context("open /proc/self/fd")?;
+        Ok(Self {
+            pager: Mutex::new(Pager::new(checksum_key, descriptors, failure_action)),
+            handles: Arc::new(KernelHandles::open(fault_scope)?),
+            checksum_key,
+            control_waker: Waker::new().context("create an eventfd")?,
+            shutdown_waker: Waker::new().context("create an eventfd")?,
+            readahead_condition: Condvar::new(),
+            is_connected: AtomicBool::new(false),
+        })
+    }
+
     /// Runs one short step of background work under the lock, then hands the lock and the core to any
     /// fault that waits.
     pub fn run_step<T>(&self, yielder: &mut Yielder, step: impl FnOnce(&mut Pager) -> T) -> T {

@@ -117,18 +117,24 @@ impl SpillFile {
     }
 
     pub fn read_page(&mut self, address: usize, location: SpillLocation) -> Result<&Page, SpillError> {
-        let (page, tag) = (&mut self.buffer[0], self.tags[location.slot as usize]);
-        self.file.read_exact_at(page, get_offset(location))?;
-        self.key
-            .open_in_place_separate_tag(
-                build_nonce(location),
-                Aad::from(address.to_le_bytes()),
-                tag,
-                page,
-                0..,
-            )
-            .map_err(|_| SpillError::Authentication)?;
-        Ok(page)
+        read_slots(&self.file, location, &mut self.buffer[..1])?;
+        decrypt_page(&self.key, self.tags[location.slot as usize], address, location, &mut self.buffer[0])?;
+        Ok(&self.buffer[0])
+    }
+
+    /// For [`read_slots`], which needs no lock.
+    pub fn get_file(&self) -> Arc<File> {
+        self.file.clone()
+    }
+
+    /// Decrypts `page`, which was read from `location`. That must still be in use.
+    pub fn decrypt_page(
+        &self,
+        address: usize,
+        location: SpillLocation,
+        page: &mut Page,
+    ) -> Result<(), SpillError> {
+        decrypt_page(&self.key, self.tags[location.slot as usize], address, location, page)
     }
 
     pub fn free_slot(&mut self, location: SpillLocation) {
@@ -137,6 +143,23 @@ impl SpillFile {
             (self.tags, self.free_slots) = Default::default();
         }
     }
+}
+
+/// Reads the ciphertext of the slots from `first` on. `pages` must be page-aligned.
+pub fn read_slots(file: &File, first: SpillLocation, pages: &mut [Page]) -> io::Result<()> {
+    file.read_exact_at(pages.as_flattened_mut(), get_offset(first))
+}
+
+fn decrypt_page(
+    key: &LessSafeKey,
+    tag: Tag,
+    address: usize,
+    location: SpillLocation,
+    page: &mut Page,
+) -> Result<(), SpillError> {
+    key.open_in_place_separate_tag(build_nonce(location), Aad::from(address.to_le_bytes()), tag, page, 0..)
+        .map(drop)
+        .map_err(|_| SpillError::Authentication)
 }
 
 fn get_offset(location: SpillLocation) -> u64 {

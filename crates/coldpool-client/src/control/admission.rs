@@ -3,13 +3,15 @@
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
+use coldpool_linux::thread::Yielder;
 use coldpool_protocol::{ClientMessage, Refusal};
+use coldpool_segment::PAGE_SIZE;
 
 use super::ControlThread;
-use super::escrow::spill_down_to;
 use crate::allowance::Footprint;
 use crate::error::Error;
 use crate::page_table::Region;
+use crate::pager::Pager;
 use crate::shared::Shared;
 
 /// Longer than the service takes to reclaim memory from other clients or to give up.
@@ -95,8 +97,15 @@ impl ControlThread {
 fn add_region(shared: &Shared, region: Region) -> Result<(), Error> {
     let mut pager = shared.pager.lock();
     pager.add_region(region)?;
-    let allowance_bytes = pager.allowance_bytes;
+    let get_excess_bytes =
+        |pager: &Pager| pager.get_footprint().get_used_bytes().saturating_sub(pager.allowance_bytes);
+    let max_step_count = get_excess_bytes(&pager).div_ceil(PAGE_SIZE);
     drop(pager);
-    spill_down_to(shared, allowance_bytes);
+    let mut yielder = Yielder::default();
+    for _ in 0..max_step_count {
+        if !shared.run_step(&mut yielder, |pager| get_excess_bytes(pager) > 0 && pager.free_coldest_pages()) {
+            break;
+        }
+    }
     Ok(())
 }

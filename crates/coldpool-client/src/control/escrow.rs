@@ -18,6 +18,14 @@ use crate::spill_file::SpillFile;
 
 /// How long a failed reservation keeps the client from counting on more disk space.
 const DISK_FULL_DURATION: Duration = Duration::from_secs(5);
+/// Each step writes one spill batch. The control thread serves its other work between two turns.
+const RECLAIM_STEPS_PER_TURN: usize = 32;
+
+/// The part of the service's `Reclaim` that the client has yet to give up.
+pub struct Reclaim {
+    pub bytes: usize,
+    pub may_spill: bool,
+}
 
 /// The spill file's reservation. Its system calls can be slow, so they run without the pager's lock.
 struct SpillSpace {
@@ -60,6 +68,7 @@ pub struct Escrow {
     pub pending_region: Footprint,
     /// Allowance given up since the last report.
     pub returned_bytes: usize,
+    pub reclaim: Option<Reclaim>,
 }
 
 impl Escrow {
@@ -134,6 +143,9 @@ impl Escrow {
 
     /// Returns disk space that the allowance has made unnecessary, if it is worth a system call.
     pub fn release_spill_space(&mut self, shared: &Shared) {
+        if self.reclaim.is_some() {
+            return;
+        }
         let mut pager = shared.pager.lock();
         let required_bytes = self.get_footprint(&pager).get_required_spill_bytes(pager.allowance_bytes);
         if let Some(spill) = self.spill.as_mut().filter(|spill| required_bytes * 4 < spill.capacity_bytes) {
@@ -165,28 +177,43 @@ impl Escrow {
         bytes
     }
 
-    /// Gives up as much of `bytes` as is safe.
-    pub fn reclaim(&mut self, shared: &Shared, bytes: usize, may_spill: bool) {
+    /// Gives up as much of the pending reclaim as is safe, in at most [`RECLAIM_STEPS_PER_TURN`] steps.
+    /// Returns whether that has finished it.
+    pub fn advance_reclaim(&mut self, shared: &Shared) -> bool {
+        let Some(mut reclaim) = self.reclaim.take() else { return false };
         let get_target = |escrow: &Self| {
             let pager = shared.pager.lock();
-            pager.allowance_bytes.saturating_sub(bytes).max(escrow.get_needs(&pager).minimum_bytes)
+            pager.allowance_bytes.saturating_sub(reclaim.bytes).max(escrow.get_needs(&pager).minimum_bytes)
         };
         // A failure raises the minimum to what the present reservation covers.
         let Some(target_bytes) = (0..2).find_map(|_| {
             let target_bytes = get_target(self);
             self.cover(shared, target_bytes).is_ok().then_some(target_bytes)
         }) else {
-            return;
+            return true;
         };
-        if may_spill {
-            spill_down_to(shared, target_bytes);
-        }
-        let mut pager = shared.pager.lock();
-        let used_bytes =
-            if may_spill { pager.get_footprint() } else { self.get_footprint(&pager) }.get_used_bytes();
-        let returned_bytes = pager.allowance_bytes.saturating_sub(target_bytes.max(used_bytes));
-        pager.allowance_bytes -= returned_bytes;
-        self.returned_bytes += returned_bytes;
+        // The allowance falls with each step. Otherwise the guest would refill what the step has freed.
+        let mut run_step = |pager: &mut Pager| {
+            let has_spilled = reclaim.may_spill
+                && pager.get_footprint().get_used_bytes() > target_bytes
+                && pager.free_coldest_pages();
+            let footprint = if reclaim.may_spill { pager.get_footprint() } else { self.get_footprint(pager) };
+            let returned_bytes =
+                pager.allowance_bytes.saturating_sub(target_bytes.max(footprint.get_used_bytes()));
+            pager.allowance_bytes -= returned_bytes;
+            reclaim.bytes -= returned_bytes;
+            self.returned_bytes += returned_bytes;
+            has_spilled
+        };
+        let mut yielder = Yielder::default();
+        let is_unfinished = (0..RECLAIM_STEPS_PER_TURN).all(|_| shared.run_step(&mut yielder, &mut run_step));
+        self.reclaim = is_unfinished.then_some(reclaim);
+        !is_unfinished
+    }
+
+    /// The service judges a reclaim by the bytes of its answer, so earlier reports carry none.
+    pub fn take_returned_bytes(&mut self) -> usize {
+        if self.reclaim.is_some() { 0 } else { std::mem::take(&mut self.returned_bytes) }
     }
 }
 
@@ -194,15 +221,40 @@ fn set_capacity(pager: &mut Pager, capacity_bytes: usize) -> usize {
     pager.spill_file.as_mut().map_or(0, |spill_file| spill_file.set_capacity_bytes(capacity_bytes))
 }
 
-/// Spills until the client uses at most `target_bytes`, no page can be spilled, or the guest has outrun it.
-pub fn spill_down_to(shared: &Shared, target_bytes: usize) {
-    let get_excess_bytes =
-        |pager: &Pager| pager.get_footprint().get_used_bytes().saturating_sub(target_bytes);
-    let max_step_count = get_excess_bytes(&shared.pager.lock()).div_ceil(PAGE_SIZE);
-    let mut yielder = Yielder::default();
-    for _ in 0..max_step_count {
-        if !shared.run_step(&mut yielder, |pager| get_excess_bytes(pager) > 0 && pager.free_coldest_pages()) {
-            break;
+#[cfg(test)]
+mod tests {
+    use coldpool_linux::memfd::create_memfd;
+
+    use super::*;
+    use crate::addresses::{CHUNK_SIZE, iterate_pages};
+    use crate::page_state::PageState;
+    use crate::test_support::{create_shared, fill_page};
+
+    #[test]
+    fn reclaim_takes_bounded_turns_and_finishes_while_the_guest_refills_its_allowance() {
+        const RECLAIM_BYTES: usize = 16 << 20;
+        let (shared, mapping) = create_shared(2 * RECLAIM_BYTES / CHUNK_SIZE);
+        let mut escrow = Escrow::default();
+        escrow.set_spill_file(&shared, create_memfd("spill").unwrap(), 0, true).unwrap();
+        let mut pager = shared.pager.lock();
+        iterate_pages(&mapping.get_addresses()).for_each(|address| fill_page(&mut pager, address));
+        pager.allowance_bytes = pager.get_footprint().get_used_bytes();
+        drop(pager);
+
+        escrow.reclaim = Some(Reclaim { bytes: RECLAIM_BYTES, may_spill: true });
+        let mut turn_count = 1;
+        while !escrow.advance_reclaim(&shared) {
+            assert_eq!(escrow.take_returned_bytes(), 0);
+            turn_count += 1;
+            assert!(turn_count <= 8, "the guest undoes each turn");
+            let mut pager = shared.pager.lock();
+            for address in iterate_pages(&mapping.get_addresses()) {
+                if pager.table.get_state(address).is_some_and(PageState::is_stored) {
+                    pager.restore_page(address, true);
+                }
+            }
         }
+        assert!(turn_count >= 4, "the reclaim took {turn_count} turns");
+        assert_eq!(escrow.take_returned_bytes(), RECLAIM_BYTES);
     }
 }

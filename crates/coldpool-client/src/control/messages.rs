@@ -8,6 +8,7 @@ use coldpool_linux::thread::spawn_critical_thread;
 use coldpool_protocol::{ClientMessage, MAX_HELD_SEGMENTS, Received, ServiceMessage, VmCommand};
 use coldpool_segment::SegmentId;
 
+use super::escrow::Reclaim;
 use super::eviction_job::{EvictionJob, JobOrigin};
 use super::session::Membership;
 use super::{ControlThread, Request, batch, relocation};
@@ -45,9 +46,8 @@ impl ControlThread {
                 pager.mark_changed();
             }
             ServiceMessage::Reclaim { bytes, may_spill } => {
-                self.escrow.reclaim(&shared, bytes, may_spill);
-                self.reporter.answers_reclaim = true;
-                self.send_report();
+                self.escrow.reclaim = Some(Reclaim { bytes, may_spill });
+                self.advance_reclaim();
             }
             ServiceMessage::Admitted => self.handle_admitted(),
             ServiceMessage::AdmissionRefused(refusal) => self.handle_admission_refusal(refusal),

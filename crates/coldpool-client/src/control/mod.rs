@@ -121,6 +121,7 @@ impl ControlThread {
             }
             self.maintain_connection();
             self.advance_admission();
+            self.advance_reclaim();
             self.advance_idle_tracker();
             self.advance_publisher();
             self.report_if_due();
@@ -152,6 +153,13 @@ impl ControlThread {
             Request::ShutDown => return false,
         }
         true
+    }
+
+    fn advance_reclaim(&mut self) {
+        if self.escrow.advance_reclaim(&self.shared) {
+            self.reporter.answers_reclaim = true;
+            self.send_report();
+        }
     }
 
     fn advance_idle_tracker(&mut self) {
@@ -215,6 +223,7 @@ impl ControlThread {
         }
         let deadlines = [
             send_retry_time,
+            self.escrow.reclaim.as_ref().map(|_| now),
             self.get_connection_deadline(),
             self.admission.as_ref().map(Admission::get_deadline),
             self.idle_tracker.as_ref().map(IdleTracker::get_next_tick),

@@ -75,7 +75,7 @@ impl ControlThread {
         unpooled_reason.truncate(unpooled_reason.floor_char_boundary(MAX_REASON_LENGTH));
         let report = Report {
             needs: self.escrow.get_needs(&pager),
-            returned_bytes: std::mem::take(&mut self.escrow.returned_bytes),
+            returned_bytes: self.escrow.take_returned_bytes(),
             answers_reclaim: std::mem::take(&mut self.reporter.answers_reclaim),
             dropped_references: pager.segments.take_dropped_counts(),
             unpooled_bytes: self.reporter.unpooled_bytes,

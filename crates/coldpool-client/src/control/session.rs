@@ -130,6 +130,7 @@ impl ControlThread {
     pub(super) fn close_connection(&mut self) {
         self.connection = None;
         self.shared.is_connected.store(false, Ordering::Relaxed);
+        self.escrow.reclaim = None;
         self.publisher.end_exchange(&self.shared);
         self.finish_admission(Err(Error::NotConnected));
     }

@@ -16,4 +16,5 @@ mod pinned_pages;
 mod pledges;
 mod privileges;
 mod regions;
+mod spilling;
 mod support;

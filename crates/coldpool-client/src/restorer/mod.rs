@@ -1,5 +1,7 @@
 //! Maps pages in bulk, for readahead and for explicit restores. Decoding happens without the lock.
 
+mod spilled_pages;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -11,9 +13,7 @@ use coldpool_segment::{PAGE_SIZE, Page, PageReader, build_filled_page};
 
 use crate::addresses::{Addresses, CHUNK_SIZE, iterate_pages, split_aligned};
 use crate::error::{Context, Error};
-
 use crate::page_state::{PageState, Transition};
-
 use crate::pager::{FaultOutcome, Pager};
 use crate::readahead::{STEP_SIZE, WORKER_BYTES};
 use crate::segment_table::ValidatedSegment;
@@ -35,7 +35,6 @@ struct PlannedPage {
 struct Restorer {
     reader: Option<PageReader>,
     buffer: MappedArray<Page>,
-
     yielder: Yielder,
 }
 
@@ -44,22 +43,26 @@ impl Restorer {
         Ok(Self {
             reader: None,
             buffer: MappedArray::new(STEP_SIZE / PAGE_SIZE)?,
-
             yielder: Yielder::default(),
         })
     }
 
     /// Maps the evicted, filled and unpopulated pages of `step` that satisfy `is_selected`, as far as the
-    /// allowance permits. A page that fails to decode is left for its fault to report.
+    /// allowance permits. A page that fails to decode is left for its fault to report. Returns the number of
+    /// selected pages.
     fn restore_step(
         &mut self,
         shared: &Shared,
         step: &Addresses,
         is_selected: fn(PageState) -> bool,
         is_write: bool,
-    ) {
+    ) -> usize {
         let mut pages =
             shared.run_step(&mut self.yielder, |pager| plan_pages(pager, step, is_selected, is_write));
+        let page_count = pages.len();
+        if page_count == 0 {
+            return 0;
+        }
         let mut buffer_indexes = pages.iter().filter(|page| !page.is_shared_zero).map(|page| page.index);
         if let Some(first) = buffer_indexes.next() {
             self.buffer.populate(first..buffer_indexes.next_back().unwrap_or(first) + 1);
@@ -73,6 +76,7 @@ impl Restorer {
         pages.sort_unstable_by_key(|page| page.index);
         shared
             .run_step(&mut self.yielder, |pager| install_pages(pager, step.start, &pages, &mut self.buffer));
+        page_count
     }
 
     fn prepare_page(&mut self, shared: &Shared, page: &PlannedPage) -> bool {
@@ -248,30 +252,47 @@ pub fn restore_range(shared: &Shared, addresses: &Addresses) -> Result<(), Error
     let missing_count: usize = split_aligned(addresses, CHUNK_SIZE)
         .map(|part| shared.run_step(&mut restorer.yielder, |pager| count_missing_pages(pager, &part)))
         .sum();
-    let missing_bytes = missing_count * PAGE_SIZE;
-    update_awaited_bytes(shared, |awaited_bytes| awaited_bytes + missing_bytes);
-    let mut awaited_bytes = missing_bytes;
-    let result = wait_for_room(shared, missing_bytes).and_then(|()| {
-        split_aligned(addresses, STEP_SIZE).try_for_each(|step| {
-            let step_bytes =
-                (count_missing_pages(&mut shared.pager.lock(), &step) * PAGE_SIZE).min(awaited_bytes);
-            awaited_bytes -= step_bytes;
-            restorer.restore_step(shared, &step, needs_restore, true);
-            shared.run_step(&mut restorer.yielder, |pager| {
-                pager.awaited_bytes -= step_bytes;
-                restore_remaining_pages(pager, &step)
-            })
+    let mut room = AwaitedRoom::new(shared, missing_count);
+    wait_for_room(shared, missing_count * PAGE_SIZE)?;
+    restorer.restore_spilled_pages(shared, addresses, &mut room);
+    split_aligned(addresses, STEP_SIZE).try_for_each(|step| {
+        let page_count = restorer.restore_step(shared, &step, needs_restore, true);
+        shared.run_step(&mut restorer.yielder, |pager| {
+            room.release_pages(pager, page_count);
+            restore_remaining_pages(pager, &step)
         })
-    });
-    update_awaited_bytes(shared, |total_bytes| total_bytes - awaited_bytes);
-    result
+    })
 }
 
-fn update_awaited_bytes(shared: &Shared, update: impl FnOnce(usize) -> usize) {
-    let mut pager = shared.pager.lock();
-    pager.awaited_bytes = update(pager.awaited_bytes);
-    pager.mark_changed();
-    shared.unlock(pager);
+/// One restore's part of [`Pager::awaited_bytes`].
+struct AwaitedRoom<'a> {
+    shared: &'a Shared,
+    page_count: usize,
+}
+
+impl<'a> AwaitedRoom<'a> {
+    fn new(shared: &'a Shared, page_count: usize) -> Self {
+        let mut pager = shared.pager.lock();
+        pager.awaited_bytes += page_count * PAGE_SIZE;
+        pager.mark_changed();
+        shared.unlock(pager);
+        Self { shared, page_count }
+    }
+
+    fn release_pages(&mut self, pager: &mut Pager, page_count: usize) {
+        let released_count = page_count.min(self.page_count);
+        self.page_count -= released_count;
+        pager.awaited_bytes -= released_count * PAGE_SIZE;
+        pager.mark_changed();
+    }
+}
+
+impl Drop for AwaitedRoom<'_> {
+    fn drop(&mut self) {
+        let mut pager = self.shared.pager.lock();
+        self.release_pages(&mut pager, self.page_count);
+        self.shared.unlock(pager);
+    }
 }
 
 fn wait_for_room(shared: &Shared, bytes: usize) -> Result<(), Error> {
@@ -289,7 +310,8 @@ fn has_room(pager: &mut Pager, bytes: usize) -> bool {
     pager.check_room(bytes) || pager.allowance_bytes >= pager.get_footprint().get_demand_bytes()
 }
 
-/// Restores what [`Restorer::restore_step`] leaves: staged, spilled and undecodable pages.
+/// Restores what [`Restorer::restore_step`] leaves: staged pages, those that failed to decode, and those
+/// that were spilled meanwhile.
 fn restore_remaining_pages(pager: &mut Pager, step: &Addresses) -> Result<(), Error> {
     let _ = pager.unstage_range(step);
     for address in iterate_pages(step) {

@@ -1,0 +1,42 @@
+//! A client's state without its threads, so that a test chooses the order of events.
+
+use coldpool_linux::mapping::{Mapping, advise};
+use coldpool_linux::memory_map::MappingProperties;
+use coldpool_segment::PAGE_SIZE;
+use rustix::mm::Advice;
+
+use crate::addresses::{CHUNK_SIZE, get_page_range};
+use crate::guest_memory::{AdoptedRange, GuestMemory};
+use crate::page_state::Transition;
+use crate::page_table::Region;
+use crate::pager::Pager;
+use crate::shared::Shared;
+use crate::{FailureAction, FaultScope};
+
+/// Returns a client with an unlimited allowance, and its untouched region of huge pages.
+pub fn create_shared(chunk_count: usize) -> (Shared, &'static Mapping) {
+    let mapping = Box::leak(Box::new(Mapping::with_huge_page_offset(chunk_count * CHUNK_SIZE, 0).unwrap()));
+    mapping.set_huge_pages(true);
+    let shared = Shared::new(FaultScope::UserModeOnly, FailureAction::RaiseSigbus).unwrap();
+    // SAFETY: `mapping` holds no Rust value and is never unmapped.
+    let range = unsafe { AdoptedRange::new(mapping.get_addresses()) };
+    let properties = MappingProperties { uses_huge_pages: true, is_inherited: false };
+    let memory = GuestMemory::new(range, properties, shared.handles.clone()).unwrap();
+    shared.pager.lock().allowance_bytes = usize::MAX / 2;
+    shared.pager.lock().add_region(Region::new(memory).unwrap()).unwrap();
+    (shared, mapping)
+}
+
+/// Maps content that is no fill pattern at the untouched page `address`.
+pub fn fill_page(pager: &mut Pager, address: usize) {
+    let mut page = [0; PAGE_SIZE];
+    page[0] = 1;
+    pager.table.get_region(address).unwrap().memory.install_pages(address, &[page]).unwrap();
+    pager.apply(address, Transition::Install);
+}
+
+/// Writes to the page at `address` from the kernel. Returns false if that needs a userfaultfd fault.
+pub fn touch_page(address: usize) -> bool {
+    // SAFETY: populating does not change the content of memory.
+    unsafe { advise(get_page_range(address), Advice::LinuxPopulateWrite) }.is_ok()
+}

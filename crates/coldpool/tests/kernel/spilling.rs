@@ -1,0 +1,86 @@
+//! Calls of a VM that has spilled most of its pages.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use coldpool_client::Error;
+use coldpool_protocol::{ClientMessage, ServiceMessage};
+
+use crate::support::*;
+
+const PAGE_COUNT: usize = 8192;
+
+/// Returns a VM that has room for all of its pages again, and its spill file, in which they are out of order.
+fn start_spilled_vm() -> Result<(MockService, LocalVm, File)> {
+    let spill_file = tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let (mut service, vm) = MockService::start_with_admission(
+        PAGE_COUNT,
+        Some(spill_file.try_clone()?),
+        MockService::admit_region,
+    )?;
+    service.peer.send_message(&ServiceMessage::Reclaim { bytes: 1024 * MIB, may_spill: true })?;
+    let report = service.peer.receive_until(|message, _| match message {
+        ClientMessage::Report(report) if report.answers_reclaim => Some(report),
+        _ => None,
+    })?;
+    assert_eq!(report.returned_bytes, 1024 * MIB - report.needs.minimum_bytes);
+    (0..PAGE_COUNT).try_for_each(|index| vm.guest.verify_page(index * 1021 % PAGE_COUNT).map(drop))?;
+    assert!(vm.client.get_statistics().spilled_bytes > PAGE_COUNT * PAGE_SIZE * 3 / 4);
+    service.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB })?;
+    Ok((service, vm, spill_file))
+}
+
+fn count_read_calls() -> Result<u64> {
+    let thread_id = rustix::thread::gettid().as_raw_pid();
+    Ok(procfs::process::Process::myself()?.task_from_tid(thread_id)?.io()?.syscr)
+}
+
+#[test]
+fn unregistering_reads_many_spilled_pages_at_a_time() {
+    run_isolated(|| {
+        let (_service, vm, _) = start_spilled_vm()?;
+        let count_before = count_read_calls()?;
+        vm.client.unregister_region(vm.get_region())?;
+        let read_count = count_read_calls()? - count_before;
+        assert!(read_count < PAGE_COUNT as u64 / 32, "{read_count} read calls");
+        vm.verify_all()
+    });
+}
+
+#[test]
+fn unregistering_fails_at_a_damaged_spilled_page() {
+    run_isolated(|| {
+        let (_service, vm, spill_file) = start_spilled_vm()?;
+        spill_file.write_all_at(&[0; 64 * PAGE_SIZE], 1000 * PAGE_SIZE as u64)?;
+        let result = vm.client.unregister_region(vm.get_region());
+        assert!(matches!(result, Err(Error::Unrestorable(_))), "{result:?}");
+        Ok(vm.client.discard_region(vm.get_region())?)
+    });
+}
+
+#[test]
+fn restore_that_races_writes_and_spilling_maps_no_stale_page() {
+    run_isolated(|| {
+        let (mut service, vm, _) = start_spilled_vm()?;
+        let rewrite_pages = || {
+            (0..PAGE_COUNT)
+                .map(|index| index * 509 % PAGE_COUNT)
+                .try_for_each(|index| vm.rewrite_pages(index..index + 1))
+        };
+        let restore_pages = || match vm.client.restore_range(vm.get_region()) {
+            Err(Error::NoRoom(_)) => Ok(()),
+            result => Ok(result?),
+        };
+        run_with_background_loops(&[&rewrite_pages, &restore_pages], || {
+            (0..10).try_for_each(|_| {
+                service.peer.send_message(&ServiceMessage::Reclaim { bytes: 2048 * MIB, may_spill: true })?;
+                service.peer.receive_until(|message, _| {
+                    matches!(message, ClientMessage::Report(report) if report.answers_reclaim).then_some(())
+                })?;
+                service.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB })?;
+                restore_pages()
+            })
+        })?;
+        vm.verify_all()
+    });
+}
