@@ -52,8 +52,8 @@ int coldpool_register_region(struct coldpool_client *client, void *address, size
  * Treats the range as cold now, and returns the number of pages that left RAM.
  *
  * That is smaller than the range when pages are in use, the request is refused in part, or `timeout_ms`
- * passes. Other threads may read and write the range meanwhile. While their faults wait for the spill
- * file, the call can return many seconds after its timeout.
+ * passes. Other threads may read and write the range meanwhile. The timeout is checked between steps,
+ * so the call returns late by the step in progress: up to about a second on a host without a free core.
  *
  * # Safety
  * `client` is open.

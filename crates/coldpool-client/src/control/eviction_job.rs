@@ -86,7 +86,11 @@ impl EvictionJob {
         parts.into_iter().rev().for_each(|part| self.ranges.push_front(part));
     }
 
+    /// Returns `None` after the deadline: each part may wait for the lock behind faults that spill.
     fn pop_part(&mut self) -> Option<Addresses> {
+        if self.get_deadline().is_some_and(|deadline| deadline <= Instant::now()) {
+            return None;
+        }
         let range = self.ranges.pop_front()?;
         let part = split_aligned(&range, CHUNK_SIZE).next()?;
         if part.end < range.end {
@@ -106,5 +110,22 @@ impl EvictionJob {
         states
             .filter(move |(_, state)| *state == PageState::Staged || takes_resident && state.can_stage())
             .map(|(address, _)| address)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{create_shared, fill_page};
+
+    #[test]
+    fn job_stages_nothing_after_its_deadline() {
+        let (shared, mapping) = create_shared(1);
+        fill_page(&mut shared.pager.lock(), mapping.get_addresses().start);
+        for (deadline, expected_count) in [(Some(Instant::now()), 0), (None, 1)] {
+            let origin = JobOrigin::Caller { deadline, reply: std::sync::mpsc::sync_channel(1).0 };
+            EvictionJob::new(origin, vec![mapping.get_addresses()]).stage_pages(&shared, 1);
+            assert_eq!(shared.pager.lock().table.get_counts().staged, expected_count);
+        }
     }
 }
