@@ -53,6 +53,15 @@ impl PageLayout {
     }
 }
 
+/// How fast a guest reads its hot pages.
+#[derive(Clone, Copy, Debug)]
+pub enum ReadPace {
+    /// Each page once per interval; the thread sleeps between reads.
+    OncePer(Duration),
+    /// Without pauses; see [`Workload::compute_step_count`].
+    Busy { compute_step_count: u32 },
+}
+
 /// The state of a [`TrackedGuest`] at one moment.
 #[derive(Clone, Debug)]
 pub struct IdleSample {
@@ -94,14 +103,19 @@ impl TrackedGuest {
         self.get_vm().execute(&Command::SetIdleThreshold(threshold))
     }
 
-    /// Replaces the workload by one thread that reads each hot page once per `interval`, or without pauses.
-    pub fn read_hot_pages(&mut self, layout: PageLayout, interval: Option<Duration>) -> Result<()> {
+    /// Replaces the workload by one thread that reads the hot pages of `layout`.
+    pub fn read_hot_pages(&mut self, layout: PageLayout, pace: ReadPace) -> Result<()> {
         self.stop_workload()?;
         self.layout = layout;
         let pages = self.get_vm().get_all_pages();
         let hot_count = pages.clone().filter(|index| layout.is_hot(*index)).count();
-        let rate_per_second = interval.map(|interval| hot_count as f64 / interval.as_secs_f64());
-        let workload = Workload { rate_per_second, ..Workload::new(pages, AccessPattern::HotPages(layout)) };
+        let mut workload = Workload::new(pages, AccessPattern::HotPages(layout));
+        match pace {
+            ReadPace::OncePer(interval) => {
+                workload.rate_per_second = Some(hot_count as f64 / interval.as_secs_f64());
+            }
+            ReadPace::Busy { compute_step_count } => workload.compute_step_count = compute_step_count,
+        }
         self.get_vm().execute(&Command::StartWorkload(workload))
     }
 

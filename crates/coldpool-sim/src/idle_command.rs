@@ -4,12 +4,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use coldpool_sim::idle::{PageLayout, TrackedGuest};
+use coldpool_sim::idle::{PageLayout, ReadPace, TrackedGuest};
 use coldpool_sim::{Command, Launcher, get_cpu_time};
 use procfs::process::{Process, Task};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 
-const THROUGHPUT_RUN_COUNT: usize = 3;
 const CORE_EXCHANGE_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -62,6 +61,12 @@ pub struct Arguments {
     /// Read without pauses, and compare the throughput with that of an untracked guest
     #[arg(long, conflicts_with_all = ["all_hot_for", "move_after", "scan_every"])]
     throughput: bool,
+    /// Repetitions of the throughput measurement
+    #[arg(long, value_name = "COUNT", default_value_t = 3, requires = "throughput")]
+    runs: u32,
+    /// Compute this many random numbers before each read of the throughput measurement
+    #[arg(long, value_name = "COUNT", default_value_t = 0, requires = "throughput")]
+    compute_steps: u32,
 }
 
 pub fn execute(arguments: &Arguments) -> Result<()> {
@@ -74,12 +79,9 @@ fn start_guest(arguments: &Arguments) -> Result<TrackedGuest> {
 
 fn measure_detection(arguments: &Arguments) -> Result<()> {
     let (layout, threshold) = (PageLayout::from(arguments.layout), arguments.threshold);
-    let read_interval = Some(threshold / 8);
+    let pace = ReadPace::OncePer(threshold / 8);
     let mut guest = start_guest(arguments)?;
-    guest.read_hot_pages(
-        if arguments.all_hot_for.is_some() { PageLayout::ALL_HOT } else { layout },
-        read_interval,
-    )?;
+    guest.read_hot_pages(if arguments.all_hot_for.is_some() { PageLayout::ALL_HOT } else { layout }, pace)?;
     println!("period  cold evicted %  hot evicted %  probe faults  refaults  huge MiB  VM CPU %");
     let pids = [guest.get_vm().get_pid()];
     let mut cpu_time = get_cpu_time(&pids)?;
@@ -99,10 +101,10 @@ fn measure_detection(arguments: &Arguments) -> Result<()> {
             100.0 * (cpu_time - previous_cpu_time).div_duration_f64(threshold),
         );
         if arguments.all_hot_for == Some(period) {
-            guest.read_hot_pages(layout, read_interval)?;
+            guest.read_hot_pages(layout, pace)?;
         }
         if arguments.move_after == Some(period) {
-            guest.read_hot_pages(layout.move_hot_pages(), read_interval)?;
+            guest.read_hot_pages(layout.move_hot_pages(), pace)?;
         }
         if arguments.scan_every.is_some_and(|interval| period.is_multiple_of(interval)) {
             guest.get_vm().verify_all()?;
@@ -117,10 +119,21 @@ struct BusyGuest {
     task: Task,
 }
 
+struct Counters {
+    access_count: u64,
+    /// Time of the workload thread on a CPU or in a run queue. Otherwise it was blocked, that is, in a fault.
+    runnable_time: Duration,
+    /// CPU time of the process's other threads, which are the client's.
+    client_cpu_time: Duration,
+}
+
 impl BusyGuest {
     fn start(arguments: &Arguments) -> Result<Self> {
         let mut guest = start_guest(arguments)?;
-        guest.read_hot_pages(arguments.layout.into(), None)?;
+        guest.read_hot_pages(
+            arguments.layout.into(),
+            ReadPace::Busy { compute_step_count: arguments.compute_steps },
+        )?;
         // A new thread needs a moment to set its name.
         thread::sleep(Duration::from_secs(1));
         let mut tasks = Process::new(guest.get_vm().get_pid().cast_signed())?.tasks()?.flatten();
@@ -128,18 +141,28 @@ impl BusyGuest {
         Ok(Self { guest, task: task.context("the layout has no hot page, so no guest thread runs")? })
     }
 
-    /// Returns the accesses so far, and the time on a CPU or in a run queue. For the remaining time the
-    /// thread was blocked, that is, in a fault.
-    fn read_counters(&mut self) -> Result<(u64, Duration)> {
+    fn read_access_count(&mut self) -> Result<u64> {
+        self.guest.get_vm().execute(&Command::GetAccessCount)
+    }
+
+    fn read_counters(&mut self) -> Result<Counters> {
         let statistics = self.task.schedstat()?;
-        let runnable_time = Duration::from_nanos(statistics.sum_exec_runtime + statistics.run_delay);
-        Ok((self.guest.get_vm().execute(&Command::GetAccessCount)?, runnable_time))
+        let process_cpu_time = get_cpu_time(&[self.guest.get_vm().get_pid()])?;
+        Ok(Counters {
+            access_count: self.read_access_count()?,
+            runnable_time: Duration::from_nanos(statistics.sum_exec_runtime + statistics.run_delay),
+            client_cpu_time: process_cpu_time
+                .saturating_sub(Duration::from_nanos(statistics.sum_exec_runtime)),
+        })
     }
 }
 
 struct Throughput {
     pages_per_second: f64,
+    /// In the slowest interval between two exchanges of the cores.
+    min_pages_per_second: f64,
     blocked_percent: f64,
+    client_cpu_percent: f64,
 }
 
 /// Runs both guests at the same time and exchanges their cores, so that other load affects them alike.
@@ -149,6 +172,8 @@ fn run_pair(guests: &mut [BusyGuest; 2], duration: Duration) -> Result<[Throughp
     ensure!(cpus.len() >= 3, "--throughput needs three cores, but only {cpus:?} are allowed");
     let start_counters = [guests[0].read_counters()?, guests[1].read_counters()?];
     let start = Instant::now();
+    let mut samples = start_counters.each_ref().map(|counters| (start, counters.access_count));
+    let mut min_rates = [f64::INFINITY; 2];
     while start.elapsed() < duration {
         cpus.swap(0, 1);
         for (guest, cpu) in guests.iter().zip(&cpus) {
@@ -157,14 +182,23 @@ fn run_pair(guests: &mut [BusyGuest; 2], duration: Duration) -> Result<[Throughp
             sched_setaffinity(Pid::from_raw(guest.task.tid), &cpu_set)?;
         }
         thread::sleep(CORE_EXCHANGE_INTERVAL);
+        for ((guest, sample), min_rate) in guests.iter_mut().zip(&mut samples).zip(&mut min_rates) {
+            let access_count = guest.read_access_count()?;
+            let (last_time, last_count) = std::mem::replace(sample, (Instant::now(), access_count));
+            *min_rate = min_rate.min((access_count - last_count) as f64 / last_time.elapsed().as_secs_f64());
+        }
     }
     let end_counters = [guests[0].read_counters()?, guests[1].read_counters()?];
     let elapsed = start.elapsed();
     Ok([0, 1].map(|index| {
-        let (start, end) = (start_counters[index], end_counters[index]);
+        let (start, end) = (&start_counters[index], &end_counters[index]);
         Throughput {
-            pages_per_second: (end.0 - start.0) as f64 / elapsed.as_secs_f64(),
-            blocked_percent: 100.0 * (1.0 - (end.1 - start.1).div_duration_f64(elapsed)),
+            pages_per_second: (end.access_count - start.access_count) as f64 / elapsed.as_secs_f64(),
+            min_pages_per_second: min_rates[index],
+            blocked_percent: 100.0
+                * (1.0 - (end.runnable_time - start.runnable_time).div_duration_f64(elapsed)),
+            client_cpu_percent: 100.0
+                * end.client_cpu_time.saturating_sub(start.client_cpu_time).div_duration_f64(elapsed),
         }
     }))
 }
@@ -172,8 +206,11 @@ fn run_pair(guests: &mut [BusyGuest; 2], duration: Duration) -> Result<[Throughp
 /// Each run has two new guests. Both run untracked for half a threshold, which gives their difference in
 /// speed. Then one is tracked, and the loss is the change of that difference.
 fn measure_throughput(arguments: &Arguments) -> Result<()> {
-    println!("run  untracked ratio  pages/s  control  loss %  blocked %  probe faults  cold evicted %");
-    for run in 1..=THROUGHPUT_RUN_COUNT {
+    println!(
+        "run  untracked ratio  pages/s  control  loss %  blocked %  slowest pages/s  control  client CPU %  \
+         probe faults  cold evicted %"
+    );
+    for run in 1..=arguments.runs {
         let mut guests = [BusyGuest::start(arguments)?, BusyGuest::start(arguments)?];
         let [untracked, control] = run_pair(&mut guests, arguments.threshold / 2)?;
         let untracked_ratio = untracked.pages_per_second / control.pages_per_second;
@@ -181,11 +218,14 @@ fn measure_throughput(arguments: &Arguments) -> Result<()> {
         let [tracked, control] = run_pair(&mut guests, arguments.threshold * arguments.periods)?;
         let sample = guests[0].guest.take_sample()?;
         println!(
-            "{run:3}  {untracked_ratio:15.4}  {:7.0}  {:7.0}  {:6.2}  {:9.2}  {:12}  {:14.2}",
+            "{run:3}  {untracked_ratio:15.4}  {:7.0}  {:7.0}  {:6.2}  {:9.2}  {:15.0}  {:7.0}  {:12.2}  {:12}  {:14.2}",
             tracked.pages_per_second,
             control.pages_per_second,
             100.0 * (1.0 - tracked.pages_per_second / control.pages_per_second / untracked_ratio),
             tracked.blocked_percent - control.blocked_percent,
+            tracked.min_pages_per_second,
+            control.min_pages_per_second,
+            tracked.client_cpu_percent - control.client_cpu_percent,
             sample.statistics.probe_fault_count,
             sample.evicted_cold_percent,
         );

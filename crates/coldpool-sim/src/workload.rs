@@ -1,5 +1,6 @@
 //! Guest threads that access memory in a pattern, at an open-loop rate or as fast as they can.
 
+use std::hint::black_box;
 use std::iter::Sum;
 use std::num::NonZeroU64;
 use std::ops::Range;
@@ -46,6 +47,8 @@ pub struct Workload {
     pub pattern: AccessPattern,
     /// Poisson arrivals over all threads, whether or not earlier accesses have finished. `None`: no pauses.
     pub rate_per_second: Option<f64>,
+    /// Random numbers that a thread computes before each access, as work that touches no guest memory.
+    pub compute_step_count: u32,
     pub write_fraction: f64,
     pub discard_fraction: f64,
     pub write_class: PageClass,
@@ -67,6 +70,7 @@ impl Workload {
             pages,
             pattern,
             rate_per_second: None,
+            compute_step_count: 0,
             write_fraction: 0.0,
             discard_fraction: 0.0,
             write_class: PageClass::Private,
@@ -252,6 +256,9 @@ fn run_thread(
         }
         if is_stopping() {
             break;
+        }
+        for _ in 0..workload.compute_step_count {
+            black_box(generator.random::<u64>());
         }
         let choice: f64 = generator.random();
         let interval = if choice < workload.write_fraction + workload.discard_fraction {

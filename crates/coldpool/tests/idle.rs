@@ -4,7 +4,7 @@
 use std::thread;
 use std::time::Duration;
 
-use coldpool_sim::idle::{IdleSample, PageLayout, TrackedGuest};
+use coldpool_sim::idle::{IdleSample, PageLayout, ReadPace, TrackedGuest};
 use coldpool_sim::{Launcher, PAGE_SIZE, wait_until};
 
 const GUEST_BYTES: usize = 40 << 20;
@@ -19,7 +19,7 @@ fn start_guest(size_bytes: usize, uses_huge_pages: bool) -> TrackedGuest {
 
 fn start_tracking(size_bytes: usize, uses_huge_pages: bool, layout: PageLayout) -> TrackedGuest {
     let mut guest = start_guest(size_bytes, uses_huge_pages);
-    guest.read_hot_pages(layout, Some(THRESHOLD / 4)).unwrap();
+    guest.read_hot_pages(layout, ReadPace::OncePer(THRESHOLD / 4)).unwrap();
     guest.set_threshold(Some(THRESHOLD)).unwrap();
     guest
 }
@@ -66,7 +66,7 @@ fn scattered_cold_pages_leave_ram() {
 fn hot_huge_pages_are_collapsed_after_their_probes() {
     let mut guest = start_guest(8 << 20, true);
     let huge_page_bytes = guest.take_sample().unwrap().huge_page_bytes;
-    guest.read_hot_pages(PageLayout::ALL_HOT, Some(THRESHOLD / 4)).unwrap();
+    guest.read_hot_pages(PageLayout::ALL_HOT, ReadPace::OncePer(THRESHOLD / 4)).unwrap();
     guest.set_threshold(Some(THRESHOLD)).unwrap();
     // A fine probe gives up on a huge page after this many faults.
     wait_for_sample(&mut guest, |sample| sample.statistics.probe_fault_count > 256);
@@ -79,7 +79,7 @@ fn hot_huge_pages_are_collapsed_after_their_probes() {
 fn a_working_set_that_moves_is_followed() {
     let mut guest = start_tracking(GUEST_BYTES, false, PageLayout::ALIGNED);
     wait_for_eviction(&mut guest);
-    guest.read_hot_pages(PageLayout::ALIGNED.move_hot_pages(), Some(THRESHOLD / 4)).unwrap();
+    guest.read_hot_pages(PageLayout::ALIGNED.move_hot_pages(), ReadPace::OncePer(THRESHOLD / 4)).unwrap();
     let refault_count = wait_for_eviction(&mut guest).statistics.refault_count;
     assert!((1..=HOT_PAGE_COUNT * 101 / 100).contains(&refault_count), "{refault_count}");
     guest.finish().unwrap();
@@ -119,7 +119,7 @@ fn pages_of_a_probe_count_as_in_ram_and_are_evicted_only_by_a_running_service() 
     guest.set_threshold(Some(Duration::from_millis(100))).unwrap();
     // Reading one page of each chunk shows when the probes have begun.
     let layout = PageLayout::Runs { hot_length: 1, cold_length: 511, offset: 256 };
-    guest.read_hot_pages(layout, Some(Duration::from_millis(20))).unwrap();
+    guest.read_hot_pages(layout, ReadPace::OncePer(Duration::from_millis(20))).unwrap();
     let sample = wait_for_sample(&mut guest, |sample| sample.statistics.probe_fault_count >= 8);
     assert_eq!(sample.evicted_cold_percent, 0.0);
     guest.testbed.service.resume().unwrap();
