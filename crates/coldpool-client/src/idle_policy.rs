@@ -9,10 +9,12 @@
 //!    returns everything between it and the other touches.
 //! 3. `Fine`: page by page, for scattered cold pages, paced by a [`ProbeBudget`].
 //!
+//! A split slows every later access to a huge page, so a [`RateMeasurement`] precedes it and can forbid it.
 //! Chunks that proved hot are probed in a rotating sample, and all at once when the sample has turned cold.
 //! `journal/idle-detection.md` compares the alternatives.
 
 mod budget;
+mod touch_rate;
 
 use std::time::{Duration, Instant};
 
@@ -20,6 +22,8 @@ use coldpool_segment::PAGE_SIZE;
 
 pub use self::budget::ProbeBudget;
 use self::budget::SweepTimes;
+use self::touch_rate::RateMeasurement;
+pub use self::touch_rate::{MEASUREMENT_GROUP_SIZE, MEASUREMENT_STEP_INTERVAL};
 use crate::addresses::{Addresses, CHUNK_PAGES, get_page_range, intersect};
 
 const EDGE_SIZE: usize = 16 * PAGE_SIZE;
@@ -33,6 +37,8 @@ const MIN_EDGE_PAGES_TO_SPLIT: usize = CHUNK_PAGES / 8;
 const MIN_SCATTERED_PAGES_TO_SPLIT: usize = CHUNK_PAGES / 2;
 /// A sweep starts its probes in this many groups, over a quarter of a threshold.
 const SWEEP_GROUP_COUNT: usize = 8;
+/// Minimum number of idle periods between two fine probes of a chunk.
+const FINE_PROBE_PERIODS: u32 = 4;
 /// Pages that return within this many idle periods were evicted too early.
 const THRASH_PERIODS: u32 = 8;
 /// The idle period in thresholds, by thrash level. One early return may be a single scan, and changes nothing.
@@ -86,9 +92,9 @@ pub struct ChunkProbe {
     sweep_times: SweepTimes,
     /// The last coarse probe found nothing, so the chunk is probed only as part of a sample.
     is_hot: bool,
-    /// A sweep awaits the probe of this huge page's edges.
+    /// A sweep or the sample awaits the probe of this huge page's edges.
     is_edge_probe_due: bool,
-    /// How often a coarse probe has been due.
+    /// How often a regular coarse probe has been due.
     period_count: usize,
     eviction_time: Instant,
     /// From the first to the last page of the coarse probe. Its ends are the edges.
@@ -97,8 +103,12 @@ pub struct ChunkProbe {
     touched_span: Addresses,
     evicted_count: usize,
     refault_count: usize,
-    /// The probe in progress has split a huge page.
+    /// The probe in progress splits a huge page.
     was_huge: bool,
+    /// While this is present, the probe of the phase awaits its result and has not begun.
+    measurement: Option<RateMeasurement>,
+    /// Touches per second before the huge page was split; zero if it is whole.
+    split_touch_rate: f64,
     /// Consecutive fine probes that found little.
     fine_backoff: u8,
     /// Index into [`IDLE_PERIOD_FACTORS`].
@@ -124,6 +134,8 @@ impl ChunkProbe {
             evicted_count: 0,
             refault_count: 0,
             was_huge: false,
+            measurement: None,
+            split_touch_rate: 0.0,
             fine_backoff: 0,
             thrash_level: 0,
         }
@@ -134,7 +146,11 @@ impl ChunkProbe {
     }
 
     /// Records a fault on the staged page at `address`, and returns the part of `chunk` to move back.
-    pub fn record_touch(&mut self, chunk: &Addresses, address: usize) -> Addresses {
+    pub fn record_touch(&mut self, chunk: &Addresses, address: usize, now: Instant) -> Addresses {
+        if let Some(measurement) = &mut self.measurement {
+            measurement.record_touch(now);
+            return chunk.clone();
+        }
         self.touch_count += 1;
         let addresses = match self.phase {
             Phase::Coarse => {
@@ -162,6 +178,20 @@ impl ChunkProbe {
     /// bit-reversed order, which makes the latest fine probes a sample of the whole guest.
     pub fn get_order_key(&self, chunk_index: usize) -> (Option<Instant>, usize) {
         (self.last_fine_probe_time, chunk_index.reverse_bits())
+    }
+
+    pub fn get_split_touch_rate(&self) -> f64 {
+        self.split_touch_rate
+    }
+
+    pub fn is_measuring(&self) -> bool {
+        self.measurement.is_some()
+    }
+
+    /// Call every [`MEASUREMENT_STEP_INTERVAL`] between ticks, for at most [`MEASUREMENT_GROUP_SIZE`] chunks, as
+    /// long as the result is `Stage`.
+    pub fn advance_measurement(&mut self, now: Instant) -> Option<ProbeAction> {
+        Some(if self.measurement.as_mut()?.advance(now) { ProbeAction::Stage } else { ProbeAction::Unstage })
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -195,6 +225,13 @@ impl ChunkProbe {
         budget: &mut ProbeBudget,
     ) -> Option<ProbeAction> {
         self.update_thrash_level(now, threshold);
+        if let Some(measurement) = &mut self.measurement {
+            // The faults of this tick's probes would distort an unfinished measurement, so it starts again.
+            return match std::mem::take(measurement).get_rate() {
+                Some(touch_rate) => self.split_if_affordable(now, threshold, touch_rate, budget),
+                None => (chunk.get_staged_count() > 0).then_some(ProbeAction::Unstage),
+            };
+        }
         let idle_period = self.get_idle_period(threshold);
         let age = now.saturating_duration_since(self.phase_time);
         let staged_count = chunk.get_staged_count();
@@ -227,7 +264,7 @@ impl ChunkProbe {
                 budget.settle(page_count, charged_faults, self.touch_count, cold_count);
                 self.fine_backoff =
                     if cold_count * 8 < page_count { (self.fine_backoff + 1).min(3) } else { 0 };
-                self.fine_probe_time = Some(now + idle_period * (4 << self.fine_backoff));
+                self.fine_probe_time = Some(now + idle_period * (FINE_PROBE_PERIODS << self.fine_backoff));
                 self.finish_probe(now, threshold, cold_count)
             }
             Phase::Cold if staged_count == 0 => self.finish_probe(now, threshold, 0),
@@ -255,18 +292,25 @@ impl ChunkProbe {
             && self.fine_probe_time.is_some_and(|time| time <= now)
             && let Some(charged_faults) = budget.try_charge(page_count)
         {
-            (self.was_huge, self.last_fine_probe_time) = (chunk.is_huge(), Some(now));
+            self.last_fine_probe_time = Some(now);
             self.enter_phase(Phase::Fine { page_count, charged_faults }, now);
-            return Some(ProbeAction::StageAndSplit);
+            return if chunk.is_huge() {
+                self.request_split(threshold)
+            } else {
+                Some(ProbeAction::StageAndSplit)
+            };
         }
         if now < self.phase_time {
             return None;
         }
-        (self.phase_time, self.period_count) = (now + threshold, self.period_count + 1);
+        self.phase_time = now + threshold;
+        self.period_count += usize::from(!self.is_edge_probe_due);
         let sample_index = chunk.get_index() + self.period_count;
-        let is_edge_probe_due =
-            std::mem::take(&mut self.is_edge_probe_due) || budget.is_in_edge_sample(sample_index);
-        let should_split = is_edge_probe_due && chunk.is_huge();
+        let is_edge_probe_due = self.is_edge_probe_due || budget.is_in_edge_sample(sample_index);
+        let should_probe_edges = is_edge_probe_due && chunk.is_huge();
+        // The first probe keeps a huge page whole, because one that is entirely cold needs no other.
+        let should_split = should_probe_edges && !self.probed_span.is_empty();
+        self.is_edge_probe_due = should_probe_edges && !should_split;
         if self.is_hot && !should_split && !budget.is_in_coarse_sample(sample_index) {
             return None;
         }
@@ -276,9 +320,36 @@ impl ChunkProbe {
             return None;
         }
         self.probed_span = runs.first()?.start..runs.last()?.end;
-        self.was_huge = should_split;
         self.enter_phase(Phase::Coarse, now);
-        Some(if should_split { ProbeAction::StageAndSplit } else { ProbeAction::Stage })
+        if should_split { self.request_split(threshold) } else { Some(ProbeAction::Stage) }
+    }
+
+    /// Begins the probe of the present phase on a huge page, or the measurement that must precede it.
+    fn request_split(&mut self, threshold: Duration) -> Option<ProbeAction> {
+        (self.was_huge, self.split_touch_rate) = (true, 0.0);
+        self.measurement = ProbeBudget::is_split_limited(threshold).then(RateMeasurement::default);
+        self.measurement.is_none().then_some(ProbeAction::StageAndSplit)
+    }
+
+    fn split_if_affordable(
+        &mut self,
+        now: Instant,
+        threshold: Duration,
+        touch_rate: f64,
+        budget: &mut ProbeBudget,
+    ) -> Option<ProbeAction> {
+        self.measurement = None;
+        if budget.try_charge_split(touch_rate, threshold) {
+            self.split_touch_rate = touch_rate;
+            self.enter_phase(self.phase, now);
+            return Some(ProbeAction::StageAndSplit);
+        }
+        if let Phase::Fine { charged_faults, .. } = self.phase {
+            budget.refund_faults(charged_faults as f64);
+        }
+        self.fine_probe_time = self.fine_probe_time.max(Some(now + threshold * FINE_PROBE_PERIODS));
+        (self.was_huge, self.is_hot) = (false, true);
+        self.finish_probe(now, threshold, 0)
     }
 
     fn join_sweeps(&mut self, latest: SweepTimes, threshold: Duration, chunk: &impl ChunkView) {
@@ -306,7 +377,10 @@ impl ChunkProbe {
             self.enter_phase(Phase::Cold, now);
             return None;
         }
-        self.enter_phase(Phase::Waiting, now + threshold);
+        self.enter_phase(Phase::Waiting, if self.is_edge_probe_due { now } else { now + threshold });
+        if was_huge {
+            self.split_touch_rate = 0.0;
+        }
         was_huge.then_some(ProbeAction::UnstageAndCollapse)
     }
 

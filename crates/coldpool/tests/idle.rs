@@ -76,6 +76,18 @@ fn hot_huge_pages_are_collapsed_after_their_probes() {
 }
 
 #[test]
+fn under_a_long_threshold_a_rarely_read_huge_page_is_measured_and_then_split() {
+    let mut guest = start_guest(8 << 20, true);
+    let huge_page_bytes = guest.take_sample().unwrap().huge_page_bytes;
+    let layout = PageLayout::Runs { hot_length: 1, cold_length: 511, offset: 256 };
+    guest.read_hot_pages(layout, ReadPace::OncePer(Duration::from_millis(20))).unwrap();
+    // Shorter thresholds skip the measurement.
+    guest.set_threshold(Some(Duration::from_secs(24))).unwrap();
+    wait_for_sample(&mut guest, |sample| sample.huge_page_bytes < huge_page_bytes.max(1));
+    guest.finish().unwrap();
+}
+
+#[test]
 fn a_working_set_that_moves_is_followed() {
     let mut guest = start_tracking(GUEST_BYTES, false, PageLayout::ALIGNED);
     wait_for_eviction(&mut guest);

@@ -1,5 +1,6 @@
 //! Carries out the idle policy: visits every chunk with pages in RAM once per tick and collects the cold ones.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::mapping::collapse_huge_pages;
@@ -7,7 +8,9 @@ use coldpool_linux::thread::Yielder;
 use coldpool_segment::PAGE_SIZE;
 
 use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned};
-use crate::idle_policy::{ChunkProbe, ChunkView, ProbeAction, ProbeBudget};
+use crate::idle_policy::{
+    ChunkProbe, ChunkView, MEASUREMENT_GROUP_SIZE, MEASUREMENT_STEP_INTERVAL, ProbeAction, ProbeBudget,
+};
 use crate::page_state::PageState;
 use crate::page_table::Region;
 use crate::pager::Pager;
@@ -20,6 +23,9 @@ pub struct IdleTracker {
     threshold: Duration,
     last_tick: Instant,
     budget: ProbeBudget,
+    /// Huge pages that await or undergo a measurement of their touch rate.
+    measured_chunks: VecDeque<Addresses>,
+    next_measurement_step: Instant,
 }
 
 /// The cold chunks found in one tick.
@@ -38,7 +44,13 @@ impl IdleTracker {
         for (index, chunk) in chunks.iter().enumerate() {
             reset_chunk(shared, chunk, now + threshold.mul_f64(index as f64 / (2 * chunks.len()) as f64));
         }
-        Self { threshold, last_tick: now, budget: ProbeBudget::default() }
+        Self {
+            threshold,
+            last_tick: now,
+            budget: ProbeBudget::default(),
+            measured_chunks: VecDeque::new(),
+            next_measurement_step: now,
+        }
     }
 
     /// Returns every probed page to the guest.
@@ -50,6 +62,7 @@ impl IdleTracker {
     /// Replaces [`Self::tick`] while no page may be staged.
     pub fn skip_tick(&mut self, shared: &Shared) {
         self.last_tick = Instant::now();
+        self.measured_chunks.clear();
         if shared.pager.lock().table.get_counts().staged > 0 {
             self.reset_probes(shared);
         }
@@ -60,15 +73,27 @@ impl IdleTracker {
     }
 
     pub fn get_next_tick(&self) -> Instant {
-        self.last_tick + (self.threshold / 32).clamp(Duration::from_millis(5), Duration::from_secs(4))
+        self.last_tick + self.get_tick_interval()
+    }
+
+    /// When [`Self::tick`] or [`Self::advance_measurements`] next has work.
+    pub fn get_next_deadline(&self) -> Instant {
+        let next_tick = self.get_next_tick();
+        if self.measured_chunks.is_empty() { next_tick } else { next_tick.min(self.next_measurement_step) }
+    }
+
+    fn get_tick_interval(&self) -> Duration {
+        (self.threshold / 32).clamp(Duration::from_millis(5), Duration::from_secs(4))
     }
 
     /// Advances every probe. With `can_publish`, earlier results have been handled, and the function
     /// returns cold chunks once they fill a batch or have waited long enough.
     pub fn tick(&mut self, shared: &Shared, can_publish: bool, is_observing: bool) -> Vec<Addresses> {
         let now = Instant::now();
-        let chunks = list_active_chunks(shared);
-        self.budget.begin_tick(now - std::mem::replace(&mut self.last_tick, now), chunks.len());
+        self.last_tick = now;
+        self.measured_chunks.clear();
+        let (chunks, split_touch_rate) = list_active_chunks(shared);
+        self.budget.begin_tick(now, self.threshold, chunks.len(), split_touch_rate);
         let mut cold = ColdChunks::default();
         let mut yielder = Yielder::default();
         for chunk in &chunks {
@@ -78,6 +103,8 @@ impl IdleTracker {
                 let _ = collapse_huge_pages(chunk.clone());
             }
         }
+        // A busy guest is slow until it has faulted on the pages that were just staged.
+        self.next_measurement_step = Instant::now() + self.get_tick_interval() / 4;
         let mut pager = shared.pager.lock();
         pager.counters.observed_cold_bytes = if is_observing { cold.page_count * PAGE_SIZE } else { 0 };
         if is_observing {
@@ -106,8 +133,7 @@ impl IdleTracker {
     ) -> Option<ProbeAction> {
         // The time is read under the lock, so that a probe never seems older than it is.
         let now = Instant::now();
-        let region =
-            pager.table.get_region_mut(addresses.start).filter(|region| region.restore_count == 0)?;
+        let region = get_probed_region(pager, addresses)?;
         let mut probe = region.get_chunk(addresses.start).probe.clone();
         if can_publish && probe.is_queued() {
             probe.finish_publication(now, self.threshold);
@@ -119,16 +145,46 @@ impl IdleTracker {
             cold.page_count += chunk.counts.staged;
             cold.has_overdue_chunk |= now >= deadline;
         }
-        chunk.probe = probe;
-        match action? {
-            ProbeAction::Stage => pager.stage_range(addresses),
-            ProbeAction::StageAndSplit => {
-                pager.stage_range(addresses);
-                pager.split_staged_chunk(addresses.start);
-            }
-            ProbeAction::Unstage | ProbeAction::UnstageAndCollapse => drop(pager.unstage_range(addresses)),
+        if probe.is_measuring() {
+            self.measured_chunks.push_back(addresses.clone());
         }
-        action
+        chunk.probe = probe;
+        action.inspect(|action| apply_action(pager, addresses, *action))
+    }
+
+    /// Runs one step of the first measurements in the queue, if it is due.
+    pub fn advance_measurements(&mut self, shared: &Shared) {
+        if Instant::now() < self.next_measurement_step {
+            return;
+        }
+        let mut yielder = Yielder::default();
+        for index in (0..self.measured_chunks.len().min(MEASUREMENT_GROUP_SIZE)).rev() {
+            let addresses = &self.measured_chunks[index];
+            let action = shared.run_step(&mut yielder, |pager| {
+                let chunk = get_probed_region(pager, addresses)?.get_chunk_mut(addresses.start);
+                let action = chunk.probe.advance_measurement(Instant::now());
+                action.inspect(|action| apply_action(pager, addresses, *action))
+            });
+            if action != Some(ProbeAction::Stage) {
+                self.measured_chunks.remove(index);
+            }
+        }
+        self.next_measurement_step = Instant::now() + MEASUREMENT_STEP_INTERVAL;
+    }
+}
+
+fn get_probed_region<'a>(pager: &'a mut Pager, addresses: &Addresses) -> Option<&'a mut Region> {
+    pager.table.get_region_mut(addresses.start).filter(|region| region.restore_count == 0)
+}
+
+fn apply_action(pager: &mut Pager, addresses: &Addresses, action: ProbeAction) {
+    match action {
+        ProbeAction::Stage => pager.stage_range(addresses),
+        ProbeAction::StageAndSplit => {
+            pager.stage_range(addresses);
+            pager.split_staged_chunk(addresses.start);
+        }
+        ProbeAction::Unstage | ProbeAction::UnstageAndCollapse => drop(pager.unstage_range(addresses)),
     }
 }
 
@@ -137,21 +193,25 @@ pub fn list_chunks(shared: &Shared) -> Vec<Addresses> {
     regions.iter().flat_map(|region| split_aligned(region, CHUNK_SIZE)).collect()
 }
 
-/// Returns the chunks in the order of their probes, without those that have nothing to probe.
-fn list_active_chunks(shared: &Shared) -> Vec<Addresses> {
+/// Returns the chunks in the order of their probes, without those that have nothing to probe, and the sum
+/// of their touch rates before a split.
+fn list_active_chunks(shared: &Shared) -> (Vec<Addresses>, f64) {
+    let mut split_touch_rate = 0.0;
     let (mut active_chunks, mut yielder) = (Vec::new(), Yielder::default());
     for group in list_chunks(shared).chunks(CHUNKS_PER_LISTING_STEP) {
         shared.run_step(&mut yielder, |pager| {
             active_chunks.extend(group.iter().filter_map(|addresses| {
                 let chunk = pager.table.get_region(addresses.start)?.get_chunk(addresses.start);
                 let is_active = chunk.counts.charged > 0 || !chunk.probe.is_waiting();
-                is_active
-                    .then(|| (chunk.probe.get_order_key(addresses.start / CHUNK_SIZE), addresses.clone()))
+                is_active.then(|| {
+                    split_touch_rate += chunk.probe.get_split_touch_rate();
+                    (chunk.probe.get_order_key(addresses.start / CHUNK_SIZE), addresses.clone())
+                })
             }));
         });
     }
     active_chunks.sort_unstable_by_key(|(order_key, _)| *order_key);
-    active_chunks.into_iter().map(|(_, addresses)| addresses).collect()
+    (active_chunks.into_iter().map(|(_, addresses)| addresses).collect(), split_touch_rate)
 }
 
 fn reset_chunk(shared: &Shared, addresses: &Addresses, start_time: Instant) {

@@ -172,9 +172,9 @@ impl ControlThread {
             }
             self.idle_tracker = threshold.map(|threshold| IdleTracker::start(&self.shared, threshold));
         }
-        if let Some(tracker) =
-            self.idle_tracker.as_mut().filter(|tracker| tracker.get_next_tick() <= Instant::now())
-        {
+        let Some(tracker) = &mut self.idle_tracker else { return };
+        tracker.advance_measurements(&self.shared);
+        if tracker.get_next_tick() <= Instant::now() {
             if !self.publisher.check_staging(&self.shared) {
                 return tracker.skip_tick(&self.shared);
             }
@@ -226,7 +226,7 @@ impl ControlThread {
             self.escrow.reclaim.as_ref().map(|_| now),
             self.get_connection_deadline(),
             self.admission.as_ref().map(Admission::get_deadline),
-            self.idle_tracker.as_ref().map(IdleTracker::get_next_tick),
+            self.idle_tracker.as_ref().map(IdleTracker::get_next_deadline),
             self.publisher.get_next_deadline(),
             self.get_report_deadline(),
         ];

@@ -1,16 +1,27 @@
-//! Paces the probes of one guest: which hot chunks are probed again, and how many faults fine probes cause.
+//! Paces the probes of one guest: which hot chunks are probed again, how many faults fine probes cause, and
+//! which huge pages may be split.
 
 use std::time::{Duration, Instant};
 
+use super::touch_rate::MAX_MEASURABLE_RATE;
 use crate::addresses::CHUNK_PAGES;
 
+/// The threshold for which the limits on the guest's costs were chosen.
+const REFERENCE_THRESHOLD: Duration = Duration::from_secs(120);
 /// Faults per second that fine probes may cause. A guest of 2.5 GiB that is 40% hot needs 73 to be probed
-/// in an hour. They cost a thread 2% at 250 µs each.
+/// in an hour. They come in bursts, because a fault that must wake an idle core costs several times more.
 pub const FINE_FAULT_RATE: f64 = 80.0;
 /// Fine probes run at the full rate while at least this fraction of their pages turn out to be cold.
 const FULL_RATE_COLD_RATIO: f64 = 0.05;
 /// The fraction of the full rate that remains when fine probes find nothing.
 pub const MIN_RATE_FRACTION: f64 = 0.125;
+/// Limit on the faults that one burst leaves to the next.
+const MAX_UNUSED_FAULTS: f64 = 4.0 * CHUNK_PAGES as f64;
+/// Limit on the touches per second of all huge pages that were split. Each costs a TLB miss of about 0.19 µs,
+/// so they cost a thread 1%. A threshold below [`REFERENCE_THRESHOLD`] raises the limit in proportion.
+pub const MAX_SPLIT_TOUCH_RATE: f64 = 50_000.0;
+/// One huge page may use this fraction of what remains of that limit, which favours rarely touched pages.
+const SPLIT_RATE_FRACTION: f64 = 1.0 / 256.0;
 /// Hot chunks that get a coarse probe per threshold, unless [`MAX_SAMPLE_INTERVAL`] requires more.
 const COARSE_SAMPLE_SIZE: usize = 256;
 /// Likewise, for probes of a huge page's edges. Each ends in a 2 MiB copy.
@@ -29,8 +40,13 @@ pub struct SweepTimes {
 }
 
 pub struct ProbeBudget {
-    /// A token bucket of the faults that fine probes cause.
+    /// A token bucket of the faults that fine probes cause, filled once per burst.
     pub(super) available_faults: f64,
+    /// Faults that were charged but did not occur. They join the next burst.
+    refunded_faults: f64,
+    next_burst_time: Option<Instant>,
+    /// Touches per second of the huge pages that were split, as measured before each split.
+    split_touch_rate: f64,
     /// Running estimate of the fraction of probed pages that get touched.
     touch_ratio: f64,
     /// Running estimate of the fraction of probed pages that get evicted.
@@ -44,6 +60,9 @@ impl Default for ProbeBudget {
     fn default() -> Self {
         Self {
             available_faults: 0.0,
+            refunded_faults: 0.0,
+            next_burst_time: None,
+            split_touch_rate: 0.0,
             touch_ratio: 0.5,
             cold_ratio: 0.0,
             chunk_count: 0,
@@ -53,14 +72,43 @@ impl Default for ProbeBudget {
 }
 
 impl ProbeBudget {
-    pub fn begin_tick(&mut self, elapsed: Duration, chunk_count: usize) {
-        self.chunk_count = chunk_count;
-        let rate_fraction = (self.cold_ratio / FULL_RATE_COLD_RATIO).clamp(MIN_RATE_FRACTION, 1.0);
-        self.add_faults(elapsed.as_secs_f64() * FINE_FAULT_RATE * rate_fraction);
+    /// `split_touch_rate` is the sum of [`super::ChunkProbe::get_split_touch_rate`] over the `chunk_count` chunks.
+    pub fn begin_tick(
+        &mut self,
+        now: Instant,
+        threshold: Duration,
+        chunk_count: usize,
+        split_touch_rate: f64,
+    ) {
+        (self.chunk_count, self.split_touch_rate) = (chunk_count, split_touch_rate);
+        if self.next_burst_time.is_none_or(|time| now >= time) {
+            // Longer than a probe, so that the results of one burst set the size of the next.
+            let interval = threshold.min(REFERENCE_THRESHOLD) * 9 / 8;
+            let rate_fraction = (self.cold_ratio / FULL_RATE_COLD_RATIO).clamp(MIN_RATE_FRACTION, 1.0);
+            let unused_faults = self.available_faults + std::mem::take(&mut self.refunded_faults);
+            self.available_faults = unused_faults.min(MAX_UNUSED_FAULTS)
+                + interval.as_secs_f64() * FINE_FAULT_RATE * rate_fraction;
+            self.next_burst_time = Some(now + interval);
+        }
     }
 
-    fn add_faults(&mut self, fault_count: f64) {
-        self.available_faults = (self.available_faults + fault_count).min(4.0 * CHUNK_PAGES as f64);
+    /// Under a short threshold, no measurable rate could forbid a split.
+    pub(super) fn is_split_limited(threshold: Duration) -> bool {
+        get_split_rate_limit(threshold) * SPLIT_RATE_FRACTION < MAX_MEASURABLE_RATE
+    }
+
+    /// Charges the split of a huge page that is touched `touch_rate` times per second, if it is affordable.
+    pub(super) fn try_charge_split(&mut self, touch_rate: f64, threshold: Duration) -> bool {
+        let remaining_rate = (get_split_rate_limit(threshold) - self.split_touch_rate).max(0.0);
+        let is_affordable = touch_rate <= remaining_rate * SPLIT_RATE_FRACTION;
+        if is_affordable {
+            self.split_touch_rate += touch_rate;
+        }
+        is_affordable
+    }
+
+    pub(super) fn refund_faults(&mut self, fault_count: f64) {
+        self.refunded_faults += fault_count;
     }
 
     /// Charges the expected faults of probing `page_count` pages, unless the bucket is in debt.
@@ -80,7 +128,7 @@ impl ProbeBudget {
         actual_faults: usize,
         cold_count: usize,
     ) {
-        self.add_faults(charged_faults as f64 - actual_faults as f64);
+        self.refund_faults(charged_faults as f64 - actual_faults as f64);
         let weight = page_count as f64 / (8 * CHUNK_PAGES) as f64;
         self.touch_ratio += weight * ((actual_faults as f64 / page_count as f64).min(1.0) - self.touch_ratio);
         self.cold_ratio += weight * (cold_count as f64 / page_count as f64 - self.cold_ratio);
@@ -106,6 +154,10 @@ impl ProbeBudget {
     pub(super) fn request_edge_sweep(&mut self, now: Instant, threshold: Duration) {
         start_sweep_if_due(&mut self.sweep_times.edge, now, threshold * EDGE_SWEEP_PERIODS);
     }
+}
+
+fn get_split_rate_limit(threshold: Duration) -> f64 {
+    MAX_SPLIT_TOUCH_RATE * REFERENCE_THRESHOLD.div_duration_f64(threshold).max(1.0)
 }
 
 fn start_sweep_if_due(sweep_time: &mut Option<Instant>, now: Instant, min_interval: Duration) {

@@ -1,11 +1,21 @@
 //! Runs the policy against simulated chunks and a simulated clock.
 
-use super::budget::{EDGE_SWEEP_PERIODS, FINE_FAULT_RATE, MAX_SAMPLE_INTERVAL, MIN_RATE_FRACTION};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rand_distr::Exp1;
+
+use super::budget::{
+    EDGE_SWEEP_PERIODS, FINE_FAULT_RATE, MAX_SAMPLE_INTERVAL, MAX_SPLIT_TOUCH_RATE, MIN_RATE_FRACTION,
+};
 use super::*;
 use crate::addresses::{CHUNK_SIZE, iterate_pages};
 
 const THRESHOLD: Duration = Duration::from_secs(120);
 const TICKS_PER_PERIOD: usize = 32;
+const BURST_SECONDS: f64 = 135.0;
+/// Reads per second of each hot page, as in the benchmark's detection and throughput runs.
+const PACED_READ_RATE: f64 = 1.0 / 15.0;
+const BUSY_READ_RATE: f64 = 2.4;
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -23,6 +33,10 @@ struct Pages {
 impl Pages {
     fn count(&self, state: State) -> usize {
         self.states.iter().filter(|other| **other == state).count()
+    }
+
+    fn count_hot_pages(&self, is_hot: impl Fn(usize) -> bool) -> usize {
+        iterate_pages(&self.addresses).filter(|address| is_hot((address - CHUNK_SIZE) / PAGE_SIZE)).count()
     }
 
     fn replace_all(&mut self, old_state: State, new_state: State) {
@@ -70,6 +84,9 @@ struct Guest {
     chunks: Vec<(ChunkProbe, Pages)>,
     budget: ProbeBudget,
     now: Instant,
+    /// Reads per second of each hot page. Only measurements see it; other probes see one read per tick.
+    read_rate: f64,
+    generator: SmallRng,
     probe_fault_count: usize,
     refault_count: usize,
     split_count: usize,
@@ -87,6 +104,8 @@ impl Guest {
             chunks,
             budget: ProbeBudget::default(),
             now,
+            read_rate: PACED_READ_RATE,
+            generator: SmallRng::seed_from_u64(0),
             probe_fault_count: 0,
             refault_count: 0,
             split_count: 0,
@@ -109,7 +128,7 @@ impl Guest {
                     State::Staged => {
                         self.probe_fault_count += 1;
                         let chunk = pages.addresses.clone();
-                        let addresses = probe.record_touch(&chunk, chunk.start + index * PAGE_SIZE);
+                        let addresses = probe.record_touch(&chunk, chunk.start + index * PAGE_SIZE, self.now);
                         pages.replace(
                             if pages.is_huge { &chunk } else { &addresses },
                             State::Staged,
@@ -131,7 +150,8 @@ impl Guest {
     fn tick(&mut self) {
         let interval = THRESHOLD.div_f64(TICKS_PER_PERIOD as f64);
         self.now += interval;
-        self.budget.begin_tick(interval, self.chunks.len());
+        let split_touch_rate = self.chunks.iter().map(|(probe, _)| probe.get_split_touch_rate()).sum();
+        self.budget.begin_tick(self.now, THRESHOLD, self.chunks.len(), split_touch_rate);
         let mut chunks: Vec<_> = self.chunks.iter_mut().collect();
         chunks.sort_unstable_by_key(|(probe, pages)| probe.get_order_key(pages.get_index()));
         for (probe, pages) in chunks {
@@ -157,9 +177,36 @@ impl Guest {
         }
     }
 
+    /// Runs the requested measurements against reads that arrive at random.
+    fn measure_touch_rates(&mut self, is_hot: impl Fn(usize) -> bool) {
+        for (probe, pages) in self.chunks.iter_mut().filter(|(probe, _)| probe.is_measuring()) {
+            let touch_rate = self.read_rate * pages.count_hot_pages(&is_hot) as f64;
+            let mut now = self.now;
+            while probe.advance_measurement(now) == Some(ProbeAction::Stage) {
+                let delay = self.generator.sample::<f64, _>(Exp1) / touch_rate;
+                if delay < MEASUREMENT_STEP_INTERVAL.as_secs_f64() {
+                    self.probe_fault_count += 1;
+                    probe.record_touch(
+                        &pages.addresses,
+                        pages.addresses.start,
+                        now + Duration::from_secs_f64(delay),
+                    );
+                }
+                now += MEASUREMENT_STEP_INTERVAL;
+            }
+        }
+    }
+
+    /// Reads per second that reach chunks which are not huge pages.
+    fn compute_split_read_rate(&self, is_hot: impl Fn(usize) -> bool) -> f64 {
+        let split_chunks = self.chunks.iter().filter(|(_, pages)| !pages.is_huge);
+        self.read_rate * split_chunks.map(|(_, pages)| pages.count_hot_pages(&is_hot)).sum::<usize>() as f64
+    }
+
     fn run_ticks(&mut self, tick_count: usize, is_hot: impl Fn(usize) -> bool) {
         for _ in 0..tick_count {
             self.tick();
+            self.measure_touch_rates(&is_hot);
             self.read_pages(&is_hot);
         }
     }
@@ -330,8 +377,8 @@ fn scattered_pages_of_2560_mib_are_evicted_in_an_hour_at_the_fine_fault_rate() {
         let mut guest = Guest::new(1280, is_huge);
         guest.run_periods(30, is_hot_scattered);
         assert_eq!(guest.compute_evicted_cold_fraction(is_hot_scattered), 1.0, "is_huge: {is_huge}");
-        // The count includes the faults of coarse probes.
-        assert!((guest.probe_fault_count as f64) < 1.03 * FINE_FAULT_RATE * 3600.0);
+        // The count includes the faults of coarse probes. The last burst spends the budget up to second 3645.
+        assert!((guest.probe_fault_count as f64) < 1.03 * FINE_FAULT_RATE * 27.0 * BURST_SECONDS);
         assert_eq!(guest.refault_count, 0);
     }
 }
@@ -339,14 +386,65 @@ fn scattered_pages_of_2560_mib_are_evicted_in_an_hour_at_the_fine_fault_rate() {
 #[test]
 fn fine_probes_slow_down_while_they_find_nothing_and_recover() {
     let mut budget = ProbeBudget::default();
-    let mut measure_rate = |cold_count| {
-        (0..32).for_each(|_| budget.settle(CHUNK_PAGES, 0, CHUNK_PAGES - cold_count, cold_count));
+    let mut now = Instant::now();
+    let mut measure_burst = |cold_count| {
+        (0..32).for_each(|_| {
+            budget.settle(CHUNK_PAGES, CHUNK_PAGES - cold_count, CHUNK_PAGES - cold_count, cold_count)
+        });
         budget.available_faults = 0.0;
-        budget.begin_tick(Duration::from_secs(1), 1);
+        now += 2 * THRESHOLD;
+        budget.begin_tick(now, THRESHOLD, 1, 0.0);
         budget.available_faults
     };
-    assert_eq!(measure_rate(0), FINE_FAULT_RATE * MIN_RATE_FRACTION);
-    assert_eq!(measure_rate(CHUNK_PAGES / 10), FINE_FAULT_RATE);
+    assert_eq!(measure_burst(0), BURST_SECONDS * FINE_FAULT_RATE * MIN_RATE_FRACTION);
+    assert_eq!(measure_burst(CHUNK_PAGES / 10), BURST_SECONDS * FINE_FAULT_RATE);
+}
+
+#[test]
+fn the_faults_of_fine_probes_come_in_bursts_at_the_fine_fault_rate() {
+    let mut guest = Guest::new(1280, false);
+    guest.run_periods(3, is_hot_scattered);
+    let mut fault_counts = Vec::new();
+    for _ in 0..9 * TICKS_PER_PERIOD {
+        guest.probe_fault_count = 0;
+        guest.run_ticks(1, is_hot_scattered);
+        fault_counts.push(guest.probe_fault_count);
+    }
+    fault_counts.sort_unstable();
+    let burst_fault_count: usize = fault_counts.iter().rev().take(8).sum();
+    let ratio = burst_fault_count as f64 / (9.0 * THRESHOLD.as_secs_f64() * FINE_FAULT_RATE);
+    assert!((0.95..1.05).contains(&ratio), "{fault_counts:?}");
+}
+
+#[test]
+fn the_reads_of_split_huge_pages_stay_within_the_limit_at_any_read_rate() {
+    for is_hot in [is_hot_unaligned, is_hot_scattered] {
+        for read_rate in [0.25, 0.5, 1.0, BUSY_READ_RATE] {
+            let mut guest = Guest { read_rate, ..Guest::new(1280, true) };
+            guest.run_periods(16, is_hot);
+            let split_read_rate = guest.compute_split_read_rate(is_hot);
+            assert!(split_read_rate <= MAX_SPLIT_TOUCH_RATE, "{split_read_rate} at read_rate {read_rate}");
+        }
+    }
+}
+
+#[test]
+fn a_busy_guest_loses_only_the_ends_of_a_long_run_until_it_slows_down() {
+    let is_hot = |index| (index + CHUNK_PAGES / 2) % (8 * CHUNK_PAGES) < 3 * CHUNK_PAGES;
+    let mut guest = Guest { read_rate: BUSY_READ_RATE, ..Guest::new(128, true).disable_fine_probes() };
+    guest.run_periods(3, is_hot);
+    assert_eq!(guest.compute_evicted_cold_fraction(is_hot), 0.8, "four whole chunks of each run of five");
+    guest.read_rate = PACED_READ_RATE;
+    guest.run_periods(8, is_hot);
+    let fraction = guest.compute_evicted_cold_fraction(is_hot);
+    assert!(fraction >= 0.95, "{fraction}");
+}
+
+#[test]
+fn a_cold_huge_page_is_evicted_without_a_probe_that_splits_it() {
+    let mut guest = Guest::new(64, true);
+    guest.run_periods(2, |_| false);
+    assert_eq!((guest.split_count, guest.compute_evicted_cold_fraction(|_| false)), (0, 1.0));
 }
 
 #[test]

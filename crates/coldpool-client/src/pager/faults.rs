@@ -128,7 +128,7 @@ impl Pager {
         }
         let region = self.get_region_mut(address);
         let chunk = region.get_chunk_range(address);
-        let addresses = region.get_chunk_mut(address).probe.record_touch(&chunk, address);
+        let addresses = region.get_chunk_mut(address).probe.record_touch(&chunk, address, Instant::now());
         self.unstage_range(&addresses)
     }
 
