@@ -306,7 +306,8 @@ impl ChunkProbe {
         self.phase_time = now + threshold;
         self.period_count += usize::from(!self.is_edge_probe_due);
         let sample_index = chunk.get_index() + self.period_count;
-        let is_edge_probe_due = self.is_edge_probe_due || budget.is_in_edge_sample(sample_index);
+        let is_edge_probe_due =
+            (self.is_edge_probe_due && !budget.is_guest_busy()) || budget.is_in_edge_sample(sample_index);
         let should_probe_edges = is_edge_probe_due && chunk.is_huge();
         // The first probe keeps a huge page whole, because one that is entirely cold needs no other.
         let should_split = should_probe_edges && !self.probed_span.is_empty();

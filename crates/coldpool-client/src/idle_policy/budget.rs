@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::touch_rate::MAX_MEASURABLE_RATE;
+use super::touch_rate::{HIGH_RATE, MAX_MEASURABLE_RATE};
 use crate::addresses::CHUNK_PAGES;
 
 /// The threshold for which the limits on the guest's costs were chosen.
@@ -18,10 +18,12 @@ pub const MIN_RATE_FRACTION: f64 = 0.125;
 /// Limit on the faults that one burst leaves to the next.
 const MAX_UNUSED_FAULTS: f64 = 4.0 * CHUNK_PAGES as f64;
 /// Limit on the touches per second of all huge pages that were split. Each costs a TLB miss of about 0.19 µs,
-/// so they cost a thread 1%. A threshold below [`REFERENCE_THRESHOLD`] raises the limit in proportion.
-pub const MAX_SPLIT_TOUCH_RATE: f64 = 50_000.0;
+/// so they cost a thread 0.8%.
+const MAX_SPLIT_TOUCH_RATE: f64 = 40_000.0;
 /// One huge page may use this fraction of what remains of that limit, which favours rarely touched pages.
 const SPLIT_RATE_FRACTION: f64 = 1.0 / 256.0;
+/// The same in a busy guest, which would otherwise reach the limit for little memory.
+const BUSY_SPLIT_RATE_FRACTION: f64 = SPLIT_RATE_FRACTION / 4.0;
 /// Hot chunks that get a coarse probe per threshold, unless [`MAX_SAMPLE_INTERVAL`] requires more.
 const COARSE_SAMPLE_SIZE: usize = 256;
 /// Likewise, for probes of a huge page's edges. Each ends in a 2 MiB copy.
@@ -47,6 +49,8 @@ pub struct ProbeBudget {
     next_burst_time: Option<Instant>,
     /// Touches per second of the huge pages that were split, as measured before each split.
     split_touch_rate: f64,
+    /// Running estimate of the fraction of measured huge pages with a high touch rate.
+    high_rate_ratio: f64,
     /// Running estimate of the fraction of probed pages that get touched.
     touch_ratio: f64,
     /// Running estimate of the fraction of probed pages that get evicted.
@@ -63,6 +67,7 @@ impl Default for ProbeBudget {
             refunded_faults: 0.0,
             next_burst_time: None,
             split_touch_rate: 0.0,
+            high_rate_ratio: 0.0,
             touch_ratio: 0.5,
             cold_ratio: 0.0,
             chunk_count: 0,
@@ -94,13 +99,23 @@ impl ProbeBudget {
 
     /// Under a short threshold, no measurable rate could forbid a split.
     pub(super) fn is_split_limited(threshold: Duration) -> bool {
-        get_split_rate_limit(threshold) * SPLIT_RATE_FRACTION < MAX_MEASURABLE_RATE
+        MAX_SPLIT_TOUCH_RATE * get_rate_scale(threshold) * SPLIT_RATE_FRACTION < MAX_MEASURABLE_RATE
+    }
+
+    /// The guest has many huge pages, and most are touched too often to be split, so a sweep of their edges is
+    /// not worth its faults.
+    pub(super) fn is_guest_busy(&self) -> bool {
+        self.high_rate_ratio > 0.5 && self.chunk_count > COARSE_SAMPLE_SIZE
     }
 
     /// Charges the split of a huge page that is touched `touch_rate` times per second, if it is affordable.
     pub(super) fn try_charge_split(&mut self, touch_rate: f64, threshold: Duration) -> bool {
-        let remaining_rate = (get_split_rate_limit(threshold) - self.split_touch_rate).max(0.0);
-        let is_affordable = touch_rate <= remaining_rate * SPLIT_RATE_FRACTION;
+        let is_high = touch_rate > HIGH_RATE * get_rate_scale(threshold);
+        self.high_rate_ratio += (f64::from(is_high) - self.high_rate_ratio) / 32.0;
+        let remaining_rate =
+            (MAX_SPLIT_TOUCH_RATE * get_rate_scale(threshold) - self.split_touch_rate).max(0.0);
+        let fraction = if self.is_guest_busy() { BUSY_SPLIT_RATE_FRACTION } else { SPLIT_RATE_FRACTION };
+        let is_affordable = touch_rate <= remaining_rate * fraction;
         if is_affordable {
             self.split_touch_rate += touch_rate;
         }
@@ -156,8 +171,9 @@ impl ProbeBudget {
     }
 }
 
-fn get_split_rate_limit(threshold: Duration) -> f64 {
-    MAX_SPLIT_TOUCH_RATE * REFERENCE_THRESHOLD.div_duration_f64(threshold).max(1.0)
+/// A short threshold asks for memory at the expense of speed, so it raises the limits on touch rates.
+fn get_rate_scale(threshold: Duration) -> f64 {
+    REFERENCE_THRESHOLD.div_duration_f64(threshold).max(1.0)
 }
 
 fn start_sweep_if_due(sweep_time: &mut Option<Instant>, now: Instant, min_interval: Duration) {

@@ -4,9 +4,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
 
-use super::budget::{
-    EDGE_SWEEP_PERIODS, FINE_FAULT_RATE, MAX_SAMPLE_INTERVAL, MAX_SPLIT_TOUCH_RATE, MIN_RATE_FRACTION,
-};
+use super::budget::{EDGE_SWEEP_PERIODS, FINE_FAULT_RATE, MAX_SAMPLE_INTERVAL, MIN_RATE_FRACTION};
 use super::*;
 use crate::addresses::{CHUNK_SIZE, iterate_pages};
 
@@ -417,13 +415,14 @@ fn the_faults_of_fine_probes_come_in_bursts_at_the_fine_fault_rate() {
 }
 
 #[test]
-fn the_reads_of_split_huge_pages_stay_within_the_limit_at_any_read_rate() {
+fn split_huge_pages_cost_under_one_percent_at_any_read_rate() {
+    const TLB_MISS_SECONDS: f64 = 0.19e-6;
     for is_hot in [is_hot_unaligned, is_hot_scattered] {
         for read_rate in [0.25, 0.5, 1.0, BUSY_READ_RATE] {
             let mut guest = Guest { read_rate, ..Guest::new(1280, true) };
             guest.run_periods(16, is_hot);
             let split_read_rate = guest.compute_split_read_rate(is_hot);
-            assert!(split_read_rate <= MAX_SPLIT_TOUCH_RATE, "{split_read_rate} at read_rate {read_rate}");
+            assert!(split_read_rate * TLB_MISS_SECONDS <= 0.01, "{split_read_rate} at read_rate {read_rate}");
         }
     }
 }
@@ -438,6 +437,20 @@ fn a_busy_guest_loses_only_the_ends_of_a_long_run_until_it_slows_down() {
     guest.run_periods(8, is_hot);
     let fraction = guest.compute_evicted_cold_fraction(is_hot);
     assert!(fraction >= 0.95, "{fraction}");
+}
+
+#[test]
+fn a_busy_guest_is_measured_by_sample_and_not_by_sweeps() {
+    let mut guest = Guest { read_rate: BUSY_READ_RATE, ..Guest::new(1280, true).disable_fine_probes() };
+    guest.run_periods(2, is_hot_unaligned);
+    let mut measurement_count = 0;
+    for _ in 0..MAX_SAMPLE_INTERVAL * TICKS_PER_PERIOD {
+        guest.tick();
+        measurement_count += guest.chunks.iter().filter(|(probe, _)| probe.is_measuring()).count();
+        guest.measure_touch_rates(is_hot_unaligned);
+        guest.read_pages(is_hot_unaligned);
+    }
+    assert!((1280 / 2..=2 * 1280).contains(&measurement_count), "{measurement_count}");
 }
 
 #[test]
