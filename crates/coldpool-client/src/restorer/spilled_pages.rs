@@ -86,3 +86,35 @@ fn install_page(pager: &mut Pager, &SpilledPage { address, location }: &SpilledP
         pager.apply(address, Transition::Install);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use coldpool_linux::memfd::create_memfd;
+
+    use super::*;
+    use crate::addresses::iterate_pages;
+    use crate::test_support::{create_shared, fill_page};
+
+    #[test]
+    fn page_that_was_spilled_again_during_the_read_is_not_mapped() {
+        let (shared, mapping) = create_shared(1);
+        let (mut pager, region) = (shared.pager.lock(), mapping.get_addresses());
+        let file = Arc::new(create_memfd("spill").unwrap());
+        pager.spill_file.insert(SpillFile::new(file.clone()).unwrap()).set_capacity_bytes(CHUNK_SIZE);
+        iterate_pages(&region).take(3).for_each(|address| fill_page(&mut pager, address));
+        assert!(pager.free_coldest_pages());
+        let pages: Vec<_> = list_spilled_pages(&pager, &region).collect();
+        let mut contents = [[0; PAGE_SIZE]; 3];
+        read_slots(&file, pages[0].location, &mut contents).unwrap();
+
+        // The second page moves to the first slot. Its old slot still authenticates.
+        pager.discard_range(&(pages[0].address..pages[2].address));
+        fill_page(&mut pager, pages[1].address);
+        assert!(pager.free_coldest_pages());
+        pages.iter().zip(&mut contents).for_each(|(page, content)| install_page(&mut pager, page, content));
+        let is_mapped = |page: &SpilledPage| pager.table.get_state(page.address) == Some(PageState::Resident);
+        assert_eq!(pages.iter().map(is_mapped).collect::<Vec<_>>(), [false, false, true]);
+    }
+}

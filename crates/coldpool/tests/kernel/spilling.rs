@@ -59,7 +59,7 @@ fn unregistering_fails_at_a_damaged_spilled_page() {
 }
 
 #[test]
-fn restore_that_races_writes_and_spilling_maps_no_stale_page() {
+fn reclaims_and_restores_finish_under_constant_writes_and_lose_none() {
     run_isolated(|| {
         let (mut service, vm, _) = start_spilled_vm()?;
         let rewrite_pages = || {
