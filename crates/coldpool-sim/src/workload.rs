@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use coldpool_segment::PAGE_SIZE;
 use procfs::process::{MemoryPageFlags, PageInfo, Process};
@@ -53,6 +53,8 @@ pub struct Workload {
     pub discard_fraction: f64,
     pub write_class: PageClass,
     pub thread_count: usize,
+    /// With a rate, when the arrivals begin. VMs that share it do not measure each other's preparation.
+    pub start_time: Option<SystemTime>,
     /// `None` runs until the workload is stopped.
     pub duration: Option<Duration>,
     /// Each thread ends after this many accesses, which makes a workload reproducible.
@@ -75,7 +77,9 @@ impl Workload {
             discard_fraction: 0.0,
             write_class: PageClass::Private,
             thread_count: 1,
+            start_time: None,
             duration: None,
+
             max_access_count: None,
             has_deferred_checks: false,
             seed: 0,
@@ -240,7 +244,9 @@ fn run_thread(
     let mean_interval = workload.rate_per_second.map(|rate| workload.thread_count as f64 / rate);
     let is_stopping = || control.is_stopping.load(Ordering::Relaxed);
     let mut report = WorkloadReport::default();
-    let start = Instant::now();
+    let start_delay = workload.start_time.and_then(|time| time.duration_since(SystemTime::now()).ok());
+    let start = Instant::now() + start_delay.unwrap_or_default();
+
     let (mut arrival, mut digests) = (start, Vec::new());
     for page_index in page_indexes.take(workload.max_access_count.unwrap_or(usize::MAX)) {
         arrival = mean_interval.map_or_else(Instant::now, |mean| {

@@ -1,6 +1,7 @@
 //! An open-loop fault load on settled pages, and the same load on a handler that decodes nothing.
 
-use std::time::Duration;
+use std::thread;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use coldpool_protocol::ClientStatistics;
@@ -14,6 +15,8 @@ use super::{Environment, OPERATION_TIMEOUT};
 
 /// Bounds the guest memory that is resident while a large fleet is filled or verified.
 const CONCURRENT_VM_COUNT: usize = 32;
+/// Time for all VMs to list their absent pages and start their threads.
+const PREPARATION_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Handler {
@@ -98,16 +101,20 @@ impl FaultLoad {
         self.run_count += 1;
         let (duration, run_count) = (self.duration, self.run_count);
         let start_refault_count = self.count_refaults()?;
+        let start_time = SystemTime::now() + PREPARATION_DURATION;
         self.get_fleet(handler).execute_all::<()>(|vm_index, vm| {
             Command::StartWorkload(Workload {
                 rate_per_second: Some(rate_per_weight * get_weight(vm_index)),
                 thread_count: vm.get_spec().guest_thread_count,
+                start_time: Some(start_time),
                 duration: Some(duration),
+
                 has_deferred_checks: true,
                 seed: run_count << 32 | vm_index as u64,
                 ..Workload::new(vm.get_all_pages(), pattern)
             })
         })?;
+        thread::sleep(start_time.duration_since(SystemTime::now()).unwrap_or_default());
         disturb(&mut self.testbed)?;
         let reports = self.get_fleet(handler).execute_all(|_, _| Command::FinishWorkloads)?;
         let report: WorkloadReport = reports.into_iter().sum();
