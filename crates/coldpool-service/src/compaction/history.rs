@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use crate::segment_store::Origin;
 
-/// A segment is surveyed once this fraction of its pages may have died since the last survey.
+/// A segment is surveyed once this fraction of its pages may have died since the last survey, unless that
+/// survey allowed more.
 const SURVEY_DIVISOR: usize = 32;
 const MAX_FAILURE_BACKOFF: Duration = Duration::from_secs(256);
 
@@ -24,6 +25,8 @@ pub struct SegmentHistory {
     pub is_in_round: bool,
     /// Estimate of the pages that died since the last survey.
     dropped_count: usize,
+    /// Fewer dropped references than this cannot make enough garbage for a rewrite.
+    reference_margin: usize,
     /// Pages may have died that `dropped_count` does not include.
     needs_survey: bool,
     /// Consecutive rounds that should have freed the segment and did not.
@@ -44,6 +47,8 @@ impl SegmentHistory {
             is_settling_futile: false,
             is_in_round: false,
             dropped_count: 0,
+            reference_margin: 0,
+
             // No client reports the pages that died while compaction copied them.
             needs_survey: origin != Origin::Publication,
             failure_count: 0,
@@ -62,7 +67,10 @@ impl SegmentHistory {
     }
 
     pub fn record_duplicates(&mut self, count: usize) {
-        self.has_duplicates |= count > 0;
+        if count > 0 {
+            // A duplicate is garbage whoever references it.
+            (self.has_duplicates, self.reference_margin) = (true, 0);
+        }
         self.record_dropped_references(count);
     }
 
@@ -71,7 +79,8 @@ impl SegmentHistory {
     }
 
     pub fn may_have_garbage(&self) -> bool {
-        self.needs_survey || self.dropped_count * SURVEY_DIVISOR >= self.page_count.max(1)
+        let limit = self.page_count.div_ceil(SURVEY_DIVISOR).max(self.reference_margin).min(self.page_count);
+        self.needs_survey || self.dropped_count >= limit.max(1)
     }
 
     pub fn is_available(&self, now: Instant) -> bool {
@@ -79,11 +88,13 @@ impl SegmentHistory {
     }
 
     pub fn begin_round(&mut self) {
-        (self.is_in_round, self.needs_survey, self.dropped_count) = (true, false, 0);
+        (self.is_in_round, self.needs_survey) = (true, false);
+        (self.dropped_count, self.reference_margin) = (0, 0);
     }
 
     /// The survey found too little garbage. A survey costs each holder a scan, so they are spaced.
-    pub fn end_round_unchanged(&mut self, holder_count: usize) {
+    pub fn end_round_unchanged(&mut self, holder_count: usize, reference_margin: usize) {
+        self.reference_margin = reference_margin;
         let interval = Duration::from_millis(700)
             + Duration::from_millis(10) * u32::try_from(holder_count).unwrap_or(u32::MAX);
         (self.is_in_round, self.is_requested, self.failure_count) = (false, false, 0);

@@ -35,15 +35,31 @@ impl Source {
         })
     }
 
-    /// The referenced pages that have no target yet.
-    pub fn list_live_pages(&self, source_index: u32) -> Vec<LivePage> {
-        let mut owners = vec![0; self.targets.len()];
+    /// Returns, for each page index, the `get_value` of the holders that reference it, combined by `add`.
+    fn fold_holders<T: Copy + Default>(
+        &self,
+        get_value: impl Fn(ClientKey) -> T,
+        add: impl Fn(T, T) -> T,
+    ) -> Vec<T> {
+        let mut totals = vec![T::default(); self.targets.len()];
         for holder in self.bitmaps.keys() {
-            let single_owner = get_single_owner(holder.0);
+            let value = get_value(*holder);
             for page in self.iterate_references(*holder).take_while(|page| *page < self.targets.len()) {
-                owners[page] = add_owner(owners[page], single_owner);
+                totals[page] = add(totals[page], value);
             }
         }
+        totals
+    }
+
+    /// The number of holders that reference each page index.
+    pub fn count_holders(&self) -> Vec<u16> {
+        self.fold_holders(|_| 1, u16::saturating_add)
+    }
+
+    /// The referenced pages that have no target yet.
+    pub fn list_live_pages(&self, source_index: u32) -> Vec<LivePage> {
+        let owners = self.fold_holders(|holder| get_single_owner(holder.0), add_owner);
+
         let pages = self
             .file
             .iterate_pages()
@@ -57,17 +73,21 @@ impl Source {
             .collect()
     }
 
-    /// Estimates the stored bytes of `pages` from the sizes of their blocks. All pages together get at least
+    /// Estimates the stored bytes of each of `pages` from the size of its block. All pages together get at least
     /// the segment's size, so a segment without dead pages is never collected.
-    pub fn estimate_bytes(&self, pages: &[LivePage]) -> io::Result<usize> {
+    pub fn estimate_page_sizes(&self, pages: &[LivePage]) -> io::Result<Vec<usize>> {
         let (header, table) = (&self.file.header, self.file.read_block_table()?);
         let overhead_bytes = HEADER_SIZE + header.get_size() - header.get_entry_offset(0);
-        let estimate_page = |page: &LivePage| {
+        let page_count = self.file.iterate_pages().count().max(1);
+        // The overhead is spread without rounding its sum.
+        let get_overhead = |count: usize| overhead_bytes * count / page_count;
+        let estimate_page = |(index, page): (usize, &LivePage)| {
             let entry = &table[page.location.page.to_usize() / header.get_pages_per_block()];
-            entry.get_byte_range().len().min(header.get_size()).div_ceil(entry.get_page_count().max(1))
+            let block_bytes = entry.get_byte_range().len().min(header.get_size());
+            block_bytes.div_ceil(entry.get_page_count().max(1)) + get_overhead(index + 1)
+                - get_overhead(index)
         };
-        Ok(pages.iter().map(estimate_page).sum::<usize>()
-            + overhead_bytes * pages.len() / self.file.iterate_pages().count().max(1))
+        Ok(pages.iter().enumerate().map(estimate_page).collect())
     }
 
     /// The holder's next moves, from page index `start` on.

@@ -126,7 +126,9 @@ impl Service {
     ) {
         for (segment, exclusion) in exclusions {
             self.return_source(id, segment, |history, holder_count| match exclusion {
-                Exclusion::LittleGarbage => history.end_round_unchanged(holder_count),
+                Exclusion::LittleGarbage { reference_margin } => {
+                    history.end_round_unchanged(holder_count, reference_margin)
+                }
                 Exclusion::NeedsSettling => history.end_round_sparse(),
                 Exclusion::NoMemory => history.end_round_postponed(),
             });
