@@ -87,8 +87,9 @@ impl Region {
         &self,
         addresses: &Addresses,
     ) -> impl Iterator<Item = (usize, PageState)> + use<'_> {
-        iterate_pages(&intersect(addresses, &self.get_addresses()))
-            .map(|address| (address, self.get_state(address)))
+        let addresses = intersect(addresses, &self.get_addresses());
+        let first_index = if addresses.is_empty() { 0 } else { self.get_entry_index(addresses.start) };
+        iterate_pages(&addresses).zip(self.entries[first_index..].iter().copied().map(PageState::unpack))
     }
 
     /// Returns the first run of consecutive pages in `addresses` whose state satisfies `predicate`.

@@ -149,7 +149,7 @@ pub struct Yielder {
 
 impl Default for Yielder {
     fn default() -> Self {
-        Self { next_yield: Instant::now() }
+        Self { next_yield: Instant::now() + Self::INTERVAL }
     }
 }
 

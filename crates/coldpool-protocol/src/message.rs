@@ -65,6 +65,7 @@ pub enum ClientMessage {
     LivePages {
         round: RoundId,
         segment: SegmentId,
+        #[serde(with = "serde_bytes")]
         bitmap: Vec<u8>,
     },
     /// Answers `EndRelocation`.

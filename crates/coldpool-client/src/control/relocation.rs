@@ -5,8 +5,8 @@ use coldpool_protocol::PageReference;
 use coldpool_segment::{PageIndex, PageReader, SegmentId};
 
 use super::batch::resolve_segments;
-use crate::addresses::{CHUNK_SIZE, iterate_pages, split_aligned};
-use crate::page_state::{PageState, SegmentLocation, Transition};
+use crate::addresses::{CHUNK_SIZE, split_aligned};
+use crate::page_state::{PageState, SegmentLocation, SegmentSlot, Transition};
 use crate::pager::Pager;
 use crate::shared::Shared;
 
@@ -22,13 +22,15 @@ pub fn collect_live_pages(shared: &Shared, ids: &[SegmentId]) -> Vec<Vec<u8>> {
         }
     }
     let mut bitmaps = vec![Vec::new(); ids.len()];
-    visit_evicted_pages(shared, |_, _, location| {
+    let is_surveyed = |slot: SegmentSlot| bitmap_indexes[usize::from(slot.0)].is_some();
+    visit_evicted_pages(shared, is_surveyed, |_, _, location| {
         if let Some(index) = bitmap_indexes[usize::from(location.slot.0)] {
             let (bitmap, page) = (&mut bitmaps[index], location.page.to_usize());
             bitmap.resize(bitmap.len().max(page / 8 + 1), 0);
             bitmap[page / 8] |= 1 << (page % 8);
         }
     });
+
     bitmaps
 }
 
@@ -56,33 +58,36 @@ pub fn relocate_pages(
     let mut validated_moves: Vec<_> = moves.into_iter().filter_map(validate_move).collect();
     validated_moves.sort_unstable();
     shared.pager.lock().counters.rejected_delivery_count += u64::from(validated_moves.len() < move_count);
-    visit_evicted_pages(shared, |pager, address, from| {
-        if from.slot == source_slot
-            && let Ok(index) = validated_moves.binary_search_by_key(&from.page, |(page, _)| *page)
-        {
+    let is_source = |slot| slot == source_slot;
+    visit_evicted_pages(shared, is_source, |pager, address, from| {
+        if let Ok(index) = validated_moves.binary_search_by_key(&from.page, |(page, _)| *page) {
             pager.apply(address, Transition::Relocate { from, to: validated_moves[index].1 });
         }
     });
 }
 
-fn visit_evicted_pages(shared: &Shared, mut visit: impl FnMut(&mut Pager, usize, SegmentLocation)) {
+/// Calls `visit` with the address and location of each page in a segment that satisfies `is_selected`.
+fn visit_evicted_pages(
+    shared: &Shared,
+    is_selected: impl Fn(SegmentSlot) -> bool,
+    mut visit: impl FnMut(&mut Pager, usize, SegmentLocation),
+) {
     let regions = shared.pager.lock().table.get_region_ranges();
-    let mut yielder = Yielder::default();
+    let (mut yielder, mut pages) = (Yielder::default(), Vec::new());
     for step in regions.iter().flat_map(|region| split_aligned(region, SCAN_STEP_SIZE)) {
         shared.run_step(&mut yielder, |pager| {
             for chunk in split_aligned(&step, CHUNK_SIZE) {
-                if pager
-                    .table
-                    .get_region(chunk.start)
-                    .is_none_or(|region| region.get_chunk(chunk.start).counts.evicted == 0)
+                let region = pager.table.get_region(chunk.start);
+                if let Some(region) = region.filter(|region| region.get_chunk(chunk.start).counts.evicted > 0)
                 {
-                    continue;
+                    pages.extend(region.iterate_states(&chunk).filter_map(|(address, state)| match state {
+                        PageState::Evicted { location, .. } if is_selected(location.slot) => {
+                            Some((address, location))
+                        }
+                        _ => None,
+                    }));
                 }
-                for address in iterate_pages(&chunk) {
-                    if let Some(PageState::Evicted { location, .. }) = pager.table.get_state(address) {
-                        visit(pager, address, location);
-                    }
-                }
+                pages.drain(..).for_each(|(address, location)| visit(pager, address, location));
             }
         });
     }
