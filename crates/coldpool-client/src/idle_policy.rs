@@ -253,7 +253,9 @@ impl ChunkProbe {
             }
             Phase::Coarse | Phase::Runs if is_finished => {
                 if is_touched {
-                    self.fine_probe_time.get_or_insert(now);
+                    // A whole huge page may hold a cold run, which a sweep of the edges finds with fewer faults.
+                    self.fine_probe_time
+                        .get_or_insert_with(|| if chunk.is_huge() { now + threshold } else { now });
                 }
                 let cold_count = self.count_evictable_pages(staged_count, MIN_EDGE_PAGES_TO_SPLIT);
                 self.is_hot = cold_count == 0;
@@ -290,7 +292,7 @@ impl ChunkProbe {
         self.join_sweeps(budget.sweep_times, threshold, chunk);
         if !self.is_edge_probe_due
             && self.fine_probe_time.is_some_and(|time| time <= now)
-            && let Some(charged_faults) = budget.try_charge(page_count)
+            && let Some(charged_faults) = budget.try_charge(page_count, self.last_fine_probe_time.is_some())
         {
             self.last_fine_probe_time = Some(now);
             self.enter_phase(Phase::Fine { page_count, charged_faults }, now);

@@ -47,6 +47,8 @@ pub struct ProbeBudget {
     /// Faults that were charged but did not occur. They join the next burst.
     refunded_faults: f64,
     next_burst_time: Option<Instant>,
+    /// The size of the latest burst, as a fraction of a full one.
+    burst_rate_fraction: f64,
     /// Touches per second of the huge pages that were split, as measured before each split.
     split_touch_rate: f64,
     /// Running estimate of the fraction of measured huge pages with a high touch rate.
@@ -66,6 +68,7 @@ impl Default for ProbeBudget {
             available_faults: 0.0,
             refunded_faults: 0.0,
             next_burst_time: None,
+            burst_rate_fraction: 0.0,
             split_touch_rate: 0.0,
             high_rate_ratio: 0.0,
             touch_ratio: 0.5,
@@ -86,14 +89,15 @@ impl ProbeBudget {
         split_touch_rate: f64,
     ) {
         (self.chunk_count, self.split_touch_rate) = (chunk_count, split_touch_rate);
-        if self.next_burst_time.is_none_or(|time| now >= time) {
-            // Longer than a probe, so that the results of one burst set the size of the next.
-            let interval = threshold.min(REFERENCE_THRESHOLD) * 9 / 8;
-            let rate_fraction = (self.cold_ratio / FULL_RATE_COLD_RATIO).clamp(MIN_RATE_FRACTION, 1.0);
+        let rate_fraction = (self.cold_ratio / FULL_RATE_COLD_RATIO).clamp(MIN_RATE_FRACTION, 1.0);
+        // Probes that begin to find cold pages do not wait out the interval of a small burst.
+        let has_rate_risen = rate_fraction > 2.0 * self.burst_rate_fraction;
+        if has_rate_risen || self.next_burst_time.is_none_or(|time| now >= time) {
+            let interval = threshold.min(REFERENCE_THRESHOLD);
             let unused_faults = self.available_faults + std::mem::take(&mut self.refunded_faults);
             self.available_faults = unused_faults.min(MAX_UNUSED_FAULTS)
                 + interval.as_secs_f64() * FINE_FAULT_RATE * rate_fraction;
-            self.next_burst_time = Some(now + interval);
+            (self.next_burst_time, self.burst_rate_fraction) = (Some(now + interval), rate_fraction);
         }
     }
 
@@ -126,11 +130,13 @@ impl ProbeBudget {
         self.refunded_faults += fault_count;
     }
 
-    /// Charges the expected faults of probing `page_count` pages, unless the bucket is in debt.
+    /// Charges the expected faults of probing `page_count` pages, unless the bucket is in debt. If the probe
+    /// `is_repeated`, the cold pages have left, and every page is expected to fault.
     #[expect(clippy::cast_possible_truncation, reason = "the estimate is at most page_count + 1")]
-    pub(super) fn try_charge(&mut self, page_count: usize) -> Option<usize> {
+    pub(super) fn try_charge(&mut self, page_count: usize, is_repeated: bool) -> Option<usize> {
         (self.available_faults > 0.0).then(|| {
-            let expected_faults = (page_count as f64 * self.touch_ratio) as usize + 1;
+            let touch_ratio = if is_repeated { 1.0 } else { self.touch_ratio };
+            let expected_faults = (page_count as f64 * touch_ratio) as usize + 1;
             self.available_faults -= expected_faults as f64;
             expected_faults
         })

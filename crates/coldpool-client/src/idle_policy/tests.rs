@@ -10,7 +10,7 @@ use crate::addresses::{CHUNK_SIZE, iterate_pages};
 
 const THRESHOLD: Duration = Duration::from_secs(120);
 const TICKS_PER_PERIOD: usize = 32;
-const BURST_SECONDS: f64 = 135.0;
+const FULL_BURST_FAULTS: f64 = FINE_FAULT_RATE * THRESHOLD.as_secs_f64();
 /// Reads per second of each hot page, as in the benchmark's detection and throughput runs.
 const PACED_READ_RATE: f64 = 1.0 / 15.0;
 const BUSY_READ_RATE: f64 = 2.4;
@@ -375,8 +375,8 @@ fn scattered_pages_of_2560_mib_are_evicted_in_an_hour_at_the_fine_fault_rate() {
         let mut guest = Guest::new(1280, is_huge);
         guest.run_periods(30, is_hot_scattered);
         assert_eq!(guest.compute_evicted_cold_fraction(is_hot_scattered), 1.0, "is_huge: {is_huge}");
-        // The count includes the faults of coarse probes. The last burst spends the budget up to second 3645.
-        assert!((guest.probe_fault_count as f64) < 1.03 * FINE_FAULT_RATE * 27.0 * BURST_SECONDS);
+        // The count includes the faults of coarse probes.
+        assert!((guest.probe_fault_count as f64) < 1.03 * FINE_FAULT_RATE * 3600.0);
         assert_eq!(guest.refault_count, 0);
     }
 }
@@ -394,8 +394,8 @@ fn fine_probes_slow_down_while_they_find_nothing_and_recover() {
         budget.begin_tick(now, THRESHOLD, 1, 0.0);
         budget.available_faults
     };
-    assert_eq!(measure_burst(0), BURST_SECONDS * FINE_FAULT_RATE * MIN_RATE_FRACTION);
-    assert_eq!(measure_burst(CHUNK_PAGES / 10), BURST_SECONDS * FINE_FAULT_RATE);
+    assert_eq!(measure_burst(0), FULL_BURST_FAULTS * MIN_RATE_FRACTION);
+    assert_eq!(measure_burst(CHUNK_PAGES / 10), FULL_BURST_FAULTS);
 }
 
 #[test]
@@ -409,8 +409,8 @@ fn the_faults_of_fine_probes_come_in_bursts_at_the_fine_fault_rate() {
         fault_counts.push(guest.probe_fault_count);
     }
     fault_counts.sort_unstable();
-    let burst_fault_count: usize = fault_counts.iter().rev().take(8).sum();
-    let ratio = burst_fault_count as f64 / (9.0 * THRESHOLD.as_secs_f64() * FINE_FAULT_RATE);
+    let burst_fault_count: usize = fault_counts.iter().rev().take(9).sum();
+    let ratio = burst_fault_count as f64 / (9.0 * FULL_BURST_FAULTS);
     assert!((0.95..1.05).contains(&ratio), "{fault_counts:?}");
 }
 
@@ -451,6 +451,23 @@ fn a_busy_guest_is_measured_by_sample_and_not_by_sweeps() {
         guest.read_pages(is_hot_unaligned);
     }
     assert!((1280 / 2..=2 * 1280).contains(&measurement_count), "{measurement_count}");
+}
+
+#[test]
+fn unaligned_runs_in_huge_pages_do_not_raise_the_rate_of_fine_probes() {
+    let mut guest = Guest::new(1280, true);
+    for _ in 0..3 * TICKS_PER_PERIOD {
+        guest.run_ticks(1, is_hot_unaligned);
+        let fine_page_count: usize = guest
+            .chunks
+            .iter()
+            .map(|(probe, _)| match probe.phase {
+                Phase::Fine { page_count, .. } => page_count,
+                _ => 0,
+            })
+            .sum();
+        assert!((fine_page_count as f64) < FULL_BURST_FAULTS, "{fine_page_count}");
+    }
 }
 
 #[test]
