@@ -135,13 +135,29 @@ fn evict_guests(testbed: &mut Testbed, page_count: usize, non_zero_bytes: usize)
         eviction.join().expect("the eviction thread does not panic")
     })?;
     println!("   {} left RAM in {elapsed:.1?}.", format_bytes(evicted_page_count * PAGE_SIZE));
-    let usage = testbed.measure_memory_when_stable()?;
+    let usage = measure_memory_between_rounds(testbed)?;
     print_memory(&usage);
     println!(
         "   Ratio: {:.2} (non-zero guest pages over host memory)",
         non_zero_bytes as f64 / usage.get_total_bytes() as f64
     );
     Ok(())
+}
+
+/// The copies of a compaction round exist beside their sources, so a measurement during one is repeated.
+fn measure_memory_between_rounds(testbed: &mut Testbed) -> Result<MemoryUsage> {
+    loop {
+        let status = testbed
+            .service
+            .wait_for_status(EVICTION_TIMEOUT, |status| status.compaction.active_round_count == 0)?;
+        let usage = testbed.measure_memory_when_stable()?;
+        let rounds = testbed.service.get_status()?.compaction;
+        if rounds.active_round_count == 0
+            && rounds.finished_round_count == status.compaction.finished_round_count
+        {
+            return Ok(usage);
+        }
+    }
 }
 
 fn verify_guests(testbed: &mut Testbed) -> Result<usize> {
