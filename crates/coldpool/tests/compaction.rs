@@ -1,7 +1,12 @@
 //! Compaction returns memory and descriptors. These are the `coldpool-sim longrun` scenarios at a small scale.
 
-use coldpool_sim::Launcher;
+use std::thread;
+use std::time::Duration;
+
 use coldpool_sim::longrun::{self, GarbageCause, PauseMoment, Scale};
+use coldpool_sim::{
+    ContentMix, ContentSource, Launcher, PageClass, ServiceSpec, SyntheticContent, Testbed, VmSpec,
+};
 
 const SCALE: Scale = Scale { vm_count: 10, vm_bytes: 8 << 20 };
 /// The pool may be this many times larger than a fresh one with the same live pages.
@@ -90,6 +95,24 @@ fn vm_that_evicts_a_few_pages_at_a_time_holds_few_descriptors() {
     assert!(report.peak_vm_descriptor_count <= MAX_VM_DESCRIPTORS, "{report:?}");
     // Each merge grows a segment fourfold, and this budget limits it to 64 evictions.
     assert!(report.rewritten_mib <= 3.0 * report.fresh_mib, "{report:?}");
+}
+
+/// With two or more cores, this budget limits a segment to 2.5 MiB. A VM with over 168 segments is crowded.
+#[test]
+fn full_segments_of_one_vm_are_not_merged() -> anyhow::Result<()> {
+    let content = SyntheticContent { mix: ContentMix::only(PageClass::Random), ..SyntheticContent::new(1) };
+    let vm_spec = VmSpec::new("vm", 440 << 20, ContentSource::Synthetic(content));
+    let service_spec = ServiceSpec::new(1 << 30, &["only"]);
+    let mut testbed = Testbed::start(&create_launcher(), service_spec, vec![vm_spec])?;
+    let page_count = testbed.fleet.fill_all()?.written_page_count;
+    testbed.attach_all()?;
+    assert_eq!(testbed.fleet.evict_all(Duration::from_secs(60))?, page_count);
+    // Rounds start every 200 ms.
+    thread::sleep(Duration::from_millis(500));
+    let status = testbed.service.get_status()?;
+    assert!(status.domains[0].segment_count > 168, "{status:?}");
+    assert_eq!((status.compaction.active_round_count, status.compaction.finished_round_count), (0, 0));
+    testbed.fleet.verify_all().map(drop)
 }
 
 #[test]

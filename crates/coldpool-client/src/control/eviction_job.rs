@@ -63,13 +63,11 @@ impl EvictionJob {
             shared.run_step(&mut yielder, |pager| {
                 let excess_start = self.list_candidates(pager, &part).nth(page_count);
                 if let Some(end) = excess_start {
-                    // Ending the batch at the chunk's start lets the next one move a huge page whole.
-                    let end = if parts.is_empty() { end } else { part.start };
                     self.ranges.push_front(end..part.end);
                     part.end = end;
                 }
                 let candidate_count = self.list_candidates(pager, &part).count();
-                page_count = if excess_start.is_some() { 0 } else { page_count - candidate_count };
+                page_count -= candidate_count;
                 if candidate_count > 0 {
                     if !matches!(self.origin, JobOrigin::IdleTracker) {
                         pager.stage_range(&part);

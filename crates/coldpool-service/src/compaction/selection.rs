@@ -74,7 +74,9 @@ fn list_candidates<'a>(
 
 /// Whether a merge would put the segment's pages into a larger one, or group them by holder.
 fn can_merge(segment: &Segment, conditions: &Conditions<'_>) -> bool {
-    segment.history.is_published
+    // An output is filled to about 15/16 of the limit, so copying a fuller segment would add segments.
+    let is_full = segment.size >= conditions.max_segment_bytes / 8 * 7;
+    segment.history.is_published && (!is_full || segment.holders.len() > 1)
         || segment.history.page_count < MIN_OUTPUT_PAGES && segment.size < conditions.max_segment_bytes / 2
 }
 
