@@ -27,8 +27,10 @@ use crate::segment_store::Origin;
 use crate::segment_writer::{SegmentWriter, WriteLimit};
 
 const PAGES_PER_BLOCK: usize = Effort::Fast.get_pages_per_block();
-/// Pages of one encoding task. A request is split, so that one VM can use several workers.
-const TASK_PAGES: usize = 512;
+/// A request is split, so that one VM can use several workers. More of them would wait for the segment's
+/// inode lock, or for the client.
+const MAX_TASKS_PER_REQUEST: usize = 8;
+const MIN_TASK_PAGES: usize = 256;
 /// How long an epoch accepts requests.
 const EPOCH_DURATION: Duration = Duration::from_millis(60);
 /// An epoch takes this share of the domain's publishing clients, so that some validate while others wait for it.
@@ -157,10 +159,12 @@ impl Service {
             &mut matches,
             job.may_deduplicate,
         );
-        for (task_index, pages) in new_pages.chunks(TASK_PAGES).enumerate() {
+        let task_pages =
+            new_pages.len().div_ceil(MAX_TASKS_PER_REQUEST).max(1).next_multiple_of(MIN_TASK_PAGES);
+        for (task_index, pages) in new_pages.chunks(task_pages).enumerate() {
             let (writer, request, pages, epoch_id) =
                 (epoch.writer.clone(), request.clone(), pages.to_vec(), epoch.id);
-            let block_index = first_block_index + task_index * TASK_PAGES / PAGES_PER_BLOCK;
+            let block_index = first_block_index + task_index * task_pages / PAGES_PER_BLOCK;
             epoch.task_count += 1;
             self.workers.submit(
                 move |buffer| {
