@@ -130,10 +130,12 @@ impl SegmentTable {
         self.get_entry_mut(slot).is_suspect = true;
     }
 
-    /// Removes the segments without references. Freeing one takes time, so drop them without the lock.
-    pub fn take_unreferenced(&mut self) -> Vec<Arc<ValidatedSegment>> {
-        let entries =
-            self.entries.iter_mut().filter_map(|entry| entry.take_if(|entry| entry.reference_count == 0));
+    /// Removes the segments without references, except `kept_ids`. Freeing one takes time, so drop them without
+    /// the lock.
+    pub fn take_unreferenced(&mut self, kept_ids: &[SegmentId]) -> Vec<Arc<ValidatedSegment>> {
+        let is_unused =
+            |entry: &mut Entry| entry.reference_count == 0 && !kept_ids.contains(&entry.segment.get_id());
+        let entries = self.entries.iter_mut().filter_map(|entry| entry.take_if(is_unused));
         entries.map(|entry| entry.segment).collect()
     }
 

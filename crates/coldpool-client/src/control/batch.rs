@@ -11,13 +11,15 @@ use coldpool_protocol::PageReference;
 use coldpool_segment::{Fingerprint, PAGE_SIZE, Page, PageReader, SegmentId};
 
 use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, iterate_pages, split_aligned};
-use crate::page_state::{SegmentLocation, SegmentSlot, Ticket, Transition};
+use crate::page_state::{PageState, SegmentLocation, SegmentSlot, Ticket, Transition};
 use crate::pager::Pager;
 use crate::segment_table::ValidatedSegment;
 use crate::shared::Shared;
 
 /// Pages that are copied in one hold of the lock.
 const COPY_STEP_SIZE: usize = 32 * PAGE_SIZE;
+/// Decoded pages that are compared in one hold of the lock.
+const COMPARE_STEP_PAGES: usize = 16;
 /// Pages that are freed in one hold of the lock.
 const COMMIT_STEP_SIZE: usize = 256 * PAGE_SIZE;
 
@@ -60,6 +62,13 @@ pub struct Batch {
 pub struct ValidatedPage {
     location: SegmentLocation,
     checksum: u32,
+}
+
+pub struct Validation {
+    /// One per page of the batch. A page that has left the batch since the copy has no proof.
+    pub pages: Vec<Option<ValidatedPage>>,
+    /// A reference was missing, did not decode, or decoded to other bytes.
+    pub has_mismatch: bool,
 }
 
 impl Batch {
@@ -108,37 +117,55 @@ impl Batch {
         }
     }
 
-    /// Decodes every reference and compares it with `request`, a copy of the staged bytes that no other
-    /// process can write. Returns one result per page.
+    /// Decodes every reference and compares it with the staged page. The request buffer is not needed.
     pub fn validate(
         &self,
         shared: &Shared,
-        request: &SharedBuffer,
         segment_ids: &[SegmentId],
         references: &[PageReference],
-    ) -> Vec<Option<ValidatedPage>> {
-        let mut results = vec![None; self.addresses.len()];
-        if references.len() != results.len() {
-            return results;
+    ) -> Validation {
+        let has_mismatch = references.len() != self.addresses.len();
+        let mut validation = Validation { pages: vec![None; self.addresses.len()], has_mismatch };
+        if has_mismatch {
+            return validation;
         }
         let segments = resolve_segments(shared, segment_ids);
         // Decoding in segment order reads each block once.
         let mut order: Vec<usize> = (0..references.len()).collect();
         order.sort_unstable_by_key(|index| (references[*index].segment_index, references[*index].page));
         let (mut reader, mut yielder) = (PageReader::default(), Yielder::default());
-        for index in order {
-            yielder.yield_if_due();
-            let PageReference { segment_index, page } = references[index];
-            let expected: &Page = &request.as_chunks().0[index];
-            if let Some(Some((slot, segment))) = segments.get(usize::from(segment_index))
-                && segment.read_page(&mut reader, page).is_ok_and(|decoded| decoded == expected)
-            {
-                let checksum = shared.checksum_key.compute_checksum(expected);
-                results[index] =
-                    Some(ValidatedPage { location: SegmentLocation { slot: *slot, page }, checksum });
+        let mut decoded_pages = vec![[0; PAGE_SIZE]; COMPARE_STEP_PAGES.min(order.len())];
+        for step in order.chunks(COMPARE_STEP_PAGES) {
+            let mut proofs = [None; COMPARE_STEP_PAGES];
+            for ((index, decoded), proof) in step.iter().zip(&mut decoded_pages).zip(&mut proofs) {
+                yielder.yield_if_due();
+                let PageReference { segment_index, page } = references[*index];
+                if let Some(Some((slot, segment))) = segments.get(usize::from(segment_index))
+                    && let Ok(bytes) = segment.read_page(&mut reader, page)
+                {
+                    decoded.copy_from_slice(bytes);
+                    let checksum = shared.checksum_key.compute_checksum(decoded);
+                    *proof =
+                        Some(ValidatedPage { location: SegmentLocation { slot: *slot, page }, checksum });
+                }
             }
+            shared.run_step(&mut yielder, |pager| {
+                for ((&index, decoded), proof) in step.iter().zip(&decoded_pages).zip(proofs) {
+                    if let Some(staged) = self.get_staged_page(pager, index) {
+                        validation.pages[index] = proof.filter(|_| decoded == staged);
+                        validation.has_mismatch |= validation.pages[index].is_none();
+                    }
+                }
+            });
         }
-        results
+        validation
+    }
+
+    /// Returns `None` if the page has left the batch, and so may have left the staging area.
+    fn get_staged_page<'a>(&self, pager: &'a Pager, index: usize) -> Option<&'a Page> {
+        let address = self.addresses[index];
+        (pager.table.get_state(address) == Some(PageState::Publishing(self.get_ticket(index))))
+            .then(|| &pager.get_staged_pages(&get_page_range(address))[0])
     }
 
     /// Frees the validated pages that the guest has not touched since the copy, and returns their number.

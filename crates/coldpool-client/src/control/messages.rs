@@ -5,8 +5,11 @@ use std::sync::Arc;
 
 use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
 use coldpool_linux::thread::spawn_critical_thread;
-use coldpool_protocol::{ClientMessage, MAX_HELD_SEGMENTS, Received, ServiceMessage, VmCommand};
+use coldpool_protocol::{
+    ClientMessage, MAX_HELD_SEGMENTS, PageReference, ProtocolError, Received, ServiceMessage, VmCommand,
+};
 use coldpool_segment::SegmentId;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::escrow::Reclaim;
 use super::eviction_job::{EvictionJob, JobOrigin};
@@ -18,19 +21,30 @@ use crate::segment_table::ValidatedSegment;
 
 /// Messages per turn of the event loop, so that requests and timers are not starved.
 const MAX_MESSAGES_PER_TURN: usize = 8;
+/// How long a delivery waits for the next credit. A service that has one to spare answers much sooner.
+const EARLY_CREDIT_TIMEOUT: Timespec = Timespec { tv_sec: 0, tv_nsec: 2_000_000 };
+
+type Input = Result<Received<ServiceMessage>, ProtocolError>;
 
 impl ControlThread {
     pub(super) fn receive_messages(&mut self, buffer: &mut [u8]) {
         for _ in 0..MAX_MESSAGES_PER_TURN {
-            match self.connection.as_ref().map(|connection| connection.channel.receive(buffer)) {
-                Some(Ok(Some(received))) => self.handle_message(received),
-                Some(Err(_)) => self.close_connection(),
-                None | Some(Ok(None)) => break,
+            let Some(input) = self.receive_input(buffer) else { break };
+            let is_answer = matches!(input, Ok(Received { message: ServiceMessage::Published { .. }, .. }));
+            self.handle_input(input, buffer);
+            // A batch takes a whole turn, and the answer to the next one may be waiting already.
+            if is_answer {
+                break;
             }
         }
     }
 
-    fn handle_message(&mut self, Received { message, descriptors, .. }: Received<ServiceMessage>) {
+    fn receive_input(&self, buffer: &mut [u8]) -> Option<Input> {
+        self.connection.as_ref()?.channel.receive(buffer).transpose()
+    }
+
+    fn handle_input(&mut self, input: Input, buffer: &mut [u8]) {
+        let Ok(Received { message, descriptors, .. }) = input else { return self.close_connection() };
         let shared = Arc::clone(&self.shared);
         let Some(connection) = self.connection.as_mut().filter(|connection| connection.is_established) else {
             return self.handle_first_message(message, descriptors);
@@ -61,10 +75,8 @@ impl ControlThread {
             ServiceMessage::Published { segments, references } => {
                 connection.is_receiving_delivery = false;
                 self.release_missing_segments(&segments);
-                if let Some(connection) = &mut self.connection {
-                    self.publisher.handle_published(&shared, connection, &segments, &references);
-                }
-                self.release_segments();
+                self.handle_published(segments, references, buffer);
+                self.release_segments(&[]);
             }
             ServiceMessage::FetchSegments { segments } => {
                 let held_segments = batch::resolve_segments(&shared, &segments).into_iter().flatten();
@@ -94,6 +106,41 @@ impl ControlThread {
                 self.send(&ClientMessage::RelocationFinished { round });
             }
             ServiceMessage::Command(command) => self.handle_command(command),
+        }
+    }
+
+    /// Publishes the next batch first, if its credit is the next message. Any other message waits for the
+    /// commit, so that nothing else sees a delivered segment without its references.
+    fn handle_published(
+        &mut self,
+        segments: Vec<SegmentId>,
+        references: Vec<PageReference>,
+        buffer: &mut [u8],
+    ) {
+        let Some(connection) = &mut self.connection else { return };
+        let Some(delivery) = self.publisher.accept_answer(connection, segments, references) else { return };
+        // While batches overlap, this is the only moment at which no answer is awaited.
+        self.release_segments(&delivery.segments);
+        let Some(connection) = &mut self.connection else { return };
+        if !self.publisher.request_early_credit(&self.shared, connection) {
+            self.publisher.commit_delivery(&self.shared, delivery);
+            return connection.send(&ClientMessage::ReturnCredit);
+        }
+        let _ = poll(&mut [PollFd::new(&connection.channel, PollFlags::IN)], Some(&EARLY_CREDIT_TIMEOUT));
+        let mut input = connection.channel.receive(buffer).transpose();
+        if let Some(Ok(Received {
+            message: ServiceMessage::Credit { page_count, needs_pledge: false },
+            ..
+        })) = input
+        {
+            input = None;
+            // A failure recurs with the next credit, when it can end the job.
+            let _ =
+                self.publisher.spend_credit(&self.shared, connection, &mut self.escrow, page_count, false);
+        }
+        self.publisher.commit_delivery(&self.shared, delivery);
+        if let Some(input) = input {
+            self.handle_input(input, buffer);
         }
     }
 

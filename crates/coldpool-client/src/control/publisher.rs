@@ -1,4 +1,7 @@
-//! The client's side of publication: one credit and one batch at a time, for the job at the front.
+//! The client's side of publication: one credit at a time, for the job at the front.
+//!
+//! The service encodes one batch while the client validates the one before it. Validation reads the staged
+//! pages, so one request buffer serves both.
 
 use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
@@ -39,6 +42,20 @@ struct SentBatch {
     batch: Batch,
     parts: Vec<Addresses>,
     deadline: Instant,
+}
+
+/// An answered batch that is not validated yet.
+pub struct Delivery {
+    sent: SentBatch,
+    pub segments: Vec<SegmentId>,
+    references: Vec<PageReference>,
+}
+
+/// Why a credit was returned unspent.
+pub enum CreditError {
+    NoMemory,
+    /// [`Publisher::obstacle`] has the reason.
+    Obstacle,
 }
 
 struct PreparedBatch {
@@ -144,15 +161,30 @@ impl Publisher {
                 continue;
             }
             if let (Exchange::Idle, None, Some(connection)) = (&self.exchange, self.retry_time, connection) {
-                let request_limit = shared.pager.lock().get_footprint().get_request_limit();
-                connection.send(&ClientMessage::RequestCredit {
-                    page_count: page_count.min(request_limit / PAGE_SIZE),
-                });
-                self.exchange = Exchange::AwaitingCredit;
+                self.request_credit(shared, connection, page_count);
             }
             break;
         }
         self.request_cache.trim_buffer(shared, !self.jobs.is_empty());
+    }
+
+    fn request_credit(&mut self, shared: &Shared, connection: &mut Connection, page_count: usize) {
+        let request_limit = shared.pager.lock().get_footprint().get_request_limit();
+        connection
+            .send(&ClientMessage::RequestCredit { page_count: page_count.min(request_limit / PAGE_SIZE) });
+        self.exchange = Exchange::AwaitingCredit;
+    }
+
+    /// Asks for the next credit before the last delivery is committed, and returns true, unless the job has
+    /// no other page, is retrying, or needs the memory that the commit frees.
+    pub fn request_early_credit(&mut self, shared: &Shared, connection: &mut Connection) -> bool {
+        let is_memory_short = self.request_cache.is_memory_short(shared);
+        let job = self.jobs.front_mut().filter(|job| job.may_deduplicate && !is_memory_short);
+        let page_count = job.map_or(0, |job| job.skip_to_candidates(shared));
+        if page_count > 0 {
+            self.request_credit(shared, connection, page_count);
+        }
+        page_count > 0
     }
 
     pub fn handle_credit(
@@ -163,30 +195,49 @@ impl Publisher {
         credit_pages: usize,
         needs_pledge: bool,
     ) {
+        match self.spend_credit(shared, connection, escrow, credit_pages, needs_pledge) {
+            Ok(()) => {}
+            Err(CreditError::NoMemory) => self.retry_later(),
+            Err(CreditError::Obstacle) => self.finish_front_job(),
+        }
+    }
+
+    /// Publishes the front job's next batch, or returns the credit. The job stays at the front.
+    pub fn spend_credit(
+        &mut self,
+        shared: &Shared,
+        connection: &mut Connection,
+        escrow: &mut Escrow,
+        credit_pages: usize,
+        needs_pledge: bool,
+    ) -> Result<(), CreditError> {
         if !matches!(self.exchange, Exchange::AwaitingCredit) {
-            return;
+            return Ok(());
         }
         self.exchange = Exchange::Idle;
-        match self.request_cache.take_buffer(shared, escrow, credit_pages, needs_pledge) {
-            Ok(Some(mut request)) => {
-                if let Some(prepared) = self.prepare_batch(shared, &mut request, credit_pages) {
-                    let PreparedBatch { sent, fingerprints, descriptor, may_deduplicate } = prepared;
+        let result = match self.request_cache.take_buffer(shared, escrow, credit_pages, needs_pledge) {
+            Ok(Some(mut request)) => match self.prepare_batch(shared, &mut request, credit_pages) {
+                Ok(Some(PreparedBatch { sent, fingerprints, descriptor, may_deduplicate })) => {
                     let segment_bytes = get_max_segment_size(fingerprints.len());
                     let pledged_bytes = if needs_pledge { escrow.pledge(shared, segment_bytes) } else { 0 };
                     let message = ClientMessage::Publish { fingerprints, pledged_bytes, may_deduplicate };
                     connection.send_with_descriptors(&message, vec![descriptor]);
                     self.exchange = Exchange::AwaitingAnswer { batch: Some(sent), request };
-                    return;
+                    return Ok(());
                 }
-                self.request_cache.return_buffer(request);
-            }
-            Ok(None) => self.retry_later(),
+                result => {
+                    self.request_cache.return_buffer(request);
+                    result.map(drop)
+                }
+            },
+            Ok(None) => Err(CreditError::NoMemory),
             Err(error) => {
                 self.obstacle = Some(PrepareError::from(error).to_string());
-                self.finish_front_job();
+                Err(CreditError::Obstacle)
             }
-        }
+        };
         connection.send(&ClientMessage::ReturnCredit);
+        result
     }
 
     /// Ends the exchange, and keeps its buffer.
@@ -204,12 +255,11 @@ impl Publisher {
         shared: &Shared,
         request: &mut SharedBuffer,
         credit_pages: usize,
-    ) -> Option<PreparedBatch> {
+    ) -> Result<Option<PreparedBatch>, CreditError> {
         if !self.check_staging(shared) {
-            self.finish_front_job();
-            return None;
+            return Err(CreditError::Obstacle);
         }
-        let job = self.jobs.front_mut()?;
+        let Some(job) = self.jobs.front_mut() else { return Ok(None) };
         let page_count = credit_pages.min(request.len() / PAGE_SIZE);
         let parts = job.stage_pages(shared, page_count);
         let mut batch = Batch::new(self.next_ticket);
@@ -222,49 +272,61 @@ impl Publisher {
         match result {
             Ok((fingerprints, descriptor)) if !fingerprints.is_empty() => {
                 let sent = SentBatch { batch, parts, deadline: Instant::now() + ANSWER_TIMEOUT };
-                return Some(PreparedBatch {
+                Ok(Some(PreparedBatch {
                     sent,
                     fingerprints,
                     descriptor,
                     may_deduplicate: job.may_deduplicate,
-                });
+                }))
             }
-            Ok(_) => {}
+            Ok(_) => Ok(None),
             Err(_) => {
                 batch.commit(shared, &[]);
                 unstage_parts(shared, &parts);
-                self.finish_front_job();
+                job.requeue(parts);
+                Err(CreditError::Obstacle)
             }
         }
-        None
     }
 
-    pub fn handle_published(
+    /// Ends the exchange. Unless its batch was aborted, [`Self::commit_delivery`] must follow before the
+    /// front job can change.
+    pub fn accept_answer(
         &mut self,
-        shared: &Shared,
         connection: &mut Connection,
-        segments: &[SegmentId],
-        references: &[PageReference],
-    ) {
-        let Exchange::AwaitingAnswer { batch, request } = &mut self.exchange else { return };
-        if let (Some(SentBatch { batch, parts, .. }), Some(job)) = (batch.take(), self.jobs.front_mut()) {
-            let results = batch.validate(shared, request, segments, references);
-            job.evicted_count += batch.commit(shared, &results);
-            self.retry_count = 0;
-            if results.iter().all(Option::is_some) {
-                job.may_deduplicate = true;
-            } else if std::mem::take(&mut job.may_deduplicate) {
-                shared.pager.lock().counters.rejected_delivery_count += 1;
-                job.requeue(parts);
-            } else {
-                // The service cannot even store the client's own bytes.
-                shared.pager.lock().counters.rejected_delivery_count += 1;
-                unstage_parts(shared, &parts);
-                self.finish_front_job();
-            }
-        }
+        segments: Vec<SegmentId>,
+        references: Vec<PageReference>,
+    ) -> Option<Delivery> {
+        let Exchange::AwaitingAnswer { batch, .. } = &mut self.exchange else { return None };
+        let sent = batch.take();
         self.return_request();
-        connection.send(&ClientMessage::ReturnCredit);
+        if sent.is_none() {
+            connection.send(&ClientMessage::ReturnCredit);
+        }
+        Some(Delivery { sent: sent?, segments, references })
+    }
+
+    /// Validates `delivery`, and frees the pages that match. A mismatch also aborts the batch behind it.
+    pub fn commit_delivery(&mut self, shared: &Shared, delivery: Delivery) {
+        let Delivery { sent: SentBatch { batch, parts, .. }, segments, references } = delivery;
+        let validation = batch.validate(shared, &segments, &references);
+        let committed_count = batch.commit(shared, &validation.pages);
+        if validation.has_mismatch {
+            shared.pager.lock().counters.rejected_delivery_count += 1;
+            self.abort_batch(shared);
+        }
+        self.retry_count = 0;
+        let job = self.jobs.front_mut().expect("the job of a delivery is still at the front");
+        job.evicted_count += committed_count;
+        if !validation.has_mismatch {
+            job.may_deduplicate = true;
+        } else if std::mem::take(&mut job.may_deduplicate) {
+            job.requeue(parts);
+        } else {
+            // The service cannot even store the client's own bytes.
+            unstage_parts(shared, &parts);
+            self.finish_front_job();
+        }
     }
 
     pub fn handle_refusal(&mut self, shared: &Shared, reason: RefusalReason) {

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::thread::Yielder;
 use coldpool_protocol::{ClientMessage, MAX_REASON_LENGTH, Report};
+use coldpool_segment::SegmentId;
 
 use super::ControlThread;
 use super::idle_tracker::list_chunks;
@@ -60,7 +61,7 @@ impl ControlThread {
 
     pub(super) fn send_report(&mut self) {
         self.reporter.last_report_time = Instant::now();
-        self.release_segments();
+        self.release_segments(&[]);
         let mut pager = self.shared.pager.lock();
         pager.mark_reported();
         let Some(connection) = self.connection.as_mut().filter(|connection| connection.is_established) else {
@@ -88,8 +89,8 @@ impl ControlThread {
         connection.send(&ClientMessage::Report(Box::new(report)));
     }
 
-    /// Closes the segments without references, unless references to them may be on their way.
-    pub(super) fn release_segments(&mut self) {
+    /// Closes the segments without references, except `kept_ids`, unless references may be on their way.
+    pub(super) fn release_segments(&mut self, kept_ids: &[SegmentId]) {
         let suspects = self.shared.pager.lock().segments.take_suspects();
         suspects.into_iter().for_each(|segment| self.send(&ClientMessage::SuspectSegment { segment }));
         if self.publisher.is_awaiting_answer()
@@ -97,7 +98,7 @@ impl ControlThread {
         {
             return;
         }
-        let unreferenced = self.shared.pager.lock().segments.take_unreferenced();
+        let unreferenced = self.shared.pager.lock().segments.take_unreferenced(kept_ids);
         let segments: Vec<_> = unreferenced.into_iter().map(|segment| segment.get_id()).collect();
         if !segments.is_empty() {
             self.send(&ClientMessage::Release { segments });

@@ -54,9 +54,13 @@ impl RequestCache {
         }
     }
 
+    pub fn is_memory_short(&self, shared: &Shared) -> bool {
+        self.needs_pledge || shared.pager.lock().is_under_pressure()
+    }
+
     /// Frees the spare buffer if no job is left for it or memory is short.
     pub fn trim_buffer(&mut self, shared: &Shared, has_job: bool) {
-        if !has_job || self.needs_pledge || shared.pager.lock().is_under_pressure() {
+        if !has_job || self.is_memory_short(shared) {
             self.free_buffer(shared);
         }
     }

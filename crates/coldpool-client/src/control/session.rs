@@ -91,7 +91,7 @@ impl ControlThread {
     }
 
     fn send_hello(&mut self, mut connection: Connection) {
-        self.release_segments();
+        self.release_segments(&[]);
         // `Hello` states the allowance in full.
         self.escrow.returned_bytes = 0;
         let pager = self.shared.pager.lock();

@@ -11,15 +11,6 @@ use crate::support::*;
 
 const PAGE_COUNT: usize = 20;
 
-/// Evicts `pages` while `answer` plays the service. Returns the number of pages that left RAM.
-fn evict_with(vm: &LocalVm, pages: Range<usize>, answer: impl FnOnce() -> Result<()>) -> Result<usize> {
-    thread::scope(|scope| {
-        let eviction = scope.spawn(|| vm.evict_pages(pages));
-        answer().unwrap();
-        eviction.join().unwrap()
-    })
-}
-
 /// Gives the request and its one retry the same invalid answer. All pages must stay, and eviction must
 /// work afterwards.
 #[track_caller]

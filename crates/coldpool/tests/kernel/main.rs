@@ -12,6 +12,7 @@ mod faulty_clients;
 mod handler_failure;
 mod huge_pages;
 mod invalid_deliveries;
+mod overlapping_batches;
 mod pinned_pages;
 mod pledges;
 mod privileges;

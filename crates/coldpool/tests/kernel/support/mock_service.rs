@@ -47,6 +47,21 @@ pub fn create_references(pages: Range<usize>) -> Vec<PageReference> {
     pages.map(|index| PageReference { segment_index: 0, page: PageIndex::from_usize(index) }).collect()
 }
 
+pub struct Publication {
+    pub pages: Vec<Page>,
+    pub pledged_bytes: usize,
+    pub may_deduplicate: bool,
+}
+
+/// Evicts `pages` while `answer` plays the service. Returns the number of pages that left RAM.
+pub fn evict_with(vm: &LocalVm, pages: Range<usize>, answer: impl FnOnce() -> Result<()>) -> Result<usize> {
+    thread::scope(|scope| {
+        let eviction = scope.spawn(|| vm.evict_pages(pages));
+        answer().unwrap();
+        eviction.join().unwrap()
+    })
+}
+
 pub struct MockService {
     pub peer: Peer<ClientMessage>,
 }
@@ -108,17 +123,25 @@ impl MockService {
             _ => None,
         })?;
         self.peer.send_message(&ServiceMessage::Credit { page_count, needs_pledge })?;
-        let (request, page_count, pledged_bytes) =
+        self.receive_publication().map(|publication| (publication.pages, publication.pledged_bytes))
+    }
+
+    /// Waits for the client to spend a credit.
+    pub fn receive_publication(&mut self) -> Result<Publication> {
+        let (request, page_count, pledged_bytes, may_deduplicate) =
             self.peer.receive_until(|message, mut descriptors| match message {
-                ClientMessage::Publish { fingerprints, pledged_bytes, .. } => {
-                    Some((File::from(descriptors.remove(0)), fingerprints.len(), pledged_bytes))
-                }
+                ClientMessage::Publish { fingerprints, pledged_bytes, may_deduplicate } => Some((
+                    File::from(descriptors.remove(0)),
+                    fingerprints.len(),
+                    pledged_bytes,
+                    may_deduplicate,
+                )),
                 _ => None,
             })?;
         assert!(request.write_all_at(&[1], 0).is_err(), "the service can write to the request");
         let mut bytes = vec![0; page_count * PAGE_SIZE];
         request.read_exact_at(&mut bytes, 0)?;
-        Ok((bytes.as_chunks().0.to_vec(), pledged_bytes))
+        Ok(Publication { pages: bytes.as_chunks().0.to_vec(), pledged_bytes, may_deduplicate })
     }
 
     pub fn send_segment(&mut self, draft: SegmentDraft) -> Result<SegmentId> {
