@@ -53,7 +53,7 @@ int coldpool_register_region(struct coldpool_client *client, void *address, size
  *
  * That is smaller than the range when pages are in use, the request is refused in part, or `timeout_ms`
  * passes. Other threads may read and write the range meanwhile. The timeout is checked between steps,
- * so the call returns late by the step in progress: up to about a second on a host without a free core.
+ * so on a host without a free core the call can return a second or two late.
  *
  * # Safety
  * `client` is open.

@@ -24,9 +24,9 @@ permissions or corrupt segments. `tools/check-promises` passed on the same commi
 
 ## Findings
 
-- In a VM that spills without pause, unregistering took up to 51 s, and an eviction with a 2 s timeout up to 26 s. Probably each
-  hold of the lock waits behind a spill write. The guest kept running. This is not fixed.
+- In a VM that spills without pause, unregistering took up to 51 s, and an eviction with a 2 s timeout up to 26 s. The guest kept
+  running. [Both are fixed](calls-while-spilling.md).
 - The first handling of a [leftover staging page](leftover-staging-page.md) could free the only copy of a page. It is fixed.
 - Review found four gaps in the [bypass of fresh huge pages](readahead.md#huge-pages), which random testing had not. They are
-  fixed, and one has a regression test.
+  fixed, and each has a regression test.
 - Three tests had become weaker when they were changed after a failure, and were tightened again.

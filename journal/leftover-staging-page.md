@@ -17,6 +17,19 @@ Since commit 50944692052b, `move_pages` keeps an `EAGAIN` across its retry. It t
 again and stops with `EEXIST`. A fix was posted in August 2026. Moves that raced with `MADV_COLD`, `MADV_PAGEOUT`, `MADV_FREE`,
 `clear_refs`, a huge page split and `MADV_COLLAPSE` gave no `EEXIST` here, so this kernel probably has it. Others do not.
 
+## A second search
+
+It found no cause either.
+
+- The kernel's bug fits the report. Before it stages part of a huge page region, the client gives the first page `MADV_COLD`,
+  which clears its accessed bit. A guest access during the move sets the bit again, `move_pages_ptes` sees a changed entry and
+  returns `EAGAIN`, and the move ends in `EEXIST` at a `Resident` page. But 260,000 moves that raced with an access to their first page,
+  after `MADV_COLD`, `MADV_FREE`, a read of the zero page or a split, were all counted correctly on Linux 7.3. How many of them
+  hit the window is unknown.
+- The client absorbs a miscounted move without a message, so later rounds could have hidden one. A build that logged them ran 16
+  rounds of two minutes, with huge pages in every VM and 2,000 processes starting every few seconds. It logged no miscount, no
+  `EEXIST` from a move and no leftover.
+
 ## Choice
 
 The two causes need opposite handling. A leftover must be freed, and a miscounted page is the only copy of the guest's data.
