@@ -503,3 +503,14 @@ fn a_frequent_scan_stops_eviction_after_a_few_rounds() {
         assert_eq!(guest.compute_evicted_cold_fraction(|_| false), 1.0, "after the last scan");
     }
 }
+
+#[test]
+fn a_large_busy_guest_that_slows_down_is_swept_again() {
+    let mut guest = Guest { read_rate: BUSY_READ_RATE, ..Guest::new(1280, true) };
+    guest.run_periods(3, is_hot_unaligned);
+    assert!(guest.budget.is_guest_busy());
+    guest.read_rate = PACED_READ_RATE;
+    guest.run_periods(EDGE_SWEEP_PERIODS as usize + 3, is_hot_unaligned);
+    let fraction = guest.compute_evicted_cold_fraction(is_hot_unaligned);
+    assert!(fraction >= 0.95, "{fraction}");
+}
