@@ -35,6 +35,7 @@ Two machines ran the builds alternately, four seeds each, for 160 or 200 s. Each
 | Unregister | 4.5, 5.9, 6.4, 7.0, 10.4, 21.4, 24.1, 26.6 | 2.0, 3.0, 3.0, 3.0, 3.1, 3.2, 3.6, 4.0 |
 
 An unregistration of 3 s is mostly its wait for a larger allowance, which times out with `ENOMEM`.
+Two runs of 300 s on `2a2242a` gave 2.6 and 3.6 s for evictions, and 3.1 and 3.4 s for unregistering.
 
 ## What remains
 
