@@ -65,7 +65,7 @@ pub struct ChecksumKey(pub u64);
 impl ChecksumKey {
     #[expect(clippy::cast_possible_truncation, reason = "a page table entry has room for 32 bits")]
     pub fn compute_checksum(self, page: &Page) -> u32 {
-        xxhash_rust::xxh3::xxh3_64_with_seed(page, self.0) as u32
+        twox_hash::XxHash3_64::oneshot_with_seed(self.0, page) as u32
     }
 }
 

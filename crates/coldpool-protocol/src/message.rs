@@ -286,6 +286,6 @@ pub fn get_marker_thread_name(socket_path: &Path) -> String {
         |ancestor: &Path| Some(ancestor.canonicalize().ok()?.join(socket_path.strip_prefix(ancestor).ok()?));
     let resolved_path =
         socket_path.ancestors().skip(1).find_map(resolve).unwrap_or_else(|| socket_path.to_owned());
-    let hash = xxhash_rust::xxh3::xxh3_64(resolved_path.as_os_str().as_encoded_bytes());
+    let hash = twox_hash::XxHash3_64::oneshot(resolved_path.as_os_str().as_encoded_bytes());
     format!("{MARKER_THREAD_PREFIX}{:09x}", hash >> 28)
 }

@@ -10,7 +10,7 @@
 
 use std::ops::Range;
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
 
@@ -173,7 +173,7 @@ impl BlockEntry {
     fn compute_checksum(&self, bytes: &[u8]) -> U32 {
         let seed =
             u64::from(self.offset.get()) << 16 | u64::from(self.encoding) << 8 | u64::from(self.page_count);
-        U32::new(xxh3_64_with_seed(bytes, seed) as u32)
+        U32::new(XxHash3_64::oneshot_with_seed(seed, bytes) as u32)
     }
 }
 

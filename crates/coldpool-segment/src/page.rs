@@ -31,7 +31,7 @@ impl Fingerprint {
     pub const UNUSED: Self = Self([0; 8]);
 
     pub fn compute(page: &Page) -> Self {
-        Self(xxhash_rust::xxh3::xxh3_64(page).max(1).to_le_bytes())
+        Self(twox_hash::XxHash3_64::oneshot(page).max(1).to_le_bytes())
     }
 
     pub fn to_u64(self) -> u64 {

@@ -1,11 +1,11 @@
 //! Generators of the kinds of page that the filters and the sketch look for.
 
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 use crate::{PAGE_SIZE, Page};
 
 pub fn generate_word(seed: u64, index: u64) -> u64 {
-    xxh3_64_with_seed(&index.to_le_bytes(), seed)
+    XxHash3_64::oneshot_with_seed(seed, &index.to_le_bytes())
 }
 
 /// Fills a page with the items that `make_item` returns for 0, 1, 2 and so on.

@@ -57,7 +57,7 @@ impl Keys {
     }
 
     fn compute_hash(&self, fingerprint: Fingerprint) -> u64 {
-        xxhash_rust::xxh3::xxh3_64_with_seed(&fingerprint.to_u64().to_le_bytes(), self.seed)
+        twox_hash::XxHash3_64::oneshot_with_seed(self.seed, &fingerprint.to_u64().to_le_bytes())
     }
 
     fn resolve_location(&self, location: u32) -> Match<'_> {

@@ -16,7 +16,7 @@ use std::time::{Duration, SystemTime};
 use coldpool_protocol::{ClientId, DomainName, HeldSegment, VmName};
 use coldpool_segment::DomainId;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 const LEDGER_VERSION: u16 = 1;
 /// A file whose change time is later than its record's write time by more than this was replaced by
@@ -40,14 +40,15 @@ impl Record {
     fn encode(&self) -> Vec<u8> {
         let mut bytes = postcard::to_extend(self, LEDGER_VERSION.to_le_bytes().to_vec())
             .expect("a record is serializable");
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
         bytes
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let (record, rest) =
             postcard::take_from_bytes(bytes.strip_prefix(&LEDGER_VERSION.to_le_bytes())?).ok()?;
-        rest.starts_with(&xxh3_64(&bytes[..bytes.len() - rest.len()]).to_le_bytes()).then_some(record)
+        rest.starts_with(&XxHash3_64::oneshot(&bytes[..bytes.len() - rest.len()]).to_le_bytes())
+            .then_some(record)
     }
 }
 

@@ -13,7 +13,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use rustix::fs::{SeekFrom, seek};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::VmSpec;
 
@@ -118,7 +118,7 @@ impl SyntheticContent {
 }
 
 fn create_generator(key: [u64; 4]) -> SmallRng {
-    SmallRng::seed_from_u64(xxh3_64(key.map(u64::to_le_bytes).as_flattened()))
+    SmallRng::seed_from_u64(XxHash3_64::oneshot(key.map(u64::to_le_bytes).as_flattened()))
 }
 
 /// Fills `page` with 64-byte records: a random key and seven words from a fixed dictionary.

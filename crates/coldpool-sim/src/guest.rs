@@ -11,8 +11,8 @@ use std::{hint, io, thread};
 
 use coldpool_segment::{PAGE_SIZE, Page};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
-use xxhash_rust::xxh3::xxh3_128;
+use twox_hash::XxHash3_64;
+use twox_hash::XxHash3_128;
 
 use crate::content::DumpFile;
 use crate::guest_memory::GuestMemory;
@@ -81,7 +81,7 @@ impl Guest {
         let (synthetic_content, dump) = match &spec.content {
             ContentSource::Synthetic(content) => (*content, None),
             ContentSource::Dump { path, offset_bytes } => (
-                SyntheticContent::new(xxh3_64(spec.name.as_bytes())),
+                SyntheticContent::new(XxHash3_64::oneshot(spec.name.as_bytes())),
                 Some(DumpFile::open(path, *offset_bytes)?),
             ),
         };
@@ -162,7 +162,7 @@ impl Guest {
     pub fn digest_page_timed(&self, page_index: usize) -> (PageDigest, Range<Instant>) {
         let mut page = ZERO_PAGE;
         let (state, interval) = self.read_page_timed(page_index, &mut page);
-        (PageDigest { page_index, state, hash: xxh3_128(&page) }, interval)
+        (PageDigest { page_index, state, hash: XxHash3_128::oneshot(&page) }, interval)
     }
 
     pub fn check_digest(&self, &PageDigest { page_index, state, hash }: &PageDigest) -> Result<(), VmError> {
@@ -170,7 +170,7 @@ impl Guest {
         self.generate_page(page_index, state, &mut expected_page)?;
         let build_error =
             || VmError::Other(format!("the bytes read from page {page_index} differ from {state:?}"));
-        (xxh3_128(&expected_page) == hash).then_some(()).ok_or_else(build_error)
+        (XxHash3_128::oneshot(&expected_page) == hash).then_some(()).ok_or_else(build_error)
     }
 
     fn read_page_timed(&self, page_index: usize, page: &mut Page) -> (PageState, Range<Instant>) {

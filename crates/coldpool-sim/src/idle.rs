@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use coldpool_protocol::ClientStatistics;
 use procfs::process::{Process, VmFlags};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::workload::is_present;
 use crate::{
@@ -38,7 +38,7 @@ impl PageLayout {
                 (page_index + offset) % (hot_length + cold_length) < hot_length
             }
             Self::Scattered { hot_percent, offset } => {
-                (xxh3_64(&page_index.to_le_bytes()) % 100 + offset) % 100 < hot_percent
+                (XxHash3_64::oneshot(&page_index.to_le_bytes()) % 100 + offset) % 100 < hot_percent
             }
         }
     }

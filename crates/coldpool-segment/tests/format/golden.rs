@@ -7,7 +7,7 @@ use std::fs;
 use std::path::PathBuf;
 
 use coldpool_segment::{Effort, Encoding, EncodingSet, Fingerprint, Header, PAGE_SIZE, Page, read_header};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 use zerocopy::IntoBytes;
 
 use crate::properties::encode_segment;
@@ -74,9 +74,11 @@ fn generate_page(content: Content, page_index: u64) -> Page {
     for (word_index, word) in (0..).zip(page.as_chunks_mut::<8>().0) {
         let position: u64 = page_index * 512 + word_index;
         let value = match (content, word_index % 8) {
-            (Content::Random, _) => xxh3_64(&position.to_le_bytes()),
+            (Content::Random, _) => XxHash3_64::oneshot(&position.to_le_bytes()),
             (Content::Records, 0) => 0xffff_8880_0123_0000 + position * 8,
-            (Content::Records, 1) => 0xffff_ffff_8100_0000 + xxh3_64(&word_index.to_le_bytes()) % 0x10_0000,
+            (Content::Records, 1) => {
+                0xffff_ffff_8100_0000 + XxHash3_64::oneshot(&word_index.to_le_bytes()) % 0x10_0000
+            }
             (Content::Records, 2) => page_index,
             (Content::Records, _) => 0,
         };

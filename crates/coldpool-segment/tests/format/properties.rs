@@ -20,7 +20,7 @@ pub fn encode_segment(effort: Effort, encodings: EncodingSet, pages: &[Page]) ->
 fn generate_pages() -> impl Strategy<Value = Vec<Page>> {
     let page = (any::<u64>(), select(&[1, 8, 100, 1000, PAGE_SIZE])).prop_map(|(seed, period)| {
         std::array::from_fn(|offset| {
-            xxhash_rust::xxh3::xxh3_64_with_seed(&(offset % period).to_le_bytes(), seed).to_le_bytes()[0]
+            twox_hash::XxHash3_64::oneshot_with_seed(seed, &(offset % period).to_le_bytes()).to_le_bytes()[0]
         })
     });
     vec(page.prop_map(Box::new), 1..40).prop_map(|pages| pages.into_iter().map(|page| *page).collect())

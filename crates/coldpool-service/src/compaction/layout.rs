@@ -70,7 +70,7 @@ pub fn add_owner(first: u64, second: u64) -> u64 {
 
 /// The set that contains only the client with this key.
 pub fn get_single_owner(client_key: u64) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(&client_key.to_le_bytes()) | PRIVATE_OWNER
+    twox_hash::XxHash3_64::oneshot(&client_key.to_le_bytes()) | PRIVATE_OWNER
 }
 
 /// The distinct pages of a round, grouped by owner with shared pages first.

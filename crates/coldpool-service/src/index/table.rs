@@ -129,7 +129,7 @@ impl Table {
 mod tests {
     use std::collections::HashSet;
 
-    use xxhash_rust::xxh3::xxh3_64;
+    use twox_hash::XxHash3_64;
 
     use super::*;
 
@@ -139,7 +139,8 @@ mod tests {
         let (mut table, mut expected) = (Table::with_capacity(VALUE_COUNT as usize / 2), HashSet::new());
         let find_value = |table: &Table, value| table.find(compute_hash(value), |other| other == value);
         for step in 0..5000_u32 {
-            let value = u32::try_from(xxh3_64(&step.to_be_bytes()) % u64::from(VALUE_COUNT)).unwrap();
+            let value =
+                u32::try_from(XxHash3_64::oneshot(&step.to_be_bytes()) % u64::from(VALUE_COUNT)).unwrap();
             if expected.remove(&value) {
                 table.remove(compute_hash(value), find_value(&table, value).unwrap());
             } else if expected.len() < table.get_capacity() {
@@ -160,7 +161,7 @@ mod tests {
 
     #[test]
     fn table_behaves_like_a_set() {
-        compare_with_set(|value| xxh3_64(&value.to_le_bytes()));
+        compare_with_set(|value| XxHash3_64::oneshot(&value.to_le_bytes()));
     }
 
     #[test]

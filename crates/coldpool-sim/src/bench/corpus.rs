@@ -8,7 +8,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use coldpool_segment::{PAGE_SIZE, Page};
 use coldpool_sim::{ContentSource, VmSpec};
-use xxhash_rust::xxh3::xxh3_128;
+use twox_hash::XxHash3_128;
 
 /// One page in this many decides whether a slice is dense.
 const SAMPLE_STRIDE_PAGES: usize = 97;
@@ -55,7 +55,7 @@ pub fn compute_zstd_payload_bytes(dump_specs: &[VmSpec]) -> Result<usize> {
         let file = File::open(get_dump_path(spec))?;
         for offset in (0..spec.size_bytes).step_by(PAGE_SIZE) {
             if let Some(page) = read_non_zero_page(&file, offset)?
-                && hashes.insert(xxh3_128(&page))
+                && hashes.insert(XxHash3_128::oneshot(&page))
             {
                 payload_bytes += compressor.compress(&page)?.len().min(PAGE_SIZE);
             }

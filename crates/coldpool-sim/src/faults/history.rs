@@ -29,7 +29,7 @@ impl PageDigest {
         let (first_word, remainder) = page.split_first_chunk().expect("a page is longer than a word");
         Self {
             first_word: u64::from_ne_bytes(*first_word),
-            remainder_hash: xxhash_rust::xxh3::xxh3_64_with_seed(remainder, DIGEST_SEED),
+            remainder_hash: twox_hash::XxHash3_64::oneshot_with_seed(DIGEST_SEED, remainder),
         }
     }
 }

@@ -286,7 +286,7 @@ impl Round {
         let create_load = |history_path| RecordedLoad {
             socket_path: self.host.get_socket_path(domain_index),
             history_path,
-            seed: xxhash_rust::xxh3::xxh3_64(key.as_flattened()),
+            seed: twox_hash::XxHash3_64::oneshot(key.as_flattened()),
             pages_per_second: self.spec.vm_pages_per_second,
         };
         let vm =

@@ -4,7 +4,7 @@ use coldpool_linux::memfd::SealedFile;
 use coldpool_protocol::operator::OperatorRequest;
 use coldpool_protocol::{ClientMessage, ServiceMessage};
 use coldpool_segment::EncodingSet;
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::support::*;
 
@@ -35,7 +35,7 @@ fn fixtures_of_released_formats_are_unchanged() -> Result<()> {
     ];
     for (path, length, checksum) in released_fixtures {
         let bytes = std::fs::read(format!("{}/../../tests/fixtures/{path}", env!("CARGO_MANIFEST_DIR")))?;
-        assert_eq!(bytes.get(..length).map(xxh3_64), Some(checksum), "{path}");
+        assert_eq!(bytes.get(..length).map(XxHash3_64::oneshot), Some(checksum), "{path}");
     }
     Ok(())
 }
