@@ -7,14 +7,17 @@ use coldpool_segment::{BlockDecoder, BlockEncoder, Effort, Encoding, EncodingSet
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&[selector, hex_length], bytes)) = input.split_first_chunk() else { return };
     let mut decoder = BlockDecoder::default();
-    let mut decoded = vec![[0; PAGE_SIZE]; usize::from(selector % 4) + 1];
+    let page_count = usize::from(selector % 4) + 1;
     if selector < 128 {
         let (hex_stream, main_stream) = bytes.split_at(bytes.len().min(hex_length.into()));
         let streams = [main_stream, hex_stream].into_iter().filter(|stream| !stream.is_empty());
         let block: Vec<u8> = streams.flat_map(|stream| zstd::bulk::compress(stream, -10).unwrap()).collect();
-        let _ = decoder.decode_block(Encoding::Filtered, &block, &mut decoded);
+        let _ = decoder.load_block(Encoding::Filtered, &block, page_count);
+        for index in 0..page_count {
+            let _ = decoder.decode_page(index);
+        }
     } else {
-        let mut pages = decoded.clone();
+        let mut pages = vec![[0; PAGE_SIZE]; page_count];
         pages
             .as_flattened_mut()
             .iter_mut()
@@ -23,7 +26,12 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let effort = if selector < 160 { Effort::Fast } else { Effort::Dense };
         let mut encoder = BlockEncoder::new(effort, EncodingSet::SUPPORTED);
         let (encoding, block) = encoder.encode_block(&pages);
-        decoder.decode_block(encoding, block, &mut decoded).unwrap();
-        assert!(decoded == pages, "{encoding:?} at {effort:?} changed the pages");
+        decoder.load_block(encoding, block, page_count).unwrap();
+        for (index, page) in pages.iter().enumerate() {
+            assert!(
+                decoder.decode_page(index).unwrap() == Some(page),
+                "{encoding:?} at {effort:?} changed page {index}"
+            );
+        }
     }
 });

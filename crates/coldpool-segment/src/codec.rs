@@ -11,10 +11,12 @@ mod pointers;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use zstd::zstd_safe::{CCtx, CParameter, DCtx, find_frame_compressed_size};
 
-use crate::{MAX_BLOCK_PAGES, Page};
+use crate::{MAX_BLOCK_PAGES, PAGE_SIZE, Page};
 
 /// Stored representation of a block. The values are part of the segment format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -136,55 +138,87 @@ impl BlockEncoder {
     }
 }
 
-#[derive(Debug, thiserror::Error)]
+#[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error("the {encoding:?} block does not decode to {page_count} pages")]
 pub struct DecodeError {
     encoding: Encoding,
     page_count: usize,
 }
 
+/// Decodes untrusted blocks without allocating. Filters are undone only up to the page that is asked for.
 pub struct BlockDecoder {
     context: DCtx<'static>,
     /// Holds the main stream, then the hex stream, of a filtered block.
     streams: Box<[u8]>,
+    pages: Box<[u8]>,
+    page_count: usize,
+    /// This many of `pages` are valid.
+    decoded_count: usize,
+    /// The parts of the two streams that hold the other pages.
+    stream_ranges: [Range<usize>; 2],
 }
 
 impl Default for BlockDecoder {
     fn default() -> Self {
-        let streams = vec![0; MAX_BLOCK_PAGES * filtered::MAX_RECORD_SIZE].into();
-        Self { context: DCtx::create(), streams }
+        Self {
+            context: DCtx::create(),
+            streams: vec![0; MAX_BLOCK_PAGES * filtered::MAX_RECORD_SIZE].into(),
+            pages: vec![0; MAX_BLOCK_PAGES * PAGE_SIZE].into(),
+            page_count: 0,
+            decoded_count: 0,
+            stream_ranges: [0..0, 0..0],
+        }
     }
 }
 
 impl BlockDecoder {
-    pub(crate) fn into_buffer(self) -> Box<[u8]> {
-        self.streams
+    pub(crate) fn into_buffers(self) -> [Box<[u8]>; 2] {
+        [self.streams, self.pages]
     }
 
-    /// Decodes untrusted `input` into exactly `pages`, without allocating.
-    pub fn decode_block(
+    /// Replaces the current block by `input`, the encoding of `page_count` pages. After an error there is none.
+    pub fn load_block(
         &mut self,
         encoding: Encoding,
         input: &[u8],
-        pages: &mut [Page],
+        page_count: usize,
     ) -> Result<(), DecodeError> {
-        let error = DecodeError { encoding, page_count: pages.len() };
-        let output = pages.as_flattened_mut();
+        let error = DecodeError { encoding, page_count };
+        self.page_count = 0;
+        let output = self.pages.get_mut(..page_count * PAGE_SIZE).ok_or(error)?;
         match encoding {
             Encoding::Raw if input.len() == output.len() => output.copy_from_slice(input),
             Encoding::Zstd if self.context.decompress(output, input) == Ok(output.len()) => {}
-            Encoding::Filtered => self.decode_filtered(input, pages).ok_or(error)?,
+            Encoding::Filtered => {
+                self.stream_ranges = self.decompress_streams(input, page_count).ok_or(error)?
+            }
             _ => return Err(error),
         }
+        self.page_count = page_count;
+        self.decoded_count = if encoding == Encoding::Filtered { 0 } else { page_count };
         Ok(())
     }
 
-    fn decode_filtered(&mut self, input: &[u8], pages: &mut [Page]) -> Option<()> {
-        let buffer = self.streams.get_mut(..pages.len() * filtered::MAX_RECORD_SIZE)?;
+    /// Returns page `index` of the current block, if the block has that many.
+    pub fn decode_page(&mut self, index: usize) -> Result<Option<&Page>, DecodeError> {
+        let pages = &mut self.pages.as_chunks_mut().0[..self.page_count];
+        if (self.decoded_count..self.page_count).contains(&index) {
+            let mut streams = self.stream_ranges.clone().map(|range| &self.streams[range]);
+            filtered::decode_pages(&mut streams, pages, self.decoded_count..index + 1)
+                .ok_or(DecodeError { encoding: Encoding::Filtered, page_count: self.page_count })?;
+            for (range, stream) in self.stream_ranges.iter_mut().zip(streams) {
+                range.start = range.end - stream.len();
+            }
+            self.decoded_count = index + 1;
+        }
+        Ok(pages.get(index))
+    }
+
+    fn decompress_streams(&mut self, input: &[u8], page_count: usize) -> Option<[Range<usize>; 2]> {
+        let buffer = &mut self.streams[..page_count * filtered::MAX_RECORD_SIZE];
         let (main_frame, hex_frame) = input.split_at_checked(find_frame_compressed_size(input).ok()?)?;
         let main_length = self.context.decompress(buffer, main_frame).ok()?;
-        let (main_stream, buffer) = buffer.split_at_mut(main_length);
-        let hex_length = self.context.decompress(buffer, hex_frame).ok()?;
-        filtered::decode_pages(main_stream, &buffer[..hex_length], pages)
+        let hex_length = self.context.decompress(&mut buffer[main_length..], hex_frame).ok()?;
+        Some([0..main_length, main_length..main_length + hex_length])
     }
 }

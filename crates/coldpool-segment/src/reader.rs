@@ -60,23 +60,15 @@ pub fn read_header(
 pub struct PageReader {
     decoder: BlockDecoder,
     encoded: Box<[u8]>,
-    decoded: Box<[u8]>,
-    cached_block: Option<CachedBlock>,
-}
-
-#[derive(Clone, Copy)]
-struct CachedBlock {
-    key: (SegmentId, usize),
-    page_count: usize,
+    /// The segment and block index of what `decoder` holds.
+    cached_block: Option<(SegmentId, usize)>,
 }
 
 impl Default for PageReader {
     fn default() -> Self {
-        let allocate_buffer = || vec![0; MAX_BLOCK_PAGES * PAGE_SIZE].into_boxed_slice();
         Self {
             decoder: BlockDecoder::default(),
-            encoded: allocate_buffer(),
-            decoded: allocate_buffer(),
+            encoded: vec![0; MAX_BLOCK_PAGES * PAGE_SIZE].into(),
             cached_block: None,
         }
     }
@@ -95,27 +87,27 @@ impl PageReader {
         }
         let block_index = index.to_usize() / header.get_pages_per_block();
         let key = (header.get_id(), block_index);
-        let page_count = match self.cached_block.take() {
-            Some(block) if block.key == key => block.page_count,
-            _ => self.decode_block(source, header, block_index)?,
-        };
-        self.cached_block = Some(CachedBlock { key, page_count });
-        let pages = &self.decoded.as_chunks().0[..page_count];
-        pages.get(index.to_usize() % header.get_pages_per_block()).ok_or(ReadError::MissingPage(index))
+        if self.cached_block.take() != Some(key) {
+            self.load_block(source, header, block_index)?;
+        }
+        self.cached_block = Some(key);
+        self.decoder
+            .decode_page(index.to_usize() % header.get_pages_per_block())?
+            .ok_or(ReadError::MissingPage(index))
     }
 
     /// Gives up the reader's memory, for a caller that returns it to the kernel before freeing it.
     pub fn into_buffers(self) -> [Box<[u8]>; 3] {
-        [self.encoded, self.decoded, self.decoder.into_buffer()]
+        let [streams, pages] = self.decoder.into_buffers();
+        [self.encoded, streams, pages]
     }
 
-    /// Decodes a block into `self.decoded` and returns its page count.
-    fn decode_block(
+    fn load_block(
         &mut self,
         source: &(impl SegmentSource + ?Sized),
         header: &Header,
         block_index: usize,
-    ) -> Result<usize, ReadError> {
+    ) -> Result<(), ReadError> {
         let entry: BlockEntry = read_value(source, header.get_entry_offset(block_index))?;
         let (range, page_count) = (entry.get_byte_range(), entry.get_page_count());
         let encoding = Encoding::from_code(entry.encoding)
@@ -126,8 +118,7 @@ impl PageReader {
         if !entry.matches_checksum(encoded) {
             return Err(ReadError::Checksum(block_index));
         }
-        self.decoder.decode_block(encoding, encoded, &mut self.decoded.as_chunks_mut().0[..page_count])?;
-        Ok(page_count)
+        Ok(self.decoder.load_block(encoding, encoded, page_count)?)
     }
 }
 

@@ -13,6 +13,8 @@
 //!
 //! Only packed bodies use the hex stream. The last record must end both streams.
 
+use std::ops::Range;
+
 use super::delta::{self, Predictor};
 use super::{Effort, calls, hex, pointers};
 use crate::{PAGE_SIZE, Page};
@@ -96,13 +98,18 @@ impl Streams {
     }
 }
 
-/// Decodes exactly `pages` from the two streams. Returns `None` if they are malformed.
-pub fn decode_pages(mut main_stream: &[u8], mut hex_stream: &[u8], pages: &mut [Page]) -> Option<()> {
-    for page_index in 0..pages.len() {
+/// Consumes the records of `indexes`, given the earlier `pages` of the block. Returns `None` if they are malformed.
+pub fn decode_pages(
+    [main_stream, hex_stream]: &mut [&[u8]; 2],
+    pages: &mut [Page],
+    indexes: Range<usize>,
+) -> Option<()> {
+    let is_last = indexes.end == pages.len();
+    for page_index in indexes {
         let (earlier_pages, later_pages) = pages.split_at_mut(page_index);
-        decode_record(&mut main_stream, &mut hex_stream, earlier_pages, &mut later_pages[0])?;
+        decode_record(main_stream, hex_stream, earlier_pages, &mut later_pages[0])?;
     }
-    (main_stream.is_empty() && hex_stream.is_empty()).then_some(())
+    (!is_last || main_stream.is_empty() && hex_stream.is_empty()).then_some(())
 }
 
 fn decode_record(

@@ -21,13 +21,18 @@ fn encode_and_verify(encoder: &mut BlockEncoder, pages: &[Page]) -> (Encoding, V
 }
 
 fn decode_block(encoding: Encoding, bytes: &[u8], page_count: usize) -> Result<Vec<Page>, DecodeError> {
-    let mut pages = vec![[0xaa; PAGE_SIZE]; page_count];
-    BlockDecoder::default().decode_block(encoding, bytes, &mut pages).map(|()| pages)
+    let mut decoder = BlockDecoder::default();
+    decoder.load_block(encoding, bytes, page_count)?;
+    decode_all_pages(&mut decoder)
+}
+
+fn decode_all_pages(decoder: &mut BlockDecoder) -> Result<Vec<Page>, DecodeError> {
+    (0..).map_while(|index| decoder.decode_page(index).map(Option::<&Page>::copied).transpose()).collect()
 }
 
 fn decode_streams(main: &[u8], hex: &[u8], page_count: usize) -> Option<Vec<Page>> {
     let mut pages = vec![[0xaa; PAGE_SIZE]; page_count];
-    decode_pages(main, hex, &mut pages).map(|()| pages)
+    decode_pages(&mut [main, hex], &mut pages, 0..page_count).map(|()| pages)
 }
 
 /// Byte strings that a filter treats specially.
@@ -100,14 +105,31 @@ proptest! {
         let mut corrupt_bytes = bytes.to_vec();
         changes.into_iter().for_each(|(index, value)| *index.get_mut(&mut corrupt_bytes) = value);
         let mut decoder = BlockDecoder::default();
-        let mut decoded = vec![[0; PAGE_SIZE]; pages.len()];
-        for claimed_encoding in [Encoding::Raw, Encoding::Zstd, Encoding::Filtered] {
+                for claimed_encoding in [Encoding::Raw, Encoding::Zstd, Encoding::Filtered] {
             // Either result is valid: the block checksum detects the changes that still decode.
-            let _ = decoder.decode_block(claimed_encoding, &corrupt_bytes, &mut decoded);
+                        let is_loaded = decoder.load_block(claimed_encoding, &corrupt_bytes, pages.len()).is_ok();
+            let result = decode_all_pages(&mut decoder);
+            prop_assert!(is_loaded || result?.is_empty());
         }
-        decoder.decode_block(encoding, bytes, &mut decoded).unwrap();
-        prop_assert!(decoded == pages);
+        decoder.load_block(encoding, bytes, pages.len())?;
+        prop_assert!(decode_all_pages(&mut decoder)? == pages);
     }
+
+    #[test]
+    fn pages_of_successive_blocks_decode_in_any_order(
+        blocks in vec((generate_block(8), vec(0..9usize, 1..12)), 2),
+    ) {
+        let mut encoder = BlockEncoder::new(Effort::Dense, EncodingSet::SUPPORTED);
+        let mut decoder = BlockDecoder::default();
+        for (pages, indexes) in blocks {
+            let (encoding, bytes) = encoder.encode_block(&pages);
+            decoder.load_block(encoding, bytes, pages.len())?;
+            for index in indexes {
+                prop_assert!(decoder.decode_page(index)? == pages.get(index), "page {index} differs");
+            }
+        }
+    }
+
 
     /// zstd rejects most corrupt frames, so this test corrupts what a valid frame can carry.
     #[test]
@@ -120,7 +142,7 @@ proptest! {
         let length = streams.main.len();
         changes.into_iter().for_each(|(offset, value)| streams.main[offset % length] = value);
         let mut decoded = vec![[0x55; PAGE_SIZE]; pages.len()];
-        let result = decode_pages(&streams.main, &streams.hex, &mut decoded).map(|()| decoded);
+        let result = decode_pages(&mut [&streams.main, &streams.hex], &mut decoded, 0..pages.len()).map(|()| decoded);
         prop_assert!(result == decode_streams(&streams.main, &streams.hex, pages.len()));
     }
 }
