@@ -7,6 +7,11 @@ use crate::segment_store::Origin;
 /// A segment is surveyed once this fraction of its pages may have died since the last survey, unless that
 /// survey allowed more.
 const SURVEY_DIVISOR: usize = 32;
+/// Pages that are copied during a burst of refaults die at once, so a survey waits for a pause this long,
+/// which exceeds the interval of a client's reports.
+const BURST_PAUSE: Duration = Duration::from_millis(300);
+/// Limit on that wait.
+const MAX_BURST_DELAY: Duration = Duration::from_secs(1);
 const MAX_FAILURE_BACKOFF: Duration = Duration::from_secs(256);
 
 pub struct SegmentHistory {
@@ -27,6 +32,8 @@ pub struct SegmentHistory {
     dropped_count: usize,
     /// Fewer dropped references than this cannot make enough garbage for a rewrite.
     reference_margin: usize,
+    /// When reports made a survey due.
+    garbage_time: Option<Instant>,
     /// Pages may have died that `dropped_count` does not include.
     needs_survey: bool,
     /// Consecutive rounds that should have freed the segment and did not.
@@ -48,6 +55,7 @@ impl SegmentHistory {
             is_in_round: false,
             dropped_count: 0,
             reference_margin: 0,
+            garbage_time: None,
 
             // No client reports the pages that died while compaction copied them.
             needs_survey: origin != Origin::Publication,
@@ -56,13 +64,22 @@ impl SegmentHistory {
         }
     }
 
-    pub fn record_dropped_references(&mut self, count: usize) {
+    /// A holder reported that it dropped `count` references.
+    pub fn record_dropped_references(&mut self, count: usize, now: Instant) {
+        self.add_dropped_count(count);
+        if self.may_have_garbage() && !self.is_in_round {
+            let deadline = *self.garbage_time.get_or_insert(now) + MAX_BURST_DELAY;
+            self.next_round_time = self.next_round_time.max(deadline.min(now + BURST_PAUSE));
+        }
+    }
+
+    fn add_dropped_count(&mut self, count: usize) {
         self.dropped_count = self.dropped_count.saturating_add(count).min(self.page_count);
     }
 
     /// One of `holder_count` holders left. Any page may have been its own.
     pub fn record_departure(&mut self, holder_count: usize) {
-        self.record_dropped_references(self.page_count / holder_count);
+        self.add_dropped_count(self.page_count / holder_count);
         self.needs_survey = true;
     }
 
@@ -71,7 +88,7 @@ impl SegmentHistory {
             // A duplicate is garbage whoever references it.
             (self.has_duplicates, self.reference_margin) = (true, 0);
         }
-        self.record_dropped_references(count);
+        self.add_dropped_count(count);
     }
 
     pub fn get_dropped_count(&self) -> usize {
@@ -89,7 +106,7 @@ impl SegmentHistory {
 
     pub fn begin_round(&mut self) {
         (self.is_in_round, self.needs_survey) = (true, false);
-        (self.dropped_count, self.reference_margin) = (0, 0);
+        (self.dropped_count, self.reference_margin, self.garbage_time) = (0, 0, None);
     }
 
     /// The survey found too little garbage. A survey costs each holder a scan, so they are spaced.
@@ -123,5 +140,35 @@ impl SegmentHistory {
         self.next_round_time = Instant::now()
             + (Duration::from_millis(250) * (1 << self.failure_count)).min(MAX_FAILURE_BACKOFF);
         self.failure_count = (self.failure_count + 1).min(16);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn survey_waits_for_the_reference_margin() {
+        let mut history = SegmentHistory::new(3200, Origin::Publication);
+        history.record_dropped_references(100, Instant::now());
+        assert!(history.may_have_garbage());
+        history.begin_round();
+        history.end_round_unchanged(1, 500);
+        history.record_dropped_references(499, Instant::now());
+        assert!(!history.may_have_garbage());
+        history.record_dropped_references(1, Instant::now());
+        assert!(history.may_have_garbage());
+    }
+
+    #[test]
+    fn burst_of_refaults_delays_a_round_by_at_most_a_second() {
+        let mut history = SegmentHistory::new(3200, Origin::Publication);
+        let start = Instant::now();
+        for milliseconds in (0..2000).step_by(200) {
+            let now = start + Duration::from_millis(milliseconds);
+            history.record_dropped_references(100, now);
+            assert_eq!(history.is_available(now), milliseconds >= 1000, "after {milliseconds} ms");
+            assert!(history.is_available(now + BURST_PAUSE));
+        }
     }
 }

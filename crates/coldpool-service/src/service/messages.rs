@@ -121,7 +121,7 @@ impl Service {
         client.set_needs(needs);
         for (id, count) in dropped_references {
             if let Some(segment) = self.get_domain_mut(domain_id).store.get_segment_mut(id) {
-                segment.history.record_dropped_references(count);
+                segment.history.record_dropped_references(count, Instant::now());
             }
         }
         if has_new_unpooled_bytes && self.charge_unpooled_memory(key) || has_returned {
