@@ -5,6 +5,7 @@ use std::os::fd::RawFd;
 use std::sync::Arc;
 
 use coldpool_linux::direct_io::DescriptorDirectory;
+use coldpool_linux::mapping::release_pages;
 use coldpool_linux::shared_buffer::SharedBuffer;
 use coldpool_linux::thread::Yielder;
 use coldpool_protocol::PageReference;
@@ -158,6 +159,9 @@ impl Batch {
                 }
             });
         }
+        // The control thread's allocator arena would keep these buffers in RAM after the last batch.
+        release_pages(decoded_pages.as_flattened_mut());
+        reader.into_buffers().iter_mut().for_each(|buffer| release_pages(buffer));
         validation
     }
 
