@@ -55,4 +55,5 @@ Three runs of the `peer` row on 8 cores of a shared host, one domain:
 ## Interfaces
 
 The worst gap is one VM with 1 GiB of random bytes, which takes 6 s to evict, ten times as long as zeros. Other runs of the same
-program took 3.1 and 3.8 s. The cores were 84% idle: the VM has one batch in flight. That gap is not closed.
+program took 3.1 and 3.8 s. The cores were 84% idle: the VM had one batch in flight.
+[single-vm-eviction.md](single-vm-eviction.md) has the causes and what became of the gap.

@@ -38,8 +38,8 @@ unmapping them in the client (3%) and the service (5%).
 | Buffers owned by the service and lent with a credit | Not built. An earlier borrower could keep its mapping, and read or change the next one's pages. |
 | `vmsplice` of the staged pages into a pipe | Not built. A pipe holds 1 MiB, and the service needs the pages until it knows which are new. |
 
-`F_SEAL_FUTURE_WRITE` leaves the client's mapping as the only way to write the buffer, so the client can still validate
-against it. The service can no longer trust it, and copies each page before it encodes it.
+`F_SEAL_FUTURE_WRITE` leaves the client's mapping as the only way to write the buffer. The service can no longer trust
+it, and copies each page before it encodes it.
 
 Two smaller changes went in with it and were not timed apart; their shares of the earlier profile are given. The client
 now sends the fingerprints, which it computes while each page is in the cache, so the service does not read duplicates
@@ -70,8 +70,39 @@ The event loop was the other cause. It hashed each page several times with SipHa
 hasher), and all shards of the index doubled at the same moment, which stopped it for 70 ms. With the index's batched
 probes and staggered growth, the last row became 2.31 and 2.51 GiB/s with 18 VMs, and 2.61 with 300.
 
+## Overlapping batches
+
+A client now [validates one batch while the service encodes the next](single-vm-eviction.md). That helps where cores were idle, and a storm
+on 16 cores has few. Builds alternate, three runs each, on shared hosts; times are in seconds.
+
+| Storm | Before | After | MiB per CPU-second, before | After |
+|---|---|---|---|---|
+| 18 guests, one domain, 16 cores | 3.59, 3.60, 3.91 | 3.18, 3.48, 3.59 | 172 to 183 | 174 to 195 |
+| 18 guests, 18 domains, 16 cores | 3.97, 4.28, 4.30 | 4.14, 4.19, 4.32 | 143 to 155 | 142 to 148 |
+| 300 VMs from three guests, 8 cores | 6.06, 7.24, 8.13 | 5.64, 6.56, 7.21 | 214 to 266 | 214 to 266 |
+
+The first-pass ratio stayed at 5.55. It fell by 0.01 at first, because each client's allocator kept another 170 KiB of freed buffers.
+
+## Less work per page
+
+One thread, on the distinct pages of three guests. zstd takes 13.2 µs to encode a page and 4.6 µs to decode it, of about 26 µs in all.
+
+| Change | Time saved per page | Stored bytes | Taken |
+|---|--:|--:|---|
+| XXH3 with AVX2, chosen at run time | 0.12 µs for each of three hashes | | Yes, though it is below the noise of a storm |
+| Hash log 12 | 0.3 µs | +0.6% | No |
+| Minimum match 7 | 0.4 µs | +1.4% | No |
+| Both | 0.8 µs | +2.0% | No: the ratio would be at its goal of 5.4, with no margin |
+| No Huffman coding of the hex stream | 0.1 µs | 0 | No |
+| `memmem` to find hexadecimal runs | 0.6 µs slower | | No |
+
+Two guesses from the profile were wrong. Context switches were 6% of it, but nine guests on 8 cores took 3.8 to 4.3 s without any yield, and 3.9 to 4.3 s
+with them. Spinning on the segment's inode lock was 3%, but with a mutex around the write they took 4.2 to 4.4 s.
+
 ## What remains
 
-A VM has one batch in flight, so it alone evicts 300 to 500 MiB/s, and a storm of 18 unequal VMs ends with a few of
-them on idle cores. That is probably why 32 cores do not double the rate. A second batch in flight would hide the
-wait for the service, for twice the buffer and a more complex abort.
+Twice the peer is about 280 MiB per CPU-second, or 14 µs per page. With 55% of the pages distinct, zstd alone takes 11.9 µs, which leaves 2 µs for
+the copies, hashes and page tables that take 4 µs at best. The goal needs a faster codec, which would miss the first-pass ratio, or no validation, which the
+promises forbid.
+
+In one domain the clients do half of the work, on one thread each. That probably limits 18 guests on 32 cores.
