@@ -52,6 +52,10 @@ impl ControlThread {
     }
 
     fn request_admission(&mut self) {
+        // The service judges the request by the allowance, so it must know what a reclaim has given up so far.
+        if self.escrow.reclaim.take().is_some() {
+            self.answer_reclaim();
+        }
         let needs = self.escrow.get_needs(&self.shared.pager.lock());
         match self.get_established_connection() {
             Some(connection) => connection.send(&ClientMessage::Admit { needs }),

@@ -157,9 +157,13 @@ impl ControlThread {
 
     fn advance_reclaim(&mut self) {
         if self.escrow.advance_reclaim(&self.shared) {
-            self.reporter.answers_reclaim = true;
-            self.send_report();
+            self.answer_reclaim();
         }
+    }
+
+    fn answer_reclaim(&mut self) {
+        self.reporter.answers_reclaim = true;
+        self.send_report();
     }
 
     fn advance_idle_tracker(&mut self) {

@@ -2,22 +2,29 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::thread;
 
 use coldpool_client::Error;
-use coldpool_protocol::{ClientMessage, ServiceMessage};
+use coldpool_linux::mapping::Mapping;
+use coldpool_protocol::{ClientMessage, RefusalReason, ServiceMessage};
 
 use crate::support::*;
 
 const PAGE_COUNT: usize = 8192;
 
-/// Returns a VM that has room for all of its pages again, and its spill file, in which they are out of order.
-fn start_spilled_vm() -> Result<(MockService, LocalVm, File)> {
+fn start_vm_with_spill_file() -> Result<(MockService, LocalVm, File)> {
     let spill_file = tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR"))?;
-    let (mut service, vm) = MockService::start_with_admission(
+    let (service, vm) = MockService::start_with_admission(
         PAGE_COUNT,
         Some(spill_file.try_clone()?),
         MockService::admit_region,
     )?;
+    Ok((service, vm, spill_file))
+}
+
+/// Returns a VM that has room for all of its pages again, and its spill file, in which they are out of order.
+fn start_spilled_vm() -> Result<(MockService, LocalVm, File)> {
+    let (mut service, vm, spill_file) = start_vm_with_spill_file()?;
     service.peer.send_message(&ServiceMessage::Reclaim { bytes: 1024 * MIB, may_spill: true })?;
     let report = service.peer.receive_until(|message, _| match message {
         ClientMessage::Report(report) if report.answers_reclaim => Some(report),
@@ -82,5 +89,38 @@ fn reclaims_and_restores_finish_under_constant_writes_and_lose_none() {
             })
         })?;
         vm.verify_all()
+    });
+}
+
+/// The service admits a region if the allowance that it knows of covers the minimum.
+#[test]
+fn reclaim_in_progress_leaves_the_allowance_that_an_admission_counts_on() {
+    run_isolated(|| {
+        let (mut service, vm, _) = start_vm_with_spill_file()?;
+        // Its minimum exceeds the size of the first region.
+        let mapping = Mapping::new(8192 * MIB)?;
+        service.peer.send_message(&ServiceMessage::Reclaim { bytes: 1024 * MIB, may_spill: true })?;
+        thread::scope(|scope| {
+            let registration = scope.spawn(|| vm.register_region(mapping.get_addresses()));
+            let (mut allowance_bytes, mut is_answered, mut expected_bytes) = (1024 * MIB, false, None);
+            let expected_bytes = service.peer.receive_until(|message, _| {
+                match message {
+                    ClientMessage::Admit { needs } => {
+                        expected_bytes = Some(needs.minimum_bytes.min(allowance_bytes));
+                    }
+                    ClientMessage::Report(report) => {
+                        allowance_bytes -= report.returned_bytes;
+                        is_answered |= report.answers_reclaim;
+                    }
+                    _ => {}
+                }
+                expected_bytes.filter(|_| is_answered)
+            })?;
+            let refusal = RefusalReason::Budget.with_detail("the test admits no second region");
+            service.peer.send_message(&ServiceMessage::AdmissionRefused(refusal))?;
+            assert!(registration.join().unwrap().is_err());
+            assert!(allowance_bytes >= expected_bytes, "{allowance_bytes} < {expected_bytes}");
+            vm.verify_all()
+        })
     });
 }
