@@ -18,7 +18,6 @@ const MAX_UNSURVEYED_GARBAGE_PERCENT: usize = 17;
 pub enum Exclusion {
     /// Another survey is needed only after this many references were dropped.
     LittleGarbage { reference_margin: usize },
-
     /// Only a dense copy would be smaller.
     NeedsSettling,
     /// Too large for what remains of the round's memory.
@@ -64,7 +63,6 @@ fn check_garbage(
                 reference_margin: count_fewest_references(list_pages(), margin_bytes),
             })
         }
-
         MIN_GARBAGE_PERCENT..MIN_SETTLED_GARBAGE_PERCENT if is_settled => Some(Exclusion::NeedsSettling),
         _ => None,
     }

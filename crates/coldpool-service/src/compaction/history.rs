@@ -30,7 +30,7 @@ pub struct SegmentHistory {
     pub is_in_round: bool,
     /// Estimate of the pages that died since the last survey.
     dropped_count: usize,
-    /// Fewer dropped references than this cannot make enough garbage for a rewrite.
+    /// Fewer dropped references than this keep the garbage within `MAX_UNSURVEYED_GARBAGE_PERCENT`.
     reference_margin: usize,
     /// When reports made a survey due.
     garbage_time: Option<Instant>,
@@ -56,7 +56,6 @@ impl SegmentHistory {
             dropped_count: 0,
             reference_margin: 0,
             garbage_time: None,
-
             // No client reports the pages that died while compaction copied them.
             needs_survey: origin != Origin::Publication,
             failure_count: 0,
