@@ -19,15 +19,14 @@ use crate::pager::{FaultOutcome, Pager};
 use crate::restorer;
 use crate::shared::Shared;
 use crate::supervisor::SupervisorRequest;
+use crate::wait_policy::{Wait, WaitPolicy};
 
 /// How often an idle thread checks that the program has not closed or replaced the userfaultfd.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_micros(20);
 /// Limit on the time that a fault waits for a readahead worker.
 const MAX_STEP_WAIT: Duration = Duration::from_millis(1);
-/// After two events this close together, the thread polls for as long instead of sleeping: waking an idle
-/// core costs more than a whole fault.
-const SPIN_DURATION: Duration = Duration::from_micros(100);
+
 /// An upper estimate of the time that the kernel takes to drop a discarded page.
 const PAGE_DISCARD_DURATION: Duration = Duration::from_micros(2);
 
@@ -63,14 +62,21 @@ impl FaultThread {
 
     pub fn run(mut self) {
         request_low_latency();
-        let mut idle_since = Instant::now();
-        let mut should_spin = false;
+        let mut policy = WaitPolicy::new(Instant::now());
+
         loop {
             let wake_time = self.deferred_faults.iter().map(|fault| fault.wake_time).min();
-            let is_spinning = should_spin && wake_time.is_none() && idle_since.elapsed() < SPIN_DURATION;
-            let idle_timeout = if is_spinning { Duration::ZERO } else { IDLE_TIMEOUT };
-            let timeout =
-                wake_time.map_or(idle_timeout, |time| time.saturating_duration_since(Instant::now()));
+            let now = Instant::now();
+            let wait = wake_time.map_or_else(
+                || policy.take_next_wait(now),
+                |time| Wait::Sleep(time.saturating_duration_since(now)),
+            );
+            let timeout = match wait {
+                Wait::Spin => Duration::ZERO,
+                Wait::Sleep(timeout) => timeout,
+                Wait::Idle => IDLE_TIMEOUT,
+            };
+
             let mut descriptors = [
                 PollFd::new(&self.shared.handles.guest_faults, PollFlags::IN),
                 PollFd::new(&self.shared.shutdown_waker, PollFlags::IN),
@@ -78,12 +84,12 @@ impl FaultThread {
             let _ = poll(&mut descriptors, Timespec::try_from(timeout).ok().as_ref());
             let [fault_flags, shutdown_flags] = descriptors.map(|descriptor| descriptor.revents());
             if fault_flags == PollFlags::IN || wake_time.is_some() {
-                should_spin = idle_since.elapsed() < SPIN_DURATION;
-                self.handle_events();
-                idle_since = Instant::now();
-            } else if is_spinning {
+                let start = Instant::now();
+                let has_refault = self.handle_events();
+                policy.record_events(start, Instant::now(), has_refault);
+            } else if wait == Wait::Spin {
                 thread::yield_now();
-            } else {
+            } else if wait == Wait::Idle {
                 self.check_userfaultfd();
             }
             if !shutdown_flags.is_empty() {
@@ -96,9 +102,12 @@ impl FaultThread {
     }
 
     /// Reading a discard event releases its caller, so the read and the state change share one hold of the lock.
-    fn handle_events(&mut self) {
+    /// Returns whether a stored page was restored.
+    fn handle_events(&mut self) -> bool {
         let shared = &self.shared;
         let mut pager = shared.pager.lock();
+        let previous_refault_count = pager.counters.refault_count;
+
         if let Err(errno) = shared.handles.guest_faults.read_events(&mut self.events) {
             abort_process(format_args!("cannot read the userfaultfd: {errno}"));
         }
@@ -130,6 +139,7 @@ impl FaultThread {
         }
         let has_readahead = pager.readahead.get_unclaimed_bytes() > 0;
         let needs_worker = has_readahead && restorer::reserve_worker(&mut pager);
+        let has_refault = pager.counters.refault_count > previous_refault_count;
         shared.unlock(pager);
         if needs_worker {
             let _ = self.supervisor.send(SupervisorRequest::SpawnWorker);
@@ -137,6 +147,7 @@ impl FaultThread {
         if has_readahead {
             shared.readahead_condition.notify_all();
         }
+        has_refault
     }
 
     /// The keeper thread holds the file open, so faults stay blocked until this check stops the process.

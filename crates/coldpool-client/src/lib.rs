@@ -25,6 +25,8 @@ mod segment_table;
 mod shared;
 mod spill_file;
 mod supervisor;
+mod wait_policy;
+
 #[cfg(test)]
 #[allow(unsafe_code)]
 mod test_support;
