@@ -111,18 +111,29 @@ impl DescriptorKeeper {
 /// Asks the scheduler to run the calling thread promptly after each wake-up: a short time slice
 /// (Linux 6.12) and, where permitted, nice -20. A refusal costs only latency.
 pub fn request_low_latency() {
-    const SLICE_NANOSECONDS: u64 = 100_000;
-    if !set_scheduling(-20, SLICE_NANOSECONDS) {
-        set_scheduling(rustix::process::getpriority_process(None).unwrap_or(0), SLICE_NANOSECONDS);
+    request_scheduling(Some(-20), 100_000);
+}
+
+/// Gives the calling thread a weight between that of ordinary threads and of [`request_low_latency`], if permitted,
+/// and a short time slice.
+pub fn request_high_priority() {
+    request_scheduling(Some(-10), 200_000);
+}
+
+/// Gives the calling thread a long time slice, so that threads with the default one preempt it when they wake.
+/// Its share of the core stays the same.
+pub fn request_long_slice() {
+    request_scheduling(None, 10_000_000);
+}
+
+/// Keeps the present nice value unless `nice` is given and permitted.
+fn request_scheduling(nice: Option<i32>, slice_nanoseconds: u64) {
+    if !nice.is_some_and(|nice| set_scheduling(nice, slice_nanoseconds)) {
+        set_scheduling(rustix::process::getpriority_process(None).unwrap_or(0), slice_nanoseconds);
     }
 }
 
-/// Gives the calling thread a weight between that of ordinary threads and of [`request_low_latency`], if permitted.
-pub fn request_high_priority() {
-    set_scheduling(-10, 0);
-}
-
-/// A slice of zero is the default one. Returns whether the kernel accepted the parameters.
+/// Returns whether the kernel accepted the parameters.
 fn set_scheduling(nice: i32, slice_nanoseconds: u64) -> bool {
     let attributes = libc::sched_attr {
         size: 0,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use coldpool_linux::mapping::MappedArray;
-use coldpool_linux::thread::spawn_critical_thread;
+use coldpool_linux::thread::{request_long_slice, spawn_critical_thread};
 use coldpool_linux::waker::Waker;
 use coldpool_segment::Page;
 use crossbeam_channel::{Receiver, Sender};
@@ -104,6 +104,8 @@ impl<S: 'static> Workers<S> {
 }
 
 fn run_worker((queue, condition): &(Mutex<Queue>, Condvar), mut buffer: MappedArray<Page>) {
+    request_long_slice();
+
     let mut queue = queue.lock();
     while queue.thread_count <= queue.max_thread_count {
         if let Some(task) = queue.tasks.pop_front() {
