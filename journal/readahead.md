@@ -73,4 +73,10 @@ client splits a huge zero page that the region had before registration, before i
 
 zstd takes about 5 µs per page and settled pages decode 2 to 3 blocks for each block's worth of pages
 ([similar-pages.md](similar-pages.md)), so 8 workers could restore about 2 GiB/s. They reach half of that. The rest is
-page allocation, the TLB flush of each move, and the ramp-up after each hole in guest memory.
+page allocation, the TLB flush of each move, and the ramp-up after each hole in guest memory. Compaction also took
+most cores during a restore, to copy pages that were about to die; it now [waits for a pause](compaction-policy.md).
+
+Commit `ca6e4e1` takes the step size, the window and the time that a fault waits for a step from the environment. With three guests on
+8 cores, settled pages came back at 765 to 942 MiB/s with the defaults, at 718 with steps of 64 pages, and at 854 to 943 with 256.
+Steps of 256 pages with a 16 MiB window and an 8 ms wait reached 976 and 1,142. That doubles the waste and the buffers, and lets a fault take 8 ms.
+

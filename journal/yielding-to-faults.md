@@ -26,3 +26,7 @@ lock that faults need.
 
 A yield to a CPU-bound thread loses a whole slice. After one, the next yield is delayed by a quarter of the time lost, so
 background work keeps a fifth of a core on a busy host.
+
+The service's workers also ask for a 10 ms slice, which keeps their share of a core but lets waking guests preempt them.
+[fault-latency.md](fault-latency.md#variants) has the figures.
+
