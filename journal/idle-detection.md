@@ -20,8 +20,9 @@ with one rule removed at a time.
    includes an edge of every chunk that it enters, so a cold edge starts a closer probe. A huge page returns whole. Hot chunks
    wait 1, 2, then 4 T. Page-by-page probes get 120 faults/s.
 2. **Every hot chunk, every threshold** (`08b71d7`). Also splits each huge page once to probe its edges, then a sample.
-3. **Samples and sweeps** (`dea47a2`, chosen). Hot chunks are probed in a rotating sample, and all at once when the sample
+3. **Samples and sweeps** (`dea47a2`). Hot chunks are probed in a rotating sample, and all at once when the sample
    changes. Page-by-page probes start at 10 faults/s and rise to 80 when they find something.
+4. **Rate limits and bursts** (`32d4cb4`, chosen). Policy 3, with the changes in [Reaching 2%](#reaching-2).
 
 | | 1 | 2 | 3 |
 |---|---|---|---|
@@ -68,16 +69,67 @@ Without longer idle periods after early returns, 48 of 50 scans at an interval o
 - **"Two guests side by side cancel the noise."** On a loaded machine the tracked one came out 6% to 30% faster. Exchanging their
   cores and calibrating the pair untracked left them within 1.1% of each other.
 
-## What still misses 2%
+## Reaching 2%
 
-**Scattered pages.** Each hot page must fault once, or else it hides its cold neighbours. Covering 95% of 262,144 hot pages in an
-hour takes 69 faults/s at the very least, so 2% allows 290 µs per fault. Over six thresholds it took 250 to 570 µs here.
-Only a cheaper fault can help: a
-handler on the faulting thread's core took 10 µs instead of 78 in a probe, and userfaultfd's read-write protection needs no handler.
+Policy 3 missed the target in two cases. Its figures come from other machines than those of policy 4.
 
-**Partly cold huge pages.** The tracked guest ran at 566,000 to 583,000 pages/s, about as fast as untracked guests without huge
-pages (562,000 to 564,000, on another machine), against 637,000 to 655,000 with them. No policy can evict half of a huge page and keep
-it whole. The policy gives one up for 64 cold pages at its edges, because a higher limit loses too much of the 2 MiB runs.
+| Loss, % | Policy 3 | Policy 4 | Evicted by policy 4 |
+|---|---|---|---|
+| `unaligned`, huge pages | 10.7, 10.3, 11.0 | 0.4, 0.4, 0.6 | 1% to 2% |
+| `scattered --periods 6`, huge pages | 3.0, 3.6, 3.0 | -0.1, 0.3, 0.6 | 0% |
+| `scattered --periods 6` | 2.9, 4.4, 1.95 | 1.0, 1.0, 1.5 | 15% to 16% |
+
+### Partly cold huge pages
+
+With every huge page split, the guest ran as fast as one that never had any: 0.19 µs more per page read. No policy can evict half
+of a huge page and keep it whole, so for a busy guest the two targets conflict. Throughput wins, because the tenant did not ask for pooling.
+
+The touch rate is measured without a split: stage the page whole, again after each touch, for up to 75 ms, and divide touches by time.
+
+| Option | Why, or why not |
+|---|---|
+| Time the first touch of the ordinary probes | Not built. A sweep stages 160 pages at once, and a thread that waits in one fault cannot touch the others, so it would seem slow. Pages are measured 8 at a time, between ticks |
+| A limit of 100 touches/s per page | Not built. 1,280 pages just under it cost 2.4% |
+| A limit on the VM's sum, first come first served | Not built. A busy guest spends it all on a few pages |
+| Each page may take 1/256 of what remains of the sum | Chosen |
+
+| Step, for the busy `unaligned` guest | Loss, % | Probe faults | Evicted |
+|---|---|---|---|
+| A sum of 50,000/s; a measurement ends after 4 touches | 2.0, and 4.1 on a slow machine | 21,000 and 48,000 | 26% and 44% |
+| A sum of 40,000/s; an early end only at high rates; no sweeps and a quarter of the limit if most pages exceed 100/s (`0cffb70`) | 0.2, 0.7, and 0.5 on the slow machine | 5,800 to 7,400 | 1% to 2% |
+
+In simulation, the last of those rules alone cuts the measurements in 16 T from 4,395 to 1,652.
+
+### Scattered pages
+
+Each hot page must fault once, or else it hides its cold neighbours. Covering 95% of 262,144 hot pages in an hour takes 69 faults/s
+at the very least, so 2% allows 290 µs per fault. Faults that were 2 ms apart took 250 to 570 µs. In one burst per threshold they
+take 120 to 190 µs, but the guest runs at 6% to 16% of its speed in the worst 250 ms.
+
+A guest that needs 9 s for one pass (`--compute-steps 25000`) spreads a burst out to 1 ms per fault. These runs were on different machines,
+which vary more than most of the options do:
+
+| Option | Loss, % | Blocked per fault, µs | Client CPU, % of a core |
+|---|---|---|---|
+| No bursts | 1.5 | 166 | 1.2 |
+| One burst per threshold (chosen) | 1.1, 1.1, 1.3, 1.6, 2.3 | 113 to 208 | 0.9 to 1.5 |
+| The fault thread spins for 4 ms\* | 0.8, 1.1 | 72, 120 | 7.4, 8.4 |
+| It wakes every 80 µs for 4 ms\* | 1.4, 1.6 | 134, 146 | 2.4 |
+| One burst per 5 thresholds | 0.9, 1.5 | 103, 151 | 1.0, 1.2 |
+
+\* Over three thresholds instead of six.
+
+Only the spin may help, and it takes more from the host than it gives to the guest. A fault thread on the faulting thread's core took
+10 µs instead of 78 in a probe. It was not built: QEMU's sandbox can kill a thread for `sched_setaffinity`, and it would override an operator's pinning.
+
+### More wrong guesses
+
+- **"The busiest guest is the worst case."** The worst is one that is just slow enough to be swept: it pays for all probes, the
+  eviction and the full limit of TLB misses. At 78,000 reads/s it lost 5.6% with `0cffb70`, and still loses 2.7% to 3.2%.
+- **"Fine probes that find cold pages should speed up."** In huge pages they met unaligned runs before the sweep did, and then ran
+  at the full rate through hot pages. Waiting one threshold cut the faults in 3 T from 56,000 to 24,000. It delays scattered pages in huge pages by one threshold.
+- **"An idle VM's first threshold is the tracker's overhead."** With 4 KiB pages, most of its 0.15% is the kernel moving 655,360 page table
+  entries, once. With huge pages it was needless splits: the first probe now keeps them whole, and 25 GiB take 0.5% instead of 2.3%.
 
 ## Pages written after `MADV_FREE`
 

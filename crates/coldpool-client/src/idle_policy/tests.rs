@@ -428,7 +428,7 @@ fn split_huge_pages_cost_under_one_percent_at_any_read_rate() {
 }
 
 #[test]
-fn a_busy_guest_loses_only_the_ends_of_a_long_run_until_it_slows_down() {
+fn a_busy_guest_keeps_only_the_ends_of_a_long_run_until_it_slows_down() {
     let is_hot = |index| (index + CHUNK_PAGES / 2) % (8 * CHUNK_PAGES) < 3 * CHUNK_PAGES;
     let mut guest = Guest { read_rate: BUSY_READ_RATE, ..Guest::new(128, true).disable_fine_probes() };
     guest.run_periods(3, is_hot);
