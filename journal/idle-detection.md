@@ -79,6 +79,9 @@ Policy 3 missed the target in two cases. Its figures come from other machines th
 | `scattered --periods 6`, huge pages | 3.0, 3.6, 3.0 | -0.1, 0.3, 0.6 | 0% |
 | `scattered --periods 6` | 2.9, 4.4, 1.95 | 1.0, 1.0, 1.5 | 15% to 16% |
 
+The manual's figures are from `32d4cb4`. After later changes to the fault thread (`b335dab`), `scattered --periods 6` lost 0.6% to 0.9%, or 1.1% to 1.5%
+with `--compute-steps 25000`, and `unaligned` lost 0.7% to 1.0%, or 0.2% to 1.1% in huge pages (three runs each).
+
 ### Partly cold huge pages
 
 With every huge page split, the guest ran as fast as one that never had any: 0.19 µs more per page read. No policy can evict half
