@@ -129,6 +129,10 @@ Only the spin may help, and it takes more from the host than it gives to the gue
 
 - **"The busiest guest is the worst case."** The worst is one that is just slow enough to be swept: it pays for all probes, the
   eviction and the full limit of TLB misses. At 78,000 reads/s it lost 5.6% with `0cffb70`, and still loses 2.7% to 3.2%.
+- **"Stopping the sweep at half the limit spreads that cost"** (`3c7a101`, not kept). It did in simulation, without fine probes. In real runs,
+  they found the runs that the sweep had left, and rose to their full rate: 42,000 to 47,000 faults, a loss of 2.3% to 3.5% at 75,000 reads/s
+  and 1.8% to 2.8% at 45,000. At 18,000 to 22,000 reads/s the rule had no effect, and those guests still lost 2.2% to 2.3% to 23,000 faults.
+  About 10,000 of these come after the first threshold, from chunks whose cold run is already found. Saving them has not been tried.
 - **"Fine probes that find cold pages should speed up."** In huge pages they met unaligned runs before the sweep did, and then ran
   at the full rate through hot pages. Waiting one threshold cut the faults in 3 T from 56,000 to 24,000. It delays scattered pages in huge pages by one threshold.
 - **"An idle VM's first threshold is the tracker's overhead."** With 4 KiB pages, most of its 0.15% is the kernel moving 655,360 page table
