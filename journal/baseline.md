@@ -31,6 +31,22 @@ On a shared host with Linux 7.3, one run each, the net ratio went from 8.15 to 8
 pass. A VM that is idle again after evicting 16 MiB went from 8.1 to 1.2 MiB. The 16-core storm reached only 2.35 GiB/s there, and its
 worst p99 access time was 1,925 µs.
 
+## Against release 0.1.0
+
+On the same kind of machine, `1d82d46` and `0adec85` alternated, three runs each.
+
+| Measure | `1d82d46` | `0adec85` |
+|---|---|---|
+| Storm, 18 guests, 16 cores, GiB/s | 2.64, 3.17, 2.76 | 2.99, 3.00, 3.43 |
+| The same, 32 cores | 3.34, 3.37, 3.14 | 3.74, 3.83, 4.10 |
+| The same, one domain per guest, 16 cores | 2.50, 2.59, 2.19 | 2.40, 2.54, 2.66 |
+| Storm, 300 VMs, 16 cores | 3.21, 3.53, 2.87 | 3.48, 3.76, 3.81 |
+| Restore after the first pass, MiB/s | 1,075, 1,324, 1,006 | 1,180, 1,361, 1,388 |
+| Restore when settled, MiB/s | 1,049, 1,088, 933 | 1,140, 1,237, 1,393 |
+| First touch against plain memory, huge pages | not run | 0.83, 0.88, 0.82 |
+
+## Latency
+
 Latency was not measured for the baseline. These are the phases of `3a7c6cc` whose p99 from arrival passed 2 ms, in µs:
 
 | Phase | Access p99 | From arrival | Floor, from arrival |
@@ -39,21 +55,34 @@ Latency was not measured for the baseline. These are the phases of `3a7c6cc` who
 | Pinned, busy host | 410, 391, 420 | 2,884, 2,753, 3,097 | 1,827, 1,704, 1,507 |
 | Pinned, storm with a restart | 500, 436, 469 | 2,114, 2,114, 2,032 | 1,442, 1,303, 2,114 |
 
-The second row is 0.8 ms worse than in [an earlier run](fault-latency.md) on another machine of the same kind. The event loop's nice
-value of -10 is one change between them; the cause has not been looked for.
+[fault-latency.md](fault-latency.md#the-causes) has the causes. The same phases at `0adec85`, and the one other that passed 2 ms:
+
+| Phase | Access p99 | From arrival | Floor, from arrival |
+|---|---|---|---|
+| Unpinned, busy host | 623, 406, 467 | **2,228**, 926, 983 | 1,573, 1,384, 1,057 |
+| Pinned, busy host | 354, 367, 373 | 721, 1,827, 1,081 | 1,409, 1,409, 1,368 |
+| Pinned, storm with a restart | 467, 489, 467 | 1,647, 1,671, 1,548 | 2,007, 1,942, 2,359 |
+| Unpinned, storm | 1,278, 909, 881 | 2,490, 1,696, 1,638 | 2,441, 1,409, 1,311 |
+
+In the first run, the virtual cores waited 31 s for the hypervisor, against 6 and 14 s in the others. In one run on a shared host with Linux 7.3,
+every phase was under 2 ms or within 0.5 ms of the floor, but the p99 access time of unpinned VMs in a storm was 2.6 to 2.7 ms, and the floor's 2.4 to 2.6.
 
 ## Against KSM and zram
 
-Three runs of the `peer` row on 8 cores of a shared host, one domain:
+Three runs of the `peer` row at `0adec85`, on 8 cores of shared hosts, one domain:
 
 | | KSM + zram lz4 | coldpool, first pass | coldpool, settled |
 |---|---|---|---|
-| Net ratio | 3.33 in each | 5.51 in each | 7.74, 7.72, 7.73 |
-| MiB per CPU-second | 127, 139, 115 | 215, 189, 190 | 40, 38, 35 |
-| Sequential restore, MiB/s | 639, 488, 491 | 680, 613, 645 | 909, 700, 688 |
+| Net ratio | 3.33 in each | 5.51 in each | 7.80, 7.77, 7.77 |
+| MiB per CPU-second | 112, 102, 108 | 202, 202, 205 | 44, 43, 41 |
+| Sequential restore, MiB/s | 539, 590, 519 | 833, 833, 714 | 1,058, 1,154, 574 |
+| Fault p99, µs | 88, 97, 90 | 393, 2,228, 889 | 444, 561, 2,179 |
+
+The peer evicted at 115 to 139 MiB per CPU-second on other days. Cells above 2 ms also occur before the short sleeps of the fault thread (up to 3.2 ms at
+`1918dc0`), and the hosts stole up to 17% of the CPU time. zram serves a fault in the faulting thread, so it wakes no other core.
 
 ## Interfaces
 
-The worst gap is one VM with 1 GiB of random bytes, which takes 6 s to evict, ten times as long as zeros. Other runs of the same
+At `3a7c6cc`, the worst gap was one VM with 1 GiB of random bytes, which took 6 s to evict, ten times as long as zeros. Other runs of the same
 program took 3.1 and 3.8 s. The cores were 84% idle: the VM had one batch in flight.
 [single-vm-eviction.md](single-vm-eviction.md) has the causes and what became of the gap.

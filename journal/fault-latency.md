@@ -119,3 +119,7 @@ in a loop (three runs within 0.3 µs).
 A fault takes about 100 µs of CPU in all, so that rate needs 20 cores, and one handler serves at most about 10,000 faults/s. With a
 Zipf load the busiest of 1,000 VMs gets 13,000, and its queue grows without bound. Decoding outside the pager's lock, on the readahead
 workers, would let a VM use one core per faulting vCPU. It has not been built.
+
+The short sleeps made this load worse, despite their backoff. On the quiet machine, the uniform load's p99 access time is 23 to 27 ms, against 4 to 10 ms
+without them, and the Zipf load reaches 120,000 faults/s, against 157,000 at `3a7c6cc`. The likely reason: at nice -20, fault threads still wake
+promptly on a saturated host, where it is the guests that wait, so lateness is a weak signal. The limit at 20,000 faults/s took precedence.
