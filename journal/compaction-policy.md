@@ -4,8 +4,8 @@ A sealed segment cannot shrink, and one live page keeps all of it. The target is
 a fresh pool with the same live pages, for few copied bytes. Without compaction, a pool that lost 90% of its pages to
 refaults is 7.6 times too large (459 MiB against 60 MiB).
 
-The figures come from `coldpool-sim longrun`, on synthetic pages, with sizes from `/proc`. Each comparison ran
-once, on a shared machine, so they give sizes and no times. [Compaction](../docs/compaction.md) has the current figures. Write
+The figures come from `coldpool-sim longrun`, on synthetic pages, with sizes from `/proc`. Except under
+"Fewer surveys", each comparison ran once, on a shared machine, so they give sizes and no times. [Compaction](../docs/compaction.md) has the current figures. Write
 amplification is the bytes that publication and compaction wrote, per byte that publication wrote.
 
 ## The garbage threshold
@@ -29,6 +29,48 @@ it is surveyed again.
 that all touch a quarter of their cold pages leave every segment just below it, at 1.33 times the fresh size, and nothing
 would ever free that. 14% and the unsurveyed 1/32 together stay under 1.21.
 
+## Fewer surveys
+
+A survey makes every holder scan its page table, and those scans [delayed the guests' faults](fault-latency.md). Release 0.1.0 surveyed a
+segment whenever the dropped references reached 1/32 of its pages, although a shared page dies only with its last holder. Two rules
+make surveys rarer:
+
+- **Margin** (`22842be`). A survey that finds less than 14% of garbage knows each live page's size and holders. Taking the pages with
+  the fewest holders per byte first gives the fewest references that must be dropped before 17% of the bytes are dead. The next survey waits
+  for that many. 17% keeps the bound of 1.21 from above.
+- **Burst** (`0fbbaa6`). Pages that are copied during a burst of refaults die at once. A survey now waits until a segment has had no
+  report for 300 ms, which exceeds a client's report interval of 200 ms, but at most 1 s.
+
+Each cell is three runs, with the builds alternating on machines of 8 virtual cores. The last four rows are `67e7e59` with the rules
+switched off in the source.
+
+| Build | `churn --vms 30`: write amplification | Size against the twin, worst round | `garbage gradual-refault --vms 100 --vm-mib 64`: MiB rewritten |
+|---|--:|--:|--:|
+| Release 0.1.0 (`1d82d46`) | 4.26, 4.33, 4.42 | 1.044 | 527, 709, 878 |
+| Neither rule | 4.24, 4.25, 4.27 | 1.041 | 546, 563, 853 |
+| Margin | 4.22, 4.28, 4.29 | 1.038 | 478, 543, 839 |
+| Burst | 3.76, 3.78, 3.84 | 1.037 | 555, 590, 807 |
+| **Both** | 3.74, 3.79, 3.86 | 1.036 | 572, 750, 814 |
+
+The margin saves surveys and no copies. The burst rule saves 11% of the writes with 30 VMs. It shows no gain when the refaults never
+pause, as in the last column, where 141 MiB stay live and the runs of one build differ more than the builds. Three more pairs on another
+machine gave 237, 401 and 676 for the release, and 398, 596 and 678 for `0adec85`.
+
+With 300 VMs, the release against `0adec85`:
+
+| | Release 0.1.0 | Both rules |
+|---|--:|--:|
+| `churn`: write amplification | 5.69, 5.70, 5.75 | 5.47, 5.52, 5.54 |
+| `garbage refault --vm-mib 64`: first round, s | 0.22, 0.25, 0.27 | 0.84, 0.84, 1.05 |
+| The same: last segment freed, s | 6.4, 7.2, 7.7 | 7.2, 7.4, 7.7 |
+| `soak`, one run each: write amplification | SOAK |
+
+The price is that collection starts 0.6 to 0.8 s later.
+
+Two single runs looked like regressions. A paused holder kept 357 MiB instead of 253, but three more runs of each build gave 260 to 361
+against the release's 288 to 364. `full-budget` rewrote 261 MiB instead of 75. Over ten runs it rewrote 73 to 261 MiB (median 121), and the release
+101 to 176 MiB in six (median 115). The slower runs rewrote more; why the range is wider now was not found.
+
 ## Merging for descriptors
 
 The first policy merged a crowded client's or service's 96 smallest segments, whatever their size. Under a low
@@ -48,6 +90,9 @@ MiB rewritten by `longrun trickle`, which evicts four pages at a time:
 | Twofold growth | 163 | |
 | Fourfold growth | 88 | 3,255 |
 | **Fourfold growth, and not above half the maximum size** | 23 | 145 |
+
+Published segments were exempt from that limit, because merging groups their pages by holder. With one holder there is nothing to group, and a full
+one is now left alone too (`b1431ab`).
 
 Merging only when descriptors are scarce left the count of the service's descriptors to the rhythm of settling. In the soak,
 idle tracking makes 20 small segments a second:
