@@ -63,9 +63,9 @@ With 300 VMs, the release against `0adec85`:
 | `churn`: write amplification | 5.69, 5.70, 5.75 | 5.47, 5.52, 5.54 |
 | `garbage refault --vm-mib 64`: first round, s | 0.22, 0.25, 0.27 | 0.84, 0.84, 1.05 |
 | The same: last segment freed, s | 6.4, 7.2, 7.7 | 7.2, 7.4, 7.7 |
-| `soak`, one run each: write amplification | SOAK |
+| `soak`, one run each: write amplification | 5.07 | 5.10 |
 
-The price is that collection starts 0.6 to 0.8 s later.
+The gain shrinks to 4% in the churn, and to nothing in the soak. The price is that collection starts 0.6 to 0.8 s later.
 
 Two single runs looked like regressions. A paused holder kept 357 MiB instead of 253, but three more runs of each build gave 260 to 361
 against the release's 288 to 364. `full-budget` rewrote 261 MiB instead of 75. Over ten runs it rewrote 73 to 261 MiB (median 121), and the release
