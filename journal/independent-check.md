@@ -27,6 +27,9 @@ On the same code, `tools/check-promises` passed with 1,535 failures and 10^9 rea
 One storm took 27 s against the 19 s on record, so the old and the new build alternated on four machines. Eight runs of each took
 16 to 24 s and 16 to 27 s, with means of 21.3 s and 21.7 s: the machines differ more than the builds.
 
+Five more seeds ran on a build that differed only in a limit on idle sweeps, which was then dropped. They found no violation, and
+the longest unregistration took 6.2 s.
+
 The check does not cover `coldpool run`, socket permissions, corrupt segments, or VMs with several regions. On `5a84a7f` it
 caught five planted bugs, one of them only after its workload was extended.
 
