@@ -64,7 +64,10 @@ Latency was not measured for the baseline. These are the phases of `3a7c6cc` who
 | Pinned, storm with a restart | 467, 489, 467 | 1,647, 1,671, 1,548 | 2,007, 1,942, 2,359 |
 | Unpinned, storm | 1,278, 909, 881 | 2,490, 1,696, 1,638 | 2,441, 1,409, 1,311 |
 
-In the first run, the virtual cores waited 31 s for the hypervisor, against 6 and 14 s in the others. In one run on a shared host with Linux 7.3,
+In the first run, the virtual cores waited 31 s for the hypervisor, against 6 and 14 s in the others. Three more runs on another such machine met the limit in
+every phase: at most 1,982 µs, except for 2,073 against a floor of 2,310. Over the six runs, 71 of 72 phases met it, and no p99 access time passed 1,278 µs.
+
+In one run on a shared host with Linux 7.3,
 every phase was under 2 ms or within 0.5 ms of the floor, but the p99 access time of unpinned VMs in a storm was 2.6 to 2.7 ms, and the floor's 2.4 to 2.6.
 
 ## Against KSM and zram
