@@ -108,7 +108,6 @@ impl FaultLoad {
                 thread_count: vm.get_spec().guest_thread_count,
                 start_time: Some(start_time),
                 duration: Some(duration),
-
                 has_deferred_checks: true,
                 seed: run_count << 32 | vm_index as u64,
                 ..Workload::new(vm.get_all_pages(), pattern)
