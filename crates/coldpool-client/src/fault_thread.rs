@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::thread::request_low_latency;
 use coldpool_linux::userfaultfd::{Event, MAX_EVENTS_PER_READ};
-
 use coldpool_segment::PAGE_SIZE;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
@@ -26,7 +25,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_micros(20);
 /// Limit on the time that a fault waits for a readahead worker.
 const MAX_STEP_WAIT: Duration = Duration::from_millis(1);
-
 /// An upper estimate of the time that the kernel takes to drop a discarded page.
 const PAGE_DISCARD_DURATION: Duration = Duration::from_micros(2);
 
@@ -35,6 +33,11 @@ const PAGE_DISCARD_DURATION: Duration = Duration::from_micros(2);
 struct DeferredFault {
     address: usize,
     wake_time: Instant,
+}
+
+enum FaultStatus {
+    Finished { is_refault: bool },
+    Deferred { wake_time: Instant },
 }
 
 pub struct FaultThread {
@@ -63,7 +66,6 @@ impl FaultThread {
     pub fn run(mut self) {
         request_low_latency();
         let mut policy = WaitPolicy::new(Instant::now());
-
         loop {
             let wake_time = self.deferred_faults.iter().map(|fault| fault.wake_time).min();
             let now = Instant::now();
@@ -76,7 +78,6 @@ impl FaultThread {
                 Wait::Sleep(timeout) => timeout,
                 Wait::Idle => IDLE_TIMEOUT,
             };
-
             let mut descriptors = [
                 PollFd::new(&self.shared.handles.guest_faults, PollFlags::IN),
                 PollFd::new(&self.shared.shutdown_waker, PollFlags::IN),
@@ -106,8 +107,6 @@ impl FaultThread {
     fn handle_events(&mut self) -> bool {
         let shared = &self.shared;
         let mut pager = shared.pager.lock();
-        let previous_refault_count = pager.counters.refault_count;
-
         if let Err(errno) = shared.handles.guest_faults.read_events(&mut self.events) {
             abort_process(format_args!("cannot read the userfaultfd: {errno}"));
         }
@@ -123,11 +122,14 @@ impl FaultThread {
                 self.discard_end_time = self.discard_end_time.max(event_time + duration);
             }
         }
+        let mut has_refault = false;
         for event in self.events.drain(..) {
-            if let Event::Fault { address, is_write } = event
-                && let Some(wake_time) = handle_fault(&mut pager, shared, address, is_write, event_time)
-            {
-                self.deferred_faults.push(DeferredFault { address, wake_time });
+            let Event::Fault { address, is_write } = event else { continue };
+            match handle_fault(&mut pager, shared, address, is_write, event_time) {
+                FaultStatus::Finished { is_refault } => has_refault |= is_refault,
+                FaultStatus::Deferred { wake_time } => {
+                    self.deferred_faults.push(DeferredFault { address, wake_time });
+                }
             }
         }
         for fault in self.deferred_faults.extract_if(.., |fault| fault.wake_time <= event_time) {
@@ -139,7 +141,6 @@ impl FaultThread {
         }
         let has_readahead = pager.readahead.get_unclaimed_bytes() > 0;
         let needs_worker = has_readahead && restorer::reserve_worker(&mut pager);
-        let has_refault = pager.counters.refault_count > previous_refault_count;
         shared.unlock(pager);
         if needs_worker {
             let _ = self.supervisor.send(SupervisorRequest::SpawnWorker);
@@ -159,25 +160,27 @@ impl FaultThread {
     }
 }
 
-/// Resolves a fault, or returns when to wake its thread.
 fn handle_fault(
     pager: &mut Pager,
     shared: &Shared,
     address: usize,
     is_write: bool,
     event_time: Instant,
-) -> Option<Instant> {
+) -> FaultStatus {
     let state = pager.table.get_state(address);
     let is_absent = state.is_some_and(|state| !state.is_charged());
     // A worker that is decoding the page wakes the guest itself. Racing it page by page would slow both.
-    let wake_time = if is_absent && pager.readahead.is_worth_awaiting(address) {
-        Some(event_time + MAX_STEP_WAIT)
+    let status = if is_absent && pager.readahead.is_worth_awaiting(address) {
+        FaultStatus::Deferred { wake_time: event_time + MAX_STEP_WAIT }
     } else {
         let outcome = pager.resolve_fault(address, is_write, event_time);
         if outcome == FaultOutcome::Obsolete {
             let _ = shared.handles.guest_faults.wake(get_page_range(address));
         }
-        (outcome == FaultOutcome::Retry).then(|| Instant::now() + RETRY_INTERVAL)
+        match outcome {
+            FaultOutcome::Retry => FaultStatus::Deferred { wake_time: Instant::now() + RETRY_INTERVAL },
+            _ => FaultStatus::Finished { is_refault: outcome == FaultOutcome::Refaulted },
+        }
     };
     if is_absent && let Some(region) = pager.table.get_region(address) {
         // A first touch may have mapped a huge page.
@@ -188,5 +191,5 @@ fn handle_fault(
         let region_addresses = region.get_addresses();
         pager.readahead.record_fault(&mapped, is_write, &region_addresses);
     }
-    wake_time
+    status
 }

@@ -15,7 +15,6 @@ const MAX_HUGE_WINDOW: usize = 64 << 20;
 pub const WORKER_BYTES: usize = 1 << 20;
 pub const STEP_SIZE: usize = 128 * PAGE_SIZE;
 const MAX_WORKER_COUNT: usize = 8;
-
 pub const MAX_READAHEAD_BYTES: usize = MAX_WORKER_COUNT * WORKER_BYTES;
 
 #[derive(Clone, Default)]
@@ -32,6 +31,18 @@ struct Stream {
     /// The stream is running through fresh huge pages.
     is_huge: bool,
     last_use: u64,
+}
+
+impl Stream {
+    /// Only a bypass can serve fresh huge chunks: base pages would keep them from becoming huge pages.
+    /// Without `can_bypass`, a stream that has reached them therefore ends. Returns whether it did.
+    fn end_if_unservable(&mut self, can_bypass: bool) -> bool {
+        let is_unservable = self.is_huge && !can_bypass;
+        if is_unservable {
+            *self = Self::default();
+        }
+        is_unservable
+    }
 }
 
 /// Pages that one worker is about to map.
@@ -81,9 +92,12 @@ impl Readahead {
             return;
         };
         (stream.fault_count, stream.is_write, stream.last_use) = (stream.fault_count + 1, is_write, last_use);
-        stream.is_huge = is_write && (stream.is_huge && self.can_bypass || mapped.len() > PAGE_SIZE);
+        stream.is_huge = is_write && (stream.is_huge || mapped.len() > PAGE_SIZE);
+        if stream.end_if_unservable(self.can_bypass) {
+            return;
+        }
         // A window is no larger than what the stream has consumed, which bounds the waste at one half.
-        let window = if stream.fault_count < MIN_SEQUENCE_LENGTH || stream.is_huge && !self.can_bypass {
+        let window = if stream.fault_count < MIN_SEQUENCE_LENGTH {
             0
         } else {
             (address - stream.start).min(if stream.is_huge { MAX_HUGE_WINDOW } else { MAX_WINDOW })
@@ -113,6 +127,9 @@ impl Readahead {
         let last_fresh_part =
             parts.take_while(|part| stream.is_write && is_fresh_huge_chunk(part.start)).last();
         stream.is_huge = last_fresh_part.is_some();
+        if stream.end_if_unservable(self.can_bypass) {
+            return self.claim_step(is_fresh_huge_chunk);
+        }
         let start = stream.unclaimed.start;
         let (start, end) = match last_fresh_part {
             // A huge page is mapped whole, even past the window.
@@ -121,10 +138,6 @@ impl Readahead {
         };
         stream.unclaimed = end..end.max(stream.unclaimed.end);
         stream.expected.end = stream.expected.end.max(end + PAGE_SIZE);
-        if stream.is_huge && !self.can_bypass {
-            // Mapping base pages instead would keep the chunks from becoming huge pages.
-            return self.claim_step(is_fresh_huge_chunk);
-        }
         let step = Step { addresses: start..end, is_write: stream.is_write, is_huge: stream.is_huge };
         self.active_steps.push(step.clone());
         Some(step)

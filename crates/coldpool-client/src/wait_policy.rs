@@ -10,7 +10,6 @@ const SPIN_DURATION: Duration = Duration::from_micros(100);
 /// the next tick, up to 4 ms, unless another wake-up on its core makes the scheduler pick again.
 const REFAULT_TIMEOUTS: [Duration; 3] =
     [Duration::from_micros(100), Duration::from_micros(300), Duration::from_micros(600)];
-
 /// A sleep that ends this late shows that fault threads saturate the core, and their wake-ups only add to that.
 const MAX_LATENESS: Duration = Duration::from_micros(400);
 /// The number of refaults that then get no timeouts.
@@ -51,7 +50,6 @@ impl WaitPolicy {
         self.remaining_timeouts =
             if has_refault && self.backoff_count == 0 { &REFAULT_TIMEOUTS } else { &[] };
         self.backoff_count = self.backoff_count.saturating_sub(has_refault.into());
-
         self.idle_since = end;
     }
 

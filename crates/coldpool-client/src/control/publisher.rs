@@ -18,7 +18,6 @@ use super::escrow::Escrow;
 use super::eviction_job::{EvictionJob, JobOrigin};
 use super::request_cache::RequestCache;
 use crate::addresses::Addresses;
-
 use crate::shared::Shared;
 
 /// How long pages stay staged for a service that does not answer.

@@ -22,6 +22,8 @@ const FAILURE_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
 pub enum FaultOutcome {
     /// The page is mapped or poisoned, and its waiters are awake.
     Resolved,
+    /// Like `Resolved`, for a fault on a stored page.
+    Refaulted,
     /// Nothing is left to do but to wake the waiters.
     Obsolete,
     /// The kernel cannot take the page now, and no event will say when it can.
@@ -50,6 +52,7 @@ impl Pager {
         if outcome == FaultOutcome::Resolved && state.is_stored() {
             self.counters.refault_count += 1;
             self.counters.refault_latency.record(event_time.elapsed());
+            return FaultOutcome::Refaulted;
         }
         outcome
     }
