@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::memory_map::MemoryMapFile;
-use coldpool_linux::thread::{DescriptorKeeper, ObservedThread, spawn_critical_thread};
+use coldpool_linux::thread::{DescriptorKeeper, ObservedThread};
 use coldpool_linux::userfaultfd::FaultScope;
 use coldpool_protocol::{ClientStatistics, MAX_MESSAGE_SIZE, VmName, get_marker_thread_name};
 use coldpool_segment::PAGE_SIZE;
@@ -26,7 +26,7 @@ use crate::page_state::PageState;
 use crate::page_table::Region;
 use crate::restorer::{RestoreGuard, needs_restore, restore_range};
 use crate::shared::Shared;
-use crate::supervisor::{SupervisorRequest, supervise_threads};
+use crate::supervisor::{SupervisorRequest, spawn_supervisor};
 
 /// Limit on the regions of one client.
 pub const MAX_REGIONS: usize = 1024;
@@ -116,12 +116,8 @@ impl Client {
         };
         // After an error, the sender must be dropped before `client`, which waits for the supervisor.
         let (supervisor, supervisor_requests) = mpsc::channel();
-        let faults =
-            FaultThread::new(shared.clone(), supervisor.clone()).context("inspect the userfaultfd")?;
-        client.supervisor = Some(
-            spawn_critical_thread("coldpool-watch", move || supervise_threads(&shared, &supervisor_requests))
-                .context("start a thread")?,
-        );
+        let faults = FaultThread::new(shared.clone(), supervisor.clone());
+        client.supervisor = Some(spawn_supervisor(shared, supervisor_requests).context("start a thread")?);
         let observe_thread = |thread| drop(supervisor.send(SupervisorRequest::Observe(thread)));
         observe_thread(ObservedThread::spawn("coldpool-fault", || faults.run()).context("start a thread")?);
         observe_thread(

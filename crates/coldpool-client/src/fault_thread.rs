@@ -9,7 +9,6 @@ use coldpool_linux::thread::request_low_latency;
 use coldpool_linux::userfaultfd::{Event, MAX_EVENTS_PER_READ};
 use coldpool_segment::PAGE_SIZE;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::Errno;
 
 use crate::addresses::{CHUNK_PAGES, get_page_range};
 use crate::error::abort_process;
@@ -20,8 +19,9 @@ use crate::shared::Shared;
 use crate::supervisor::SupervisorRequest;
 use crate::wait_policy::{Wait, WaitPolicy};
 
-/// How often an idle thread checks that the program has not closed or replaced the userfaultfd.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Closing a descriptor does not end a `poll` on it, so only this timeout reveals a closed `shutdown_waker` to an
+/// idle thread. The supervisor checks the userfaultfd more often.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const RETRY_INTERVAL: Duration = Duration::from_micros(20);
 /// Limit on the time that a fault waits for a readahead worker.
 const MAX_STEP_WAIT: Duration = Duration::from_millis(1);
@@ -43,7 +43,6 @@ enum FaultStatus {
 pub struct FaultThread {
     shared: Arc<Shared>,
     supervisor: Sender<SupervisorRequest>,
-    inode_number: u64,
     events: Vec<Event>,
     deferred_faults: Vec<DeferredFault>,
     /// Until then a discard may hold the mmap lock. Readahead's `mmap` calls would queue for it, and every
@@ -52,15 +51,14 @@ pub struct FaultThread {
 }
 
 impl FaultThread {
-    pub fn new(shared: Arc<Shared>, supervisor: Sender<SupervisorRequest>) -> Result<Self, Errno> {
-        Ok(Self {
-            inode_number: rustix::fs::fstat(&shared.handles.guest_faults)?.st_ino,
+    pub fn new(shared: Arc<Shared>, supervisor: Sender<SupervisorRequest>) -> Self {
+        Self {
             shared,
             supervisor,
             events: Vec::with_capacity(MAX_EVENTS_PER_READ),
             deferred_faults: Vec::with_capacity(MAX_EVENTS_PER_READ),
             discard_end_time: Instant::now(),
-        })
+        }
     }
 
     pub fn run(mut self) {
@@ -91,7 +89,7 @@ impl FaultThread {
             } else if wait == Wait::Spin {
                 thread::yield_now();
             } else if wait == Wait::Idle {
-                self.check_userfaultfd();
+                self.shared.handles.check_userfaultfd();
             }
             if !shutdown_flags.is_empty() {
                 if self.shared.pager.lock().table.get_region_bytes() > 0 {
@@ -112,7 +110,7 @@ impl FaultThread {
         }
         if self.events.is_empty() {
             // Another file under the same number can be readable forever.
-            self.check_userfaultfd();
+            shared.handles.check_userfaultfd();
         }
         let event_time = Instant::now();
         for event in &self.events {
@@ -149,14 +147,6 @@ impl FaultThread {
             shared.readahead_condition.notify_all();
         }
         has_refault
-    }
-
-    /// The keeper thread holds the file open, so faults stay blocked until this check stops the process.
-    fn check_userfaultfd(&self) {
-        let status = rustix::fs::fstat(&self.shared.handles.guest_faults);
-        if !status.is_ok_and(|status| status.st_ino == self.inode_number) {
-            abort_process("the program closed or replaced the client's userfaultfd");
-        }
     }
 }
 

@@ -13,12 +13,13 @@ use rustix::io::Errno;
 use rustix::mm::Advice;
 
 use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, intersect, iterate_pages};
-use crate::error::{Context, Error};
+use crate::error::{Context, Error, abort_process};
 
 /// The descriptors through which the client manipulates its address space.
 pub struct KernelHandles {
     /// Registers the regions and reports their faults and discards.
     pub guest_faults: Userfaultfd,
+    guest_faults_inode_number: u64,
     /// Registers the staging areas. It reports nothing, so freeing a staged page raises no event.
     staging_faults: Userfaultfd,
     pagemap: Pagemap,
@@ -26,11 +27,24 @@ pub struct KernelHandles {
 
 impl KernelHandles {
     pub fn open(scope: FaultScope) -> Result<Self, Error> {
+        let guest_faults = Userfaultfd::open_with_events(scope)?;
         Ok(Self {
-            guest_faults: Userfaultfd::open_with_events(scope)?,
+            guest_faults_inode_number: rustix::fs::fstat(&guest_faults)
+                .context("inspect the userfaultfd")?
+                .st_ino,
+            guest_faults,
             staging_faults: Userfaultfd::open_without_events()?,
             pagemap: Pagemap::open().context("open /proc/self/pagemap")?,
         })
+    }
+
+    /// Aborts the process if the program has closed or replaced `guest_faults`. The keeper thread holds the file
+    /// open, so faults stay blocked until then.
+    pub fn check_userfaultfd(&self) {
+        let status = rustix::fs::fstat(&self.guest_faults);
+        if !status.is_ok_and(|status| status.st_ino == self.guest_faults_inode_number) {
+            abort_process("the program closed or replaced the client's userfaultfd");
+        }
     }
 }
 
@@ -240,9 +254,7 @@ impl GuestMemory {
     pub fn free_staged_pages(&mut self, addresses: &Addresses) {
         // SAFETY: `&mut self` excludes the references that `get_staged_pages` returns.
         if let Err(error) = unsafe { advise(self.translate(addresses), Advice::LinuxDontNeed) } {
-            crate::error::abort_process(format_args!(
-                "cannot free the staged pages of {addresses:#x?}: {error}"
-            ));
+            abort_process(format_args!("cannot free the staged pages of {addresses:#x?}: {error}"));
         }
     }
 

@@ -87,9 +87,8 @@ impl Region {
         &self,
         addresses: &Addresses,
     ) -> impl Iterator<Item = (usize, PageState)> + use<'_> {
-        let addresses = intersect(addresses, &self.get_addresses());
-        let first_index = if addresses.is_empty() { 0 } else { self.get_entry_index(addresses.start) };
-        iterate_pages(&addresses).zip(self.entries[first_index..].iter().copied().map(PageState::unpack))
+        let (addresses, entries) = self.get_entries(addresses);
+        iterate_pages(&addresses).zip(entries.iter().copied().map(PageState::unpack))
     }
 
     /// Returns the first run of consecutive pages in `addresses` whose state satisfies `predicate`.
@@ -98,9 +97,14 @@ impl Region {
         addresses: &Addresses,
         predicate: impl Fn(PageState) -> bool,
     ) -> Option<Addresses> {
-        let mut states = self.iterate_states(addresses);
-        let (start, _) = states.find(|(_, state)| predicate(*state))?;
-        Some(start..start + (1 + states.take_while(|(_, state)| predicate(*state)).count()) * PAGE_SIZE)
+        let (addresses, entries) = self.get_entries(addresses);
+        let is_match = |entry: &u64| predicate(PageState::unpack(*entry));
+        let first_index = entries.iter().position(is_match)?;
+        let entries = &entries[first_index..];
+        // Most runs have one state, and comparing entries is faster than unpacking them.
+        let page_count = entries.iter().take_while(|entry| **entry == entries[0] || is_match(entry)).count();
+        let start = addresses.start + first_index * PAGE_SIZE;
+        Some(start..start + page_count * PAGE_SIZE)
     }
 
     pub fn get_chunk(&self, address: usize) -> &Chunk {
@@ -124,6 +128,14 @@ impl Region {
         self.memory.uses_huge_pages()
             && chunk.len() == CHUNK_SIZE
             && self.iterate_states(&chunk).all(|(_, state)| state == PageState::Unpopulated)
+    }
+
+    /// Returns the part of `addresses` that lies in the region, and its entries.
+    fn get_entries(&self, addresses: &Addresses) -> (Addresses, &[u64]) {
+        let addresses = intersect(addresses, &self.get_addresses());
+        let first_index = if addresses.is_empty() { 0 } else { self.get_entry_index(addresses.start) };
+        let entries = &self.entries[first_index..][..addresses.len() / PAGE_SIZE];
+        (addresses, entries)
     }
 
     fn get_entry_index(&self, address: usize) -> usize {
@@ -187,23 +199,32 @@ impl PageTable {
         self.get_region(addresses.start)?.find_run(addresses, predicate)
     }
 
-    /// Replaces the state of a registered page with what `update` returns, if anything.
-    /// Returns the old and the new state.
+    /// Returns the longest prefix of `addresses` that has one state and lies in one chunk, unless it is empty.
+    pub fn find_uniform_prefix(&self, addresses: &Addresses) -> Option<Addresses> {
+        let region = self.get_region(addresses.start)?;
+        let (_, entries) =
+            region.get_entries(&intersect(addresses, &region.get_chunk_range(addresses.start)));
+        let page_count = entries.chunk_by(u64::eq).next()?.len();
+        Some(addresses.start..addresses.start + page_count * PAGE_SIZE)
+    }
+
+    /// Replaces the state of `run` with what `update` returns, if anything. Returns the old and the new state.
+    /// `run` is one page, or a result of [`Self::find_uniform_prefix`].
     pub fn update_state(
         &mut self,
-        address: usize,
+        run: &Addresses,
         update: impl FnOnce(PageState) -> Option<PageState>,
     ) -> Option<(PageState, PageState)> {
-        let region = self.get_region_mut(address)?;
-        let old_state = region.get_state(address);
+        let region = self.get_region_mut(run.start)?;
+        let old_state = region.get_state(run.start);
         let new_state = update(old_state).filter(|new_state| *new_state != old_state)?;
-        let entry_index = region.get_entry_index(address);
-        region.entries[entry_index] = new_state.pack();
+        let (first_index, page_count) = (region.get_entry_index(run.start), run.len() / PAGE_SIZE);
+        region.entries[first_index..][..page_count].fill(new_state.pack());
         let update_counts = |counts: &mut PageCounts| {
-            counts.update(old_state, -1);
-            counts.update(new_state, 1);
+            counts.update(old_state, -page_count.cast_signed());
+            counts.update(new_state, page_count.cast_signed());
         };
-        update_counts(&mut region.get_chunk_mut(address).counts);
+        update_counts(&mut region.get_chunk_mut(run.start).counts);
         update_counts(&mut self.counts);
         Some((old_state, new_state))
     }

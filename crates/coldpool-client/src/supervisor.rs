@@ -1,17 +1,21 @@
-//! The thread that starts readahead workers, and aborts the process if one of the client's threads is killed.
+//! The thread that starts readahead workers, and aborts the process if one of the client's threads is killed or
+//! the userfaultfd is closed.
 //!
 //! Creating a thread is slow and waits for the mmap lock, so the fault thread must not do it.
 
+use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::thread::JoinHandle;
 use std::time::Duration;
 
-use coldpool_linux::thread::{ObservedThread, ThreadStatus};
+use coldpool_linux::thread::{ObservedThread, ThreadStatus, spawn_critical_thread};
 
 use crate::error::abort_process;
 use crate::restorer;
 use crate::shared::Shared;
 
+/// A wake-up costs 0.1 ms with cold caches, so all checks of an idle VM share this one.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub enum SupervisorRequest {
@@ -20,8 +24,22 @@ pub enum SupervisorRequest {
     SpawnWorker,
 }
 
-/// Returns once `requests` has no sender and every observed thread has exited.
-pub fn supervise_threads(shared: &Arc<Shared>, requests: &Receiver<SupervisorRequest>) {
+/// Starts the supervisor, and a thread that only waits for it: a seccomp filter can kill the supervisor too.
+/// Both exit once `requests` has no sender and every observed thread has exited.
+pub fn spawn_supervisor(
+    shared: Arc<Shared>,
+    requests: Receiver<SupervisorRequest>,
+) -> io::Result<JoinHandle<()>> {
+    let (sender, receiver) = mpsc::channel::<ObservedThread>();
+    let guard = spawn_critical_thread("coldpool-guard", move || {
+        receiver.iter().for_each(|mut supervisor| abort_if_killed(supervisor.join()));
+    })?;
+    let _ =
+        sender.send(ObservedThread::spawn("coldpool-watch", move || supervise_threads(&shared, &requests))?);
+    Ok(guard)
+}
+
+fn supervise_threads(shared: &Arc<Shared>, requests: &Receiver<SupervisorRequest>) {
     let mut threads = Vec::new();
     loop {
         match requests.recv_timeout(CHECK_INTERVAL) {
@@ -30,14 +48,19 @@ pub fn supervise_threads(shared: &Arc<Shared>, requests: &Receiver<SupervisorReq
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => break,
         }
-        threads.retain_mut(|thread| match thread.poll_status() {
-            ThreadStatus::Running => true,
-            ThreadStatus::Returned => false,
-            ThreadStatus::Killed => {
-                abort_process("a thread of the client was killed, possibly by a seccomp filter")
-            }
+        threads.retain_mut(|thread| {
+            let status = thread.poll_status();
+            abort_if_killed(status);
+            status == ThreadStatus::Running
         });
+        shared.handles.check_userfaultfd();
     }
     // Idle workers exit when they are woken.
     shared.readahead_condition.notify_all();
+}
+
+fn abort_if_killed(status: ThreadStatus) {
+    if status == ThreadStatus::Killed {
+        abort_process("a thread of the client was killed, possibly by a seccomp filter");
+    }
 }

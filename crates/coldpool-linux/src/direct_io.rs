@@ -10,7 +10,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
 
 use linux_raw_sys::general as kernel;
-use rustix::fs::{FileType, OFlags, RawDir, SeekFrom};
+use rustix::fs::{FileType, OFlags, RawDir, SealFlags, SeekFrom};
 
 use crate::directory::open_confined_directory;
 
@@ -42,9 +42,12 @@ impl DescriptorDirectory {
             let Ok(number @ 0..) = entry.file_name().to_string_lossy().parse::<RawFd>() else { continue };
             // SAFETY: the descriptor is only queried. If its owner closes it meanwhile, the queries fail or
             // describe another file, and neither has an effect.
-            if is_unpinned_direct_io(unsafe { BorrowedFd::borrow_raw(number) }).unwrap_or(false)
-                || self.is_vhost_scsi(entry.file_name())
-            {
+            let descriptor = unsafe { BorrowedFd::borrow_raw(number) };
+            // Most descriptors are segments, and this is the cheapest way to recognize a memfd.
+            if rustix::fs::fcntl_get_seals(descriptor).is_ok_and(|seals| seals.contains(SealFlags::SHRINK)) {
+                continue;
+            }
+            if is_unpinned_direct_io(descriptor).unwrap_or(false) || self.is_vhost_scsi(entry.file_name()) {
                 return Ok(Some(number));
             }
         }

@@ -60,6 +60,19 @@ impl ObservedThread {
     pub fn poll_status(&mut self) -> ThreadStatus {
         // SAFETY: this value owns the thread, and forgets it after the one join that succeeds.
         self.pthread.take_if(|pthread| unsafe { libc::pthread_tryjoin_np(*pthread, ptr::null_mut()) } == 0);
+        self.get_status()
+    }
+
+    /// Waits until the thread has ended.
+    pub fn join(&mut self) -> ThreadStatus {
+        if let Some(pthread) = self.pthread.take() {
+            // SAFETY: this value owned the thread, which has not been joined.
+            unsafe { libc::pthread_join(pthread, ptr::null_mut()) };
+        }
+        self.get_status()
+    }
+
+    fn get_status(&self) -> ThreadStatus {
         match self.pthread {
             Some(_) => ThreadStatus::Running,
             None if self.has_returned.load(Ordering::Acquire) => ThreadStatus::Returned,
@@ -70,10 +83,7 @@ impl ObservedThread {
 
 impl Drop for ObservedThread {
     fn drop(&mut self) {
-        if let Some(pthread) = self.pthread {
-            // SAFETY: this value owns the thread, which has not been joined.
-            unsafe { libc::pthread_join(pthread, ptr::null_mut()) };
-        }
+        self.join();
     }
 }
 

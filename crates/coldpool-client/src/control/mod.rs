@@ -179,7 +179,10 @@ impl ControlThread {
         let Some(tracker) = &mut self.idle_tracker else { return };
         tracker.advance_measurements(&self.shared);
         if tracker.get_next_tick() <= Instant::now() {
-            if !self.publisher.check_staging(&self.shared) {
+            // The check visits every descriptor, which is most of a tick once all pages are evicted.
+            let needs_check =
+                self.publisher.obstacle.is_some() || self.shared.pager.lock().table.get_counts().charged > 0;
+            if needs_check && !self.publisher.check_staging(&self.shared) {
                 return tracker.skip_tick(&self.shared);
             }
             let is_observing = self.eviction_mode == EvictionMode::Observe;

@@ -20,7 +20,7 @@ use coldpool_segment::PageReader;
 pub use self::faults::FaultOutcome;
 use self::spilling::SpillClock;
 use crate::FailureAction;
-use crate::addresses::{Addresses, iterate_pages};
+use crate::addresses::{Addresses, get_page_range, iterate_pages};
 use crate::guest_memory::ZeroedChunk;
 use crate::page_state::{PageState, Transition};
 use crate::page_table::{PageTable, Region};
@@ -91,13 +91,34 @@ impl Pager {
         }
     }
 
-    /// Applies `transition` to one page, with the references that it gains and loses.
-    /// Returns whether the state changed.
+    /// Applies `transition` to one page. Returns whether the state changed.
     pub fn apply(&mut self, address: usize, transition: Transition) -> bool {
-        let Some((old_state, new_state)) = self.table.update_state(address, |state| state.apply(transition))
+        self.apply_to_uniform_run(&get_page_range(address), transition)
+    }
+
+    /// Applies `transition` to each page of `addresses`, which must be registered.
+    pub fn apply_to_range(&mut self, addresses: &Addresses, transition: Transition) {
+        let mut remaining = addresses.clone();
+        while let Some(run) = self.table.find_uniform_prefix(&remaining) {
+            self.apply_to_uniform_run(&run, transition);
+            remaining.start = run.end;
+        }
+    }
+
+    /// Changes the state of `run`, with the references that its pages gain and lose.
+    fn apply_to_uniform_run(&mut self, run: &Addresses, transition: Transition) -> bool {
+        let Some((old_state, new_state)) = self.table.update_state(run, |state| state.apply(transition))
         else {
             return false;
         };
+        if old_state.is_stored() || new_state.is_stored() {
+            iterate_pages(run).for_each(|address| self.update_references(address, old_state, new_state));
+        }
+        self.mark_changed();
+        true
+    }
+
+    fn update_references(&mut self, address: usize, old_state: PageState, new_state: PageState) {
         if let PageState::Evicted { location, .. } = new_state {
             self.segments.add_reference(location.slot);
         }
@@ -108,14 +129,6 @@ impl Pager {
         }
         if old_state.is_stored() && new_state == PageState::Resident {
             self.get_region_mut(address).get_chunk_mut(address).probe.record_refault();
-        }
-        self.mark_changed();
-        true
-    }
-
-    pub fn apply_to_range(&mut self, addresses: &Addresses, transition: Transition) {
-        for address in iterate_pages(addresses) {
-            self.apply(address, transition);
         }
     }
 

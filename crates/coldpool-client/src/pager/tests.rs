@@ -1,8 +1,9 @@
-//! Orders of events that a running client reaches only in a race.
+//! States and orders of events that a running client rarely reaches.
 
 use coldpool_segment::PAGE_SIZE;
 
-use crate::addresses::split_aligned;
+use crate::addresses::{CHUNK_PAGES, CHUNK_SIZE, split_aligned};
+use crate::page_state::{PageState, Transition};
 use crate::test_support::{create_shared, touch_page};
 
 #[test]
@@ -28,4 +29,20 @@ fn readahead_stream_ends_with_its_region() {
     assert!(pager.readahead.get_unclaimed_bytes() > 0);
     pager.remove_region(&region).unwrap();
     assert_eq!(pager.readahead.claim_step(|_| false), None);
+}
+
+#[test]
+fn transition_of_a_range_follows_the_state_of_each_page_and_counts_per_chunk() {
+    let (shared, mapping) = create_shared(2);
+    let mut pager = shared.pager.lock();
+    let region = mapping.get_addresses();
+    let boundary = region.start + CHUNK_SIZE;
+    let resident_run = boundary - 3 * PAGE_SIZE..boundary + 5 * PAGE_SIZE;
+    pager.apply_to_range(&resident_run, Transition::Install);
+    pager.apply_to_range(&(region.start..resident_run.end - PAGE_SIZE), Transition::Stage);
+    let get_counts = |address| pager.table.get_region(address).unwrap().get_chunk(address).counts;
+    assert_eq!([region.start, boundary].map(get_counts).map(|counts| counts.staged), [3, 4]);
+    assert_eq!(pager.table.find_run(&region, PageState::is_charged), Some(resident_run));
+    pager.apply_to_range(&region, Transition::Install);
+    assert_eq!((pager.table.get_counts().charged, pager.table.get_counts().staged), (2 * CHUNK_PAGES, 0));
 }

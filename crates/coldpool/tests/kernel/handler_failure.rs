@@ -2,11 +2,12 @@
 
 use std::fs::File;
 use std::io::Write;
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::thread;
 use std::time::Duration;
 
 use coldpool_linux::userfaultfd::Userfaultfd;
+use coldpool_linux::waker::Waker;
 
 use crate::support::*;
 
@@ -57,16 +58,23 @@ fn closing_every_descriptor_aborts() {
     assert!(log.contains("coldpool: ") || log.contains("owned file descriptor already closed"), "{log}");
 }
 
+fn replace_userfaultfds(file: &impl AsRawFd) -> Result<()> {
+    for number in list_userfaultfds()? {
+        // SAFETY: as in `close_userfaultfds`.
+        assert_eq!(unsafe { libc::dup2(file.as_raw_fd(), number) }, number);
+    }
+    Ok(())
+}
+
 #[test]
 fn reusing_the_number_of_the_userfaultfd_aborts() {
-    assert_aborts_after(|| {
-        let file = File::open("/dev/null")?;
-        for number in list_userfaultfds()? {
-            // SAFETY: as in `close_userfaultfds`.
-            assert_eq!(unsafe { libc::dup2(file.as_raw_fd(), number) }, number);
-        }
-        Ok(())
-    });
+    assert_aborts_after(|| replace_userfaultfds(&File::open("/dev/null")?));
+}
+
+/// The fault thread sleeps through this, so only the supervisor can notice.
+#[test]
+fn replacing_the_userfaultfd_by_a_file_that_is_never_readable_aborts() {
+    assert_aborts_after(|| replace_userfaultfds(&Waker::new()?.as_fd()));
 }
 
 #[test]
@@ -81,6 +89,18 @@ fn handler_that_can_neither_restore_nor_poison_aborts() {
 #[test]
 fn handler_killed_by_a_sandbox_aborts() {
     assert_aborts_after(|| filter_ioctl(UFFDIO_COPY, SeccompAction::KillThread));
+}
+
+/// The supervisor dies at its next check of the userfaultfd.
+#[test]
+fn supervisor_killed_by_a_sandbox_aborts() {
+    let outcome = observe_isolated(|| {
+        let vm = LocalVm::start_evicted(64)?;
+        filter_system_call(libc::SYS_fstat, SeccompAction::KillThread)?;
+        thread::sleep(TIMEOUT);
+        vm.verify_all()
+    });
+    assert!(outcome.assert_stopped_by(libc::SIGABRT).contains("was killed"));
 }
 
 /// A full pipe on standard error holds the abort back, so that only the kernel decides what the guest sees.
