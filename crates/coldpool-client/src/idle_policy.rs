@@ -3,38 +3,37 @@
 //! A page that stays staged for the idle threshold was neither read nor written. Every touch of a staged
 //! page costs the guest a fault, so probes go from cheap to expensive:
 //!
-//! 1. `Coarse`: the whole chunk. A touch returns all but its two edges, so a hot chunk costs three faults.
-//!    A huge page returns whole, and must be split to probe its edges.
-//! 2. `Runs`: after an edge stayed cold. Any cold run of a chunk's size includes an edge, so a touch
-//!    returns everything between it and the other touches.
-//! 3. `Fine`: page by page, for scattered cold pages, paced by a [`ProbeBudget`].
+//! 1. `Coarse`: the whole chunk. A touch returns all but its two [`Edges`], so a hot chunk costs three faults.
+//!    An edge that stays cold grows. A huge page returns whole, and must be split to probe its edges.
+//! 2. `Fine`: page by page, for scattered cold pages, paced by a [`ProbeBudget`].
 //!
 //! A split slows every later access to a huge page, so a [`RateMeasurement`] precedes it and can forbid it.
 //! Chunks that proved hot are probed in a rotating sample, and all at once when the sample has turned cold.
 //! `journal/idle-detection.md` compares the alternatives.
 
 mod budget;
+mod edges;
 mod touch_rate;
 
 use std::time::{Duration, Instant};
 
-use coldpool_segment::PAGE_SIZE;
-
 pub use self::budget::ProbeBudget;
 use self::budget::SweepTimes;
+use self::edges::Edges;
 use self::touch_rate::RateMeasurement;
 pub use self::touch_rate::{MEASUREMENT_GROUP_SIZE, MEASUREMENT_STEP_INTERVAL};
 use crate::addresses::{Addresses, CHUNK_PAGES, get_page_range, intersect};
 
-const EDGE_SIZE: usize = 16 * PAGE_SIZE;
-/// Returned on each side of a touch in a `Runs` probe, which shortens the series of faults of a scan.
-const RUN_MARGIN: usize = 4 * PAGE_SIZE;
+/// An edge grows at most this many times per idle period. Under the default threshold, that is once per tick.
+const GROWTH_STEPS_PER_PERIOD: u32 = 48;
 /// A chunk whose resident pages form more runs than this is too expensive to stage without pacing.
 const MAX_COARSE_RUNS: usize = 8;
 /// A huge page stays whole unless it has this many cold pages at its edges. Runs of 2 MiB lose 1.6% by it.
 const MIN_EDGE_PAGES_TO_SPLIT: usize = CHUNK_PAGES / 8;
 /// A huge page stays whole unless it has this many scattered cold pages.
 const MIN_SCATTERED_PAGES_TO_SPLIT: usize = CHUNK_PAGES / 2;
+/// Fewer cold pages than this start no sweep: they may be the margin that an earlier probe left.
+const MIN_PAGES_TO_SWEEP: usize = 32;
 /// A sweep starts its probes in this many groups, over a quarter of a threshold.
 const SWEEP_GROUP_COUNT: usize = 8;
 /// Minimum number of idle periods between two fine probes of a chunk.
@@ -48,7 +47,6 @@ const IDLE_PERIOD_FACTORS: [u32; 5] = [1, 1, 4, 16, 32];
 enum Phase {
     Waiting,
     Coarse,
-    Runs,
     Fine {
         page_count: usize,
         charged_faults: usize,
@@ -60,12 +58,14 @@ enum Phase {
 }
 
 /// What the idle tracker must do to a chunk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ProbeAction {
     /// Stage the resident pages; a huge page stays whole.
     Stage,
     /// Stage the resident pages so that they can return one by one.
     StageAndSplit,
+    /// Stage the resident pages on both sides of a gap, which splits a huge page.
+    StageAround(Addresses),
     Unstage,
     /// Unstage, and restore the huge page that the probe split.
     UnstageAndCollapse,
@@ -85,22 +85,23 @@ pub struct ChunkProbe {
     phase: Phase,
     /// When the phase began; while `Waiting`, when the next coarse probe is due.
     phase_time: Instant,
+    /// When the probe last staged pages.
+    stage_time: Instant,
     /// When a fine probe is due; `None` until a coarse probe has proved insufficient.
     fine_probe_time: Option<Instant>,
     last_fine_probe_time: Option<Instant>,
     /// The latest sweeps that the chunk has joined.
     sweep_times: SweepTimes,
-    /// The last coarse probe found nothing, so the chunk is probed only as part of a sample.
+    /// The last coarse probe left hot pages, so the chunk is probed only as part of a sample.
     is_hot: bool,
     /// A sweep or the sample awaits the probe of this huge page's edges.
     is_edge_probe_due: bool,
     /// How often a regular coarse probe has been due.
     period_count: usize,
     eviction_time: Instant,
-    /// From the first to the last page of the coarse probe. Its ends are the edges.
-    probed_span: Addresses,
+    has_been_probed: bool,
+    edges: Edges,
     touch_count: usize,
-    touched_span: Addresses,
     evicted_count: usize,
     refault_count: usize,
     /// The probe in progress splits a huge page.
@@ -121,6 +122,7 @@ impl ChunkProbe {
         Self {
             phase: Phase::Waiting,
             phase_time: start_time,
+            stage_time: start_time,
             fine_probe_time: None,
             last_fine_probe_time: None,
             sweep_times: SweepTimes::default(),
@@ -128,9 +130,9 @@ impl ChunkProbe {
             is_edge_probe_due: false,
             period_count: 0,
             eviction_time: start_time,
-            probed_span: 0..0,
+            has_been_probed: false,
+            edges: Edges::default(),
             touch_count: 0,
-            touched_span: 0..0,
             evicted_count: 0,
             refault_count: 0,
             was_huge: false,
@@ -154,15 +156,8 @@ impl ChunkProbe {
         self.touch_count += 1;
         let addresses = match self.phase {
             Phase::Coarse => {
-                let middle = self.probed_span.start + EDGE_SIZE..self.probed_span.end - EDGE_SIZE;
-                let start = if address < middle.start { chunk.start } else { middle.start };
-                start..if address < middle.end { middle.end } else { chunk.end }
-            }
-            Phase::Runs => {
-                let span = if self.touch_count == 1 { address..address } else { self.touched_span.clone() };
-                self.touched_span =
-                    span.start.min(address - RUN_MARGIN)..span.end.max(address + PAGE_SIZE + RUN_MARGIN);
-                self.touched_span.clone()
+                self.edges.record_touch(chunk, address);
+                self.edges.get_gap()
             }
             Phase::Fine { .. }
                 if self.was_huge && self.touch_count > CHUNK_PAGES - MIN_SCATTERED_PAGES_TO_SPLIT =>
@@ -232,46 +227,69 @@ impl ChunkProbe {
                 None => (chunk.get_staged_count() > 0).then_some(ProbeAction::Unstage),
             };
         }
-        let idle_period = self.get_idle_period(threshold);
-        let age = now.saturating_duration_since(self.phase_time);
         let staged_count = chunk.get_staged_count();
-        let is_touched = self.touch_count > 0;
-        let is_finished = staged_count == 0 || age >= idle_period;
-        let seems_cold = self.phase == Phase::Coarse && staged_count > 0 && age >= idle_period / 4;
-        if seems_cold && std::mem::take(&mut self.is_hot) {
-            budget.request_coarse_sweep(now, threshold);
-        }
-        // The guest's first cold run may end inside huge pages that no sample includes.
-        if seems_cold && (self.was_huge || budget.sweep_times.edge.is_none()) {
-            budget.request_edge_sweep(now, threshold);
+        let idle_period = self.get_idle_period(threshold);
+        let is_finished = staged_count == 0 || now >= self.stage_time + idle_period;
+        let is_gap_resident = self.touch_count > 0 || self.was_huge;
+        if self.phase == Phase::Coarse
+            && staged_count >= MIN_PAGES_TO_SWEEP
+            && now >= self.phase_time + idle_period / 4
+        {
+            self.request_sweeps(now, threshold, budget);
         }
         match self.phase {
             Phase::Waiting => self.start_probe(now, threshold, chunk, budget),
-            Phase::Coarse if is_touched && seems_cold => {
-                self.enter_phase(Phase::Runs, now);
-                Some(ProbeAction::StageAndSplit)
+            Phase::Coarse if is_gap_resident && staged_count > 0 && self.edges.can_grow() => {
+                (now >= self.stage_time + idle_period / GROWTH_STEPS_PER_PERIOD).then(|| {
+                    self.stage_time = now;
+                    self.edges.grow();
+                    ProbeAction::StageAround(self.edges.get_gap())
+                })
             }
-            Phase::Coarse | Phase::Runs if is_finished => {
-                if is_touched {
-                    // A whole huge page may hold a cold run, which a sweep of the edges finds with fewer faults.
-                    self.fine_probe_time
-                        .get_or_insert_with(|| if chunk.is_huge() { now + threshold } else { now });
-                }
-                let cold_count = self.count_evictable_pages(staged_count, MIN_EDGE_PAGES_TO_SPLIT);
-                self.is_hot = cold_count == 0;
-                self.finish_probe(now, threshold, cold_count)
-            }
+            Phase::Coarse if is_finished => self.finish_coarse_probe(now, threshold, staged_count),
             Phase::Fine { page_count, charged_faults } if is_finished => {
                 let cold_count = self.count_evictable_pages(staged_count, MIN_SCATTERED_PAGES_TO_SPLIT);
-                budget.settle(page_count, charged_faults, self.touch_count, cold_count);
+                // Around a single hot run, a coarse probe finds the cold pages with far fewer faults.
+                let scattered_count = if chunk.iterate_resident_runs().count() == 1 { 0 } else { cold_count };
+                budget.settle(page_count, charged_faults, self.touch_count, scattered_count);
                 self.fine_backoff =
-                    if cold_count * 8 < page_count { (self.fine_backoff + 1).min(3) } else { 0 };
+                    if scattered_count * 8 < page_count { (self.fine_backoff + 1).min(3) } else { 0 };
                 self.fine_probe_time = Some(now + idle_period * (FINE_PROBE_PERIODS << self.fine_backoff));
                 self.finish_probe(now, threshold, cold_count)
             }
             Phase::Cold if staged_count == 0 => self.finish_probe(now, threshold, 0),
             _ => None,
         }
+    }
+
+    /// The coarse probe seems to find cold pages, so chunks outside the sample may have some too.
+    fn request_sweeps(&mut self, now: Instant, threshold: Duration, budget: &mut ProbeBudget) {
+        // A cold edge of a huge page need not be a change, since only a split can show it.
+        if std::mem::take(&mut self.is_hot) && !self.was_huge {
+            budget.request_coarse_sweep(now, threshold);
+        }
+        // The guest's first cold run may end inside huge pages that no sample includes.
+        if self.was_huge || budget.sweep_times.edge.is_none() {
+            budget.request_edge_sweep(now, threshold);
+        }
+    }
+
+    fn finish_coarse_probe(
+        &mut self,
+        now: Instant,
+        threshold: Duration,
+        staged_count: usize,
+    ) -> Option<ProbeAction> {
+        let cold_count = self.count_evictable_pages(staged_count, MIN_EDGE_PAGES_TO_SPLIT);
+        let is_touched = self.touch_count > 0;
+        self.is_hot = is_touched || cold_count == 0;
+        if is_touched && cold_count > 0 {
+            // What remains beside a cold run is more likely a hot run than scattered pages.
+            self.postpone_fine_probe(now, threshold);
+        } else if is_touched {
+            self.fine_probe_time.get_or_insert(now);
+        }
+        self.finish_probe(now, threshold, cold_count)
     }
 
     fn start_probe(
@@ -312,7 +330,7 @@ impl ChunkProbe {
             (self.is_edge_probe_due && !budget.is_guest_busy()) || budget.is_in_edge_sample(sample_index);
         let should_probe_edges = is_edge_probe_due && chunk.is_huge();
         // The first probe keeps a huge page whole, because one that is entirely cold needs no other.
-        let should_split = should_probe_edges && !self.probed_span.is_empty();
+        let should_split = should_probe_edges && self.has_been_probed;
         self.is_edge_probe_due = should_probe_edges && !should_split;
         if self.is_hot && !should_split && !budget.is_in_coarse_sample(sample_index) {
             return None;
@@ -322,7 +340,8 @@ impl ChunkProbe {
             self.fine_probe_time.get_or_insert(now);
             return None;
         }
-        self.probed_span = runs.first()?.start..runs.last()?.end;
+        self.edges = Edges::new(&(runs.first()?.start..runs.last()?.end));
+        self.has_been_probed = true;
         self.enter_phase(Phase::Coarse, now);
         if should_split { self.request_split(threshold) } else { Some(ProbeAction::Stage) }
     }
@@ -331,7 +350,14 @@ impl ChunkProbe {
     fn request_split(&mut self, threshold: Duration) -> Option<ProbeAction> {
         (self.was_huge, self.split_touch_rate) = (true, 0.0);
         self.measurement = ProbeBudget::is_split_limited(threshold).then(RateMeasurement::default);
-        self.measurement.is_none().then_some(ProbeAction::StageAndSplit)
+        self.measurement.is_none().then(|| self.get_split_action())
+    }
+
+    fn get_split_action(&self) -> ProbeAction {
+        match self.phase {
+            Phase::Coarse => ProbeAction::StageAround(self.edges.get_gap()),
+            _ => ProbeAction::StageAndSplit,
+        }
     }
 
     fn split_if_affordable(
@@ -345,14 +371,18 @@ impl ChunkProbe {
         if budget.try_charge_split(touch_rate, threshold) {
             self.split_touch_rate = touch_rate;
             self.enter_phase(self.phase, now);
-            return Some(ProbeAction::StageAndSplit);
+            return Some(self.get_split_action());
         }
         if let Phase::Fine { charged_faults, .. } = self.phase {
             budget.refund_faults(charged_faults as f64);
         }
-        self.fine_probe_time = self.fine_probe_time.max(Some(now + threshold * FINE_PROBE_PERIODS));
+        self.postpone_fine_probe(now, threshold);
         (self.was_huge, self.is_hot) = (false, true);
         self.finish_probe(now, threshold, 0)
+    }
+
+    fn postpone_fine_probe(&mut self, now: Instant, threshold: Duration) {
+        self.fine_probe_time = self.fine_probe_time.max(Some(now + threshold * FINE_PROBE_PERIODS));
     }
 
     fn join_sweeps(&mut self, latest: SweepTimes, threshold: Duration, chunk: &impl ChunkView) {
@@ -401,9 +431,11 @@ impl ChunkProbe {
     }
 
     fn enter_phase(&mut self, phase: Phase, time: Instant) {
-        (self.phase, self.phase_time, self.touch_count) = (phase, time, 0);
+        (self.phase, self.phase_time, self.stage_time, self.touch_count) = (phase, time, time, 0);
     }
 }
 
+#[cfg(test)]
+mod simulation;
 #[cfg(test)]
 mod tests;

@@ -7,7 +7,7 @@ use coldpool_linux::mapping::collapse_huge_pages;
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::PAGE_SIZE;
 
-use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned};
+use crate::addresses::{Addresses, CHUNK_SIZE, intersect, split_aligned};
 use crate::idle_policy::{
     ChunkProbe, ChunkView, MEASUREMENT_GROUP_SIZE, MEASUREMENT_STEP_INTERVAL, ProbeAction, ProbeBudget,
 };
@@ -149,7 +149,7 @@ impl IdleTracker {
             self.measured_chunks.push_back(addresses.clone());
         }
         chunk.probe = probe;
-        action.inspect(|action| apply_action(pager, addresses, *action))
+        action.inspect(|action| apply_action(pager, addresses, action))
     }
 
     /// Runs one step of the first measurements in the queue, if it is due.
@@ -163,7 +163,7 @@ impl IdleTracker {
             let action = shared.run_step(&mut yielder, |pager| {
                 let chunk = get_probed_region(pager, addresses)?.get_chunk_mut(addresses.start);
                 let action = chunk.probe.advance_measurement(Instant::now());
-                action.inspect(|action| apply_action(pager, addresses, *action))
+                action.inspect(|action| apply_action(pager, addresses, action))
             });
             if action != Some(ProbeAction::Stage) {
                 self.measured_chunks.remove(index);
@@ -177,12 +177,20 @@ fn get_probed_region<'a>(pager: &'a mut Pager, addresses: &Addresses) -> Option<
     pager.table.get_region_mut(addresses.start).filter(|region| region.restore_count == 0)
 }
 
-fn apply_action(pager: &mut Pager, addresses: &Addresses, action: ProbeAction) {
+fn apply_action(pager: &mut Pager, addresses: &Addresses, action: &ProbeAction) {
     match action {
         ProbeAction::Stage => pager.stage_range(addresses),
         ProbeAction::StageAndSplit => {
             pager.stage_range(addresses);
             pager.split_staged_chunk(addresses.start);
+        }
+        ProbeAction::StageAround(gap) => {
+            for edge in [addresses.start..gap.start, gap.end..addresses.end] {
+                let edge = intersect(&edge, addresses);
+                if !edge.is_empty() {
+                    pager.stage_range(&edge);
+                }
+            }
         }
         ProbeAction::Unstage | ProbeAction::UnstageAndCollapse => drop(pager.unstage_range(addresses)),
     }

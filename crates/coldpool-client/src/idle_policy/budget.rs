@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::touch_rate::{HIGH_RATE, MAX_MEASURABLE_RATE};
+use super::touch_rate::MAX_MEASURABLE_RATE;
 use crate::addresses::CHUNK_PAGES;
 
 /// The threshold for which the limits on the guest's costs were chosen.
@@ -17,11 +17,13 @@ const FULL_RATE_COLD_RATIO: f64 = 0.05;
 pub const MIN_RATE_FRACTION: f64 = 0.125;
 /// Limit on the faults that one burst leaves to the next.
 const MAX_UNUSED_FAULTS: f64 = 4.0 * CHUNK_PAGES as f64;
-/// Limit on the touches per second of all huge pages that were split. Each costs a TLB miss of about 0.19 µs,
-/// so they cost a thread 0.8%.
-const MAX_SPLIT_TOUCH_RATE: f64 = 40_000.0;
-/// One huge page may use this fraction of what remains of that limit, which favours rarely touched pages.
-const SPLIT_RATE_FRACTION: f64 = 1.0 / 256.0;
+/// Limit on the touches per second of all huge pages that were split. Each costs a TLB miss of 0.2 to 0.3 µs,
+/// so they cost a thread up to 0.75%.
+const MAX_SPLIT_TOUCH_RATE: f64 = 25_000.0;
+/// Faults and TLB misses add up, so fine probes slow down once less than this much of that limit remains.
+const FULL_RATE_REMAINING_TOUCH_RATE: f64 = MAX_SPLIT_TOUCH_RATE / 3.0;
+/// One huge page may use this fraction of what remains of the limit, which favours rarely touched pages.
+const SPLIT_RATE_FRACTION: f64 = 1.0 / 128.0;
 /// The same in a busy guest, which would otherwise reach the limit for little memory.
 const BUSY_SPLIT_RATE_FRACTION: f64 = SPLIT_RATE_FRACTION / 4.0;
 /// Hot chunks that get a coarse probe per threshold, unless [`MAX_SAMPLE_INTERVAL`] requires more.
@@ -51,8 +53,8 @@ pub struct ProbeBudget {
     burst_rate_fraction: f64,
     /// Touches per second of the huge pages that were split, as measured before each split.
     split_touch_rate: f64,
-    /// Running estimate of the fraction of measured huge pages with a high touch rate.
-    high_rate_ratio: f64,
+    /// Running estimate of the fraction of measured huge pages that were too busy to be split.
+    refusal_ratio: f64,
     /// Running estimate of the fraction of probed pages that get touched.
     touch_ratio: f64,
     /// Running estimate of the fraction of probed pages that get evicted.
@@ -70,7 +72,7 @@ impl Default for ProbeBudget {
             next_burst_time: None,
             burst_rate_fraction: 0.0,
             split_touch_rate: 0.0,
-            high_rate_ratio: 0.0,
+            refusal_ratio: 0.0,
             touch_ratio: 0.5,
             cold_ratio: 0.0,
             chunk_count: 0,
@@ -89,7 +91,9 @@ impl ProbeBudget {
         split_touch_rate: f64,
     ) {
         (self.chunk_count, self.split_touch_rate) = (chunk_count, split_touch_rate);
-        let rate_fraction = (self.cold_ratio / FULL_RATE_COLD_RATIO).clamp(MIN_RATE_FRACTION, 1.0);
+        let affordable_fraction = self.get_remaining_touch_rate(threshold) / FULL_RATE_REMAINING_TOUCH_RATE;
+        let rate_fraction =
+            (self.cold_ratio / FULL_RATE_COLD_RATIO).min(affordable_fraction).clamp(MIN_RATE_FRACTION, 1.0);
         // Probes that begin to find cold pages do not wait out the interval of a small burst.
         let has_rate_risen = rate_fraction > 2.0 * self.burst_rate_fraction;
         if has_rate_risen || self.next_burst_time.is_none_or(|time| now >= time) {
@@ -103,27 +107,28 @@ impl ProbeBudget {
 
     /// Under a short threshold, no measurable rate could forbid a split.
     pub(super) fn is_split_limited(threshold: Duration) -> bool {
-        MAX_SPLIT_TOUCH_RATE * get_rate_scale(threshold) * SPLIT_RATE_FRACTION < MAX_MEASURABLE_RATE
+        get_max_split_touch_rate(threshold) * SPLIT_RATE_FRACTION < MAX_MEASURABLE_RATE
     }
 
     /// The guest has many huge pages, and most are touched too often to be split, so a sweep of their edges is
     /// not worth its faults.
     pub(super) fn is_guest_busy(&self) -> bool {
-        self.high_rate_ratio > 0.5 && self.chunk_count > COARSE_SAMPLE_SIZE
+        self.refusal_ratio > 0.5 && self.chunk_count > COARSE_SAMPLE_SIZE
     }
 
     /// Charges the split of a huge page that is touched `touch_rate` times per second, if it is affordable.
     pub(super) fn try_charge_split(&mut self, touch_rate: f64, threshold: Duration) -> bool {
-        let is_high = touch_rate > HIGH_RATE * get_rate_scale(threshold);
-        self.high_rate_ratio += (f64::from(is_high) - self.high_rate_ratio) / 32.0;
-        let remaining_rate =
-            (MAX_SPLIT_TOUCH_RATE * get_rate_scale(threshold) - self.split_touch_rate).max(0.0);
         let fraction = if self.is_guest_busy() { BUSY_SPLIT_RATE_FRACTION } else { SPLIT_RATE_FRACTION };
-        let is_affordable = touch_rate <= remaining_rate * fraction;
+        let is_affordable = touch_rate <= self.get_remaining_touch_rate(threshold) * fraction;
+        self.refusal_ratio += (f64::from(!is_affordable) - self.refusal_ratio) / 32.0;
         if is_affordable {
             self.split_touch_rate += touch_rate;
         }
         is_affordable
+    }
+
+    fn get_remaining_touch_rate(&self, threshold: Duration) -> f64 {
+        (get_max_split_touch_rate(threshold) - self.split_touch_rate).max(0.0)
     }
 
     pub(super) fn refund_faults(&mut self, fault_count: f64) {
@@ -177,9 +182,9 @@ impl ProbeBudget {
     }
 }
 
-/// A short threshold asks for memory at the expense of speed, so it raises the limits on touch rates.
-fn get_rate_scale(threshold: Duration) -> f64 {
-    REFERENCE_THRESHOLD.div_duration_f64(threshold).max(1.0)
+/// A short threshold asks for memory at the expense of speed, so it raises the limit.
+fn get_max_split_touch_rate(threshold: Duration) -> f64 {
+    MAX_SPLIT_TOUCH_RATE * REFERENCE_THRESHOLD.div_duration_f64(threshold).max(1.0)
 }
 
 fn start_sweep_if_due(sweep_time: &mut Option<Instant>, now: Instant, min_interval: Duration) {

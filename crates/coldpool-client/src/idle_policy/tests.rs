@@ -1,231 +1,10 @@
-//! Runs the policy against simulated chunks and a simulated clock.
-
-use rand::rngs::SmallRng;
-use rand::{RngExt, SeedableRng};
-use rand_distr::Exp1;
+//! What the policy finds in a simulated guest, when, and at what cost.
 
 use super::budget::{EDGE_SWEEP_PERIODS, FINE_FAULT_RATE, MAX_SAMPLE_INTERVAL, MIN_RATE_FRACTION};
+use super::simulation::{BUSY_READ_RATE, Guest, PACED_READ_RATE, THRESHOLD, TICKS_PER_PERIOD};
 use super::*;
-use crate::addresses::{CHUNK_SIZE, iterate_pages};
 
-const THRESHOLD: Duration = Duration::from_secs(120);
-const TICKS_PER_PERIOD: usize = 32;
 const FULL_BURST_FAULTS: f64 = FINE_FAULT_RATE * THRESHOLD.as_secs_f64();
-/// Reads per second of each hot page, as in the benchmark's detection and throughput runs.
-const PACED_READ_RATE: f64 = 1.0 / 15.0;
-const BUSY_READ_RATE: f64 = 2.4;
-
-#[derive(Clone, Copy, PartialEq)]
-enum State {
-    Resident,
-    Staged,
-    Evicted,
-}
-
-struct Pages {
-    addresses: Addresses,
-    states: [State; CHUNK_PAGES],
-    is_huge: bool,
-}
-
-impl Pages {
-    fn count(&self, state: State) -> usize {
-        self.states.iter().filter(|other| **other == state).count()
-    }
-
-    fn count_hot_pages(&self, is_hot: impl Fn(usize) -> bool) -> usize {
-        iterate_pages(&self.addresses).filter(|address| is_hot((address - CHUNK_SIZE) / PAGE_SIZE)).count()
-    }
-
-    fn replace_all(&mut self, old_state: State, new_state: State) {
-        self.replace(&self.addresses.clone(), old_state, new_state);
-    }
-
-    fn replace(&mut self, addresses: &Addresses, old_state: State, new_state: State) {
-        for address in iterate_pages(addresses) {
-            let state = &mut self.states[(address - self.addresses.start) / PAGE_SIZE];
-            if *state == old_state {
-                *state = new_state;
-            }
-        }
-    }
-}
-
-impl ChunkView for Pages {
-    fn get_index(&self) -> usize {
-        self.addresses.start / CHUNK_SIZE
-    }
-
-    fn get_resident_count(&self) -> usize {
-        self.count(State::Resident)
-    }
-
-    fn get_staged_count(&self) -> usize {
-        self.count(State::Staged)
-    }
-
-    fn iterate_resident_runs(&self) -> impl Iterator<Item = Addresses> {
-        let mut end = self.addresses.start;
-        self.states.chunk_by(PartialEq::eq).filter_map(move |run| {
-            let start = end;
-            end += run.len() * PAGE_SIZE;
-            (run[0] == State::Resident).then_some(start..end)
-        })
-    }
-
-    fn is_huge(&self) -> bool {
-        self.is_huge && self.get_staged_count() == 0
-    }
-}
-
-struct Guest {
-    chunks: Vec<(ChunkProbe, Pages)>,
-    budget: ProbeBudget,
-    now: Instant,
-    /// Reads per second of each hot page. Only measurements see it; other probes see one read per tick.
-    read_rate: f64,
-    generator: SmallRng,
-    probe_fault_count: usize,
-    refault_count: usize,
-    split_count: usize,
-}
-
-impl Guest {
-    fn new(chunk_count: usize, is_huge: bool) -> Self {
-        let now = Instant::now();
-        let create_chunk = |index: usize| {
-            let addresses = index * CHUNK_SIZE..(index + 1) * CHUNK_SIZE;
-            (ChunkProbe::new(now), Pages { addresses, states: [State::Resident; _], is_huge })
-        };
-        let chunks = (1..=chunk_count).map(create_chunk).collect();
-        Self {
-            chunks,
-            budget: ProbeBudget::default(),
-            now,
-            read_rate: PACED_READ_RATE,
-            generator: SmallRng::seed_from_u64(0),
-            probe_fault_count: 0,
-            refault_count: 0,
-            split_count: 0,
-        }
-    }
-
-    /// Leaves only coarse and run probes.
-    fn disable_fine_probes(mut self) -> Self {
-        self.budget.available_faults = f64::NEG_INFINITY;
-        self
-    }
-
-    /// Reads the pages for which `is_hot` holds, in an order that jumps around each chunk.
-    fn read_pages(&mut self, is_hot: impl Fn(usize) -> bool) {
-        for (chunk_index, (probe, pages)) in self.chunks.iter_mut().enumerate() {
-            let indexes = (0..CHUNK_PAGES).map(|step| (step * 197 + 100) % CHUNK_PAGES);
-            for index in indexes.filter(|index| is_hot(chunk_index * CHUNK_PAGES + index)) {
-                match pages.states[index] {
-                    State::Resident => {}
-                    State::Staged => {
-                        self.probe_fault_count += 1;
-                        let chunk = pages.addresses.clone();
-                        let addresses = probe.record_touch(&chunk, chunk.start + index * PAGE_SIZE, self.now);
-                        pages.replace(
-                            if pages.is_huge { &chunk } else { &addresses },
-                            State::Staged,
-                            State::Resident,
-                        );
-                        assert!(pages.states[index] == State::Resident, "the touched page must return");
-                    }
-                    State::Evicted => {
-                        self.refault_count += 1;
-                        probe.record_refault();
-                        pages.states[index] = State::Resident;
-                    }
-                }
-            }
-        }
-    }
-
-    /// Like the idle tracker's tick, with the longest wait for a batch to fill.
-    fn tick(&mut self) {
-        let interval = THRESHOLD.div_f64(TICKS_PER_PERIOD as f64);
-        self.now += interval;
-        let split_touch_rate = self.chunks.iter().map(|(probe, _)| probe.get_split_touch_rate()).sum();
-        self.budget.begin_tick(self.now, THRESHOLD, self.chunks.len(), split_touch_rate);
-        let mut chunks: Vec<_> = self.chunks.iter_mut().collect();
-        chunks.sort_unstable_by_key(|(probe, pages)| probe.get_order_key(pages.get_index()));
-        for (probe, pages) in chunks {
-            match probe.advance(self.now, THRESHOLD, pages, &mut self.budget) {
-                Some(action @ (ProbeAction::Stage | ProbeAction::StageAndSplit)) => {
-                    pages.replace_all(State::Resident, State::Staged);
-                    if action == ProbeAction::StageAndSplit {
-                        self.split_count += usize::from(std::mem::take(&mut pages.is_huge));
-                    }
-                }
-                Some(action) => {
-                    pages.replace_all(State::Staged, State::Resident);
-                    pages.is_huge |= action == ProbeAction::UnstageAndCollapse;
-                }
-                None => {}
-            }
-            if probe.get_publication_deadline(THRESHOLD).is_some_and(|time| self.now >= time) {
-                probe.mark_queued(self.now, pages.get_staged_count());
-                pages.replace_all(State::Staged, State::Evicted);
-                pages.is_huge = false;
-                probe.finish_publication(self.now, THRESHOLD);
-            }
-        }
-    }
-
-    /// Runs the requested measurements against reads that arrive at random.
-    fn measure_touch_rates(&mut self, is_hot: impl Fn(usize) -> bool) {
-        for (probe, pages) in self.chunks.iter_mut().filter(|(probe, _)| probe.is_measuring()) {
-            let touch_rate = self.read_rate * pages.count_hot_pages(&is_hot) as f64;
-            let mut now = self.now;
-            while probe.advance_measurement(now) == Some(ProbeAction::Stage) {
-                let delay = self.generator.sample::<f64, _>(Exp1) / touch_rate;
-                if delay < MEASUREMENT_STEP_INTERVAL.as_secs_f64() {
-                    self.probe_fault_count += 1;
-                    probe.record_touch(
-                        &pages.addresses,
-                        pages.addresses.start,
-                        now + Duration::from_secs_f64(delay),
-                    );
-                }
-                now += MEASUREMENT_STEP_INTERVAL;
-            }
-        }
-    }
-
-    /// Reads per second that reach chunks which are not huge pages.
-    fn compute_split_read_rate(&self, is_hot: impl Fn(usize) -> bool) -> f64 {
-        let split_chunks = self.chunks.iter().filter(|(_, pages)| !pages.is_huge);
-        self.read_rate * split_chunks.map(|(_, pages)| pages.count_hot_pages(&is_hot)).sum::<usize>() as f64
-    }
-
-    fn run_ticks(&mut self, tick_count: usize, is_hot: impl Fn(usize) -> bool) {
-        for _ in 0..tick_count {
-            self.tick();
-            self.measure_touch_rates(&is_hot);
-            self.read_pages(&is_hot);
-        }
-    }
-
-    fn run_periods(&mut self, period_count: usize, is_hot: impl Fn(usize) -> bool) {
-        self.run_ticks(period_count * TICKS_PER_PERIOD, is_hot);
-    }
-
-    fn count_huge_pages(&self) -> usize {
-        self.chunks.iter().filter(|(_, pages)| pages.is_huge).count()
-    }
-
-    fn get_page_count(&self) -> usize {
-        self.chunks.len() * CHUNK_PAGES
-    }
-
-    fn compute_evicted_cold_fraction(&self, is_hot: impl Fn(usize) -> bool) -> f64 {
-        let evicted_count: usize = self.chunks.iter().map(|(_, pages)| pages.count(State::Evicted)).sum();
-        evicted_count as f64 / (0..self.get_page_count()).filter(|index| !is_hot(*index)).count() as f64
-    }
-}
 
 /// Cold runs of exactly one chunk, at every alignment.
 fn is_hot_unaligned(index: usize) -> bool {
@@ -269,6 +48,34 @@ fn unaligned_runs_are_evicted_without_fine_probes() {
 }
 
 #[test]
+fn unaligned_runs_cost_at_most_eight_faults_per_chunk_in_three_thresholds() {
+    for is_huge in [false, true] {
+        for read_rate in [PACED_READ_RATE, 0.125, 0.25, 0.5, BUSY_READ_RATE] {
+            let mut guest = Guest::new(1280, is_huge).with_read_rate(read_rate);
+            guest.run_periods(3, is_hot_unaligned);
+            let fault_count = guest.probe_fault_count;
+            assert!(fault_count <= 8 * 1280, "{fault_count} at read_rate {read_rate}, is_huge: {is_huge}");
+        }
+    }
+}
+
+#[test]
+fn runs_between_rarely_read_pages_are_evicted_within_three_thresholds() {
+    let layouts: [fn(usize) -> bool; 2] = [is_hot_unaligned, |index| index % 701 == 0];
+    for is_hot in layouts {
+        for is_huge in [false, true] {
+            for read_rate in [1.0 / 30.0, 1.0 / 60.0, 1.0 / 105.0] {
+                let mut guest = Guest::new(128, is_huge).disable_fine_probes().with_read_rate(read_rate);
+                guest.run_periods(3, is_hot);
+                let fraction = guest.compute_evicted_cold_fraction(is_hot);
+                assert!(fraction >= 0.95, "{fraction} at read_rate {read_rate}, is_huge: {is_huge}");
+                assert_eq!(guest.refault_count, 0);
+            }
+        }
+    }
+}
+
+#[test]
 fn a_run_that_turns_cold_at_any_time_is_evicted_within_three_thresholds() {
     for is_huge in [false, true] {
         // The larger guest is probed by sample.
@@ -287,11 +94,14 @@ fn a_run_that_turns_cold_at_any_time_is_evicted_within_three_thresholds() {
 fn a_working_set_that_moves_into_evicted_pages_is_followed_within_three_thresholds() {
     let is_hot_after_move = |index| is_hot_unaligned(index + 341);
     for is_huge in [false, true] {
-        let mut guest = Guest::new(40, is_huge).disable_fine_probes();
-        guest.run_periods(3, is_hot_unaligned);
-        guest.run_periods(3, is_hot_after_move);
-        let fraction = guest.compute_evicted_cold_fraction(is_hot_after_move);
-        assert!(fraction >= 0.95, "{fraction}, is_huge: {is_huge}");
+        // The larger guest is probed by sample.
+        for (chunk_count, tick_count) in [(40, 96), (1280, 72), (1280, 96), (1280, 112)] {
+            let mut guest = Guest::new(chunk_count, is_huge).disable_fine_probes();
+            guest.run_ticks(tick_count, is_hot_unaligned);
+            guest.run_periods(3, is_hot_after_move);
+            let fraction = guest.compute_evicted_cold_fraction(is_hot_after_move);
+            assert!(fraction >= 0.95, "{fraction} after {tick_count} ticks, is_huge: {is_huge}");
+        }
     }
 }
 
@@ -321,7 +131,8 @@ fn a_large_hot_guest_is_probed_by_sample() {
     guest.run_periods(1, |_| true);
     guest.probe_fault_count = 0;
     guest.run_periods(4, |_| true);
-    assert_eq!(guest.probe_fault_count, 3 * 1024, "one probe of each chunk");
+    // One probe of each chunk. Its third fault is saved if the first hits an edge, as one in 16 does.
+    assert!((3 * 1024 - 128..=3 * 1024).contains(&guest.probe_fault_count), "{}", guest.probe_fault_count);
 }
 
 #[test]
@@ -374,7 +185,9 @@ fn scattered_pages_of_2560_mib_are_evicted_in_an_hour_at_the_fine_fault_rate() {
     for is_huge in [false, true] {
         let mut guest = Guest::new(1280, is_huge);
         guest.run_periods(30, is_hot_scattered);
-        assert_eq!(guest.compute_evicted_cold_fraction(is_hot_scattered), 1.0, "is_huge: {is_huge}");
+        // Near the limit on touches, a few huge pages are refused by chance.
+        let min_fraction = if is_huge { 0.99 } else { 1.0 };
+        assert!(guest.compute_evicted_cold_fraction(is_hot_scattered) >= min_fraction, "is_huge: {is_huge}");
         // The count includes the faults of coarse probes.
         assert!((guest.probe_fault_count as f64) < 1.03 * FINE_FAULT_RATE * 3600.0);
         assert_eq!(guest.refault_count, 0);
@@ -400,7 +213,7 @@ fn fine_probes_slow_down_while_they_find_nothing_and_recover() {
 
 #[test]
 fn the_faults_of_fine_probes_come_in_bursts_at_the_fine_fault_rate() {
-    let mut guest = Guest::new(1280, false);
+    let mut guest = Guest::new(1280, false).with_read_rate(BUSY_READ_RATE);
     guest.run_periods(3, is_hot_scattered);
     let mut fault_counts = Vec::new();
     for _ in 0..9 * TICKS_PER_PERIOD {
@@ -415,11 +228,20 @@ fn the_faults_of_fine_probes_come_in_bursts_at_the_fine_fault_rate() {
 }
 
 #[test]
+fn fine_probes_slow_down_as_split_huge_pages_reach_their_limit() {
+    let mut guest = Guest::new(1280, true).with_read_rate(0.25);
+    guest.run_periods(14, is_hot_scattered);
+    guest.probe_fault_count = 0;
+    guest.run_periods(2, is_hot_scattered);
+    assert!((guest.probe_fault_count as f64) < FULL_BURST_FAULTS, "{}", guest.probe_fault_count);
+}
+
+#[test]
 fn split_huge_pages_cost_under_one_percent_at_any_read_rate() {
-    const TLB_MISS_SECONDS: f64 = 0.19e-6;
+    const TLB_MISS_SECONDS: f64 = 0.3e-6;
     for is_hot in [is_hot_unaligned, is_hot_scattered] {
         for read_rate in [0.25, 0.5, 1.0, BUSY_READ_RATE] {
-            let mut guest = Guest { read_rate, ..Guest::new(1280, true) };
+            let mut guest = Guest::new(1280, true).with_read_rate(read_rate);
             guest.run_periods(16, is_hot);
             let split_read_rate = guest.compute_split_read_rate(is_hot);
             assert!(split_read_rate * TLB_MISS_SECONDS <= 0.01, "{split_read_rate} at read_rate {read_rate}");
@@ -430,7 +252,7 @@ fn split_huge_pages_cost_under_one_percent_at_any_read_rate() {
 #[test]
 fn a_busy_guest_keeps_only_the_ends_of_a_long_run_until_it_slows_down() {
     let is_hot = |index| (index + CHUNK_PAGES / 2) % (8 * CHUNK_PAGES) < 3 * CHUNK_PAGES;
-    let mut guest = Guest { read_rate: BUSY_READ_RATE, ..Guest::new(128, true).disable_fine_probes() };
+    let mut guest = Guest::new(128, true).disable_fine_probes().with_read_rate(BUSY_READ_RATE);
     guest.run_periods(3, is_hot);
     assert_eq!(guest.compute_evicted_cold_fraction(is_hot), 0.8, "four whole chunks of each run of five");
     guest.read_rate = PACED_READ_RATE;
@@ -441,7 +263,7 @@ fn a_busy_guest_keeps_only_the_ends_of_a_long_run_until_it_slows_down() {
 
 #[test]
 fn a_busy_guest_is_measured_by_sample_and_not_by_sweeps() {
-    let mut guest = Guest { read_rate: BUSY_READ_RATE, ..Guest::new(1280, true).disable_fine_probes() };
+    let mut guest = Guest::new(1280, true).disable_fine_probes().with_read_rate(BUSY_READ_RATE);
     guest.run_periods(2, is_hot_unaligned);
     let mut measurement_count = 0;
     for _ in 0..MAX_SAMPLE_INTERVAL * TICKS_PER_PERIOD {
@@ -506,7 +328,7 @@ fn a_frequent_scan_stops_eviction_after_a_few_rounds() {
 
 #[test]
 fn a_large_busy_guest_that_slows_down_is_swept_again() {
-    let mut guest = Guest { read_rate: BUSY_READ_RATE, ..Guest::new(1280, true) };
+    let mut guest = Guest::new(1280, true).with_read_rate(BUSY_READ_RATE);
     guest.run_periods(3, is_hot_unaligned);
     assert!(guest.budget.is_guest_busy());
     guest.read_rate = PACED_READ_RATE;

@@ -10,7 +10,7 @@ pub const MEASUREMENT_STEP_INTERVAL: Duration = Duration::from_millis(10);
 /// Above this many touches per second, the latency of the faults dominates the result.
 pub const MAX_MEASURABLE_RATE: f64 = 1000.0;
 /// Touches per second. Splitting 2.5 GiB of such huge pages would cost a thread over 2%.
-pub const HIGH_RATE: f64 = 100.0;
+const HIGH_RATE: f64 = 100.0;
 /// A measurement ends early, to save faults, once it has this many touches more than [`HIGH_RATE`] would give.
 const EXCESS_TOUCH_COUNT: f64 = 3.0;
 const MAX_STAGED_DURATION: Duration = Duration::from_millis(75);
