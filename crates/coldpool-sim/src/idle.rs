@@ -62,6 +62,13 @@ pub enum ReadPace {
     Busy { compute_step_count: u32 },
 }
 
+/// The order in which a guest reads its hot pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum ReadOrder {
+    Random,
+    Ascending,
+}
+
 /// The state of a [`TrackedGuest`] at one moment.
 #[derive(Clone, Debug)]
 pub struct IdleSample {
@@ -78,6 +85,8 @@ pub struct IdleSample {
 /// One VM, full of unique compressible pages, with a service of its own.
 pub struct TrackedGuest {
     pub testbed: Testbed,
+    /// Applies to the next call of [`Self::read_hot_pages`].
+    pub read_order: ReadOrder,
     layout: PageLayout,
 }
 
@@ -92,7 +101,7 @@ impl TrackedGuest {
         let mut testbed = Testbed::start(launcher, service_spec, specs)?;
         testbed.fleet.fill_all()?;
         testbed.attach_all()?;
-        Ok(Self { testbed, layout: PageLayout::ALL_COLD })
+        Ok(Self { testbed, read_order: ReadOrder::Random, layout: PageLayout::ALL_COLD })
     }
 
     pub fn get_vm(&mut self) -> &mut VmHandle {
@@ -109,7 +118,7 @@ impl TrackedGuest {
         self.layout = layout;
         let pages = self.get_vm().get_all_pages();
         let hot_count = pages.clone().filter(|index| layout.is_hot(*index)).count();
-        let mut workload = Workload::new(pages, AccessPattern::HotPages(layout));
+        let mut workload = Workload::new(pages, AccessPattern::HotPages(layout, self.read_order));
         match pace {
             ReadPace::OncePer(interval) => {
                 workload.rate_per_second = Some(hot_count as f64 / interval.as_secs_f64());

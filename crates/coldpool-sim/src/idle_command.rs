@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use coldpool_sim::idle::{PageLayout, ReadPace, TrackedGuest};
+use coldpool_sim::idle::{PageLayout, ReadOrder, ReadPace, TrackedGuest};
 use coldpool_sim::{Command, Launcher, get_cpu_time};
 use procfs::process::{Process, Task};
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
@@ -44,6 +44,9 @@ pub struct Arguments {
     size_mib: u32,
     #[arg(long)]
     huge_pages: bool,
+    /// The order in which the guest reads its hot pages
+    #[arg(long, value_enum, default_value_t = ReadOrder::Random)]
+    order: ReadOrder,
     #[arg(long, value_name = "DURATION", default_value = "120s", value_parser = humantime::parse_duration)]
     threshold: Duration,
     /// Length of the run, in thresholds
@@ -74,7 +77,10 @@ pub fn execute(arguments: &Arguments) -> Result<()> {
 }
 
 fn start_guest(arguments: &Arguments) -> Result<TrackedGuest> {
-    TrackedGuest::start(&Launcher::find_sibling()?, (arguments.size_mib as usize) << 20, arguments.huge_pages)
+    let size_bytes = (arguments.size_mib as usize) << 20;
+    let mut guest = TrackedGuest::start(&Launcher::find_sibling()?, size_bytes, arguments.huge_pages)?;
+    guest.read_order = arguments.order;
+    Ok(guest)
 }
 
 fn measure_detection(arguments: &Arguments) -> Result<()> {

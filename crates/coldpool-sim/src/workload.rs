@@ -17,7 +17,7 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp1, Zipf};
 use serde::{Deserialize, Serialize};
 
-use crate::idle::PageLayout;
+use crate::idle::{PageLayout, ReadOrder};
 use crate::{Guest, LatencyDistribution, PageClass, VmError};
 
 /// Multiplying by a prime above any page count permutes the page indexes.
@@ -37,8 +37,8 @@ pub enum AccessPattern {
     /// Each non-zero page that is not in RAM at the start, once, in random order, so that every access
     /// needs a restore. The workload ends early when these pages run out.
     AbsentPages,
-    /// The hot pages of a layout in one random order, repeated, so that none is skipped by chance.
-    HotPages(PageLayout),
+    /// The hot pages of a layout in one order, repeated, so that none is skipped by chance.
+    HotPages(PageLayout, ReadOrder),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -219,10 +219,12 @@ fn choose_pages(
                 }),
             )
         }
-        AccessPattern::HotPages(layout) => {
+        AccessPattern::HotPages(layout, order) => {
             let part = split_range(&pages, thread_index, workload.thread_count);
             let mut hot_pages: Vec<_> = part.filter(|index| layout.is_hot(*index)).collect();
-            hot_pages.shuffle(&mut generator);
+            if order == ReadOrder::Random {
+                hot_pages.shuffle(&mut generator);
+            }
             Box::new(hot_pages.into_iter().cycle())
         }
         AccessPattern::AbsentPages => {
