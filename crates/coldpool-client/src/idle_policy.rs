@@ -332,7 +332,7 @@ impl ChunkProbe {
         // The first probe keeps a huge page whole, because one that is entirely cold needs no other.
         let should_split = should_probe_edges && self.has_been_probed;
         self.is_edge_probe_due = should_probe_edges && !should_split;
-        if self.is_hot && !should_split && !budget.is_in_coarse_sample(sample_index) {
+        if self.is_hot && !should_split && !budget.is_in_coarse_sample(sample_index, page_count) {
             return None;
         }
         let runs: Vec<_> = chunk.iterate_resident_runs().take(MAX_COARSE_RUNS + 1).collect();

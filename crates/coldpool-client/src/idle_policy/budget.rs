@@ -3,6 +3,7 @@
 
 use std::time::{Duration, Instant};
 
+use super::MIN_PAGES_TO_SWEEP;
 use super::touch_rate::MAX_MEASURABLE_RATE;
 use crate::addresses::CHUNK_PAGES;
 
@@ -161,7 +162,11 @@ impl ProbeBudget {
     }
 
     /// `sample_index` differs between neighbouring chunks, and grows by one per threshold.
-    pub(super) fn is_in_coarse_sample(&self, sample_index: usize) -> bool {
+    pub(super) fn is_in_coarse_sample(&self, sample_index: usize, page_count: usize) -> bool {
+        // Most chunks of an idle guest keep only a few hot pages, which are not worth frequent probes.
+        if page_count < MIN_PAGES_TO_SWEEP {
+            return sample_index.is_multiple_of(MAX_SAMPLE_INTERVAL);
+        }
         self.is_in_sample(sample_index, COARSE_SAMPLE_SIZE)
     }
 

@@ -126,6 +126,16 @@ fn a_hot_chunk_costs_at_most_three_coarse_faults_per_period() {
 }
 
 #[test]
+fn a_chunk_that_keeps_only_a_few_hot_pages_is_probed_once_per_sample_interval() {
+    let is_hot = |index| index % CHUNK_PAGES == 100;
+    let mut guest = Guest::new(64, false).disable_fine_probes();
+    guest.run_periods(3, is_hot);
+    guest.probe_fault_count = 0;
+    guest.run_periods(MAX_SAMPLE_INTERVAL, is_hot);
+    assert!((32..=64).contains(&guest.probe_fault_count), "{}", guest.probe_fault_count);
+}
+
+#[test]
 fn a_large_hot_guest_is_probed_by_sample() {
     let mut guest = Guest::new(1024, false).disable_fine_probes();
     guest.run_periods(1, |_| true);
