@@ -98,6 +98,7 @@ impl Service {
         self.descriptor_limit.saturating_sub(
             BASE_DESCRIPTOR_COUNT
                 + self.connections.len()
+                + self.closing_segment_count
                 + domain_descriptors.sum::<usize>()
                 + self.rounds.values().map(|round| round.get_writer_count()).sum::<usize>(),
         )

@@ -94,6 +94,8 @@ pub struct Service {
     operator_listener: UnixListener,
     deletion_watcher: DeletionWatcher,
     workers: Workers<Service>,
+    /// Descriptors of released segments that the workers have yet to close.
+    closing_segment_count: usize,
     /// Source of every key and round identifier.
     next_key: u64,
     recovery_start_time: Instant,
@@ -136,6 +138,7 @@ impl Service {
             operator_listener: runtime_directory.bind_operator_socket()?,
             deletion_watcher: DeletionWatcher::new()?,
             workers: Workers::new("coldpool-encode", mailbox),
+            closing_segment_count: 0,
             next_key: 0,
             recovery_start_time: Instant::now(),
             is_stopping: false,

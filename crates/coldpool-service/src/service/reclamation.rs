@@ -54,23 +54,27 @@ impl Service {
         for (domain_id, domain) in &mut self.domains {
             for segment in domain.take_unheld_segments() {
                 self.needs_rebalancing = true;
-                let Some(file) = &segment.file else { continue };
+                let charge = (*domain_id, segment.get_charged_bytes());
+                let Some(file) = segment.file else { continue };
                 match inotify::add_watch(
                     &self.deletion_watcher.inotify,
                     file.file.get_proc_path(),
                     inotify::WatchFlags::DELETE_SELF,
                 ) {
                     Ok(watch) => {
-                        let charge = (*domain_id, segment.get_charged_bytes());
                         // A segment that came back and left again has its watch and its charge already.
                         if self.deletion_watcher.charges.insert(watch, charge).is_none() {
                             domain.lingering_bytes += charge.1;
                         }
                     }
                     Err(error) => {
-                        tracing::warn!(%error, "cannot watch a released segment; assuming that it is gone")
+                        tracing::warn!(%error, "cannot watch a released segment; assuming that it is gone");
+                        continue;
                     }
                 }
+                // The last close frees the pages, which would stall the event loop for up to a second per GiB.
+                self.closing_segment_count += 1;
+                self.workers.submit(move |_| drop(file), |service, ()| service.closing_segment_count -= 1);
             }
         }
     }
