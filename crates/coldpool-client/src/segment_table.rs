@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use coldpool_linux::memfd::{SealError, SealedFile};
 use coldpool_protocol::MAX_HELD_SEGMENTS;
-use coldpool_segment::{DomainId, Header, Page, PageIndex, PageReader, ReadError, SegmentId, read_header};
+use coldpool_segment::{
+    DomainId, EncodedPage, Header, Page, PageIndex, PageReader, ReadError, SegmentId, read_header,
+};
 
 use crate::page_state::SegmentSlot;
 
@@ -43,6 +45,14 @@ impl ValidatedSegment {
 
     pub fn read_page<'a>(&self, reader: &'a mut PageReader, index: PageIndex) -> Result<&'a Page, ReadError> {
         reader.read_page(self.file.get_file(), &self.header, index)
+    }
+
+    pub fn read_encoded_page<'a>(
+        &self,
+        reader: &'a mut PageReader,
+        index: PageIndex,
+    ) -> Result<EncodedPage<'a>, ReadError> {
+        reader.read_encoded_page(self.file.get_file(), &self.header, index)
     }
 
     /// Reads an evicted page and checks it against the checksum that was recorded at its commit.

@@ -18,5 +18,5 @@ pub use format::{
 };
 pub use identifiers::{DomainId, PageIndex, SegmentId};
 pub use page::{Fingerprint, PAGE_SIZE, Page, build_filled_page, find_fill_pattern};
-pub use reader::{PageReader, ReadError, SegmentSource, read_header};
+pub use reader::{EncodedPage, PageReader, ReadError, SegmentSource, read_header};
 pub use similarity::{PageSummary, Sketch, arrange_pages};

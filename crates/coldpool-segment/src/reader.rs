@@ -56,12 +56,32 @@ pub fn read_header(
     Ok(header)
 }
 
+/// A page in the form in which its segment stores it. Equal values decode to equal pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EncodedPage<'a> {
+    pub index_in_block: usize,
+    pub block_page_count: usize,
+    pub encoding: Encoding,
+    pub block_bytes: &'a [u8],
+}
+
+/// The block in a reader's `encoded` buffer, which matches its checksum.
+#[derive(Clone, Copy)]
+struct CachedBlock {
+    /// Its segment and block index.
+    key: (SegmentId, usize),
+    encoding: Encoding,
+    page_count: usize,
+    length: usize,
+}
+
 /// Decodes pages into buffers that are allocated once, and caches the most recent block.
 pub struct PageReader {
     decoder: BlockDecoder,
     encoded: Box<[u8]>,
-    /// The segment and block index of what `decoder` holds.
-    cached_block: Option<(SegmentId, usize)>,
+    cached_block: Option<CachedBlock>,
+    /// `decoder` holds `cached_block`.
+    is_loaded: bool,
 }
 
 impl Default for PageReader {
@@ -70,6 +90,7 @@ impl Default for PageReader {
             decoder: BlockDecoder::default(),
             encoded: vec![0; MAX_BLOCK_PAGES * PAGE_SIZE].into(),
             cached_block: None,
+            is_loaded: false,
         }
     }
 }
@@ -82,18 +103,31 @@ impl PageReader {
         header: &Header,
         index: PageIndex,
     ) -> Result<&Page, ReadError> {
-        if index.to_usize() >= header.get_index_count() {
-            return Err(ReadError::MissingPage(index));
+        let block = self.fetch_block(source, header, index)?;
+        if !self.is_loaded {
+            self.decoder.load_block(block.encoding, &self.encoded[..block.length], block.page_count)?;
+            self.is_loaded = true;
         }
-        let block_index = index.to_usize() / header.get_pages_per_block();
-        let key = (header.get_id(), block_index);
-        if self.cached_block.take() != Some(key) {
-            self.load_block(source, header, block_index)?;
-        }
-        self.cached_block = Some(key);
         self.decoder
             .decode_page(index.to_usize() % header.get_pages_per_block())?
             .ok_or(ReadError::MissingPage(index))
+    }
+
+    /// Like [`Self::read_page`], but only verifies the block's checksum and decodes nothing.
+    pub fn read_encoded_page(
+        &mut self,
+        source: &(impl SegmentSource + ?Sized),
+        header: &Header,
+        index: PageIndex,
+    ) -> Result<EncodedPage<'_>, ReadError> {
+        let block = self.fetch_block(source, header, index)?;
+        let page = EncodedPage {
+            index_in_block: index.to_usize() % header.get_pages_per_block(),
+            block_page_count: block.page_count,
+            encoding: block.encoding,
+            block_bytes: &self.encoded[..block.length],
+        };
+        if page.index_in_block < block.page_count { Ok(page) } else { Err(ReadError::MissingPage(index)) }
     }
 
     /// Gives up the reader's memory, for a caller that returns it to the kernel before freeing it.
@@ -102,12 +136,22 @@ impl PageReader {
         [self.encoded, streams, pages]
     }
 
-    fn load_block(
+    /// Makes the block of page `index` the cached one.
+    fn fetch_block(
         &mut self,
         source: &(impl SegmentSource + ?Sized),
         header: &Header,
-        block_index: usize,
-    ) -> Result<(), ReadError> {
+        index: PageIndex,
+    ) -> Result<CachedBlock, ReadError> {
+        if index.to_usize() >= header.get_index_count() {
+            return Err(ReadError::MissingPage(index));
+        }
+        let block_index = index.to_usize() / header.get_pages_per_block();
+        let key = (header.get_id(), block_index);
+        if let Some(block) = self.cached_block.filter(|block| block.key == key) {
+            return Ok(block);
+        }
+        (self.cached_block, self.is_loaded) = (None, false);
         let entry: BlockEntry = read_value(source, header.get_entry_offset(block_index))?;
         let (range, page_count) = (entry.get_byte_range(), entry.get_page_count());
         let encoding = Encoding::from_code(entry.encoding)
@@ -118,7 +162,7 @@ impl PageReader {
         if !entry.matches_checksum(encoded) {
             return Err(ReadError::Checksum(block_index));
         }
-        Ok(self.decoder.load_block(encoding, encoded, page_count)?)
+        Ok(*self.cached_block.insert(CachedBlock { key, encoding, page_count, length: range.len() }))
     }
 }
 

@@ -11,7 +11,7 @@ use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::{
     BlockEncoder, BlockEntry, DomainId, Effort, Encoding, EncodingSet, Fingerprint, HEADER_SIZE, Page,
-    SegmentId, SegmentTables,
+    PageIndex, PageReader, SegmentId, SegmentTables,
 };
 use parking_lot::Mutex;
 use zerocopy::IntoBytes;
@@ -44,6 +44,18 @@ struct EncodedBlock {
     /// The block's bytes within the output of its group.
     range: Range<usize>,
     fingerprints: Vec<Fingerprint>,
+}
+
+impl EncodedBlock {
+    fn append(
+        output: &mut Vec<u8>,
+        encoding: Encoding,
+        bytes: &[u8],
+        fingerprints: Vec<Fingerprint>,
+    ) -> Self {
+        output.extend_from_slice(bytes);
+        Self { encoding, range: output.len() - bytes.len()..output.len(), fingerprints }
+    }
 }
 
 pub struct SegmentWriter {
@@ -91,16 +103,51 @@ impl SegmentWriter {
                     remaining.split_off(..block.as_ref().len()).expect("the buffer holds the whole group");
                 let fingerprints = pages.iter().map(Fingerprint::compute).collect();
                 let (encoding, bytes) = encoder.encode_block(pages);
-                encoded_blocks.push(EncodedBlock {
-                    encoding,
-                    range: output.len()..output.len() + bytes.len(),
-                    fingerprints,
-                });
-                output.extend_from_slice(bytes);
+                encoded_blocks.push(EncodedBlock::append(&mut output, encoding, bytes, fingerprints));
                 yielder.yield_if_due();
             }
             self.write_group(block_index, &encoded_blocks, &output)?;
             block_index += group.len();
+        }
+        Ok(())
+    }
+
+    /// Whether the blocks of `file` are valid blocks of this segment, whose holders decode `encodings`.
+    pub fn can_copy_from(&self, file: &SegmentFile, encodings: EncodingSet) -> bool {
+        file.header.is_settled() == (self.effort == Effort::Dense)
+            && file.header.get_pages_per_block() == self.effort.get_pages_per_block()
+            && encodings.contains_all(file.header.get_encodings())
+    }
+
+    /// Like [`Self::write_blocks`], for blocks that are encoded already. Each of `blocks` is a file that
+    /// satisfies [`Self::can_copy_from`], and the first page of a block in it.
+    pub fn copy_blocks(
+        &self,
+        first_block_index: usize,
+        blocks: &[(&SegmentFile, PageIndex)],
+        reader: &mut PageReader,
+    ) -> io::Result<()> {
+        let mut yielder = Yielder::default();
+        let (mut block_index, mut output) = (first_block_index, Vec::new());
+        for group in blocks.chunks(GROUP_PAGES / self.effort.get_pages_per_block()) {
+            let mut encoded_blocks = Vec::new();
+            output.clear();
+            for (file, first_page) in group {
+                let page = reader
+                    .read_encoded_page(file.file.get_file(), &file.header, *first_page)
+                    .map_err(io::Error::other)?;
+                let fingerprints =
+                    file.get_fingerprints()[first_page.to_usize()..][..page.block_page_count].to_vec();
+                encoded_blocks.push(EncodedBlock::append(
+                    &mut output,
+                    page.encoding,
+                    page.block_bytes,
+                    fingerprints,
+                ));
+            }
+            self.write_group(block_index, &encoded_blocks, &output)?;
+            block_index += group.len();
+            yielder.yield_if_due();
         }
         Ok(())
     }

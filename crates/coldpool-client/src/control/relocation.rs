@@ -22,15 +22,12 @@ pub fn collect_live_pages(shared: &Shared, ids: &[SegmentId]) -> Vec<Vec<u8>> {
         }
     }
     let mut bitmaps = vec![Vec::new(); ids.len()];
-    let is_surveyed = |slot: SegmentSlot| bitmap_indexes[usize::from(slot.0)].is_some();
-    visit_evicted_pages(shared, is_surveyed, |_, _, location| {
-        if let Some(index) = bitmap_indexes[usize::from(location.slot.0)] {
-            let (bitmap, page) = (&mut bitmaps[index], location.page.to_usize());
-            bitmap.resize(bitmap.len().max(page / 8 + 1), 0);
-            bitmap[page / 8] |= 1 << (page % 8);
-        }
+    let find_bitmap = |slot: SegmentSlot| bitmap_indexes[usize::from(slot.0)];
+    visit_evicted_pages(shared, find_bitmap, |_, _, location, index| {
+        let (bitmap, page) = (&mut bitmaps[index], location.page.to_usize());
+        bitmap.resize(bitmap.len().max(page / 8 + 1), 0);
+        bitmap[page / 8] |= 1 << (page % 8);
     });
-
     bitmaps
 }
 
@@ -51,26 +48,29 @@ pub fn relocate_pages(
     let validate_move = |(source_page, reference): (PageIndex, PageReference)| {
         yielder.yield_if_due();
         let (slot, target) = targets.get(usize::from(reference.segment_index))?.as_ref()?;
-        let expected = source.read_page(&mut source_reader, source_page).ok()?;
-        let is_equal = target.read_page(&mut target_reader, reference.page).ok()? == expected;
+        // A block that was copied unchanged needs no decoding.
+        let is_equal = source.read_encoded_page(&mut source_reader, source_page).ok()?
+            == target.read_encoded_page(&mut target_reader, reference.page).ok()?
+            || source.read_page(&mut source_reader, source_page).ok()?
+                == target.read_page(&mut target_reader, reference.page).ok()?;
         is_equal.then_some((source_page, SegmentLocation { slot: *slot, page: reference.page }))
     };
     let mut validated_moves: Vec<_> = moves.into_iter().filter_map(validate_move).collect();
     validated_moves.sort_unstable();
     shared.pager.lock().counters.rejected_delivery_count += u64::from(validated_moves.len() < move_count);
-    let is_source = |slot| slot == source_slot;
-    visit_evicted_pages(shared, is_source, |pager, address, from| {
+    let select_source = |slot| (slot == source_slot).then_some(());
+    visit_evicted_pages(shared, select_source, |pager, address, from, ()| {
         if let Ok(index) = validated_moves.binary_search_by_key(&from.page, |(page, _)| *page) {
             pager.apply(address, Transition::Relocate { from, to: validated_moves[index].1 });
         }
     });
 }
 
-/// Calls `visit` with the address and location of each page in a segment that satisfies `is_selected`.
-fn visit_evicted_pages(
+/// Calls `visit` with the address and location of each page whose slot `select` maps to a value, and that value.
+fn visit_evicted_pages<T>(
     shared: &Shared,
-    is_selected: impl Fn(SegmentSlot) -> bool,
-    mut visit: impl FnMut(&mut Pager, usize, SegmentLocation),
+    select: impl Fn(SegmentSlot) -> Option<T>,
+    mut visit: impl FnMut(&mut Pager, usize, SegmentLocation, T),
 ) {
     let regions = shared.pager.lock().table.get_region_ranges();
     let (mut yielder, mut pages) = (Yielder::default(), Vec::new());
@@ -81,13 +81,13 @@ fn visit_evicted_pages(
                 if let Some(region) = region.filter(|region| region.get_chunk(chunk.start).counts.evicted > 0)
                 {
                     pages.extend(region.iterate_states(&chunk).filter_map(|(address, state)| match state {
-                        PageState::Evicted { location, .. } if is_selected(location.slot) => {
-                            Some((address, location))
+                        PageState::Evicted { location, .. } => {
+                            Some((address, location, select(location.slot)?))
                         }
                         _ => None,
                     }));
                 }
-                pages.drain(..).for_each(|(address, location)| visit(pager, address, location));
+                pages.drain(..).for_each(|(address, location, value)| visit(pager, address, location, value));
             }
         });
     }

@@ -53,6 +53,31 @@ proptest! {
     }
 
     #[test]
+    fn encoded_pages_are_equal_only_at_the_same_index_of_equal_blocks(
+        pages in generate_pages(),
+        indexes in vec((any::<Index>(), any::<Index>()), 1..60),
+    ) {
+        let pages_per_block = Effort::Fast.get_pages_per_block();
+        let pages = [&pages[..pages.len() / pages_per_block * pages_per_block], &pages].concat();
+        let segment = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &pages);
+        let header = read_header(&segment[..], segment.len(), SEGMENT_ID, DOMAIN_ID)?;
+        let (mut first_reader, mut second_reader) = (PageReader::default(), PageReader::default());
+        let blocks: Vec<_> = pages.chunks(pages_per_block).collect();
+        let locate_page = |index: PageIndex| {
+            (index.to_usize() % pages_per_block, blocks[index.to_usize() / pages_per_block])
+        };
+        for (first, second) in indexes {
+            let [first, second] = [first, second].map(|index| PageIndex::from_usize(index.index(pages.len())));
+            let is_equal = first_reader.read_encoded_page(&segment[..], &header, first)?
+                == second_reader.read_encoded_page(&segment[..], &header, second)?;
+            prop_assert_eq!(is_equal, locate_page(first) == locate_page(second));
+            prop_assert!(first_reader.read_page(&segment[..], &header, first)? == &pages[first.to_usize()]);
+        }
+        let result = first_reader.read_encoded_page(&segment[..], &header, PageIndex::from_usize(pages.len()));
+        prop_assert!(matches!(result, Err(ReadError::MissingPage(_))));
+    }
+
+    #[test]
     fn encoder_uses_only_allowed_encodings(effort in generate_effort(), pages in generate_pages(), bits: u32) {
         let allowed = EncodingSet(bits | EncodingSet::REQUIRED.0).intersect(EncodingSet::SUPPORTED);
         let segment = encode_segment(effort, allowed, &pages);

@@ -85,7 +85,6 @@ pub fn assess_sources(candidates: Vec<Source>, purpose: Purpose, available_bytes
             };
             live_pages.iter().zip(page_sizes.unwrap_or_default()).map(weigh_page).collect()
         };
-
         let is_too_large = !sources.is_empty()
             && purpose.estimate_output_bytes(total_bytes + live_bytes)
                 > available_bytes + available_bytes / 32;

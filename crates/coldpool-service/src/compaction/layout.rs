@@ -54,6 +54,21 @@ pub struct SourcePage {
     pub page: PageIndex,
 }
 
+impl SourcePage {
+    /// Whether `next` is the next page of the same source block.
+    fn precedes_in_block(self, next: Self, pages_per_block: usize) -> bool {
+        self.source_index == next.source_index
+            && self.page.0 + 1 == next.page.0
+            && !next.page.to_usize().is_multiple_of(pages_per_block)
+    }
+}
+
+/// Whether `block` is a full block of a source with `pages_per_block`, in its order.
+pub fn is_source_block(block: &[SourcePage], pages_per_block: usize) -> bool {
+    block.len() == pages_per_block
+        && block.array_windows().all(|[first, second]| first.precedes_in_block(*second, pages_per_block))
+}
+
 /// A page that must be copied.
 #[derive(Clone, Copy)]
 pub struct LivePage {
@@ -109,7 +124,8 @@ fn get_group(owner: u64) -> u64 {
 /// Returns the blocks of each new segment.
 ///
 /// With `sketches`, one per page, similar pages share a block. With `may_mix_owners`, so do those of
-/// different clients, which then hold more segments.
+/// different clients, which then hold more segments. Without `sketches`, a source block whose pages are all in one
+/// group stays whole, so that it can be copied without decoding.
 pub fn plan_layout(
     pages: &[LivePage],
     sketches: Option<Vec<Sketch>>,
@@ -131,8 +147,20 @@ pub fn plan_layout(
                 blocks.push(build_block(indexes.iter().map(|index| &part[*index as usize])));
             }
         } else {
-            blocks
-                .extend(part.chunks(effort.get_pages_per_block()).map(|members| build_block(members.iter())));
+            let pages_per_block = effort.get_pages_per_block();
+            let mut other_pages = Vec::new();
+            for run in part
+                .chunk_by(|first, second| first.location.precedes_in_block(second.location, pages_per_block))
+            {
+                if run.len() == pages_per_block {
+                    blocks.push(build_block(run.iter()));
+                } else {
+                    other_pages.extend(run);
+                }
+            }
+            blocks.extend(
+                other_pages.chunks(pages_per_block).map(|members| build_block(members.iter().copied())),
+            );
         }
     }
     blocks.sort_by_key(|(group, _)| *group);
@@ -191,6 +219,19 @@ mod tests {
                 .map(|(copy, original)| (copy.page.0, original.page.0))
                 .collect::<Vec<_>>(),
             [(2, 1)]
+        );
+    }
+
+    #[test]
+    fn source_blocks_without_dead_pages_stay_whole() {
+        let pages = (0..32).filter(|index| ![3, 29].contains(index));
+        let layout = Layout::new(pages.map(|index| build_page(index, index, get_single_owner(1))).collect());
+        let blocks = plan_layout(&layout.pages, None, false, MAX_SEGMENT_PAGES).concat();
+        let describe_block =
+            |block: &Vec<SourcePage>| (block[0].page.0, block.len(), is_source_block(block, 8));
+        assert_eq!(
+            blocks.iter().map(describe_block).collect::<Vec<_>>(),
+            [(8, 8, true), (16, 8, true), (0, 8, false), (25, 6, false)]
         );
     }
 

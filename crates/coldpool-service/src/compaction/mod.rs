@@ -12,6 +12,6 @@ mod selection;
 
 pub use assessment::{Assessment, Exclusion, assess_sources};
 pub use history::SegmentHistory;
-pub use layout::{Layout, Purpose, SourcePage, plan_layout};
+pub use layout::{Layout, Purpose, SourcePage, is_source_block, plan_layout};
 pub use round::{EncodingTask, Phase, Relocation, Round, Source};
 pub use selection::{Conditions, Selection, select_sources};

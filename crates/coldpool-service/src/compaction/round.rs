@@ -59,7 +59,6 @@ impl Source {
     /// The referenced pages that have no target yet.
     pub fn list_live_pages(&self, source_index: u32) -> Vec<LivePage> {
         let owners = self.fold_holders(|holder| get_single_owner(holder.0), add_owner);
-
         let pages = self
             .file
             .iterate_pages()

@@ -7,12 +7,14 @@ use std::sync::Arc;
 use coldpool_linux::thread::Yielder;
 use coldpool_protocol::RoundId;
 use coldpool_segment::{
-    MAX_SEGMENT_PAGES, PAGE_SIZE, Page, PageIndex, PageReader, SegmentId, Sketch, get_max_segment_size,
+    EncodingSet, MAX_SEGMENT_PAGES, PAGE_SIZE, Page, PageIndex, PageReader, SegmentId, Sketch,
+    get_max_segment_size,
 };
 
 use super::Service;
 use crate::compaction::{
-    Assessment, EncodingTask, Exclusion, Layout, Phase, Purpose, SourcePage, assess_sources, plan_layout,
+    Assessment, EncodingTask, Exclusion, Layout, Phase, Purpose, SourcePage, assess_sources, is_source_block,
+    plan_layout,
 };
 use crate::segment_file::SegmentFile;
 use crate::segment_store::Origin;
@@ -39,6 +41,35 @@ fn visit_pages(
         let SourcePage { source_index, page } = locations[index];
         visit(index, files[source_index as usize].read_page(reader, page).map_err(io::Error::other)?);
         yielder.yield_if_due();
+    }
+    Ok(())
+}
+
+/// Copies the blocks that equal a source's block, and encodes the others.
+fn write_task_blocks(
+    EncodingTask { writer, first_block_index, blocks }: EncodingTask,
+    files: &[Arc<SegmentFile>],
+    encodings: EncodingSet,
+    buffer: &mut [Page],
+) -> io::Result<()> {
+    let find_source_block = |block: &Vec<SourcePage>| {
+        let file = &*files[block[0].source_index as usize];
+        (writer.can_copy_from(file, encodings) && is_source_block(block, file.header.get_pages_per_block()))
+            .then_some((file, block[0].page))
+    };
+    let (mut reader, mut block_index) = (PageReader::default(), first_block_index);
+    for run in blocks
+        .chunk_by(|first, second| find_source_block(first).is_some() == find_source_block(second).is_some())
+    {
+        if let Some(source_blocks) = run.iter().map(find_source_block).collect::<Option<Vec<_>>>() {
+            writer.copy_blocks(block_index, &source_blocks, &mut reader)?;
+        } else {
+            let load_pages = |locations: &[SourcePage], pages: &mut [Page]| {
+                visit_pages(files, locations, &mut reader, |index, page| pages[index] = *page)
+            };
+            writer.write_blocks(encodings, block_index, run, load_pages, buffer)?;
+        }
+        block_index += run.len();
     }
     Ok(())
 }
@@ -197,17 +228,12 @@ impl Service {
                 });
             }
             Phase::Encoding { tasks, .. } => {
-                let Some(EncodingTask { writer, first_block_index, blocks }) = tasks.pop_front() else {
-                    return false;
-                };
-                let encode_blocks = move |buffer: &mut [Page]| {
-                    let mut reader = PageReader::default();
-                    let load_pages = |locations: &[SourcePage], pages: &mut [Page]| {
-                        visit_pages(&files, locations, &mut reader, |index, page| pages[index] = *page)
-                    };
-                    writer.write_blocks(encodings, first_block_index, &blocks, load_pages, buffer)
-                };
-                self.submit_round_task(id, encode_blocks, |_, ()| Ok(()));
+                let Some(task) = tasks.pop_front() else { return false };
+                self.submit_round_task(
+                    id,
+                    move |buffer| write_task_blocks(task, &files, encodings, buffer),
+                    |_, ()| Ok(()),
+                );
             }
             _ => return false,
         }
