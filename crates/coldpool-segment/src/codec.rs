@@ -145,12 +145,27 @@ pub struct DecodeError {
     page_count: usize,
 }
 
+/// A buffer that is allocated for the largest block, but touches only the memory that its blocks need.
+pub(crate) struct BlockBuffer(pub Vec<u8>);
+
+impl BlockBuffer {
+    pub fn new(capacity: usize) -> Self {
+        Self(Vec::with_capacity(capacity))
+    }
+
+    /// `length` must not exceed the capacity, so that nothing is allocated.
+    pub fn get_prefix(&mut self, length: usize) -> &mut [u8] {
+        self.0.resize(self.0.len().max(length), 0);
+        &mut self.0[..length]
+    }
+}
+
 /// Decodes untrusted blocks without allocating. Filters are undone only up to the page that is asked for.
 pub struct BlockDecoder {
     context: DCtx<'static>,
     /// Holds the main stream, then the hex stream, of a filtered block.
-    streams: Box<[u8]>,
-    pages: Box<[u8]>,
+    streams: BlockBuffer,
+    pages: BlockBuffer,
     page_count: usize,
     /// This many of `pages` are valid.
     decoded_count: usize,
@@ -162,8 +177,8 @@ impl Default for BlockDecoder {
     fn default() -> Self {
         Self {
             context: DCtx::create(),
-            streams: vec![0; MAX_BLOCK_PAGES * filtered::MAX_RECORD_SIZE].into(),
-            pages: vec![0; MAX_BLOCK_PAGES * PAGE_SIZE].into(),
+            streams: BlockBuffer::new(MAX_BLOCK_PAGES * filtered::MAX_RECORD_SIZE),
+            pages: BlockBuffer::new(MAX_BLOCK_PAGES * PAGE_SIZE),
             page_count: 0,
             decoded_count: 0,
             stream_ranges: [0..0, 0..0],
@@ -172,8 +187,8 @@ impl Default for BlockDecoder {
 }
 
 impl BlockDecoder {
-    pub(crate) fn into_buffers(self) -> [Box<[u8]>; 2] {
-        [self.streams, self.pages]
+    pub(crate) fn into_buffers(self) -> [Vec<u8>; 2] {
+        [self.streams.0, self.pages.0]
     }
 
     /// Replaces the current block by `input`, the encoding of `page_count` pages. After an error there is none.
@@ -185,7 +200,10 @@ impl BlockDecoder {
     ) -> Result<(), DecodeError> {
         let error = DecodeError { encoding, page_count };
         self.page_count = 0;
-        let output = self.pages.get_mut(..page_count * PAGE_SIZE).ok_or(error)?;
+        if page_count > MAX_BLOCK_PAGES {
+            return Err(error);
+        }
+        let output = self.pages.get_prefix(page_count * PAGE_SIZE);
         match encoding {
             Encoding::Raw if input.len() == output.len() => output.copy_from_slice(input),
             Encoding::Zstd if self.context.decompress(output, input) == Ok(output.len()) => {}
@@ -201,9 +219,9 @@ impl BlockDecoder {
 
     /// Returns page `index` of the current block, if the block has that many.
     pub fn decode_page(&mut self, index: usize) -> Result<Option<&Page>, DecodeError> {
-        let pages = &mut self.pages.as_chunks_mut().0[..self.page_count];
+        let pages = &mut self.pages.0.as_chunks_mut().0[..self.page_count];
         if (self.decoded_count..self.page_count).contains(&index) {
-            let mut streams = self.stream_ranges.clone().map(|range| &self.streams[range]);
+            let mut streams = self.stream_ranges.clone().map(|range| &self.streams.0[range]);
             filtered::decode_pages(&mut streams, pages, self.decoded_count..index + 1)
                 .ok_or(DecodeError { encoding: Encoding::Filtered, page_count: self.page_count })?;
             for (range, stream) in self.stream_ranges.iter_mut().zip(streams) {
@@ -215,7 +233,7 @@ impl BlockDecoder {
     }
 
     fn decompress_streams(&mut self, input: &[u8], page_count: usize) -> Option<[Range<usize>; 2]> {
-        let buffer = &mut self.streams[..page_count * filtered::MAX_RECORD_SIZE];
+        let buffer = self.streams.get_prefix(page_count * filtered::MAX_RECORD_SIZE);
         let (main_frame, hex_frame) = input.split_at_checked(find_frame_compressed_size(input).ok()?)?;
         let main_length = self.context.decompress(buffer, main_frame).ok()?;
         let hex_length = self.context.decompress(&mut buffer[main_length..], hex_frame).ok()?;
