@@ -13,7 +13,7 @@ use crate::compaction::{
 };
 use crate::segment_store::Segment;
 
-const MAX_ROUNDS_PER_DOMAIN: usize = 3;
+const MAX_ROUNDS_PER_DOMAIN: usize = 4;
 /// A client with more segments than this gets its smallest ones merged.
 const CROWDED_SEGMENT_COUNT: usize = 168;
 /// A round stops waiting for a holder that has been silent this long.
@@ -97,7 +97,7 @@ impl Service {
     fn begin_round(&mut self, domain_id: DomainId, Selection { purpose, segments, cost_bytes }: Selection) {
         let id = RoundId(self.allocate_key());
         let (mut sources, mut surveys) = (Vec::new(), HashMap::<ClientKey, Vec<SegmentId>>::new());
-        let (mut planning_bytes, mut is_requested) = (purpose.get_fixed_bytes(), false);
+        let (mut planning_bytes, mut is_requested, mut is_sparse) = (purpose.get_fixed_bytes(), false, true);
         for segment_id in &segments {
             let segment = self
                 .get_domain_mut(domain_id)
@@ -106,6 +106,7 @@ impl Service {
                 .expect("the segment was just selected");
             segment.history.begin_round();
             is_requested |= segment.history.is_requested;
+            is_sparse &= segment.history.is_sparse;
             planning_bytes += purpose.get_planning_bytes(segment);
             segment.holders.iter().for_each(|holder| surveys.entry(*holder).or_default().push(*segment_id));
             let file = segment.file.clone().expect("a selected segment has a file");
@@ -118,7 +119,8 @@ impl Service {
         let sessions = surveys.keys().filter_map(|holder| self.clients[holder].session.as_ref());
         let encodings = sessions
             .fold(EncodingSet::SUPPORTED, |encodings, session| encodings.intersect(session.encodings));
-        // Settling is not urgent, so it leaves most workers idle unless the operator is waiting for it.
+        // Settling leaves most workers idle, unless the operator waits for it or all its sources have garbage.
+        let is_urgent = is_requested || is_sparse;
         let worker_count = self.config.get_worker_count();
         let (mut max_task_count, mut extra_bytes) = (worker_count, 0);
         if purpose == Purpose::Settle {
@@ -129,7 +131,7 @@ impl Service {
                 .saturating_sub(cost_bytes);
             let affordable_count = 1 + (spare_bytes + cost_bytes / 64) / encoder_bytes;
             max_task_count =
-                (if is_requested { worker_count } else { worker_count.div_ceil(4) }).min(affordable_count);
+                (if is_urgent { worker_count } else { worker_count.div_ceil(4) }).min(affordable_count);
             planning_bytes += (max_task_count - 1) * encoder_bytes;
             extra_bytes = ((max_task_count - 1) * encoder_bytes).min(spare_bytes);
         }
