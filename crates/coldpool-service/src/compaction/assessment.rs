@@ -100,7 +100,7 @@ pub fn assess_sources(candidates: Vec<Source>, purpose: Purpose, available_bytes
             sources.push(source);
         }
     }
-    Assessment { sources, layout: Layout::new(pages), live_bytes: total_bytes, exclusions }
+    Assessment { sources, layout: Layout::new(pages, purpose), live_bytes: total_bytes, exclusions }
 }
 
 #[cfg(test)]

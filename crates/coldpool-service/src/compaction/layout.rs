@@ -13,6 +13,7 @@ pub const MIN_OUTPUT_PAGES: usize = MAX_SEGMENT_PAGES / 4;
 /// Set in the owner of a page that exactly one client references.
 const PRIVATE_OWNER: u64 = 1 << 63;
 const SHARED_GROUP: u64 = 0;
+const FAST_BLOCK_PAGES: usize = Effort::Fast.get_pages_per_block();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
@@ -78,6 +79,10 @@ pub struct LivePage {
     pub owner: u64,
 }
 
+fn is_same_fast_block(page: &LivePage, next: &LivePage) -> bool {
+    page.location.precedes_in_block(next.location, FAST_BLOCK_PAGES)
+}
+
 /// Combines two disjoint sets of clients. Zero is the empty set.
 pub fn add_owner(first: u64, second: u64) -> u64 {
     if first == 0 || first == second { second } else { first.wrapping_add(second) & !PRIVATE_OWNER }
@@ -97,7 +102,7 @@ pub struct Layout {
 
 impl Layout {
     /// `live_pages` are in source order, which is kept within each owner.
-    pub fn new(live_pages: Vec<LivePage>) -> Self {
+    pub fn new(live_pages: Vec<LivePage>, purpose: Purpose) -> Self {
         let mut positions = HashMap::with_capacity(live_pages.len());
         let mut layout = Self { pages: Vec::with_capacity(live_pages.len()), duplicates: Vec::new() };
         for page in live_pages {
@@ -108,6 +113,14 @@ impl Layout {
                     layout.duplicates.push((page.location, original.location));
                 }
                 None => layout.pages.push(page),
+            }
+        }
+        if purpose == Purpose::Collect {
+            // Splitting a block without dead pages by owner would make the service and each holder decode it.
+            for run in layout.pages.chunk_by_mut(is_same_fast_block) {
+                if run.len() == FAST_BLOCK_PAGES && get_common_group(run.iter()) == SHARED_GROUP {
+                    run.iter_mut().for_each(|page| page.owner = SHARED_GROUP);
+                }
             }
         }
         // Shared pages stay in one sequence, since splitting it by owner would scatter neighbours.
@@ -147,19 +160,16 @@ pub fn plan_layout(
                 blocks.push(build_block(indexes.iter().map(|index| &part[*index as usize])));
             }
         } else {
-            let pages_per_block = effort.get_pages_per_block();
             let mut other_pages = Vec::new();
-            for run in part
-                .chunk_by(|first, second| first.location.precedes_in_block(second.location, pages_per_block))
-            {
-                if run.len() == pages_per_block {
+            for run in part.chunk_by(is_same_fast_block) {
+                if run.len() == FAST_BLOCK_PAGES {
                     blocks.push(build_block(run.iter()));
                 } else {
                     other_pages.extend(run);
                 }
             }
             blocks.extend(
-                other_pages.chunks(pages_per_block).map(|members| build_block(members.iter().copied())),
+                other_pages.chunks(FAST_BLOCK_PAGES).map(|members| build_block(members.iter().copied())),
             );
         }
     }
@@ -167,11 +177,15 @@ pub fn plan_layout(
     split_into_segments(blocks, effort.get_pages_per_block(), max_segment_pages)
 }
 
-/// Returns a block's group and pages. A block with pages of several groups counts as shared.
+/// Pages of several groups count as shared.
+fn get_common_group<'a>(pages: impl Iterator<Item = &'a LivePage>) -> u64 {
+    let groups = pages.map(|page| get_group(page.owner));
+    groups.reduce(|first, second| if first == second { first } else { SHARED_GROUP }).unwrap_or(SHARED_GROUP)
+}
+
+/// Returns a block's group and pages.
 fn build_block<'a>(members: impl Iterator<Item = &'a LivePage> + Clone) -> (u64, Vec<SourcePage>) {
-    let groups = members.clone().map(|page| get_group(page.owner));
-    let group = groups.reduce(|first, second| if first == second { first } else { SHARED_GROUP });
-    (group.unwrap_or(SHARED_GROUP), members.map(|page| page.location).collect())
+    (get_common_group(members.clone()), members.map(|page| page.location).collect())
 }
 
 fn split_into_segments(
@@ -209,8 +223,10 @@ mod tests {
     #[test]
     fn page_stored_twice_is_copied_once_and_becomes_shared() {
         let [first, second] = [1, 2].map(get_single_owner);
-        let layout =
-            Layout::new(vec![build_page(0, 5, first), build_page(1, 7, first), build_page(2, 7, second)]);
+        let layout = Layout::new(
+            vec![build_page(0, 5, first), build_page(1, 7, first), build_page(2, 7, second)],
+            Purpose::Collect,
+        );
         assert_eq!(layout.pages.iter().map(|page| page.location.page.0).collect::<Vec<_>>(), [1, 0]);
         assert_eq!(
             layout
@@ -225,7 +241,10 @@ mod tests {
     #[test]
     fn source_blocks_without_dead_pages_stay_whole() {
         let pages = (0..32).filter(|index| ![3, 29].contains(index));
-        let layout = Layout::new(pages.map(|index| build_page(index, index, get_single_owner(1))).collect());
+        let layout = Layout::new(
+            pages.map(|index| build_page(index, index, get_single_owner(1))).collect(),
+            Purpose::Collect,
+        );
         let blocks = plan_layout(&layout.pages, None, false, MAX_SEGMENT_PAGES).concat();
         let describe_block =
             |block: &Vec<SourcePage>| (block[0].page.0, block.len(), is_source_block(block, 8));
@@ -236,10 +255,22 @@ mod tests {
     }
 
     #[test]
+    fn whole_block_of_two_owners_is_split_only_by_a_merge() {
+        let count_source_blocks = |purpose| {
+            let pages = (0..16).map(|index| build_page(index, index, get_single_owner(index as u64 % 2)));
+            let blocks =
+                plan_layout(&Layout::new(pages.collect(), purpose).pages, None, false, MAX_SEGMENT_PAGES);
+            blocks.iter().flatten().filter(|block| is_source_block(block, FAST_BLOCK_PAGES)).count()
+        };
+        assert_eq!([Purpose::Collect, Purpose::Merge].map(count_source_blocks), [2, 0]);
+    }
+
+    #[test]
     fn large_private_groups_get_their_own_segments() {
         let pages = (0..2 * MIN_OUTPUT_PAGES)
             .map(|index| build_page(index, index, get_single_owner(index as u64 % 2)));
-        let segments = plan_layout(&Layout::new(pages.collect()).pages, None, false, MAX_SEGMENT_PAGES);
+        let segments =
+            plan_layout(&Layout::new(pages.collect(), Purpose::Merge).pages, None, false, MAX_SEGMENT_PAGES);
         assert_eq!(segments.len(), 2);
         for blocks in segments {
             assert_eq!(blocks.iter().flatten().count(), MIN_OUTPUT_PAGES);
