@@ -138,6 +138,11 @@ pub enum Phase {
     },
     /// Waiting for these holders to switch.
     Relocating(BTreeMap<ClientKey, Relocation>),
+    /// Workers close the sources that no client holds.
+    Closing {
+        /// Size of the sources, if the operator asked for the round.
+        requested_bytes: usize,
+    },
 }
 
 pub struct Round {
@@ -173,6 +178,13 @@ impl Round {
     pub fn get_writer_count(&self) -> usize {
         match &self.phase {
             Phase::Encoding { writers, .. } => writers.len(),
+            _ => 0,
+        }
+    }
+
+    pub fn get_closing_requested_bytes(&self) -> usize {
+        match self.phase {
+            Phase::Closing { requested_bytes } => requested_bytes,
             _ => 0,
         }
     }

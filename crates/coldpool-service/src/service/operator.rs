@@ -40,7 +40,8 @@ impl Service {
                 self.announce_eviction_mode();
             }
         }
-        // Segments that were released just now should not appear in the answer.
+        // Segments that were released just now should not be counted in the answer.
+        // Their bytes are, until a worker has closed them.
         self.release_unheld_segments();
         self.uncharge_deleted_segments();
         Ok(self.build_status())
@@ -113,6 +114,7 @@ impl Service {
                 requested_bytes: segments
                     .filter(|segment| segment.history.is_requested)
                     .map(|segment| segment.size)
+                    .chain(self.rounds.values().map(|round| round.get_closing_requested_bytes()))
                     .sum(),
                 ..self.compaction_counters
             },

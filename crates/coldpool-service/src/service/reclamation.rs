@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use coldpool_segment::{DomainId, SegmentId};
@@ -11,6 +12,7 @@ use rustix::fs::inotify;
 
 use super::Service;
 use crate::client::ClientKey;
+use crate::segment_file::SegmentFile;
 
 /// A segment is verified at most this often, however many clients suspect it.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(30);
@@ -49,6 +51,30 @@ impl Service {
 
     /// Closes the segments that no client holds. One that lied keeps its domain charged.
     pub(super) fn release_unheld_segments(&mut self) {
+        for file in self.take_unheld_files() {
+            self.close_segment(file, |_| {});
+        }
+    }
+
+    /// The last close frees a segment's pages, which takes up to a second per GiB, so a worker does it.
+    pub(super) fn close_segment(
+        &mut self,
+        file: Arc<SegmentFile>,
+        complete: impl FnOnce(&mut Self) + Send + 'static,
+    ) {
+        self.closing_segment_count += 1;
+        self.workers.submit(
+            move |_| drop(file),
+            |service, ()| {
+                service.closing_segment_count -= 1;
+                complete(service);
+            },
+        );
+    }
+
+    /// Removes the segments that no client holds, and charges their files until they are deleted.
+    pub(super) fn take_unheld_files(&mut self) -> Vec<Arc<SegmentFile>> {
+        let mut files = Vec::new();
         // Each deletion queues two events, and the kernel drops those beyond its limit.
         self.uncharge_deleted_segments();
         for (domain_id, domain) in &mut self.domains {
@@ -66,17 +92,15 @@ impl Service {
                         if self.deletion_watcher.charges.insert(watch, charge).is_none() {
                             domain.lingering_bytes += charge.1;
                         }
+                        files.push(file);
                     }
                     Err(error) => {
-                        tracing::warn!(%error, "cannot watch a released segment; assuming that it is gone");
-                        continue;
+                        tracing::warn!(%error, "cannot watch a released segment; assuming that it is gone")
                     }
                 }
-                // The last close frees the pages, which would stall the event loop for up to a second per GiB.
-                self.closing_segment_count += 1;
-                self.workers.submit(move |_| drop(file), |service, ()| service.closing_segment_count -= 1);
             }
         }
+        files
     }
 
     pub(super) fn uncharge_deleted_segments(&mut self) {

@@ -203,6 +203,7 @@ impl Service {
             && dropped_count * 4 > page_count;
         match round.phase {
             Phase::Relocating(_) => self.advance_relocation(id),
+            Phase::Closing { .. } => self.advance_closing(id),
             _ if round.is_cancelled || is_outdated => {
                 self.get_round_mut(id).is_cancelled = true;
                 if self.rounds[&id].task_count == 0 {
@@ -285,18 +286,39 @@ impl Service {
         }
     }
 
+    /// Gives back the round's segments, and closes those that no client holds any more.
     pub(super) fn end_round(&mut self, id: RoundId) {
+        let is_requested = self.is_round_requested(id);
         let has_outputs = !self.rounds[&id].outputs.is_empty();
         self.return_sources(id, |history, _| {
             history.has_duplicates |= has_outputs;
             history.end_round_failed();
         });
-        let round = self.rounds.remove(&id).expect("the round exists");
-        for segment_id in round.outputs {
-            if let Some(segment) = self.get_domain_mut(round.domain_id).store.get_segment_mut(segment_id) {
+        let round = self.get_round_mut(id);
+        let source_bytes = round.sources.drain(..).map(|source| source.file.header.get_size()).sum();
+        round.enter_phase(Phase::Closing { requested_bytes: if is_requested { source_bytes } else { 0 } });
+        let domain_id = round.domain_id;
+        for segment_id in std::mem::take(&mut round.outputs) {
+            if let Some(segment) = self.get_domain_mut(domain_id).store.get_segment_mut(segment_id) {
                 segment.history.is_in_round = false;
             }
         }
+        for file in self.take_unheld_files() {
+            self.get_round_mut(id).task_count += 1;
+            self.close_segment(file, move |service| {
+                service.get_round_mut(id).task_count -= 1;
+                service.advance_closing(id);
+            });
+        }
+        self.advance_closing(id);
+    }
+
+    /// A round is active until its sources are freed, so that the next one can use their memory.
+    fn advance_closing(&mut self, id: RoundId) {
+        if self.rounds[&id].task_count > 0 {
+            return;
+        }
+        let round = self.rounds.remove(&id).expect("the round exists");
         tracing::debug!(
             round = id.0,
             output_bytes = round.output_bytes,
@@ -305,8 +327,6 @@ impl Service {
         );
         self.compaction_counters.finished_round_count += 1;
         self.needs_rebalancing = true;
-        drop(round.sources);
-        self.release_unheld_segments();
         self.uncharge_deleted_segments();
         self.start_rounds();
     }
