@@ -10,10 +10,15 @@ const SPIN_DURATION: Duration = Duration::from_micros(100);
 /// the next tick, up to 4 ms, unless another wake-up on its core makes the scheduler pick again.
 const REFAULT_TIMEOUTS: [Duration; 3] =
     [Duration::from_micros(100), Duration::from_micros(300), Duration::from_micros(600)];
-/// A sleep that ends this late shows that fault threads saturate the core, and their wake-ups only add to that.
-const MAX_LATENESS: Duration = Duration::from_micros(400);
-/// The number of refaults that then get no timeouts.
-const BACKOFF_REFAULT_COUNT: usize = 32;
+/// Those sleeps only add load once faults saturate the cores or this thread. A sleep that ends this late is a sign
+/// of that: one in five does then, against one in twenty in a storm and one in fifty beside CPU-bound threads.
+const MAX_LATENESS: Duration = Duration::from_micros(150);
+/// What a late sleep adds to the saturation score. A refault within [`SPIN_DURATION`] of the last events adds 1,
+/// and a punctual sleep subtracts 1.
+const LATE_SLEEP_SCORE: usize = 8;
+const MAX_SATURATION_SCORE: usize = 32;
+/// The number of refaults that get no timeouts whenever the score reaches its maximum.
+const BACKOFF_REFAULT_COUNT: usize = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
@@ -29,6 +34,7 @@ pub struct WaitPolicy {
     remaining_timeouts: &'static [Duration],
     /// When the present sleep should end.
     sleep_end_time: Option<Instant>,
+    saturation_score: usize,
     backoff_count: usize,
 }
 
@@ -39,6 +45,7 @@ impl WaitPolicy {
             should_spin: false,
             remaining_timeouts: &[],
             sleep_end_time: None,
+            saturation_score: 0,
             backoff_count: 0,
         }
     }
@@ -46,10 +53,17 @@ impl WaitPolicy {
     /// Records events that were handled from `start` to `end`.
     pub fn record_events(&mut self, start: Instant, end: Instant, has_refault: bool) {
         self.finish_sleep(start);
-        self.should_spin = !has_refault && start < self.idle_since + SPIN_DURATION;
-        self.remaining_timeouts =
-            if has_refault && self.backoff_count == 0 { &REFAULT_TIMEOUTS } else { &[] };
-        self.backoff_count = self.backoff_count.saturating_sub(has_refault.into());
+        let is_close = start < self.idle_since + SPIN_DURATION;
+        self.should_spin = is_close && !has_refault;
+        self.remaining_timeouts = &[];
+        if has_refault && self.backoff_count > 0 {
+            self.backoff_count -= 1;
+        } else if has_refault {
+            self.remaining_timeouts = &REFAULT_TIMEOUTS;
+            if is_close {
+                self.raise_saturation_score(1);
+            }
+        }
         self.idle_since = end;
     }
 
@@ -64,7 +78,17 @@ impl WaitPolicy {
     }
 
     fn finish_sleep(&mut self, now: Instant) {
-        if self.sleep_end_time.take().is_some_and(|time| now > time + MAX_LATENESS) {
+        match self.sleep_end_time.take().and_then(|time| now.checked_duration_since(time)) {
+            Some(lateness) if lateness > MAX_LATENESS => self.raise_saturation_score(LATE_SLEEP_SCORE),
+            Some(_) => self.saturation_score = self.saturation_score.saturating_sub(1),
+            None => {}
+        }
+    }
+
+    /// The score outlasts a backoff, so that one more sign of saturation starts the next.
+    fn raise_saturation_score(&mut self, increment: usize) {
+        self.saturation_score = (self.saturation_score + increment).min(MAX_SATURATION_SCORE);
+        if self.saturation_score == MAX_SATURATION_SCORE {
             (self.remaining_timeouts, self.backoff_count) = (&[], BACKOFF_REFAULT_COUNT);
         }
     }
@@ -83,17 +107,39 @@ mod tests {
         assert_eq!(policy.take_next_wait(now), Wait::Idle);
     }
 
-    #[test]
-    fn late_wake_up_suspends_the_short_sleeps() {
-        let start = Instant::now();
-        let mut policy = WaitPolicy::new(start);
-        policy.record_events(start, start, true);
-        assert_eq!(policy.take_next_wait(start), Wait::Sleep(REFAULT_TIMEOUTS[0]));
-        let now = start + 2 * MAX_LATENESS;
-        assert_eq!(policy.take_next_wait(now), Wait::Idle);
-        for refault_index in 0..=BACKOFF_REFAULT_COUNT {
+    /// Runs 1,000 refaults, 10 ms apart, and returns how many were followed by a sleep.
+    /// One sleep in `late_sleep_period` ends late.
+    fn count_refaults_with_sleeps(policy: &mut WaitPolicy, late_sleep_period: usize) -> usize {
+        let mut sleep_count = 0;
+        let mut run_refault = || {
+            let mut now = policy.idle_since + Duration::from_millis(10);
             policy.record_events(now, now, true);
-            assert_eq!(policy.take_next_wait(now) == Wait::Idle, refault_index < BACKOFF_REFAULT_COUNT);
+            let previous_sleep_count = sleep_count;
+            while let Wait::Sleep(timeout) = policy.take_next_wait(now) {
+                sleep_count += 1;
+                now += timeout
+                    + if sleep_count % late_sleep_period == 0 { 2 * MAX_LATENESS } else { Duration::ZERO };
+            }
+            sleep_count > previous_sleep_count
+        };
+        (0..1000).filter(|_| run_refault()).count()
+    }
+
+    #[test]
+    fn short_sleeps_are_suspended_only_while_they_are_often_late() {
+        let mut policy = WaitPolicy::new(Instant::now());
+        assert_eq!(count_refaults_with_sleeps(&mut policy, 20), 1000);
+        assert!(count_refaults_with_sleeps(&mut policy, 5) < 50);
+        assert!(count_refaults_with_sleeps(&mut policy, 20) >= 1000 - BACKOFF_REFAULT_COUNT);
+    }
+
+    #[test]
+    fn long_run_of_closely_spaced_refaults_suspends_the_short_sleeps() {
+        let now = Instant::now();
+        let mut policy = WaitPolicy::new(now);
+        for refault_count in 1..1000 {
+            policy.record_events(now, now, true);
+            assert_eq!(policy.take_next_wait(now) == Wait::Idle, refault_count >= MAX_SATURATION_SCORE);
         }
     }
 
