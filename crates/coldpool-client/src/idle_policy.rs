@@ -13,6 +13,7 @@
 
 mod budget;
 mod edges;
+mod fault_cost;
 mod touch_rate;
 
 use std::time::{Duration, Instant};
@@ -102,6 +103,8 @@ pub struct ChunkProbe {
     has_been_probed: bool,
     edges: Edges,
     touch_count: usize,
+    /// The time that the fault thread took for those touches.
+    handling_duration: Duration,
     evicted_count: usize,
     refault_count: usize,
     /// The probe in progress splits a huge page.
@@ -133,6 +136,7 @@ impl ChunkProbe {
             has_been_probed: false,
             edges: Edges::default(),
             touch_count: 0,
+            handling_duration: Duration::ZERO,
             evicted_count: 0,
             refault_count: 0,
             was_huge: false,
@@ -167,6 +171,11 @@ impl ChunkProbe {
             _ => get_page_range(address),
         };
         intersect(&addresses, chunk)
+    }
+
+    /// Records the time from reading a touch's event to waking its thread.
+    pub fn record_handling(&mut self, duration: Duration) {
+        self.handling_duration += duration;
     }
 
     /// Chunks advance in this order, so the fault budget goes to those that have waited longest. Ties are in
@@ -252,6 +261,7 @@ impl ChunkProbe {
                 // Around a single hot run, a coarse probe finds the cold pages with far fewer faults.
                 let scattered_count = if chunk.iterate_resident_runs().count() == 1 { 0 } else { cold_count };
                 budget.settle(page_count, charged_faults, self.touch_count, scattered_count);
+                budget.fault_cost.record_faults(self.touch_count, self.handling_duration);
                 self.fine_backoff =
                     if scattered_count * 8 < page_count { (self.fine_backoff + 1).min(3) } else { 0 };
                 self.fine_probe_time = Some(now + idle_period * (FINE_PROBE_PERIODS << self.fine_backoff));
@@ -432,6 +442,7 @@ impl ChunkProbe {
 
     fn enter_phase(&mut self, phase: Phase, time: Instant) {
         (self.phase, self.phase_time, self.stage_time, self.touch_count) = (phase, time, time, 0);
+        self.handling_duration = Duration::ZERO;
     }
 }
 

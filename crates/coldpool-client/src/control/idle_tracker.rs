@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use coldpool_linux::mapping::collapse_huge_pages;
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::PAGE_SIZE;
+use rustix::time::{ClockId, clock_gettime};
 
 use crate::addresses::{Addresses, CHUNK_SIZE, intersect, split_aligned};
 use crate::idle_policy::{
@@ -93,7 +94,8 @@ impl IdleTracker {
         self.last_tick = now;
         self.measured_chunks.clear();
         let (chunks, split_touch_rate) = list_active_chunks(shared);
-        self.budget.begin_tick(now, self.threshold, chunks.len(), split_touch_rate);
+        let cpu_time = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        self.budget.begin_tick(now, cpu_time, self.threshold, chunks.len(), split_touch_rate);
         let mut cold = ColdChunks::default();
         let mut yielder = Yielder::default();
         for chunk in &chunks {

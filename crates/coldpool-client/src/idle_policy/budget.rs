@@ -4,6 +4,7 @@
 use std::time::{Duration, Instant};
 
 use super::MIN_PAGES_TO_SWEEP;
+use super::fault_cost::FaultCost;
 use super::touch_rate::MAX_MEASURABLE_RATE;
 use crate::addresses::CHUNK_PAGES;
 
@@ -50,8 +51,9 @@ pub struct ProbeBudget {
     /// Faults that were charged but did not occur. They join the next burst.
     refunded_faults: f64,
     next_burst_time: Option<Instant>,
-    /// The size of the latest burst, as a fraction of a full one.
+    /// The size of the latest burst as a fraction of a full one, before the cost of its faults reduced it.
     burst_rate_fraction: f64,
+    pub(super) fault_cost: FaultCost,
     /// Touches per second of the huge pages that were split, as measured before each split.
     split_touch_rate: f64,
     /// Running estimate of the fraction of measured huge pages that were too busy to be split.
@@ -72,6 +74,7 @@ impl Default for ProbeBudget {
             refunded_faults: 0.0,
             next_burst_time: None,
             burst_rate_fraction: 0.0,
+            fault_cost: FaultCost::default(),
             split_touch_rate: 0.0,
             refusal_ratio: 0.0,
             touch_ratio: 0.5,
@@ -84,9 +87,11 @@ impl Default for ProbeBudget {
 
 impl ProbeBudget {
     /// `split_touch_rate` is the sum of [`super::ChunkProbe::get_split_touch_rate`] over the `chunk_count` chunks.
+    /// `cpu_time` is that of the process.
     pub fn begin_tick(
         &mut self,
         now: Instant,
+        cpu_time: Duration,
         threshold: Duration,
         chunk_count: usize,
         split_touch_rate: f64,
@@ -100,8 +105,9 @@ impl ProbeBudget {
         if has_rate_risen || self.next_burst_time.is_none_or(|time| now >= time) {
             let interval = threshold.min(REFERENCE_THRESHOLD);
             let unused_faults = self.available_faults + std::mem::take(&mut self.refunded_faults);
-            self.available_faults = unused_faults.min(MAX_UNUSED_FAULTS)
-                + interval.as_secs_f64() * FINE_FAULT_RATE * rate_fraction;
+            let fault_rate = FINE_FAULT_RATE * rate_fraction * self.fault_cost.begin_burst(now, cpu_time);
+            self.available_faults =
+                unused_faults.min(MAX_UNUSED_FAULTS) + interval.as_secs_f64() * fault_rate;
             (self.next_burst_time, self.burst_rate_fraction) = (Some(now + interval), rate_fraction);
         }
     }

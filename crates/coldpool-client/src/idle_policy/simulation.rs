@@ -8,6 +8,7 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
 
+use super::fault_cost::FULL_RATE_HANDLING_DURATION;
 use super::*;
 use crate::addresses::{CHUNK_SIZE, iterate_pages};
 
@@ -91,6 +92,10 @@ pub struct Guest {
     tick_index: usize,
     /// Reads per second of each hot page. Only measurements see more than one read per tick.
     pub read_rate: f64,
+    /// The cores that the guest keeps busy.
+    pub utilization: f64,
+    /// The time that the fault thread takes for a probe's fault.
+    pub handling_duration: Duration,
     generator: SmallRng,
     pub probe_fault_count: usize,
     pub refault_count: usize,
@@ -117,6 +122,8 @@ impl Guest {
             now,
             tick_index: 0,
             read_rate: PACED_READ_RATE,
+            utilization: 1.0,
+            handling_duration: FULL_RATE_HANDLING_DURATION / 2,
             generator,
             probe_fault_count: 0,
             refault_count: 0,
@@ -159,6 +166,7 @@ impl Guest {
                             State::Staged,
                             State::Resident,
                         );
+                        probe.record_handling(self.handling_duration);
                         assert!(pages.states[index] == State::Resident, "the touched page must return");
                     }
                     State::Evicted => {
@@ -176,8 +184,9 @@ impl Guest {
         let interval = THRESHOLD.div_f64(TICKS_PER_PERIOD as f64);
         self.now += interval;
         self.tick_index += 1;
+        let cpu_time = interval.mul_f64(self.tick_index as f64 * self.utilization);
         let split_touch_rate = self.chunks.iter().map(|(probe, _)| probe.get_split_touch_rate()).sum();
-        self.budget.begin_tick(self.now, THRESHOLD, self.chunks.len(), split_touch_rate);
+        self.budget.begin_tick(self.now, cpu_time, THRESHOLD, self.chunks.len(), split_touch_rate);
         let mut chunks: Vec<_> = self.chunks.iter_mut().collect();
         chunks.sort_unstable_by_key(|(probe, pages)| probe.get_order_key(pages.get_index()));
         for (probe, pages) in chunks {

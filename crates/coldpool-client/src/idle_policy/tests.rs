@@ -1,6 +1,7 @@
 //! What the policy finds in a simulated guest, when, and at what cost.
 
 use super::budget::{EDGE_SWEEP_PERIODS, FINE_FAULT_RATE, MAX_SAMPLE_INTERVAL, MIN_RATE_FRACTION};
+use super::fault_cost::FULL_RATE_HANDLING_DURATION;
 use super::simulation::{BUSY_READ_RATE, Guest, PACED_READ_RATE, THRESHOLD, TICKS_PER_PERIOD};
 use super::*;
 
@@ -214,7 +215,7 @@ fn fine_probes_slow_down_while_they_find_nothing_and_recover() {
         });
         budget.available_faults = 0.0;
         now += 2 * THRESHOLD;
-        budget.begin_tick(now, THRESHOLD, 1, 0.0);
+        budget.begin_tick(now, Duration::ZERO, THRESHOLD, 1, 0.0);
         budget.available_faults
     };
     assert_eq!(measure_burst(0), FULL_BURST_FAULTS * MIN_RATE_FRACTION);
@@ -235,6 +236,25 @@ fn the_faults_of_fine_probes_come_in_bursts_at_the_fine_fault_rate() {
     let burst_fault_count: usize = fault_counts.iter().rev().take(9).sum();
     let ratio = burst_fault_count as f64 / (9.0 * FULL_BURST_FAULTS);
     assert!((0.95..1.05).contains(&ratio), "{fault_counts:?}");
+}
+
+#[test]
+fn fine_probes_of_a_busy_guest_slow_down_in_proportion_to_the_cost_of_a_fault() {
+    for (cost_factor, utilization, expected_fraction) in [(4, 1.0, 0.25), (4, 3.0, 0.25), (2, 0.25, 1.0)] {
+        let mut guest = Guest::new(512, false);
+        (guest.handling_duration, guest.utilization) =
+            (FULL_RATE_HANDLING_DURATION * cost_factor, utilization);
+        guest.run_periods(3, is_hot_scattered);
+        let first_fraction = guest.compute_evicted_cold_fraction(is_hot_scattered);
+        guest.run_periods(6, is_hot_scattered);
+        let probed_fraction = guest.compute_evicted_cold_fraction(is_hot_scattered) - first_fraction;
+        let fault_count = probed_fraction * 0.4 * guest.get_page_count() as f64;
+        let ratio = fault_count / (6.0 * FULL_BURST_FAULTS * expected_fraction);
+        assert!(
+            (0.85..1.15).contains(&ratio),
+            "{ratio} at cost_factor {cost_factor}, utilization {utilization}"
+        );
+    }
 }
 
 #[test]

@@ -54,6 +54,9 @@ impl Pager {
             self.counters.refault_latency.record(event_time.elapsed());
             return FaultOutcome::Refaulted;
         }
+        if state == PageState::Staged {
+            self.get_region_mut(address).get_chunk_mut(address).probe.record_handling(event_time.elapsed());
+        }
         outcome
     }
 
