@@ -32,6 +32,8 @@ pub struct Domain {
     pub reserved_bytes: usize,
     /// Segments that no client admits to holding, but that the kernel has not freed.
     pub lingering_bytes: usize,
+    /// The size of those whose descriptors the workers have yet to close.
+    pub closing_segment_bytes: usize,
     /// One thread, which a client of this domain can block.
     pub closer: Workers<Service>,
     /// Descriptors that `closer` has yet to close.
@@ -54,6 +56,7 @@ impl Domain {
             job_count: 0,
             reserved_bytes: 0,
             lingering_bytes: 0,
+            closing_segment_bytes: 0,
             closer,
             closing_count: 0,
             suspended_sources: Vec::new(),

@@ -63,7 +63,7 @@ impl Service {
     pub(super) fn remove_empty_domains(&mut self) {
         self.domains.retain(|id, domain| {
             !domain.is_removed()
-                || domain.get_charged_bytes() > 0
+                || domain.get_charged_bytes() + domain.closing_segment_bytes > 0
                 || domain.job_count + domain.closing_count > 0
                 || !domain.epochs.is_empty()
                 || self.clients.values().any(|client| client.domain_id == *id)

@@ -216,7 +216,8 @@ impl Service {
             || process_bytes <= self.config.budget_bytes / self.clients.len().min(MAX_SHARE_COUNT)
     }
 
-    /// Refuses at once what could not fit even if every other client fell to its minimum.
+    /// Refuses at once what could not fit even if every other client fell to its minimum and the workers
+    /// closed every released segment.
     fn check_admission(
         &mut self,
         key: ClientKey,
@@ -232,8 +233,10 @@ impl Service {
         if self.recovery_deadline.is_some() && may_displace {
             return Ok(());
         }
-        let get_room = |balance: Balance, is_counted: &dyn Fn(&Client) -> bool| {
-            let clients = self.clients.iter().filter(|(_, client)| is_counted(client));
+        let get_room = |balance: Balance, is_counted: &dyn Fn(DomainId) -> bool| {
+            let domains = self.domains.iter().filter(|(id, _)| is_counted(**id));
+            let closing_bytes = domains.map(|(_, domain)| domain.closing_segment_bytes).sum();
+            let clients = self.clients.iter().filter(|(_, client)| is_counted(client.domain_id));
             let get_surplus = |(other_key, client): (&ClientKey, &Client)| {
                 let (held_bytes, [minimum_bytes, used_bytes, ..]) =
                     (client.get_held_bytes(), build_claim(client));
@@ -241,11 +244,11 @@ impl Service {
                     if may_displace { minimum_bytes } else { used_bytes.min(held_bytes).max(minimum_bytes) };
                 held_bytes.cast_signed() - if *other_key == key { 0 } else { kept_bytes.cast_signed() }
             };
-            add_balance(0, balance + clients.map(get_surplus).sum::<Balance>())
+            add_balance(closing_bytes, balance + clients.map(get_surplus).sum::<Balance>())
         };
         if self
             .get_quota_balance(domain_id)
-            .is_some_and(|balance| get_room(balance, &|client| client.domain_id == domain_id) < minimum_bytes)
+            .is_some_and(|balance| get_room(balance, &|id| id == domain_id) < minimum_bytes)
         {
             return Err(self.build_memory_refusal(RefusalReason::Quota, "the VM", minimum_bytes));
         }

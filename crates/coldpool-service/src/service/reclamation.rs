@@ -51,21 +51,26 @@ impl Service {
 
     /// Closes the segments that no client holds. One that lied keeps its domain charged.
     pub(super) fn release_unheld_segments(&mut self) {
-        for file in self.take_unheld_files() {
-            self.close_segment(file, |_| {});
+        for (domain_id, file) in self.take_unheld_files() {
+            self.close_segment(domain_id, file, |_| {});
         }
     }
 
     /// The last close frees a segment's pages, which takes up to a second per GiB, so a worker does it.
     pub(super) fn close_segment(
         &mut self,
+        domain_id: DomainId,
         file: Arc<SegmentFile>,
         complete: impl FnOnce(&mut Self) + Send + 'static,
     ) {
+        let bytes = file.header.get_size();
+        self.get_domain_mut(domain_id).closing_segment_bytes += bytes;
         self.closing_segment_count += 1;
         self.workers.submit(
             move |_| drop(file),
-            |service, ()| {
+            move |service, ()| {
+                service.uncharge_deleted_segments();
+                service.get_domain_mut(domain_id).closing_segment_bytes -= bytes;
                 service.closing_segment_count -= 1;
                 complete(service);
             },
@@ -73,7 +78,7 @@ impl Service {
     }
 
     /// Removes the segments that no client holds, and charges their files until they are deleted.
-    pub(super) fn take_unheld_files(&mut self) -> Vec<Arc<SegmentFile>> {
+    pub(super) fn take_unheld_files(&mut self) -> Vec<(DomainId, Arc<SegmentFile>)> {
         let mut files = Vec::new();
         // Each deletion queues two events, and the kernel drops those beyond its limit.
         self.uncharge_deleted_segments();
@@ -92,7 +97,7 @@ impl Service {
                         if self.deletion_watcher.charges.insert(watch, charge).is_none() {
                             domain.lingering_bytes += charge.1;
                         }
-                        files.push(file);
+                        files.push((*domain_id, file));
                     }
                     Err(error) => {
                         tracing::warn!(%error, "cannot watch a released segment; assuming that it is gone")

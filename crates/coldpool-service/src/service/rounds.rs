@@ -303,9 +303,9 @@ impl Service {
                 segment.history.is_in_round = false;
             }
         }
-        for file in self.take_unheld_files() {
+        for (file_domain_id, file) in self.take_unheld_files() {
             self.get_round_mut(id).task_count += 1;
-            self.close_segment(file, move |service| {
+            self.close_segment(file_domain_id, file, move |service| {
                 service.get_round_mut(id).task_count -= 1;
                 service.advance_closing(id);
             });

@@ -305,12 +305,7 @@ fn start_spilling_service(budget_bytes: usize) -> Result<(ServiceProcess, TempDi
 
 fn admit_client(socket_path: &Path, needs: MemoryNeeds) -> Result<MockClient> {
     let mut client = MockClient::connect(socket_path)?;
-    client.peer.send_message(&ClientMessage::Admit { needs })?;
-    client.peer.receive_until(|message, _| match message {
-        ServiceMessage::Admitted => Some(Ok(())),
-        ServiceMessage::AdmissionRefused(refusal) => Some(Err(refusal)),
-        _ => None,
-    })??;
+    client.request_admission(needs)?;
     Ok(client)
 }
 

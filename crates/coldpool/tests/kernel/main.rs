@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+mod admission;
 mod bad_messages;
 mod balloon;
 mod compatibility;

@@ -71,6 +71,15 @@ impl MockClient {
         }
     }
 
+    pub fn request_admission(&mut self, needs: MemoryNeeds) -> Result<()> {
+        self.peer.send_message(&ClientMessage::Admit { needs })?;
+        self.peer.receive_until(|message, _| match message {
+            ServiceMessage::Admitted => Some(Ok(())),
+            ServiceMessage::AdmissionRefused(refusal) => Some(Err(refusal.into())),
+            _ => None,
+        })?
+    }
+
     /// Returns the number of pages that the credit permits.
     pub fn request_credit(&mut self, page_count: usize) -> Result<usize> {
         self.peer.send_message(&ClientMessage::RequestCredit { page_count })?;
