@@ -104,7 +104,7 @@ On a loaded machine with Linux 7.3, one sleep of 100 or 300 µs, or nice -10 or 
 Slices of 100 to 1,000 µs for background threads, instead of yields, tripled the p99 in a storm.
 
 The sleeps cost 10 to 35 µs of median access time, and CPU time that a saturated host lacks: at 200,000 faults/s, they raised the p99 access
-time from 4-10 ms to 34-38 ms. A fault thread that wakes 400 µs late therefore omits them for its next 32 refaults. On a slower
+time from 4-10 ms to 34-38 ms. At first, a fault thread that woke 400 µs late therefore omitted them for its next 32 refaults. On a slower
 machine, that load then ran at 188,000 faults/s, against 145,000 with every sleep and 193,000 to 198,000 with none.
 
 Faults that decode nothing, such as probes, still spin.
@@ -120,6 +120,51 @@ A fault takes about 100 µs of CPU in all, so that rate needs 20 cores, and one 
 Zipf load the busiest of 1,000 VMs gets 13,000, and its queue grows without bound. Decoding outside the pager's lock, on the readahead
 workers, would let a VM use one core per faulting vCPU. It has not been built.
 
-The short sleeps made this load worse, despite their backoff. On the quiet machine, the uniform load's p99 access time is 23 to 27 ms, against 4 to 10 ms
-without them, and the Zipf load reaches 120,000 faults/s, against 157,000 at `3a7c6cc`. The likely reason: at nice -20, fault threads still wake
-promptly on a saturated host, where it is the guests that wait, so lateness is a weak signal. The limit at 20,000 faults/s took precedence.
+### Suspending the short sleeps
+
+The short sleeps made this load worse, despite their first backoff. On the quiet machine, the uniform load's p99 access time was 23 to 27 ms, against 4 to 10 ms
+without them, and the Zipf load reached 120,000 faults/s, against 157,000 at `3a7c6cc`.
+
+The share of sleeps that end late shows why. These ranges cover three 8-core machines on shared hosts with Linux 7.3, with a quarter of the VMs, and
+5,000 or 40,000 faults/s:
+
+| Phase | Over 100 µs late | Over 150 µs | Over 400 µs |
+|---|--:|--:|--:|
+| Busy host | 2-8% | 0.5-2.5% | 0-0.2% |
+| Storm, with or without a restart | 7-23% | 2-8% | 0.2-1.7% |
+| 40,000 faults/s | 25-44% | 9-26% | 0.2-4.1% |
+
+Lateness of 400 µs hardly separates a storm from saturation, and the share above 150 µs does. So a late sleep now adds 8 to a score and a punctual one
+subtracts 1, which rises once one sleep in nine is late. At 32, the next 256 refaults get no sleeps. An idle host can trigger this too, since its
+cores wake slowly, but it needs no sleeps.
+
+That alone did little for the Zipf load. Its busiest thread always has a next fault, so its sleeps are cut short and never late; the cost is probably that of
+arming their timers. A refault within 100 µs of the last events therefore adds 1. On the three machines, as means of three runs at 40,000, 40,000 and 50,000 faults/s, with a Zipf
+exponent of 1.1:
+
+| Variant | Zipf, 1,000 faults/s | Uniform, access p99, ms |
+|---|---|---|
+| First backoff | 27.4, 31.4, 32.9 | 15.2, 8.7, 13.6 |
+| No sleeps | 29.8, 34.4, 36.2 | 7.3, 3.0, 5.3 |
+| Score of late sleeps alone (limit 24, 128 refaults) | 28.6, 31.8, 36.0 | 10.2, 8.7, 6.6 |
+| That, and no sleeps after four closely spaced events | 30.4, 34.4, 37.4 | 8.6, 5.3, 9.1 |
+| That score, and spinning after four such events | 30.5, 34.9, 38.3 | 11.5, 8.0, 7.9 |
+
+The separate rule for four events would also drop the sleeps while a guest works off the arrivals that queued during one tick, so close refaults joined the score
+instead. The 8-core machines were too noisy to tell those two apart. Refaults that are a few ms apart are no signal: VMs of the uniform load
+have fewer per second than the busiest VMs at 20,000 faults/s.
+
+On the quiet 32-core machine, the first backoff (`df0a470`) and the score (`f679ef4`'s change on top of it) ran alternately:
+
+| Figure | First backoff | Score |
+|---|---|---|
+| Uniform, access p50, µs | 4,358, 4,882, 4,784 | 528, 498, 475 |
+| Uniform, access p99, ms | 22.8, 24.8, 23.5 | 10.1, 9.8, 11.0 |
+| Zipf, 1,000 faults/s | 114, 140, 120 | 193, 163, 149 |
+| Zipf, access p99, ms | 8.5, 6.9, 8.9 | 2.4, 1.9, 2.2 |
+| `latency`, worst phase, p99 from arrival, µs | 2,212, 1,688, 1,704 | 1,802, 1,729, 1,737 |
+| Unpinned, busy host | 1,614, 750, 741 | 1,106, 1,253, 905 |
+| Pinned, busy host | 680, 635, 639 | 737, 750, 647 |
+
+The busy phases looked worse, so they ran twelve more times each, for 2 s. The medians were 1,467 against 1,098 µs unpinned (ranges 692-2,163 and 700-1,589), and
+651 against 693 µs pinned (541-1,319 and 444-934), so the difference is within the noise.
