@@ -22,7 +22,8 @@ with one rule removed at a time.
 2. **Every hot chunk, every threshold** (`08b71d7`). Also splits each huge page once to probe its edges, then a sample.
 3. **Samples and sweeps** (`dea47a2`). Hot chunks are probed in a rotating sample, and all at once when the sample
    changes. Page-by-page probes start at 10 faults/s and rise to 80 when they find something.
-4. **Rate limits and bursts** (`32d4cb4`, chosen). Policy 3, with the changes in [Reaching 2%](#reaching-2).
+4. **Rate limits and bursts** (`32d4cb4`). Policy 3, with the changes in [Reaching 2%](#reaching-2).
+5. **Growing edges, paced by cost** (`56cec4a`, chosen). Policy 4, with the changes in [Guests that compute](#guests-that-compute).
 
 | | 1 | 2 | 3 |
 |---|---|---|---|
@@ -79,7 +80,7 @@ Policy 3 missed the target in two cases. Its figures come from other machines th
 | `scattered --periods 6`, huge pages | 3.0, 3.6, 3.0 | -0.1, 0.3, 0.6 | 0% |
 | `scattered --periods 6` | 2.9, 4.4, 1.95 | 1.0, 1.0, 1.5 | 15% to 16% |
 
-The manual's figures are from `32d4cb4`. After later changes to the fault thread (`b335dab`), `scattered --periods 6` lost 0.6% to 0.9%, or 1.1% to 1.5%
+After later changes to the fault thread (`b335dab`), `scattered --periods 6` lost 0.6% to 0.9%, or 1.1% to 1.5%
 with `--compute-steps 25000`, and `unaligned` lost 0.7% to 1.0%, or 0.2% to 1.1% in huge pages (three runs each).
 
 ### Partly cold huge pages
@@ -128,15 +129,83 @@ Only the spin may help, and it takes more from the host than it gives to the gue
 ### More wrong guesses
 
 - **"The busiest guest is the worst case."** The worst is one that is just slow enough to be swept: it pays for all probes, the
-  eviction and the full limit of TLB misses. At 78,000 reads/s it lost 5.6% with `0cffb70`, and still loses 2.7% to 3.2%.
+  eviction and the full limit of TLB misses. At 78,000 reads/s it lost 5.6% with `0cffb70`, and 2.7% to 3.2% with policy 4.
 - **"Stopping the sweep at half the limit spreads that cost"** (`3c7a101`, not kept). It did in simulation, without fine probes. In real runs,
   they found the runs that the sweep had left, and rose to their full rate: 42,000 to 47,000 faults, a loss of 2.3% to 3.5% at 75,000 reads/s
   and 1.8% to 2.8% at 45,000. At 18,000 to 22,000 reads/s the rule had no effect, and those guests still lost 2.2% to 2.3% to 23,000 faults.
-  About 10,000 of these come after the first threshold, from chunks whose cold run is already found. Saving them has not been tried.
+  About 10,000 of these come after the first threshold, from chunks whose cold run is already found.
 - **"Fine probes that find cold pages should speed up."** In huge pages they met unaligned runs before the sweep did, and then ran
-  at the full rate through hot pages. Waiting one threshold cut the faults in 3 T from 56,000 to 24,000. It delays scattered pages in huge pages by one threshold.
+  at the full rate through hot pages. Waiting one threshold cut the faults in 3 T from 56,000 to 24,000. It delayed scattered pages in huge pages by one threshold.
 - **"An idle VM's first threshold is the tracker's overhead."** With 4 KiB pages, most of its 0.15% is the kernel moving 655,360 page table
   entries, once. With huge pages it was needless splits: the first probe now keeps them whole, and 25 GiB take 0.5% instead of 2.3%.
+
+## Guests that compute
+
+Under policy 4, guests that compute between their reads lost 1.8% to 3.2% on `unaligned --huge-pages`, to 23,000 faults in 3 T and
+to TLB misses. Policy 5 causes about 9,000 faults there, and 5,000 to 6,000 in 4 KiB pages.
+
+| Change | Reason | Gain by itself |
+|---|---|---|
+| A cold edge grows by 64 pages per tick until it is touched | Policy 4 staged the whole rest of the chunk, and touches in random order then needed about eight faults to find both ends of the hot run. Staging cold pages costs nothing, so the search now comes from the cold side | 4.1 faults per chunk, the first touch included (simulated) |
+| What remains of the chunk counts as hot | It was probed again in every threshold | 660 faults in the third threshold, where all chunks would take 3,800 (simulated) |
+| Its fine probe waits 4 T | Beside a cold run there is usually a hot run | 7,000 fewer faults in 3 T, which come later at the lowest rate (simulated) |
+| Cold pages around one hot run do not speed up fine probes | This is why `3c7a101` failed | Makes the wait of one threshold in huge pages unnecessary |
+| A cold edge of a huge page starts no coarse sweep | It is new knowledge, not a change | 2,000 to 5,300 fewer faults in 3 T (simulated) |
+| A guest is busy when most splits are refused, not when most rates exceed 100/s | A guest at 61/s per page was measured in full | 4,100 measuring faults instead of 5,900 at 78,000 reads/s (simulated) |
+
+The margin beyond a touch grew from 4 to 8 pages, which leaves 98% of the cold pages evicted instead of 99%.
+
+### The limit on touches
+
+With these changes and the old limit of 40,000 touches/s, two guests still lost 2.2% and 2.3%, though they were blocked for only 0.7% and 0.8% of the time.
+A TLB miss costs a guest that computes about 0.3 µs, not 0.19, and the rate of the pages that were split exceeds the measured one by
+about a quarter, because low measurements are the ones that pass. Two limits then alternated on 16 machines, at 28,000 to 80,000 reads/s:
+
+| Limit, touches/s | Median loss | Range | Runs above 2% |
+|---|---|---|---|
+| 32,000 | 1.56% | 0.9% to 3.1% | 3 of 16 |
+| **25,000** | 1.46% | 0.7% to 3.0% | 2 of 16 |
+
+The worst run of each was on one machine, where a fault blocked the guest for 600 µs. A lower limit would fail the guest that reads each
+hot page once in 15 s, which needs 17,500. Even this one refuses a few of its pages by chance: 99.8% of `scattered --huge-pages` leave in the simulation, not 100%.
+
+### Pacing by cost
+
+`scattered --huge-pages --compute-steps 25000` lost 2.4% over 12 T at the fixed rate of 80 faults/s. Denser bursts and a longer spin were compared again, this time
+all on each of eleven machines (128 MiB at T = 6 s, which has the same density of faults):
+
+| Spin | Thresholds per burst | Blocked per fault, µs: median (range) | Client CPU, % of a core |
+|---|---|---|---|
+| **100 µs** | **1** | 133 (109 to 1,158) | 1.6 |
+| 100 µs | 4 | 125 (105 to 967) | 1.5 |
+| 500 µs | 4 | 158 (82 to 940) | 2.9 |
+| 1 ms | 4 | 123 (78 to 602) | 3.7 |
+| 3 ms | 1 | 119 (82 to 1,135) | 10.3 |
+
+Machine by machine, the two long spins save about 30%. On a full host they would take that time from other guests. And the machines differ tenfold: on the
+slowest, the guest lost 17%. No fixed rate can be right, so the client must know the cost.
+
+It cannot see when a fault began, but it can time its own part, from reading the event to waking the thread. In 33 runs that took 22 to 336 µs, and
+the guest was blocked 1.7 to 3.3 times as long, 2.5 in the median. Fine probes now slow down in proportion above 60 µs.
+
+That alone would have stretched the hour on most of these machines, also for a guest that mostly sleeps and loses nothing by a delay. So the
+time is first multiplied by the VM's use of a core, up to 1. For a busy guest on a slow host the two targets conflict, and throughput wins again.
+
+### Wrong guesses
+
+- **"A hot remainder has hot edges."** A touch 17 pages from the end leaves the 8 pages of the old margin staged. They looked like a hot chunk that
+  had turned cold and started a sweep, which then held back the real one: after a move of the working set, only 73% were evicted in 3 T. The simulation missed it, since
+  it read every hot page in every tick. It now reads at the guest's pace, and a sweep needs 32 cold pages.
+- **"An idle VM has no hot page."** Idle Debian guests keep a few in each of some hundred chunks, and each was probed in every threshold.
+  Probing chunks with under 32 pages in RAM once in 16 T cut the faults in thresholds 10 to 14 from 3,500 and 2,000 to 1,600 and 3,200 for two guests, which is
+  inconclusive; fine probes cause most of what remains.
+
+### Not built
+
+- Spreading the first probes over more than one threshold would bring an idle VM's first threshold under 0.1% of a core. It saves no work, delays every
+  VM's first eviction, and leaves no time for runs beside rarely read pages.
+- `/proc/self/smaps` shows accessed bits per mapping, so splitting guest RAM into thousands of mappings could replace faults. It does not
+  see a KVM guest's accesses, and a move cannot cross a boundary between mappings.
 
 ## Pages written after `MADV_FREE`
 

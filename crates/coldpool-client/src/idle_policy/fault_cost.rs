@@ -1,10 +1,10 @@
 //! Estimates what the faults of fine probes cost a guest, which varies tenfold with the load of the host.
 //!
-//! A guest thread is blocked for about 2.3 times as long as the fault thread takes to handle its fault.
+//! A guest thread is blocked for about 2.5 times as long as the fault thread takes to handle its fault.
 
 use std::time::{Duration, Instant};
 
-/// With this handling time, the full rate of fine probes costs a busy thread about 1.4%.
+/// With this handling time, the full rate of fine probes costs a busy thread about 1.5%.
 pub const FULL_RATE_HANDLING_DURATION: Duration = Duration::from_micros(60);
 
 #[derive(Default)]
