@@ -293,8 +293,10 @@ impl ChunkProbe {
         let cold_count = self.count_evictable_pages(staged_count, MIN_EDGE_PAGES_TO_SPLIT);
         let is_touched = self.touch_count > 0;
         self.is_hot = is_touched || cold_count == 0;
-        if is_touched && cold_count > 0 {
-            // What remains beside a cold run is more likely a hot run than scattered pages.
+        // What remains beside a cold run is more likely a hot run than scattered pages. Later edges must not
+        // postpone the fine probe again: a skewed workload has some in every period.
+        let is_first_edge_probe = self.was_huge || self.fine_probe_time.is_none();
+        if is_touched && cold_count > 0 && is_first_edge_probe {
             self.postpone_fine_probe(now, threshold);
         } else if is_touched {
             self.fine_probe_time.get_or_insert(now);

@@ -206,6 +206,17 @@ fn scattered_pages_of_2560_mib_are_evicted_in_an_hour_at_the_fine_fault_rate() {
 }
 
 #[test]
+fn cold_edges_that_are_found_again_and_again_do_not_hold_back_fine_probes() {
+    let mut guest = Guest::new(1, false);
+    // The hot pages recede from the end of the chunk, so that every coarse probe finds a cold edge.
+    for period in 1..=10 {
+        guest.run_periods(1, |index| index < CHUNK_PAGES - 24 * period && is_hot_scattered(index));
+    }
+    let fraction = guest.compute_evicted_cold_fraction(|index| index < 272 && is_hot_scattered(index));
+    assert!(fraction >= 0.9, "{fraction}");
+}
+
+#[test]
 fn fine_probes_slow_down_while_they_find_nothing_and_recover() {
     let mut budget = ProbeBudget::default();
     let mut now = Instant::now();
