@@ -35,6 +35,8 @@ and `tools/check-guests --small 716a98d` passed. Several scenarios took longer t
 
 The machines differ more than the builds. The additional refusals and the slower reference race were not traced to a cause.
 
+On `e86e4ab`, two more seeds found no violation in 142 million reads, `tools/check-promises` passed, and no page was evicted early.
+
 The same check on `0adec85` found no violation in 262 million reads, nor in 126 million with builds mixed with 0.1.0. Five more seeds ran
 on a build that differed from it only in a limit on idle sweeps, which was then dropped. Their longest unregistration took 6.2 s.
 
@@ -102,6 +104,8 @@ and the content never differed.
 - Once the workers closed released segments, an admission was judged while their memory was still charged. After a VM with 1.6 GiB of
   segments had exited, its replacement was refused for 40 to 160 ms, against less than 40 ms before. An admission now waits for the close.
   It is still refused until the service has released the segments, as before.
+- As of `e86e4ab`, rebalancing does not count the segments that such an admission waits for, so another VM spilled 61 to 123 of its
+  128 MiB for a minimum above an equal share; one second later, the same request caused no spill.
 - Three assertions of the idle policy's tests changed, and one test of the wait policy was replaced. One assertion is weaker: 99% of the scattered cold
   pages in huge pages must leave within an hour, instead of all. The lower limit on touches of split pages costs that; the simulation reaches 99.8%.
 - Of eight mutations of the two policies, the tests caught seven, including both that evict a grown edge early. The eighth lets
