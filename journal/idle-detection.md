@@ -23,7 +23,7 @@ with one rule removed at a time.
 3. **Samples and sweeps** (`dea47a2`). Hot chunks are probed in a rotating sample, and all at once when the sample
    changes. Page-by-page probes start at 10 faults/s and rise to 80 when they find something.
 4. **Rate limits and bursts** (`32d4cb4`). Policy 3, with the changes in [Reaching 2%](#reaching-2).
-5. **Growing edges, paced by cost** (`56cec4a`, chosen). Policy 4, with the changes in [Guests that compute](#guests-that-compute).
+5. **Growing edges, paced by cost** (`e86e4ab`, chosen). Policy 4, with the changes in [Guests that compute](#guests-that-compute).
 
 | | 1 | 2 | 3 |
 |---|---|---|---|
@@ -191,17 +191,45 @@ the guest was blocked 1.7 to 3.3 times as long, 2.5 in the median. Fine probes n
 That alone would have stretched the hour on most of these machines, also for a guest that mostly sleeps and loses nothing by a delay. So the
 time is first multiplied by the VM's use of a core, up to 1. For a busy guest on a slow host the two targets conflict, and throughput wins again.
 
+| `scattered --periods 30 --throughput` | Loss at the fixed rate | Evicted | Loss when paced | Evicted |
+|---|---|---|---|---|
+| No computation | 0.6% | 100% | 1.3% | 97% |
+| 25000 steps | 2.2% | 100% | 1.0%, 1.4% | 85%, 89% |
+| 25000 steps, huge pages | 1.5% | 85% | 1.4%, 1.7% | 59%, 63% |
+| 40000 steps, huge pages | 2.4% | 100% | 1.7% | 80% |
+
+Each run had its own machine, and those of the paced runs were slower. The manual's figures are from `cc6b454`. Its detection runs of up to 6 T, and
+some runs of each `unaligned` row with random reads, are from `e86e4ab`.
+
 ### Wrong guesses
 
 - **"A hot remainder has hot edges."** A touch 17 pages from the end leaves the 8 pages of the old margin staged. They looked like a hot chunk that
   had turned cold and started a sweep, which then held back the real one: after a move of the working set, only 73% were evicted in 3 T. The simulation missed it, since
   it read every hot page in every tick. It now reads at the guest's pace, and a sweep needs 32 cold pages.
+- **"Postponing the fine probe beside a cold run costs nothing."** Under the soak's Zipf accesses every coarse probe finds some cold edge, and each
+  postponed the fine probe again. No layout of the benchmark shows that. In minute 5 of the soak, the VMs had evicted 7,450 MiB, against 8,080 with one
+  postponement per chunk and 8,350 with none. Now only a chunk's first edge probe postpones it.
 - **"An idle VM has no hot page."** Idle Debian guests keep a few in each of some hundred chunks, and each was probed in every threshold.
   Probing chunks with under 32 pages in RAM once in 16 T cut the faults in thresholds 10 to 14 from 3,500 and 2,000 to 1,600 and 3,200 for two guests, which is
   inconclusive; fine probes cause most of what remains.
 
+### The idle VM
+
+Figures are percent of a core, from the scheduler's statistics, with both builds side by side (three runs). A wake-up costs 80 to 200 µs with cold caches.
+`df0a470` merges the two wake-ups per second into one, changes page states run by run, and keeps the scan for direct I/O away from segments, which had made a tick cost 1.2 ms.
+
+| 2.5 GiB | First threshold, before | After | Later thresholds, before | After |
+|---|---|---|---|---|
+| 4 KiB pages | 0.122 to 0.155 | 0.090 to 0.122 | 0.050 to 0.067 | 0.013 to 0.024 |
+| Huge pages | 0.086 to 0.090 | 0.046 to 0.053 | 0.063 to 0.066 | 0.018 to 0.019 |
+
+Four fifths of what remains in the first threshold is in the kernel, mostly moving page table entries.
+
 ### Not built
 
+- Pacing sweeps by the cost of a fault, as fine probes are. It should remove the runs above 2% on slow hosts, and would miss the three thresholds there instead.
+- Leaving the sweep to the sample as soon as the measured rates show that it cannot finish within the limit on touches. Four of the five runs above 2%
+  were such guests, which keep part of their cold pages in any case.
 - Spreading the first probes over more than one threshold would bring an idle VM's first threshold under 0.1% of a core. It saves no work, delays every
   VM's first eviction, and leaves no time for runs beside rarely read pages.
 - `/proc/self/smaps` shows accessed bits per mapping, so splitting guest RAM into thousands of mappings could replace faults. It does not
