@@ -148,7 +148,7 @@ to TLB misses. Policy 5 causes about 9,000 faults there, and 5,000 to 6,000 in 4
 |---|---|---|
 | A cold edge grows by 64 pages per tick until it is touched | Policy 4 staged the whole rest of the chunk, and touches in random order then needed about eight faults to find both ends of the hot run. Staging cold pages costs nothing, so the search now comes from the cold side | 4.1 faults per chunk, the first touch included (simulated) |
 | What remains of the chunk counts as hot | It was probed again in every threshold | 660 faults in the third threshold, where all chunks would take 3,800 (simulated) |
-| Its fine probe waits 4 T | Beside a cold run there is usually a hot run | 7,000 fewer faults in 3 T, which come later at the lowest rate (simulated) |
+| Its fine probe waits 4 T, if this was its first edge probe | Beside a cold run there is usually a hot run | 7,000 fewer faults in 3 T, which come later at the lowest rate (simulated) |
 | Cold pages around one hot run do not speed up fine probes | This is why `3c7a101` failed | Makes the wait of one threshold in huge pages unnecessary |
 | A cold edge of a huge page starts no coarse sweep | It is new knowledge, not a change | 2,000 to 5,300 fewer faults in 3 T (simulated) |
 | A guest is busy when most splits are refused, not when most rates exceed 100/s | A guest at 61/s per page was measured in full | 4,100 measuring faults instead of 5,900 at 78,000 reads/s (simulated) |
@@ -208,7 +208,8 @@ some runs of each `unaligned` row with random reads, are from `e86e4ab`.
   it read every hot page in every tick. It now reads at the guest's pace, and a sweep needs 32 cold pages.
 - **"Postponing the fine probe beside a cold run costs nothing."** Under the soak's Zipf accesses every coarse probe finds some cold edge, and each
   postponed the fine probe again. No layout of the benchmark shows that. In minute 5 of the soak, the VMs had evicted 7,450 MiB, against 8,080 with one
-  postponement per chunk and 8,350 with none. Now only a chunk's first edge probe postpones it.
+  postponement per chunk and 8,350 with none. Now only a chunk's first edge probe postpones it. In simulation, that costs a guest
+  whose 4 KiB pages were all hot at first 10,200 to 11,500 faults in the 3 T after runs turn cold, instead of 6,700 to 7,100.
 - **"An idle VM has no hot page."** Idle Debian guests keep a few in each of some hundred chunks, and each was probed in every threshold.
   Probing chunks with under 32 pages in RAM once in 16 T cut the faults in thresholds 10 to 14 from 3,500 and 2,000 to 1,600 and 3,200 for two guests, which is
   inconclusive; fine probes cause most of what remains.

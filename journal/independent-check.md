@@ -104,8 +104,8 @@ and the content never differed.
 - Once the workers closed released segments, an admission was judged while their memory was still charged. After a VM with 1.6 GiB of
   segments had exited, its replacement was refused for 40 to 160 ms, against less than 40 ms before. An admission now waits for the close.
   It is still refused until the service has released the segments, as before.
-- As of `e86e4ab`, rebalancing does not count the segments that such an admission waits for, so another VM spilled 61 to 123 of its
-  128 MiB for a minimum above an equal share; one second later, the same request caused no spill.
+- Rebalancing at first did not count the segments that such an admission waits for, so another VM spilled 61 to 123 of its
+  128 MiB for a minimum above an equal share; one second later, the same request caused no spill. It counts them now.
 - Three assertions of the idle policy's tests changed, and one test of the wait policy was replaced. One assertion is weaker: 99% of the scattered cold
   pages in huge pages must leave within an hour, instead of all. The lower limit on touches of split pages costs that; the simulation reaches 99.8%.
 - Of eight mutations of the two policies, the tests caught seven, including both that evict a grown edge early. The eighth lets

@@ -74,6 +74,7 @@ impl Service {
         }
     }
 
+    /// Segments that are being closed count as free, so that no VM spills for memory that is about to return.
     fn compute_shares(&self) -> Vec<Share> {
         let build_share = |(key, client): (&ClientKey, &Client)| Share {
             key: *key,
@@ -86,7 +87,8 @@ impl Service {
         shares.sort_by_key(|share| share.domain_id.0);
         for domain_shares in shares.chunk_by_mut(|first, second| first.domain_id == second.domain_id) {
             if let Some(balance) = self.get_quota_balance(domain_shares[0].domain_id) {
-                assign_targets(domain_shares, balance);
+                let closing_bytes = self.domains[&domain_shares[0].domain_id].closing_segment_bytes;
+                assign_targets(domain_shares, balance + closing_bytes.cast_signed());
                 domain_shares
                     .iter_mut()
                     .for_each(|share| share.claim = share.claim.map(|bytes| bytes.min(share.target_bytes)));
@@ -97,7 +99,8 @@ impl Service {
             + self.clients.values().map(|client| client.unpooled_charge_bytes).sum::<usize>();
         let headroom_bytes: usize =
             shares.iter().map(|share| share.held_bytes.saturating_sub(share.claim[1])).sum();
-        let mut balance = self.get_budget_balance();
+        let closing_bytes: usize = self.domains.values().map(|domain| domain.closing_segment_bytes).sum();
+        let mut balance = self.get_budget_balance() + closing_bytes.cast_signed();
         balance -= self.get_withheld_bytes(&shares, balance).cast_signed();
         assign_targets(
             &mut shares,

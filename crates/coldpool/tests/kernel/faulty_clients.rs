@@ -9,7 +9,6 @@ use std::path::Path;
 use std::process;
 use std::sync::{Arc, Barrier};
 
-use coldpool_linux::mapping::Mapping;
 use coldpool_linux::memfd::create_memfd;
 use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
 use coldpool_protocol::operator::OperatorRequest;
@@ -17,12 +16,11 @@ use coldpool_protocol::paths::get_domain_socket_path;
 use coldpool_protocol::*;
 use coldpool_segment::{DomainId, EncodingSet, SegmentId};
 use coldpool_service::{Config, DomainConfig};
-use coldpool_sim::{Command, PageClass, ServiceProcess, ServiceSpec, VmHandle, wait_until};
+use coldpool_sim::{Command, PageClass, ServiceProcess, VmHandle, wait_until};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{FlockOperation, SealFlags};
 use rustix::io::ioctl_fionread;
 use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
-use tempfile::TempDir;
 
 use crate::support::*;
 
@@ -40,11 +38,6 @@ fn start_unprivileged_service(uid: u32, descriptor_limit: usize) -> Result<Servi
     service.launcher.wrapper = wrapper.split(' ').map(Into::into).collect();
     service.restart()?;
     Ok(service)
-}
-
-/// The size of its address space bounds what a process can claim.
-fn map_address_space() -> Result<Mapping> {
-    Ok(Mapping::new(4096 * MIB)?)
 }
 
 /// Sends without waiting or reading. The service may close the connection at any time.
@@ -292,15 +285,6 @@ fn extreme_figures_neither_crash_the_service_nor_free_the_budget() -> Result<()>
         host.check_bystanders()?;
     }
     host.check_recovery()
-}
-
-fn start_spilling_service(budget_bytes: usize) -> Result<(ServiceProcess, TempDir)> {
-    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
-    let spec = ServiceSpec {
-        spill_directory: Some(directory.path().into()),
-        ..ServiceSpec::new(budget_bytes, &[DOMAIN, OTHER_DOMAIN])
-    };
-    Ok((ServiceProcess::start(&create_launcher(), spec)?, directory))
 }
 
 fn admit_client(socket_path: &Path, needs: MemoryNeeds) -> Result<MockClient> {

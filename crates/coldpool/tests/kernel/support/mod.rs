@@ -17,6 +17,7 @@ use std::thread;
 use std::time::Duration;
 
 pub use anyhow::Result;
+use coldpool_linux::mapping::Mapping;
 use coldpool_protocol::status::{DomainStatus, HostStatus};
 use coldpool_service::{Config, Service, ServiceHandle};
 pub use coldpool_sim::PAGE_SIZE;
@@ -28,6 +29,7 @@ pub use mock_client::*;
 pub use mock_service::*;
 pub use peer::*;
 pub use seccomp::*;
+use tempfile::TempDir;
 pub use vm::*;
 
 /// Turns a hang into a failure. No passing test waits this long.
@@ -76,4 +78,18 @@ pub fn spawn_service_thread(config: Config) -> Result<ServiceHandle> {
 
 pub fn get_domain_status<'a>(status: &'a HostStatus, name: &str) -> &'a DomainStatus {
     status.domains.iter().find(|domain| domain.name.as_str() == name && !domain.is_removed).unwrap()
+}
+
+pub fn start_spilling_service(budget_bytes: usize) -> Result<(ServiceProcess, TempDir)> {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let spec = ServiceSpec {
+        spill_directory: Some(directory.path().into()),
+        ..ServiceSpec::new(budget_bytes, &[DOMAIN, OTHER_DOMAIN])
+    };
+    Ok((ServiceProcess::start(&create_launcher(), spec)?, directory))
+}
+
+/// The size of its address space bounds what a process can claim.
+pub fn map_address_space() -> Result<Mapping> {
+    Ok(Mapping::new(4096 * MIB)?)
 }
