@@ -73,8 +73,8 @@ round now stays active until then (`f0b2428`). And an admission was refused at o
 
 A paused holder seemed to keep more memory, 276 to 425 MiB against 252 to 327. Ten alternating pairs of runs gave 277 to 406 MiB, and 292 to 402 MiB before the changes.
 
-The soak holds 700 MiB more at `2149dba` than at `716a98d`, because its VMs evict 11% less. In minutes 5 to 7.5 of one run each, the host had 3,775 MiB at `716a98d`, 3,802 MiB with only the
-changes of compaction, and 4,474 MiB with those of the client too.
+The soak held 700 MiB more at `2149dba` than at `716a98d`, because its VMs evicted 11% less. In minutes 5 to 7.5 of one run each, the host had 3,775 MiB at `716a98d`, 3,802 MiB with only the
+changes of compaction, and 4,474 MiB with those of the client too. The cause was in [the idle policy](idle-detection.md#wrong-guesses-1); 200 to 400 MiB of the difference remain.
 
 ## Not tried
 

@@ -208,11 +208,14 @@ some runs of each `unaligned` row with random reads, are from `e86e4ab`.
   it read every hot page in every tick. It now reads at the guest's pace, and a sweep needs 32 cold pages.
 - **"Postponing the fine probe beside a cold run costs nothing."** Under the soak's Zipf accesses every coarse probe finds some cold edge, and each
   postponed the fine probe again. No layout of the benchmark shows that. In minute 5 of the soak, the VMs had evicted 7,450 MiB, against 8,080 with one
-  postponement per chunk and 8,350 with none. Now only a chunk's first edge probe postpones it. In simulation, that costs a guest
+  postponement per chunk and 8,350 with none; it now settles at 7,900. Now only a chunk's first edge probe postpones it. In simulation, that costs a guest
   whose 4 KiB pages were all hot at first 10,200 to 11,500 faults in the 3 T after runs turn cold, instead of 6,700 to 7,100.
 - **"An idle VM has no hot page."** Idle Debian guests keep a few in each of some hundred chunks, and each was probed in every threshold.
   Probing chunks with under 32 pages in RAM once in 16 T cut the faults in thresholds 10 to 14 from 3,500 and 2,000 to 1,600 and 3,200 for two guests, which is
   inconclusive; fine probes cause most of what remains.
+
+One effect is unexplained. Two thresholds after the working set of `aligned` moved, probes caused 19,000 faults in one threshold, and 37,000 in huge pages.
+The guess is that fine probes met chunks that had turned entirely cold, expected few faults from then on, and staged too many hot pages.
 
 ### The idle VM
 
