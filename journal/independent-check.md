@@ -37,6 +37,10 @@ The machines differ more than the builds. The additional refusals and the slower
 
 On `e86e4ab`, two more seeds found no violation in 142 million reads, `tools/check-promises` passed, and no page was evicted early.
 
+On `fd30f90`, the author of the idle policy ran the unchanged check: four seeds of 5.5 minutes, with 149 million reads and none wrong. One seed reported a violation of P4.
+A VM whose spill file the driver had damaged got `-EIO` from `coldpool_unregister_region`, as the header documents, and the check accepts only success or `-ENOMEM` there.
+The check has not been corrected, and the seed was not repeated.
+
 The same check on `0adec85` found no violation in 262 million reads, nor in 126 million with builds mixed with 0.1.0. Five more seeds ran
 on a build that differed from it only in a limit on idle sweeps, which was then dropped. Their longest unregistration took 6.2 s.
 
