@@ -46,15 +46,20 @@ struct EncodedBlock {
     fingerprints: Vec<Fingerprint>,
 }
 
-impl EncodedBlock {
-    fn append(
-        output: &mut Vec<u8>,
-        encoding: Encoding,
-        bytes: &[u8],
-        fingerprints: Vec<Fingerprint>,
-    ) -> Self {
-        output.extend_from_slice(bytes);
-        Self { encoding, range: output.len() - bytes.len()..output.len(), fingerprints }
+/// Collects the consecutive blocks that one call writes.
+#[derive(Default)]
+struct GroupBuilder {
+    output: Vec<u8>,
+    blocks: Vec<EncodedBlock>,
+    yielder: Yielder,
+}
+
+impl GroupBuilder {
+    fn append_block(&mut self, encoding: Encoding, bytes: &[u8], fingerprints: Vec<Fingerprint>) {
+        let start = self.output.len();
+        self.output.extend_from_slice(bytes);
+        self.blocks.push(EncodedBlock { encoding, range: start..self.output.len(), fingerprints });
+        self.yielder.yield_if_due();
     }
 }
 
@@ -91,25 +96,19 @@ impl SegmentWriter {
         buffer: &mut [Page],
     ) -> io::Result<()> {
         let mut encoder = BlockEncoder::new(self.effort, encodings);
-        let mut yielder = Yielder::default();
-        let (mut block_index, mut output) = (first_block_index, Vec::new());
-        for group in blocks.chunks(GROUP_PAGES / self.effort.get_pages_per_block()) {
+        self.write_groups(first_block_index, blocks, |group, builder| {
             let sources: Vec<T> = group.iter().flat_map(AsRef::as_ref).copied().collect();
             load_pages(&sources, &mut buffer[..sources.len()])?;
-            let (mut remaining, mut encoded_blocks) = (&*buffer, Vec::new());
-            output.clear();
+            let mut remaining = &*buffer;
             for block in group {
                 let pages =
                     remaining.split_off(..block.as_ref().len()).expect("the buffer holds the whole group");
                 let fingerprints = pages.iter().map(Fingerprint::compute).collect();
                 let (encoding, bytes) = encoder.encode_block(pages);
-                encoded_blocks.push(EncodedBlock::append(&mut output, encoding, bytes, fingerprints));
-                yielder.yield_if_due();
+                builder.append_block(encoding, bytes, fingerprints);
             }
-            self.write_group(block_index, &encoded_blocks, &output)?;
-            block_index += group.len();
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
     /// Whether the blocks of `file` are valid blocks of this segment, whose holders decode `encodings`.
@@ -127,46 +126,40 @@ impl SegmentWriter {
         blocks: &[(&SegmentFile, PageIndex)],
         reader: &mut PageReader,
     ) -> io::Result<()> {
-        let mut yielder = Yielder::default();
-        let (mut block_index, mut output) = (first_block_index, Vec::new());
-        for group in blocks.chunks(GROUP_PAGES / self.effort.get_pages_per_block()) {
-            let mut encoded_blocks = Vec::new();
-            output.clear();
+        self.write_groups(first_block_index, blocks, |group, builder| {
             for (file, first_page) in group {
                 let page = reader
                     .read_encoded_page(file.file.get_file(), &file.header, *first_page)
                     .map_err(io::Error::other)?;
-                let fingerprints =
-                    file.get_fingerprints()[first_page.to_usize()..][..page.block_page_count].to_vec();
-                encoded_blocks.push(EncodedBlock::append(
-                    &mut output,
-                    page.encoding,
-                    page.block_bytes,
-                    fingerprints,
-                ));
+                let fingerprints = &file.get_fingerprints()[first_page.to_usize()..][..page.block_page_count];
+                builder.append_block(page.encoding, page.block_bytes, fingerprints.to_vec());
             }
-            self.write_group(block_index, &encoded_blocks, &output)?;
-            block_index += group.len();
-            yielder.yield_if_due();
-        }
-        Ok(())
+            Ok(())
+        })
     }
 
-    /// Writers of one file exclude each other in the kernel, so a group takes one call.
-    fn write_group(
+    /// Writes `blocks` in groups of up to [`GROUP_PAGES`]. `build_group` must append one block per element.
+    fn write_groups<B>(
         &self,
         first_block_index: usize,
-        blocks: &[EncodedBlock],
-        output: &[u8],
+        blocks: &[B],
+        mut build_group: impl FnMut(&[B], &mut GroupBuilder) -> io::Result<()>,
     ) -> io::Result<()> {
-        self.limit.consume(output.len())?;
-        let offset = self.end_offset.fetch_add(output.len(), Ordering::Relaxed);
-        self.file.write_all_at(output, offset as u64)?;
-        for (block_index, EncodedBlock { encoding, range, fingerprints }) in (first_block_index..).zip(blocks)
-        {
-            let entry =
-                BlockEntry::new(offset + range.start, *encoding, fingerprints.len(), &output[range.clone()]);
-            self.tables.lock().set_block(block_index, entry, fingerprints);
+        let (mut block_index, mut builder) = (first_block_index, GroupBuilder::default());
+        for group in blocks.chunks(GROUP_PAGES / self.effort.get_pages_per_block()) {
+            build_group(group, &mut builder)?;
+            let GroupBuilder { output, blocks: encoded_blocks, .. } = &mut builder;
+            self.limit.consume(output.len())?;
+            let offset = self.end_offset.fetch_add(output.len(), Ordering::Relaxed);
+            // Writers of one file exclude each other in the kernel, so a group takes one call.
+            self.file.write_all_at(output, offset as u64)?;
+            for EncodedBlock { encoding, range, fingerprints } in encoded_blocks.drain(..) {
+                let entry =
+                    BlockEntry::new(offset + range.start, encoding, fingerprints.len(), &output[range]);
+                self.tables.lock().set_block(block_index, entry, &fingerprints);
+                block_index += 1;
+            }
+            output.clear();
         }
         Ok(())
     }
