@@ -71,6 +71,20 @@ impl Service {
         )
     }
 
+    /// The balance once the workers have closed every released segment. Plans use it, so that no VM spills or is
+    /// refused for memory that is about to return. Grants must not.
+    pub(super) fn get_projected_budget_balance(&self) -> Balance {
+        let closing_bytes: usize = self.domains.values().map(|domain| domain.closing_segment_bytes).sum();
+        self.get_budget_balance() + closing_bytes.cast_signed()
+    }
+
+    /// Like [`Self::get_projected_budget_balance`], for the domain's quota.
+    pub(super) fn get_projected_quota_balance(&self, domain_id: DomainId) -> Option<Balance> {
+        Some(
+            self.get_quota_balance(domain_id)? + self.domains[&domain_id].closing_segment_bytes.cast_signed(),
+        )
+    }
+
     /// Returns the bytes that the domain may add, and the limit that decides them.
     pub(super) fn get_free_bytes(&self, domain_id: DomainId) -> (usize, RefusalReason) {
         let budget_limit = (self.get_budget_balance(), RefusalReason::Budget);

@@ -74,7 +74,6 @@ impl Service {
         }
     }
 
-    /// Segments that are being closed count as free, so that no VM spills for memory that is about to return.
     fn compute_shares(&self) -> Vec<Share> {
         let build_share = |(key, client): (&ClientKey, &Client)| Share {
             key: *key,
@@ -86,9 +85,8 @@ impl Service {
         let mut shares: Vec<_> = self.clients.iter().map(build_share).collect();
         shares.sort_by_key(|share| share.domain_id.0);
         for domain_shares in shares.chunk_by_mut(|first, second| first.domain_id == second.domain_id) {
-            if let Some(balance) = self.get_quota_balance(domain_shares[0].domain_id) {
-                let closing_bytes = self.domains[&domain_shares[0].domain_id].closing_segment_bytes;
-                assign_targets(domain_shares, balance + closing_bytes.cast_signed());
+            if let Some(balance) = self.get_projected_quota_balance(domain_shares[0].domain_id) {
+                assign_targets(domain_shares, balance);
                 domain_shares
                     .iter_mut()
                     .for_each(|share| share.claim = share.claim.map(|bytes| bytes.min(share.target_bytes)));
@@ -99,8 +97,7 @@ impl Service {
             + self.clients.values().map(|client| client.unpooled_charge_bytes).sum::<usize>();
         let headroom_bytes: usize =
             shares.iter().map(|share| share.held_bytes.saturating_sub(share.claim[1])).sum();
-        let closing_bytes: usize = self.domains.values().map(|domain| domain.closing_segment_bytes).sum();
-        let mut balance = self.get_budget_balance() + closing_bytes.cast_signed();
+        let mut balance = self.get_projected_budget_balance();
         balance -= self.get_withheld_bytes(&shares, balance).cast_signed();
         assign_targets(
             &mut shares,
@@ -237,8 +234,6 @@ impl Service {
             return Ok(());
         }
         let get_room = |balance: Balance, is_counted: &dyn Fn(DomainId) -> bool| {
-            let domains = self.domains.iter().filter(|(id, _)| is_counted(**id));
-            let closing_bytes = domains.map(|(_, domain)| domain.closing_segment_bytes).sum();
             let clients = self.clients.iter().filter(|(_, client)| is_counted(client.domain_id));
             let get_surplus = |(other_key, client): (&ClientKey, &Client)| {
                 let (held_bytes, [minimum_bytes, used_bytes, ..]) =
@@ -247,15 +242,15 @@ impl Service {
                     if may_displace { minimum_bytes } else { used_bytes.min(held_bytes).max(minimum_bytes) };
                 held_bytes.cast_signed() - if *other_key == key { 0 } else { kept_bytes.cast_signed() }
             };
-            add_balance(closing_bytes, balance + clients.map(get_surplus).sum::<Balance>())
+            add_balance(0, balance + clients.map(get_surplus).sum::<Balance>())
         };
         if self
-            .get_quota_balance(domain_id)
+            .get_projected_quota_balance(domain_id)
             .is_some_and(|balance| get_room(balance, &|id| id == domain_id) < minimum_bytes)
         {
             return Err(self.build_memory_refusal(RefusalReason::Quota, "the VM", minimum_bytes));
         }
-        let room_bytes = get_room(self.get_budget_balance(), &|_| true);
+        let room_bytes = get_room(self.get_projected_budget_balance(), &|_| true);
         let round_bytes: usize =
             self.rounds.values().map(|round| round.reserved_bytes + round.output_bytes).sum();
         if room_bytes + round_bytes.saturating_sub(self.config.get_compaction_reserve_bytes()) < minimum_bytes
