@@ -209,7 +209,7 @@ fn run_pair(guests: &mut [BusyGuest; 2], duration: Duration) -> Result<[Throughp
     }))
 }
 
-/// Each run has two new guests. Both run untracked for half a threshold, which gives their difference in
+/// Each run has two new guests. Both run untracked for three thresholds, which gives their difference in
 /// speed. Then one is tracked, and the loss is the change of that difference.
 fn measure_throughput(arguments: &Arguments) -> Result<()> {
     println!(
@@ -218,7 +218,7 @@ fn measure_throughput(arguments: &Arguments) -> Result<()> {
     );
     for run in 1..=arguments.runs {
         let mut guests = [BusyGuest::start(arguments)?, BusyGuest::start(arguments)?];
-        let [untracked, control] = run_pair(&mut guests, arguments.threshold / 2)?;
+        let [untracked, control] = run_pair(&mut guests, arguments.threshold * 3)?;
         let untracked_ratio = untracked.pages_per_second / control.pages_per_second;
         guests[0].guest.set_threshold(Some(arguments.threshold))?;
         let [tracked, control] = run_pair(&mut guests, arguments.threshold * arguments.periods)?;
