@@ -14,15 +14,18 @@
 mod budget;
 mod edges;
 mod fault_cost;
+mod split_budget;
 mod touch_rate;
 
+use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 pub use self::budget::ProbeBudget;
 use self::budget::SweepTimes;
 use self::edges::Edges;
-use self::touch_rate::RateMeasurement;
+use self::fault_cost::HandledFaults;
 pub use self::touch_rate::{MEASUREMENT_GROUP_SIZE, MEASUREMENT_STEP_INTERVAL};
+use self::touch_rate::{RateMeasurement, TouchRate};
 use crate::addresses::{Addresses, CHUNK_PAGES, get_page_range, intersect};
 
 /// An edge grows at most this many times per idle period. Under the default threshold, that is once per tick.
@@ -103,8 +106,10 @@ pub struct ChunkProbe {
     has_been_probed: bool,
     edges: Edges,
     touch_count: usize,
-    /// The time that the fault thread took for those touches.
-    handling_duration: Duration,
+    /// The faults since the last tick.
+    handled_faults: HandledFaults,
+    /// For how many ticks the budget has refused the coarse probe that is due.
+    deferral_count: usize,
     evicted_count: usize,
     refault_count: usize,
     /// The probe in progress splits a huge page.
@@ -136,7 +141,8 @@ impl ChunkProbe {
             has_been_probed: false,
             edges: Edges::default(),
             touch_count: 0,
-            handling_duration: Duration::ZERO,
+            handled_faults: HandledFaults::default(),
+            deferral_count: 0,
             evicted_count: 0,
             refault_count: 0,
             was_huge: false,
@@ -175,13 +181,13 @@ impl ChunkProbe {
 
     /// Records the time from reading a touch's event to waking its thread.
     pub fn record_handling(&mut self, duration: Duration) {
-        self.handling_duration += duration;
+        self.handled_faults.record_fault(duration, matches!(self.phase, Phase::Fine { .. }));
     }
 
     /// Chunks advance in this order, so the fault budget goes to those that have waited longest. Ties are in
     /// bit-reversed order, which makes the latest fine probes a sample of the whole guest.
-    pub fn get_order_key(&self, chunk_index: usize) -> (Option<Instant>, usize) {
-        (self.last_fine_probe_time, chunk_index.reverse_bits())
+    pub fn get_order_key(&self, chunk_index: usize) -> impl Ord + Copy + use<> {
+        (Reverse(self.deferral_count), self.last_fine_probe_time, chunk_index.reverse_bits())
     }
 
     pub fn get_split_touch_rate(&self) -> f64 {
@@ -229,6 +235,7 @@ impl ChunkProbe {
         budget: &mut ProbeBudget,
     ) -> Option<ProbeAction> {
         self.update_thrash_level(now, threshold);
+        budget.fault_cost.record_faults(&std::mem::take(&mut self.handled_faults));
         if let Some(measurement) = &mut self.measurement {
             // The faults of this tick's probes would distort an unfinished measurement, so it starts again.
             return match std::mem::take(measurement).get_rate() {
@@ -261,7 +268,6 @@ impl ChunkProbe {
                 // Around a single hot run, a coarse probe finds the cold pages with far fewer faults.
                 let scattered_count = if chunk.iterate_resident_runs().count() == 1 { 0 } else { cold_count };
                 budget.settle(page_count, charged_faults, self.touch_count, scattered_count);
-                budget.fault_cost.record_faults(self.touch_count, self.handling_duration);
                 self.fine_backoff =
                     if scattered_count * 8 < page_count { (self.fine_backoff + 1).min(3) } else { 0 };
                 self.fine_probe_time = Some(now + idle_period * (FINE_PROBE_PERIODS << self.fine_backoff));
@@ -327,7 +333,7 @@ impl ChunkProbe {
             self.last_fine_probe_time = Some(now);
             self.enter_phase(Phase::Fine { page_count, charged_faults }, now);
             return if chunk.is_huge() {
-                self.request_split(threshold)
+                self.request_split(budget)
             } else {
                 Some(ProbeAction::StageAndSplit)
             };
@@ -335,11 +341,15 @@ impl ChunkProbe {
         if now < self.phase_time {
             return None;
         }
-        self.phase_time = now + threshold;
+        if !budget.can_afford_coarse_probe() {
+            self.deferral_count += 1;
+            return None;
+        }
+        (self.phase_time, self.deferral_count) = (now + threshold, 0);
         self.period_count += usize::from(!self.is_edge_probe_due);
         let sample_index = chunk.get_index() + self.period_count;
-        let is_edge_probe_due =
-            (self.is_edge_probe_due && !budget.is_guest_busy()) || budget.is_in_edge_sample(sample_index);
+        let is_edge_probe_due = (self.is_edge_probe_due && !budget.splits.is_guest_busy())
+            || budget.is_in_edge_sample(sample_index);
         let should_probe_edges = is_edge_probe_due && chunk.is_huge();
         // The first probe keeps a huge page whole, because one that is entirely cold needs no other.
         let should_split = should_probe_edges && self.has_been_probed;
@@ -354,14 +364,15 @@ impl ChunkProbe {
         }
         self.edges = Edges::new(&(runs.first()?.start..runs.last()?.end));
         self.has_been_probed = true;
+        budget.charge_coarse_probe(should_split);
         self.enter_phase(Phase::Coarse, now);
-        if should_split { self.request_split(threshold) } else { Some(ProbeAction::Stage) }
+        if should_split { self.request_split(budget) } else { Some(ProbeAction::Stage) }
     }
 
     /// Begins the probe of the present phase on a huge page, or the measurement that must precede it.
-    fn request_split(&mut self, threshold: Duration) -> Option<ProbeAction> {
+    fn request_split(&mut self, budget: &ProbeBudget) -> Option<ProbeAction> {
         (self.was_huge, self.split_touch_rate) = (true, 0.0);
-        self.measurement = ProbeBudget::is_split_limited(threshold).then(RateMeasurement::default);
+        self.measurement = budget.splits.needs_measurement().then(RateMeasurement::default);
         self.measurement.is_none().then(|| self.get_split_action())
     }
 
@@ -376,12 +387,12 @@ impl ChunkProbe {
         &mut self,
         now: Instant,
         threshold: Duration,
-        touch_rate: f64,
+        touch_rate: TouchRate,
         budget: &mut ProbeBudget,
     ) -> Option<ProbeAction> {
         self.measurement = None;
-        if budget.try_charge_split(touch_rate, threshold) {
-            self.split_touch_rate = touch_rate;
+        if let Some(charged_rate) = budget.splits.try_charge(touch_rate) {
+            self.split_touch_rate = charged_rate;
             self.enter_phase(self.phase, now);
             return Some(self.get_split_action());
         }
@@ -444,7 +455,6 @@ impl ChunkProbe {
 
     fn enter_phase(&mut self, phase: Phase, time: Instant) {
         (self.phase, self.phase_time, self.stage_time, self.touch_count) = (phase, time, time, 0);
-        self.handling_duration = Duration::ZERO;
     }
 }
 

@@ -1,15 +1,22 @@
-//! Paces the probes of one guest: which hot chunks are probed again, how many faults fine probes cause, and
-//! which huge pages may be split.
+//! Paces the probes of one guest: which hot chunks are probed again and when, and how many faults fine probes cause.
+//!
+//! All costs share [`MAX_LOSS`]. Split huge pages come first, then coarse probes, and fine probes get the rest.
 
 use std::time::{Duration, Instant};
 
 use super::MIN_PAGES_TO_SWEEP;
 use super::fault_cost::FaultCost;
-use super::touch_rate::MAX_MEASURABLE_RATE;
+use super::split_budget::SplitBudget;
 use crate::addresses::CHUNK_PAGES;
 
 /// The threshold for which the limits on the guest's costs were chosen.
 const REFERENCE_THRESHOLD: Duration = Duration::from_secs(120);
+/// The fraction of its time that a busy guest thread may lose to faults and TLB misses. Colder caches add to it.
+pub const MAX_LOSS: f64 = 0.0125;
+/// The loss is an average over this many thresholds, in which a sweep must finish.
+const LOSS_WINDOW_PERIODS: u32 = 3;
+/// The faults that a coarse probe of a hot chunk causes: one for the chunk, and one for each edge.
+const COARSE_PROBE_FAULTS: f64 = 3.0;
 /// Faults per second that fine probes may cause. A guest of 2.5 GiB that is 40% hot needs 73 to be probed
 /// in an hour. They come in bursts, because a fault that must wake an idle core costs several times more.
 pub const FINE_FAULT_RATE: f64 = 80.0;
@@ -19,15 +26,6 @@ const FULL_RATE_COLD_RATIO: f64 = 0.05;
 pub const MIN_RATE_FRACTION: f64 = 0.125;
 /// Limit on the faults that one burst leaves to the next.
 const MAX_UNUSED_FAULTS: f64 = 4.0 * CHUNK_PAGES as f64;
-/// Limit on the touches per second of all huge pages that were split. Each costs a TLB miss of 0.2 to 0.3 µs,
-/// so they cost a thread up to 0.75%.
-const MAX_SPLIT_TOUCH_RATE: f64 = 25_000.0;
-/// Faults and TLB misses add up, so fine probes slow down once less than this much of that limit remains.
-const FULL_RATE_REMAINING_TOUCH_RATE: f64 = MAX_SPLIT_TOUCH_RATE / 3.0;
-/// One huge page may use this fraction of what remains of the limit, which favours rarely touched pages.
-const SPLIT_RATE_FRACTION: f64 = 1.0 / 128.0;
-/// The same in a busy guest, which would otherwise reach the limit for little memory.
-const BUSY_SPLIT_RATE_FRACTION: f64 = SPLIT_RATE_FRACTION / 4.0;
 /// Hot chunks that get a coarse probe per threshold, unless [`MAX_SAMPLE_INTERVAL`] requires more.
 const COARSE_SAMPLE_SIZE: usize = 256;
 /// Likewise, for probes of a huge page's edges. Each ends in a 2 MiB copy.
@@ -53,11 +51,10 @@ pub struct ProbeBudget {
     next_burst_time: Option<Instant>,
     /// The size of the latest burst as a fraction of a full one, before the cost of its faults reduced it.
     burst_rate_fraction: f64,
+    /// What the guest may lose, given the threshold and its use of a core.
+    max_loss: f64,
     pub(super) fault_cost: FaultCost,
-    /// Touches per second of the huge pages that were split, as measured before each split.
-    split_touch_rate: f64,
-    /// Running estimate of the fraction of measured huge pages that were too busy to be split.
-    refusal_ratio: f64,
+    pub(super) splits: SplitBudget,
     /// Running estimate of the fraction of probed pages that get touched.
     touch_ratio: f64,
     /// Running estimate of the fraction of probed pages that get evicted.
@@ -74,9 +71,9 @@ impl Default for ProbeBudget {
             refunded_faults: 0.0,
             next_burst_time: None,
             burst_rate_fraction: 0.0,
+            max_loss: 0.0,
             fault_cost: FaultCost::default(),
-            split_touch_rate: 0.0,
-            refusal_ratio: 0.0,
+            splits: SplitBudget::default(),
             touch_ratio: 0.5,
             cold_ratio: 0.0,
             chunk_count: 0,
@@ -96,46 +93,45 @@ impl ProbeBudget {
         chunk_count: usize,
         split_touch_rate: f64,
     ) {
-        (self.chunk_count, self.split_touch_rate) = (chunk_count, split_touch_rate);
-        let affordable_fraction = self.get_remaining_touch_rate(threshold) / FULL_RATE_REMAINING_TOUCH_RATE;
-        let rate_fraction =
-            (self.cold_ratio / FULL_RATE_COLD_RATIO).min(affordable_fraction).clamp(MIN_RATE_FRACTION, 1.0);
+        let interval = threshold.min(REFERENCE_THRESHOLD);
+        // A short threshold asks for memory at the expense of speed.
+        let limit_factor = REFERENCE_THRESHOLD.div_duration_f64(interval);
+        self.splits.begin_tick(limit_factor, chunk_count, split_touch_rate);
+        self.fault_cost.begin_tick(now, cpu_time, interval * LOSS_WINDOW_PERIODS);
+        // A guest that leaves a core partly idle makes up for a delay.
+        self.max_loss = MAX_LOSS * limit_factor / self.fault_cost.get_utilization();
+        self.chunk_count = chunk_count;
+        self.start_burst_if_due(now, interval);
+    }
+
+    fn start_burst_if_due(&mut self, now: Instant, interval: Duration) {
+        let rate_fraction = (self.cold_ratio / FULL_RATE_COLD_RATIO).clamp(MIN_RATE_FRACTION, 1.0);
         // Probes that begin to find cold pages do not wait out the interval of a small burst.
         let has_rate_risen = rate_fraction > 2.0 * self.burst_rate_fraction;
         if has_rate_risen || self.next_burst_time.is_none_or(|time| now >= time) {
-            let interval = threshold.min(REFERENCE_THRESHOLD);
             let unused_faults = self.available_faults + std::mem::take(&mut self.refunded_faults);
-            let fault_rate = FINE_FAULT_RATE * rate_fraction * self.fault_cost.begin_burst(now, cpu_time);
+            let affordable_rate = self.get_remaining_loss() / self.fault_cost.get_blocked_seconds_per_fault();
+            let fault_rate = (FINE_FAULT_RATE * rate_fraction).min(affordable_rate);
+            let max_unused_faults =
+                MAX_UNUSED_FAULTS.min(interval.as_secs_f64() * (affordable_rate - fault_rate));
             self.available_faults =
-                unused_faults.min(MAX_UNUSED_FAULTS) + interval.as_secs_f64() * fault_rate;
+                unused_faults.min(max_unused_faults) + interval.as_secs_f64() * fault_rate;
             (self.next_burst_time, self.burst_rate_fraction) = (Some(now + interval), rate_fraction);
         }
     }
 
-    /// Under a short threshold, no measurable rate could forbid a split.
-    pub(super) fn is_split_limited(threshold: Duration) -> bool {
-        get_max_split_touch_rate(threshold) * SPLIT_RATE_FRACTION < MAX_MEASURABLE_RATE
+    fn get_remaining_loss(&self) -> f64 {
+        (self.max_loss - self.splits.get_loss() - self.fault_cost.get_coarse_loss()).max(0.0)
     }
 
-    /// The guest has many huge pages, and most are touched too often to be split, so a sweep of their edges is
-    /// not worth its faults.
-    pub(super) fn is_guest_busy(&self) -> bool {
-        self.refusal_ratio > 0.5 && self.chunk_count > COARSE_SAMPLE_SIZE
+    /// Fine probes take all that remains, so only half of their loss can hold back a coarse probe.
+    pub(super) fn can_afford_coarse_probe(&self) -> bool {
+        self.get_remaining_loss() > self.fault_cost.get_fine_loss() / 2.0
     }
 
-    /// Charges the split of a huge page that is touched `touch_rate` times per second, if it is affordable.
-    pub(super) fn try_charge_split(&mut self, touch_rate: f64, threshold: Duration) -> bool {
-        let fraction = if self.is_guest_busy() { BUSY_SPLIT_RATE_FRACTION } else { SPLIT_RATE_FRACTION };
-        let is_affordable = touch_rate <= self.get_remaining_touch_rate(threshold) * fraction;
-        self.refusal_ratio += (f64::from(!is_affordable) - self.refusal_ratio) / 32.0;
-        if is_affordable {
-            self.split_touch_rate += touch_rate;
-        }
-        is_affordable
-    }
-
-    fn get_remaining_touch_rate(&self, threshold: Duration) -> f64 {
-        (get_max_split_touch_rate(threshold) - self.split_touch_rate).max(0.0)
+    /// A measurement and a split add about as many faults again.
+    pub(super) fn charge_coarse_probe(&mut self, should_split: bool) {
+        self.fault_cost.reserve_faults(COARSE_PROBE_FAULTS * if should_split { 2.0 } else { 1.0 });
     }
 
     pub(super) fn refund_faults(&mut self, fault_count: f64) {
@@ -162,6 +158,10 @@ impl ProbeBudget {
         cold_count: usize,
     ) {
         self.refund_faults(charged_faults as f64 - actual_faults as f64);
+        // A chunk that has turned entirely cold says nothing about those with scattered pages.
+        if actual_faults == 0 {
+            return;
+        }
         let weight = page_count as f64 / (8 * CHUNK_PAGES) as f64;
         self.touch_ratio += weight * ((actual_faults as f64 / page_count as f64).min(1.0) - self.touch_ratio);
         self.cold_ratio += weight * (cold_count as f64 / page_count as f64 - self.cold_ratio);
@@ -191,11 +191,6 @@ impl ProbeBudget {
     pub(super) fn request_edge_sweep(&mut self, now: Instant, threshold: Duration) {
         start_sweep_if_due(&mut self.sweep_times.edge, now, threshold * EDGE_SWEEP_PERIODS);
     }
-}
-
-/// A short threshold asks for memory at the expense of speed, so it raises the limit.
-fn get_max_split_touch_rate(threshold: Duration) -> f64 {
-    MAX_SPLIT_TOUCH_RATE * REFERENCE_THRESHOLD.div_duration_f64(threshold).max(1.0)
 }
 
 fn start_sweep_if_due(sweep_time: &mut Option<Instant>, now: Instant, min_interval: Duration) {

@@ -8,7 +8,8 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
 
-use super::fault_cost::FULL_RATE_HANDLING_DURATION;
+use super::fault_cost::BLOCKED_TIME_FACTOR;
+use super::split_budget::TLB_MISS_SECONDS;
 use super::*;
 use crate::addresses::{CHUNK_SIZE, iterate_pages};
 
@@ -88,6 +89,7 @@ impl ChunkView for Pages {
 pub struct Guest {
     pub chunks: Vec<(ChunkProbe, Pages)>,
     pub budget: ProbeBudget,
+    uses_huge_pages: bool,
     now: Instant,
     tick_index: usize,
     /// Reads per second of each hot page. Only measurements see more than one read per tick.
@@ -119,11 +121,12 @@ impl Guest {
         Self {
             chunks,
             budget: ProbeBudget::default(),
+            uses_huge_pages: is_huge,
             now,
             tick_index: 0,
             read_rate: PACED_READ_RATE,
             utilization: 1.0,
-            handling_duration: FULL_RATE_HANDLING_DURATION / 2,
+            handling_duration: Duration::from_micros(30),
             generator,
             probe_fault_count: 0,
             refault_count: 0,
@@ -227,6 +230,7 @@ impl Guest {
                 let delay = self.generator.sample::<f64, _>(Exp1) / touch_rate;
                 if delay < MEASUREMENT_STEP_INTERVAL.as_secs_f64() {
                     self.probe_fault_count += 1;
+                    probe.record_handling(self.handling_duration);
                     probe.record_touch(
                         &pages.addresses,
                         pages.addresses.start,
@@ -262,6 +266,20 @@ impl Guest {
 
     pub fn run_periods(&mut self, period_count: usize, is_hot: impl Fn(usize) -> bool) {
         self.run_ticks(period_count * TICKS_PER_PERIOD, is_hot);
+    }
+
+    /// Runs the guest, and returns the fraction of that time that it lost to probe faults and split huge pages.
+    pub fn measure_loss(&mut self, period_count: usize, is_hot: impl Fn(usize) -> bool) -> f64 {
+        let (tick_count, first_fault_count) = (period_count * TICKS_PER_PERIOD, self.probe_fault_count);
+        let mut tlb_loss = 0.0;
+        for _ in 0..tick_count / 8 {
+            self.run_ticks(8, &is_hot);
+            tlb_loss += self.compute_split_read_rate(&is_hot) * TLB_MISS_SECONDS * 8.0 / tick_count as f64;
+        }
+        let fault_count = (self.probe_fault_count - first_fault_count) as f64;
+        let fault_loss =
+            fault_count * BLOCKED_TIME_FACTOR * self.handling_duration.div_duration_f64(THRESHOLD);
+        fault_loss / period_count as f64 + if self.uses_huge_pages { tlb_loss } else { 0.0 }
     }
 
     pub fn count_huge_pages(&self) -> usize {

@@ -1,11 +1,13 @@
 //! What the policy finds in a simulated guest, when, and at what cost.
 
-use super::budget::{EDGE_SWEEP_PERIODS, FINE_FAULT_RATE, MAX_SAMPLE_INTERVAL, MIN_RATE_FRACTION};
-use super::fault_cost::FULL_RATE_HANDLING_DURATION;
+use super::budget::{EDGE_SWEEP_PERIODS, FINE_FAULT_RATE, MAX_LOSS, MAX_SAMPLE_INTERVAL, MIN_RATE_FRACTION};
 use super::simulation::{BUSY_READ_RATE, Guest, PACED_READ_RATE, THRESHOLD, TICKS_PER_PERIOD};
+use super::split_budget::MAX_SPLIT_TOUCH_RATE;
 use super::*;
 
 const FULL_BURST_FAULTS: f64 = FINE_FAULT_RATE * THRESHOLD.as_secs_f64();
+/// The handling time of a fault on a heavily loaded host.
+const SLOW_HANDLING_DURATION: Duration = Duration::from_micros(240);
 
 /// Cold runs of exactly one chunk, at every alignment.
 fn is_hot_unaligned(index: usize) -> bool {
@@ -250,21 +252,64 @@ fn the_faults_of_fine_probes_come_in_bursts_at_the_fine_fault_rate() {
 }
 
 #[test]
-fn fine_probes_of_a_busy_guest_slow_down_in_proportion_to_the_cost_of_a_fault() {
-    for (cost_factor, utilization, expected_fraction) in [(4, 1.0, 0.25), (4, 3.0, 0.25), (2, 0.25, 1.0)] {
-        let mut guest = Guest::new(512, false);
-        (guest.handling_duration, guest.utilization) =
-            (FULL_RATE_HANDLING_DURATION * cost_factor, utilization);
+fn fine_probes_of_a_busy_guest_use_what_remains_of_the_loss_limit() {
+    for (is_huge, utilization) in [(false, 1.0), (false, 3.0), (true, 1.0)] {
+        let mut guest = Guest::new(512, is_huge).with_read_rate(0.25);
+        (guest.handling_duration, guest.utilization) = (SLOW_HANDLING_DURATION, utilization);
         guest.run_periods(3, is_hot_scattered);
-        let first_fraction = guest.compute_evicted_cold_fraction(is_hot_scattered);
-        guest.run_periods(6, is_hot_scattered);
-        let probed_fraction = guest.compute_evicted_cold_fraction(is_hot_scattered) - first_fraction;
-        let fault_count = probed_fraction * 0.4 * guest.get_page_count() as f64;
-        let ratio = fault_count / (6.0 * FULL_BURST_FAULTS * expected_fraction);
-        assert!(
-            (0.85..1.15).contains(&ratio),
-            "{ratio} at cost_factor {cost_factor}, utilization {utilization}"
-        );
+        let ratio = guest.measure_loss(6, is_hot_scattered) / MAX_LOSS;
+        assert!((0.85..1.15).contains(&ratio), "{ratio} at utilization {utilization}, is_huge: {is_huge}");
+    }
+}
+
+#[test]
+fn slow_faults_do_not_delay_the_probes_of_a_guest_that_is_mostly_idle() {
+    let mut guest = Guest::new(1280, true);
+    (guest.handling_duration, guest.utilization) = (SLOW_HANDLING_DURATION, 0.03);
+    guest.run_periods(3, is_hot_unaligned);
+    assert!(guest.compute_evicted_cold_fraction(is_hot_unaligned) >= 0.95);
+
+    let mut guest = Guest::new(512, false);
+    (guest.handling_duration, guest.utilization) = (SLOW_HANDLING_DURATION / 2, 0.25);
+    guest.run_periods(3, is_hot_scattered);
+    let first_fraction = guest.compute_evicted_cold_fraction(is_hot_scattered);
+    guest.run_periods(6, is_hot_scattered);
+    let probed_fraction = guest.compute_evicted_cold_fraction(is_hot_scattered) - first_fraction;
+    let ratio = probed_fraction * 0.4 * guest.get_page_count() as f64 / (6.0 * FULL_BURST_FAULTS);
+    assert!((0.85..1.15).contains(&ratio), "{ratio}");
+}
+
+#[test]
+fn slow_faults_delay_the_search_for_runs_and_keep_a_busy_guest_near_the_loss_limit() {
+    for (read_rate, min_fraction) in [(PACED_READ_RATE, 0.95), (0.125, 0.7), (0.25, 0.35)] {
+        let mut guest = Guest::new(1280, true).with_read_rate(read_rate);
+        guest.handling_duration = SLOW_HANDLING_DURATION;
+        for _ in 0..3 {
+            let loss = guest.measure_loss(3, is_hot_unaligned);
+            assert!(loss < 0.016, "{loss} at read_rate {read_rate}");
+        }
+        let fraction = guest.compute_evicted_cold_fraction(is_hot_unaligned);
+        assert!(fraction >= min_fraction, "{fraction} at read_rate {read_rate}");
+    }
+}
+
+#[test]
+fn every_chunk_gets_its_turn_when_the_sample_exceeds_the_loss_limit() {
+    let mut guest = Guest::new(256, false).disable_fine_probes();
+    guest.handling_duration = SLOW_HANDLING_DURATION * 20;
+    guest.run_periods(16, |_| true);
+    assert!(guest.chunks.iter().all(|(probe, _)| probe.has_been_probed));
+    assert!(guest.probe_fault_count < 4 * 3 * 256, "{}", guest.probe_fault_count);
+}
+
+#[test]
+fn chunks_that_turn_entirely_cold_do_not_enlarge_a_burst_of_fine_probes() {
+    for is_huge in [false, true] {
+        let mut guest = Guest::new(1280, is_huge);
+        guest.run_periods(3, |index| index / CHUNK_PAGES % 5 < 2);
+        guest.probe_fault_count = 0;
+        guest.run_periods(3, |index| (index / CHUNK_PAGES + 3) % 5 < 2);
+        assert!(guest.probe_fault_count <= 8 * 1280, "{}, is_huge: {is_huge}", guest.probe_fault_count);
     }
 }
 
@@ -278,14 +323,13 @@ fn fine_probes_slow_down_as_split_huge_pages_reach_their_limit() {
 }
 
 #[test]
-fn split_huge_pages_cost_under_one_percent_at_any_read_rate() {
-    const TLB_MISS_SECONDS: f64 = 0.3e-6;
+fn the_true_touch_rate_of_split_huge_pages_stays_within_its_limit_at_any_read_rate() {
     for is_hot in [is_hot_unaligned, is_hot_scattered] {
-        for read_rate in [0.25, 0.5, 1.0, BUSY_READ_RATE] {
+        for read_rate in [0.125, 0.25, 0.5, 1.0, BUSY_READ_RATE] {
             let mut guest = Guest::new(1280, true).with_read_rate(read_rate);
             guest.run_periods(16, is_hot);
             let split_read_rate = guest.compute_split_read_rate(is_hot);
-            assert!(split_read_rate * TLB_MISS_SECONDS <= 0.01, "{split_read_rate} at read_rate {read_rate}");
+            assert!(split_read_rate <= MAX_SPLIT_TOUCH_RATE, "{split_read_rate} at read_rate {read_rate}");
         }
     }
 }
@@ -371,7 +415,7 @@ fn a_frequent_scan_stops_eviction_after_a_few_rounds() {
 fn a_large_busy_guest_that_slows_down_is_swept_again() {
     let mut guest = Guest::new(1280, true).with_read_rate(BUSY_READ_RATE);
     guest.run_periods(3, is_hot_unaligned);
-    assert!(guest.budget.is_guest_busy());
+    assert!(guest.budget.splits.is_guest_busy());
     guest.read_rate = PACED_READ_RATE;
     guest.run_periods(EDGE_SWEEP_PERIODS as usize + 3, is_hot_unaligned);
     let fraction = guest.compute_evicted_cold_fraction(is_hot_unaligned);

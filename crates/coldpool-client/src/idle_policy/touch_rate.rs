@@ -15,6 +15,13 @@ const HIGH_RATE: f64 = 100.0;
 const EXCESS_TOUCH_COUNT: f64 = 3.0;
 const MAX_STAGED_DURATION: Duration = Duration::from_millis(75);
 
+#[derive(Clone, Copy)]
+pub struct TouchRate {
+    pub per_second: f64,
+    /// What one touch contributed to it.
+    pub resolution: f64,
+}
+
 #[derive(Clone, Default)]
 pub struct RateMeasurement {
     touch_count: u32,
@@ -39,10 +46,13 @@ impl RateMeasurement {
         self.stage_time.is_some()
     }
 
-    /// Touches per second, once the measurement is finished.
-    pub fn get_rate(&self) -> Option<f64> {
+    /// The result, once the measurement is finished.
+    pub fn get_rate(&self) -> Option<TouchRate> {
         let (touch_count, staged_seconds) = (f64::from(self.touch_count), self.staged_duration.as_secs_f64());
         let is_high = touch_count > EXCESS_TOUCH_COUNT + HIGH_RATE * staged_seconds;
-        (is_high || self.staged_duration >= MAX_STAGED_DURATION).then(|| touch_count / staged_seconds)
+        (is_high || self.staged_duration >= MAX_STAGED_DURATION).then(|| TouchRate {
+            per_second: touch_count / staged_seconds,
+            resolution: staged_seconds.recip(),
+        })
     }
 }
