@@ -27,6 +27,15 @@ pub fn intersect(first: &Addresses, second: &Addresses) -> Addresses {
     start..first.end.min(second.end).max(start)
 }
 
+/// The runs of `addresses` that remain without `sorted_pages`.
+pub fn subtract_pages(addresses: &Addresses, sorted_pages: &[usize]) -> impl Iterator<Item = Addresses> {
+    let find_index = |address: usize| sorted_pages.partition_point(|page| *page < address);
+    let pages = &sorted_pages[find_index(addresses.start)..find_index(addresses.end)];
+    let starts = iter::once(addresses.start).chain(pages.iter().map(|page| page + PAGE_SIZE));
+    let ends = pages.iter().copied().chain([addresses.end]);
+    starts.zip(ends).map(|(start, end)| start..end).filter(|run| !run.is_empty())
+}
+
 /// Splits `addresses` at every multiple of `alignment`.
 pub fn split_aligned(addresses: &Addresses, alignment: usize) -> impl Iterator<Item = Addresses> + use<> {
     let mut remaining = addresses.clone();

@@ -53,9 +53,8 @@ pub fn resolve_segments(shared: &Shared, ids: &[SegmentId]) -> Vec<ResolvedSegme
 pub struct Batch {
     first_ticket: u64,
     addresses: Vec<usize>,
-
-    /// Pages that left RAM as a fill pattern.
-    pub filled_count: usize,
+    /// Pages that left RAM: as a fill pattern during the copy, or by the commit.
+    pub evicted_pages: Vec<usize>,
 }
 
 /// Proof that a segment holds the bytes of a batch's page.
@@ -74,7 +73,7 @@ pub struct Validation {
 
 impl Batch {
     pub fn new(first_ticket: u64) -> Self {
-        Self { first_ticket, addresses: Vec::new(), filled_count: 0 }
+        Self { first_ticket, addresses: Vec::new(), evicted_pages: Vec::new() }
     }
 
     pub fn get_page_count(&self) -> usize {
@@ -108,7 +107,7 @@ impl Batch {
             let _ = pager.unstage_range(step);
             return;
         }
-        self.filled_count += pager.evict_filled_pages(step);
+        self.evicted_pages.extend(pager.evict_filled_pages(step));
         for address in iterate_pages(step) {
             let index = self.addresses.len();
             if index < request.len() && pager.apply(address, Transition::Publish(self.get_ticket(index))) {
@@ -174,8 +173,8 @@ impl Batch {
 
     /// Frees the validated pages that the guest has not touched since the copy, and returns their number.
     /// Every other page of the batch that is still staged leaves the `Publishing` state.
-    pub fn commit(self, shared: &Shared, results: &[Option<ValidatedPage>]) -> usize {
-        let (mut yielder, mut index, mut committed_count) = (Yielder::default(), 0, 0);
+    pub fn commit(&mut self, shared: &Shared, results: &[Option<ValidatedPage>]) -> usize {
+        let (mut yielder, mut index, mut committed_pages) = (Yielder::default(), 0, Vec::new());
         for step in
             self.addresses.chunk_by(|first, second| first / COMMIT_STEP_SIZE == second / COMMIT_STEP_SIZE)
         {
@@ -184,9 +183,9 @@ impl Batch {
                     let ticket = self.get_ticket(index);
                     match results.get(index).copied().flatten() {
                         Some(ValidatedPage { location, checksum }) => {
-                            committed_count += usize::from(
-                                pager.apply(address, Transition::Commit { ticket, location, checksum }),
-                            );
+                            if pager.apply(address, Transition::Commit { ticket, location, checksum }) {
+                                committed_pages.push(address);
+                            }
                         }
                         None => drop(pager.apply(address, Transition::Abort(ticket))),
                     }
@@ -195,7 +194,8 @@ impl Batch {
                 free_step(pager, step);
             });
         }
-        committed_count
+        self.evicted_pages.extend(&committed_pages);
+        committed_pages.len()
     }
 
     fn get_ticket(&self, index: usize) -> Ticket {

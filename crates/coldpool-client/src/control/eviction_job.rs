@@ -7,7 +7,7 @@ use std::time::Instant;
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::PAGE_SIZE;
 
-use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned};
+use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned, subtract_pages};
 use crate::page_state::PageState;
 use crate::pager::Pager;
 use crate::shared::Shared;
@@ -79,9 +79,12 @@ impl EvictionJob {
         parts
     }
 
-    /// Puts `parts` back at the front of the queue.
-    pub fn requeue(&mut self, parts: Vec<Addresses>) {
-        parts.into_iter().rev().for_each(|part| self.ranges.push_front(part));
+    /// Puts `parts` back at the front of the queue, without `evicted_pages`: if the guest has touched one of them
+    /// since, it would be evicted and counted twice.
+    pub fn requeue(&mut self, parts: &[Addresses], mut evicted_pages: Vec<usize>) {
+        evicted_pages.sort_unstable();
+        let ranges = parts.iter().flat_map(|part| subtract_pages(part, &evicted_pages));
+        self.ranges = ranges.chain(self.ranges.drain(..)).collect();
     }
 
     /// Returns `None` after the deadline: each part may wait for the lock behind faults that spill.
@@ -115,6 +118,15 @@ impl EvictionJob {
 mod tests {
     use super::*;
     use crate::test_support::{create_shared, fill_page};
+
+    #[test]
+    fn requeued_parts_precede_the_queue_and_omit_evicted_pages() {
+        let to_addresses = |pages: Addresses| pages.start * PAGE_SIZE..pages.end * PAGE_SIZE;
+        let mut job = EvictionJob::new(JobOrigin::Operator, vec![to_addresses(20..30)]);
+        let evicted_pages = [9, 1, 4, 5, 12].map(|page| page * PAGE_SIZE).into();
+        job.requeue(&[1..8, 8..10, 12..13].map(to_addresses), evicted_pages);
+        assert_eq!(job.ranges, [2..4, 6..8, 8..9, 20..30].map(to_addresses));
+    }
 
     #[test]
     fn job_stages_nothing_after_its_deadline() {

@@ -266,7 +266,7 @@ impl Publisher {
             .prepare(shared, &parts, request, &mut self.descriptors)
             .and_then(|fingerprints| Ok((fingerprints, request.duplicate_descriptor()?)));
         self.next_ticket += batch.get_page_count() as u64;
-        job.evicted_count += batch.filled_count;
+        job.evicted_count += batch.evicted_pages.len();
         self.obstacle = result.as_ref().err().map(ToString::to_string);
         match result {
             Ok((fingerprints, descriptor)) if !fingerprints.is_empty() => {
@@ -282,7 +282,7 @@ impl Publisher {
             Err(_) => {
                 batch.commit(shared, &[]);
                 unstage_parts(shared, &parts);
-                job.requeue(parts);
+                job.requeue(&parts, batch.evicted_pages);
                 Err(CreditError::Obstacle)
             }
         }
@@ -307,7 +307,7 @@ impl Publisher {
 
     /// Validates `delivery`, and frees the pages that match. A mismatch also aborts the batch behind it.
     pub fn commit_delivery(&mut self, shared: &Shared, delivery: Delivery) {
-        let Delivery { sent: SentBatch { batch, parts, .. }, segments, references } = delivery;
+        let Delivery { sent: SentBatch { mut batch, parts, .. }, segments, references } = delivery;
         let validation = batch.validate(shared, &segments, &references);
         let committed_count = batch.commit(shared, &validation.pages);
         if validation.has_mismatch {
@@ -320,7 +320,7 @@ impl Publisher {
         if !validation.has_mismatch {
             job.may_deduplicate = true;
         } else if std::mem::take(&mut job.may_deduplicate) {
-            job.requeue(parts);
+            job.requeue(&parts, batch.evicted_pages);
         } else {
             // The service cannot even store the client's own bytes.
             unstage_parts(shared, &parts);
@@ -346,13 +346,14 @@ impl Publisher {
     /// Returns the batch's pages to the front job. Pages found cold stay staged, since that is their proof.
     fn abort_batch(&mut self, shared: &Shared) {
         if let Exchange::AwaitingAnswer { batch, .. } = &mut self.exchange
-            && let (Some(SentBatch { batch, parts, .. }), Some(job)) = (batch.take(), self.jobs.front_mut())
+            && let (Some(SentBatch { mut batch, parts, .. }), Some(job)) =
+                (batch.take(), self.jobs.front_mut())
         {
             batch.commit(shared, &[]);
             if !matches!(job.origin, JobOrigin::IdleTracker) {
                 unstage_parts(shared, &parts);
             }
-            job.requeue(parts);
+            job.requeue(&parts, batch.evicted_pages);
         }
     }
 

@@ -109,21 +109,22 @@ impl Pager {
         is_split
     }
 
-    /// Evicts the staged pages of `addresses` that repeat one word, and returns their number.
+    /// Evicts the staged pages of `addresses` that repeat one word, and returns their addresses.
     /// The chunk must have been split.
-    pub fn evict_filled_pages(&mut self, addresses: &Addresses) -> usize {
-        let mut filled_count = 0;
+    pub fn evict_filled_pages(&mut self, addresses: &Addresses) -> Vec<usize> {
+        let mut filled_pages = Vec::new();
         for address in iterate_pages(addresses) {
             if self.table.get_state(address).is_some_and(PageState::is_staged)
                 && let Some(pattern) = find_fill_pattern(&self.get_staged_pages(&get_page_range(address))[0])
+                && self.apply(address, Transition::Fill(pattern))
             {
-                filled_count += usize::from(self.apply(address, Transition::Fill(pattern)));
+                filled_pages.push(address);
             }
         }
-        if filled_count > 0 {
+        if !filled_pages.is_empty() {
             self.free_unused_staging(addresses);
         }
-        filled_count
+        filled_pages
     }
 
     /// Every page of `run` must be staged.

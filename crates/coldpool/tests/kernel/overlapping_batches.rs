@@ -90,3 +90,23 @@ fn unreferenced_segment_is_closed_between_two_batches() {
         vm.verify_all()
     });
 }
+
+#[test]
+fn page_that_returns_before_a_retry_is_counted_once() {
+    run_isolated(|| {
+        let (mut service, vm) = MockService::start(BATCH_PAGES)?;
+        let evicted_count = evict_with(&vm, 0..BATCH_PAGES, || {
+            let mut pages = receive_batch(&mut service)?.pages;
+            pages[BATCH_PAGES - 1][0] ^= 1;
+            service.publish_pages(&pages)?;
+            let is_request = |message| matches!(message, ClientMessage::RequestCredit { .. });
+            service.peer.receive_until(|message, _| is_request(message).then_some(()))?;
+            vm.verify_all()?;
+            service.peer.send_message(&CREDIT)?;
+            let pages = service.receive_publication()?.pages;
+            service.publish_pages(&pages).map(drop)
+        })?;
+        assert_eq!(evicted_count, BATCH_PAGES);
+        vm.verify_all()
+    });
+}
