@@ -4,6 +4,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use coldpool_protocol::EvictionMode;
+use coldpool_protocol::operator::OperatorRequest;
 use coldpool_sim::idle::{PageLayout, ReadOrder, ReadPace, TrackedGuest};
 use coldpool_sim::{Command, Launcher, get_cpu_time};
 use procfs::process::{Process, Task};
@@ -61,6 +63,9 @@ pub struct Arguments {
     /// Read all memory whenever this many thresholds have passed
     #[arg(long, value_name = "COUNT")]
     scan_every: Option<u32>,
+    /// Only probe, and evict nothing
+    #[arg(long)]
+    observe: bool,
     /// Read without pauses, and compare the throughput with that of an untracked guest
     #[arg(long, conflicts_with_all = ["all_hot_for", "move_after", "scan_every"])]
     throughput: bool,
@@ -80,6 +85,9 @@ fn start_guest(arguments: &Arguments) -> Result<TrackedGuest> {
     let size_bytes = (arguments.size_mib as usize) << 20;
     let mut guest = TrackedGuest::start(&Launcher::find_sibling()?, size_bytes, arguments.huge_pages)?;
     guest.read_order = arguments.order;
+    if arguments.observe {
+        guest.testbed.service.send_request(&OperatorRequest::SetEvictionMode(Some(EvictionMode::Observe)))?;
+    }
     Ok(guest)
 }
 
