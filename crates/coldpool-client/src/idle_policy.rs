@@ -179,9 +179,9 @@ impl ChunkProbe {
         intersect(&addresses, chunk)
     }
 
-    /// Records the time from reading a touch's event to waking its thread.
+    /// Records the time from reading a touch's event until the pages have returned.
     pub fn record_handling(&mut self, duration: Duration) {
-        self.handled_faults.record_fault(duration, matches!(self.phase, Phase::Fine { .. }));
+        self.handled_faults.record_fault(duration);
     }
 
     /// Chunks advance in this order, so the fault budget goes to those that have waited longest. Ties are in
@@ -235,7 +235,10 @@ impl ChunkProbe {
         budget: &mut ProbeBudget,
     ) -> Option<ProbeAction> {
         self.update_thrash_level(now, threshold);
-        budget.fault_cost.record_faults(&std::mem::take(&mut self.handled_faults));
+        budget.record_faults(
+            std::mem::take(&mut self.handled_faults),
+            matches!(self.phase, Phase::Fine { .. }),
+        );
         if let Some(measurement) = &mut self.measurement {
             // The faults of this tick's probes would distort an unfinished measurement, so it starts again.
             return match std::mem::take(measurement).get_rate() {

@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use super::MIN_PAGES_TO_SWEEP;
-use super::fault_cost::FaultCost;
+use super::fault_cost::{FaultCost, HandledFaults, Utilization};
 use super::split_budget::SplitBudget;
 use crate::addresses::CHUNK_PAGES;
 
@@ -53,7 +53,9 @@ pub struct ProbeBudget {
     burst_rate_fraction: f64,
     /// What the guest may lose, given the threshold and its use of a core.
     max_loss: f64,
-    pub(super) fault_cost: FaultCost,
+    utilization: Utilization,
+    coarse_cost: FaultCost,
+    fine_cost: FaultCost,
     pub(super) splits: SplitBudget,
     /// Running estimate of the fraction of probed pages that get touched.
     touch_ratio: f64,
@@ -72,7 +74,9 @@ impl Default for ProbeBudget {
             next_burst_time: None,
             burst_rate_fraction: 0.0,
             max_loss: 0.0,
-            fault_cost: FaultCost::default(),
+            utilization: Utilization::default(),
+            coarse_cost: FaultCost::default(),
+            fine_cost: FaultCost::default(),
             splits: SplitBudget::default(),
             touch_ratio: 0.5,
             cold_ratio: 0.0,
@@ -97,9 +101,10 @@ impl ProbeBudget {
         // A short threshold asks for memory at the expense of speed.
         let limit_factor = REFERENCE_THRESHOLD.div_duration_f64(interval);
         self.splits.begin_tick(limit_factor, chunk_count, split_touch_rate);
-        self.fault_cost.begin_tick(now, cpu_time, interval * LOSS_WINDOW_PERIODS);
-        // A guest that leaves a core partly idle makes up for a delay.
-        self.max_loss = MAX_LOSS * limit_factor / self.fault_cost.get_utilization();
+        self.coarse_cost.begin_tick(now, interval * LOSS_WINDOW_PERIODS);
+        self.fine_cost.begin_tick(now, interval * LOSS_WINDOW_PERIODS);
+        // A guest that leaves much of a core idle makes up for a delay.
+        self.max_loss = MAX_LOSS * limit_factor / self.utilization.update(now, cpu_time).powi(2);
         self.chunk_count = chunk_count;
         self.start_burst_if_due(now, interval);
     }
@@ -110,7 +115,7 @@ impl ProbeBudget {
         let has_rate_risen = rate_fraction > 2.0 * self.burst_rate_fraction;
         if has_rate_risen || self.next_burst_time.is_none_or(|time| now >= time) {
             let unused_faults = self.available_faults + std::mem::take(&mut self.refunded_faults);
-            let affordable_rate = self.get_remaining_loss() / self.fault_cost.get_blocked_seconds_per_fault();
+            let affordable_rate = self.get_remaining_loss() / self.fine_cost.get_seconds_per_fault();
             let fault_rate = (FINE_FAULT_RATE * rate_fraction).min(affordable_rate);
             let max_unused_faults =
                 MAX_UNUSED_FAULTS.min(interval.as_secs_f64() * (affordable_rate - fault_rate));
@@ -121,17 +126,21 @@ impl ProbeBudget {
     }
 
     fn get_remaining_loss(&self) -> f64 {
-        (self.max_loss - self.splits.get_loss() - self.fault_cost.get_coarse_loss()).max(0.0)
+        (self.max_loss - self.splits.get_loss() - self.coarse_cost.get_loss()).max(0.0)
     }
 
     /// Fine probes take all that remains, so only half of their loss can hold back a coarse probe.
     pub(super) fn can_afford_coarse_probe(&self) -> bool {
-        self.get_remaining_loss() > self.fault_cost.get_fine_loss() / 2.0
+        self.get_remaining_loss() > self.fine_cost.get_loss() / 2.0
     }
 
     /// A measurement and a split add about as many faults again.
     pub(super) fn charge_coarse_probe(&mut self, should_split: bool) {
-        self.fault_cost.reserve_faults(COARSE_PROBE_FAULTS * if should_split { 2.0 } else { 1.0 });
+        self.coarse_cost.reserve_faults(COARSE_PROBE_FAULTS * if should_split { 2.0 } else { 1.0 });
+    }
+
+    pub(super) fn record_faults(&mut self, faults: HandledFaults, is_fine: bool) {
+        if is_fine { &mut self.fine_cost } else { &mut self.coarse_cost }.record_faults(faults);
     }
 
     pub(super) fn refund_faults(&mut self, fault_count: f64) {

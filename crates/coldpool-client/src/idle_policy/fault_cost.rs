@@ -6,73 +6,74 @@ use std::time::{Duration, Instant};
 
 /// A guest thread is blocked this many times as long as the fault thread takes to handle its fault.
 pub const BLOCKED_TIME_FACTOR: f64 = 2.5;
-/// The weight of one tick in the running estimate of the utilization.
-const UTILIZATION_WEIGHT: f64 = 1.0 / 16.0;
+/// A longer handling time usually means that the woken guest thread has preempted the fault thread.
+const MAX_HANDLING_DURATION: Duration = Duration::from_millis(1);
+/// Assumed until a fault has been timed.
+const INITIAL_SECONDS_PER_FAULT: f64 = 100e-6;
 /// The fraction of the reserved faults that has not occurred one tick later.
 const RESERVATION_DECAY: f64 = 0.75;
+/// The weight of one tick in the running estimate of the utilization.
+const UTILIZATION_WEIGHT: f64 = 1.0 / 16.0;
 
-/// A number of faults, and how long they blocked the guest.
 #[derive(Clone, Copy, Default)]
 pub struct HandledFaults {
     count: usize,
-    coarse_seconds: f64,
-    fine_seconds: f64,
+    duration: Duration,
 }
 
 impl HandledFaults {
-    /// `handling_duration` is the time from reading the fault's event to waking its thread.
-    pub fn record_fault(&mut self, handling_duration: Duration, is_fine: bool) {
-        let seconds = if is_fine { &mut self.fine_seconds } else { &mut self.coarse_seconds };
-        *seconds += handling_duration.as_secs_f64() * BLOCKED_TIME_FACTOR;
-        self.count += 1;
+    pub fn record_fault(&mut self, handling_duration: Duration) {
+        self.add(Self { count: 1, duration: handling_duration.min(MAX_HANDLING_DURATION) });
     }
 
-    fn add(&mut self, other: &Self) {
+    fn add(&mut self, other: Self) {
         self.count += other.count;
-        self.coarse_seconds += other.coarse_seconds;
-        self.fine_seconds += other.fine_seconds;
+        self.duration += other.duration;
     }
 }
 
-#[derive(Default)]
+/// The cost of one kind of probe in a sliding window.
 pub struct FaultCost {
+    window: Duration,
     /// The start of each tick in the window, with the faults that it collected.
     ticks: VecDeque<(Instant, HandledFaults)>,
-    window: Duration,
     /// The sum over `ticks`.
     window_faults: HandledFaults,
-    /// The mean in the latest window that had a fault.
-    blocked_seconds_per_fault: f64,
-    /// Faults that are expected from the coarse probes that began recently.
+    /// How long a fault blocked the guest, on average, in the latest window that had one.
+    seconds_per_fault: f64,
+    /// Faults that are expected from probes that began recently.
     reserved_faults: f64,
-    /// The CPU time of the process at the latest tick.
-    cpu_time: Duration,
-    /// Running estimate of the fraction of one core that the process leaves idle.
-    idle_fraction: f64,
+}
+
+impl Default for FaultCost {
+    fn default() -> Self {
+        Self {
+            window: Duration::ZERO,
+            ticks: VecDeque::new(),
+            window_faults: HandledFaults::default(),
+            seconds_per_fault: INITIAL_SECONDS_PER_FAULT,
+            reserved_faults: 0.0,
+        }
+    }
 }
 
 impl FaultCost {
-    /// `cpu_time` is that of the process. A fault counts for the length of `window`.
-    pub fn begin_tick(&mut self, now: Instant, cpu_time: Duration, window: Duration) {
-        if let Some((last_time, _)) = self.ticks.back() {
-            let utilization = cpu_time.saturating_sub(self.cpu_time).div_duration_f64(now - *last_time);
-            self.idle_fraction += UTILIZATION_WEIGHT * (1.0 - utilization.min(1.0) - self.idle_fraction);
-        }
-        (self.cpu_time, self.window, self.window_faults) = (cpu_time, window, HandledFaults::default());
+    pub fn begin_tick(&mut self, now: Instant, window: Duration) {
+        (self.window, self.window_faults) = (window, HandledFaults::default());
         self.ticks.retain(|(time, _)| now < *time + window);
-        self.ticks.iter().for_each(|(_, faults)| self.window_faults.add(faults));
+        self.ticks.iter().for_each(|(_, faults)| self.window_faults.add(*faults));
         self.ticks.push_back((now, HandledFaults::default()));
         self.reserved_faults *= RESERVATION_DECAY;
     }
 
-    pub fn record_faults(&mut self, faults: &HandledFaults) {
+    pub fn record_faults(&mut self, faults: HandledFaults) {
         if faults.count > 0
             && let Some((_, tick_faults)) = self.ticks.back_mut()
         {
             tick_faults.add(faults);
             self.window_faults.add(faults);
-            let HandledFaults { count, coarse_seconds, fine_seconds } = self.window_faults;
-            self.blocked_seconds_per_fault = (coarse_seconds + fine_seconds) / count as f64;
+            let HandledFaults { count, duration } = self.window_faults;
+            self.seconds_per_fault = BLOCKED_TIME_FACTOR * duration.as_secs_f64() / count as f64;
         }
     }
 
@@ -80,23 +81,32 @@ impl FaultCost {
         self.reserved_faults += fault_count;
     }
 
-    /// The fraction of one core that the process uses, up to 1.
-    pub fn get_utilization(&self) -> f64 {
+    pub fn get_seconds_per_fault(&self) -> f64 {
+        self.seconds_per_fault
+    }
+
+    /// The fraction of the window for which the guest was blocked, or is about to be.
+    pub fn get_loss(&self) -> f64 {
+        let fault_count = self.window_faults.count as f64 + self.reserved_faults;
+        fault_count * self.seconds_per_fault / self.window.as_secs_f64()
+    }
+}
+
+/// A running estimate of the fraction of one core that the process uses, up to 1. It starts at 1.
+#[derive(Default)]
+pub struct Utilization {
+    idle_fraction: f64,
+    /// The time of the latest tick, and the CPU time of the process until then.
+    tick_times: Option<(Instant, Duration)>,
+}
+
+impl Utilization {
+    /// Call once per tick. Returns the new estimate.
+    pub fn update(&mut self, now: Instant, cpu_time: Duration) -> f64 {
+        if let Some((last_time, last_cpu_time)) = self.tick_times.replace((now, cpu_time)) {
+            let utilization = cpu_time.saturating_sub(last_cpu_time).div_duration_f64(now - last_time);
+            self.idle_fraction += UTILIZATION_WEIGHT * (1.0 - utilization.min(1.0) - self.idle_fraction);
+        }
         1.0 - self.idle_fraction
-    }
-
-    pub fn get_blocked_seconds_per_fault(&self) -> f64 {
-        self.blocked_seconds_per_fault
-    }
-
-    /// The fraction of the window that the guest has lost to coarse probes, or is about to lose.
-    pub fn get_coarse_loss(&self) -> f64 {
-        let reserved_seconds = self.reserved_faults * self.blocked_seconds_per_fault;
-        (self.window_faults.coarse_seconds + reserved_seconds) / self.window.as_secs_f64()
-    }
-
-    /// The fraction of the window that the guest has lost to fine probes.
-    pub fn get_fine_loss(&self) -> f64 {
-        self.window_faults.fine_seconds / self.window.as_secs_f64()
     }
 }

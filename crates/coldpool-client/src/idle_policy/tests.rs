@@ -265,12 +265,12 @@ fn fine_probes_of_a_busy_guest_use_what_remains_of_the_loss_limit() {
 #[test]
 fn slow_faults_do_not_delay_the_probes_of_a_guest_that_is_mostly_idle() {
     let mut guest = Guest::new(1280, true);
-    (guest.handling_duration, guest.utilization) = (SLOW_HANDLING_DURATION, 0.03);
+    (guest.handling_duration, guest.utilization) = (SLOW_HANDLING_DURATION, 0.4);
     guest.run_periods(3, is_hot_unaligned);
     assert!(guest.compute_evicted_cold_fraction(is_hot_unaligned) >= 0.95);
 
     let mut guest = Guest::new(512, false);
-    (guest.handling_duration, guest.utilization) = (SLOW_HANDLING_DURATION / 2, 0.25);
+    (guest.handling_duration, guest.utilization) = (SLOW_HANDLING_DURATION, 0.4);
     guest.run_periods(3, is_hot_scattered);
     let first_fraction = guest.compute_evicted_cold_fraction(is_hot_scattered);
     guest.run_periods(6, is_hot_scattered);
@@ -296,10 +296,12 @@ fn slow_faults_delay_the_search_for_runs_and_keep_a_busy_guest_near_the_loss_lim
 #[test]
 fn every_chunk_gets_its_turn_when_the_sample_exceeds_the_loss_limit() {
     let mut guest = Guest::new(256, false).disable_fine_probes();
-    guest.handling_duration = SLOW_HANDLING_DURATION * 20;
-    guest.run_periods(16, |_| true);
-    assert!(guest.chunks.iter().all(|(probe, _)| probe.has_been_probed));
-    assert!(guest.probe_fault_count < 4 * 3 * 256, "{}", guest.probe_fault_count);
+    guest.handling_duration = SLOW_HANDLING_DURATION * 4;
+    guest.run_periods(32, |_| true);
+    // Without the limit, each chunk would be probed about 31 times.
+    for (probe, _) in &guest.chunks {
+        assert!((20..=27).contains(&probe.period_count), "{}", probe.period_count);
+    }
 }
 
 #[test]
