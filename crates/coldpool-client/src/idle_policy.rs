@@ -54,6 +54,8 @@ enum Phase {
     Fine {
         page_count: usize,
         charged_faults: usize,
+        /// The chunk has too many runs for a coarse probe.
+        is_fragmented: bool,
     },
     /// The staged pages are cold and await publication.
     Cold,
@@ -266,11 +268,16 @@ impl ChunkProbe {
                 })
             }
             Phase::Coarse if is_finished => self.finish_coarse_probe(now, threshold, staged_count),
-            Phase::Fine { page_count, charged_faults } if is_finished => {
+            Phase::Fine { page_count, charged_faults, is_fragmented } if is_finished => {
                 let cold_count = self.count_evictable_pages(staged_count, MIN_SCATTERED_PAGES_TO_SPLIT);
                 // Around a single hot run, a coarse probe finds the cold pages with far fewer faults.
                 let scattered_count = if chunk.iterate_resident_runs().count() == 1 { 0 } else { cold_count };
-                budget.settle(page_count, charged_faults, self.touch_count, scattered_count);
+                if self.touch_count > 0 || is_fragmented {
+                    budget.settle(page_count, charged_faults, self.touch_count, scattered_count);
+                } else {
+                    // A run that has turned entirely cold says nothing about chunks that need fine probes.
+                    budget.refund_faults(charged_faults as f64);
+                }
                 self.fine_backoff =
                     if scattered_count * 8 < page_count { (self.fine_backoff + 1).min(3) } else { 0 };
                 self.fine_probe_time = Some(now + idle_period * (FINE_PROBE_PERIODS << self.fine_backoff));
@@ -334,7 +341,8 @@ impl ChunkProbe {
             && let Some(charged_faults) = budget.try_charge(page_count, self.last_fine_probe_time.is_some())
         {
             self.last_fine_probe_time = Some(now);
-            self.enter_phase(Phase::Fine { page_count, charged_faults }, now);
+            let is_fragmented = chunk.iterate_resident_runs().nth(MAX_COARSE_RUNS).is_some();
+            self.enter_phase(Phase::Fine { page_count, charged_faults, is_fragmented }, now);
             return if chunk.is_huge() {
                 self.request_split(budget)
             } else {

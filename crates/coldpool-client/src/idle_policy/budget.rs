@@ -167,10 +167,6 @@ impl ProbeBudget {
         cold_count: usize,
     ) {
         self.refund_faults(charged_faults as f64 - actual_faults as f64);
-        // A chunk that has turned entirely cold says nothing about those with scattered pages.
-        if actual_faults == 0 {
-            return;
-        }
         let weight = page_count as f64 / (8 * CHUNK_PAGES) as f64;
         self.touch_ratio += weight * ((actual_faults as f64 / page_count as f64).min(1.0) - self.touch_ratio);
         self.cold_ratio += weight * (cold_count as f64 / page_count as f64 - self.cold_ratio);

@@ -144,6 +144,13 @@ impl Guest {
         self
     }
 
+    /// Takes the pages for which `is_absent` holds out of RAM, as a balloon does.
+    pub fn remove_pages(&mut self, is_absent: impl Fn(usize) -> bool) {
+        for index in (0..self.get_page_count()).filter(|index| is_absent(*index)) {
+            self.chunks[index / CHUNK_PAGES].1.states[index % CHUNK_PAGES] = State::Evicted;
+        }
+    }
+
     /// Reads all pages for which `is_hot` holds.
     pub fn read_pages(&mut self, is_hot: impl Fn(usize) -> bool) {
         self.read_part(0..CHUNK_PAGES, is_hot);

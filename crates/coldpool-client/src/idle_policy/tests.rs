@@ -316,6 +316,19 @@ fn chunks_that_turn_entirely_cold_do_not_enlarge_a_burst_of_fine_probes() {
 }
 
 #[test]
+fn fragmented_chunks_that_are_entirely_cold_raise_the_rate_of_fine_probes() {
+    let mut sparse_guest = Guest::new(1280, false);
+    sparse_guest.remove_pages(|index| index / 16 % 2 == 0);
+    sparse_guest.run_periods(6, |_| false);
+    assert!(sparse_guest.compute_evicted_cold_fraction(|_| false) >= 0.975);
+
+    let mut guest = Guest::new(1280, false);
+    guest.run_periods(60, is_hot_scattered);
+    guest.run_periods(26, |_| false);
+    assert!(guest.compute_evicted_cold_fraction(|_| false) >= 0.98);
+}
+
+#[test]
 fn fine_probes_slow_down_as_split_huge_pages_reach_their_limit() {
     let mut guest = Guest::new(1280, true).with_read_rate(0.25);
     guest.run_periods(14, is_hot_scattered);
