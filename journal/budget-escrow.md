@@ -58,6 +58,27 @@ is the floor plus 512 KiB, and only that part can be pledged.
 A client without a spill file cannot pledge at all, since its allowance must cover its whole size. The service pays for its
 segments from free budget, and therefore keeps half of the memory above the minimums free on such a host.
 
+## Refusals in a storm
+
+The `storm` scenario seemed to have more refusals for `budget` once the workers closed segments: 1 to 16 against 1 to 4, in eight runs of each build.
+The guess was that a closing segment stays charged longer. A trace of 217 refusals found one at which any segment was closing.
+
+The cause is older. A credit asks for no pledge when the free budget can pay for its segment, but sets nothing aside. The request follows 4 to 116 ms later, and
+by then a rebalancing may have granted that memory as allowances. No refused request had a pledge, and of the 63 whose credit was traced too, none had been asked for one.
+One rebalancing refuses all such requests in flight, so the count per storm varies widely. Builds alternated on three machines with 8 cores:
+
+| Build | Runs | Refusals | Median | Mean | Mean time to drain, s |
+|---|--:|--:|--:|--:|--:|
+| `716a98d` | 24 | 0 to 14 | 2 | 2.7 | 24.1 |
+| `8964a55` | 24 | 0 to 18 | 3 | 4.9 | 23.4 |
+| `8964a55`, second series | 15 | 1 to 15 | 3 | 4.2 | 22.8 |
+| The same, patched to grant no headroom out of the memory of such credits | 15 | 0 to 9 | 0 | 1.7 | 22.7 |
+
+These runs do not establish a difference between the first two rows (p = 0.09 in a permutation test), nor exclude one of two refusals per storm.
+
+The patch was dropped. A refusal costs its VM one batch and 250 ms. Where the VM was traced, none had more than two in a storm, and a job gives up after nine in a row. The patch does not drain
+faster, leaves some refusals, and lets a client that keeps asking for credits withhold headroom from other domains. Setting the memory aside against every use would undo [the decision above](#credits-are-pipeline-slots).
+
 ## Thin spilling
 
 By default an allowance falls only after `fallocate` has reserved the difference. That takes disk for everything that a
@@ -99,3 +120,6 @@ Wrong guesses:
 - The reference race was believed to race for the last reference. Its own count of freed segments was 1: among 2,000 holders, and
   even between two, somebody always had the segment. Rounds with one holder and a successor that is up to 20 ms late free it
   about every other time.
+- The reference race seemed slower after `716a98d`, 133 s against 118 s in four runs of each. Fifteen alternating runs of each on three machines reversed the order: 112 to 149 s, mean 127 s,
+  at `8964a55`, and 107 to 174 s, mean 138 s, at `716a98d`. The harness takes 62% to 64% of that to start its processes one after another, before they have a client, and that part
+  varied from 67 to 116 s. The rest took 48 and 50 s on average. The scenario's time does not measure the product.

@@ -48,6 +48,9 @@ page fast and 84 µs to sketch and encode it densely. They leave out reads, chec
 The holders' figures are the actual counts. After refaults, a storm's rate per live byte is out of reach: the storm spends 0.33 s on a tenth of the dumps, and the codec alone needs 0.75 s, because a block of 8 pages is decoded for about 1.5 live ones.
 The cores are then 78% to 93% busy from the first round on. After exits, what remains is mostly the kernel's freeing and allocation of pages, and the two holders' single threads.
 
+A later profile of the refault row (tuning seed, `8964a55`) looked for a small change that closes the gap. zstd had 60% of the busy samples, and the kernel 16%, spread over reads, writes and scheduling.
+No other function had more than about 2%, the most being the growth of the holders' vectors. So nothing was changed.
+
 ## Costs
 
 **Fault latency.** The `latency` row shows no change beyond its noise. Over its twelve phases, the median p99 was 535, 635 and 705 µs before, and 651, 672 and 674 µs after. But it seldom settles a sparse segment, so a
