@@ -51,3 +51,28 @@ a page that is only read would be evicted and restored without end. The test ker
 | Freeing a staged page would raise a discard event in the client's own handler | The staging area has a second userfaultfd, without events. |
 
 The price is the minimum kernel of 6.8, a staging mapping as large as each region, and private anonymous guest RAM only.
+
+## A split can fail for a few milliseconds
+
+In 1 of about 45 runs of the `storm` scenario, a VM with huge pages kept exactly 2 MiB after `evict_range` had returned. A loop reproduced it within seconds:
+eight processes on each of three 4-core VMs (Linux 7.3) fill 256 huge pages, evict them, and check.
+
+Temporary trace statements showed 91 failures in 717,824 huge pages. Each was the `MADV_COLD` that splits a huge page after its move; no move failed.
+`MADV_COLD` only tries the folio's lock. Of 85 folios whose flags were read one attempt later, 69 were still locked. The split succeeded after about 2 ms
+in the median and 11 ms at most, including the time of the split and of the trace. The holder was not identified. DAMON is the likely one: it was sampling physical
+memory, which locks folios, and no huge page was migrated.
+
+Two changes:
+
+- The job splits a huge page in the same hold of the pager's lock as it moves it, so a part that fails never enters a batch and cannot be counted twice.
+- It retries those parts when its queue is empty, after 1, 4, 16 and 64 ms. The control thread waits in `poll`, without the lock.
+
+| Three runs each, alternating | Huge pages | Failed splits | Calls that left a huge page |
+|---|---|---|---|
+| Before | 1,680,128 | 226 | 221 of 6,563 |
+| After | 1,387,008 | 5 | 0 of 5,418 |
+
+The first change alone removes most failures, probably because the move waits for the folio's lock and the split now follows at once. The retry covers the rest.
+
+A pinned huge page that is staged whole fails its move, and is skipped without a retry. If a batch covers only part of it, the split fails first, and
+a pin cannot be told from a lock. That costs a job 85 ms of delays, however many pages are pinned. Idle tracking does not retry, since it probes the page again.

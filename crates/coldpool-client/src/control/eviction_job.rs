@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::mpsc::SyncSender;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::PAGE_SIZE;
@@ -11,6 +11,15 @@ use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned, subtract_pages};
 use crate::page_state::PageState;
 use crate::pager::Pager;
 use crate::shared::Shared;
+
+/// The delay before each retry of the huge pages that did not split. A split fails while a kernel thread holds
+/// the page's lock or a reference. It also fails on a pinned page, which therefore costs a job the sum of these.
+const SPLIT_RETRY_DELAYS: [Duration; 4] = [
+    Duration::from_millis(1),
+    Duration::from_millis(4),
+    Duration::from_millis(16),
+    Duration::from_millis(64),
+];
 
 pub enum JobOrigin {
     /// `evict_range`, which waits for the number of evicted pages.
@@ -25,6 +34,9 @@ pub struct EvictionJob {
     pub origin: JobOrigin,
     /// Each range lies in one region.
     ranges: VecDeque<Addresses>,
+    /// Parts of huge pages that did not split. They are in no batch and not in `ranges`, so none is counted twice.
+    unsplit_parts: Vec<Addresses>,
+    split_retry_count: usize,
     pub evicted_count: usize,
     /// False while pages are retried whose references did not match.
     pub may_deduplicate: bool,
@@ -32,7 +44,14 @@ pub struct EvictionJob {
 
 impl EvictionJob {
     pub fn new(origin: JobOrigin, ranges: Vec<Addresses>) -> Self {
-        Self { origin, ranges: ranges.into(), evicted_count: 0, may_deduplicate: true }
+        Self {
+            origin,
+            ranges: ranges.into(),
+            unsplit_parts: Vec::new(),
+            split_retry_count: 0,
+            evicted_count: 0,
+            may_deduplicate: true,
+        }
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
@@ -68,11 +87,16 @@ impl EvictionJob {
                 }
                 let candidate_count = self.list_candidates(pager, &part).count();
                 page_count -= candidate_count;
-                if candidate_count > 0 {
-                    if !matches!(self.origin, JobOrigin::IdleTracker) {
-                        pager.stage_range(&part);
-                    }
+                if candidate_count == 0 {
+                    return;
+                }
+                if matches!(self.origin, JobOrigin::IdleTracker)
+                    || pager.stage_range(&part) && pager.split_staged_chunk(part.start)
+                {
                     parts.push(part);
+                } else {
+                    let _ = pager.unstage_range(&part);
+                    self.unsplit_parts.push(part);
                 }
             });
         }
@@ -85,6 +109,16 @@ impl EvictionJob {
         evicted_pages.sort_unstable();
         let ranges = parts.iter().flat_map(|part| subtract_pages(part, &evicted_pages));
         self.ranges = ranges.chain(self.ranges.drain(..)).collect();
+    }
+
+    /// Queues the parts that did not split, and returns the delay before their retry.
+    /// Returns `None` if there are none, or no retry is left.
+    pub fn requeue_unsplit_parts(&mut self) -> Option<Duration> {
+        let delay =
+            SPLIT_RETRY_DELAYS.get(self.split_retry_count).filter(|_| !self.unsplit_parts.is_empty())?;
+        self.split_retry_count += 1;
+        self.ranges.extend(self.unsplit_parts.drain(..));
+        Some(*delay)
     }
 
     /// Returns `None` after the deadline: each part may wait for the lock behind faults that spill.

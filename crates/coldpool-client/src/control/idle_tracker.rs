@@ -181,7 +181,7 @@ fn get_probed_region<'a>(pager: &'a mut Pager, addresses: &Addresses) -> Option<
 
 fn apply_action(pager: &mut Pager, addresses: &Addresses, action: &ProbeAction) {
     match action {
-        ProbeAction::Stage => pager.stage_range(addresses),
+        ProbeAction::Stage => _ = pager.stage_range(addresses),
         ProbeAction::StageAndSplit => {
             pager.stage_range(addresses);
             pager.split_staged_chunk(addresses.start);

@@ -156,7 +156,10 @@ impl Publisher {
         {
             let page_count = job.skip_to_candidates(shared);
             if page_count == 0 {
-                self.finish_front_job();
+                match job.requeue_unsplit_parts() {
+                    Some(delay) => self.retry_time = Some(Instant::now() + delay),
+                    None => self.finish_front_job(),
+                }
                 continue;
             }
             if let (Exchange::Idle, None, Some(connection)) = (&self.exchange, self.retry_time, connection) {

@@ -10,23 +10,26 @@ use crate::page_state::{PageState, Transition};
 
 impl Pager {
     /// Stages the resident pages of `addresses`, except those that the kernel will not move.
-    pub fn stage_range(&mut self, addresses: &Addresses) {
+    /// Returns false if they are part of a huge page that the kernel did not split.
+    pub fn stage_range(&mut self, addresses: &Addresses) -> bool {
         self.end_bypass_at(addresses.start);
         self.confirm_discards(addresses.start);
         let mut remaining = addresses.clone();
         while let Some(run) = self.table.find_run(&remaining, PageState::can_stage) {
-            remaining.start = self.stage_run(&run);
+            let Some(next_address) = self.stage_run(&run) else { return false };
+            remaining.start = next_address;
         }
+        true
     }
 
-    /// Stages a prefix of `run`, and returns the address at which to continue.
-    fn stage_run(&mut self, run: &Addresses) -> usize {
+    /// Stages a prefix of `run`, and returns the address at which to continue, or `None` if a split failed.
+    fn stage_run(&mut self, run: &Addresses) -> Option<usize> {
         let region = self.get_region_mut(run.start);
         let is_huge = region.memory.is_huge(run.start);
         let is_whole_huge_page = is_huge && run.len() == CHUNK_SIZE;
         let may_be_large = is_huge || region.memory.uses_huge_pages();
         if may_be_large && !is_whole_huge_page && !region.memory.split_huge_page(run.start) {
-            return run.end;
+            return None;
         }
         // A leftover would stop the move, or pass for its result.
         if let Some(leftover) = region.memory.find_occupied_staging(run) {
@@ -42,17 +45,17 @@ impl Pager {
                 region.get_chunk_mut(run.start).is_staged_huge =
                     is_whole_huge_page && byte_count == CHUNK_SIZE;
                 self.record_staged_pages(&(run.start..run.start + byte_count));
-                return run.start + byte_count;
+                return Some(run.start + byte_count);
             }
             Err(Errno::NOENT) => drop(self.apply(run.start, Transition::FindAbsent)),
             Err(Errno::EXIST) => {
                 abort_process(format_args!("the staging area already holds page {:#x}", run.start))
             }
-            Err(_) if is_whole_huge_page => return run.end,
+            Err(_) if is_whole_huge_page => return Some(run.end),
             // Pinned, or no longer writable: the page stays.
             Err(_) => {}
         }
-        run.start + PAGE_SIZE
+        Some(run.start + PAGE_SIZE)
     }
 
     fn record_staged_pages(&mut self, run: &Addresses) {

@@ -1,23 +1,31 @@
 //! Evicting transparent huge pages must return their memory to the kernel.
 
 use std::fs::File;
+use std::io::{self, PipeReader};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use coldpool_linux::HUGE_PAGE_SIZE;
+use coldpool_protocol::ClientMessage;
 use coldpool_sim::{ServiceProcess, VmSpec};
+use rustix::pipe::{IoSliceRaw, SpliceFlags, vmsplice};
 
 use crate::support::*;
 
 const HUGE_PAGE_COUNT: usize = 16;
 const SUBPAGE_COUNT: usize = HUGE_PAGE_SIZE / PAGE_SIZE;
 
-fn start_vm() -> Result<(ServiceProcess, LocalVm)> {
-    let service = start_service()?;
-    let spec = VmSpec { uses_huge_pages: true, ..create_vm_spec(1, HUGE_PAGE_COUNT * SUBPAGE_COUNT) };
+fn create_huge_guest(huge_page_count: usize) -> Result<coldpool_sim::Guest> {
+    let spec = VmSpec { uses_huge_pages: true, ..create_vm_spec(1, huge_page_count * SUBPAGE_COUNT) };
     let guest = create_filled_guest(&spec)?;
     // A fragmented host may have served the faults with base pages.
     coldpool_linux::mapping::collapse_huge_pages(guest.get_addresses(0..guest.get_page_count()))?;
+    Ok(guest)
+}
+
+fn start_vm() -> Result<(ServiceProcess, LocalVm)> {
+    let service = start_service()?;
+    let guest = create_huge_guest(HUGE_PAGE_COUNT)?;
     let vm = LocalVm::attach(create_options(&service.get_socket_path(DOMAIN)), guest)?;
     assert_eq!(count_pages_of_huge_folios(vm.get_region())?, vm.guest.get_page_count());
     Ok((service, vm))
@@ -51,6 +59,23 @@ fn count_pages_of_huge_folios(addresses: Range<usize>) -> Result<usize> {
     Ok(page_count)
 }
 
+/// Takes a reference that is not a pin, until the pipe is dropped. The huge page at `address` moves, but does not split.
+fn reference_huge_page(address: usize) -> Result<PipeReader> {
+    let (reader, writer) = io::pipe()?;
+    // SAFETY: `vmsplice` only reads the slice, which is one byte of guest memory that no thread writes meanwhile.
+    unsafe {
+        let slice = IoSliceRaw::from_slice(std::slice::from_raw_parts(address as *const u8, 1));
+        vmsplice(&writer, &[slice], SpliceFlags::empty())?;
+    }
+    Ok(reader)
+}
+
+/// Grants the next credit, and waits until the client returns it.
+fn grant_unspent_credit(service: &mut MockService) -> Result<()> {
+    service.grant_credit(false)?;
+    service.peer.receive_until(|message, _| matches!(message, ClientMessage::ReturnCredit).then_some(()))
+}
+
 fn read_anonymous_bytes() -> Result<usize> {
     read_proc_size("/proc/self/smaps_rollup", "Anonymous")
 }
@@ -75,6 +100,48 @@ fn partly_evicted_huge_pages_are_split_at_once() {
             assert_eq!(vm.evict_pages(start + 1..start + SUBPAGE_COUNT)?, SUBPAGE_COUNT - 1);
         }
         assert_eq!(count_populated_pages(vm.get_region())?, SUBPAGE_COUNT + HUGE_PAGE_COUNT - 1);
+        assert_eq!(count_pages_of_huge_folios(vm.get_region())?, SUBPAGE_COUNT);
+        vm.verify_all()
+    });
+}
+
+#[test]
+fn huge_page_whose_split_fails_once_is_evicted_by_the_same_call() {
+    run_isolated(|| {
+        // Part of a huge page is split before its move, and a whole one after.
+        for page_count in [8, SUBPAGE_COUNT] {
+            let guest = create_huge_guest(4)?;
+            let (mut service, vm) = MockService::start_with_guest(guest, None, MockService::admit_region)?;
+            let start = vm.get_region().start;
+            // Filled pages need no publication, so the client returns each credit.
+            let (addresses, content) =
+                (start..start + page_count * PAGE_SIZE, vec![1; page_count * PAGE_SIZE]);
+            write_memory(start, &content);
+            let pipe = reference_huge_page(start)?;
+            let evicted_count = evict_with(&vm, 0..page_count, || {
+                grant_unspent_credit(&mut service)?;
+                assert_eq!(count_populated_pages(addresses.clone())?, page_count);
+                drop(pipe);
+                while count_populated_pages(addresses.clone())? > 0 {
+                    grant_unspent_credit(&mut service)?;
+                }
+                Ok(())
+            })?;
+            assert_eq!(evicted_count, page_count);
+            assert!(read_memory(addresses) == content);
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn huge_page_that_never_splits_stays_while_the_others_are_evicted() {
+    run_isolated(|| {
+        let (_service, vm) = start_vm()?;
+        let _pipe = reference_huge_page(vm.get_region().start)?;
+        // Without a deadline, only the retry limit ends the call.
+        let evicted_count = vm.client.evict_range(vm.get_region(), std::time::Duration::MAX)?;
+        assert_eq!(evicted_count, (HUGE_PAGE_COUNT - 1) * SUBPAGE_COUNT);
         assert_eq!(count_pages_of_huge_folios(vm.get_region())?, SUBPAGE_COUNT);
         vm.verify_all()
     });

@@ -14,7 +14,7 @@ use coldpool_segment::{DomainId, Effort, EncodingSet, PAGE_SIZE, Page, PageIndex
 use rustix::event::PollFlags;
 
 use super::segment::{DOMAIN_ID, assemble_segment, encode_blocks};
-use super::{LocalVm, MIB, Peer, wait_for_socket};
+use super::{LocalVm, MIB, Peer, create_filled_guest, create_options, create_vm_spec, wait_for_socket};
 
 /// A valid segment until a test changes a field.
 pub struct SegmentDraft {
@@ -77,11 +77,19 @@ impl MockService {
         spill_file: Option<File>,
         admit_region: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<(Self, LocalVm)> {
+        Self::start_with_guest(create_filled_guest(&create_vm_spec(1, page_count))?, spill_file, admit_region)
+    }
+
+    pub fn start_with_guest(
+        guest: coldpool_sim::Guest,
+        spill_file: Option<File>,
+        admit_region: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<(Self, LocalVm)> {
         let directory = tempfile::tempdir()?;
         let socket_path = directory.path().join("pool.sock");
         let listener = PacketListener::bind(&socket_path)?;
         thread::scope(|scope| {
-            let vm = scope.spawn(|| LocalVm::connect(&socket_path, page_count).unwrap());
+            let vm = scope.spawn(|| LocalVm::attach(create_options(&socket_path), guest).unwrap());
             wait_for_socket(&listener, PollFlags::IN)?;
             let mut peer = Peer::new(listener.accept()?);
             peer.receive_until(|message, _| matches!(message, ClientMessage::Hello { .. }).then_some(()))?;
@@ -118,12 +126,17 @@ impl MockService {
     }
 
     pub fn receive_request_and_pledge(&mut self, needs_pledge: bool) -> Result<(Vec<Page>, usize)> {
+        self.grant_credit(needs_pledge)?;
+        self.receive_publication().map(|publication| (publication.pages, publication.pledged_bytes))
+    }
+
+    /// Waits for a credit request, and grants all of its pages.
+    pub fn grant_credit(&mut self, needs_pledge: bool) -> Result<()> {
         let page_count = self.peer.receive_until(|message, _| match message {
             ClientMessage::RequestCredit { page_count } => Some(page_count),
             _ => None,
         })?;
-        self.peer.send_message(&ServiceMessage::Credit { page_count, needs_pledge })?;
-        self.receive_publication().map(|publication| (publication.pages, publication.pledged_bytes))
+        self.peer.send_message(&ServiceMessage::Credit { page_count, needs_pledge })
     }
 
     /// Waits for the client to spend a credit.
