@@ -117,6 +117,8 @@ impl EvictionJob {
         let delay =
             SPLIT_RETRY_DELAYS.get(self.split_retry_count).filter(|_| !self.unsplit_parts.is_empty())?;
         self.split_retry_count += 1;
+        // A batch lists its pages in ascending order.
+        self.unsplit_parts.sort_unstable_by_key(|part| part.start);
         self.ranges.extend(self.unsplit_parts.drain(..));
         Some(*delay)
     }
