@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 /// A guest thread is blocked this many times as long as the fault thread takes to handle its fault.
 pub const BLOCKED_TIME_FACTOR: f64 = 2.5;
-/// A longer handling time usually means that the woken guest thread has preempted the fault thread.
-const MAX_HANDLING_DURATION: Duration = Duration::from_millis(1);
+/// A longer handling time means that the process was stopped, which says nothing about the next fault.
+const MAX_HANDLING_DURATION: Duration = Duration::from_millis(50);
 /// Assumed until a fault has been timed.
 const INITIAL_SECONDS_PER_FAULT: f64 = 100e-6;
 /// The fraction of the reserved faults that has not occurred one tick later.
