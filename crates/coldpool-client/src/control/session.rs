@@ -16,8 +16,9 @@ use crate::error::Error;
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
 /// A refusal is unlikely to end soon, and the service logs each one.
 const REFUSED_RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
-/// How long a caller waits for a service that accepted the connection.
-const WELCOME_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a caller waits for a service that accepted the connection. It can fall 6 s behind when
+/// 2,000 VMs start at once on saturated cores.
+const WELCOME_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// What a `Welcome` gives the client.
 pub struct Membership {
