@@ -5,26 +5,46 @@
 The fault harness was written together with the product, so the two can share a wrong assumption. A model that had written
 neither built a second check from the documents: a C program on the public API, a driver that injects failures, and an auditor
 that replays each VM's record. It shares no code with the harness and is not in the repository. Another such model reviewed
-every change since 0.1.0, extended the check, and repeated it; so did a third after `716a98d`.
+every change since 0.1.0, extended the check, and repeated it; so did a third after `716a98d`, and a fourth after `8964a55`.
 
 ## Result
 
-Four seeds of 12 minutes on `cc6b454`, each with 8 to 16 VMs in three domains, on 8 cores with Linux 7.3. The driver injected
-753 failures into the service, 387 into VMs and 32 into spill files.
+Four seeds of 12 minutes on `06ff147`, each with 8 to 16 VMs in three domains, on 8 cores with Linux 7.3. The driver injected
+745 failures into the service, 366 into VMs and 81 into spill files.
 
 | Promise | Observed |
 |---|---|
-| P1 | 282 million reads, none wrong |
-| P2 | The longest stall of a guest thread was 0.45 s. Each run ended with every VM reading its memory without a service. |
-| P3 | 2,429 files scanned, none with another domain's content |
-| P4 | 32 VMs stopped with an error, each with a damaged spill file |
-| P5 | The kernel's peak was 78% to 97% of the budget |
-| No leak | After all VMs had left, the service held no memfd, and charged at most 8 KiB more than at its start |
-| Calls return | An eviction with a timeout of up to 2 s took at most 3.6 s, unregistering 5.0 s, and registering 12.4 s |
-| Compatibility with `716a98d` | Two more seeds drew the build of each VM and each service start at random: 161 million reads, no violation |
+| P1 | 327 million reads, none wrong |
+| P2 | The longest stall of a guest thread was 0.61 s. Each run ended with every VM reading its memory without a service. |
+| P3 | 1,643 files scanned, none with another domain's content |
+| P4 | 55 VMs stopped with an error, each with a damaged spill file. 15 VMs got `-EIO` from unregistering, and [24 audits](#what-follows-an-unrestorable-page) checked 5,602 failed pages. |
+| P5 | The kernel's peak was 77% to 96% of the budget |
+| No leak | After all VMs had left, the service held no memfd, and charged at most 64 bytes more than at its start |
+| Calls return | An eviction with a timeout of up to 2 s took at most 3.3 s, unregistering 3.5 s, and registering 12.3 s. No eviction returned more pages than its range has. |
+| Compatibility with `8964a55` | One more seed drew the build of each VM and each service start at random: 57 million reads, no violation |
 
-On the same code, `tools/check-promises` passed with 1,694 failures and 10^9 reads, `tools/check-planted-bugs` caught all seven bugs,
-and `tools/check-guests --small 716a98d` passed. Several scenarios took longer than on record, so the two builds alternated on the same machines:
+On the same code, `tools/check-guests --small 8964a55` passed, and `tools/check-promises` passed on both of two machines, with 1,516 and 1,652 failures and 10^9 reads each.
+It had [failed on `692e397`](#a-burst-of-connections-timed-out), which differs in two constants of the client. On `692e397`, `tools/check-planted-bugs` caught
+all seven bugs, and the large model check found no violation in 34 million states.
+
+The check does not cover `coldpool run`, socket permissions, corrupt segments, or VMs with several regions. A VM that a signal ends loses the last
+255 records of each thread at most. On `5a84a7f` the check caught five planted bugs, one of them only after its workload was extended.
+
+### Earlier runs
+
+| Commit | Million reads | The same with mixed builds | Violations |
+|---|--:|---|---|
+| `0adec85` | 262 | 126, with 0.1.0 | None |
+| `cc6b454` | 282 | 161, with `716a98d` | None |
+| `e86e4ab` | 142 | | None |
+| `fd30f90` | 149 | | One of P4, where [the check was wrong](#what-follows-an-unrestorable-page) |
+| `8964a55` | 130 | | [Evictions that counted a page twice](#findings-since-8964a55) |
+| `692e397` | 341 | 130, with `8964a55` | None, apart from six such counts by clients of `8964a55` |
+
+The longest eviction took 3.6 s, on `cc6b454`. The longest unregistration took 6.2 s, in five seeds on a build that differed from `0adec85` only in a limit on
+idle sweeps, which was then dropped.
+
+Several scenarios of `tools/check-promises` took longer on `cc6b454` than on record, so two builds alternated on the same machines:
 
 | Scenario | Runs of each | `716a98d` | `cc6b454` |
 |---|---|---|---|
@@ -33,19 +53,42 @@ and `tools/check-guests --small 716a98d` passed. Several scenarios took longer t
 | `recovery` | 4 and 3 | 1.19 to 1.33 s | 1.18 to 1.31 s |
 | `reference-race`, alone | 4 | 105 to 137 s, mean 118 s | 115 to 151 s, mean 133 s |
 
-The machines differ more than the builds. The additional refusals and the slower reference race were not traced to a cause.
+The machines differ more than the builds. Longer series traced [the refusals](budget-escrow.md#refusals-in-a-storm) to an older cause, and
+[reversed the order](budget-escrow.md#what-the-harness-found) in the reference race.
 
-On `e86e4ab`, two more seeds found no violation in 142 million reads, `tools/check-promises` passed, and no page was evicted early.
+## What follows an unrestorable page?
 
-On `fd30f90`, the author of the idle policy ran the unchanged check: four seeds of 5.5 minutes, with 149 million reads and none wrong. One seed reported a violation of P4.
-A VM whose spill file the driver had damaged got `-EIO` from `coldpool_unregister_region`, as the header documents, and the check accepts only success or `-ENOMEM` there.
-The check has not been corrected, and the seed was not repeated.
+On `fd30f90`, a VM whose spill file the driver had damaged got `-EIO` from `coldpool_unregister_region`, and the check accepted only success or `-ENOMEM`.
+The check was wrong: the header has documented that error since before 0.1.0. The page stays poisoned until it is discarded, and the region stays managed.
 
-The same check on `0adec85` found no violation in 262 million reads, nor in 126 million with builds mixed with 0.1.0. Five more seeds ran
-on a build that differed from it only in a limit on idle sweeps, which was then dropped. Their longest unregistration took 6.2 s.
+The check now accepts the error only from a VM with a damaged spill file that has reported the page on standard error. That VM then stops its guest threads and runs an audit:
 
-The check does not cover `coldpool run`, socket permissions, corrupt segments, or VMs with several regions. On `5a84a7f` it
-caught five planted bugs, one of them only after its workload was extended.
+1. The kernel still shows the region as registered, and the client still accepts it.
+2. Every page either has the last bytes written or raises `SIGBUS`. Each that fails was reported with its address, and also fails a second read, a write and a system call.
+3. Unregistering fails again while such a page exists.
+4. After those pages are discarded, they read as zeros, all others are unchanged, and the error is gone.
+
+The failing seed passed on `8964a55`, but without reaching the error: a guest thread usually reads the damage first. So the driver got one more action, which damages the file
+and has the VM unregister at once, with its guest threads stopped or running. With them stopped, three seeds reached the error in 40 VMs, and audited 21,824 failed pages.
+The new check caught four planted bugs: the error removes the region, the error turns the page into zeros, unregistering ignores the page, and the error has no cause.
+
+## A burst of connections timed out
+
+On `692e397`, `reference-race` failed with "the service is down or does not answer". About 1,500 VMs were connecting at once beside 2,000 holders and a `round`, on 8 cores.
+With each call timed, both builds ran that load for up to 400 s on each of seven machines:
+
+| Build | Runs that failed | Slowest `Client::connect` of a run, with the start of its threads |
+|---|--:|---|
+| `8964a55` | 0 | 1.7 to 5.2 s, mean 4.2 s |
+| `692e397` | 2 | 2.4 to 5.8 s, mean 4.1 s |
+
+All 121 failed calls were connects, which waited 5 s for the service's welcome. No registration took over 1.2 s. The times show no difference between the builds, though only the newer one was seen to fail.
+
+In a burst, the event loop of `8964a55` ran for about 30% of the time, and waited for a core for most of the rest. It needed over 1 ms of CPU time per VM at 3,500 clients.
+Its profile and code point to scans of all clients or connections, several for each accept, `Hello` and `Admit`, so a burst takes quadratic time.
+
+The client now waits 15 s, as for an admission, and the scenario is unchanged. Against a stopped service, a connect succeeded after a pause of 12 s, and otherwise failed after 15 s.
+That raises the margin and leaves the cause: the scans remain, and a hung service now delays the start of a VM three times as long.
 
 ## Is a page evicted before the threshold?
 
@@ -53,6 +96,7 @@ A growing edge stages the pages of one probe at different times, so an early evi
 A separate program reads each page of 512 MiB at intervals below the threshold, in windows that shrink, and never again after a
 random time. Any refault is then an early eviction. With thresholds of 1, 4 and 24 s, on both page sizes, 20 million reads caused none,
 while 55% to 100% of each VM was evicted. Two VMs with intervals above the threshold had 4,262 and 8,091 refaults.
+On `06ff147`, 34 million reads caused none, while 55% to 96% was evicted, and those two VMs had 2,534 and 3,242.
 
 The first version reported 763 refaults in one VM. Its reader had fallen behind, to an interval of 2.5 s under a threshold of 1 s.
 It now drops a page whose read would be late. The reader falls behind on `716a98d` too, and no single read took over 33 ms.
@@ -81,7 +125,7 @@ and pointer tables. A build of `8b1167f` with trace statements then ran four see
 
 Batches overlap only while memory is plentiful, so the run with the lowest budget never took the first two paths.
 
-### Since `716a98d`
+### From `716a98d` to `8964a55`
 
 Touch rates are now measured only above 23.4 s, so the threshold of the long-lived VMs rose to 24 s. A third of the other VMs keep one
 window of each chunk hot, and write, read and discard in its edges. A build with trace statements, which had the growing edges and the
@@ -103,7 +147,17 @@ In 95 VMs a tick omitted the scan for direct I/O, and 181 validated moves both w
 19 of them after a cancellation. Four VMs rejected a move. Two further seeds traced that: the VM did not hold the target segment,
 and the content never differed.
 
-## Findings since `716a98d`
+## Findings since `8964a55`
+
+- `coldpool_evict_range` could return more pages than its range has, such as 157 for 156. A retried batch queued its whole ranges again, so a page that had left RAM
+  and been touched was counted twice. The check had never bounded the result, and the first run that did found it. It is fixed, with a regression test.
+- The first version of the loss limit ignored fine probes without a touch. Fragmented chunks get no other probes, so in the simulation a sparse idle guest needed 50 thresholds
+  instead of 5 to lose 95% of its pages, and a scattered one that went idle 79 instead of 24. Review found it. It is fixed, and both cases are tests.
+- No test was weakened. Of nine mutations of that first version, the tests caught six. One survivor showed that a test of the order of deferred probes could not fail; its replacement
+  catches it. Another is nearly equivalent to the code. The third lets fine probes hold back coarse ones with all of their loss instead of half, which can only delay eviction.
+- Review found that huge pages whose split had failed could be retried out of address order, which a commit assumes. No run showed it, and they are sorted now.
+
+## Findings from `716a98d` to `8964a55`
 
 - Once the workers closed released segments, an admission was judged while their memory was still charged. After a VM with 1.6 GiB of
   segments had exited, its replacement was refused for 40 to 160 ms, against less than 40 ms before. An admission now waits for the close.
