@@ -79,6 +79,9 @@ A paused holder seemed to keep more memory, 276 to 425 MiB against 252 to 327. T
 The soak held 700 MiB more at `2149dba` than at `716a98d`, because its VMs evicted 11% less. In minutes 5 to 7.5 of one run each, the host had 3,775 MiB at `716a98d`, 3,802 MiB with only the
 changes of compaction, and 4,474 MiB with those of the client too. The cause was in [the idle policy](idle-detection.md#wrong-guesses-1); 200 to 400 MiB of the difference remain.
 
+What `full-budget` rewrites varies more than three runs show. It was 110 to 135 MiB at `692e397`, against 92 to 104 MiB on record. Half an hour later on the same machine, alternating runs gave 67 to 99 MiB at `06ff147`
+and 76 to 86 MiB at `8964a55`.
+
 ## Not tried
 
 - Decoding a block only up to its last live page. zstd has no call that returns a prefix of one of its blocks, and the output of a call that fails for lack of room is unspecified.
