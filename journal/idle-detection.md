@@ -23,7 +23,8 @@ with one rule removed at a time.
 3. **Samples and sweeps** (`dea47a2`). Hot chunks are probed in a rotating sample, and all at once when the sample
    changes. Page-by-page probes start at 10 faults/s and rise to 80 when they find something.
 4. **Rate limits and bursts** (`32d4cb4`). Policy 3, with the changes in [Reaching 2%](#reaching-2).
-5. **Growing edges, paced by cost** (`e86e4ab`, chosen). Policy 4, with the changes in [Guests that compute](#guests-that-compute).
+5. **Growing edges, paced by cost** (`e86e4ab`). Policy 4, with the changes in [Guests that compute](#guests-that-compute).
+6. **One limit on the loss** (`06ff147`, chosen). Policy 5, with [all costs under one limit](#one-limit-on-the-loss).
 
 | | 1 | 2 | 3 |
 |---|---|---|---|
@@ -198,8 +199,7 @@ time is first multiplied by the VM's use of a core, up to 1. For a busy guest on
 | 25000 steps, huge pages | 1.5% | 85% | 1.4%, 1.7% | 59%, 63% |
 | 40000 steps, huge pages | 2.4% | 100% | 1.7% | 80% |
 
-Each run had its own machine, and those of the paced runs were slower. The manual's figures are from `cc6b454`. Its detection runs of up to 6 T, and
-some runs of each `unaligned` row with random reads, are from `e86e4ab`.
+Each run had its own machine, and those of the paced runs were slower.
 
 ### Wrong guesses
 
@@ -214,9 +214,6 @@ some runs of each `unaligned` row with random reads, are from `e86e4ab`.
   Probing chunks with under 32 pages in RAM once in 16 T cut the faults in thresholds 10 to 14 from 3,500 and 2,000 to 1,600 and 3,200 for two guests, which is
   inconclusive; fine probes cause most of what remains.
 
-One effect is unexplained. Two thresholds after the working set of `aligned` moved, probes caused 19,000 faults in one threshold, and 37,000 in huge pages.
-The guess is that fine probes met chunks that had turned entirely cold, expected few faults from then on, and staged too many hot pages.
-
 ### The idle VM
 
 Figures are percent of a core, from the scheduler's statistics, with both builds side by side (three runs). A wake-up costs 80 to 200 µs with cold caches.
@@ -227,13 +224,62 @@ Figures are percent of a core, from the scheduler's statistics, with both builds
 | 4 KiB pages | 0.122 to 0.155 | 0.090 to 0.122 | 0.050 to 0.067 | 0.013 to 0.024 |
 | Huge pages | 0.086 to 0.090 | 0.046 to 0.053 | 0.063 to 0.066 | 0.018 to 0.019 |
 
-Four fifths of what remains in the first threshold is in the kernel, mostly moving page table entries.
+In a profile of what remains in the first threshold, `UFFDIO_MOVE` takes 71% and the tracker's pass 6%. Every eviction needs that move, with or without a probe before it.
 
-### Not built
+## One limit on the loss
 
-- Pacing sweeps by the cost of a fault, as fine probes are. It should remove the runs above 2% on slow hosts, and would miss the three thresholds there instead.
-- Leaving the sweep to the sample as soon as the measured rates show that it cannot finish within the limit on touches. Four of the five runs above 2%
-  were such guests, which keep part of their cold pages in any case.
+Under policy 5, 5 of 90 runs lost 2.2% to 2.9%, all `unaligned --huge-pages` with computation. Three costs had separate limits or none: TLB misses, fine probes, and
+the 8,000 faults of the first probes and the sweep. Policy 6 gives them 1.25% together, over a sliding window of 3 T.
+
+| Option | Why, or why not |
+|---|---|
+| Leave a sweep to the sample once it cannot finish within the limit on touches | Not built. It does nothing for a slow host, where a guest that can finish also exceeds 2% |
+| A token bucket for all probes | Not built. Its size adds to its rate in any window: a bucket that holds a sweep would let fine probes exceed the limit |
+| A sliding window | Chosen. A sweep may spend three thresholds' allowance at once, and fine probes a third of what remains per burst |
+
+Simulated loss in the worst window of 3 T, in percent, for `unaligned` in huge pages. In brackets is the share of the cold pages evicted in the first 3 T.
+
+| Reads/s | Handling time | Neither rule | Unbiased sum of rates | Coarse probes wait | Both |
+|--:|--:|--:|--:|--:|--:|
+| 43,000 | 80 µs | 1.70 (68%) | 1.50 (58%) | 1.70 (68%) | 1.50 (58%) |
+| 17,000 | 240 µs | 1.84 (98%) | 1.84 (98%) | 1.34 (68%) | 1.36 (71%) |
+| 43,000 | 240 µs | 2.19 (68%) | 1.96 (58%) | 1.51 (42%) | 1.41 (42%) |
+| 68,000 | 240 µs | 2.13 (44%) | 1.88 (37%) | 1.56 (37%) | 1.51 (35%) |
+
+- **Unbiased sum of rates.** A huge page is split if its measurement is low, so the measured sum was too low. For a Poisson count X with mean λ, E[λ; X ≤ k] = E[X; X ≤ k + 1],
+  so the pages that fail by one touch are charged too. Unlike a lower limit, this leaves a guest that is well below the limit alone.
+- **Coarse probes wait**, the longest-waiting first. In a fixed order, the last chunks never got a turn. Half of the fine probes' loss counts against them: with none of it, and with unused
+  faults carried beyond the limit, a window reached 1.74%; with all of it, fine probes would leave no room.
+- **The limit is divided by the square of the utilization.** The guest of the detection runs turned out to use 40% of a core. With the plain quotient it would need faults under 130 µs for its hour.
+
+Policies 5 and 6 alternated on 16 machines, and policy 6 ran once more on 16 others. Both had the longer calibration.
+
+| `unaligned --huge-pages` | Policy | Runs | Median loss | Range | Evicted |
+|---|--:|--:|--:|--:|--:|
+| 8000 steps | 5 | 16 | 1.43% | 1.1% to 2.5% | 41% to 52% |
+| | 6 | 24 | 1.24% | 0.7% to 1.7% | 28% to 43% |
+| 14000 steps | 5 | 16 | 1.35% | 1.1% to 1.7% | 63% to 78% |
+| | 6 | 24 | 1.13% | 0.6% to 1.5% | 42% to 71%, and once 2% |
+
+The run that evicted 2% was on an overloaded machine, where both guests ran at three fifths of their usual speed. Such machines are rare and cannot be requested, so the evidence for them is thin.
+The price on ordinary machines is 10 to 15 points of the cold pages of these guests. Guests that compute also get slower fine probes: in an hour they evicted 43% to 80% of their
+scattered pages instead of 59% to 89%, and lost 1.1% to 1.3% instead of 1.0% to 1.7%. None of the 105 runs in the manual lost more than 1.7%.
+
+### Wrong guesses
+
+- **"Noise is half a point, and comes from the host."** Most came from calibrating the pair for only T/2. Their ratio then ranged from 0.994 to 1.004; over 3 T it ranged from 0.998 to 1.001 for the same guests.
+- **"One mean handling time serves all probes."** A coarse fault moves up to 480 pages and took 80 to 160 µs where a fine one took 30 to 50 µs. Under one mean, `scattered --periods 6` evicted 3% instead of 9% to 15%.
+- **"A handling time above 1 ms is a preemption after the wake-up."** One run had a mean of 750 µs while its guest was blocked for 74 µs per fault, so `59b38d2` counted at most 1 ms. On overloaded hosts the guest
+  is really blocked that long: two of about 45 runs lost 2.7% and 2.8%, at 0.8 and 1.3 ms per fault. The cap is now 50 ms, which errs towards slower probes.
+- **"A chunk that is entirely cold shows what fine probes will find."** After the working set of `aligned` moved, they met such chunks, expected few faults from then on, and staged too many hot pages:
+  19,000 faults in one threshold, and 37,000 in huge pages. The simulation gave 17,920 and 38,400, and 1,536 and 2,560 once those results were ignored.
+- **"So it shows nothing."** Chunks of more than eight runs get only fine probes. Ignoring their results kept a sparse idle guest at the lowest rate, for 50 thresholds instead of 5 (simulated). They count again.
+- **"The limit makes it unnecessary to postpone fine probes beside a cold edge."** Without that rule the first 3 T cost 0.3 points more (simulated, 80 µs).
+
+## Not built
+
+- Limits that grow with the number of busy vCPUs. The loss of a whole guest is the mean over its threads, but one thread may take every fault.
+- Skipping chunks that have nothing due. A pass costs about 0.6 µs per chunk in RAM, so an idle guest that keeps 25 GiB in `observe` mode takes 0.2% of a core.
 - Spreading the first probes over more than one threshold would bring an idle VM's first threshold under 0.1% of a core. It saves no work, delays every
   VM's first eviction, and leaves no time for runs beside rarely read pages.
 - `/proc/self/smaps` shows accessed bits per mapping, so splitting guest RAM into thousands of mappings could replace faults. It does not
