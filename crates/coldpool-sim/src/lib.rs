@@ -1,31 +1,8 @@
-//! Stand-in VMs that check every byte they read, and handles that drive and measure them from outside.
+//! The fault harness and the long-running scenarios, on top of `coldpool-testbed`, which this crate re-exports.
 
-mod content;
 pub mod faults;
-mod fleet;
-mod guest;
-mod guest_memory;
-mod host_memory;
 pub mod idle;
-mod latency;
-mod launcher;
 pub mod longrun;
 pub mod plot;
-mod service;
-mod testbed;
-mod vm;
-mod wait;
-mod workload;
 
-pub use coldpool_segment::PAGE_SIZE;
-pub use content::{ContentMix, ContentSource, PageClass, SyntheticContent, load_dump_specs};
-pub use fleet::Fleet;
-pub use guest::{FillReport, Guest, PageState};
-pub use host_memory::{MemoryUsage, count_descriptors, get_cpu_time, measure_memory};
-pub use latency::LatencyDistribution;
-pub use launcher::{ChildProcess, Launcher, run_interruptibly};
-pub use service::{ServiceProcess, ServiceSpec};
-pub use testbed::{Testbed, get_allocated_bytes};
-pub use vm::{Command, DEFAULT_REPLY_TIMEOUT, VmError, VmHandle, VmSpec, run_vm_process};
-pub use wait::{measure_peak, wait_until};
-pub use workload::{AccessPattern, Workload, WorkloadReport};
+pub use coldpool_testbed::*;

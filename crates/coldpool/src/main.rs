@@ -64,7 +64,7 @@ fn main() -> ExitCode {
         Command::Estimate(arguments) => commands::estimate::execute(arguments),
         Command::Demo(arguments) => commands::demo::execute(arguments),
         Command::Generate(arguments) => commands::generate::execute(arguments),
-        Command::StandInVm => coldpool_sim::run_vm_process(),
+        Command::StandInVm => coldpool_testbed::run_vm_process(),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use coldpool_segment::PAGE_SIZE;
 
-use super::history::{Event, Operation, PageDigest};
+use crate::history::{Event, Operation, PageDigest};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error(

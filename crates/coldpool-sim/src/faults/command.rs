@@ -142,7 +142,7 @@ fn run_two_rounds(environment: &Environment, arguments: &RoundArguments) -> Resu
         // The first violation ends the other host's round too.
         let reports =
             receiver.iter().take(2).map(|(has_spill_directory, report)| Ok((has_spill_directory, report?)));
-        reports.collect::<Result<Vec<_>>>().inspect_err(|_| crate::launcher::kill_children())
+        reports.collect::<Result<Vec<_>>>().inspect_err(|_| crate::kill_children())
     })?;
     reports.sort_by_key(|(has_spill_directory, _)| *has_spill_directory);
     Ok(json!({ "without_spill_directory": reports[0].1, "with_spill_directory": reports[1].1 }))

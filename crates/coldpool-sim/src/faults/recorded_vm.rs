@@ -15,8 +15,8 @@ use serde::Serialize;
 use tempfile::NamedTempFile;
 
 use super::checker::HistoryChecker;
-use super::history::{Event, Operation};
-use super::recorded_load::{RECORDED_THREAD_COUNT, RecordedLoad};
+use crate::history::{Event, Operation};
+use crate::recorded_load::{RECORDED_THREAD_COUNT, RecordedLoad};
 use crate::{Command, VmHandle};
 
 /// Sums over the histories of all VMs of a round.

@@ -16,11 +16,11 @@ use rand_distr::Exp1;
 use serde::Serialize;
 
 use super::damage::{LedgerDamage, LedgerSnapshot, SpillDamage, damage_spill_file};
-use super::history::get_monotonic_time;
 use super::host::{DOMAINS, Environment, HANG_TIMEOUT, Host, check_reported_stop, create_vm_spec};
 use super::monitor::MemoryReport;
-use super::recorded_load::{RecordedLoad, UNRESTORABLE_MESSAGE};
 use super::recorded_vm::{HistoryTotals, RecordedVm};
+use crate::history::get_monotonic_time;
+use crate::recorded_load::{RecordedLoad, UNRESTORABLE_MESSAGE};
 use crate::{VmSpec, wait_until};
 
 /// Actions that a violation's message lists.

@@ -6,7 +6,7 @@ use std::{env, thread};
 
 use anyhow::{Result, bail, ensure};
 use coldpool_linux::userfaultfd::{FaultScope, OpenError, Userfaultfd};
-use coldpool_sim::{
+use coldpool_testbed::{
     ContentSource, Launcher, MemoryUsage, PAGE_SIZE, ServiceSpec, SyntheticContent, Testbed, VmSpec,
     get_allocated_bytes, load_dump_specs, run_interruptibly,
 };
@@ -109,7 +109,7 @@ fn run_demo(mut specs: Vec<VmSpec>) -> Result<()> {
     evict_guests(&mut testbed, page_count, non_zero_bytes)?;
     let usage = testbed.measure_memory()?;
     let unshared_bytes = testbed.fleet.get_pids().into_iter().try_fold(0, |total, pid| {
-        coldpool_sim::measure_memory(&[pid]).map(|usage| total + usage.memfd_bytes)
+        coldpool_testbed::measure_memory(&[pid]).map(|usage| total + usage.memfd_bytes)
     })?;
     println!(
         "   Sharing resumed: each segment is held by {:.1} VMs on average.",

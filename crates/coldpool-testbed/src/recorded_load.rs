@@ -1,4 +1,4 @@
-//! The load inside a VM of the fault harness: racing guest threads and evictions, all of them recorded.
+//! A workload of racing guest threads and evictions, which records every operation for a checker outside the VM.
 
 use std::io::{self, BufWriter, Read, Write};
 use std::ops::Range;
@@ -18,14 +18,14 @@ use rand::{RngExt, SeedableRng};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
-use super::history::{Event, Operation, PageDigest, get_monotonic_time};
 use crate::guest_memory::GuestMemory;
+use crate::history::{Event, Operation, PageDigest, get_monotonic_time};
 use crate::{Guest, PageClass, SyntheticContent};
 
 const GUEST_THREAD_COUNT: usize = 3;
 /// The guest threads, and one that calls the client.
 pub const RECORDED_THREAD_COUNT: usize = GUEST_THREAD_COUNT + 1;
-pub const ATTACH_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+pub(crate) const ATTACH_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// In a VM's log, whether a fault or a client call found the page.
 pub const UNRESTORABLE_MESSAGE: &str = "cannot restore the page";
 

@@ -35,7 +35,7 @@ static SPAWNER: LazyLock<Sender<Option<SpawnRequest>>> = LazyLock::new(|| {
 });
 
 /// Kills every child, and makes later spawns fail.
-pub(crate) fn kill_children() {
+pub fn kill_children() {
     let _ = SPAWNER.send(None);
 }
 

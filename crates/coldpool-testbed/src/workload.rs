@@ -17,8 +17,7 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp1, Zipf};
 use serde::{Deserialize, Serialize};
 
-use crate::idle::{PageLayout, ReadOrder};
-use crate::{Guest, LatencyDistribution, PageClass, VmError};
+use crate::{Guest, LatencyDistribution, PageClass, PageLayout, ReadOrder, VmError};
 
 /// Multiplying by a prime above any page count permutes the page indexes.
 const SCATTER_PRIME: u64 = 2_654_435_761;
@@ -178,7 +177,7 @@ pub(crate) fn split_range(range: &Range<usize>, part_index: usize, part_count: u
     get_boundary(part_index)..get_boundary(part_index + 1)
 }
 
-pub(crate) fn is_present(entry: &PageInfo) -> bool {
+pub fn is_present(entry: &PageInfo) -> bool {
     matches!(entry, PageInfo::MemoryPage(flags) if flags.contains(MemoryPageFlags::PRESENT))
 }
 

@@ -103,7 +103,7 @@ impl VmProcess {
             Command::Pin { pages } => encode_reply(guest.memory.pin_pages(pages)?),
             Command::RunRecordedLoad(load) => {
                 while self.attach(load.socket_path.clone()).is_err() {
-                    thread::sleep(crate::faults::ATTACH_RETRY_INTERVAL);
+                    thread::sleep(crate::recorded_load::ATTACH_RETRY_INTERVAL);
                 }
                 encode_reply(load.run(guest, self.get_client()?).map_err(VmError::from_message)?)
             }

@@ -94,7 +94,7 @@ pub enum Command {
         pages: Range<usize>,
     },
     /// Attaches once the service admits the VM, and replies when the load has ended. It bypasses the shadow model.
-    RunRecordedLoad(crate::faults::RecordedLoad),
+    RunRecordedLoad(crate::recorded_load::RecordedLoad),
     /// Reads every written page in order, in one thread; a later `Verify` checks them. Reply: `Duration`.
     TimeSequentialRead,
     /// Causes a write fault on every page in order, in one thread. Reply: `Duration`.

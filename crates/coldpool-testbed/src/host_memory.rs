@@ -87,7 +87,7 @@ pub fn count_descriptors(pids: &[u32]) -> Result<usize> {
     Ok(max_count)
 }
 
-pub(crate) fn visit_processes(
+pub fn visit_processes(
     pids: &[u32],
     mut visit_process: impl FnMut(&Process) -> ProcResult<()>,
 ) -> Result<()> {
@@ -102,7 +102,7 @@ pub(crate) fn visit_processes(
     Ok(())
 }
 
-pub(crate) fn convert_size(bytes: u64) -> usize {
+pub fn convert_size(bytes: u64) -> usize {
     usize::try_from(bytes).expect("a memory size fits in the address space")
 }
 
@@ -130,7 +130,7 @@ fn add_process(
     Ok(())
 }
 
-pub(crate) struct OpenMemfd {
+pub struct OpenMemfd {
     pub path: PathBuf,
     pub inode: u64,
     pub allocated_bytes: usize,
@@ -138,7 +138,7 @@ pub(crate) struct OpenMemfd {
 
 /// Recognizes a memfd by its device. The target of its link would be a second query, by which time the
 /// descriptor may belong to another file.
-pub(crate) fn list_memfds(process: &Process) -> ProcResult<Vec<OpenMemfd>> {
+pub fn list_memfds(process: &Process) -> ProcResult<Vec<OpenMemfd>> {
     static MEMFD_DEVICE: LazyLock<u64> = LazyLock::new(|| {
         create_memfd("probe").and_then(|file| file.metadata()).expect("a memfd can be created").dev()
     });

@@ -1,0 +1,33 @@
+//! Stand-in VMs that check every byte they read, and handles that drive and measure them from outside.
+//!
+//! `coldpool demo` links this crate. Benchmarks and the fault harness belong in `coldpool-sim`.
+
+mod content;
+mod fleet;
+mod guest;
+mod guest_memory;
+pub mod history;
+pub mod host_memory;
+mod latency;
+mod launcher;
+mod page_layout;
+pub mod recorded_load;
+mod service;
+mod testbed;
+mod vm;
+mod wait;
+mod workload;
+
+pub use coldpool_segment::PAGE_SIZE;
+pub use content::{ContentMix, ContentSource, PageClass, SyntheticContent, load_dump_specs};
+pub use fleet::Fleet;
+pub use guest::{FillReport, Guest, PageState};
+pub use host_memory::{MemoryUsage, count_descriptors, get_cpu_time, measure_memory};
+pub use latency::LatencyDistribution;
+pub use launcher::{ChildProcess, Launcher, kill_children, run_interruptibly};
+pub use page_layout::{PageLayout, ReadOrder};
+pub use service::{ServiceProcess, ServiceSpec};
+pub use testbed::{Testbed, get_allocated_bytes};
+pub use vm::{Command, DEFAULT_REPLY_TIMEOUT, VmError, VmHandle, VmSpec, run_vm_process};
+pub use wait::{measure_peak, wait_until};
+pub use workload::{AccessPattern, Workload, WorkloadReport, is_present};
