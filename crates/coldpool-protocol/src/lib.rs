@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+mod capabilities;
 mod channel;
 pub mod launch;
 mod message;
@@ -11,10 +12,11 @@ pub mod paths;
 mod statistics;
 pub mod status;
 
+pub use capabilities::Capabilities;
 pub use channel::{
     Channel, MAX_MESSAGE_SIZE, PROTOCOL_VERSION, ProtocolError, Received, decode_message, decode_packet,
     encode_message,
 };
 pub use message::*;
 pub use name::{DomainName, MAX_NAME_LENGTH, NameError, VmName};
-pub use statistics::{ClientStatistics, LatencyHistogram};
+pub use statistics::{ClientStatistics, ExtendedStatistics, LatencyHistogram};

@@ -10,7 +10,7 @@ use std::path::Path;
 use coldpool_segment::{DomainId, EncodingSet, Fingerprint, PageIndex, SegmentId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientStatistics, VmName};
+use crate::{Capabilities, ClientStatistics, ExtendedStatistics, VmName};
 
 /// Limit on the pages of one publication.
 pub const MAX_BATCH_PAGES: usize = 4096;
@@ -18,7 +18,7 @@ pub const MAX_BATCH_PAGES: usize = 4096;
 pub const MAX_HELD_SEGMENTS: usize = 236;
 /// Limit on the moves of one `Relocate`.
 pub const MAX_RELOCATION_MOVES: usize = 8192;
-/// Limit on the bytes of [`Report::unpooled_reason`].
+/// Limit on the bytes of each text in a report.
 pub const MAX_REASON_LENGTH: usize = 512;
 
 /// Names a client's ledger record. It is random, and known only to that client and the service.
@@ -31,9 +31,10 @@ pub struct RoundId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ClientMessage {
-    /// First message of a connection. Answered by `Welcome` or `Refused`.
+    /// First message of a connection. Answered by `HandshakeResponse`, `Welcome` or `Refused`.
     Hello {
         vm_name: VmName,
+        /// Includes the client's [`Capabilities`].
         encodings: EncodingSet,
         previous_state: Option<PreviousState>,
     },
@@ -76,11 +77,16 @@ pub enum ClientMessage {
     SuspectSegment {
         segment: SegmentId,
     },
+    /// Replaces `Report` with [`Capabilities::EXTENDED_CONTROL`].
+    ExtendedReport(Box<Report>, Box<ReportExtension>),
+    /// Asks for a first spill file, or for one that replaces a failed one. Answered by `SpillFile`.
+    RequestSpillFile,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ServiceMessage {
-    /// Carries the locked ledger record, then a spill file if `spill_floor_bytes` is set.
+    /// The handshake response without capabilities. Carries the locked ledger record, then a spill file if
+    /// `spill_floor_bytes` is set.
     Welcome {
         client_id: ClientId,
         domain_id: DomainId,
@@ -138,6 +144,63 @@ pub enum ServiceMessage {
     },
     /// An operator's command. Answered by a `Report` once it is finished.
     Command(VmCommand),
+    /// Replaces `Welcome` with [`Capabilities::EXTENDED_CONTROL`]. Carries the locked ledger record.
+    HandshakeResponse {
+        client_id: ClientId,
+        /// The identity in the headers of the client's segments.
+        domain_id: DomainId,
+        /// Those that both sides have.
+        capabilities: Capabilities,
+        /// No other client shares its segments. It never changes from true to false, and such a client must
+        /// publish and send no segment on a connection that began with `Welcome`.
+        is_isolated: bool,
+        /// `None` if the service has no spill directory.
+        spill_policy: Option<SpillPolicy>,
+    },
+    /// Carries an empty spill file, unless it is a refusal. It answers `RequestSpillFile` within about a second,
+    /// even if the disk hangs. It also comes unrequested, when a refused file or a new policy becomes available.
+    SpillFile(Result<SpillPolicy, Refusal>),
+    /// Like `Reclaim` without `may_spill`, but may go below `minimum_bytes`. It is sent only to a client that
+    /// reports `is_spill_failed`, while another one reports `is_blocked`.
+    ReclaimUncovered {
+        bytes: usize,
+    },
+    /// Changes the fields that are set. The client keeps them, and counts the message as a `Command`.
+    SetPolicy(VmPolicy),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpillPolicy {
+    /// Disk space that reservations must leave free.
+    pub free_floor_bytes: usize,
+    /// The spill file is sparse and reserves nothing.
+    pub is_thin: bool,
+}
+
+/// The settings of one VM that the operator can change while it runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VmPolicy {
+    /// 0 turns idle eviction off.
+    pub idle_threshold_ms: Option<u32>,
+    /// Guest memory that eviction leaves in RAM.
+    pub min_resident_bytes: Option<usize>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReportExtension {
+    /// A fault waits for a grant, and cannot spill.
+    pub is_blocked: bool,
+    /// The spill file has failed or hangs.
+    pub is_spill_failed: bool,
+    /// With [`Capabilities::OWNED_SEGMENTS`], the part of `used_bytes` that is segments.
+    pub owned_segment_bytes: usize,
+    /// The settings in force.
+    pub policy: VmPolicy,
+    /// Why the client evicts nothing now; empty if it can.
+    pub eviction_blocker: String,
+    /// Why the last finished command was incomplete; empty if it was complete.
+    pub command_error: String,
+    pub statistics: ExtendedStatistics,
 }
 
 /// A page of the segment at `segment_index` in the message's `segments`.
@@ -226,7 +289,7 @@ pub struct Refusal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RefusalReason {
-    /// The host budget has no room.
+    /// The host has no room: in its budget, under its overcommit limit or on its spill disk.
     Budget,
     /// The domain's quota has no room.
     Quota,
@@ -255,6 +318,11 @@ impl RefusalReason {
         Self::Protocol,
         Self::Internal,
     ];
+
+    /// Whether the VM does not fit: the budget, the overcommit limit, the spill disk or a quota has no room.
+    pub fn is_lack_of_room(self) -> bool {
+        matches!(self, Self::Budget | Self::Quota)
+    }
 
     pub fn with_detail(self, detail: impl fmt::Display) -> Refusal {
         Refusal { reason: self, detail: detail.to_string() }

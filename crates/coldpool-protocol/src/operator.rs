@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::paths::get_operator_socket_path;
 use crate::status::HostStatus;
-use crate::{EvictionMode, VmCommand};
+use crate::{EvictionMode, VmCommand, VmPolicy};
 
 /// How long either side waits for the other.
 pub const OPERATOR_TIMEOUT: Duration = Duration::from_millis(1800);
@@ -19,10 +19,17 @@ pub const OPERATOR_TIMEOUT: Duration = Duration::from_millis(1800);
 #[serde(rename_all = "snake_case")]
 pub enum OperatorRequest {
     GetStatus,
+    /// The status without the lists of VMs.
+    GetSummary,
     /// Sends `command` to the VM with this pid. Its `is_command_pending` shows when it has finished.
     CommandVm {
         pid: u32,
         command: VmCommand,
+    },
+    /// Like `CommandVm`, for a change of the VM's settings. It fails for a client of release 0.1.0.
+    SetVmPolicy {
+        pid: u32,
+        policy: VmPolicy,
     },
     /// Collects garbage and settles every segment now. `compaction.requested_bytes` falls to zero.
     Compact,

@@ -30,6 +30,26 @@ pub struct ClientStatistics {
     pub refault_latency: LatencyHistogram,
 }
 
+/// The figures that `Report` has no fields for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ExtendedStatistics {
+    /// Time that the guest has waited for faults.
+    pub stall_microseconds: u64,
+}
+
+impl ExtendedStatistics {
+    /// Like [`ClientStatistics::to_counters`].
+    pub fn to_counters(&self) -> Self {
+        Self { stall_microseconds: self.stall_microseconds }
+    }
+
+    /// Like [`ClientStatistics::merge`].
+    pub fn merge(&mut self, other: &Self) {
+        self.stall_microseconds = self.stall_microseconds.saturating_add(other.stall_microseconds);
+    }
+}
+
 /// Counts of durations. Bucket `n` holds those below `2^n` µs that no earlier bucket holds; the last
 /// bucket also holds all longer ones.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

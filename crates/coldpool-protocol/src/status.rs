@@ -4,15 +4,25 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClientStatistics, DomainName, EvictionMode, RefusalReason, VmName};
+use crate::{
+    ClientStatistics, DomainName, EvictionMode, ExtendedStatistics, RefusalReason, VmName, VmPolicy,
+};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct HostStatus {
     pub version: String,
     pub eviction_mode: EvictionMode,
     pub budget_bytes: usize,
-    /// Allowances, segments, service memory and reserves: what the budget is checked against.
+    /// Allowances, segments, service memory and reserves: what the budget is checked against. Unused budget is
+    /// granted in advance, so this is not a measure of room.
     pub committed_bytes: usize,
+    /// The largest VM that some domain would admit now.
+    pub admissible_bytes: usize,
+    /// RAM that VMs can still take before any of them spills.
+    pub available_bytes: usize,
+    /// Why no spill file can be created now.
+    pub spill_error: Option<String>,
     /// Memory of the service apart from segments, as the budget charges it.
     pub service_bytes: usize,
     /// Part of the budget that is kept for encoding and compaction.
@@ -45,7 +55,13 @@ pub struct DomainStatus {
     pub name: DomainName,
     /// The domain was removed or recreated; its remaining VMs are charged but cannot evict.
     pub is_removed: bool,
+    /// Each VM that attaches is a trust domain of its own.
+    #[serde(default)]
+    pub isolate_vms: bool,
     pub quota_bytes: Option<usize>,
+    /// The largest VM that this domain would admit now.
+    #[serde(default)]
+    pub admissible_bytes: usize,
     pub segment_count: usize,
     #[serde(flatten)]
     pub usage: Usage,
@@ -58,6 +74,12 @@ pub struct VmStatus {
     pub pid: u32,
     /// False for a VM that is known only from the ledger, such as one paused since before a restart.
     pub is_connected: bool,
+    /// No other VM shares its segments.
+    #[serde(default)]
+    pub is_isolated: bool,
+    /// The settings in force; unknown for a client of release 0.1.0.
+    #[serde(flatten)]
+    pub policy: VmPolicy,
     pub is_drained: bool,
     /// An `evict` or `restore` command has not finished.
     pub is_command_pending: bool,
@@ -65,6 +87,10 @@ pub struct VmStatus {
     pub unpooled_reason: Option<String>,
     /// Why the service refused the VM's latest batch. The next delivery or command clears it.
     pub eviction_refusal: Option<String>,
+    /// Why the VM saves nothing, or nothing more, whatever the cause.
+    pub eviction_blocker: Option<String>,
+    /// Why the last finished command was incomplete.
+    pub command_error: Option<String>,
     /// `object_bytes` is the VM's share: each segment's size divided among its holders.
     #[serde(flatten)]
     pub usage: Usage,
@@ -72,6 +98,7 @@ pub struct VmStatus {
 
 /// The figures that exist for a VM, a domain and the host alike.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Usage {
     /// Connected clients.
     pub client_count: usize,
@@ -79,17 +106,22 @@ pub struct Usage {
     pub used_bytes: usize,
     /// RAM of segments.
     pub object_bytes: usize,
+    /// The part of `object_bytes` that belongs to VMs that have not reported to this service.
+    pub unreported_object_bytes: usize,
     pub allowance_bytes: usize,
     pub unpooled_bytes: usize,
     pub refused_request_count: u64,
     pub refusals: BTreeMap<RefusalReason, u64>,
     #[serde(flatten)]
     pub statistics: ClientStatistics,
+    #[serde(flatten)]
+    pub extended_statistics: ExtendedStatistics,
 }
 
 impl Usage {
     /// RAM that eviction freed, less the segments that hold the pages. Negative if garbage outweighs it.
     pub fn get_saved_bytes(&self) -> i128 {
-        self.statistics.evicted_bytes as i128 - self.object_bytes as i128
+        self.statistics.evicted_bytes as i128
+            - self.object_bytes.saturating_sub(self.unreported_object_bytes) as i128
     }
 }

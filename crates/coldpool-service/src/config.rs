@@ -107,11 +107,19 @@ pub struct DomainConfig {
     pub allowed_gids: Vec<u32>,
     /// Bounds the domain's allowances and segments.
     pub quota_bytes: Option<usize>,
+    /// Makes each VM that attaches a trust domain of its own. A VM keeps what it had when it attached.
+    pub isolate_vms: bool,
 }
 
 impl DomainConfig {
     pub fn new(name: DomainName) -> Self {
-        Self { name, allowed_uids: Vec::new(), allowed_gids: Vec::new(), quota_bytes: None }
+        Self {
+            name,
+            allowed_uids: Vec::new(),
+            allowed_gids: Vec::new(),
+            quota_bytes: None,
+            isolate_vms: false,
+        }
     }
 
     pub(crate) fn is_closed(&self) -> bool {
@@ -127,11 +135,25 @@ impl DomainConfig {
     }
 }
 
+/// Disk space that reservations leave free.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum FreeFloor {
+    Bytes(usize),
+    /// Of the file system's size, from 0 to 1.
+    Fraction(f64),
+}
+
+#[expect(clippy::cast_possible_truncation, reason = "the conversion saturates")]
+pub(crate) fn scale_bytes(bytes: usize, factor: f64) -> usize {
+    (bytes as f64 * factor) as usize
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct SpillConfig {
     pub directory: PathBuf,
-    /// Disk space that reservations leave free.
-    pub free_floor_bytes: usize,
+    pub free_floor: FreeFloor,
+    /// Limit on the guests' total size, as a multiple of the budget. Without it, only the disk limits that size.
+    pub max_overcommit: Option<f64>,
     /// Reserves no disk space, which admits more guest memory than the disk holds. Off by default, because
     /// a full disk then stops a VM. Turn it on only where guests are known not to wake together; see
     /// `journal/budget-escrow.md`.
@@ -140,7 +162,23 @@ pub struct SpillConfig {
 
 impl SpillConfig {
     pub fn new(directory: impl Into<PathBuf>) -> Self {
-        Self { directory: directory.into(), free_floor_bytes: 1 << 30, is_thin: false }
+        Self {
+            directory: directory.into(),
+            free_floor: FreeFloor::Bytes(1 << 30),
+            max_overcommit: None,
+            is_thin: false,
+        }
+    }
+
+    /// Blocks while the disk hangs.
+    pub fn get_free_floor_bytes(&self) -> io::Result<usize> {
+        match self.free_floor {
+            FreeFloor::Bytes(bytes) => Ok(bytes),
+            FreeFloor::Fraction(fraction) => {
+                let status = rustix::fs::statvfs(&self.directory)?;
+                Ok(scale_bytes((status.f_blocks * status.f_frsize).try_into().unwrap_or(MAX_BYTES), fraction))
+            }
+        }
     }
 
     pub fn check_directory(&self) -> Result<(), ConfigError> {

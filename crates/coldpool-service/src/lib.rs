@@ -23,7 +23,7 @@ mod segment_writer;
 mod service;
 mod workers;
 
-pub use config::{Config, ConfigError, DomainConfig, MAX_DOMAINS, MIN_BUDGET_BYTES, SpillConfig};
+pub use config::{Config, ConfigError, DomainConfig, FreeFloor, MAX_DOMAINS, MIN_BUDGET_BYTES, SpillConfig};
 pub use handle::ServiceHandle;
 pub use index::MAX_INDEX_BYTES_PER_PAGE;
 pub use runtime_directory::StartError;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use coldpool_protocol::{DomainName, EvictionMode, NameError};
-use coldpool_service::{Config, DomainConfig, SpillConfig};
+use coldpool_service::{Config, DomainConfig, FreeFloor, SpillConfig};
 use nix::unistd::{Group, User};
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
@@ -130,8 +130,9 @@ impl Settings {
         if let Some(floor) = self.spill_free_floor {
             let file_system = rustix::fs::statvfs(directory)
                 .with_context(|| format!("spill_dir {}", directory.display()))?;
-            spill.free_floor_bytes =
-                floor.resolve_bytes((file_system.f_blocks * file_system.f_frsize).try_into()?);
+            spill.free_floor = FreeFloor::Bytes(
+                floor.resolve_bytes((file_system.f_blocks * file_system.f_frsize).try_into()?),
+            );
         }
         Ok(Some(spill))
     }
@@ -146,6 +147,7 @@ impl DomainSettings {
             allowed_uids: resolve_accounts("user", &self.users, find_uid)?,
             allowed_gids: resolve_accounts("group", &self.groups, find_gid)?,
             quota_bytes: self.quota.map(|quota| quota.resolve_bytes(budget_bytes)),
+            isolate_vms: false,
         })
     }
 }
@@ -175,7 +177,7 @@ pub fn describe_config(config: &Config, metrics_address: Option<SocketAddr>) -> 
         "budget": config.budget_bytes,
         "domain": config.domains.iter().map(describe_domain).collect::<Vec<_>>(),
         "spill_dir": spill.map(|spill| spill.directory.to_string_lossy()),
-        "spill_free_floor": spill.map(|spill| spill.free_floor_bytes),
+        "spill_free_floor": spill.and_then(|spill| spill.get_free_floor_bytes().ok()),
         "spill_thin": spill.map(|spill| spill.is_thin),
         "encoder_threads": config.encoder_thread_count,
         "settle_after": humantime::format_duration(config.settle_after).to_string(),

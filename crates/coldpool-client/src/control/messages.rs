@@ -50,7 +50,11 @@ impl ControlThread {
             return self.handle_first_message(message, descriptors);
         };
         match message {
-            ServiceMessage::Welcome { .. } => self.close_connection(),
+            ServiceMessage::Welcome { .. }
+            | ServiceMessage::HandshakeResponse { .. }
+            | ServiceMessage::SpillFile(_)
+            | ServiceMessage::ReclaimUncovered { .. }
+            | ServiceMessage::SetPolicy(_) => self.close_connection(),
             ServiceMessage::Refused(refusal) => self.publisher.handle_refusal(&shared, refusal.reason),
             ServiceMessage::SetEvictionMode(mode) => self.eviction_mode = mode,
             ServiceMessage::Grant { bytes } => {

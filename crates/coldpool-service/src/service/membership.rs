@@ -130,7 +130,7 @@ impl Service {
         let welcome = ServiceMessage::Welcome {
             client_id,
             domain_id,
-            spill_floor_bytes: spill.map(|spill| spill.free_floor_bytes),
+            spill_floor_bytes: spill.map(|spill| spill.get_free_floor_bytes()).transpose()?,
             is_spill_thin: spill.is_some_and(|spill| spill.is_thin),
         };
         self.send_with_descriptors(key, &welcome, descriptors);

@@ -49,6 +49,9 @@ impl Service {
         match message {
             ClientMessage::Hello { .. } => check_protocol(false, "Hello is valid only as the first message")?,
             ClientMessage::Report(report) => self.handle_report(key, *report)?,
+            ClientMessage::ExtendedReport(..) | ClientMessage::RequestSpillFile => {
+                check_protocol(false, "the message needs a capability that was not negotiated")?
+            }
             ClientMessage::Admit { needs } => self.begin_admission(key, needs),
             ClientMessage::RequestCredit { page_count } => self.queue_credit_request(key, page_count)?,
             ClientMessage::Publish { fingerprints, pledged_bytes, may_deduplicate } => {

@@ -23,7 +23,10 @@ impl Service {
 
     pub(crate) fn execute_request(&mut self, request: &OperatorRequest) -> OperatorResponse {
         match *request {
-            OperatorRequest::GetStatus => {}
+            OperatorRequest::GetStatus | OperatorRequest::GetSummary => {}
+            OperatorRequest::SetVmPolicy { pid, .. } => {
+                return Err(format!("the client of pid {pid} cannot change its settings"));
+            }
             OperatorRequest::CommandVm { pid, command } => self.command_vm(pid, command)?,
             OperatorRequest::Compact => {
                 let segments =
@@ -120,6 +123,7 @@ impl Service {
             },
             usage,
             domains,
+            ..HostStatus::default()
         }
     }
 
@@ -129,6 +133,8 @@ impl Service {
         DomainStatus {
             name: domain.config.name.clone(),
             is_removed: domain.is_removed(),
+            isolate_vms: false,
+            admissible_bytes: 0,
             quota_bytes: domain.config.quota_bytes,
             segment_count: domain.store.get_segments().len(),
             usage: sum_usage(vms.iter(), domain.get_object_bytes(), &domain.counters),
@@ -150,6 +156,10 @@ fn build_vm_status(client: &Client, domain: &Domain) -> VmStatus {
         name: client.name.clone(),
         pid: client.pid,
         is_connected: client.session.is_some(),
+        is_isolated: false,
+        policy: Default::default(),
+        eviction_blocker: None,
+        command_error: None,
         is_drained: report.is_drained,
         is_command_pending: client
             .session
@@ -170,6 +180,7 @@ fn build_vm_status(client: &Client, domain: &Domain) -> VmStatus {
             refused_request_count: client.refusals.values().sum(),
             refusals: client.refusals.clone(),
             statistics: report.statistics.clone(),
+            ..Usage::default()
         },
     }
 }
