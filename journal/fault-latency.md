@@ -12,7 +12,7 @@ load keeps its one handler 20% busy, and faults queue. A p99 of 200 µs needs bl
 
 ## Handler policy and block size
 
-Commits `51f9f0a` (16 pages) and `d15cf73` (8 pages) switch the policy at run time. The figures are from the `latency` row
+Commits `51f9f0a` (lost), with 16 pages, and `d15cf73` (lost), with 8, switched the policy at run time. The figures are from the `latency` row
 on a quiet 32-core VM with Linux 6.18: medians of three runs, in µs, as access p50 / access p99 / p99 from arrival.
 
 | Handler, settled blocks | Idle, unpinned | Idle, pinned | Busy, pinned | Storm, pinned |
@@ -40,7 +40,7 @@ pinned VMs on a busy host took 2.75 to 3.1 ms.
 ### The wrong guess: decoding
 
 Arrivals queue while the guest waits, and the queue drains at 100 µs per fault instead of 20, so shorter blocks seemed the cure.
-Commit `a659646` sweeps their geometry. On the tuning seed, in one thread:
+Commit `a659646` (lost) swept their geometry. On the tuning seed, in one thread:
 
 | Pages per block, limit on complexity | Stored B per distinct page | Decode, mean / p99, µs |
 |---|--:|--:|
@@ -61,7 +61,7 @@ Plotting the slow accesses over time showed three others.
 
 1. **The benchmark.** A quarter of them fell in the first 100 ms, while other VMs on the same core still listed their absent pages.
    The floor has no such step. All VMs now begin at one time. Earlier, guest threads also compared each page with the dump, and the floor's
-   with zeros; both now hash it, which was worth about 0.3 ms (`f3fe5a4` against `5c439f7`).
+   with zeros; both now hash it, which was worth about 0.3 ms, in `f3fe5a4` (lost) against `5c439f7` (lost).
 2. **Surveys.** Most of the rest came every 200 ms, when the service starts compaction rounds and every holder scans its page table.
    With surveys switched off, the p99 was 1.72 to 1.84 ms instead of 2.16 to 2.95. They are now
    [rarer](compaction-policy.md), and the scan and its message are cheaper.
@@ -75,7 +75,7 @@ a busy host is now below it.
 
 ### Variants
 
-On a quiet 32-core VM with Linux 6.18, 2 s per phase, p99 from arrival in µs. The first table is from `a659646` with pinned VMs, in two runs:
+On a quiet 32-core VM with Linux 6.18, 2 s per phase, p99 from arrival in µs. The first table is from `a659646` (lost) with pinned VMs, in two runs:
 
 | Variant | Busy host | Storm | Storm with a restart |
 |---|---|---|---|
@@ -87,7 +87,7 @@ On a quiet 32-core VM with Linux 6.18, 2 s per phase, p99 from arrival in µs. T
 | 200 µs slice for the event loop | 885-1,688 | 2,048, 2,097 | 2,179-2,785 |
 | That, no spinning, and the three sleeps | 494-786 | 1,827, 1,851 | 1,679-2,540 |
 
-The second starts from that last row (`e25f475`). Each range covers three runs with pinned and three with unpinned VMs:
+The second starts from that last row, in `e25f475` (lost). Each range covers three runs with pinned and three with unpinned VMs:
 
 | Variant | Busy host | Storm | Storm with a restart |
 |---|---|---|---|

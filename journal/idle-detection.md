@@ -131,7 +131,7 @@ Only the spin may help, and it takes more from the host than it gives to the gue
 
 - **"The busiest guest is the worst case."** The worst is one that is just slow enough to be swept: it pays for all probes, the
   eviction and the full limit of TLB misses. At 78,000 reads/s it lost 5.6% with `0cffb70`, and 2.7% to 3.2% with policy 4.
-- **"Stopping the sweep at half the limit spreads that cost"** (`3c7a101`, not kept). It did in simulation, without fine probes. In real runs,
+- **"Stopping the sweep at half the limit spreads that cost."** `3c7a101` (lost) tried that. It did in simulation, without fine probes. In real runs,
   they found the runs that the sweep had left, and rose to their full rate: 42,000 to 47,000 faults, a loss of 2.3% to 3.5% at 75,000 reads/s
   and 1.8% to 2.8% at 45,000. At 18,000 to 22,000 reads/s the rule had no effect, and those guests still lost 2.2% to 2.3% to 23,000 faults.
   About 10,000 of these come after the first threshold, from chunks whose cold run is already found.
@@ -150,7 +150,7 @@ to TLB misses. Policy 5 causes about 9,000 faults there, and 5,000 to 6,000 in 4
 | A cold edge grows by 64 pages per tick until it is touched | Policy 4 staged the whole rest of the chunk, and touches in random order then needed about eight faults to find both ends of the hot run. Staging cold pages costs nothing, so the search now comes from the cold side | 4.1 faults per chunk, the first touch included (simulated) |
 | What remains of the chunk counts as hot | It was probed again in every threshold | 660 faults in the third threshold, where all chunks would take 3,800 (simulated) |
 | Its fine probe waits 4 T, if this was its first edge probe | Beside a cold run there is usually a hot run | 7,000 fewer faults in 3 T, which come later at the lowest rate (simulated) |
-| Cold pages around one hot run do not speed up fine probes | This is why `3c7a101` failed | Makes the wait of one threshold in huge pages unnecessary |
+| Cold pages around one hot run do not speed up fine probes | This is why `3c7a101` (lost) failed | Makes the wait of one threshold in huge pages unnecessary |
 | A cold edge of a huge page starts no coarse sweep | It is new knowledge, not a change | 2,000 to 5,300 fewer faults in 3 T (simulated) |
 | A guest is busy when most splits are refused, not when most rates exceed 100/s | A guest at 61/s per page was measured in full | 4,100 measuring faults instead of 5,900 at 78,000 reads/s (simulated) |
 

@@ -9,7 +9,7 @@ evicted memory in order, or touches fresh memory as it boots, therefore ran at u
 ## Window against waste
 
 After four consecutive faults, workers map the pages ahead. The window grows with the length of the run, so at most
-half of what a run brings in is unused. Commit `1d7ffa7` takes the window and the worker count from the environment.
+half of what a run brings in is unused. Commit `1d7ffa7` (lost) took the window and the worker count from the environment.
 
 Restore speeds are medians of three guests from the `restore` row, in two runs on a busy 14-core VM, with 4 workers.
 The last columns give the pages in RAM per page read, for runs of a fixed length with gaps between them.
@@ -54,8 +54,8 @@ parallel workers then seemed to beat it (1.76). The benchmark now frees 2 GiB ju
 
 | Ahead of the guest | Ratio | Limit |
 |---|--:|---|
-| Four workers zero huge pages and move them in (`8adcc56`) | 0.26 to 0.63 | Each move flushes the TLB of every thread, under the pager's lock |
-| One worker unregisters a chunk, populates it and registers it again (`e8346b9`) | 0.26 to 0.36 | Worker and guest probably wake each other for every chunk |
+| Four workers zero huge pages and move them in: `8adcc56` (lost) | 0.26 to 0.63 | Each move flushes the TLB of every thread, under the pager's lock |
+| One worker unregisters a chunk, populates it and registers it again: `e8346b9` (lost) | 0.26 to 0.36 | Worker and guest probably wake each other for every chunk |
 | **One worker unregisters up to 64 MiB, and the guest takes ordinary faults** | 0.74 | One round trip per window |
 
 The last also allocates nothing in advance. Its risk is that a page which left RAM while unregistered would read as zeros, so the
@@ -76,7 +76,7 @@ zstd takes about 5 µs per page and settled pages decode 2 to 3 blocks for each 
 page allocation, the TLB flush of each move, and the ramp-up after each hole in guest memory. Compaction also took
 most cores during a restore, to copy pages that were about to die; it now [waits for a pause](compaction-policy.md).
 
-Commit `ca6e4e1` takes the step size, the window and the time that a fault waits for a step from the environment. With three guests on
+Commit `ca6e4e1` (lost) took the step size, the window and the time that a fault waits for a step from the environment. With three guests on
 8 cores, settled pages came back at 765 to 942 MiB/s with the defaults, at 718 with steps of 64 pages, and at 854 to 943 with 256.
 Steps of 256 pages with a 16 MiB window and an 8 ms wait reached 976 and 1,142. That doubles the waste and the buffers, and lets a fault take 8 ms.
 

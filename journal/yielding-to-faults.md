@@ -7,7 +7,7 @@ fault then waits for the rest of a 3 ms time slice, although its page took 0.1 m
 
 ## Options
 
-Commit `5c439f7` switches between them at run time. The figures are from the storm phase of the `latency` row: 200 VMs,
+Commit `5c439f7` (lost) switched between them at run time. The figures are from the storm phase of the `latency` row: 200 VMs,
 20,000 faults/s, on a quiet 32-core VM with Linux 6.18. Each cell has the p99 of three runs, in µs.
 
 | Background work | Access, unpinned | From arrival, unpinned | Access, pinned | From arrival, pinned | Storm, GiB/s |
