@@ -8,6 +8,7 @@ pub mod directory;
 pub mod mapping;
 pub mod memfd;
 pub mod memory_map;
+pub mod memory_policy;
 pub mod pagemap;
 pub mod process;
 pub mod shared_buffer;

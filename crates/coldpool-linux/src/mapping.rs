@@ -36,6 +36,11 @@ impl MappedRange {
         ptr::slice_from_raw_parts_mut(self.0.start as *mut u8, self.0.len())
     }
 
+    pub(crate) fn exclude_from_core_dumps(&self) -> io::Result<()> {
+        // SAFETY: the advice does not change the content of memory.
+        unsafe { advise(self.get_addresses(), Advice::LinuxDontDump) }
+    }
+
     /// Gives the part from `address` on, a page boundary, to a new owner.
     fn split_off(&mut self, address: usize) -> Self {
         Self(address..std::mem::replace(&mut self.0.end, address))
@@ -79,6 +84,10 @@ impl Mapping {
         let advice = if is_enabled { Advice::LinuxHugepage } else { Advice::LinuxNoHugepage };
         // SAFETY: the range is this mapping, and the advice does not change its content.
         let _ = unsafe { advise(self.get_addresses(), advice) };
+    }
+
+    pub fn exclude_from_core_dumps(&self) -> io::Result<()> {
+        self.0.exclude_from_core_dumps()
     }
 
     /// Undoes the effect of an earlier `mlockall(MCL_FUTURE)` on this mapping, and frees its pages.
@@ -131,7 +140,8 @@ pub fn collapse_huge_pages(addresses: Range<usize>) -> io::Result<()> {
     }
 }
 
-/// A page-aligned, zero-initialized array. Unlike a `Vec`, it returns its memory to the kernel on drop.
+/// A page-aligned, zero-initialized array. Unlike a `Vec`, it returns its memory to the kernel on drop, and no
+/// core dump includes it. Every buffer that holds guest bytes is one.
 pub struct MappedArray<T> {
     mapping: Mapping,
     length: usize,
@@ -142,7 +152,12 @@ impl<T: FromBytes> MappedArray<T> {
     pub fn new(length: usize) -> io::Result<Self> {
         let mapping = Mapping::new(length.checked_mul(size_of::<T>()).ok_or(io::ErrorKind::OutOfMemory)?)?;
         mapping.set_huge_pages(false);
+        mapping.exclude_from_core_dumps()?;
         Ok(Self { mapping, length, element_type: PhantomData })
+    }
+
+    pub fn get_addresses(&self) -> Range<usize> {
+        self.mapping.get_addresses()
     }
 
     /// Allocates the memory of `indexes` in one call instead of one fault per page. They must start at a page boundary.
@@ -166,5 +181,48 @@ impl<T: FromBytes> DerefMut for MappedArray<T> {
     fn deref_mut(&mut self) -> &mut [T] {
         // SAFETY: as in `deref`, and `&mut self` makes the borrow exclusive.
         unsafe { slice::from_raw_parts_mut(self.mapping.0.as_ptr().cast(), self.length) }
+    }
+}
+
+/// A secret in a mapping of its own, which no core dump includes.
+pub struct MappedBox<T> {
+    mapping: Mapping,
+    value_type: PhantomData<T>,
+}
+
+impl<T> MappedBox<T> {
+    /// Stores the result of `create_value`, and overwrites the copies that creating it left on the stack.
+    pub fn new(create_value: impl FnOnce() -> io::Result<T>) -> io::Result<Self> {
+        #[inline(never)]
+        fn write_value<T>(mapping: &Mapping, create_value: impl FnOnce() -> io::Result<T>) -> io::Result<()> {
+            // SAFETY: the mapping is page-aligned, holds `size_of::<T>()` bytes, and has no other user.
+            create_value().map(|value| unsafe { mapping.0.as_ptr().cast::<T>().write(value) })
+        }
+        #[inline(never)]
+        fn overwrite_stack() {
+            std::hint::black_box(&mut [0_u8; 32 << 10]);
+        }
+        const { assert!(align_of::<T>() <= 4096) };
+        let mapping = Mapping::new(size_of::<T>())?;
+        mapping.exclude_from_core_dumps()?;
+        let result = write_value(&mapping, create_value);
+        overwrite_stack();
+        result.map(|()| Self { mapping, value_type: PhantomData })
+    }
+}
+
+impl<T> Deref for MappedBox<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        // SAFETY: `new` initialized the value, and only `drop` changes it.
+        unsafe { &*self.mapping.0.as_ptr().cast() }
+    }
+}
+
+impl<T> Drop for MappedBox<T> {
+    fn drop(&mut self) {
+        // SAFETY: `new` initialized the value, and nothing uses it afterwards.
+        unsafe { self.mapping.0.as_ptr().cast::<T>().drop_in_place() }
     }
 }

@@ -28,6 +28,7 @@ impl SharedBuffer {
         let range = MappedRange::map_file(&file, 0..length, protection, MapFlags::SHARED)?;
         // SAFETY: the advice does not change the content of memory.
         unsafe { advise(range.get_addresses(), Advice::LinuxDontFork) }?;
+        range.exclude_from_core_dumps()?;
         rustix::fs::fcntl_add_seals(&file, SIZE_SEALS | SealFlags::FUTURE_WRITE | SealFlags::SEAL)?;
         Ok(Self { file, range, populated_length: 0 })
     }
