@@ -5,4 +5,7 @@
 #[path = "../../crates/coldpool-protocol/tests/wire/invariants.rs"]
 mod invariants;
 
-libfuzzer_sys::fuzz_target!(|packet: &[u8]| invariants::check_packet(packet));
+libfuzzer_sys::fuzz_target!(|packet: &[u8]| {
+    invariants::check_packet(packet);
+    let _ = serde_json::from_slice::<coldpool_operator::OperatorRequest>(packet);
+});

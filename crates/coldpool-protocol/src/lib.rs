@@ -1,4 +1,4 @@
-//! What the coldpool service exchanges with its clients and with its operator.
+//! What the coldpool service exchanges with its clients.
 
 #![forbid(unsafe_code)]
 
@@ -7,10 +7,8 @@ mod channel;
 pub mod launch;
 mod message;
 mod name;
-pub mod operator;
 pub mod paths;
 mod statistics;
-pub mod status;
 
 pub use capabilities::Capabilities;
 pub use channel::{

@@ -1,12 +1,8 @@
-//! The public paths in a runtime directory.
+//! The paths of the domains in a runtime directory.
 
 use std::path::{Path, PathBuf};
 
 use crate::DomainName;
-
-pub fn get_operator_socket_path(runtime_directory: &Path) -> PathBuf {
-    runtime_directory.join("operator.sock")
-}
 
 pub fn get_domains_directory(runtime_directory: &Path) -> PathBuf {
     runtime_directory.join("domains")

@@ -4,7 +4,7 @@ use std::io::{self, BufReader, Read, Write};
 use std::os::unix::net::UnixStream;
 use std::sync::mpsc;
 
-use coldpool_protocol::operator::{OPERATOR_TIMEOUT, OperatorRequest, OperatorResponse};
+use coldpool_operator::{OPERATOR_TIMEOUT, OperatorRequest, OperatorResponse};
 
 use crate::workers::Mailbox;
 use crate::{Config, Service};

@@ -70,7 +70,7 @@ impl RuntimeDirectory {
     }
 
     pub fn bind_operator_socket(&self) -> Result<UnixListener, StartError> {
-        bind_socket(&paths::get_operator_socket_path(&self.path), 0o600, |path| {
+        bind_socket(&coldpool_operator::get_operator_socket_path(&self.path), 0o600, |path| {
             let listener = UnixListener::bind(path)?;
             listener.set_nonblocking(true).map(|()| listener)
         })

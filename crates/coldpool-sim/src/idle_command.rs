@@ -4,8 +4,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use coldpool_operator::OperatorRequest;
 use coldpool_protocol::EvictionMode;
-use coldpool_protocol::operator::OperatorRequest;
 use coldpool_sim::idle::{PageLayout, ReadOrder, ReadPace, TrackedGuest};
 use coldpool_sim::{Command, Launcher, get_cpu_time};
 use procfs::process::{Process, Task};

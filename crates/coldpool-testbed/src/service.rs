@@ -6,9 +6,8 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use coldpool_protocol::operator::{self, OperatorRequest};
+use coldpool_operator::{HostStatus, OperatorRequest};
 use coldpool_protocol::paths::get_domain_socket_path;
-use coldpool_protocol::status::HostStatus;
 use tempfile::TempDir;
 
 use crate::{ChildProcess, Launcher, wait_until};
@@ -145,7 +144,7 @@ impl ServiceProcess {
     }
 
     pub fn send_request(&self, request: &OperatorRequest) -> Result<HostStatus> {
-        Ok(operator::send_request(self.get_runtime_directory(), request)?)
+        Ok(coldpool_operator::send_request(self.get_runtime_directory(), request)?)
     }
 
     pub fn get_status(&self) -> Result<HostStatus> {

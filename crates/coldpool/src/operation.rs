@@ -4,7 +4,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use coldpool_protocol::status::HostStatus;
+use coldpool_operator::HostStatus;
 
 use crate::progress::start_progress_bar;
 use crate::service_address::ServiceAddress;

@@ -2,8 +2,7 @@
 
 use std::path::PathBuf;
 
-use coldpool_protocol::operator::{OperatorError, OperatorRequest, send_request};
-use coldpool_protocol::status::HostStatus;
+use coldpool_operator::{HostStatus, OperatorError, OperatorRequest, send_request};
 
 pub const DEFAULT_RUNTIME_DIRECTORY: &str = "/run/coldpool";
 

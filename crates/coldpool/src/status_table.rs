@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::time::Duration;
 
-use coldpool_protocol::status::{DomainStatus, HostStatus, Usage, VmStatus};
+use coldpool_operator::{DomainStatus, HostStatus, Usage, VmStatus};
 use coldpool_protocol::{ClientStatistics, DomainName, EvictionMode, LatencyHistogram, VmName};
 
 use crate::text_table::{Column, format_bytes, format_table};

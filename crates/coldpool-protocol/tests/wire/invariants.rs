@@ -2,7 +2,6 @@
 
 use std::fmt::Debug;
 
-use coldpool_protocol::operator::OperatorRequest;
 use coldpool_protocol::{ClientMessage, ServiceMessage, decode_message, encode_message};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -21,7 +20,6 @@ pub fn check_packet(packet: &[u8]) {
         }
         _ => {}
     }
-    let _ = serde_json::from_slice::<OperatorRequest>(packet);
 }
 
 fn check_round_trip<T: Debug + DeserializeOwned + PartialEq + Serialize>(packet: &[u8]) -> Option<T> {

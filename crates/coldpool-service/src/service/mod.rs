@@ -30,7 +30,7 @@ use std::time::{Duration, Instant};
 use coldpool_linux::process::{configure_allocator, trim_allocator};
 use coldpool_linux::thread::request_high_priority;
 use coldpool_linux::waker::Waker;
-use coldpool_protocol::status::CompactionStatus;
+use coldpool_operator::CompactionStatus;
 use coldpool_protocol::{DomainName, EvictionMode, MAX_MESSAGE_SIZE, RoundId};
 use coldpool_segment::DomainId;
 use crossbeam_channel::Receiver;

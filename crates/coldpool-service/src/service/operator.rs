@@ -1,7 +1,8 @@
 //! The operator's requests, and the status that answers them.
 
-use coldpool_protocol::operator::{OperatorRequest, OperatorResponse};
-use coldpool_protocol::status::{CompactionStatus, DomainStatus, HostStatus, Usage, VmStatus};
+use coldpool_operator::{
+    CompactionStatus, DomainStatus, HostStatus, OperatorRequest, OperatorResponse, Usage, VmStatus,
+};
 use coldpool_protocol::{Refusal, ServiceMessage, VmCommand};
 use coldpool_segment::DomainId;
 

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::time::Instant;
 
 use anyhow::Result;
+use coldpool_operator::OperatorRequest;
 use coldpool_protocol::VmCommand;
-use coldpool_protocol::operator::OperatorRequest;
 use coldpool_sim::{Command, ContentSource, ServiceProcess, SyntheticContent, VmHandle, VmSpec};
 
 use super::report::{Record, Section, record};

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use coldpool_operator::HostStatus;
 use coldpool_protocol::ClientStatistics;
-use coldpool_protocol::status::HostStatus;
 use rustix::process::Signal;
 use tempfile::TempDir;
 

@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use coldpool_protocol::operator::OperatorRequest;
+use coldpool_operator::OperatorRequest;
 
 use crate::operation::OperationOptions;
 use crate::text_table::format_bytes;

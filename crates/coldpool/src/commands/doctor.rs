@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use coldpool_linux::userfaultfd::{FaultScope, OpenError, Userfaultfd};
-use coldpool_protocol::operator::{OperatorError, OperatorRequest, send_request};
+use coldpool_operator::{OperatorError, OperatorRequest, send_request};
 use coldpool_segment::PAGE_SIZE;
 use coldpool_service::SpillConfig;
 use rustix::process::{Resource, getrlimit, getuid};

@@ -2,8 +2,8 @@
 
 use std::io::{self, Write};
 
+use coldpool_operator::OperatorRequest;
 use coldpool_protocol::EvictionMode;
-use coldpool_protocol::operator::OperatorRequest;
 
 use crate::service_address::ServiceAddress;
 use crate::status_table::get_variant_name;

@@ -3,8 +3,7 @@
 use std::io::{self, Write};
 
 use anyhow::{Context, bail, ensure};
-use coldpool_protocol::operator::OperatorRequest;
-use coldpool_protocol::status::{HostStatus, VmStatus};
+use coldpool_operator::{HostStatus, OperatorRequest, VmStatus};
 use coldpool_protocol::{ClientStatistics, EvictionMode, VmCommand};
 
 use crate::operation::OperationOptions;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use coldpool_protocol::status::{HostStatus, Usage, VmStatus};
+use coldpool_operator::{HostStatus, Usage, VmStatus};
 use coldpool_protocol::{EvictionMode, LatencyHistogram, RefusalReason};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};

@@ -8,7 +8,7 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use coldpool_protocol::operator::OperatorRequest;
+use coldpool_operator::OperatorRequest;
 use coldpool_service::ServiceHandle;
 
 use super::exposition::encode_metrics;

@@ -7,7 +7,7 @@ use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 
 use coldpool_linux::memfd::create_memfd;
-use coldpool_protocol::paths::get_operator_socket_path;
+use coldpool_operator::get_operator_socket_path;
 use coldpool_protocol::{
     ClientMessage, MAX_BATCH_PAGES, MAX_MESSAGE_SIZE, Refusal, RefusalReason, encode_message,
 };

@@ -1,7 +1,7 @@
 //! VMs of earlier releases stay in the pool across an upgrade of the service.
 
 use coldpool_linux::memfd::SealedFile;
-use coldpool_protocol::operator::OperatorRequest;
+use coldpool_operator::OperatorRequest;
 use coldpool_protocol::{ClientMessage, ServiceMessage};
 use coldpool_segment::EncodingSet;
 use twox_hash::XxHash3_64;

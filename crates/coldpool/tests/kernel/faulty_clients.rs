@@ -11,7 +11,7 @@ use std::sync::{Arc, Barrier};
 
 use coldpool_linux::memfd::create_memfd;
 use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
-use coldpool_protocol::operator::OperatorRequest;
+use coldpool_operator::OperatorRequest;
 use coldpool_protocol::paths::get_domain_socket_path;
 use coldpool_protocol::*;
 use coldpool_segment::{DomainId, EncodingSet, SegmentId};

@@ -3,7 +3,7 @@
 use std::os::unix::net::UnixDatagram;
 
 use anyhow::Result;
-use coldpool_protocol::status::HostStatus;
+use coldpool_operator::HostStatus;
 use coldpool_sim::{Launcher, ServiceProcess, ServiceSpec, wait_until};
 use rustix::process::Signal;
 

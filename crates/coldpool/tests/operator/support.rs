@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::Result;
-use coldpool_protocol::status::{HostStatus, VmStatus};
+use coldpool_operator::{HostStatus, VmStatus};
 use coldpool_sim::{
     ContentSource, Launcher, ServiceProcess, ServiceSpec, SyntheticContent, VmHandle, VmSpec,
 };

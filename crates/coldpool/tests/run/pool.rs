@@ -9,9 +9,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use coldpool_operator::{HostStatus, OperatorRequest, VmStatus};
 use coldpool_protocol::VmCommand;
-use coldpool_protocol::operator::OperatorRequest;
-use coldpool_protocol::status::{HostStatus, VmStatus};
 use coldpool_sim::{Launcher, ServiceProcess, ServiceSpec};
 use tempfile::TempDir;
 

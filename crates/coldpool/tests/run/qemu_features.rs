@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Command;
 
 use anyhow::Result;
-use coldpool_protocol::status::VmStatus;
+use coldpool_operator::VmStatus;
 use coldpool_sim::{measure_memory, wait_until};
 
 use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};

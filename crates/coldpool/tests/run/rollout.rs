@@ -7,9 +7,8 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
+use coldpool_operator::{HostStatus, OperatorRequest};
 use coldpool_protocol::EvictionMode;
-use coldpool_protocol::operator::OperatorRequest;
-use coldpool_protocol::status::HostStatus;
 use coldpool_segment::PAGE_SIZE;
 use coldpool_sim::{MemoryUsage, ServiceSpec, measure_memory};
 

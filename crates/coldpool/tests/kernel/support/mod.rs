@@ -18,7 +18,7 @@ use std::time::Duration;
 
 pub use anyhow::Result;
 use coldpool_linux::mapping::Mapping;
-use coldpool_protocol::status::{DomainStatus, HostStatus};
+use coldpool_operator::{DomainStatus, HostStatus};
 use coldpool_service::{Config, Service, ServiceHandle};
 pub use coldpool_sim::PAGE_SIZE;
 use coldpool_sim::{Launcher, ServiceProcess, ServiceSpec};

@@ -6,11 +6,10 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use coldpool_protocol::{EvictionMode, VmCommand, VmPolicy};
 use serde::{Deserialize, Serialize};
 
-use crate::paths::get_operator_socket_path;
 use crate::status::HostStatus;
-use crate::{EvictionMode, VmCommand, VmPolicy};
 
 /// How long either side waits for the other.
 pub const OPERATOR_TIMEOUT: Duration = Duration::from_millis(1800);
@@ -46,6 +45,10 @@ pub enum OperatorError {
     Unreachable { path: PathBuf, cause: io::Error },
     #[error("{0}")]
     Rejected(String),
+}
+
+pub fn get_operator_socket_path(runtime_directory: &Path) -> PathBuf {
+    runtime_directory.join("operator.sock")
 }
 
 pub fn send_request(

@@ -2,11 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
-use crate::{
+use coldpool_protocol::{
     ClientStatistics, DomainName, EvictionMode, ExtendedStatistics, RefusalReason, VmName, VmPolicy,
 };
+use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
