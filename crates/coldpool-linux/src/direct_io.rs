@@ -4,24 +4,19 @@
 //! `O_DIRECT` transfer; NFS and others take plain references, so the device could write to a page
 //! after its content was copied. So does vhost-scsi, without any `O_DIRECT` descriptor.
 
-use std::ffi::CStr;
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
 
 use linux_raw_sys::general as kernel;
 use rustix::fs::{FileType, OFlags, RawDir, SealFlags, SeekFrom};
+use rustix::path::DecInt;
 
 use crate::directory::open_confined_directory;
 
-/// File systems whose direct I/O pins user pages, or copies instead of using them (tmpfs).
-const SAFE_FILE_SYSTEMS: [u32; 5] = [
-    kernel::EXT4_SUPER_MAGIC,
-    kernel::XFS_SUPER_MAGIC,
-    kernel::BTRFS_SUPER_MAGIC,
-    kernel::F2FS_SUPER_MAGIC,
-    kernel::TMPFS_MAGIC,
-];
+/// File systems whose direct I/O pins user pages.
+pub(crate) const PINNING_FILE_SYSTEMS: [u32; 4] =
+    [kernel::EXT4_SUPER_MAGIC, kernel::XFS_SUPER_MAGIC, kernel::BTRFS_SUPER_MAGIC, kernel::F2FS_SUPER_MAGIC];
 
 /// The open descriptors of this process.
 pub struct DescriptorDirectory(OwnedFd);
@@ -47,28 +42,34 @@ impl DescriptorDirectory {
             if rustix::fs::fcntl_get_seals(descriptor).is_ok_and(|seals| seals.contains(SealFlags::SHRINK)) {
                 continue;
             }
-            if is_unpinned_direct_io(descriptor).unwrap_or(false) || self.is_vhost_scsi(entry.file_name()) {
+            if self.is_unpinned_direct_io(descriptor) {
                 return Ok(Some(number));
             }
         }
         Ok(None)
     }
 
+    /// Whether `descriptor` is one that [`Self::find_unpinned_direct_io`] would return.
+    pub fn is_unpinned_direct_io(&self, descriptor: BorrowedFd<'_>) -> bool {
+        is_direct_file_without_pinning(descriptor) || self.is_vhost_scsi(descriptor)
+    }
+
     /// The device's minor number is dynamic, so only its name identifies it.
-    fn is_vhost_scsi(&self, link_name: &CStr) -> bool {
-        rustix::fs::readlinkat(&self.0, link_name, Vec::new()).is_ok_and(|target| {
+    fn is_vhost_scsi(&self, descriptor: BorrowedFd<'_>) -> bool {
+        rustix::fs::readlinkat(&self.0, DecInt::from_fd(descriptor), Vec::new()).is_ok_and(|target| {
             let path = target.as_bytes();
             path.strip_suffix(b" (deleted)").unwrap_or(path).ends_with(b"/vhost-scsi")
         })
     }
 }
 
-fn is_unpinned_direct_io(descriptor: BorrowedFd<'_>) -> io::Result<bool> {
-    if !rustix::fs::fcntl_getfl(descriptor)?.contains(OFlags::DIRECT)
-        || FileType::from_raw_mode(rustix::fs::fstat(descriptor)?.st_mode) != FileType::RegularFile
-    {
-        return Ok(false);
-    }
-    let file_system = rustix::fs::fstatfs(descriptor).map(|status| u32::try_from(status.f_type));
-    Ok(!matches!(file_system, Ok(Ok(magic)) if SAFE_FILE_SYSTEMS.contains(&magic)))
+fn is_direct_file_without_pinning(descriptor: BorrowedFd<'_>) -> bool {
+    // tmpfs copies instead of using the pages.
+    let is_safe = |magic| magic == kernel::TMPFS_MAGIC || PINNING_FILE_SYSTEMS.contains(&magic);
+    // A query that fails, as it does when a file server is unreachable, is no proof of safety.
+    rustix::fs::fcntl_getfl(descriptor).is_ok_and(|flags| flags.contains(OFlags::DIRECT))
+        && !rustix::fs::fstatfs(descriptor)
+            .is_ok_and(|status| u32::try_from(status.f_type).is_ok_and(is_safe))
+        && !rustix::fs::fstat(descriptor)
+            .is_ok_and(|status| FileType::from_raw_mode(status.st_mode) != FileType::RegularFile)
 }

@@ -13,6 +13,7 @@ pub mod pagemap;
 pub mod process;
 pub mod shared_buffer;
 pub mod socket;
+pub mod spill_directory;
 pub mod thread;
 pub mod userfaultfd;
 pub mod waker;

@@ -4,6 +4,7 @@
 
 mod capabilities;
 mod channel;
+pub mod footprint;
 pub mod launch;
 mod message;
 mod name;

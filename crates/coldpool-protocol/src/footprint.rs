@@ -1,0 +1,163 @@
+//! What a client counts against its allowance, and how much spill space an allowance requires. The client
+//! reports these figures, and the service predicts them for a VM that has yet to start.
+//!
+//! ```text
+//! used <= allowance                            kept by the client alone
+//! allowance + usable spill space >= demand     checked before an allowance falls or a region is added
+//! ```
+
+use coldpool_segment::PAGE_SIZE;
+
+use crate::{MAX_BATCH_PAGES, MemoryNeeds};
+
+/// Limit on the pages of one write to the spill file.
+pub const SPILL_BATCH_PAGES: usize = 32;
+/// RAM per slot of the spill file: its authentication tag, a pointer to its key, and its entry in the free list.
+pub const SPILL_SLOT_OVERHEAD: usize = 28;
+/// Lets a client that has used up its allowance publish a small batch.
+pub const PUBLICATION_MARGIN: usize = 1 << 20;
+/// Allowance above the floor that lets a client at its minimum pay for the segment of a small batch.
+pub const MIN_SEGMENT_RESERVATION: usize = 512 << 10;
+/// Threads, decoders, the spill buffer and the kernel's objects for them.
+const FIXED_OVERHEAD: usize = 1 << 20;
+/// The page table entry, its share of the chunk, and the kernel's page tables of region and staging area.
+const PAGE_OVERHEAD: usize = 25;
+/// Guest memory that even the lowest allowance keeps resident.
+const RESIDENT_FLOOR: usize = 4 << 20;
+/// The buffers of two readahead workers.
+const MIN_BUFFER_LIMIT: usize = 2 << 20;
+/// The largest request, and the buffers of eight readahead workers.
+const MAX_BUFFER_LIMIT: usize = MAX_BATCH_PAGES * PAGE_SIZE + (8 << 20);
+
+/// The size of the largest segment that a client with owned segments accepts.
+pub fn get_segment_limit(region_bytes: usize) -> usize {
+    (region_bytes / 64).max(1 << 20)
+}
+
+/// The quantities that determine a client's memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Footprint {
+    pub region_bytes: usize,
+    /// Guest pages in RAM.
+    pub charged_bytes: usize,
+    /// The request buffer and readahead buffers; at most [`Self::get_buffer_limit`].
+    pub buffer_bytes: usize,
+    /// Spill slots whose metadata is allocated.
+    pub spill_slot_count: usize,
+    /// The size of the client's segments, if they count against its allowance.
+    pub owned_segment_bytes: Option<usize>,
+}
+
+impl Footprint {
+    /// A VM of `region_bytes` that has touched no page.
+    pub fn new(region_bytes: usize, owns_segments: bool) -> Self {
+        Self { region_bytes, owned_segment_bytes: owns_segments.then_some(0), ..Self::default() }
+    }
+
+    pub fn get_buffer_limit(&self) -> usize {
+        (self.region_bytes / 16).clamp(MIN_BUFFER_LIMIT, MAX_BUFFER_LIMIT)
+    }
+
+    /// Readahead leaves half of the buffer limit, so that it never stops publication.
+    pub fn get_readahead_limit(&self) -> usize {
+        self.get_buffer_limit() / 2
+    }
+
+    /// The size of the largest request.
+    pub fn get_request_limit(&self) -> usize {
+        self.get_buffer_limit().min(MAX_BATCH_PAGES * PAGE_SIZE)
+    }
+
+    fn get_overhead(&self) -> usize {
+        let metadata_bytes =
+            self.region_bytes / PAGE_SIZE * PAGE_OVERHEAD + self.spill_slot_count * SPILL_SLOT_OVERHEAD;
+        FIXED_OVERHEAD + PUBLICATION_MARGIN + metadata_bytes
+    }
+
+    /// Includes the publication margin.
+    pub fn get_used_bytes(&self) -> usize {
+        self.get_overhead() + self.charged_bytes + self.buffer_bytes + self.owned_segment_bytes.unwrap_or(0)
+    }
+
+    /// The most that [`Self::get_used_bytes`] can become without spilling more.
+    ///
+    /// Owned segments add only the size of one. A segment takes more than the pages that it stands for only if
+    /// it is sparse, and the client then frees it by restoring those pages.
+    pub fn get_demand_bytes(&self) -> usize {
+        let segment_bytes = self.owned_segment_bytes.map_or(0, |_| get_segment_limit(self.region_bytes));
+        self.get_overhead() + self.region_bytes + self.get_buffer_limit() + segment_bytes
+    }
+
+    /// Size of the spill file that makes `allowance_bytes` safe.
+    pub fn get_required_spill_bytes(&self, allowance_bytes: usize) -> usize {
+        match self.get_demand_without_spill().saturating_sub(allowance_bytes) {
+            0 => 0,
+            // A spilled page frees all of its size but its metadata, and a fault spills before it frees a slot.
+            shortfall => {
+                (shortfall.div_ceil(PAGE_SIZE - SPILL_SLOT_OVERHEAD) + 2 * SPILL_BATCH_PAGES) * PAGE_SIZE
+            }
+        }
+    }
+
+    /// The lowest allowance with which the client can run while the service is down, given a spill file of
+    /// `spill_bytes`.
+    pub fn get_floor_bytes(&self, spill_bytes: usize) -> usize {
+        let spill_slot_count = self.region_bytes / PAGE_SIZE;
+        let floor_bytes = Self { charged_bytes: RESIDENT_FLOOR, buffer_bytes: 0, spill_slot_count, ..*self }
+            .get_used_bytes();
+        let spillable_pages = (spill_bytes / PAGE_SIZE).saturating_sub(2 * SPILL_BATCH_PAGES);
+        let uncovered_bytes = self
+            .get_demand_without_spill()
+            .saturating_sub(spillable_pages * (PAGE_SIZE - SPILL_SLOT_OVERHEAD));
+        floor_bytes.max(uncovered_bytes).min(self.get_demand_bytes())
+    }
+
+    /// `spill_limit_bytes` is the largest spill file that the client expects to get: 0 if it cannot spill.
+    pub fn get_needs(&self, spill_limit_bytes: usize) -> MemoryNeeds {
+        let demand_bytes = self.get_demand_bytes();
+        MemoryNeeds {
+            minimum_bytes: (self.get_floor_bytes(spill_limit_bytes) + MIN_SEGMENT_RESERVATION)
+                .min(demand_bytes),
+            used_bytes: self.get_used_bytes().min(demand_bytes),
+            demand_bytes,
+            is_under_pressure: false,
+        }
+    }
+
+    fn get_demand_without_spill(&self) -> usize {
+        Self { spill_slot_count: 0, ..*self }.get_demand_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn floor_is_covered_by_the_spill_limit() {
+        for region_bytes in [PAGE_SIZE, 16 << 20, 3 << 30] {
+            for spill_limit_bytes in [0, PAGE_SIZE, 1 << 20, 1 << 30, 1 << 40] {
+                for footprint in
+                    [false, true].map(|owns_segments| Footprint::new(region_bytes, owns_segments))
+                {
+                    let floor_bytes = footprint.get_floor_bytes(spill_limit_bytes);
+                    assert!(footprint.get_required_spill_bytes(floor_bytes) <= spill_limit_bytes);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn full_spill_file_leaves_room_for_every_other_page() {
+        let empty = Footprint::new(3 << 30, false);
+        let allowance_bytes = 100 << 20;
+        let spilled_bytes = empty.get_required_spill_bytes(allowance_bytes);
+        let full = Footprint {
+            charged_bytes: empty.region_bytes - spilled_bytes,
+            buffer_bytes: empty.get_buffer_limit(),
+            spill_slot_count: spilled_bytes / PAGE_SIZE,
+            ..empty
+        };
+        assert!(full.get_used_bytes() + SPILL_BATCH_PAGES * PAGE_SIZE <= allowance_bytes);
+    }
+}
