@@ -3,6 +3,7 @@
 mod commands;
 mod config;
 mod estimate;
+mod input;
 mod metrics;
 mod operation;
 mod progress;

@@ -10,7 +10,8 @@ use coldpool_segment::{Effort, PAGE_SIZE};
 use rayon::prelude::*;
 use serde::Serialize;
 
-use crate::estimate::{Capacity, CapacityModel, DomainPlan, Dump, measure_stored_bytes};
+use crate::estimate::{Capacity, CapacityModel, DomainPlan, DumpContent, measure_stored_bytes};
+use crate::input::{PageFile, open_dump};
 use crate::progress::start_progress_bar;
 use crate::text_table::{Column, format_bytes, format_table};
 use crate::units::{Amount, get_host_memory_bytes, parse_percentage};
@@ -22,7 +23,7 @@ use crate::units::{Amount, get_host_memory_bytes, parse_percentage};
 /// It needs no service, uses every CPU, and needs 2% of the non-zero data and 10 MiB per CPU in memory.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Raw RAM of one guest, as QEMU's pmemsave writes it
+    /// RAM of one guest: the ELF file of `virsh dump --memory-only` or dump-guest-memory, or a raw memory-backend-file
     #[arg(value_name = "DUMP", required = true)]
     dump_paths: Vec<PathBuf>,
     /// Memory for VMs on the planned host: a size, or a percentage of this host's RAM
@@ -65,10 +66,10 @@ struct Stage {
 
 pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     let dumps = open_dumps(&arguments.dump_paths)?;
-    let guest_bytes = dumps.iter().map(Dump::get_size).sum();
+    let guest_bytes = dumps.iter().map(PageFile::get_size).sum();
     let contents = {
         let progress = start_progress_bar("reading", guest_bytes);
-        dumps.par_iter().map(|dump| dump.scan_content(&progress)).collect::<io::Result<Vec<_>>>()?
+        dumps.par_iter().map(|dump| DumpContent::scan(dump, &progress)).collect::<io::Result<Vec<_>>>()?
     };
     let model = CapacityModel {
         budget_bytes: arguments.budget.resolve_bytes(get_host_memory_bytes()),
@@ -96,22 +97,22 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     Ok(writeln!(io::stdout(), "{text}")?)
 }
 
-fn open_dumps(paths: &[PathBuf]) -> anyhow::Result<Vec<Dump>> {
+fn open_dumps(paths: &[PathBuf]) -> anyhow::Result<Vec<PageFile>> {
     let mut inodes = HashSet::new();
-    let mut open_dump = |path: &PathBuf| {
+    let mut open_new_dump = |path: &PathBuf| {
         let metadata = path.metadata()?;
         ensure!(
             inodes.insert((metadata.dev(), metadata.ino())),
             "given twice, which would overstate the sharing"
         );
-        Dump::open(path)
+        open_dump(path)
     };
-    paths.iter().map(|path| open_dump(path).with_context(|| path.display().to_string())).collect()
+    paths.iter().map(|path| open_new_dump(path).with_context(|| path.display().to_string())).collect()
 }
 
 fn measure_layout(
     label: &str,
-    dumps: &[Dump],
+    dumps: &[PageFile],
     plans: &[DomainPlan],
     model: &CapacityModel,
 ) -> io::Result<Layout> {

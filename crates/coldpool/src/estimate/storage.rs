@@ -11,7 +11,8 @@ use coldpool_segment::{
 use indicatif::ProgressBar;
 use rayon::prelude::*;
 
-use super::dump::{Dump, DumpContent};
+use super::DumpContent;
+use crate::input::PageFile;
 
 /// Similar pages are sought within one segment. The other half of its indexes is for short blocks.
 const PAGES_PER_SEGMENT: usize = coldpool_segment::MAX_SEGMENT_PAGES / 2;
@@ -58,7 +59,7 @@ impl DomainPlan {
 
 /// Returns the size of the segments that hold `plan` at `effort`.
 pub fn measure_stored_bytes(
-    dumps: &[Dump],
+    dumps: &[PageFile],
     plan: &DomainPlan,
     effort: Effort,
     progress: &ProgressBar,
@@ -72,7 +73,7 @@ pub fn measure_stored_bytes(
 }
 
 fn measure_segment(
-    dumps: &[Dump],
+    dumps: &[PageFile],
     pages: &[UniquePage],
     effort: Effort,
     progress: &ProgressBar,

@@ -85,6 +85,46 @@ fn the_estimate_matches_what_the_service_stores() -> Result<()> {
     Ok(())
 }
 
+/// Runs `monitor_commands` in `directory` on a stopped QEMU guest, which has `qemu_arguments`.
+fn run_monitor_commands(directory: &Path, qemu_arguments: &str, monitor_commands: &str) -> Result<()> {
+    let script_path = write_dump(directory, "monitor", &[monitor_commands.as_bytes(), b"\nquit\n"])?;
+    let mut command = Command::new("qemu-system-x86_64");
+    command.args("-S -nodefaults -display none -monitor stdio".split(' ')).args(qemu_arguments.split(' '));
+    run_command(command.current_dir(directory).stdin(fs::File::open(script_path)?)).assert_success();
+    Ok(())
+}
+
+#[test]
+fn the_elf_dump_of_a_guest_includes_its_ram_above_4_gib() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let content_path = write_dump(directory.path(), "content", &[&generate_random_bytes(8 * MIB)?])?;
+    let qemu_arguments = "-machine q35,max-ram-below-4g=32M -m 64M \
+        -device loader,file=content,addr=0x100100000,force-raw=on";
+    run_monitor_commands(directory.path(), qemu_arguments, "dump-guest-memory guest.elf")?;
+    let dump_path = directory.path().join("guest.elf");
+
+    let report = run_estimate(&[dump_path.clone(), content_path], &["--json"]).parse_json();
+
+    // The firmware adds less than 1 MiB. The two files share pages only if those of the dump are aligned.
+    assert_near(&report["guest_bytes"], 72 * MIB, 0.01);
+    assert_near(&report["non_zero_bytes"], 16 * MIB, 0.06);
+    assert_near(&report["one_domain"]["unique_bytes"], 8 * MIB, 0.06);
+
+    fs::File::options().write(true).open(&dump_path)?.set_len(48 * MIB as u64)?;
+    run_estimate(&[dump_path], &[]).assert_failure("truncated");
+    Ok(())
+}
+
+#[test]
+fn other_outputs_of_qemu_are_refused() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    run_monitor_commands(directory.path(), "-m 16M", "dump-guest-memory -z kdump\nmigrate exec:cat>stream")?;
+    for (name, expected) in [("kdump", "a kdump-compressed dump"), ("stream", "a QEMU migration stream")] {
+        run_estimate(&[directory.path().join(name)], &[]).assert_failure(expected);
+    }
+    Ok(())
+}
+
 #[test]
 fn a_file_that_would_give_a_wrong_estimate_is_refused() -> Result<()> {
     let directory = tempfile::tempdir()?;
@@ -93,7 +133,13 @@ fn a_file_that_would_give_a_wrong_estimate_is_refused() -> Result<()> {
     for (paths, expected) in [
         (vec![write_file("odd", &[&[1; 5000]])?], "odd: the size of 5000 bytes"),
         (vec![write_file("empty", &[])?], "empty: the size of 0 bytes"),
-        (vec![write_file("core", &[b"\x7fELF", &[1; PAGE_SIZE - 4]])?], "ELF core file"),
+        (vec![write_file("core", &[b"\x7fELF", &[1; PAGE_SIZE - 4]])?], "core: invalid ELF header"),
+        (vec![PROGRAM.into()], "not a core file"),
+        (vec![write_file("qcow2", &[b"QFI\xfb", &[1; PAGE_SIZE - 4]])?], "a qcow2 disk image"),
+        (vec![write_file("mbr", &[&[0; 510], b"\x55\xaa", &[1; PAGE_SIZE - 512]])?], "a disk image"),
+        (vec![write_file("ext4", &[&[0; 1080], b"\x53\xef", &[1; PAGE_SIZE - 1082]])?], "a disk image"),
+        (vec![write_file("saved", &[b"LibvirtQemudSave", &[1; PAGE_SIZE - 16]])?], "without --memory-only"),
+        (vec![write_file("zst", &[b"\x28\xb5\x2f\xfd", &[1; PAGE_SIZE - 4]])?], "compressed with zstd"),
         (vec![write_file("zeros", &[&[0; PAGE_SIZE]])?], "only zeros"),
         (vec![directory.path().to_owned()], "not a regular file"),
         (vec![directory.path().join("absent")], "absent: No such file"),
