@@ -7,8 +7,8 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use coldpool_linux::spill_directory::{SpillDirectoryError, create_spill_file};
 use coldpool_protocol::{DomainName, EvictionMode};
-use rustix::fs::{Mode, OFlags};
 
 use crate::workers::WORKER_BYTES;
 
@@ -26,10 +26,8 @@ pub enum ConfigError {
     DuplicateDomain(DomainName),
     #[error("{0} domains exceed the limit of {MAX_DOMAINS}")]
     DomainCount(usize),
-    #[error("spill directory {} is on tmpfs or ramfs, so it would use the RAM that spilling must free", .0.display())]
-    SpillInMemory(PathBuf),
-    #[error("cannot create an O_TMPFILE | O_DIRECT file in spill directory {}: {cause}", path.display())]
-    SpillUnusable { path: PathBuf, cause: io::Error },
+    #[error("cannot use spill directory {}: {cause}", path.display())]
+    SpillUnusable { path: PathBuf, cause: SpillDirectoryError },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -182,19 +180,11 @@ impl SpillConfig {
     }
 
     pub fn check_directory(&self) -> Result<(), ConfigError> {
-        const TMPFS_MAGIC: u32 = 0x0102_1994;
-        const RAMFS_MAGIC: u32 = 0x8584_58f6;
         let describe = |cause| ConfigError::SpillUnusable { path: self.directory.clone(), cause };
-        let file_system = rustix::fs::statfs(&self.directory).map_err(|errno| describe(errno.into()))?.f_type;
-        if matches!(u32::try_from(file_system), Ok(TMPFS_MAGIC | RAMFS_MAGIC)) {
-            return Err(ConfigError::SpillInMemory(self.directory.clone()));
-        }
-        self.create_file().map(drop).map_err(describe)
+        create_spill_file(&self.directory).map(drop).map_err(describe)
     }
 
-    /// Creates a file that has no name, can never get one, and bypasses the page cache.
     pub(crate) fn create_file(&self) -> io::Result<File> {
-        let flags = OFlags::TMPFILE | OFlags::EXCL | OFlags::RDWR | OFlags::DIRECT | OFlags::CLOEXEC;
-        Ok(rustix::fs::open(&self.directory, flags, Mode::RUSR | Mode::WUSR)?.into())
+        create_spill_file(&self.directory).map_err(io::Error::other)
     }
 }
