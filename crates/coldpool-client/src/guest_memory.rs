@@ -6,6 +6,7 @@ use std::{io, slice};
 
 use coldpool_linux::mapping::{Mapping, advise};
 use coldpool_linux::memory_map::MappingProperties;
+use coldpool_linux::memory_policy::MemoryPolicy;
 use coldpool_linux::pagemap::{PageRun, Pagemap};
 use coldpool_linux::userfaultfd::{FaultScope, Progress, Userfaultfd};
 use coldpool_segment::{PAGE_SIZE, Page};
@@ -60,18 +61,40 @@ impl AdoptedRange {
 }
 
 /// A newly allocated huge page of zeros, ready to be moved into a region.
-pub struct ZeroedChunk(Mapping);
+pub struct ZeroedChunk {
+    mapping: Mapping,
+    policy: MemoryPolicy,
+    /// The part of `mapping` that holds the page.
+    addresses: Addresses,
+}
 
 impl ZeroedChunk {
+    /// An interleaving policy chooses the node by the address, so consecutive chunks use different ones.
+    /// Every common number of nodes divides this.
+    const SLOT_COUNT: usize = 24;
+
+    /// Allocates a page under the NUMA policy of `guest_address`.
+    ///
     /// Reuses the mapping of a chunk that was moved whole. A new mapping needs the mmap lock for writing,
     /// and so waits for every other thread that is zeroing a page.
-    pub fn allocate(moved_chunk: Option<Self>) -> io::Result<Self> {
-        let create_mapping =
-            || Mapping::with_huge_page_offset(CHUNK_SIZE, 0).inspect(|mapping| mapping.set_huge_pages(true));
-        let mapping = moved_chunk.map_or_else(create_mapping, |chunk| Ok(chunk.0))?;
+    pub fn allocate(moved_chunk: Option<Self>, guest_address: usize) -> io::Result<Self> {
+        let (mapping, previous_policy) = match moved_chunk {
+            Some(chunk) => (chunk.mapping, chunk.policy),
+            None => {
+                let mapping = Mapping::with_huge_page_offset(Self::SLOT_COUNT * CHUNK_SIZE, 0)?;
+                mapping.set_huge_pages(true);
+                (mapping, MemoryPolicy::default())
+            }
+        };
+        let policy = MemoryPolicy::get_at(guest_address);
+        if policy != previous_policy {
+            policy.apply_to(mapping.get_addresses())?;
+        }
+        let start =
+            mapping.get_addresses().start + guest_address / CHUNK_SIZE % Self::SLOT_COUNT * CHUNK_SIZE;
         // SAFETY: populating does not change the content of memory.
-        unsafe { advise(mapping.get_addresses(), Advice::LinuxPopulateWrite) }?;
-        Ok(Self(mapping))
+        unsafe { advise(start..start + CHUNK_SIZE, Advice::LinuxPopulateWrite) }?;
+        Ok(Self { mapping, policy, addresses: start..start + CHUNK_SIZE })
     }
 }
 
@@ -80,6 +103,7 @@ pub struct GuestMemory {
     addresses: Addresses,
     properties: MappingProperties,
     staging: Mapping,
+    staging_policy: Box<MemoryPolicy>,
     handles: Arc<KernelHandles>,
 }
 
@@ -95,7 +119,8 @@ impl GuestMemory {
             Mapping::with_huge_page_offset(addresses.len(), addresses.start).context("map a staging area")?;
         staging.unlock_and_clear().context("unlock the staging area")?;
         staging.set_huge_pages(false);
-        let memory = Self { addresses, properties, staging, handles };
+        staging.exclude_from_core_dumps().context("exclude the staging area from core dumps")?;
+        let memory = Self { addresses, properties, staging, staging_policy: Box::default(), handles };
         for addresses in [memory.staging.get_addresses(), memory.get_addresses()] {
             // SAFETY: the advice does not change the content of memory. Without it, a child would read zeros.
             unsafe { advise(addresses, Advice::LinuxDontFork) }.context("exclude the region from fork")?;
@@ -153,6 +178,19 @@ impl GuestMemory {
         self.handles.pagemap.visit_populated_pages(addresses.clone(), |run| visit(run.addresses))
     }
 
+    /// Lists the runs of `addresses` that are known to map the shared zero page.
+    pub fn list_zero_pages(&self, addresses: &Addresses) -> Vec<Addresses> {
+        let mut runs = Vec::new();
+        let _ = self.handles.pagemap.visit_populated_pages(addresses.clone(), |run| {
+            runs.extend(run.is_zero_page.then_some(run.addresses));
+        });
+        runs
+    }
+
+    pub fn list_staged_zero_pages(&self, addresses: &Addresses) -> Vec<Addresses> {
+        self.list_zero_pages(&self.translate(addresses)).iter().map(|run| self.translate_back(run)).collect()
+    }
+
     /// Whether every page of `addresses` is known to be mapped or swapped.
     pub fn is_populated(&self, addresses: &Addresses) -> bool {
         let mut byte_count = 0;
@@ -191,14 +229,18 @@ impl GuestMemory {
 
     /// Returns the first run of `addresses` that occupies the staging area, as guest addresses.
     pub fn find_occupied_staging(&self, addresses: &Addresses) -> Option<Addresses> {
-        let (staged, mut first_run) = (self.translate(addresses), None);
-        let _ = self.visit_populated_pages(&staged, |run| _ = first_run.get_or_insert(run));
-        first_run.map(|run| {
-            addresses.start + (run.start - staged.start)..addresses.start + (run.end - staged.start)
-        })
+        let mut first_run = None;
+        let _ =
+            self.visit_populated_pages(&self.translate(addresses), |run| _ = first_run.get_or_insert(run));
+        first_run.map(|run| self.translate_back(&run))
     }
 
-    pub fn stage_pages(&self, addresses: &Addresses) -> Progress {
+    pub fn stage_pages(&mut self, addresses: &Addresses) -> Progress {
+        // NUMA balancing and swap-in place a staged page by the policy of the staging area.
+        let policy = MemoryPolicy::get_at(addresses.start);
+        if policy != *self.staging_policy && policy.apply_to(self.staging.get_addresses()).is_ok() {
+            *self.staging_policy = policy;
+        }
         let destination = self.translate(addresses).start;
         // Some kernels map a wrong frame when they move the huge zero page whole. Moving one page splits it.
         let is_huge_zero_page = addresses.len() == CHUNK_SIZE
@@ -267,7 +309,8 @@ impl GuestMemory {
     }
 
     /// Like [`Self::install_pages`], but a long run is moved, which leaves `pages` zeroed. The pages were
-    /// allocated without the pager's lock, so several threads can restore at once.
+    /// allocated without the pager's lock, so several threads can restore at once. Only a copy allocates by
+    /// the region's NUMA policy.
     pub fn transfer_pages(&self, address: usize, pages: &mut [Page]) -> Progress {
         /// A move interrupts every running guest thread, which costs about as much as copying this many pages.
         const MIN_MOVE_PAGES: usize = 16;
@@ -279,6 +322,7 @@ impl GuestMemory {
             self.handles.guest_faults.move_pages_checked(address, source, &self.handles.pagemap)
         };
         if pages.len() >= MIN_MOVE_PAGES
+            && MemoryPolicy::get_at(address) == MemoryPolicy::default()
             && let Ok(byte_count) = move_pages()
         {
             return Ok(byte_count);
@@ -299,7 +343,7 @@ impl GuestMemory {
         unsafe {
             self.handles.guest_faults.move_pages_checked(
                 address,
-                chunk.0.get_addresses(),
+                chunk.addresses.clone(),
                 &self.handles.pagemap,
             )
         }
@@ -333,6 +377,11 @@ impl GuestMemory {
         assert!(self.addresses.start <= addresses.start && addresses.end <= self.addresses.end);
         let start = self.staging.get_addresses().start + (addresses.start - self.addresses.start);
         start..start + addresses.len()
+    }
+
+    fn translate_back(&self, staged: &Addresses) -> Addresses {
+        let start = self.addresses.start + (staged.start - self.staging.get_addresses().start);
+        start..start + staged.len()
     }
 }
 

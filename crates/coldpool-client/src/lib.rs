@@ -10,6 +10,7 @@ mod addresses;
 mod allowance;
 mod client;
 mod control;
+mod descriptor_limit;
 mod endpoint;
 mod error;
 mod fault_thread;

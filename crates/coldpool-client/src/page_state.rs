@@ -39,6 +39,11 @@ pub enum PageState {
     Unpopulated,
     /// Mapped in the region, unless a discard that was reported earlier has dropped it since.
     Resident,
+    /// The shared zero page was mapped. It is charged, because a write copies it without an event.
+    ZeroMapped {
+        /// The page was `Filled`: without the client it would occupy RAM.
+        was_filled: bool,
+    },
     /// Moved to the staging area; still in RAM.
     Staged,
     /// Staged, and copied into a request.
@@ -64,6 +69,10 @@ pub enum PageState {
 pub enum Transition {
     /// The content that [`PageState::plan_fault`] prescribes was mapped into the region.
     Install,
+    /// The shared zero page was mapped into the region, or found there.
+    MapZeros,
+    /// The page was moved to the staging area, and is still the shared zero page.
+    UnmapZeros,
     /// The kernel reported no page at the address.
     FindAbsent,
     /// The page was moved to the staging area.
@@ -117,8 +126,14 @@ impl PageState {
         Some(match (self, transition) {
             (Poisoned, Transition::Install) => return None,
             (_, Transition::Install) => Resident,
-            (Resident | Discarding, Transition::FindAbsent) => Unpopulated,
-            (Resident, Transition::Stage) => Staged,
+            (Filled([0, 0, 0, 0]), Transition::MapZeros) => ZeroMapped { was_filled: true },
+            (Unpopulated | Zeroed | Resident | Discarding, Transition::MapZeros) => {
+                ZeroMapped { was_filled: false }
+            }
+            (ZeroMapped { was_filled: true }, Transition::UnmapZeros) => Filled([0; 4]),
+            (ZeroMapped { was_filled: false }, Transition::UnmapZeros) => Zeroed,
+            (Resident | ZeroMapped { .. } | Discarding, Transition::FindAbsent) => Unpopulated,
+            (Resident | ZeroMapped { .. }, Transition::Stage) => Staged,
             (Staged, Transition::Publish(ticket)) => Publishing(ticket),
             (Publishing(current), Transition::Abort(ticket)) if current == ticket => Staged,
             (Publishing(current), Transition::Commit { ticket, location, checksum }) if current == ticket => {
@@ -126,11 +141,12 @@ impl PageState {
             }
             (Staged | Publishing(_), Transition::Fill(pattern)) => Filled(pattern),
             (Filled([0, 0, 0, 0]), Transition::RestoreZeros) => Zeroed,
+            (ZeroMapped { .. }, Transition::RestoreZeros) => ZeroMapped { was_filled: false },
             (Staged | Publishing(_), Transition::Spill(location)) => Spilled(location),
             (Evicted { location, checksum }, Transition::Relocate { from, to }) if location == from => {
                 Evicted { location: to, checksum }
             }
-            (Resident | Discarding, Transition::Discard) => Discarding,
+            (Resident | ZeroMapped { .. } | Discarding, Transition::Discard) => Discarding,
             (_, Transition::Discard) => Unpopulated,
             (_, Transition::Poison) => Poisoned,
             _ => return None,
@@ -139,7 +155,11 @@ impl PageState {
 
     pub fn plan_fault(self) -> FaultAction {
         match self {
-            Self::Unpopulated | Self::Zeroed | Self::Resident | Self::Discarding => FaultAction::InstallZeros,
+            Self::Unpopulated
+            | Self::Zeroed
+            | Self::Resident
+            | Self::ZeroMapped { .. }
+            | Self::Discarding => FaultAction::InstallZeros,
             Self::Staged | Self::Publishing(_) => FaultAction::Unstage,
             Self::Evicted { location, checksum } => FaultAction::Decode { location, checksum },
             Self::Filled(pattern) => FaultAction::InstallPattern(pattern),
@@ -159,7 +179,11 @@ impl PageState {
 
     /// The page counts against the allowance.
     pub fn is_charged(self) -> bool {
-        self.is_staged() || matches!(self, Self::Resident | Self::Discarding)
+        self.is_staged() || matches!(self, Self::Resident | Self::ZeroMapped { .. } | Self::Discarding)
+    }
+
+    pub fn is_zero_mapped(self) -> bool {
+        matches!(self, Self::ZeroMapped { .. })
     }
 
     /// The client unmapped the page, and its content is zeros.
@@ -195,6 +219,7 @@ impl PageState {
             Self::Discarding => (7, 0, 0),
             Self::Zeroed => (8, 0, 0),
             Self::Poisoned => (9, 0, 0),
+            Self::ZeroMapped { was_filled } => (10, 0, was_filled.into()),
         };
         tag << 60 | u64::from(middle) << 32 | u64::from(low)
     }
@@ -217,6 +242,7 @@ impl PageState {
             6 => Self::Spilled(SpillLocation { slot: middle, generation: low }),
             7 => Self::Discarding,
             8 => Self::Zeroed,
+            10 => Self::ZeroMapped { was_filled: low != 0 },
             _ => Self::Poisoned,
         }
     }
@@ -236,6 +262,7 @@ mod tests {
         for state in [
             PageState::Unpopulated,
             PageState::Resident,
+            PageState::ZeroMapped { was_filled: true },
             PageState::Staged,
             PageState::Publishing(Ticket(u64::MAX >> 4)),
             PageState::Evicted { location, checksum: u32::MAX },

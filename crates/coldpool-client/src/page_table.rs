@@ -15,6 +15,7 @@ use crate::page_state::PageState;
 pub struct PageCounts {
     pub charged: usize,
     pub staged: usize,
+    pub zero_mapped: usize,
     pub discarding: usize,
     pub evicted: usize,
     pub filled: usize,
@@ -27,6 +28,7 @@ impl PageCounts {
         let add = |count: &mut usize| *count = count.strict_add_signed(delta);
         match state {
             PageState::Staged | PageState::Publishing(_) => add(&mut self.staged),
+            PageState::ZeroMapped { .. } => add(&mut self.zero_mapped),
             PageState::Discarding => add(&mut self.discarding),
             PageState::Evicted { .. } => add(&mut self.evicted),
             PageState::Filled(_) => add(&mut self.filled),

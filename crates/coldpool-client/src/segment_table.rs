@@ -9,6 +9,7 @@ use coldpool_segment::{
     DomainId, EncodedPage, Header, Page, PageIndex, PageReader, ReadError, SegmentId, read_header,
 };
 
+use crate::descriptor_limit::renumber_descriptor;
 use crate::page_state::SegmentSlot;
 
 #[derive(Debug, thiserror::Error)]
@@ -29,7 +30,7 @@ pub struct ValidatedSegment {
 
 impl ValidatedSegment {
     pub fn validate(descriptor: OwnedFd, domain_id: DomainId) -> Result<Self, SegmentError> {
-        let file = SealedFile::verify(descriptor)?;
+        let file = SealedFile::verify(renumber_descriptor(descriptor))?;
         let header =
             read_header(file.get_file(), file.get_size(), SegmentId(file.get_inode_number()), domain_id)?;
         Ok(Self { file, header })

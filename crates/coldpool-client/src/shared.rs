@@ -9,6 +9,7 @@ use coldpool_linux::thread::Yielder;
 use coldpool_linux::waker::Waker;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::descriptor_limit::raise_descriptor_limit;
 use crate::error::{Context, Error};
 use crate::guest_memory::KernelHandles;
 use crate::pager::Pager;
@@ -29,6 +30,7 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(fault_scope: FaultScope, failure_action: FailureAction) -> Result<Self, Error> {
+        raise_descriptor_limit();
         let checksum_key = ChecksumKey(generate_random().context("generate a checksum key")?);
         let descriptors = DescriptorDirectory::open().context("open /proc/self/fd")?;
         Ok(Self {

@@ -27,6 +27,11 @@ impl DescriptorDirectory {
         open_confined_directory("/proc/self/fd".as_ref(), OFlags::RDONLY).map(Self)
     }
 
+    /// The kernel reports the number as the size of the directory.
+    pub fn count_descriptors(&self) -> usize {
+        rustix::fs::fstat(&self.0).map_or(0, |status| status.st_size.try_into().unwrap_or(0))
+    }
+
     /// Returns a descriptor of vhost-scsi, or one with `O_DIRECT` on a file system not known to pin pages.
     pub fn find_unpinned_direct_io(&mut self) -> io::Result<Option<RawFd>> {
         rustix::fs::seek(&self.0, SeekFrom::Start(0))?;

@@ -121,15 +121,6 @@ pub fn advise_huge_pages<T>(elements: &[T]) {
     }
 }
 
-/// Returns the whole pages of `buffer` to the kernel, which zeroes them. Freeing it would keep them in RAM.
-pub fn release_pages(buffer: &mut [u8]) {
-    let (bytes, page_size) = (buffer.as_mut_ptr_range(), rustix::param::page_size());
-    let pages =
-        (bytes.start as usize).next_multiple_of(page_size)..bytes.end as usize / page_size * page_size;
-    // SAFETY: the pages lie within `buffer`, which is borrowed exclusively.
-    let _ = unsafe { advise(pages, Advice::LinuxDontNeed) };
-}
-
 /// Asks the kernel to back `addresses` with huge pages now. The content does not change.
 pub fn collapse_huge_pages(addresses: Range<usize>) -> io::Result<()> {
     let advice = linux_raw_sys::general::MADV_COLLAPSE.cast_signed();

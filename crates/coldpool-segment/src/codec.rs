@@ -4,6 +4,8 @@
 //! reversible filters that run before zstd. `journal/block-encoding.md` has the gain of each.
 
 mod calls;
+#[allow(unsafe_code)]
+mod decompressor;
 mod delta;
 mod filtered;
 mod hex;
@@ -13,9 +15,11 @@ mod tests;
 
 use std::ops::Range;
 
+use coldpool_linux::mapping::MappedArray;
 use serde::{Deserialize, Serialize};
-use zstd::zstd_safe::{CCtx, CParameter, DCtx, find_frame_compressed_size};
+use zstd::zstd_safe::{CCtx, CParameter, find_frame_compressed_size};
 
+use self::decompressor::Decompressor;
 use crate::{MAX_BLOCK_PAGES, PAGE_SIZE, Page};
 
 /// Stored representation of a block. The values are part of the segment format.
@@ -145,27 +149,17 @@ pub struct DecodeError {
     page_count: usize,
 }
 
-/// A buffer that is allocated for the largest block, but touches only the memory that its blocks need.
-pub(crate) struct BlockBuffer(pub Vec<u8>);
-
-impl BlockBuffer {
-    pub fn new(capacity: usize) -> Self {
-        Self(Vec::with_capacity(capacity))
-    }
-
-    /// `length` must not exceed the capacity, so that nothing is allocated.
-    pub fn get_prefix(&mut self, length: usize) -> &mut [u8] {
-        self.0.resize(self.0.len().max(length), 0);
-        &mut self.0[..length]
-    }
+/// Maps a buffer for guest bytes. Like any failed allocation, a failure ends the process.
+pub(crate) fn map_buffer(length: usize) -> MappedArray<u8> {
+    MappedArray::new(length).expect("the address space has room for a decoder's buffer")
 }
 
 /// Decodes untrusted blocks without allocating. Filters are undone only up to the page that is asked for.
 pub struct BlockDecoder {
-    context: DCtx<'static>,
+    context: Decompressor,
     /// Holds the main stream, then the hex stream, of a filtered block.
-    streams: BlockBuffer,
-    pages: BlockBuffer,
+    streams: MappedArray<u8>,
+    pages: MappedArray<u8>,
     page_count: usize,
     /// This many of `pages` are valid.
     decoded_count: usize,
@@ -176,9 +170,9 @@ pub struct BlockDecoder {
 impl Default for BlockDecoder {
     fn default() -> Self {
         Self {
-            context: DCtx::create(),
-            streams: BlockBuffer::new(MAX_BLOCK_PAGES * filtered::MAX_RECORD_SIZE),
-            pages: BlockBuffer::new(MAX_BLOCK_PAGES * PAGE_SIZE),
+            context: Decompressor::new(),
+            streams: map_buffer(MAX_BLOCK_PAGES * filtered::MAX_RECORD_SIZE),
+            pages: map_buffer(MAX_BLOCK_PAGES * PAGE_SIZE),
             page_count: 0,
             decoded_count: 0,
             stream_ranges: [0..0, 0..0],
@@ -187,10 +181,6 @@ impl Default for BlockDecoder {
 }
 
 impl BlockDecoder {
-    pub(crate) fn into_buffers(self) -> [Vec<u8>; 2] {
-        [self.streams.0, self.pages.0]
-    }
-
     /// Replaces the current block by `input`, the encoding of `page_count` pages. After an error there is none.
     pub fn load_block(
         &mut self,
@@ -203,10 +193,10 @@ impl BlockDecoder {
         if page_count > MAX_BLOCK_PAGES {
             return Err(error);
         }
-        let output = self.pages.get_prefix(page_count * PAGE_SIZE);
+        let output = &mut self.pages[..page_count * PAGE_SIZE];
         match encoding {
             Encoding::Raw if input.len() == output.len() => output.copy_from_slice(input),
-            Encoding::Zstd if self.context.decompress(output, input) == Ok(output.len()) => {}
+            Encoding::Zstd if self.context.decompress(output, input) == Some(output.len()) => {}
             Encoding::Filtered => {
                 self.stream_ranges = self.decompress_streams(input, page_count).ok_or(error)?
             }
@@ -219,9 +209,9 @@ impl BlockDecoder {
 
     /// Returns page `index` of the current block, if the block has that many.
     pub fn decode_page(&mut self, index: usize) -> Result<Option<&Page>, DecodeError> {
-        let pages = &mut self.pages.0.as_chunks_mut().0[..self.page_count];
+        let pages = &mut self.pages.as_chunks_mut().0[..self.page_count];
         if (self.decoded_count..self.page_count).contains(&index) {
-            let mut streams = self.stream_ranges.clone().map(|range| &self.streams.0[range]);
+            let mut streams = self.stream_ranges.clone().map(|range| &self.streams[range]);
             filtered::decode_pages(&mut streams, pages, self.decoded_count..index + 1)
                 .ok_or(DecodeError { encoding: Encoding::Filtered, page_count: self.page_count })?;
             for (range, stream) in self.stream_ranges.iter_mut().zip(streams) {
@@ -233,10 +223,10 @@ impl BlockDecoder {
     }
 
     fn decompress_streams(&mut self, input: &[u8], page_count: usize) -> Option<[Range<usize>; 2]> {
-        let buffer = self.streams.get_prefix(page_count * filtered::MAX_RECORD_SIZE);
+        let buffer = &mut self.streams[..page_count * filtered::MAX_RECORD_SIZE];
         let (main_frame, hex_frame) = input.split_at_checked(find_frame_compressed_size(input).ok()?)?;
-        let main_length = self.context.decompress(buffer, main_frame).ok()?;
-        let hex_length = self.context.decompress(&mut buffer[main_length..], hex_frame).ok()?;
+        let main_length = self.context.decompress(buffer, main_frame)?;
+        let hex_length = self.context.decompress(&mut buffer[main_length..], hex_frame)?;
         Some([0..main_length, main_length..main_length + hex_length])
     }
 }

@@ -1,7 +1,5 @@
 //! The segment: an immutable file of compressed pages. This crate defines its format and codecs.
 
-#![forbid(unsafe_code)]
-
 mod codec;
 mod format;
 mod identifiers;

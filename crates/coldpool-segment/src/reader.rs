@@ -4,9 +4,10 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
+use coldpool_linux::mapping::MappedArray;
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::codec::BlockBuffer;
+use crate::codec::map_buffer;
 use crate::{
     BlockDecoder, BlockEntry, DecodeError, DomainId, Encoding, FormatError, Header, MAX_BLOCK_PAGES,
     PAGE_SIZE, Page, PageIndex, SegmentId,
@@ -79,7 +80,7 @@ struct CachedBlock {
 /// Decodes pages into buffers that are allocated once, and caches the most recent block.
 pub struct PageReader {
     decoder: BlockDecoder,
-    encoded: BlockBuffer,
+    encoded: MappedArray<u8>,
     cached_block: Option<CachedBlock>,
     /// `decoder` holds `cached_block`.
     is_loaded: bool,
@@ -89,7 +90,7 @@ impl Default for PageReader {
     fn default() -> Self {
         Self {
             decoder: BlockDecoder::default(),
-            encoded: BlockBuffer::new(MAX_BLOCK_PAGES * PAGE_SIZE),
+            encoded: map_buffer(MAX_BLOCK_PAGES * PAGE_SIZE),
             cached_block: None,
             is_loaded: false,
         }
@@ -106,7 +107,7 @@ impl PageReader {
     ) -> Result<&Page, ReadError> {
         let block = self.fetch_block(source, header, index)?;
         if !self.is_loaded {
-            self.decoder.load_block(block.encoding, &self.encoded.0[..block.length], block.page_count)?;
+            self.decoder.load_block(block.encoding, &self.encoded[..block.length], block.page_count)?;
             self.is_loaded = true;
         }
         self.decoder
@@ -126,15 +127,9 @@ impl PageReader {
             index_in_block: index.to_usize() % header.get_pages_per_block(),
             block_page_count: block.page_count,
             encoding: block.encoding,
-            block_bytes: &self.encoded.0[..block.length],
+            block_bytes: &self.encoded[..block.length],
         };
         if page.index_in_block < block.page_count { Ok(page) } else { Err(ReadError::MissingPage(index)) }
-    }
-
-    /// Gives up the reader's memory, for a caller that returns it to the kernel before freeing it.
-    pub fn into_buffers(self) -> [Vec<u8>; 3] {
-        let [streams, pages] = self.decoder.into_buffers();
-        [self.encoded.0, streams, pages]
     }
 
     /// Makes the block of page `index` the cached one.
@@ -158,7 +153,7 @@ impl PageReader {
         let encoding = Encoding::from_code(entry.encoding)
             .filter(|_| page_count <= header.get_pages_per_block() && range.len() <= page_count * PAGE_SIZE)
             .ok_or(ReadError::BlockEntry(block_index))?;
-        let encoded = self.encoded.get_prefix(range.len());
+        let encoded = &mut self.encoded[..range.len()];
         source.read_bytes(range.start, encoded)?;
         if !entry.matches_checksum(encoded) {
             return Err(ReadError::Checksum(block_index));

@@ -100,14 +100,18 @@ impl ControlThread {
 /// A region that is already populated beyond the allowance is spilled before the call returns.
 fn add_region(shared: &Shared, region: Region) -> Result<(), Error> {
     let mut pager = shared.pager.lock();
+    let addresses = region.get_addresses();
     pager.add_region(region)?;
+    pager.find_zero_pages(&addresses);
     let get_excess_bytes =
         |pager: &Pager| pager.get_footprint().get_used_bytes().saturating_sub(pager.allowance_bytes);
     let max_step_count = get_excess_bytes(&pager).div_ceil(PAGE_SIZE);
     drop(pager);
     let mut yielder = Yielder::default();
     for _ in 0..max_step_count {
-        if !shared.run_step(&mut yielder, |pager| get_excess_bytes(pager) > 0 && pager.free_coldest_pages()) {
+        if !shared.run_step(&mut yielder, |pager| {
+            get_excess_bytes(pager) > 0 && (pager.free_pages_without_storage() || pager.free_coldest_pages())
+        }) {
             break;
         }
     }

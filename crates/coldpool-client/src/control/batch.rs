@@ -5,13 +5,14 @@ use std::os::fd::RawFd;
 use std::sync::Arc;
 
 use coldpool_linux::direct_io::DescriptorDirectory;
-use coldpool_linux::mapping::release_pages;
+use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::shared_buffer::SharedBuffer;
 use coldpool_linux::thread::Yielder;
 use coldpool_protocol::PageReference;
 use coldpool_segment::{Fingerprint, PAGE_SIZE, Page, PageReader, SegmentId};
 
 use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, iterate_pages, split_aligned};
+use crate::descriptor_limit::DescriptorShortage;
 use crate::page_state::{PageState, SegmentLocation, SegmentSlot, Ticket, Transition};
 use crate::pager::Pager;
 use crate::segment_table::ValidatedSegment;
@@ -28,6 +29,8 @@ const COMMIT_STEP_SIZE: usize = 256 * PAGE_SIZE;
 pub enum PrepareError {
     #[error("descriptor {0} does direct I/O through a file system or driver that does not pin pages")]
     UnpinnedDirectIo(RawFd),
+    #[error(transparent)]
+    Descriptors(#[from] DescriptorShortage),
     #[error("cannot build a request: {0}")]
     Io(#[from] io::Error),
 }
@@ -134,10 +137,11 @@ impl Batch {
         let mut order: Vec<usize> = (0..references.len()).collect();
         order.sort_unstable_by_key(|index| (references[*index].segment_index, references[*index].page));
         let (mut reader, mut yielder) = (PageReader::default(), Yielder::default());
-        let mut decoded_pages = vec![[0; PAGE_SIZE]; COMPARE_STEP_PAGES.min(order.len())];
+        let mut decoded_pages =
+            MappedArray::<Page>::new(COMPARE_STEP_PAGES).expect("the address space has room for a buffer");
         for step in order.chunks(COMPARE_STEP_PAGES) {
             let mut proofs = [None; COMPARE_STEP_PAGES];
-            for ((index, decoded), proof) in step.iter().zip(&mut decoded_pages).zip(&mut proofs) {
+            for ((index, decoded), proof) in step.iter().zip(&mut *decoded_pages).zip(&mut proofs) {
                 yielder.yield_if_due();
                 let PageReference { segment_index, page } = references[*index];
                 if let Some(Some((slot, segment))) = segments.get(usize::from(segment_index))
@@ -150,7 +154,7 @@ impl Batch {
                 }
             }
             shared.run_step(&mut yielder, |pager| {
-                for ((&index, decoded), proof) in step.iter().zip(&decoded_pages).zip(proofs) {
+                for ((&index, decoded), proof) in step.iter().zip(&*decoded_pages).zip(proofs) {
                     if let Some(staged) = self.get_staged_page(pager, index) {
                         validation.pages[index] = proof.filter(|_| decoded == staged);
                         validation.has_mismatch |= validation.pages[index].is_none();
@@ -158,9 +162,6 @@ impl Batch {
                 }
             });
         }
-        // The control thread's allocator arena would keep these buffers in RAM after the last batch.
-        release_pages(decoded_pages.as_flattened_mut());
-        reader.into_buffers().iter_mut().for_each(|buffer| release_pages(buffer));
         validation
     }
 

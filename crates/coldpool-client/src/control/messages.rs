@@ -181,6 +181,9 @@ impl ControlThread {
 
     fn accept_segment(&mut self, descriptor: OwnedFd) {
         let Some(membership) = &self.session.membership else { return };
+        if let Err(error) = self.publisher.check_segment_descriptor(&self.shared) {
+            return print_error(format_args!("refused a segment: {error}"));
+        }
         match ValidatedSegment::validate(descriptor, membership.domain_id) {
             Ok(segment) => self.shared.pager.lock().segments.insert(segment),
             Err(error) => print_error(format_args!("refused a segment: {error}")),

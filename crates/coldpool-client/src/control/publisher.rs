@@ -18,6 +18,7 @@ use super::escrow::Escrow;
 use super::eviction_job::{EvictionJob, JobOrigin};
 use super::request_cache::RequestCache;
 use crate::addresses::Addresses;
+use crate::descriptor_limit::{DescriptorShortage, check_free_descriptors};
 use crate::shared::Shared;
 
 /// How long pages stay staged for a service that does not answer.
@@ -102,12 +103,22 @@ impl Publisher {
 
     /// Returns whether pages may be staged. If not, `obstacle` says why.
     pub fn check_staging(&mut self, shared: &Shared) -> bool {
-        let obstacle = check_direct_io(&mut self.descriptors).err().map(|error| error.to_string());
+        let segment_count = shared.pager.lock().segments.iterate_segments().count();
+        let obstacle = check_direct_io(&mut self.descriptors)
+            .and_then(|()| Ok(check_free_descriptors(&self.descriptors, segment_count)?))
+            .err()
+            .map(|error| error.to_string());
         if obstacle != self.obstacle {
             self.obstacle = obstacle;
             shared.pager.lock().mark_changed();
         }
         self.obstacle.is_none()
+    }
+
+    /// One delivery can bring many segments. The bound is looser than for staging, so that compaction can
+    /// still replace them with fewer.
+    pub fn check_segment_descriptor(&self, shared: &Shared) -> Result<(), DescriptorShortage> {
+        check_free_descriptors(&self.descriptors, shared.pager.lock().segments.iterate_segments().count() / 2)
     }
 
     /// Whether the service may be about to refer to a segment that has no reference now.

@@ -39,10 +39,12 @@ impl ControlThread {
             PRESSURE_REPORT_INTERVAL
         } else if pager.has_unreported_changes() || self.reporter.answers_reclaim {
             REPORT_INTERVAL
-        } else if pager.table.get_counts().discarding > 0 {
+        } else if pager.table.get_counts().discarding > 0 && pager.get_zero_page_deadline().is_none() {
             DISCARD_CHECK_INTERVAL
         } else {
-            return None;
+            return pager
+                .get_zero_page_deadline()
+                .map(|time| time.max(self.reporter.last_report_time + REPORT_INTERVAL));
         };
         Some(self.reporter.last_report_time + interval)
     }
@@ -54,6 +56,8 @@ impl ControlThread {
         }
         if self.get_report_deadline().is_some_and(|deadline| deadline <= Instant::now()) {
             self.confirm_discards();
+            let (now, mut yielder) = (Instant::now(), Yielder::default());
+            while self.shared.run_step(&mut yielder, |pager| pager.expire_zero_pages(now)) {}
             self.escrow.release_spill_space(&self.shared);
             self.send_report();
         }

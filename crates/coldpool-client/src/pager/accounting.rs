@@ -26,7 +26,7 @@ impl Pager {
         let counts = self.table.get_counts();
         ClientStatistics {
             region_bytes: self.table.get_region_bytes(),
-            resident_bytes: counts.charged * PAGE_SIZE,
+            resident_bytes: (counts.charged - counts.zero_mapped) * PAGE_SIZE,
             evicted_bytes: (counts.evicted + counts.filled) * PAGE_SIZE,
             filled_bytes: counts.filled * PAGE_SIZE,
             spilled_bytes: counts.spilled * PAGE_SIZE,
@@ -37,7 +37,10 @@ impl Pager {
 
     /// Whether `bytes` more fit without spilling. A shortage is reported to the service.
     pub fn check_room(&mut self, bytes: usize) -> bool {
-        let used_bytes = self.get_footprint().get_used_bytes() + bytes;
+        let get_used_bytes = |pager: &Self| pager.get_footprint().get_used_bytes() + bytes;
+        let limit_bytes = self.pressure_threshold_bytes.min(self.allowance_bytes);
+        while get_used_bytes(self) > limit_bytes && self.free_pages_without_storage() {}
+        let used_bytes = get_used_bytes(self);
         if used_bytes > self.pressure_threshold_bytes {
             self.signal_pressure();
         }

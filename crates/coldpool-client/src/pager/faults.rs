@@ -102,9 +102,11 @@ impl Pager {
                 self.apply_failure_action();
                 memory.poison_page(address)?
             }
-            // The shared zero page is charged too: a later write copies it without an event.
             FaultAction::InstallZeros | FaultAction::InstallPattern([0, 0, 0, 0]) if !is_write => {
-                memory.install_zero_pages(&get_page_range(address))?
+                memory.install_zero_pages(&get_page_range(address))?;
+                self.limit_zero_pages(PAGE_SIZE);
+                self.record_zero_pages(&get_page_range(address));
+                return Ok(());
             }
             FaultAction::InstallZeros => install(&[0; PAGE_SIZE])?,
             FaultAction::InstallPattern(pattern) => install(&coldpool_segment::build_filled_page(pattern))?,
@@ -142,7 +144,7 @@ impl Pager {
     fn install_fresh_huge_page(&mut self, address: usize) -> bool {
         if self.get_region_mut(address).is_fresh_huge_chunk(address)
             && self.check_room(CHUNK_SIZE)
-            && let Ok(zeros) = ZeroedChunk::allocate(self.moved_chunk.take())
+            && let Ok(zeros) = ZeroedChunk::allocate(self.moved_chunk.take(), address)
         {
             self.moved_chunk = self.install_zeroed_chunk(address, zeros);
         }

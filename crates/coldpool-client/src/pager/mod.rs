@@ -9,6 +9,7 @@ mod spilling;
 mod staging;
 #[cfg(test)]
 mod tests;
+mod zero_pages;
 
 use std::time::Instant;
 
@@ -19,6 +20,7 @@ use coldpool_segment::PageReader;
 
 pub use self::faults::FaultOutcome;
 use self::spilling::SpillClock;
+use self::zero_pages::ZeroPageQueue;
 use crate::FailureAction;
 use crate::addresses::{Addresses, get_page_range, iterate_pages};
 use crate::guest_memory::ZeroedChunk;
@@ -46,6 +48,7 @@ pub struct Pager {
     has_unreported_pressure: bool,
     has_wake_request: bool,
     spill_clock: SpillClock,
+    zero_pages: ZeroPageQueue,
     /// Decodes for faults; other threads have their own.
     reader: PageReader,
     /// The mapping from which the last fault took its huge page.
@@ -81,6 +84,7 @@ impl Pager {
             has_unreported_pressure: false,
             has_wake_request: false,
             spill_clock: SpillClock::default(),
+            zero_pages: ZeroPageQueue::default(),
             reader: PageReader::default(),
             moved_chunk: None,
             bypassed_chunks: None,

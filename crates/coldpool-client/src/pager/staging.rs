@@ -59,14 +59,28 @@ impl Pager {
     }
 
     fn record_staged_pages(&mut self, run: &Addresses) {
-        self.apply_to_range(run, Transition::Stage);
         let region = self.get_region_mut(run.start);
-        if region.get_chunk(run.start).has_seen_discard {
-            let dropped_pages = region.memory.dirty_staged_pages(run);
+        let has_zero_pages = region.get_chunk(run.start).counts.zero_mapped > 0;
+        if has_zero_pages {
+            for zeros in region.memory.list_staged_zero_pages(run) {
+                self.apply_to_range(&zeros, Transition::UnmapZeros);
+            }
+        }
+        self.apply_to_range(run, Transition::Stage);
+        if has_zero_pages {
+            self.free_unused_staging(run);
+        }
+        let mut remaining = run.clone();
+        while let region = self.get_region_mut(run.start)
+            && region.get_chunk(run.start).has_seen_discard
+            && let Some(staged) = region.find_run(&remaining, PageState::is_staged)
+        {
+            let dropped_pages = region.memory.dirty_staged_pages(&staged);
             region.get_chunk_mut(run.start).is_staged_huge &= dropped_pages.is_empty();
             for address in dropped_pages {
                 self.apply(address, Transition::Discard);
             }
+            remaining.start = staged.end;
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use coldpool_linux::mapping::{MappedArray, release_pages};
+use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::thread::{ObservedThread, Yielder};
 use coldpool_segment::{PAGE_SIZE, Page, PageReader, build_filled_page};
 
@@ -33,7 +33,7 @@ struct PlannedPage {
 }
 
 struct Restorer {
-    reader: Option<PageReader>,
+    reader: PageReader,
     buffer: MappedArray<Page>,
     yielder: Yielder,
 }
@@ -41,7 +41,7 @@ struct Restorer {
 impl Restorer {
     fn new() -> io::Result<Self> {
         Ok(Self {
-            reader: None,
+            reader: PageReader::default(),
             buffer: MappedArray::new(STEP_SIZE / PAGE_SIZE)?,
             yielder: Yielder::default(),
         })
@@ -84,8 +84,12 @@ impl Restorer {
         match (page.state, &page.segment) {
             (PageState::Evicted { location, checksum }, Some(segment)) => {
                 self.yielder.yield_if_due();
-                let reader = self.reader.get_or_insert_default();
-                let result = segment.read_verified_page(reader, location.page, shared.checksum_key, checksum);
+                let result = segment.read_verified_page(
+                    &mut self.reader,
+                    location.page,
+                    shared.checksum_key,
+                    checksum,
+                );
                 return result.map(|decoded| *content = *decoded).is_ok();
             }
             (PageState::Filled(pattern), _) => *content = build_filled_page(pattern),
@@ -120,17 +124,6 @@ impl Restorer {
             }
             finished_step = Some(step);
         }
-    }
-}
-
-/// Each worker thread has an allocator arena of its own, which outlives it.
-impl Drop for Restorer {
-    fn drop(&mut self) {
-        self.reader
-            .take()
-            .into_iter()
-            .flat_map(PageReader::into_buffers)
-            .for_each(|mut buffer| release_pages(&mut buffer));
     }
 }
 
@@ -173,12 +166,14 @@ fn install_pages(pager: &mut Pager, start: usize, pages: &[PlannedPage], buffer:
             return;
         }
         let memory = &pager.table.get_region(address).expect("a page with a state is registered").memory;
-        let progress = if run[0].is_shared_zero {
-            memory.install_zero_pages(&(address..address + length))
+        if run[0].is_shared_zero {
+            let byte_count = memory.install_zero_pages(&(address..address + length)).unwrap_or(0);
+            pager.limit_zero_pages(byte_count);
+            pager.record_zero_pages(&(address..address + byte_count));
         } else {
-            memory.transfer_pages(address, &mut buffer[run[0].index..][..run.len()])
-        };
-        pager.apply_to_range(&(address..address + progress.unwrap_or(0)), Transition::Install);
+            let progress = memory.transfer_pages(address, &mut buffer[run[0].index..][..run.len()]);
+            pager.apply_to_range(&(address..address + progress.unwrap_or(0)), Transition::Install);
+        }
     }
 }
 
@@ -316,7 +311,9 @@ fn restore_remaining_pages(pager: &mut Pager, step: &Addresses) -> Result<(), Er
     let _ = pager.unstage_range(step);
     for address in iterate_pages(step) {
         match pager.table.get_state(address) {
-            Some(state) if state.is_unmapped_zeros() => drop(pager.apply(address, Transition::RestoreZeros)),
+            Some(state) if state.is_unmapped_zeros() || state.is_zero_mapped() => {
+                pager.apply(address, Transition::RestoreZeros);
+            }
             Some(state) if needs_restore(state) => {
                 if !state.is_charged() && !has_room(pager, PAGE_SIZE) {
                     return Err(Error::NoRoom(PAGE_SIZE));

@@ -27,6 +27,10 @@ pub enum ClientStep {
     ApplyDiscard,
     ConfirmAbsence,
     Stage,
+    /// Stages the shared zero page, and drops it.
+    UnmapZeros,
+    /// A read fault or readahead maps the shared zero page.
+    MapZeros,
     Unstage,
     Fill,
     RestoreZeros,
@@ -143,6 +147,17 @@ impl Executor<'_> {
                 // The client dirties the page after the move.
                 let is_reclaimable = frame.is_reclaimable && self.has_mistake(Mistake::StageReclaimableFrame);
                 self.kernel.staging = Some(Frame { is_reclaimable, ..frame });
+            }
+            ClientStep::MapZeros => {
+                (self.load_frame()?.content == Content::Zeros).then_some(())?;
+                self.kernel.fill_entry(Entry::Mapped(Frame::new(Content::Zeros))).then_some(())?;
+                self.apply(Transition::MapZeros)?;
+            }
+            ClientStep::UnmapZeros => {
+                let Entry::Mapped(frame) = std::mem::take(&mut self.kernel.entry) else { return None };
+                (frame.content == Content::Zeros || self.has_mistake(Mistake::UnmapCopiedZeroPage))
+                    .then_some(())?;
+                self.apply(Transition::UnmapZeros)?;
             }
             ClientStep::Unstage => {
                 (self.client.state == PageState::Staged).then_some(())?;

@@ -19,11 +19,12 @@ pub enum Mistake {
     ReadDiscardWithoutLock,
     DropFaultOnRetry,
     StageReclaimableFrame,
+    UnmapCopiedZeroPage,
 }
 
 impl Mistake {
     /// Each mistake with the property that it violates first.
-    pub const ALL: [(Self, &str); 12] = [
+    pub const ALL: [(Self, &str); 13] = [
         (Self::IgnoreTicket, ACCESS_IS_CORRECT),
         (Self::CommitStagedPage, ACCESS_IS_CORRECT),
         (Self::StageDiscardingPage, ACCESS_IS_CORRECT),
@@ -36,6 +37,7 @@ impl Mistake {
         (Self::ReadDiscardWithoutLock, ACCESS_IS_CORRECT),
         (Self::DropFaultOnRetry, NO_WAITER_IS_FORGOTTEN),
         (Self::StageReclaimableFrame, STAGING_AGREES),
+        (Self::UnmapCopiedZeroPage, ACCESS_IS_CORRECT),
     ];
 
     /// Returns the wrong successor of `state`, if this mistake changes that transition.

@@ -103,8 +103,19 @@ impl Model for PageModel {
             [ReadFault, ResolveFault, FailFault, ReadDiscard, ApplyDiscard, ConfirmAbsence].map(Step::Client),
         );
         steps.extend(
-            [Stage, Unstage, Fill, RestoreZeros, Spill, Relocate, ReleaseSegments, FinishRestore]
-                .map(Step::Client),
+            [
+                Stage,
+                MapZeros,
+                UnmapZeros,
+                Unstage,
+                Fill,
+                RestoreZeros,
+                Spill,
+                Relocate,
+                ReleaseSegments,
+                FinishRestore,
+            ]
+            .map(Step::Client),
         );
         for batch in 0..batch_count {
             steps.extend([Publish { batch }, FinishBatch { batch }].map(Step::Client));

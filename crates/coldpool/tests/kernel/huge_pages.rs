@@ -164,7 +164,9 @@ fn first_touch_of_a_huge_page_region_is_charged_as_the_kernel_maps_it() {
         let (_service, vm) = start_untouched_vm(4)?;
         vm.verify_pages(3..4)?;
         vm.rewrite_pages(SUBPAGE_COUNT + 3..SUBPAGE_COUNT + 4)?;
-        let populated_bytes = count_populated_pages(vm.get_region())? * PAGE_SIZE;
+        // The read maps the shared zero page, which is not resident.
+        let written_chunk = vm.guest.get_addresses(SUBPAGE_COUNT..2 * SUBPAGE_COUNT);
+        let populated_bytes = count_populated_pages(written_chunk)? * PAGE_SIZE;
         assert_eq!(vm.client.get_statistics().resident_bytes, populated_bytes);
         vm.evict_all()?;
         vm.verify_all()

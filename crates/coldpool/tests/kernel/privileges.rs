@@ -107,3 +107,35 @@ fn client_without_free_descriptors_restores_and_evicts_again_later() {
         vm.verify_all()
     });
 }
+
+/// Evicts 200 batches with 100 free descriptors. Returns the evicted pages and the free descriptors afterwards.
+fn evict_near_descriptor_limit(hard_limit: u64) -> Result<(usize, usize)> {
+    setrlimit(Resource::Nofile, Rlimit { current: Some(1024), maximum: Some(4096) })?;
+    let service = start_service()?;
+    setrlimit(Resource::Nofile, Rlimit { current: Some(1024), maximum: Some(hard_limit) })?;
+    let open_files = || std::iter::from_fn(|| File::open("/dev/null").ok()).collect::<Vec<_>>();
+    let mut files = open_files();
+    files.truncate(files.len() - 100);
+    let vm = LocalVm::connect(&service.get_socket_path(DOMAIN), 400)?;
+    let evicted_counts = (0..400).step_by(2).map(|start| vm.evict_pages(start..start + 2));
+    let counts = (evicted_counts.sum::<Result<_>>()?, open_files().len());
+    vm.verify_all().map(|()| counts)
+}
+
+#[test]
+fn segments_take_none_of_the_descriptors_of_the_program() {
+    run_isolated(|| {
+        let (evicted_count, free_count) = evict_near_descriptor_limit(4096)?;
+        assert!(evicted_count == 400 && free_count >= 100, "{evicted_count} pages, {free_count} descriptors");
+        Ok(())
+    });
+}
+
+#[test]
+fn segments_leave_half_of_the_free_descriptors_at_the_hard_limit() {
+    run_isolated(|| {
+        let (evicted_count, free_count) = evict_near_descriptor_limit(1024)?;
+        assert!(evicted_count >= 60 && free_count >= 35, "{evicted_count} pages, {free_count} descriptors");
+        Ok(())
+    });
+}
