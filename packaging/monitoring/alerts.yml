@@ -17,6 +17,22 @@ groups:
           summary: "{{ $value | humanize1024 }}B of guest memory on {{ $labels.instance }} is on disk."
           description: Active guest memory exceeds the budget or a quota. Raise it, or migrate VMs away.
 
+      - alert: ColdpoolSpillDiskFailed
+        expr: coldpool_host_spill_failed == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The spill directory on {{ $labels.instance }} is unusable.
+          description: "`coldpool doctor` shows the cause. Until it is repaired, the host admits no VM that would need the disk."
+
+      - alert: ColdpoolOverBudget
+        expr: coldpool_host_used_bytes > coldpool_host_budget_bytes
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The VMs on {{ $labels.instance }} use more RAM than the budget.
+          description: Unpooled memory has grown, or the budget was lowered. Migrate VMs away.
+
       - alert: ColdpoolDown
         expr: up{job="coldpool"} == 0
         for: 5m
@@ -26,11 +42,11 @@ groups:
           description: VMs keep running, but they cannot evict pages or get a larger allowance.
 
       - alert: ColdpoolBudgetNearlyFull
-        expr: coldpool_host_used_bytes / coldpool_host_budget_bytes > 0.95
+        expr: coldpool_host_available_bytes / coldpool_host_budget_bytes < 0.05
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its budget."
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its budget available."
           description: Place no more VMs on this host.
 
       - alert: ColdpoolRefusing
@@ -55,6 +71,14 @@ groups:
         annotations:
           summary: A VM in domain {{ $labels.domain }} on {{ $labels.instance }} rejected a segment.
           description: No page was lost. Repeated rejections indicate faulty RAM or a defect in the service.
+
+      - alert: ColdpoolVmStalled
+        expr: rate(coldpool_vm_stall_seconds_total[5m]) > 0.1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: VM {{ $labels.vm }} on {{ $labels.instance }} waits for faults {{ $value | humanizePercentage }} of the time.
+          description: Raise its idle threshold or its resident minimum with `coldpool set`.
 
       - alert: ColdpoolVmDisconnected
         expr: coldpool_vm_disconnected == 1

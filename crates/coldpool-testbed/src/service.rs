@@ -8,8 +8,10 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use coldpool_operator::{HostStatus, OperatorRequest};
 use coldpool_protocol::paths::get_domain_socket_path;
+use procfs::{Current, Meminfo};
 use tempfile::TempDir;
 
+use crate::host_memory::convert_size;
 use crate::{ChildProcess, Launcher, wait_until};
 
 const START_TIMEOUT: Duration = Duration::from_secs(60);
@@ -26,7 +28,10 @@ pub struct ServiceSpec {
 }
 
 impl ServiceSpec {
+    /// Lowers `budget_bytes` to the host's RAM, because the service refuses more.
     pub fn new(budget_bytes: usize, domains: &[impl AsRef<str>]) -> Self {
+        let host_bytes = Meminfo::current().expect("/proc/meminfo is readable").mem_total;
+        let budget_bytes = budget_bytes.min(convert_size(host_bytes));
         let domains = domains.iter().map(|domain| domain.as_ref().to_owned()).collect();
         Self { budget_bytes, domains, spill_directory: None, extra_arguments: Vec::new(), config_text: None }
     }

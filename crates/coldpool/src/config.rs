@@ -15,10 +15,13 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 use serde_json::json;
 
+use crate::metrics::MetricsSettings;
 use crate::service_address::DEFAULT_RUNTIME_DIRECTORY;
-use crate::units::{Amount, get_host_memory_bytes, parse_duration};
+use crate::text_table::format_bytes;
+use crate::units::{Amount, get_host_memory_bytes, parse_duration, parse_overcommit_factor};
 
 const MAX_FILE_BYTES: usize = 4 << 20;
+const DEFAULT_DOMAIN: &str = "default";
 
 #[derive(Clone, clap::Args, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,18 +33,22 @@ pub struct Settings {
     #[arg(long, value_name = "SIZE", required_unless_present = "config")]
     #[serde(deserialize_with = "deserialize_amount")]
     budget: Option<Amount>,
-    /// Trust domain that root and the service's uid may join; repeat the option for several
-    #[arg(long = "domain", value_name = "NAME", value_parser = parse_domain, required_unless_present = "config")]
-    // Not defaulted: reloading a truncated file would remove every domain, and their VMs could not rejoin.
+    /// Trust domain whose VMs share identical pages; repeat the option for several [default: one domain named
+    /// "default", which isolates each VM]
+    #[arg(long = "domain", value_name = "NAME", value_parser = parse_domain)]
     #[serde(rename = "domain")]
-    domains: Vec<DomainSettings>,
+    domains: Option<Vec<DomainSettings>>,
     /// Directory on disk for spill files; with it, guest memory may exceed the budget
     #[arg(long, value_name = "DIR")]
     spill_dir: Option<PathBuf>,
-    /// Disk space that spill reservations leave free: a size, or a percentage of the file system
+    /// Disk space that spill reservations leave free: a size, or a percentage of the file system [default: 1GiB]
     #[arg(long, value_name = "SIZE")]
     #[serde(default, deserialize_with = "deserialize_amount")]
     spill_free_floor: Option<Amount>,
+    /// Limit on the total size of the guests as a multiple of the budget, such as 1.5 [default: none]
+    #[arg(long, value_name = "FACTOR", value_parser = parse_overcommit_factor)]
+    #[serde(default, deserialize_with = "deserialize_overcommit_factor")]
+    max_overcommit: Option<f64>,
     /// Do not reserve spill space; a VM that finds the disk full stops with an error
     #[arg(long)]
     #[serde(default)]
@@ -58,7 +65,11 @@ pub struct Settings {
     mode: Option<EvictionMode>,
     /// Serve OpenMetrics at http://ADDRESS/metrics, such as 127.0.0.1:9847 [default: off]
     #[arg(long, value_name = "ADDRESS")]
-    pub metrics_address: Option<SocketAddr>,
+    metrics_address: Option<SocketAddr>,
+    /// Export every figure of each VM, which more than doubles the number of series
+    #[arg(long)]
+    #[serde(default)]
+    metrics_detailed: bool,
 }
 
 #[derive(Clone, Deserialize)]
@@ -71,14 +82,16 @@ struct DomainSettings {
     groups: Vec<Scalar>,
     #[serde(default, deserialize_with = "deserialize_amount")]
     quota: Option<Amount>,
+    isolate_vms: Option<bool>,
 }
 
 /// A TOML value that operators write with or without quotes.
 #[derive(Clone, Deserialize)]
-#[serde(untagged, expecting = "expected a string or a non-negative integer")]
+#[serde(untagged, expecting = "expected a string or a number")]
 enum Scalar {
     Text(String),
     Integer(u64),
+    Float(f64),
 }
 
 impl Settings {
@@ -95,10 +108,19 @@ impl Settings {
     }
 
     /// Applies the defaults, and looks up accounts and the totals that percentages refer to.
-    /// Validates everything but the spill directory, which `doctor` reports separately.
+    /// Validates everything but the spill directory, because a call on a hung disk would never return.
     pub fn resolve_config(&self) -> anyhow::Result<Config> {
-        let budget_bytes = self.budget.context("budget is missing")?.resolve_bytes(get_host_memory_bytes());
-        let domains = self.domains.iter().map(|domain| {
+        let host_bytes = get_host_memory_bytes();
+        let budget_bytes = self.budget.context("budget is missing")?.resolve_bytes(host_bytes);
+        ensure!(
+            budget_bytes <= host_bytes,
+            "a budget of {} exceeds the host's {} of RAM; to admit more guest memory than RAM, set spill_dir",
+            format_bytes(budget_bytes),
+            format_bytes(host_bytes)
+        );
+        let default_domains = [DomainSettings { isolate_vms: Some(true), ..parse_domain(DEFAULT_DOMAIN)? }];
+        let domains = self.domains.as_deref().filter(|domains| !domains.is_empty());
+        let domains = domains.unwrap_or(&default_domains).iter().map(|domain| {
             domain.resolve_config(budget_bytes).with_context(|| format!("domain {}", domain.name))
         });
         let runtime_directory = self.runtime_dir.as_deref().unwrap_or(Path::new(DEFAULT_RUNTIME_DIRECTORY));
@@ -117,24 +139,33 @@ impl Settings {
         })
     }
 
+    pub fn get_metrics_settings(&self) -> Option<MetricsSettings> {
+        self.metrics_address.map(|address| MetricsSettings { address, is_detailed: self.metrics_detailed })
+    }
+
+    pub fn has_domain_key(&self) -> bool {
+        self.domains.is_some()
+    }
+
     fn resolve_spill_config(&self) -> anyhow::Result<Option<SpillConfig>> {
         let Some(directory) = &self.spill_dir else {
             ensure!(
-                self.spill_free_floor.is_none() && !self.spill_thin,
-                "spill_free_floor and spill_thin have no effect without spill_dir"
+                self.spill_free_floor.is_none() && self.max_overcommit.is_none() && !self.spill_thin,
+                "spill_free_floor, max_overcommit and spill_thin have no effect without spill_dir"
             );
             return Ok(None);
         };
-        let mut spill =
-            SpillConfig { is_thin: self.spill_thin, ..SpillConfig::new(std::path::absolute(directory)?) };
-        if let Some(floor) = self.spill_free_floor {
-            let file_system = rustix::fs::statvfs(directory)
-                .with_context(|| format!("spill_dir {}", directory.display()))?;
-            spill.free_floor = FreeFloor::Bytes(
-                floor.resolve_bytes((file_system.f_blocks * file_system.f_frsize).try_into()?),
-            );
-        }
-        Ok(Some(spill))
+        let defaults = SpillConfig::new(std::path::absolute(directory)?);
+        let free_floor = self.spill_free_floor.map_or(defaults.free_floor, |floor| match floor {
+            Amount::Bytes(byte_count) => FreeFloor::Bytes(byte_count),
+            Amount::Fraction(fraction) => FreeFloor::Fraction(fraction),
+        });
+        Ok(Some(SpillConfig {
+            free_floor,
+            max_overcommit: self.max_overcommit,
+            is_thin: self.spill_thin,
+            ..defaults
+        }))
     }
 }
 
@@ -147,7 +178,7 @@ impl DomainSettings {
             allowed_uids: resolve_accounts("user", &self.users, find_uid)?,
             allowed_gids: resolve_accounts("group", &self.groups, find_gid)?,
             quota_bytes: self.quota.map(|quota| quota.resolve_bytes(budget_bytes)),
-            isolate_vms: false,
+            isolate_vms: self.isolate_vms.unwrap_or(false),
         })
     }
 }
@@ -157,18 +188,20 @@ impl Scalar {
         match self {
             Self::Text(text) => text.clone(),
             Self::Integer(number) => number.to_string(),
+            Self::Float(number) => number.to_string(),
         }
     }
 }
 
 /// Shows how the settings were understood, under their keys and with sizes in bytes.
-pub fn describe_config(config: &Config, metrics_address: Option<SocketAddr>) -> serde_json::Value {
+pub fn describe_config(config: &Config, metrics: Option<MetricsSettings>) -> serde_json::Value {
     let describe_domain = |domain: &DomainConfig| {
         json!({
             "name": domain.name,
             "users": domain.allowed_uids,
             "groups": domain.allowed_gids,
             "quota": domain.quota_bytes,
+            "isolate_vms": domain.isolate_vms,
         })
     };
     let spill = config.spill.as_ref();
@@ -178,11 +211,13 @@ pub fn describe_config(config: &Config, metrics_address: Option<SocketAddr>) -> 
         "domain": config.domains.iter().map(describe_domain).collect::<Vec<_>>(),
         "spill_dir": spill.map(|spill| spill.directory.to_string_lossy()),
         "spill_free_floor": spill.and_then(|spill| spill.get_free_floor_bytes().ok()),
+        "max_overcommit": spill.and_then(|spill| spill.max_overcommit),
         "spill_thin": spill.map(|spill| spill.is_thin),
         "encoder_threads": config.encoder_thread_count,
         "settle_after": humantime::format_duration(config.settle_after).to_string(),
         "mode": config.eviction_mode,
-        "metrics_address": metrics_address,
+        "metrics_address": metrics.map(|metrics| metrics.address),
+        "metrics_detailed": metrics.map(|metrics| metrics.is_detailed),
     })
 }
 
@@ -199,13 +234,32 @@ fn resolve_accounts(
 }
 
 fn parse_domain(name: &str) -> Result<DomainSettings, NameError> {
-    Ok(DomainSettings { name: name.parse()?, users: Vec::new(), groups: Vec::new(), quota: None })
+    Ok(DomainSettings {
+        name: name.parse()?,
+        users: Vec::new(),
+        groups: Vec::new(),
+        quota: None,
+        isolate_vms: None,
+    })
 }
 
 fn deserialize_amount<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Amount>, D::Error> {
-    Scalar::deserialize(deserializer)?.to_text().parse().map(Some).map_err(D::Error::custom)
+    deserialize_scalar(deserializer, str::parse)
 }
 
 fn deserialize_duration<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Duration>, D::Error> {
-    parse_duration(&Scalar::deserialize(deserializer)?.to_text()).map(Some).map_err(D::Error::custom)
+    deserialize_scalar(deserializer, parse_duration)
+}
+
+fn deserialize_overcommit_factor<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<f64>, D::Error> {
+    deserialize_scalar(deserializer, parse_overcommit_factor)
+}
+
+fn deserialize_scalar<'de, D: Deserializer<'de>, T>(
+    deserializer: D,
+    parse_value: fn(&str) -> anyhow::Result<T>,
+) -> Result<Option<T>, D::Error> {
+    parse_value(&Scalar::deserialize(deserializer)?.to_text()).map(Some).map_err(D::Error::custom)
 }

@@ -11,6 +11,7 @@ mod service_address;
 mod status_table;
 mod text_table;
 mod units;
+mod vm_process;
 
 use std::io;
 use std::process::ExitCode;
@@ -32,6 +33,8 @@ enum Command {
     Run(commands::run::Arguments),
     Status(commands::status::Arguments),
     Top(commands::top::Arguments),
+    Capacity(commands::capacity::Arguments),
+    Set(commands::set::Arguments),
     /// Evict all memory of a VM now, and resume its eviction if it is suspended
     Evict(commands::vm::Arguments),
     /// Bring all memory of a VM back into RAM, and suspend its eviction
@@ -56,6 +59,8 @@ fn main() -> ExitCode {
         Command::Run(arguments) => commands::run::execute(arguments),
         Command::Status(arguments) => commands::status::execute(arguments),
         Command::Top(arguments) => commands::top::execute(arguments),
+        Command::Capacity(arguments) => commands::capacity::execute(arguments),
+        Command::Set(arguments) => commands::set::execute(arguments),
         Command::Evict(arguments) => commands::vm::execute(VmCommand::Evict, arguments),
         Command::Restore(arguments) => commands::vm::execute(VmCommand::Restore, arguments),
         Command::Resume(arguments) => commands::vm::execute(VmCommand::Resume, arguments),

@@ -9,7 +9,7 @@ use coldpool_protocol::{ClientStatistics, DomainName, EvictionMode, LatencyHisto
 
 use crate::text_table::{Column, format_bytes, format_table};
 
-const COLUMN_COUNT: usize = 11;
+const COLUMN_COUNT: usize = 12;
 /// Characters of a name that a row shows; the JSON has the whole name.
 const MAX_NAME_WIDTH: usize = 48;
 
@@ -45,17 +45,17 @@ impl Order {
 /// The counters of an earlier status, from which rates are computed.
 pub struct Baseline {
     age: Duration,
-    statistics: HashMap<Scope, ClientStatistics>,
+    usages: HashMap<Scope, Usage>,
 }
 
 impl Baseline {
     pub fn new(status: &HostStatus, age: Duration) -> Self {
-        let mut statistics = HashMap::from([(Scope::Host, status.usage.statistics.clone())]);
+        let mut usages = HashMap::from([(Scope::Host, status.usage.clone())]);
         for domain in &status.domains {
-            statistics.insert(Scope::Domain(domain.name.clone()), domain.usage.statistics.clone());
-            statistics.extend(domain.vms.iter().map(|vm| (get_vm_scope(vm), vm.usage.statistics.clone())));
+            usages.insert(Scope::Domain(domain.name.clone()), domain.usage.clone());
+            usages.extend(domain.vms.iter().map(|vm| (get_vm_scope(vm), vm.usage.clone())));
         }
-        Self { age, statistics }
+        Self { age, usages }
     }
 }
 
@@ -75,7 +75,7 @@ pub struct StatusTable<'a> {
 }
 
 /// The lines above the table.
-pub fn describe_host(status: &HostStatus) -> [String; 2] {
+pub fn describe_host(status: &HostStatus) -> [String; 3] {
     let mode = get_variant_name(status.eviction_mode);
     let recovery = if status.is_recovering { ", recovering from a restart" } else { "" };
     let usage = &status.usage;
@@ -86,6 +86,11 @@ pub fn describe_host(status: &HostStatus) -> [String; 2] {
             format_bytes(usage.used_bytes),
             format_bytes(status.budget_bytes),
             format_bytes(usage.statistics.region_bytes.saturating_add(usage.unpooled_bytes)),
+        ),
+        format!(
+            "{} available before any VM spills; a VM of up to {} is admissible",
+            format_bytes(status.available_bytes),
+            format_bytes(status.admissible_bytes),
         ),
     ]
 }
@@ -105,7 +110,7 @@ impl<'a> StatusTable<'a> {
             table.add_row(Scope::Domain(domain.name.clone()), &domain.usage, list_domain_notes(domain));
             let first_vm_index = table.rows.len();
             for vm in &domain.vms {
-                table.add_row(get_vm_scope(vm), &vm.usage, list_vm_notes(vm));
+                table.add_row(get_vm_scope(vm), &vm.usage, list_vm_notes(vm, domain));
             }
             table.rows[first_vm_index..]
                 .sort_by_cached_key(|row| (Reverse(row.sort_key), row.cells[..2].to_vec()));
@@ -127,6 +132,7 @@ impl<'a> StatusTable<'a> {
             Number(if self.baseline.is_some() { "FAULTS/S" } else { "FAULTS" }),
             Number("P50"),
             Number("P99"),
+            Number("STALL"),
             Text("NOTES"),
         ];
         format_table(columns, self.rows.iter().map(|row| row.cells.clone()))
@@ -155,7 +161,8 @@ impl<'a> StatusTable<'a> {
             fault_figure.map_or("-".to_owned(), |figure| figure.to_string()),
             format_quantile(0.5),
             format_quantile(0.99),
-            notes.join("; "),
+            self.format_stall(&scope, usage),
+            remove_control_characters(&notes.join("; ")),
         ];
         let sort_key = match self.order {
             Order::Name => 0,
@@ -171,7 +178,7 @@ impl<'a> StatusTable<'a> {
     fn measure_faults(&self, scope: &Scope, current: &ClientStatistics) -> (Option<i128>, LatencyHistogram) {
         let mut latency = current.refault_latency.clone();
         let Some(baseline) = self.baseline else { return (Some(current.refault_count.into()), latency) };
-        let Some(earlier) = baseline.statistics.get(scope) else {
+        let Some(earlier) = baseline.usages.get(scope).map(|usage| &usage.statistics) else {
             return (None, LatencyHistogram::default());
         };
         // The counters of a domain and of the host can fall when the service restarts.
@@ -182,6 +189,19 @@ impl<'a> StatusTable<'a> {
         }
         let fault_count = u128::from(current.refault_count.saturating_sub(earlier.refault_count));
         (Some((fault_count * 1000).div_ceil(baseline.age.as_millis().max(1)).cast_signed()), latency)
+    }
+
+    /// The total stall time, or its percentage of the time since the baseline.
+    fn format_stall(&self, scope: &Scope, usage: &Usage) -> String {
+        let get_stall_time =
+            |usage: &Usage| Duration::from_micros(usage.extended_statistics.stall_microseconds);
+        let Some(baseline) = self.baseline else {
+            return format!("{:.2}s", get_stall_time(usage).as_secs_f64());
+        };
+        baseline.usages.get(scope).map_or("-".to_owned(), |earlier| {
+            let stall_time = get_stall_time(usage).saturating_sub(get_stall_time(earlier));
+            format!("{:.1}%", 100.0 * stall_time.div_duration_f64(baseline.age.max(Duration::from_millis(1))))
+        })
     }
 
     fn list_usage_notes(&self, usage: &Usage) -> [Option<String>; 3] {
@@ -197,6 +217,11 @@ impl<'a> StatusTable<'a> {
     }
 }
 
+/// Text that a client chose may contain terminal control sequences.
+pub fn remove_control_characters(text: &str) -> String {
+    text.replace(char::is_control, " ")
+}
+
 fn get_vm_scope(vm: &VmStatus) -> Scope {
     Scope::Vm { pid: vm.pid, name: vm.name.clone() }
 }
@@ -208,25 +233,33 @@ fn shorten_name(name: &str) -> String {
 
 fn list_host_notes(host: &HostStatus) -> Vec<Option<String>> {
     let unknown_size = format_bytes(host.unknown_client_bytes);
-    vec![(host.unknown_client_bytes > 0).then(|| format!("{unknown_size} charged for unknown clients"))]
+    vec![
+        (host.unknown_client_bytes > 0).then(|| format!("{unknown_size} charged for unknown clients")),
+        host.spill_error.as_ref().map(|error| format!("CANNOT SPILL: {error}")),
+    ]
 }
 
 fn list_domain_notes(domain: &DomainStatus) -> Vec<Option<String>> {
     vec![
         domain.is_removed.then(|| "removed".to_owned()),
+        Some(if domain.isolate_vms { "isolates its VMs" } else { "shares pages" }.to_owned()),
         domain.quota_bytes.map(|quota_bytes| format!("quota {}", format_bytes(quota_bytes))),
     ]
 }
 
-fn list_vm_notes(vm: &VmStatus) -> Vec<Option<String>> {
+fn list_vm_notes(vm: &VmStatus, domain: &DomainStatus) -> Vec<Option<String>> {
+    let min_resident_bytes = vm.policy.min_resident_bytes.filter(|byte_count| *byte_count > 0);
     vec![
+        // A VM keeps the isolation that its domain had when it attached.
+        (vm.is_isolated != domain.isolate_vms)
+            .then(|| if vm.is_isolated { "isolated" } else { "NOT ISOLATED" }.to_owned()),
         (!vm.is_connected).then(|| "disconnected".to_owned()),
         vm.is_drained.then(|| "drained".to_owned()),
         vm.is_command_pending.then(|| "command pending".to_owned()),
-        vm.unpooled_reason.as_ref().map(|reason| {
-            // The client chooses this text, so it may contain terminal control sequences.
-            let reason = reason.replace(char::is_control, " ");
-            format!("{} unpooled: {reason}", format_bytes(vm.usage.unpooled_bytes))
-        }),
+        min_resident_bytes.map(|byte_count| format!("min resident {}", format_bytes(byte_count))),
+        vm.unpooled_reason
+            .as_ref()
+            .map(|reason| format!("{} unpooled: {reason}", format_bytes(vm.usage.unpooled_bytes))),
+        vm.eviction_blocker.as_ref().map(|blocker| format!("not evicting: {blocker}")),
     ]
 }

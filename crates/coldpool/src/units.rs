@@ -1,4 +1,4 @@
-//! Sizes, percentages and durations, read alike on the command line and in the configuration file.
+//! Sizes, percentages, factors and durations, read alike on the command line and in the configuration file.
 
 use std::str::FromStr;
 use std::time::Duration;
@@ -7,6 +7,8 @@ use anyhow::{Context, anyhow, ensure};
 
 /// A smaller number without a unit was meant in MiB, as QEMU reads it, or in GiB.
 const MIN_UNITLESS_BYTES: usize = 1 << 20;
+/// A larger factor was meant as a percentage.
+const MAX_OVERCOMMIT_FACTOR: f64 = 99.0;
 /// Below one month, so that `5M` (months) is not accepted where `5m` (minutes) was meant.
 const MAX_DURATION: Duration = Duration::from_secs(28 * 24 * 3600);
 
@@ -37,9 +39,21 @@ pub fn parse_duration(text: &str) -> anyhow::Result<Duration> {
 
 /// Converts `75%` to 0.75.
 pub fn parse_percentage(text: &str) -> anyhow::Result<f64> {
-    let number = text.trim().strip_suffix('%').and_then(|number| number.trim().parse::<f64>().ok());
-    let number = number.filter(|number| (0.0..=100.0).contains(number));
-    Ok(number.with_context(|| format!("{text:?} is not a percentage from 0% to 100%"))? / 100.0)
+    let fraction = parse_fraction(text).filter(|fraction| (0.0..=1.0).contains(fraction));
+    fraction.with_context(|| format!("{text:?} is not a percentage from 0% to 100%"))
+}
+
+/// Converts `1.5`, `1.5x` and `150%` to 1.5.
+pub fn parse_overcommit_factor(text: &str) -> anyhow::Result<f64> {
+    let factor =
+        parse_fraction(text).or_else(|| text.trim().trim_end_matches(['x', 'X']).trim().parse().ok());
+    factor.filter(|factor| (1.0..=MAX_OVERCOMMIT_FACTOR).contains(factor)).with_context(|| {
+        format!("{text:?} is not a factor from 1 to {MAX_OVERCOMMIT_FACTOR}, such as 1.5 or 150%")
+    })
+}
+
+fn parse_fraction(percentage: &str) -> Option<f64> {
+    Some(percentage.trim().strip_suffix('%')?.trim().parse::<f64>().ok()? / 100.0)
 }
 
 /// A size, or a percentage of a total that depends on the setting.

@@ -53,7 +53,8 @@ fn choose_vm_specs(arguments: Arguments) -> Result<Vec<VmSpec>> {
     let mut total_bytes = 0;
     for (index, spec) in specs.iter().enumerate() {
         let path = spec.content.get_dump_path().expect("the VM was made from a dump");
-        total_bytes += get_allocated_bytes(&path.canonicalize()?)?;
+        // The budget, which is at most the host's RAM, must cover the whole guest and its segments.
+        total_bytes += spec.size_bytes.midpoint(get_allocated_bytes(&path.canonicalize()?)?);
         if total_bytes > limit_bytes {
             ensure!(index > 0, "{} does not fit into half of the available memory", path.display());
             specs.truncate(index);

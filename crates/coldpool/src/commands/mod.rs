@@ -1,5 +1,6 @@
 //! One module per subcommand. The comment on its `Arguments` is its help text and its man page.
 
+pub mod capacity;
 pub mod compact;
 pub mod demo;
 pub mod doctor;
@@ -8,6 +9,7 @@ pub mod generate;
 pub mod mode;
 pub mod run;
 pub mod serve;
+pub mod set;
 pub mod status;
 pub mod top;
 pub mod vm;

@@ -1,7 +1,6 @@
 //! `coldpool serve`: runs the service and connects it to signals, logs and the service manager.
 
 use std::io::{self, IsTerminal, Write};
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::thread;
 
@@ -35,9 +34,11 @@ pub struct Arguments {
 }
 
 pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
-    let (config, metrics_address) = load_config(&arguments)?;
+    let (settings, config) = load_config(&arguments)?;
+    let metrics_settings = settings.get_metrics_settings();
     if arguments.check {
-        return Ok(writeln!(io::stdout(), "{:#}", describe_config(&config, metrics_address))?);
+        config.spill.as_ref().map(SpillConfig::check_directory).transpose()?;
+        return Ok(writeln!(io::stdout(), "{:#}", describe_config(&config, metrics_settings))?);
     }
     tracing_subscriber::fmt()
         .with_max_level(arguments.log_level)
@@ -49,29 +50,25 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     // Installed before the sockets exist, so that a signal to a service that answers is never fatal.
     let signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
     let service = Service::start(config)?;
-    if let Some(address) = metrics_address {
-        metrics::start_endpoint(address, service.get_handle())
-            .with_context(|| format!("cannot listen on metrics_address {address}"))?;
+    if let Some(metrics_settings) = metrics_settings {
+        metrics::start_endpoint(metrics_settings, service.get_handle())
+            .with_context(|| format!("cannot listen on metrics_address {}", metrics_settings.address))?;
     }
     let handle = service.get_handle();
     thread::Builder::new()
         .name("signals".into())
-        .spawn(move || handle_signals(signals, &handle, &arguments, metrics_address))?;
+        .spawn(move || handle_signals(signals, &handle, &arguments, settings))?;
     notify_service_manager(NotifyState::Ready);
     Ok(service.run()?)
 }
 
-fn load_config(arguments: &Arguments) -> anyhow::Result<(Config, Option<SocketAddr>)> {
-    let resolve_settings = |settings: &Settings| {
-        let config = settings.resolve_config()?;
-        config.spill.as_ref().map(SpillConfig::check_directory).transpose()?;
-        anyhow::Ok((config, settings.metrics_address))
-    };
+fn load_config(arguments: &Arguments) -> anyhow::Result<(Settings, Config)> {
+    let resolve_settings = |settings: Settings| settings.resolve_config().map(|config| (settings, config));
     match &arguments.config {
-        Some(path) => Settings::read_file(path)
-            .and_then(|settings| resolve_settings(&settings))
-            .with_context(|| path.display().to_string()),
-        None => resolve_settings(&arguments.settings),
+        Some(path) => {
+            Settings::read_file(path).and_then(resolve_settings).with_context(|| path.display().to_string())
+        }
+        None => resolve_settings(arguments.settings.clone()),
     }
 }
 
@@ -79,10 +76,10 @@ fn handle_signals(
     mut signals: Signals,
     handle: &ServiceHandle,
     arguments: &Arguments,
-    metrics_address: Option<SocketAddr>,
+    mut settings: Settings,
 ) {
     for _ in signals.forever().take_while(|signal| *signal == SIGHUP) {
-        let outcome = match reload_config(handle, arguments, metrics_address) {
+        let outcome = match reload_config(handle, arguments, &mut settings) {
             Ok(()) => {
                 tracing::info!("reloaded the configuration");
                 "reloaded the configuration"
@@ -102,11 +99,21 @@ fn handle_signals(
 fn reload_config(
     handle: &ServiceHandle,
     arguments: &Arguments,
-    metrics_address: Option<SocketAddr>,
+    current: &mut Settings,
 ) -> anyhow::Result<()> {
-    let (config, new_metrics_address) = load_config(arguments)?;
-    ensure!(new_metrics_address == metrics_address, "a change of metrics_address needs a restart");
-    handle.reconfigure(config).map_err(|reason| anyhow!(reason))
+    let (settings, config) = load_config(arguments)?;
+    ensure!(
+        settings.get_metrics_settings() == current.get_metrics_settings(),
+        "a change of metrics_address or metrics_detailed needs a restart"
+    );
+    // The VMs of a removed domain cannot rejoin, so a truncated file must not remove them all.
+    ensure!(
+        settings.has_domain_key() || !current.has_domain_key(),
+        "the file has no [[domain]] table; to replace all domains by the default one, write `domain = []`"
+    );
+    handle.reconfigure(config).map_err(|reason| anyhow!(reason))?;
+    *current = settings;
+    Ok(())
 }
 
 fn notify_service_manager(state: NotifyState<'_>) {

@@ -20,7 +20,7 @@ const HORIZONTAL_STEP: u16 = 16;
 
 /// Watch the host, its domains and their VMs
 ///
-/// The fault rate and the latency percentiles cover the last interval. The view keeps running while the
+/// The fault rate, the latency percentiles and the stall time cover the last interval. The view keeps running while the
 /// service restarts. The arrow keys, Page Up, Page Down, Home and End scroll, s changes the order of the
 /// VMs, and q quits.
 #[derive(clap::Args)]
@@ -105,7 +105,7 @@ impl View {
     fn draw_frame(&mut self, frame: &mut Frame<'_>) {
         use Constraint::{Fill, Length};
         let [summary_area, gauge_area, error_area, table_area, help_area] =
-            Layout::vertical([Length(2), Length(1), Length(1), Fill(1), Length(1)]).areas(frame.area());
+            Layout::vertical([Length(3), Length(1), Length(1), Fill(1), Length(1)]).areas(frame.area());
         frame.render_widget(Text::from_iter(describe_host(&self.status)), summary_area);
         let used_fraction = self.status.usage.used_bytes as f64 / self.status.budget_bytes.max(1) as f64;
         let gauge = LineGauge::default().filled_symbol("━").filled_style(Style::new().cyan());

@@ -2,20 +2,22 @@
 
 use std::io::{self, Write};
 
-use anyhow::{Context, bail, ensure};
-use coldpool_operator::{HostStatus, OperatorRequest, VmStatus};
+use anyhow::{bail, ensure};
+use coldpool_operator::{OperatorRequest, VmStatus};
 use coldpool_protocol::{ClientStatistics, EvictionMode, VmCommand};
 
 use crate::operation::OperationOptions;
 use crate::status_table::get_variant_name;
 use crate::text_table::format_bytes;
+use crate::vm_process::{select_vm, summarize_process};
 
 #[derive(clap::Args)]
+#[group(skip)]
 pub struct Arguments {
     /// Name or pid of the VM; name:NAME and pid:PID select only one way
-    vm: String,
+    pub vm: String,
     #[command(flatten)]
-    options: OperationOptions,
+    pub options: OperationOptions,
 }
 
 pub fn execute(command: VmCommand, Arguments { vm: selector, options }: Arguments) -> anyhow::Result<()> {
@@ -58,63 +60,13 @@ pub fn execute(command: VmCommand, Arguments { vm: selector, options }: Argument
         VmCommand::Evict if let Some(refusal) = after.eviction_refusal => {
             bail!("the service refused the rest of the eviction of {name}: {refusal}")
         }
+        VmCommand::Evict if let Some(error) = after.command_error => {
+            bail!("the eviction of {name} is incomplete: {error}")
+        }
         VmCommand::Restore if after.get_absent_bytes() > 0 => bail!(
             "{} of {name} did not return to RAM; raise the budget or the quota, or evict another VM, and repeat",
             format_bytes(after.get_absent_bytes())
         ),
         _ => Ok(()),
     }
-}
-
-fn list_vms(status: &HostStatus) -> impl Iterator<Item = &VmStatus> {
-    status.domains.iter().flat_map(|domain| &domain.vms)
-}
-
-/// VMs choose their own names, so a selector that fits two processes is an error.
-fn select_vm<'a>(status: &'a HostStatus, selector: &str) -> anyhow::Result<&'a VmStatus> {
-    let is_selected = |vm: &&VmStatus| match selector.split_once(':') {
-        Some(("pid", pid)) => pid.parse() == Ok(vm.pid),
-        Some(("name", name)) => name == vm.name.as_str(),
-        _ => selector == vm.name.as_str() || selector.parse() == Ok(vm.pid),
-    };
-    let mut matches: Vec<_> = list_vms(status).filter(is_selected).collect();
-    matches.sort_by_key(|vm| vm.pid);
-    matches.dedup_by_key(|vm| vm.pid);
-    match matches[..] {
-        [] => bail!("no VM has the name or pid {selector:?}; `coldpool status` lists the VMs"),
-        [vm] => Ok(vm),
-        _ => {
-            let selectors: Vec<_> = matches.iter().map(|vm| format!("pid:{}", vm.pid)).collect();
-            bail!("{selector:?} matches {} VMs; use one of {}", matches.len(), selectors.join(", "))
-        }
-    }
-}
-
-/// The sum over the clients of one process.
-#[derive(Default)]
-struct ProcessSummary {
-    is_command_pending: bool,
-    is_drained: bool,
-    eviction_refusal: Option<String>,
-    unpooled_bytes: usize,
-    statistics: ClientStatistics,
-}
-
-impl ProcessSummary {
-    fn get_absent_bytes(&self) -> usize {
-        self.statistics.evicted_bytes.saturating_add(self.statistics.spilled_bytes)
-    }
-}
-
-fn summarize_process(status: &HostStatus, pid: u32) -> anyhow::Result<ProcessSummary> {
-    let mut summary = None;
-    for vm in list_vms(status).filter(|vm| vm.pid == pid && vm.is_connected) {
-        let summary: &mut ProcessSummary = summary.get_or_insert_default();
-        summary.is_command_pending |= vm.is_command_pending;
-        summary.is_drained |= vm.is_drained;
-        summary.eviction_refusal = summary.eviction_refusal.take().or(vm.eviction_refusal.clone());
-        summary.unpooled_bytes = summary.unpooled_bytes.saturating_add(vm.usage.unpooled_bytes);
-        summary.statistics.merge(&vm.usage.statistics);
-    }
-    summary.with_context(|| format!("the VM with pid {pid} has exited or is not connected"))
 }

@@ -1,7 +1,8 @@
 //! Turns the status model into OpenMetrics text.
 //!
 //! Each figure of [`Usage`] is exported as `coldpool_host_*`, `coldpool_domain_*` and `coldpool_vm_*`,
-//! so that a sum over one name counts nothing twice.
+//! so that a sum over one name counts nothing twice. A VM has the `DETAILED_` metrics only on request, which keeps
+//! 300 VMs under 3,000 series.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -22,19 +23,24 @@ type Definition<T> = (&'static str, MetricType, &'static str, fn(&T) -> f64);
 
 #[rustfmt::skip]
 const USAGE_METRICS: &[Definition<Usage>] = &[
-    ("clients", Gauge, "Connected clients.", |usage| usage.client_count as f64),
-    ("used_bytes", Gauge, "RAM in use, including overhead and segments.", |usage| usage.used_bytes as f64),
-    ("allowance_bytes", Gauge, "RAM that VMs may use without asking.", |usage| usage.allowance_bytes as f64),
     ("region_bytes", Gauge, "Size of the pooled guest memory.", |usage| usage.statistics.region_bytes as f64),
     ("unpooled_bytes", Gauge, "Guest memory that cannot be pooled.", |usage| usage.unpooled_bytes as f64),
     ("resident_bytes", Gauge, "Guest pages in RAM.", |usage| usage.statistics.resident_bytes as f64),
     ("evicted_bytes", Gauge, "Guest pages in the pool.", |usage| usage.statistics.evicted_bytes as f64),
-    ("object_bytes", Gauge, "RAM of the segments that store evicted pages.", |usage| usage.object_bytes as f64),
     ("saved_bytes", Gauge, "Evicted bytes less object bytes.", |usage| usage.get_saved_bytes() as f64),
     ("spilled_bytes", Gauge, "Guest pages on disk.", |usage| usage.statistics.spilled_bytes as f64),
+    ("refaults", Counter, "Faults on evicted or spilled pages.", |usage| usage.statistics.refault_count as f64),
+    ("stall_seconds", Counter, "Time that guests have waited for faults.", |usage| usage.extended_statistics.stall_microseconds as f64 / 1e6),
+];
+
+#[rustfmt::skip]
+const DETAILED_USAGE_METRICS: &[Definition<Usage>] = &[
+    ("clients", Gauge, "Connected clients.", |usage| usage.client_count as f64),
+    ("used_bytes", Gauge, "RAM in use, including overhead and segments.", |usage| usage.used_bytes as f64),
+    ("allowance_bytes", Gauge, "RAM that VMs may use without asking.", |usage| usage.allowance_bytes as f64),
+    ("object_bytes", Gauge, "RAM of the segments that store evicted pages.", |usage| usage.object_bytes as f64),
     ("spill_reserved_bytes", Gauge, "Disk space of spill files.", |usage| usage.statistics.spill_reserved_bytes as f64),
     ("observed_cold_bytes", Gauge, "Cold pages found in observe mode.", |usage| usage.statistics.observed_cold_bytes as f64),
-    ("refaults", Counter, "Faults on evicted or spilled pages.", |usage| usage.statistics.refault_count as f64),
     ("probe_faults", Counter, "Faults on pages under test for coldness.", |usage| usage.statistics.probe_fault_count as f64),
     ("poisoned_pages", Counter, "Pages that could not be restored.", |usage| usage.statistics.poisoned_page_count as f64),
     ("rejected_deliveries", Counter, "Deliveries that failed validation.", |usage| usage.statistics.rejected_delivery_count as f64),
@@ -43,7 +49,10 @@ const USAGE_METRICS: &[Definition<Usage>] = &[
 #[rustfmt::skip]
 const HOST_METRICS: &[Definition<HostStatus>] = &[
     ("budget_bytes", Gauge, "The configured budget.", |host| host.budget_bytes as f64),
-    ("committed_bytes", Gauge, "Allowances, segments, service memory and reserves.", |host| host.committed_bytes as f64),
+    ("admissible_bytes", Gauge, "The largest VM that would be admitted.", |host| host.admissible_bytes as f64),
+    ("available_bytes", Gauge, "RAM that VMs can still take before any of them spills.", |host| host.available_bytes as f64),
+    ("spill_failed", Gauge, "1 while no spill file can be created.", |host| host.spill_error.is_some().into()),
+    ("committed_bytes", Gauge, "Allowances, segments, service memory and reserves; near the budget at any load.", |host| host.committed_bytes as f64),
     ("service_bytes", Gauge, "Memory of the service apart from segments.", |host| host.service_bytes as f64),
     ("unknown_client_bytes", Gauge, "Charge for clients without a ledger record.", |host| host.unknown_client_bytes as f64),
     ("recovering", Gauge, "1 while a restarted service waits for its clients.", |host| host.is_recovering.into()),
@@ -51,25 +60,33 @@ const HOST_METRICS: &[Definition<HostStatus>] = &[
     ("rewritten_bytes", Counter, "Segment bytes written by compaction.", |host| host.compaction.rewritten_bytes as f64),
 ];
 
+#[rustfmt::skip]
 const VM_METRICS: &[Definition<VmStatus>] = &[
     ("disconnected", Gauge, "1 for a VM that is known only from the ledger.", |vm| (!vm.is_connected).into()),
+];
+
+const DETAILED_VM_METRICS: &[Definition<VmStatus>] = &[
+    ("isolated", Gauge, "1 for a VM that shares no segment.", |vm| vm.is_isolated.into()),
     ("drained", Gauge, "1 for a VM whose eviction is suspended.", |vm| vm.is_drained.into()),
 ];
 
-pub fn encode_metrics(status: HostStatus) -> String {
+pub fn encode_metrics(status: HostStatus, is_detailed: bool) -> String {
     let mut registry = Registry::with_prefix("coldpool");
-    registry.register_collector(Box::new(StatusCollector(status)));
+    registry.register_collector(Box::new(StatusCollector { status, is_detailed }));
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a String cannot fail");
     text
 }
 
 #[derive(Debug)]
-struct StatusCollector(HostStatus);
+struct StatusCollector {
+    status: HostStatus,
+    is_detailed: bool,
+}
 
 impl Collector for StatusCollector {
     fn encode(&self, encoder: DescriptorEncoder<'_>) -> fmt::Result {
-        let (host, mut writer) = (&self.0, FamilyWriter(encoder));
+        let (host, mut writer) = (&self.status, FamilyWriter(encoder));
         let (mut domains, mut vms) = (Vec::new(), Vec::new());
         for domain in &host.domains {
             let label = ("domain", domain.name.to_string());
@@ -95,13 +112,22 @@ impl Collector for StatusCollector {
         let quotas =
             domains.iter().filter_map(|(labels, domain)| Some((labels.clone(), domain.quota_bytes? as f64)));
         writer.write_family("domain_quota_bytes", Gauge, "The configured quota.", quotas)?;
+        let admissible_sizes =
+            domains.iter().map(|(labels, domain)| (labels.clone(), domain.admissible_bytes as f64));
+        let help = "The largest VM that the domain would admit.";
+        writer.write_family("domain_admissible_bytes", Gauge, help, admissible_sizes)?;
         let usages: Vec<_> = domains.into_iter().map(|(labels, domain)| (labels, &domain.usage)).collect();
         writer.write_usage("domain", &usages)?;
 
         // Histograms and refusals per VM would more than double the number of series.
         writer.write_definitions("vm", VM_METRICS, &vms)?;
-        let usages: Vec<_> = vms.into_iter().map(|(labels, vm)| (labels, &vm.usage)).collect();
-        writer.write_definitions("vm", USAGE_METRICS, &usages)
+        let usages: Vec<_> = vms.iter().map(|(labels, vm)| (labels.clone(), &vm.usage)).collect();
+        writer.write_definitions("vm", USAGE_METRICS, &usages)?;
+        if self.is_detailed {
+            writer.write_definitions("vm", DETAILED_VM_METRICS, &vms)?;
+            writer.write_definitions("vm", DETAILED_USAGE_METRICS, &usages)?;
+        }
+        Ok(())
     }
 }
 
@@ -112,6 +138,7 @@ struct FamilyWriter<'a>(DescriptorEncoder<'a>);
 impl FamilyWriter<'_> {
     fn write_usage(&mut self, scope: &str, usages: &[(Labels, &Usage)]) -> fmt::Result {
         self.write_definitions(scope, USAGE_METRICS, usages)?;
+        self.write_definitions(scope, DETAILED_USAGE_METRICS, usages)?;
         let refusals = usages.iter().flat_map(|(labels, usage)| {
             RefusalReason::ALL.map(|reason| {
                 let labels = [labels.as_slice(), &[("reason", get_variant_name(reason))]].concat();

@@ -17,12 +17,20 @@ const MAX_REQUEST_BYTES: usize = 8192;
 const TIMEOUT: Duration = Duration::from_secs(2);
 const OPENMETRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub fn start_endpoint(address: SocketAddr, service: ServiceHandle) -> io::Result<()> {
-    let listener = TcpListener::bind(address)?;
+#[derive(Clone, Copy, PartialEq)]
+pub struct MetricsSettings {
+    pub address: SocketAddr,
+    /// Exports every figure of each VM. Off by default, because a fleet's series cost is mostly its VMs; turn it on
+    /// to investigate one host. See `journal/metrics-per-vm.md`.
+    pub is_detailed: bool,
+}
+
+pub fn start_endpoint(settings: MetricsSettings, service: ServiceHandle) -> io::Result<()> {
+    let listener = TcpListener::bind(settings.address)?;
     tracing::info!("serving metrics at http://{}/metrics", listener.local_addr()?);
     thread::Builder::new().name("metrics".into()).spawn(move || {
         for connection in listener.incoming() {
-            match connection.map(|stream| answer_request(&stream, &service)) {
+            match connection.map(|stream| answer_request(&stream, &service, settings)) {
                 Ok(Ok(())) => {}
                 Ok(Err(error)) => tracing::debug!("a metrics request failed: {error}"),
                 // At the descriptor limit, `accept` would fail again at once.
@@ -33,10 +41,14 @@ pub fn start_endpoint(address: SocketAddr, service: ServiceHandle) -> io::Result
     Ok(())
 }
 
-fn answer_request(mut stream: &TcpStream, service: &ServiceHandle) -> io::Result<()> {
+fn answer_request(
+    mut stream: &TcpStream,
+    service: &ServiceHandle,
+    settings: MetricsSettings,
+) -> io::Result<()> {
     let (status_line, content_type, body) = if read_is_scrape(stream)? {
         match service.execute(OperatorRequest::GetStatus) {
-            Ok(status) => ("200 OK", OPENMETRICS_TYPE, encode_metrics(status)),
+            Ok(status) => ("200 OK", OPENMETRICS_TYPE, encode_metrics(status, settings.is_detailed)),
             Err(reason) => ("503 Service Unavailable", "text/plain", reason),
         }
     } else {

@@ -3,4 +3,4 @@
 mod exposition;
 mod http;
 
-pub use http::start_endpoint;
+pub use http::{MetricsSettings, start_endpoint};

@@ -4,7 +4,7 @@ use std::fs;
 
 use serde_json::json;
 
-use crate::support::{Outcome, get_packaging_path, run_coldpool};
+use crate::support::{Outcome, read_packaged_config, run_coldpool};
 
 fn check_file(content: impl AsRef<[u8]>) -> Outcome {
     let file = tempfile::NamedTempFile::new().unwrap();
@@ -71,16 +71,18 @@ fn a_file_sets_every_key_whatever_its_line_endings() {
         "runtime_dir = '/run/other'\nbudget = '8G'\nmode = 'observe'\nencoder_threads = 3\n\
          settle_after = '90s'\nmetrics_address = '127.0.0.1:9847'\n\
          spill_dir = {spill_path:?}\nspill_free_floor = '1M'\nspill_thin = true\n\
+         max_overcommit = 1.5\nmetrics_detailed = true\n\
          [[domain]]\nname = 'a'\nusers = ['root', 1001, '1002']\ngroups = ['root', 36]\nquota = '25%'\n\
-         [[domain]]\nname = 'b'\n"
+         [[domain]]\nname = 'b'\nisolate_vms = true\n"
     );
     let expected = json!({
         "runtime_dir": "/run/other", "budget": 8_u64 << 30, "mode": "observe", "encoder_threads": 3,
         "settle_after": "1m 30s", "metrics_address": "127.0.0.1:9847",
         "spill_dir": spill_path, "spill_free_floor": 1 << 20, "spill_thin": true,
+        "max_overcommit": 1.5, "metrics_detailed": true,
         "domain": [
-            {"name": "a", "users": [0, 1001, 1002], "groups": [0, 36], "quota": 2_u64 << 30},
-            {"name": "b", "users": [], "groups": [], "quota": null},
+            {"name": "a", "users": [0, 1001, 1002], "groups": [0, 36], "quota": 2_u64 << 30, "isolate_vms": false},
+            {"name": "b", "users": [], "groups": [], "quota": null, "isolate_vms": true},
         ],
     });
     for variant in [text.replace('\n', "\r\n"), format!("\u{feff}{text}"), text] {
@@ -99,7 +101,10 @@ fn a_mistake_in_the_file_is_named() {
         (format!("budget = '8M'\n{domain}"), "outside the supported range"),
         (format!("budget = '0.75'\n{domain}"), "such as 75%"),
         (domain.to_owned(), "missing field `budget`"),
-        ("budget = '8G'".to_owned(), "missing field `domain`"),
+        ("budget = 0.75".to_owned(), "such as 75%"),
+        ("budget = '200T'".to_owned(), "a budget of 200.0 TiB exceeds the host's"),
+        ("budget = '8G'\nisolate_vms = true".to_owned(), "unknown field `isolate_vms`"),
+        ("budget = '8G'\nmax_overcommit = 2".to_owned(), "without spill_dir"),
         (format!("budget = '8G'\n{domain}\n{domain}"), "twice"),
         (
             format!("budget = '8G'\n{domain}\nusers = ['no-such-user']"),
@@ -118,20 +123,49 @@ fn a_mistake_in_the_file_is_named() {
 }
 
 #[test]
+fn without_a_declared_domain_the_default_one_isolates_its_vms() {
+    let expected =
+        json!([{"name": "default", "users": [], "groups": [], "quota": null, "isolate_vms": true}]);
+    let from_option = run_coldpool(["serve", "--check", "--budget=1G"]);
+    for outcome in [from_option, check_file("budget = '1G'"), check_file("budget = '1G'\ndomain = []")] {
+        assert_eq!(outcome.parse_json()["domain"], expected);
+    }
+    let declared = run_coldpool(["serve", "--check", "--budget=1G", "--domain=default"]).parse_json();
+    assert_eq!(declared["domain"][0]["isolate_vms"], false);
+}
+
+#[test]
+fn the_overcommit_limit_is_a_factor_or_a_percentage() {
+    let check_limit = |value: &str| {
+        let directory = env!("CARGO_TARGET_TMPDIR");
+        check_file(format!("budget = '1G'\nspill_dir = {directory:?}\nmax_overcommit = {value}"))
+    };
+    for value in ["2", "2.0", "'2'", "'2x'", "'200%'", "' 200 % '"] {
+        assert_eq!(check_limit(value).parse_json()["max_overcommit"], 2.0, "{value}");
+    }
+    for value in ["0", "0.5", "-2", "200", "nan", "inf", "'50%'", "'1,5'", "'2G'"] {
+        check_limit(value).assert_failure("is not a factor from 1 to 99");
+    }
+}
+
+#[test]
 fn options_are_not_silently_overridden_by_a_file() {
     run_coldpool(["serve", "--config=/dev/null", "--budget=8G"]).assert_failure("cannot be used with");
 }
 
 #[test]
-fn the_packaged_file_is_closed_by_default_and_its_examples_are_valid() {
-    let text = fs::read_to_string(get_packaging_path("coldpool.toml")).unwrap();
+fn the_packaged_file_is_closed_isolates_and_overcommits_and_its_examples_are_valid() {
+    let spill_directory = env!("CARGO_TARGET_TMPDIR");
+    let text = read_packaged_config(spill_directory.as_ref());
     let config = check_file(&text).parse_json();
     assert_eq!(config["metrics_address"], json!(null));
-    assert_eq!(config["domain"], json!([{"name": "default", "users": [], "groups": [], "quota": null}]));
+    assert_eq!(config["domain"], check_file("budget = '1G'").parse_json()["domain"]);
+    assert_eq!((&config["max_overcommit"], &config["spill_thin"]), (&json!(2.0), &json!(false)));
+    let file_system = rustix::fs::statvfs(spill_directory).unwrap();
+    let expected_floor_bytes = file_system.f_blocks * file_system.f_frsize / 10;
+    assert!(config["spill_free_floor"].as_u64().unwrap().abs_diff(expected_floor_bytes) <= 1, "{config}");
 
     let lines = text.lines().filter(|line| !line.starts_with("# ")).map(|line| line.trim_start_matches('#'));
-    let uncommented = lines.collect::<Vec<_>>().join("\n");
-    let uncommented =
-        uncommented.replace("/var/lib/coldpool", env!("CARGO_TARGET_TMPDIR")).replace("kvm", "root");
+    let uncommented = lines.collect::<Vec<_>>().join("\n").replace("kvm", "root");
     assert_eq!(check_file(uncommented).parse_json()["metrics_address"], "127.0.0.1:9847");
 }

@@ -59,6 +59,8 @@ fn a_failed_reload_keeps_the_old_configuration() -> Result<()> {
         ("budget = '2G'\ndomain = [{name = 'c'}", "TOML parse error"),
         ("budget = '2G'\ndomain = [{name = 'c', users = ['no-such-user']}]", "does not exist"),
         ("budget = '2G'\nmetrics_address = '127.0.0.1:0'\ndomain = [{name = 'c'}]", "needs a restart"),
+        ("budget = '2G'", "no [[domain]] table"),
+        ("budget = '200T'\ndomain = [{name = 'c'}]", "exceeds the host's"),
     ] {
         service.reload_config(text)?;
         wait_until(TIMEOUT, expected_cause, || Ok(service.read_log().contains(expected_cause)))?;

@@ -3,6 +3,7 @@
 mod configuration;
 mod doctor;
 mod estimate;
+mod installation;
 mod lifecycle;
 mod metrics;
 mod packaging;

@@ -74,6 +74,37 @@ fn metrics_agree_with_the_status_and_escape_repeated_vm_names() -> Result<()> {
 }
 
 #[test]
+fn three_hundred_vms_need_under_3000_series_and_every_figure_is_available_on_request() -> Result<()> {
+    let mut service = start_service(&[ENDPOINT_OPTION])?;
+    let empty_series_count = scrape_metrics(&service)?.len();
+    let _vms = [start_vm(&service, "a", "first")?, start_vm(&service, "a", "second")?];
+    let samples = scrape_metrics(&service)?;
+    let series_per_vm = (samples.len() - empty_series_count) / 2;
+    assert!(
+        empty_series_count + 300 * series_per_vm < 3000,
+        "{empty_series_count} and {series_per_vm} per VM"
+    );
+    assert_eq!(
+        samples.keys().filter(|series| series.starts_with("coldpool_vm_stall_seconds_total")).count(),
+        2
+    );
+
+    service.spec.extra_arguments.push("--metrics-detailed".into());
+    service.restart()?;
+    let samples = scrape_metrics(&service)?;
+    let list_figures = |prefix: &str| -> BTreeSet<_> {
+        samples.keys().filter_map(|series| series.strip_prefix(prefix)?.split('{').next()).collect()
+    };
+    let (domain_figures, vm_figures) = (list_figures("coldpool_domain_"), list_figures("coldpool_vm_"));
+    let mut missing_figures = domain_figures.difference(&vm_figures);
+    let is_domain_only = |name: &&str| {
+        ["refault_latency", "refusals", "admissible"].iter().any(|prefix| name.starts_with(prefix))
+    };
+    assert_eq!(missing_figures.find(|name| !is_domain_only(name)), None);
+    Ok(())
+}
+
+#[test]
 fn a_silent_or_malformed_request_does_not_stop_the_endpoint() -> Result<()> {
     let service = start_service(&[ENDPOINT_OPTION])?;
     let _silent_stream = connect_to_endpoint(&service)?;

@@ -51,9 +51,15 @@ fn the_table_shows_the_figures_of_the_model() -> Result<()> {
     let active_row = find_row(&text, "active");
     assert_eq!(active_row[7], status.usage.statistics.refault_count.to_string());
     assert!(active_row[8].ends_with('s') && active_row[9].ends_with('s'), "{text}");
+    let stall_seconds = status.usage.extended_statistics.stall_microseconds as f64 / 1e6;
+    assert_eq!(active_row[10], format!("{stall_seconds:.2}s"));
 
     let text = run_against(&service, &["status", "--interval=100ms"]).assert_success();
-    assert_eq!(find_row(&text, "active")[7..], ["0", "-", "-"], "earlier faults are not part of the rate");
+    assert_eq!(
+        find_row(&text, "active")[7..],
+        ["0", "-", "-", "0.0%"],
+        "earlier faults are not part of the rate"
+    );
     Ok(())
 }
 

@@ -61,8 +61,18 @@ pub fn run_against(service: &ServiceProcess, arguments: &[&str]) -> Outcome {
     )
 }
 
+pub fn get_repository_path(relative_path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(relative_path)
+}
+
 pub fn get_packaging_path(relative_path: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging").join(relative_path)
+    get_repository_path("packaging").join(relative_path)
+}
+
+/// The package's configuration file, with `spill_directory` as its `spill_dir`.
+pub fn read_packaged_config(spill_directory: &Path) -> String {
+    let text = std::fs::read_to_string(get_packaging_path("coldpool.toml")).unwrap();
+    text.replace("\"/var/lib/coldpool\"", &format!("{spill_directory:?}"))
 }
 
 /// The service has the domains `a` and `b`.

@@ -55,13 +55,13 @@ fn top_shows_the_fault_rate_and_outlasts_a_restart_of_the_service() -> Result<()
     let mut vm = start_vm(&service, "a", "guest-1")?;
     evict_vm(&service, &vm);
     let terminal = Terminal::start(&service, "top --interval 300ms", 24)?;
-    // The fields from the right are P99, P50 and FAULTS/S.
+    // The fields from the right are STALL, P99, P50 and FAULTS/S.
     let get_fault_rate = |screen: &str| {
         screen
             .lines()
             .find(|line| line.contains("guest-1"))?
             .split_whitespace()
-            .nth_back(2)?
+            .nth_back(3)?
             .parse::<u64>()
             .ok()
     };
@@ -86,7 +86,7 @@ fn top_scrolls_and_sorts_rows_that_do_not_fit() -> Result<()> {
     let vms = ["first", "second", "third"].map(|name| start_vm(&service, "a", name).unwrap());
     evict_vm(&service, &vms[2]);
     // Three rows fit: the host, the domain and one VM.
-    let terminal = Terminal::start(&service, "top", 9)?;
+    let terminal = Terminal::start(&service, "top", 10)?;
     terminal.wait_for_screen(|screen| screen.contains("first") && !screen.contains("third"))?;
     terminal.send_key("End");
     terminal.wait_for_screen(|screen| screen.contains("third") && !screen.contains("first"))?;

@@ -1,0 +1,62 @@
+//! `coldpool set`: changes the policy of a running VM.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use anyhow::bail;
+use coldpool_operator::{OperatorRequest, VmStatus};
+use coldpool_protocol::VmPolicy;
+
+use super::vm;
+use crate::text_table::format_bytes;
+use crate::units::{parse_duration, parse_size};
+use crate::vm_process::{select_vm, summarize_process};
+
+/// Change the idle threshold or the resident minimum of a running VM
+///
+/// The VM keeps the values until it exits, also across restarts of the service. Prints the values in effect.
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    target: vm::Arguments,
+    #[command(flatten)]
+    changes: PolicyChanges,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+struct PolicyChanges {
+    /// Evict pages that were neither read nor written for this long; 0s evicts only on request
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    idle_threshold: Option<Duration>,
+    /// Guest memory that eviction leaves in RAM; 0 removes the minimum
+    #[arg(long, value_name = "SIZE", value_parser = parse_size)]
+    min_resident: Option<usize>,
+}
+
+pub fn execute(Arguments { target, changes }: Arguments) -> anyhow::Result<()> {
+    // Rounds up, because 0 turns idle eviction off.
+    let convert_to_milliseconds = |threshold: Duration| threshold.as_nanos().div_ceil(1_000_000).try_into();
+    let policy = VmPolicy {
+        idle_threshold_ms: changes.idle_threshold.map(convert_to_milliseconds).transpose()?,
+        min_resident_bytes: changes.min_resident,
+    };
+    let status = target.options.service.get_status()?;
+    let VmStatus { pid, name, .. } = select_vm(&status, &target.vm)?;
+    let status = target.options.service.send_request(&OperatorRequest::SetVmPolicy { pid: *pid, policy })?;
+    let status = target.options.wait_for_completion(&format!("changing {name}"), status, |status| {
+        Ok(summarize_process(status, *pid)?.is_command_pending.then_some(0))
+    })?;
+
+    let process = summarize_process(&status, *pid)?;
+    if let Some(error) = process.command_error {
+        bail!("the change of {name} is incomplete: {error}");
+    }
+    let threshold = Duration::from_millis(process.policy.idle_threshold_ms.unwrap_or(0).into());
+    Ok(writeln!(
+        io::stdout(),
+        "{name}: idle threshold {}, min resident {}",
+        humantime::format_duration(threshold),
+        format_bytes(process.policy.min_resident_bytes.unwrap_or(0))
+    )?)
+}

@@ -1,0 +1,65 @@
+//! Finds the VM process that a command names, and sums the status of its clients.
+
+use anyhow::{Context, bail};
+use coldpool_operator::{HostStatus, VmStatus};
+use coldpool_protocol::{ClientStatistics, VmPolicy};
+
+use crate::status_table::remove_control_characters;
+
+fn list_vms(status: &HostStatus) -> impl Iterator<Item = &VmStatus> {
+    status.domains.iter().flat_map(|domain| &domain.vms)
+}
+
+/// VMs choose their own names, so a selector that fits two processes is an error.
+pub fn select_vm<'a>(status: &'a HostStatus, selector: &str) -> anyhow::Result<&'a VmStatus> {
+    let is_selected = |vm: &&VmStatus| match selector.split_once(':') {
+        Some(("pid", pid)) => pid.parse() == Ok(vm.pid),
+        Some(("name", name)) => name == vm.name.as_str(),
+        _ => selector == vm.name.as_str() || selector.parse() == Ok(vm.pid),
+    };
+    let mut matches: Vec<_> = list_vms(status).filter(is_selected).collect();
+    matches.sort_by_key(|vm| vm.pid);
+    matches.dedup_by_key(|vm| vm.pid);
+    match matches[..] {
+        [] => bail!("no VM has the name or pid {selector:?}; `coldpool status` lists the VMs"),
+        [vm] => Ok(vm),
+        _ => {
+            let selectors: Vec<_> = matches.iter().map(|vm| format!("pid:{}", vm.pid)).collect();
+            bail!("{selector:?} matches {} VMs; use one of {}", matches.len(), selectors.join(", "))
+        }
+    }
+}
+
+/// The sum over the clients of one process.
+#[derive(Default)]
+pub struct ProcessSummary {
+    pub is_command_pending: bool,
+    pub is_drained: bool,
+    pub policy: VmPolicy,
+    pub eviction_refusal: Option<String>,
+    pub command_error: Option<String>,
+    pub unpooled_bytes: usize,
+    pub statistics: ClientStatistics,
+}
+
+impl ProcessSummary {
+    pub fn get_absent_bytes(&self) -> usize {
+        self.statistics.evicted_bytes.saturating_add(self.statistics.spilled_bytes)
+    }
+}
+
+pub fn summarize_process(status: &HostStatus, pid: u32) -> anyhow::Result<ProcessSummary> {
+    let mut summary = None;
+    for vm in list_vms(status).filter(|vm| vm.pid == pid && vm.is_connected) {
+        let summary: &mut ProcessSummary = summary.get_or_insert_default();
+        summary.is_command_pending |= vm.is_command_pending;
+        summary.is_drained |= vm.is_drained;
+        summary.eviction_refusal = summary.eviction_refusal.take().or(vm.eviction_refusal.clone());
+        let command_error = vm.command_error.as_deref().map(remove_control_characters);
+        summary.command_error = summary.command_error.take().or(command_error);
+        summary.policy = vm.policy;
+        summary.unpooled_bytes = summary.unpooled_bytes.saturating_add(vm.usage.unpooled_bytes);
+        summary.statistics.merge(&vm.usage.statistics);
+    }
+    summary.with_context(|| format!("the VM with pid {pid} has exited or is not connected"))
+}
