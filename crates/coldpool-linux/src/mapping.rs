@@ -79,6 +79,12 @@ impl Mapping {
         self.0.get_addresses()
     }
 
+    /// Gives the part from `address` on, a page boundary within the mapping, to a new owner.
+    pub fn split_off(&mut self, address: usize) -> Self {
+        assert!(self.get_addresses().contains(&address));
+        Self(self.0.split_off(address))
+    }
+
     /// Allows or forbids transparent huge pages. A kernel without them has neither to offer.
     pub fn set_huge_pages(&self, is_enabled: bool) {
         let advice = if is_enabled { Advice::LinuxHugepage } else { Advice::LinuxNoHugepage };
@@ -108,6 +114,17 @@ impl Mapping {
 pub unsafe fn advise(addresses: Range<usize>, advice: Advice) -> io::Result<()> {
     // SAFETY: the caller's guarantee.
     Ok(unsafe { madvise(addresses.start as *mut c_void, addresses.len(), advice) }?)
+}
+
+/// Causes a write fault on the page at `address`, which ends its sharing with a forked child.
+///
+/// Unlike `MADV_POPULATE_WRITE`, this fails at a missing page of a registered range instead of waiting for the
+/// userfaultfd to fill it: the kernel does not let a futex operation wait there.
+pub fn unshare_page(address: usize) {
+    let operation = libc::FUTEX_OP(libc::FUTEX_OP_OR, 0, libc::FUTEX_OP_CMP_EQ, 0);
+    let (command, unused_word) = (libc::FUTEX_WAKE_OP | libc::FUTEX_PRIVATE_FLAG, 0_u32);
+    // SAFETY: an atomic OR with 0 does not change the content of memory, and futex waiters allow spurious wake-ups.
+    unsafe { libc::syscall(libc::SYS_futex, &raw const unused_word, command, 0, 0, address, operation) };
 }
 
 /// Asks for huge pages wherever whole ones fit into `elements`. A kernel without them ignores that.
