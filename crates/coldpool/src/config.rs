@@ -7,7 +7,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use coldpool_protocol::{DomainName, EvictionMode, NameError};
 use coldpool_service::{Config, DomainConfig, FreeFloor, SpillConfig};
 use nix::unistd::{Group, User};
@@ -55,6 +55,7 @@ pub struct Settings {
     spill_thin: bool,
     /// Number of threads that compress pages, which caps the CPU use of the service
     #[arg(long, value_name = "COUNT")]
+    #[serde(default, deserialize_with = "deserialize_count")]
     encoder_threads: Option<NonZeroUsize>,
     /// Age at which a segment is compressed again, more densely [default: 5m]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
@@ -98,7 +99,9 @@ impl Settings {
     pub fn read_file(path: &Path) -> anyhow::Result<Self> {
         let text = io::read_to_string(File::open(path)?.take(MAX_FILE_BYTES as u64 + 1))?;
         ensure!(text.len() <= MAX_FILE_BYTES, "the file exceeds the limit of {MAX_FILE_BYTES} bytes");
-        let settings: Self = toml::from_str(&text)?;
+        // A no-break space, pasted from a web page, would look like a valid one in the line that the error quotes.
+        let settings: Self = toml::from_str(&text)
+            .map_err(|error| anyhow!(error.to_string().replace('\u{a0}', "<no-break space>")))?;
         for (key, directory) in [("runtime_dir", &settings.runtime_dir), ("spill_dir", &settings.spill_dir)] {
             if let Some(directory) = directory {
                 ensure!(directory.is_absolute(), "{key} must be an absolute path, not {directory:?}");
@@ -245,6 +248,12 @@ fn parse_domain(name: &str) -> Result<DomainSettings, NameError> {
 
 fn deserialize_amount<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Amount>, D::Error> {
     deserialize_scalar(deserializer, str::parse)
+}
+
+fn deserialize_count<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<NonZeroUsize>, D::Error> {
+    deserialize_scalar(deserializer, |text| {
+        text.parse().with_context(|| format!("{text:?} is not a count above 0"))
+    })
 }
 
 fn deserialize_duration<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Duration>, D::Error> {

@@ -68,7 +68,7 @@ fn a_file_sets_every_key_whatever_its_line_endings() {
     let spill_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let spill_path = spill_directory.path();
     let text = format!(
-        "runtime_dir = '/run/other'\nbudget = '8G'\nmode = 'observe'\nencoder_threads = 3\n\
+        "runtime_dir = '/run/other'\nbudget = '8G'\nmode = 'observe'\nencoder_threads = '3'\n\
          settle_after = '90s'\nmetrics_address = '127.0.0.1:9847'\n\
          spill_dir = {spill_path:?}\nspill_free_floor = '1M'\nspill_thin = true\n\
          max_overcommit = 1.5\nmetrics_detailed = true\n\
@@ -101,6 +101,8 @@ fn a_mistake_in_the_file_is_named() {
         (format!("budget = '8M'\n{domain}"), "outside the supported range"),
         (format!("budget = '0.75'\n{domain}"), "such as 75%"),
         (domain.to_owned(), "missing field `budget`"),
+        ("budget =\u{a0}'8G'".to_owned(), "budget =<no-break space>'8G'"),
+        ("budget = '8G'\nencoder_threads = 0".to_owned(), "not a count above 0"),
         ("budget = 0.75".to_owned(), "such as 75%"),
         ("budget = '200T'".to_owned(), "a budget of 200.0 TiB exceeds the host's"),
         ("budget = '8G'\nisolate_vms = true".to_owned(), "unknown field `isolate_vms`"),

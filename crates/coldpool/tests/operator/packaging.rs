@@ -1,11 +1,11 @@
-//! The generated documentation and the systemd unit.
+//! The generated and the installed documentation, and the systemd unit.
 
 use std::fs;
 use std::process::Command;
 
 use anyhow::Result;
 
-use crate::support::{PROGRAM, get_packaging_path, run_coldpool, run_command};
+use crate::support::{PROGRAM, get_packaging_path, get_repository_path, run_coldpool, run_command};
 
 #[test]
 fn every_listed_subcommand_has_a_man_page_and_completions() -> Result<()> {
@@ -23,6 +23,35 @@ fn every_listed_subcommand_has_a_man_page_and_completions() -> Result<()> {
         assert!(read_file(&format!("man/man1/coldpool-{name}.1"))?.contains(".SH OPTIONS"));
         for path in ["bash-completion/completions/coldpool.bash", "zsh/vendor-completions/_coldpool"] {
             assert!(read_file(path)?.contains(name), "{path} lacks {name}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn every_link_and_every_reference_to_the_manual_works_in_the_installed_documentation() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let manifest = fs::read_to_string(get_packaging_path("debian/docs"))?;
+    let sources = manifest.lines().map(get_repository_path);
+    run_command(Command::new("cp").arg("-r").args(sources).arg(directory.path())).assert_success();
+
+    run_command(Command::new(get_repository_path("tools/check-links.py")).arg(directory.path()))
+        .assert_success();
+    for file_name in ["coldpool.service", "coldpool.toml"] {
+        let text = fs::read_to_string(get_packaging_path(file_name))?;
+        let page = text.split_once("/usr/share/doc/coldpool/").and_then(|(_, rest)| rest.lines().next());
+        assert!(page.is_some_and(|page| directory.path().join(page).is_file()), "{file_name} names {page:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn the_manual_describes_every_key() -> Result<()> {
+    let manual = fs::read_to_string(get_repository_path("docs/operations.md"))?;
+    let config = run_coldpool(["serve", "--check", "--budget=1G"]).parse_json();
+    for (prefix, table) in [("", &config), ("domain.", &config["domain"][0])] {
+        for key in table.as_object().unwrap().keys() {
+            assert!(manual.contains(&format!(" `{prefix}{key}`")), "operations.md lacks {prefix}{key}");
         }
     }
     Ok(())
