@@ -38,9 +38,21 @@ extern "C" {
 int coldpool_connect(const char *socket_path, const char *vm_name, struct coldpool_client **client);
 
 /**
+ * Declares that the VM's vCPUs are offered VMX or SVM. Call it before one of them runs.
+ *
+ * Before Linux 6.13 it unregisters every region, with the errors of `coldpool_unregister_region`, and later
+ * registrations give -ENOTSUP. After a failure, no vCPU may run. On later kernels it does nothing.
+ *
+ * # Safety
+ * `client` is open.
+ */
+int coldpool_declare_nested_virtualization(struct coldpool_client *client);
+
+/**
  * Manages a page-aligned private anonymous mapping, populated or not.
  *
  * -ENOMEM: the host budget cannot admit the region. -ENOTCONN: the service is down.
+ * -ENOTSUP: the kernel makes pooling unsafe for this VM, and the mapping stays ordinary memory.
  *
  * # Safety
  * `client` is open. The caller unregisters or discards the region before `munmap`, `mremap`,

@@ -95,9 +95,26 @@ pub unsafe extern "C" fn coldpool_connect(
     })
 }
 
+/// Declares that the VM's vCPUs are offered VMX or SVM. Call it before one of them runs.
+///
+/// Before Linux 6.13 it unregisters every region, with the errors of `coldpool_unregister_region`, and later
+/// registrations give -ENOTSUP. After a failure, no vCPU may run. On later kernels it does nothing.
+///
+/// # Safety
+/// `client` is open.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coldpool_declare_nested_virtualization(client: *mut coldpool_client) -> c_int {
+    run_for_c(|| {
+        // SAFETY: the caller's guarantee.
+        unsafe { client.as_ref() }.ok_or(INVALID_ARGUMENT)?.0.declare_nested_virtualization()?;
+        Ok(0)
+    })
+}
+
 /// Manages a page-aligned private anonymous mapping, populated or not.
 ///
 /// -ENOMEM: the host budget cannot admit the region. -ENOTCONN: the service is down.
+/// -ENOTSUP: the kernel makes pooling unsafe for this VM, and the mapping stays ordinary memory.
 ///
 /// # Safety
 /// `client` is open. The caller unregisters or discards the region before `munmap`, `mremap`,

@@ -8,6 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use coldpool_linux::kernel::{UnsafeKernel, get_kernel};
 use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::memory_map::MemoryMapFile;
 use coldpool_linux::thread::{DescriptorKeeper, ObservedThread};
@@ -66,6 +67,18 @@ impl ClientOptions {
     }
 }
 
+/// Why the client manages no memory, and the ranges that it has declined for that reason.
+struct Decline {
+    cause: UnsafeKernel,
+    ranges: Vec<Addresses>,
+}
+
+impl Decline {
+    fn new(cause: UnsafeKernel) -> Self {
+        Self { cause, ranges: Vec::new() }
+    }
+}
+
 /// One VM's membership of the pool. It reconnects by itself after a service restart.
 ///
 /// Dropping a client restores and unregisters its regions. If that fails, its threads keep serving faults
@@ -75,6 +88,8 @@ pub struct Client {
     requests: mpsc::Sender<Request>,
     /// Its lock also serializes the adding and removing of regions.
     memory_map: Mutex<MemoryMapFile>,
+    /// Set if the kernel makes pooling unsafe for this VM.
+    decline: Mutex<Option<Decline>>,
     supervisor: Option<JoinHandle<()>>,
     keeper: Option<DescriptorKeeper>,
     pid: u32,
@@ -110,6 +125,7 @@ impl Client {
             shared: shared.clone(),
             requests,
             memory_map: Mutex::new(MemoryMapFile::open().context("open /proc/self/smaps")?),
+            decline: Mutex::new(get_kernel().check_pooling().err().map(Decline::new)),
             supervisor: None,
             keeper: Some(keeper),
             pid: std::process::id(),
@@ -127,6 +143,33 @@ impl Client {
         Ok(client)
     }
 
+    /// Declares that the VM's vCPUs are offered VMX or SVM. Call it before one of them runs.
+    ///
+    /// Before Linux 6.13, KVM's writes for a nested guest can be lost in pooled memory. There, this call unregisters
+    /// every region, and later registrations fail with [`Error::Kernel`]. After an error, no vCPU may run.
+    pub fn declare_nested_virtualization(&self) -> Result<(), Error> {
+        self.check_process()?;
+        let Err(cause) = get_kernel().check_nested_virtualization() else { return Ok(()) };
+        // A registration in progress either finishes first or sees the decline.
+        let serialized = self.memory_map.lock();
+        self.decline.lock().get_or_insert(Decline::new(cause));
+        drop(serialized);
+        for region in self.get_regions() {
+            self.unregister_region(region.clone())?;
+            let _ = self.check_decline(&region);
+        }
+        Ok(())
+    }
+
+    /// Fails if the kernel makes pooling unsafe, and then reports `addresses` as unpooled memory.
+    fn check_decline(&self, addresses: &Addresses) -> Result<(), Error> {
+        let Some(Decline { cause, ranges }) = &mut *self.decline.lock() else { return Ok(()) };
+        ranges.retain(|range| intersect(range, addresses).is_empty());
+        ranges.push(addresses.clone());
+        self.set_unpooled_memory(ranges.iter().map(Range::len).sum(), &cause.to_string())?;
+        Err(Error::Kernel(*cause))
+    }
+
     /// Manages a page-aligned private anonymous mapping, populated or not.
     ///
     /// # Safety
@@ -136,6 +179,7 @@ impl Client {
     pub unsafe fn register_region(&self, addresses: Range<usize>) -> Result<(), Error> {
         self.check_range(&addresses)?;
         let mut memory_map = self.memory_map.lock();
+        self.check_decline(&addresses)?;
         let regions = self.get_regions();
         if regions.iter().any(|region| !intersect(region, &addresses).is_empty()) {
             return Err(Error::Overlap(addresses));
@@ -236,6 +280,7 @@ impl Client {
     }
 
     /// Unregisters every region and frees the client. After an error the client stays open.
+    #[expect(clippy::result_large_err, reason = "the error returns the client, once per process")]
     pub fn close(self) -> Result<(), (Self, Error)> {
         self.unregister_all_regions().map_err(|error| (self, error))
     }

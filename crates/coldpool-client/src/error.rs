@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 
+use coldpool_linux::kernel::UnsafeKernel;
 use coldpool_linux::memory_map::UnsupportedMapping;
 use coldpool_linux::userfaultfd::OpenError;
 use coldpool_protocol::{Refusal, RefusalReason};
@@ -16,6 +17,8 @@ use crate::{MAX_REGION_BYTES, MAX_REGIONS};
 pub enum Error {
     #[error(transparent)]
     Userfaultfd(#[from] OpenError),
+    #[error(transparent)]
+    Kernel(#[from] UnsafeKernel),
     #[error("the host's page size is {0} bytes; 4096 is required")]
     PageSize(usize),
     #[error("cannot connect to {}: {cause}", path.display())]
@@ -56,7 +59,9 @@ impl Error {
                 Errno::from_io_error(cause).unwrap_or(Errno::IO)
             }
             Self::Userfaultfd(OpenError::Denied { .. }) => Errno::PERM,
-            Self::Userfaultfd(OpenError::MissingFeature(_)) | Self::PageSize(_) => Errno::NOTSUP,
+            Self::Userfaultfd(OpenError::MissingFeature(_)) | Self::Kernel(_) | Self::PageSize(_) => {
+                Errno::NOTSUP
+            }
             Self::NotConnected => Errno::NOTCONN,
             Self::Refused(refusal) => match refusal.reason {
                 RefusalReason::Budget | RefusalReason::Quota => Errno::NOMEM,

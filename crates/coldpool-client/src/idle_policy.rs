@@ -116,6 +116,8 @@ pub struct ChunkProbe {
     refault_count: usize,
     /// The probe in progress splits a huge page.
     was_huge: bool,
+    /// The kernel could not keep the huge page whole in a probe that was not meant to split it.
+    needs_collapse: bool,
     /// While this is present, the probe of the phase awaits its result and has not begun.
     measurement: Option<RateMeasurement>,
     /// Touches per second before the huge page was split; zero if it is whole.
@@ -148,6 +150,7 @@ impl ChunkProbe {
             evicted_count: 0,
             refault_count: 0,
             was_huge: false,
+            needs_collapse: false,
             measurement: None,
             split_touch_rate: 0.0,
             fine_backoff: 0,
@@ -157,6 +160,11 @@ impl ChunkProbe {
 
     pub fn record_refault(&mut self) {
         self.refault_count += 1;
+    }
+
+    /// Records that a huge page was staged whole, but returns as base pages.
+    pub fn request_collapse(&mut self) {
+        self.needs_collapse = true;
     }
 
     /// Records a fault on the staged page at `address`, and returns the part of `chunk` to move back.
@@ -236,6 +244,9 @@ impl ChunkProbe {
         chunk: &impl ChunkView,
         budget: &mut ProbeBudget,
     ) -> Option<ProbeAction> {
+        if self.is_waiting() && std::mem::take(&mut self.needs_collapse) {
+            return Some(ProbeAction::UnstageAndCollapse);
+        }
         self.update_thrash_level(now, threshold);
         budget.record_faults(
             std::mem::take(&mut self.handled_faults),
@@ -440,6 +451,7 @@ impl ChunkProbe {
 
     fn finish_probe(&mut self, now: Instant, threshold: Duration, cold_count: usize) -> Option<ProbeAction> {
         let was_huge = std::mem::take(&mut self.was_huge);
+        let needs_collapse = std::mem::take(&mut self.needs_collapse);
         if cold_count > 0 {
             self.enter_phase(Phase::Cold, now);
             return None;
@@ -448,7 +460,7 @@ impl ChunkProbe {
         if was_huge {
             self.split_touch_rate = 0.0;
         }
-        was_huge.then_some(ProbeAction::UnstageAndCollapse)
+        (was_huge || needs_collapse).then_some(ProbeAction::UnstageAndCollapse)
     }
 
     /// Judges an eviction once an eighth of its pages have come back.

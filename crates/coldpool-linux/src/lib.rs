@@ -5,6 +5,8 @@
 pub mod child;
 pub mod direct_io;
 pub mod directory;
+pub mod kernel;
+pub mod kvm;
 pub mod mapping;
 pub mod memfd;
 pub mod memory_map;

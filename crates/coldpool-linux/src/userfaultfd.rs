@@ -11,6 +11,8 @@ use rustix::io::Errno;
 use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
 use rustix::mm::UserfaultfdFlags;
 
+use crate::kernel::bugs::WHOLE_MOVE_DURING_MIGRATION;
+use crate::kernel::{MIN_VERSION, split_to_avoid};
 use crate::pagemap::Pagemap;
 
 const UFFDIO: u8 = 0xAA;
@@ -44,7 +46,7 @@ pub enum OpenError {
          read and write access to /dev/userfaultfd, grant CAP_SYS_PTRACE, or set vm.unprivileged_userfaultfd=1"
     )]
     Denied { system_call: io::Error, device: io::Error },
-    #[error("the kernel lacks UFFDIO_MOVE or UFFDIO_POISON ({0}); Linux 6.8 or later is required")]
+    #[error("the kernel lacks UFFDIO_MOVE or UFFDIO_POISON ({0}); Linux {MIN_VERSION} or later is required")]
     MissingFeature(io::Error),
 }
 
@@ -147,11 +149,19 @@ impl Userfaultfd {
     /// # Safety
     /// `source` loses its pages, so no Rust reference may point into it.
     pub unsafe fn move_pages(&self, destination: usize, source: Range<usize>) -> Progress {
-        let (dst, src, len) = (destination as u64, source.start as u64, source.len() as u64);
-        let mut request = kernel::uffdio_move { dst, src, len, mode: 0, move_: 0 };
-        // SAFETY: MOVE takes a `uffdio_move`; the caller vouches for `source`.
-        let result = unsafe { self.call::<MOVE, _>(&mut request) };
-        convert_progress(result, request.move_)
+        let mut moved_bytes = 0;
+        for part in split_to_avoid(&WHOLE_MOVE_DURING_MIGRATION, source) {
+            let (dst, src, len) = ((destination + moved_bytes) as u64, part.start as u64, part.len() as u64);
+            let mut request = kernel::uffdio_move { dst, src, len, mode: 0, move_: 0 };
+            // SAFETY: MOVE takes a `uffdio_move`; the caller vouches for `source`.
+            let result = unsafe { self.call::<MOVE, _>(&mut request) };
+            match convert_progress(result, request.move_) {
+                Ok(byte_count) if byte_count == part.len() => moved_bytes += byte_count,
+                progress if moved_bytes == 0 => return progress,
+                progress => return Ok(moved_bytes + progress.unwrap_or(0)),
+            }
+        }
+        Ok(moved_bytes)
     }
 
     /// Like [`Self::move_pages`], but the progress includes the pages that the kernel moved without saying so.

@@ -2,16 +2,13 @@
 //!
 //! A run of untouched chunks is charged as resident and unregistered from the userfaultfd for a moment.
 //! Its missing pages read as zeros either way. No page of it may leave RAM until it is registered again,
-//! so staging ends the bypass first. `journal/readahead.md` has the alternatives.
+//! so staging ends the bypass first. A bypass splits the region's mapping, which is safe only without
+//! `DISCARD_DURING_MAPPING_SPLIT`. `journal/readahead.md` has the alternatives.
 
 use super::Pager;
 use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned};
 use crate::error::abort_process;
 use crate::page_state::Transition;
-
-/// A bypass splits the region's mapping. If that happens while a discard waits for its event to be read,
-/// older kernels skip the part of the discard above the split, and the guest would read its old bytes there.
-pub(super) const MIN_BYPASS_KERNEL_VERSION: [u32; 2] = [6, 17];
 
 impl Pager {
     /// Bypasses `chunks`, which must be fresh huge chunks of one region and fit in the allowance.

@@ -1,14 +1,17 @@
 //! Resolves one fault, with nothing but this process's own descriptors.
 
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
+use coldpool_linux::mapping::{MappedArray, collapse_huge_pages};
 use coldpool_segment::{PAGE_SIZE, Page};
 use rustix::io::Errno;
 use rustix::process::{Signal, getpid, kill_process};
 
 use super::Pager;
+use super::staging::can_move_huge_pages;
 use crate::FailureAction;
-use crate::addresses::{CHUNK_SIZE, get_page_range};
+use crate::addresses::{CHUNK_PAGES, CHUNK_SIZE, get_page_range};
 use crate::error::{abort_process, print_error};
 use crate::guest_memory::ZeroedChunk;
 use crate::page_state::{FaultAction, PageState, Transition};
@@ -142,13 +145,28 @@ impl Pager {
 
     /// Backs the untouched chunk at `address` with a huge page, if it qualifies. Returns whether `address` is mapped.
     fn install_fresh_huge_page(&mut self, address: usize) -> bool {
-        if self.get_region_mut(address).is_fresh_huge_chunk(address)
-            && self.check_room(CHUNK_SIZE)
-            && let Ok(zeros) = ZeroedChunk::allocate(self.moved_chunk.take(), address)
-        {
+        if !self.get_region_mut(address).is_fresh_huge_chunk(address) || !self.check_room(CHUNK_SIZE) {
+            return false;
+        }
+        if !can_move_huge_pages() {
+            self.copy_zeroed_chunk(address);
+        } else if let Ok(zeros) = ZeroedChunk::allocate(self.moved_chunk.take(), address) {
             self.moved_chunk = self.install_zeroed_chunk(address, zeros);
         }
         self.table.get_state(address) == Some(PageState::Resident)
+    }
+
+    /// Fills the fresh huge chunk at `address` without a move. If the collapse fails, it keeps its base pages.
+    fn copy_zeroed_chunk(&mut self, address: usize) {
+        /// Never written, so it maps only the shared zero page.
+        static ZEROS: LazyLock<Option<MappedArray<Page>>> =
+            LazyLock::new(|| MappedArray::new(CHUNK_PAGES).ok());
+        let Some(zeros) = &*ZEROS else { return };
+        let region = self.get_region_mut(address);
+        let chunk = region.get_chunk_range(address);
+        let byte_count = region.memory.install_pages(chunk.start, zeros).unwrap_or(0);
+        self.apply_to_range(&(chunk.start..chunk.start + byte_count), Transition::Install);
+        let _ = collapse_huge_pages(chunk);
     }
 
     /// Moves `zeros` into the chunk at `address`, which must be a fresh huge chunk. Returns it if it moved

@@ -14,7 +14,8 @@ mod zero_pages;
 use std::time::Instant;
 
 use coldpool_linux::direct_io::DescriptorDirectory;
-use coldpool_linux::process::get_kernel_version;
+use coldpool_linux::kernel::bugs::DISCARD_DURING_MAPPING_SPLIT;
+use coldpool_linux::kernel::get_kernel;
 use coldpool_protocol::ClientStatistics;
 use coldpool_segment::PageReader;
 
@@ -73,7 +74,7 @@ impl Pager {
             table: PageTable::default(),
             segments: SegmentTable::default(),
             spill_file: None,
-            readahead: Readahead::new(get_kernel_version() >= bypass::MIN_BYPASS_KERNEL_VERSION),
+            readahead: Readahead::new(!get_kernel().has_bug(&DISCARD_DURING_MAPPING_SPLIT)),
             counters: ClientStatistics::default(),
             allowance_bytes: 0,
             awaited_bytes: 0,

@@ -1,5 +1,7 @@
 //! Moves pages between a region and its staging area. Each range lies within one chunk.
 
+use coldpool_linux::kernel::bugs::WHOLE_MOVE_DURING_MIGRATION;
+use coldpool_linux::kernel::get_kernel;
 use coldpool_segment::{PAGE_SIZE, Page, find_fill_pattern};
 use rustix::io::Errno;
 
@@ -7,6 +9,11 @@ use super::Pager;
 use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, intersect, iterate_pages};
 use crate::error::{abort_process, print_error};
 use crate::page_state::{PageState, Transition};
+
+/// Whether a huge page survives a move. If not, it must be split first.
+pub fn can_move_huge_pages() -> bool {
+    !get_kernel().has_bug(&WHOLE_MOVE_DURING_MIGRATION)
+}
 
 impl Pager {
     /// Stages the resident pages of `addresses`, except those that the kernel will not move.
@@ -28,7 +35,8 @@ impl Pager {
         let is_huge = region.memory.is_huge(run.start);
         let is_whole_huge_page = is_huge && run.len() == CHUNK_SIZE;
         let may_be_large = is_huge || region.memory.uses_huge_pages();
-        if may_be_large && !is_whole_huge_page && !region.memory.split_huge_page(run.start) {
+        let is_moved_whole = is_whole_huge_page && can_move_huge_pages();
+        if may_be_large && !is_moved_whole && !region.memory.split_huge_page(run.start) {
             return None;
         }
         // A leftover would stop the move, or pass for its result.
@@ -38,6 +46,10 @@ impl Pager {
                 abort_process(format_args!("the staging area may hold the only copy of {leftover:x?}"));
             }
             print_error(format_args!("freeing leftover staging pages behind {leftover:x?}"));
+            region.memory.free_staged_pages(run);
+        }
+        if is_moved_whole {
+            // A page table there would make the kernel split the huge page, which spins if it is pinned.
             region.memory.free_staged_pages(run);
         }
         match region.memory.stage_pages(run) {
@@ -51,7 +63,7 @@ impl Pager {
             Err(Errno::EXIST) => {
                 abort_process(format_args!("the staging area already holds page {:#x}", run.start))
             }
-            Err(_) if is_whole_huge_page => return Some(run.end),
+            Err(_) if is_moved_whole => return Some(run.end),
             // Pinned, or no longer writable: the page stays.
             Err(_) => {}
         }
@@ -90,6 +102,11 @@ impl Pager {
         let Some(region) = self.table.get_region_mut(addresses.start) else { return Ok(()) };
         let chunk = region.get_chunk_range(addresses.start);
         let is_huge = std::mem::take(&mut region.get_chunk_mut(chunk.start).is_staged_huge);
+        if is_huge && !can_move_huge_pages() {
+            // The split replaced its pages of zeros with the shared zero page, which a collapse refuses.
+            region.memory.dirty_staged_pages(&chunk);
+            region.get_chunk_mut(chunk.start).probe.request_collapse();
+        }
         let mut remaining = if is_huge { chunk.clone() } else { addresses.clone() };
         let mut has_moved_pages = false;
         while let Some(run) = self.table.find_run(&remaining, |state| state == PageState::Staged) {

@@ -6,6 +6,8 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
+use coldpool_linux::kernel::bugs::Guard;
+use coldpool_linux::kernel::{VERSION_VARIABLE, get_kernel};
 use coldpool_linux::userfaultfd::{FaultScope, OpenError, Userfaultfd};
 use coldpool_operator::{OperatorError, OperatorRequest, send_request};
 use coldpool_segment::PAGE_SIZE;
@@ -45,25 +47,26 @@ enum Severity {
 struct Problem {
     severity: Severity,
     symptom: String,
-    remedy: &'static str,
+    remedy: String,
 }
 
 /// What was found, or the problem.
 type Outcome = Result<String, Problem>;
 
 impl Severity {
-    fn with_remedy(self, symptom: impl Display, remedy: &'static str) -> Problem {
-        Problem { severity: self, symptom: format!("{symptom:#}"), remedy }
+    fn with_remedy(self, symptom: impl Display, remedy: impl Into<String>) -> Problem {
+        Problem { severity: self, symptom: format!("{symptom:#}"), remedy: remedy.into() }
     }
 }
 
 pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
-    let mut outcomes = vec![
-        ("kernel", check_kernel()),
+    let mut outcomes = vec![("kernel", check_kernel())];
+    outcomes.extend(find_kernel_restrictions().map(|problem| ("kernel", Err(problem))));
+    outcomes.extend([
         ("userfaultfd", check_userfaultfd_permission()),
         ("descriptors", check_descriptor_limits()),
         ("/proc", check_process_visibility()),
-    ];
+    ]);
     let mut directories = Some((arguments.runtime_dir, arguments.spill_dir.map(SpillConfig::new)));
     if let Some(path) = &arguments.config {
         let config = Settings::read_file(path).and_then(|settings| settings.resolve_config());
@@ -109,18 +112,36 @@ fn check_kernel() -> Outcome {
         let symptom = format!("the page size is {page_size} bytes");
         return Err(Severity::Failure.with_remedy(symptom, "boot a kernel with 4 KiB pages"));
     }
-    let release = rustix::system::uname().release().to_string_lossy().into_owned();
+    let kernel = get_kernel();
+    kernel.check_pooling().map_err(|error| {
+        let remedy = format!(
+            "boot Linux {} or later; if the vendor has backported a later release's fixes, name it in {VERSION_VARIABLE}",
+            kernel.find_poolable_version()
+        );
+        Severity::Failure.with_remedy(format!("no memory is pooled: {error}"), remedy)
+    })?;
     match Userfaultfd::open_with_events(FaultScope::UserModeOnly) {
-        Ok(_) => Ok(format!("Linux {release} has UFFDIO_MOVE and UFFDIO_POISON")),
+        Ok(_) => Ok(format!("{kernel} has UFFDIO_MOVE and UFFDIO_POISON")),
         Err(OpenError::MissingFeature(_)) => Err(Severity::Failure.with_remedy(
-            format!("Linux {release} lacks UFFDIO_MOVE or UFFDIO_POISON"),
-            "boot Linux 6.8 or later; Debian 12 has it in bookworm-backports",
+            format!("{kernel} lacks UFFDIO_MOVE or UFFDIO_POISON"),
+            "boot a kernel whose userfaultfd has them, such as Debian 13's",
         )),
         Err(OpenError::Denied { system_call, .. }) => Err(Severity::Failure.with_remedy(
             format!("userfaultfd(2) is unavailable: {system_call}"),
             "boot a kernel with CONFIG_USERFAULTFD, and allow the call in the seccomp profile of the container",
         )),
     }
+}
+
+/// Lists the bugs with which memory is still pooled. A kernel that is declined needs no such list.
+fn find_kernel_restrictions() -> impl Iterator<Item = Problem> {
+    get_kernel().iterate_bugs().filter(|_| get_kernel().check_pooling().is_ok()).filter_map(
+        |(bug, fixed_in)| {
+            let Guard::Restrict(restriction) = bug.guard else { return None };
+            let symptom = format!("{} ({})\n{restriction}", bug.effect, bug.reference);
+            Some(Severity::Warning.with_remedy(symptom, format!("Linux {fixed_in} has the fix")))
+        },
+    )
 }
 
 fn check_userfaultfd_permission() -> Outcome {

@@ -10,12 +10,13 @@ use coldpool_protocol::ClientMessage;
 use coldpool_sim::{ServiceProcess, VmSpec};
 use rustix::pipe::{IoSliceRaw, SpliceFlags, vmsplice};
 
+use crate::kernel_bugs::assume_kernel_version;
 use crate::support::*;
 
 const HUGE_PAGE_COUNT: usize = 16;
-const SUBPAGE_COUNT: usize = HUGE_PAGE_SIZE / PAGE_SIZE;
+pub const SUBPAGE_COUNT: usize = HUGE_PAGE_SIZE / PAGE_SIZE;
 
-fn create_huge_guest(huge_page_count: usize) -> Result<coldpool_sim::Guest> {
+pub fn create_huge_guest(huge_page_count: usize) -> Result<coldpool_sim::Guest> {
     let spec = VmSpec { uses_huge_pages: true, ..create_vm_spec(1, huge_page_count * SUBPAGE_COUNT) };
     let guest = create_filled_guest(&spec)?;
     // A fragmented host may have served the faults with base pages.
@@ -31,7 +32,7 @@ fn start_vm() -> Result<(ServiceProcess, LocalVm)> {
     Ok((service, vm))
 }
 
-fn start_untouched_vm(huge_page_count: usize) -> Result<(ServiceProcess, LocalVm)> {
+pub fn start_untouched_vm(huge_page_count: usize) -> Result<(ServiceProcess, LocalVm)> {
     let service = start_service()?;
     let spec = VmSpec { uses_huge_pages: true, ..create_vm_spec(1, huge_page_count * SUBPAGE_COUNT) };
     let vm =
@@ -40,7 +41,7 @@ fn start_untouched_vm(huge_page_count: usize) -> Result<(ServiceProcess, LocalVm
 }
 
 /// Counts the mapped pages whose physical folio is huge. Any one of them keeps the whole folio allocated.
-fn count_pages_of_huge_folios(addresses: Range<usize>) -> Result<usize> {
+pub fn count_pages_of_huge_folios(addresses: Range<usize>) -> Result<usize> {
     const PRESENT_BIT: u64 = 1 << 63;
     const FRAME_MASK: u64 = (1 << 55) - 1;
     const KPF_THP: u64 = 1 << 22;
@@ -241,10 +242,8 @@ fn huge_page_that_is_partly_discarded_right_after_its_first_touch_is_split() {
 
 #[test]
 fn kernel_before_6_17_gets_huge_pages_without_a_bypass() {
-    const UNAME26: libc::c_ulong = 0x2_0000;
     run_isolated(|| {
-        // SAFETY: the personality only makes `uname` report version 2.6.
-        assert!(unsafe { libc::personality(UNAME26) } >= 0);
+        assume_kernel_version("6.12.124");
         let (_service, vm) = start_untouched_vm(64)?;
         filter_ioctl(UFFDIO_UNREGISTER, SeccompAction::KillProcess)?;
         for start in vm.get_all_pages().step_by(SUBPAGE_COUNT) {

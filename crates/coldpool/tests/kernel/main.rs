@@ -13,6 +13,7 @@ mod faulty_clients;
 mod handler_failure;
 mod huge_pages;
 mod invalid_deliveries;
+mod kernel_bugs;
 mod memory_placement;
 mod overlapping_batches;
 mod pinned_pages;

@@ -59,7 +59,7 @@ fn missing_kernel_feature_is_named() {
         let service = start_service()?;
         filter_ioctl(UFFDIO_API, fail_with(libc::EINVAL))?;
         let error = Client::connect(create_options(&service.get_socket_path(DOMAIN))).err().unwrap();
-        assert!(error.to_string().contains("UFFDIO_MOVE") && error.to_string().contains("6.8"), "{error}");
+        assert!(error.to_string().contains("UFFDIO_MOVE") && error.to_string().contains("6.12"), "{error}");
         Ok(())
     });
 }

@@ -69,3 +69,33 @@ fn a_user_without_userfaultfd_permission_fails_with_its_remedy() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_kernel_on_which_nothing_is_pooled_fails_with_the_release_to_boot() {
+    for (version, expected_cause, expected_remedy) in [
+        ("6.8.12", "Linux 6.12 or later is required", "boot Linux 6.12.43 or later"),
+        ("6.12.41", "CVE-2025-38686", "boot Linux 6.12.43 or later"),
+        ("6.14.11", "CVE-2025-38686", "boot Linux 6.17 or later"),
+    ] {
+        let outcome = run_doctor(&[&format!("COLDPOOL_KERNEL_VERSION={version}")], &[]);
+        assert_failed_check(&outcome, "kernel", expected_remedy);
+        outcome.assert_failure(expected_cause);
+    }
+}
+
+#[test]
+fn each_bug_of_a_usable_kernel_is_a_warning_with_the_release_that_fixes_it() {
+    let check_version =
+        |version| run_doctor(&[&format!("COLDPOOL_KERNEL_VERSION={version}")], &[]).assert_success();
+    for (version, expected_texts) in [
+        ("6.12.124", ["4165b7d1c45c", "Linux 7.2 has the fix"].as_slice()),
+        ("6.12.124", &["2bcb52a3602b", "-cpu host,-vmx,-svm", "nested=0", "Linux 6.13 has the fix"]),
+        ("6.12.117", &["CVE-2026-99919", "Linux 6.12.118 has the fix"]),
+        ("7.1.8", &["CVE-2026-74674", "Linux 7.1.9 has the fix"]),
+    ] {
+        let text = check_version(version);
+        let has_expected_texts = |warning: &str| expected_texts.iter().all(|text| warning.contains(text));
+        assert!(text.split("warn  kernel: ").any(has_expected_texts), "{text}");
+    }
+    assert!(!check_version("7.3.4").contains("warn  kernel"));
+}
