@@ -9,18 +9,23 @@ mod decompressor;
 mod delta;
 mod filtered;
 mod hex;
+mod matcher;
 mod pointers;
+mod references;
 #[cfg(test)]
 mod tests;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use coldpool_linux::mapping::MappedArray;
 use serde::{Deserialize, Serialize};
 use zstd::zstd_safe::{CCtx, CParameter, find_frame_compressed_size};
 
-use self::decompressor::Decompressor;
-use crate::{MAX_BLOCK_PAGES, PAGE_SIZE, Page};
+pub(crate) use self::decompressor::Decompressor;
+use self::matcher::BaseMatcher;
+pub(crate) use self::references::{BlockLayout, Reference, combine_words, split_base_ids};
+use crate::{Base, MAX_BASES, MAX_BLOCK_PAGES, PAGE_SIZE, Page};
 
 /// Stored representation of a block. The values are part of the segment format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,11 +38,16 @@ pub enum Encoding {
     /// One zstd frame with the main stream, then one with the hex stream unless that is empty.
     /// `codec/filtered.rs` specifies the streams.
     Filtered = 2,
+    /// References to pages of bases, then a block of another encoding with the other pages and the differences.
+    /// `codec/references.rs` specifies it.
+    BaseRelative = 3,
 }
 
 impl Encoding {
     pub fn from_code(code: u8) -> Option<Self> {
-        [Self::Raw, Self::Zstd, Self::Filtered].into_iter().find(|encoding| *encoding as u8 == code)
+        [Self::Raw, Self::Zstd, Self::Filtered, Self::BaseRelative]
+            .into_iter()
+            .find(|encoding| *encoding as u8 == code)
     }
 }
 
@@ -49,7 +59,7 @@ impl EncodingSet {
     /// What every client must decode.
     pub const REQUIRED: Self = Self(0b11);
     /// What this build decodes.
-    pub const SUPPORTED: Self = Self(0b111);
+    pub const SUPPORTED: Self = Self(0b1111);
 
     pub fn contains(self, encoding: Encoding) -> bool {
         self.0 & 1 << encoding as u8 != 0
@@ -100,6 +110,57 @@ impl Effort {
 }
 
 pub struct BlockEncoder {
+    inner_encoder: InnerEncoder,
+    matcher: Option<BaseMatcher>,
+    inner_pages: Vec<Page>,
+    output: Vec<u8>,
+}
+
+impl BlockEncoder {
+    /// `allowed_encodings` must include [`EncodingSet::REQUIRED`].
+    pub fn new(effort: Effort, allowed_encodings: EncodingSet) -> Self {
+        Self::with_bases(effort, allowed_encodings, &[])
+    }
+
+    /// The encoder refers to `bases`, at most [`MAX_BASES`], only if [`Encoding::BaseRelative`] is allowed.
+    pub fn with_bases(effort: Effort, allowed_encodings: EncodingSet, bases: &[Arc<Base>]) -> Self {
+        assert!(allowed_encodings.contains_all(EncodingSet::REQUIRED) && bases.len() <= MAX_BASES);
+        let uses_bases = allowed_encodings.contains(Encoding::BaseRelative) && !bases.is_empty();
+        Self {
+            inner_encoder: InnerEncoder::new(effort, allowed_encodings),
+            matcher: uses_bases.then(|| BaseMatcher::new(bases)),
+            inner_pages: Vec::new(),
+            output: Vec::new(),
+        }
+    }
+
+    /// Encodes one block of at most [`MAX_BLOCK_PAGES`] pages. The result is never longer than `pages`.
+    pub fn encode_block<'a>(&'a mut self, pages: &'a [Page]) -> (Encoding, &'a [u8]) {
+        let Some(matcher) = &mut self.matcher else { return self.inner_encoder.encode_block(pages) };
+        self.inner_pages.resize(self.inner_pages.len().max(pages.len()), [0; PAGE_SIZE]);
+        let (mut references, mut inner_count) = ([Reference::None; MAX_BLOCK_PAGES], 0);
+        let references = &mut references[..pages.len()];
+        for (page, reference) in pages.iter().zip(references.iter_mut()) {
+            *reference = matcher.match_page(page, &mut self.inner_pages[inner_count]);
+            inner_count += usize::from(reference.has_inner_page());
+        }
+        if references.iter().all(|reference| *reference == Reference::None) {
+            return self.inner_encoder.encode_block(pages);
+        }
+        let (inner_encoding, inner_bytes) = self.inner_encoder.encode_block(&self.inner_pages[..inner_count]);
+        self.output.clear();
+        references::write_prefix(references, inner_encoding, &mut self.output);
+        self.output.extend_from_slice(inner_bytes);
+        if self.output.len() < size_of_val(pages) {
+            (Encoding::BaseRelative, &self.output)
+        } else {
+            (Encoding::Raw, pages.as_flattened())
+        }
+    }
+}
+
+/// Produces the encodings that need no base.
+struct InnerEncoder {
     effort: Effort,
     allowed_encodings: EncodingSet,
     context: CCtx<'static>,
@@ -107,10 +168,8 @@ pub struct BlockEncoder {
     output: Vec<u8>,
 }
 
-impl BlockEncoder {
-    /// `allowed_encodings` must include [`EncodingSet::REQUIRED`].
-    pub fn new(effort: Effort, allowed_encodings: EncodingSet) -> Self {
-        assert!(allowed_encodings.contains_all(EncodingSet::REQUIRED));
+impl InnerEncoder {
+    fn new(effort: Effort, allowed_encodings: EncodingSet) -> Self {
         let mut context = CCtx::create();
         for parameter in effort.get_zstd_parameters() {
             context.set_parameter(parameter).expect("the zstd parameters are constants in their range");
@@ -119,8 +178,7 @@ impl BlockEncoder {
         Self { effort, allowed_encodings, context, streams, output: Vec::new() }
     }
 
-    /// Encodes one block of at most [`MAX_BLOCK_PAGES`] pages. The result is never longer than `pages`.
-    pub fn encode_block<'a>(&'a mut self, pages: &'a [Page]) -> (Encoding, &'a [u8]) {
+    fn encode_block<'a>(&'a mut self, pages: &'a [Page]) -> (Encoding, &'a [u8]) {
         let input = pages.as_flattened();
         let (encoding, streams) = if self.allowed_encodings.contains(Encoding::Filtered)
             && self.streams.encode_pages(pages, self.effort)
@@ -154,9 +212,10 @@ pub(crate) fn map_buffer(length: usize) -> MappedArray<u8> {
     MappedArray::new(length).expect("the address space has room for a decoder's buffer")
 }
 
-/// Decodes untrusted blocks without allocating. Filters are undone only up to the page that is asked for.
+/// Decodes untrusted blocks that need no base, without allocating.
+/// Filters are undone only up to the page that is asked for.
 pub struct BlockDecoder {
-    context: Decompressor,
+    pub(crate) context: Decompressor,
     /// Holds the main stream, then the hex stream, of a filtered block.
     streams: MappedArray<u8>,
     pages: MappedArray<u8>,

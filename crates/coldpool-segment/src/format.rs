@@ -1,7 +1,7 @@
 //! Layout of a segment. All integers are little-endian.
 //!
 //! ```text
-//! header | blocks, in any order | block table | fingerprints
+//! header | blocks, in any order | base identities | block table | fingerprints
 //! ```
 //!
 //! A block holds 1 to `pages_per_block` pages and decodes without any other block. Every block owns
@@ -12,9 +12,10 @@ use std::ops::Range;
 
 use twox_hash::XxHash3_64;
 use zerocopy::little_endian::{U16, U32, U64, U128};
-use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::{DomainId, Effort, Encoding, EncodingSet, Fingerprint, PAGE_SIZE, SegmentId};
+use crate::codec::split_base_ids;
+use crate::{BaseId, DomainId, Effort, Encoding, EncodingSet, Fingerprint, PAGE_SIZE, SegmentId};
 
 pub const FORMAT_VERSION: u16 = 1;
 pub const HEADER_SIZE: usize = size_of::<Header>();
@@ -56,7 +57,8 @@ pub struct Header {
     segment_id: U64,
     block_count: U32,
     table_offset: U32,
-    reserved: [u8; 16],
+    base_count: u8,
+    reserved: [u8; 15],
 }
 
 impl Header {
@@ -117,6 +119,12 @@ impl Header {
     /// Number of page indexes, including the unused ones of short blocks.
     pub fn get_index_count(&self) -> usize {
         self.get_block_count() * self.get_pages_per_block()
+    }
+
+    /// Size of the identities of the bases that the blocks refer to. They end where the block table starts.
+    pub(crate) fn get_base_list_size(&self) -> usize {
+        let has_bases = self.get_encodings().contains(Encoding::BaseRelative);
+        if has_bases { usize::from(self.base_count) * size_of::<BaseId>() } else { 0 }
     }
 
     /// File offset of the table entry of `block_index`.
@@ -180,13 +188,15 @@ impl BlockEntry {
 /// The block table and fingerprints of a segment under construction.
 pub struct SegmentTables {
     effort: Effort,
-    entries: Vec<BlockEntry>,
+    base_count: u8,
+    /// The identities of `base_count` bases, then the block table.
+    table: Vec<u8>,
     fingerprints: Vec<Fingerprint>,
 }
 
 impl SegmentTables {
     pub fn new(effort: Effort) -> Self {
-        Self { effort, entries: Vec::new(), fingerprints: Vec::new() }
+        Self { effort, base_count: 0, table: Vec::new(), fingerprints: Vec::new() }
     }
 
     /// Records block `block_index`. Blocks may arrive in any order; one that never does stays empty.
@@ -195,33 +205,54 @@ impl SegmentTables {
         assert!(
             fingerprints.len() <= pages_per_block && (block_index + 1) * pages_per_block <= MAX_SEGMENT_PAGES
         );
-        if block_index >= self.entries.len() {
-            self.entries.resize(block_index + 1, BlockEntry::new_zeroed());
-            self.fingerprints.resize(self.entries.len() * pages_per_block, Fingerprint::UNUSED);
+        let entry_offset = self.get_base_list_size() + block_index * size_of::<BlockEntry>();
+        if entry_offset >= self.table.len() {
+            self.table.resize(entry_offset + size_of::<BlockEntry>(), 0);
+            self.fingerprints.resize((block_index + 1) * pages_per_block, Fingerprint::UNUSED);
         }
-        self.entries[block_index] = entry;
+        self.table[entry_offset..][..size_of::<BlockEntry>()].copy_from_slice(entry.as_bytes());
         self.fingerprints[block_index * pages_per_block..][..fingerprints.len()]
             .copy_from_slice(fingerprints);
     }
 
-    /// The two byte strings that follow the blocks, in file order.
-    pub fn get_trailer(&self) -> [&[u8]; 2] {
-        [self.entries.as_bytes(), self.fingerprints.as_bytes()]
+    /// Records the bases that the block `bytes` refers to. Readers refuse a block whose bases are not recorded.
+    pub fn add_bases(&mut self, encoding: Encoding, bytes: &[u8]) {
+        let ids = split_base_ids(bytes).filter(|_| encoding == Encoding::BaseRelative);
+        for id in ids.map_or(&[][..], |(ids, _)| ids) {
+            if self.base_count < u8::MAX
+                && !self.table[..self.get_base_list_size()].as_chunks().0.contains(&id.0)
+            {
+                self.table.splice(..0, id.0);
+                self.base_count += 1;
+            }
+        }
     }
 
-    /// Builds the header of a segment whose blocks end at `table_offset`.
-    pub fn build_header(&self, id: SegmentId, domain_id: DomainId, table_offset: usize) -> Header {
+    fn get_base_list_size(&self) -> usize {
+        usize::from(self.base_count) * size_of::<BaseId>()
+    }
+
+    /// The two byte strings that follow the blocks, in file order.
+    pub fn get_trailer(&self) -> [&[u8]; 2] {
+        [&self.table, self.fingerprints.as_bytes()]
+    }
+
+    /// Builds the header of a segment whose blocks end at `trailer_offset`.
+    pub fn build_header(&self, id: SegmentId, domain_id: DomainId, trailer_offset: usize) -> Header {
+        let entries = <[BlockEntry]>::ref_from_bytes(&self.table[self.get_base_list_size()..])
+            .expect("the table consists of whole entries");
         Header {
             magic: MAGIC,
             version: FORMAT_VERSION.into(),
             pages_per_block: self.effort.get_pages_per_block().try_into().expect("at most MAX_BLOCK_PAGES"),
             flags: if self.effort == Effort::Dense { FLAG_SETTLED } else { 0 },
-            encodings: self.entries.iter().fold(0, |set, entry| set | 1 << entry.encoding).into(),
+            encodings: entries.iter().fold(0, |set, entry| set | 1 << entry.encoding).into(),
             domain_id: domain_id.0.into(),
             segment_id: id.0.into(),
-            block_count: narrow_offset(self.entries.len()),
-            table_offset: narrow_offset(table_offset),
-            reserved: [0; 16],
+            block_count: narrow_offset(entries.len()),
+            table_offset: narrow_offset(trailer_offset + self.get_base_list_size()),
+            base_count: self.base_count,
+            reserved: [0; 15],
         }
     }
 }

@@ -14,6 +14,7 @@ use std::{iter, mem};
 
 use sketch::FEATURE_COUNT;
 pub use sketch::Sketch;
+pub(crate) use sketch::hash_cells;
 
 use crate::Effort;
 

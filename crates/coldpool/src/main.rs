@@ -45,6 +45,7 @@ enum Command {
     Mode(commands::mode::Arguments),
     Doctor(commands::doctor::Arguments),
     Estimate(commands::estimate::Arguments),
+    Base(commands::base::Arguments),
     Demo(commands::demo::Arguments),
     #[command(hide = true)]
     Generate(commands::generate::Arguments),
@@ -68,6 +69,7 @@ fn main() -> ExitCode {
         Command::Mode(arguments) => commands::mode::execute(arguments),
         Command::Doctor(arguments) => commands::doctor::execute(arguments),
         Command::Estimate(arguments) => commands::estimate::execute(arguments),
+        Command::Base(arguments) => commands::base::execute(arguments),
         Command::Demo(arguments) => commands::demo::execute(arguments),
         Command::Generate(arguments) => commands::generate::execute(arguments),
         Command::StandInVm => coldpool_testbed::run_vm_process(),

@@ -6,7 +6,7 @@ use zstd::zstd_safe::zstd_sys;
 use super::map_buffer;
 
 /// The context occupies the start of the workspace, and needs no destructor.
-pub(super) struct Decompressor {
+pub(crate) struct Decompressor {
     workspace: MappedArray<u8>,
 }
 

@@ -46,6 +46,13 @@ pub fn choose_predictor(page: &Page, earlier_pages: &[Page], alternative: &Page)
     best_predictor
 }
 
+/// Whether `differences` has clearly fewer distinct words than `page`.
+pub fn is_simpler(differences: &Page, page: &Page) -> bool {
+    let difference_count = count_distinct(&read_words(differences), WORD_COUNT);
+    let limit = difference_count * 100 / MAX_DISTINCT_PERCENT;
+    count_distinct(&read_words(page), limit + 1) > limit
+}
+
 /// Finds the page with the most equal words, where equality of the page offset bits, which
 /// randomization preserves, counts most.
 fn find_similar_page(page: &Page, earlier_pages: &[Page]) -> Option<Predictor> {

@@ -202,6 +202,7 @@ fn encoders_stay_within_their_declared_memory() {
             encoder.encode_block(&vec![[b'a'; PAGE_SIZE]; page_count]);
             encoder.encode_block(&vec![[0; PAGE_SIZE]; page_count]);
         }
+        let encoder = encoder.inner_encoder;
         let buffers = [&encoder.streams.main, &encoder.streams.hex, &encoder.output];
         let size = encoder.context.sizeof() + buffers.map(Vec::capacity).iter().sum::<usize>();
         assert!(size <= effort.get_encoder_memory_bytes(), "{effort:?}: {size} bytes");

@@ -1,6 +1,8 @@
 //! The sketch of a page: min-hashes of its content, and an estimate of its complexity.
 
-use crate::Page;
+use std::sync::Arc;
+
+use crate::{Base, Fingerprint, Page};
 
 pub const FEATURE_COUNT: usize = 5;
 
@@ -23,6 +25,16 @@ const COMPLEXITY_UNIT: u32 = 4;
 pub struct Sketch([u32; FEATURE_COUNT]);
 
 impl Sketch {
+    /// A page that one of `bases` has is stored as a reference, so its sketch is empty.
+    pub fn compute_with_bases(page: &Page, bases: &[Arc<Base>]) -> Self {
+        let fingerprint = Fingerprint::compute(page);
+        if bases.iter().any(|base| base.contains(fingerprint)) {
+            Self::default()
+        } else {
+            Self::compute(page)
+        }
+    }
+
     pub fn compute(page: &Page) -> Self {
         let mut smallest_hashes = [u64::MAX; FEATURE_COUNT];
         let mut insert_hash = |hash: u64| {
@@ -31,12 +43,7 @@ impl Sketch {
                 smallest_hashes.sort_unstable();
             }
         };
-        for (cell, seed) in page.as_chunks().0.iter().zip(1..) {
-            let words = read_words(cell).map(mask_pointer);
-            if words != [0; _] {
-                insert_hash(hash_words(words, seed));
-            }
-        }
+        hash_cells(page).flatten().for_each(&mut insert_hash);
         for run in page.split(|&byte| byte == 0x00 || byte == 0xff) {
             run.array_windows().for_each(|string| insert_hash(hash_words(read_words(string), 0)));
         }
@@ -66,6 +73,16 @@ impl Sketch {
         let append_bits = |value: u32, word: &u32| value << COMPLEXITY_BITS_PER_WORD | word & COMPLEXITY_MASK;
         self.0.iter().rev().fold(0, append_bits) * COMPLEXITY_UNIT
     }
+}
+
+/// Hashes each aligned cell with its offset, and with pointers cut to their page offset. A cell of zeros has no hash.
+///
+/// The index of a base stores these hashes, so they are part of its format.
+pub fn hash_cells(page: &Page) -> impl Iterator<Item = Option<u64>> {
+    page.as_chunks().0.iter().zip(1..).map(|(cell, seed)| {
+        let words = read_words(cell).map(mask_pointer);
+        (words != [0; _]).then(|| hash_words(words, seed))
+    })
 }
 
 fn read_words(string: &[u8; STRING_LENGTH]) -> [u64; STRING_LENGTH / 8] {

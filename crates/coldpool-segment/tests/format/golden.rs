@@ -5,13 +5,18 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use coldpool_segment::{Effort, Encoding, EncodingSet, Fingerprint, Header, PAGE_SIZE, Page, read_header};
+use coldpool_segment::{
+    Base, BlockEncoder, Effort, Encoding, EncodingSet, Fingerprint, Header, PAGE_SIZE, Page, read_header,
+};
 use twox_hash::XxHash3_64;
 use zerocopy::IntoBytes;
 
-use crate::properties::encode_segment;
-use crate::support::{DOMAIN_ID, SEGMENT_ID, list_encodings, read_segment};
+use crate::support::{
+    DOMAIN_ID, SEGMENT_ID, assemble_segment, build_base, encode_blocks_with, list_encodings, open_base,
+    read_segment_with_bases,
+};
 
 struct Fixture {
     name: &'static str,
@@ -26,6 +31,8 @@ enum Content {
     Random,
     /// Structures of pointers and counters, in which each page resembles the others.
     Records,
+    /// Pages that equal, resemble and differ from those of the base fixture.
+    Guest,
 }
 
 const FIXTURES: &[Fixture] = &[
@@ -50,6 +57,13 @@ const FIXTURES: &[Fixture] = &[
         content: Content::Records,
         page_count: 17,
     },
+    Fixture {
+        name: "v1-base-relative",
+        encoding: Encoding::BaseRelative,
+        effort: Effort::Fast,
+        content: Content::Guest,
+        page_count: 9,
+    },
 ];
 
 impl Fixture {
@@ -69,6 +83,23 @@ impl Fixture {
     }
 }
 
+fn get_base_path() -> PathBuf {
+    format!("{}/../../tests/fixtures/bases/v1.base", env!("CARGO_MANIFEST_DIR")).into()
+}
+
+/// The first page is stored raw, and the others are compressed.
+fn generate_base_pages() -> [Page; 3] {
+    [
+        generate_page(Content::Random, 0),
+        generate_page(Content::Records, 0),
+        generate_page(Content::Records, 8),
+    ]
+}
+
+fn open_base_fixture() -> Arc<Base> {
+    open_base(&fs::read(get_base_path()).unwrap()).unwrap()
+}
+
 fn generate_page(content: Content, page_index: u64) -> Page {
     let mut page = [0; PAGE_SIZE];
     for (word_index, word) in (0..).zip(page.as_chunks_mut::<8>().0) {
@@ -81,6 +112,11 @@ fn generate_page(content: Content, page_index: u64) -> Page {
             }
             (Content::Records, 2) => page_index,
             (Content::Records, _) => 0,
+            (Content::Guest, _) if page_index == 1 => {
+                XxHash3_64::oneshot(&word_index.to_le_bytes()) + word_index / 500
+            }
+            (Content::Guest, _) if page_index == 2 => word_index,
+            (Content::Guest, _) => return generate_page(Content::Records, page_index),
         };
         *word = value.to_le_bytes();
     }
@@ -93,7 +129,11 @@ fn fixtures_decode_to_their_pages_and_fingerprints() {
         let (segment, expected) = (fs::read(fixture.get_path()).unwrap(), fixture.generate_pages());
         let header = fixture.check_encoding(&segment);
         assert_eq!(header.is_settled(), fixture.effort == Effort::Dense, "{}", fixture.name);
-        let actual: Vec<Page> = read_segment(&segment).unwrap().into_iter().flatten().collect();
+        let actual: Vec<Page> = read_segment_with_bases(&segment, &[open_base_fixture()])
+            .unwrap()
+            .into_iter()
+            .flatten()
+            .collect();
         assert!(actual == expected, "{} decodes to other pages", fixture.name);
         let fingerprints: Vec<_> = expected.iter().map(Fingerprint::compute).collect();
         assert!(
@@ -102,6 +142,22 @@ fn fixtures_decode_to_their_pages_and_fingerprints() {
             fixture.name
         );
     }
+}
+
+/// The index of a base is built once, so a change to fingerprints or features would silently lose its matches.
+#[test]
+fn the_base_fixture_is_intact_and_its_index_finds_equal_and_similar_pages() {
+    let base = open_base_fixture();
+    base.verify_digest().unwrap();
+    assert!(generate_base_pages().iter().all(|page| base.contains(Fingerprint::compute(page))));
+    let mut encoder = BlockEncoder::with_bases(Effort::Fast, EncodingSet::SUPPORTED, &[base]);
+    let similar_pages = [generate_page(Content::Guest, 1)];
+    let (encoding, bytes) = encoder.encode_block(&similar_pages);
+    assert!(
+        encoding == Encoding::BaseRelative && bytes.len() < 100,
+        "{encoding:?} with {} bytes",
+        bytes.len()
+    );
 }
 
 #[test]
@@ -114,9 +170,14 @@ fn every_encoding_has_a_fixture() {
 #[test]
 #[ignore = "writes to the source tree"]
 fn write_missing_fixtures() {
+    if !get_base_path().exists() {
+        fs::write(get_base_path(), build_base(&generate_base_pages())).unwrap();
+    }
     for fixture in FIXTURES.iter().filter(|fixture| !fixture.get_path().exists()) {
         let allowed = EncodingSet(EncodingSet::REQUIRED.0 | 1 << fixture.encoding as u8);
-        let segment = encode_segment(fixture.effort, allowed, &fixture.generate_pages());
+        let encoder = BlockEncoder::with_bases(fixture.effort, allowed, &[open_base_fixture()]);
+        let blocks = encode_blocks_with(encoder, fixture.effort, &fixture.generate_pages());
+        let segment = assemble_segment(SEGMENT_ID, DOMAIN_ID, fixture.effort, &blocks);
         fixture.check_encoding(&segment);
         fs::write(fixture.get_path(), segment).unwrap();
     }

@@ -1,5 +1,6 @@
 //! Tests of the segment format: round trips, damaged input, and files written by earlier releases.
 
+mod bases;
 mod golden;
 mod properties;
 mod support;

@@ -1,8 +1,12 @@
 //! Builds and reads whole segments in memory. The fuzz target and the mock service share this file.
 
+use std::io::{self, Cursor};
+use std::sync::Arc;
+
 use coldpool_segment::{
-    BlockEncoder, BlockEntry, DomainId, Effort, Encoding, EncodingSet, Fingerprint, HEADER_SIZE, Page,
-    PageIndex, PageReader, ReadError, SegmentId, SegmentTables, read_header,
+    Base, BaseBuilder, BaseError, BaseId, BasePageEncoder, BlockEncoder, BlockEntry, DomainId, Effort,
+    Encoding, EncodingSet, Fingerprint, HEADER_SIZE, Page, PageIndex, PageReader, ReadError, SegmentId,
+    SegmentSource, SegmentTables, read_base_ids, read_header,
 };
 use zerocopy::IntoBytes;
 
@@ -17,7 +21,10 @@ pub struct StoredBlock {
 }
 
 pub fn encode_blocks(effort: Effort, encodings: EncodingSet, pages: &[Page]) -> Vec<StoredBlock> {
-    let mut encoder = BlockEncoder::new(effort, encodings);
+    encode_blocks_with(BlockEncoder::new(effort, encodings), effort, pages)
+}
+
+pub fn encode_blocks_with(mut encoder: BlockEncoder, effort: Effort, pages: &[Page]) -> Vec<StoredBlock> {
     let encode_block = |pages: &[Page]| {
         let (encoding, bytes) = encoder.encode_block(pages);
         let fingerprints = pages.iter().map(Fingerprint::compute).collect();
@@ -38,6 +45,7 @@ pub fn assemble_segment(
     for (block_index, block) in blocks.iter().enumerate() {
         let entry = BlockEntry::new(segment.len(), block.encoding, block.fingerprints.len(), &block.bytes);
         tables.set_block(block_index, entry, &block.fingerprints);
+        tables.add_bases(block.encoding, &block.bytes);
         segment.extend(&block.bytes);
     }
     let header = tables.build_header(id, domain_id, segment.len());
@@ -48,10 +56,57 @@ pub fn assemble_segment(
 
 /// Returns the result of reading each page index, or the error that rejects the header.
 pub fn read_segment(segment: &[u8]) -> Result<Vec<Result<Page, ReadError>>, ReadError> {
-    let header = read_header(segment, segment.len(), SEGMENT_ID, DOMAIN_ID)?;
+    read_segment_with_bases(segment, &[])
+}
+
+/// A segment with the bases that it lists, as a client holds it.
+pub struct PinnedSegment<'a> {
+    bytes: &'a [u8],
+    bases: Vec<&'a Base>,
+}
+
+impl<'a> PinnedSegment<'a> {
+    pub fn open(
+        bytes: &'a [u8],
+        bases: &'a [Arc<Base>],
+    ) -> Result<(Self, coldpool_segment::Header), ReadError> {
+        let header = read_header(bytes, bytes.len(), SEGMENT_ID, DOMAIN_ID)?;
+        let ids = read_base_ids(bytes, &header)?;
+        let bases = bases.iter().map(Arc::as_ref).filter(|base| ids.contains(&base.get_id())).collect();
+        Ok((Self { bytes, bases }, header))
+    }
+}
+
+impl SegmentSource for PinnedSegment<'_> {
+    fn read_bytes(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
+        self.bytes.read_bytes(offset, buffer)
+    }
+
+    fn find_base(&self, id: BaseId) -> Option<&Base> {
+        self.bases.iter().copied().find(|base| base.get_id() == id)
+    }
+}
+
+pub fn read_segment_with_bases(
+    segment: &[u8],
+    bases: &[Arc<Base>],
+) -> Result<Vec<Result<Page, ReadError>>, ReadError> {
+    let (segment, header) = PinnedSegment::open(segment, bases)?;
     let mut reader = PageReader::default();
     let indexes = (0..header.get_index_count()).map(PageIndex::from_usize);
-    Ok(indexes.map(|index| reader.read_page(segment, &header, index).copied()).collect())
+    Ok(indexes.map(|index| reader.read_page(&segment, &header, index).copied()).collect())
+}
+
+pub fn build_base(pages: &[Page]) -> Vec<u8> {
+    let (mut bytes, mut encoder) = (Vec::new(), BasePageEncoder::default());
+    let mut builder = BaseBuilder::new(Cursor::new(&mut bytes)).unwrap();
+    pages.iter().for_each(|page| builder.add_page(&encoder.encode_page(page)).unwrap());
+    builder.finish().unwrap();
+    bytes
+}
+
+pub fn open_base(bytes: &[u8]) -> Result<Arc<Base>, BaseError> {
+    Ok(Arc::new(Base::open(bytes.to_vec(), bytes.len())?))
 }
 
 /// The encodings that this build knows.

@@ -1,5 +1,6 @@
 //! One module per subcommand. The comment on its `Arguments` is its help text and its man page.
 
+pub mod base;
 pub mod capacity;
 pub mod compact;
 pub mod demo;

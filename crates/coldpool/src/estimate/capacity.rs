@@ -9,6 +9,8 @@ use crate::units::Amount;
 /// A host that runs many guests like the measured ones.
 pub struct CapacityModel {
     pub budget_bytes: usize,
+    /// The bases, which the host stores once.
+    pub base_bytes: usize,
     pub cold_fraction: f64,
     pub guest_count: usize,
     /// Total size of the guests.
@@ -46,7 +48,7 @@ impl CapacityModel {
         let pool_bytes = get_cold_part(stored_bytes + indexed_page_count * MAX_INDEX_BYTES_PER_PAGE);
         let bytes_per_vm = allowance_bytes + pool_bytes;
         let reserve_bytes = Config::new("", self.budget_bytes, Vec::new()).get_working_reserve_bytes();
-        let vm_count = self.budget_bytes.saturating_sub(reserve_bytes) / bytes_per_vm;
+        let vm_count = self.budget_bytes.saturating_sub(reserve_bytes + self.base_bytes) / bytes_per_vm;
         let spill_bytes = vm_count.saturating_mul(footprint.get_required_spill_bytes(allowance_bytes));
         Capacity { bytes_per_vm, vm_count, spill_bytes }
     }

@@ -3,9 +3,10 @@
 use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use coldpool_segment::{
-    BlockEncoder, BlockEntry, Effort, EncodingSet, Fingerprint, HEADER_SIZE, PAGE_SIZE, Page, PageSummary,
+    Base, BlockEncoder, BlockEntry, Effort, EncodingSet, Fingerprint, HEADER_SIZE, PAGE_SIZE, PageSummary,
     Sketch, arrange_pages,
 };
 use indicatif::ProgressBar;
@@ -60,6 +61,7 @@ impl DomainPlan {
 /// Returns the size of the segments that hold `plan` at `effort`.
 pub fn measure_stored_bytes(
     dumps: &[PageFile],
+    bases: &[Arc<Base>],
     plan: &DomainPlan,
     effort: Effort,
     progress: &ProgressBar,
@@ -68,26 +70,28 @@ pub fn measure_stored_bytes(
     if effort == Effort::Dense {
         pages.sort_by_key(|page| page.owner);
     }
-    let measure_chunk = |pages| measure_segment(dumps, pages, effort, progress);
+    let measure_chunk = |pages| measure_segment(dumps, bases, pages, effort, progress);
     pages.par_chunks(PAGES_PER_SEGMENT).map(measure_chunk).sum()
 }
 
 fn measure_segment(
     dumps: &[PageFile],
+    bases: &[Arc<Base>],
     pages: &[UniquePage],
     effort: Effort,
     progress: &ProgressBar,
 ) -> io::Result<usize> {
-    let read_page = |page: &UniquePage| {
-        let mut content: [Page; 1] = [[0; PAGE_SIZE]];
-        dumps[page.dump_index].read_pages(page.page_index, &mut content).map(|()| content[0])
-    };
+    let read_page = |page: &UniquePage| dumps[page.dump_index].read_page(page.page_index);
     let pages_per_block = effort.get_pages_per_block();
     let blocks: Vec<Vec<UniquePage>> = match effort {
         Effort::Fast => pages.chunks(pages_per_block).map(<[_]>::to_vec).collect(),
         Effort::Dense => {
-            let summarize_page =
-                |page| Ok(PageSummary { sketch: Sketch::compute(&read_page(page)?), owner: page.owner });
+            let summarize_page = |page| {
+                Ok(PageSummary {
+                    sketch: Sketch::compute_with_bases(&read_page(page)?, bases),
+                    owner: page.owner,
+                })
+            };
             let summaries = pages.par_iter().map(summarize_page).collect::<io::Result<Vec<_>>>()?;
             let select_pages =
                 |indexes: Vec<u32>| indexes.into_iter().map(|index| pages[index as usize]).collect();
@@ -100,7 +104,7 @@ fn measure_segment(
         progress.inc((block.len() * PAGE_SIZE) as u64);
         Ok(encoder.encode_block(&contents).1.len() + table_bytes_per_block)
     };
-    let create_encoder = || BlockEncoder::new(effort, EncodingSet::SUPPORTED);
+    let create_encoder = || BlockEncoder::with_bases(effort, EncodingSet::SUPPORTED, bases);
     let block_bytes: io::Result<usize> =
         blocks.par_iter().with_min_len(64).map_init(create_encoder, measure_block).sum();
     Ok((HEADER_SIZE + block_bytes?).next_multiple_of(PAGE_SIZE))

@@ -34,7 +34,7 @@ pub fn open_dump(path: &Path) -> anyhow::Result<PageFile> {
             PageFile::new(path, file, byte_ranges)
         }
         Format::RawDisk => bail!("this is a disk image; {ADVICE}"),
-        Format::VirtualDisk(name) => bail!("this is a {name} disk image; {ADVICE}"),
+        Format::Qcow2 => bail!("this is a qcow2 disk image; {ADVICE}"),
         Format::Unsupported(description) => bail!("this is {description}; {ADVICE}"),
     }
 }

@@ -13,8 +13,7 @@ pub enum Format {
     Elf,
     /// A raw disk image with a partition table or a file system.
     RawDisk,
-    /// A disk image in the format that `qemu-img` knows by this name.
-    VirtualDisk(&'static str),
+    Qcow2,
     /// A format whose pages cannot be read, with its description.
     Unsupported(&'static str),
 }
@@ -22,11 +21,12 @@ pub enum Format {
 /// Offset, bytes and format. The first match counts.
 const SIGNATURES: &[(usize, &[u8], Format)] = &[
     (0, b"\x7fELF", Format::Elf),
-    (0, b"QFI\xfb", Format::VirtualDisk("qcow2")),
-    (0, b"KDMV", Format::VirtualDisk("vmdk")),
-    (0, b"vhdxfile", Format::VirtualDisk("vhdx")),
-    (0, b"conectix", Format::VirtualDisk("vpc")),
-    (64, b"\x7f\x10\xda\xbe", Format::VirtualDisk("vdi")),
+    (0, b"QFI\xfb", Format::Qcow2),
+    (0, b"KDMV", Format::Unsupported("a VMDK disk image")),
+    (0, b"vhdxfile", Format::Unsupported("a VHDX disk image")),
+    (0, b"conectix", Format::Unsupported("a VHD disk image")),
+    (64, b"\x7f\x10\xda\xbe", Format::Unsupported("a VDI disk image")),
+    (0, b"COLDBASE", Format::Unsupported("a base")),
     (0, b"QEVM", Format::Unsupported("a QEMU migration stream")),
     (
         0,

@@ -9,17 +9,17 @@ use coldpool_sim::PAGE_SIZE;
 
 use crate::support::{MIB, Outcome, PROGRAM, evict_vm, run_command, start_service, start_vm_from_file};
 
-fn run_estimate(paths: &[PathBuf], arguments: &[&str]) -> Outcome {
+pub fn run_estimate(paths: &[PathBuf], arguments: &[&str]) -> Outcome {
     run_command(Command::new(PROGRAM).arg("estimate").args(arguments).args(paths))
 }
 
-fn write_dump(directory: &Path, name: &str, parts: &[&[u8]]) -> Result<PathBuf> {
+pub fn write_dump(directory: &Path, name: &str, parts: &[&[u8]]) -> Result<PathBuf> {
     let path = directory.join(name);
     fs::write(&path, parts.concat())?;
     Ok(path)
 }
 
-fn generate_random_bytes(byte_count: usize) -> Result<Vec<u8>> {
+pub fn generate_random_bytes(byte_count: usize) -> Result<Vec<u8>> {
     let mut bytes = vec![0; byte_count];
     std::io::Read::read_exact(&mut fs::File::open("/dev/urandom")?, &mut bytes)?;
     Ok(bytes)
@@ -86,7 +86,7 @@ fn the_estimate_matches_what_the_service_stores() -> Result<()> {
 }
 
 /// Runs `monitor_commands` in `directory` on a stopped QEMU guest, which has `qemu_arguments`.
-fn run_monitor_commands(directory: &Path, qemu_arguments: &str, monitor_commands: &str) -> Result<()> {
+pub fn run_monitor_commands(directory: &Path, qemu_arguments: &str, monitor_commands: &str) -> Result<()> {
     let script_path = write_dump(directory, "monitor", &[monitor_commands.as_bytes(), b"\nquit\n"])?;
     let mut command = Command::new("qemu-system-x86_64");
     command.args("-S -nodefaults -display none -monitor stdio".split(' ')).args(qemu_arguments.split(' '));

@@ -1,5 +1,6 @@
 //! Runs the operator's subcommands against real services and stand-in VMs.
 
+mod base;
 mod configuration;
 mod doctor;
 mod estimate;

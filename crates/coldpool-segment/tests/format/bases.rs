@@ -1,0 +1,187 @@
+//! Properties of bases, and of the segments that refer to them.
+
+use std::sync::Arc;
+
+use coldpool_segment::{
+    Base, BaseError, BlockEncoder, Effort, Encoding, EncodingSet, Fingerprint, PAGE_SIZE, Page, PageIndex,
+    PageReader, ReadError, get_max_segment_size, read_base_ids,
+};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::{Index, select};
+use twox_hash::XxHash3_64;
+
+use crate::support::{
+    DOMAIN_ID, PinnedSegment, SEGMENT_ID, assemble_segment, build_base, encode_blocks_with, open_base,
+    read_segment_with_bases,
+};
+
+const PAGES_PER_BASE: u64 = 6;
+
+/// A table of kernel addresses for an even `seed`, and random bytes for an odd one. Each `guest` has its own
+/// randomization offset, and guest 0 is the one in the bases.
+fn make_page(seed: u64, guest: u64) -> Page {
+    let make_word = |index: usize| match XxHash3_64::oneshot_with_seed(seed, &index.to_le_bytes()) {
+        random if seed.is_multiple_of(2) => 0xffff_8880_0000_0000 + (guest << 21) + random % (1 << 28),
+        random => random ^ if index.is_multiple_of(100) { guest } else { 0 },
+    };
+    zerocopy::transmute!(std::array::from_fn::<_, { PAGE_SIZE / 8 }, _>(
+        |index| make_word(index).to_le_bytes()
+    ))
+}
+
+fn make_base_pages(base_index: u64) -> Vec<Page> {
+    (0..PAGES_PER_BASE).map(|index| make_page(base_index * PAGES_PER_BASE + index, 0)).collect()
+}
+
+fn make_bases() -> [Arc<Base>; 2] {
+    [0, 1].map(|base_index| open_base(&build_base(&make_base_pages(base_index))).unwrap())
+}
+
+/// Pages that equal or resemble one of either base, and unrelated ones.
+fn generate_pages() -> impl Strategy<Value = Vec<Page>> {
+    let parameters = vec((0..3 * PAGES_PER_BASE, 0..3u64), 1..40);
+    parameters
+        .prop_map(|parameters| parameters.into_iter().map(|(seed, guest)| make_page(seed, guest)).collect())
+}
+
+fn encode_segment(effort: Effort, encodings: EncodingSet, bases: &[Arc<Base>], pages: &[Page]) -> Vec<u8> {
+    let blocks = encode_blocks_with(BlockEncoder::with_bases(effort, encodings, bases), effort, pages);
+    assemble_segment(SEGMENT_ID, DOMAIN_ID, effort, &blocks)
+}
+
+fn read_all_pages(segment: &[u8], bases: &[Arc<Base>]) -> Vec<Page> {
+    read_segment_with_bases(segment, bases).unwrap().into_iter().flatten().collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(128))]
+
+    #[test]
+    fn pages_read_back_in_any_order_with_the_listed_bases(
+        effort in select(&[Effort::Fast, Effort::Dense]),
+        pages in generate_pages(),
+        order in vec(any::<Index>(), 1..60),
+    ) {
+        let bases = make_bases();
+        let bytes = encode_segment(effort, EncodingSet::SUPPORTED, &bases, &pages);
+        prop_assert!(bytes.len() <= get_max_segment_size(pages.len()));
+        let (segment, header) = PinnedSegment::open(&bytes, &bases)?;
+        let mut reader = PageReader::default();
+        for index in order.iter().map(|index| index.index(pages.len())) {
+            prop_assert!(reader.read_page(&segment, &header, PageIndex::from_usize(index))? == &pages[index]);
+        }
+    }
+
+    #[test]
+    fn a_client_without_the_encoding_needs_no_base(pages in generate_pages(), bits in 0..8u32) {
+        let allowed = EncodingSet(bits | EncodingSet::REQUIRED.0);
+        let segment = encode_segment(Effort::Fast, allowed, &make_bases(), &pages);
+        prop_assert!(segment == encode_segment(Effort::Fast, allowed, &[], &pages));
+        prop_assert!(read_all_pages(&segment, &[]) == pages);
+    }
+
+    #[test]
+    fn equal_encoded_pages_decode_to_equal_pages(first in generate_pages(), second in generate_pages()) {
+        let bases = make_bases();
+        let first_bytes = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &bases, &first);
+        let second_bytes = encode_segment(Effort::Dense, EncodingSet::SUPPORTED, &bases, &second);
+        let (first_segment, first_header) = PinnedSegment::open(&first_bytes, &bases)?;
+        let (second_segment, second_header) = PinnedSegment::open(&second_bytes, &bases)?;
+        let (mut first_reader, mut second_reader) = (PageReader::default(), PageReader::default());
+        for (first_page, first_index) in first.iter().zip((0..).map(PageIndex)) {
+            let is_in_base = bases.iter().any(|base| base.contains(Fingerprint::compute(first_page)));
+            for (second_page, second_index) in second.iter().zip((0..).map(PageIndex)) {
+                let is_equal = first_reader.read_encoded_page(&first_segment, &first_header, first_index)?
+                    == second_reader.read_encoded_page(&second_segment, &second_header, second_index)?;
+                prop_assert!(!is_equal || first_page == second_page);
+prop_assert!(is_equal || first_page != second_page || !is_in_base);
+            }
+        }
+    }
+
+    #[test]
+    fn a_damaged_base_gives_an_error_or_the_original_page_and_is_not_offered(
+        pages in generate_pages(),
+        changes in vec((any::<Index>(), any::<bool>(), 1..=u8::MAX), 1..4),
+    ) {
+        let mut bytes = build_base(&make_base_pages(0));
+        let base = open_base(&bytes)?;
+        let table_offset = bytes.len() - base.get_header().get_table_bytes();
+        let segment = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &[base], &pages);
+        for (index, is_in_tables, mask) in changes {
+            let range = if is_in_tables { table_offset..bytes.len() } else { 64..table_offset };
+            bytes[range.start + index.index(range.len())] ^= mask;
+        }
+        let bases = [open_base(&bytes)?];
+        for (result, expected) in read_segment_with_bases(&segment, &bases)?.into_iter().zip(&pages) {
+            let is_damaged = matches!(result, Err(ReadError::Base(BaseError::Page { .. })));
+            prop_assert!(is_damaged || result? == *expected);
+        }
+        let new_segment = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &bases, &pages);
+        prop_assert!(read_all_pages(&new_segment, &bases) == pages);
+    }
+
+    #[test]
+    fn any_changed_byte_is_detected_and_never_causes_a_wrong_page(
+        offset in prop_oneof![0..64usize, any::<usize>()],
+        mask in 1..=u8::MAX,
+    ) {
+        let pages = make_base_pages(0);
+        let mut bytes = build_base(&pages);
+        let length = bytes.len();
+        bytes[offset % length] ^= mask;
+        if let Ok(base) = open_base(&bytes) {
+            prop_assert!(matches!(base.verify_digest(), Err(BaseError::Digest)));
+            let bases = [base];
+            let segment = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &bases, &pages);
+            prop_assert!(read_all_pages(&segment, &bases) == pages);
+        }
+    }
+
+    #[test]
+    fn a_base_of_another_length_is_rejected(length in prop_oneof![8..64usize, 64..50_000usize]) {
+        let mut bytes = build_base(&make_base_pages(0));
+        prop_assume!(length != bytes.len());
+        bytes.resize(length, 0);
+        let is_rejected = matches!(open_base(&bytes), Err(BaseError::Size { .. }));
+        prop_assert!(is_rejected);
+    }
+}
+
+#[test]
+fn an_equal_page_costs_a_reference_and_a_relocated_page_a_small_delta() {
+    let mut encoder = BlockEncoder::with_bases(Effort::Fast, EncodingSet::SUPPORTED, &make_bases());
+    for (guest, max_length) in [(0, 2 + 2 * 8 + 8 * 4), (1, 1200)] {
+        let pages: Vec<Page> = (2..10).map(|seed| make_page(seed, guest)).collect();
+        let (encoding, bytes) = encoder.encode_block(&pages);
+        assert!(encoding == Encoding::BaseRelative && bytes.len() <= max_length, "{} bytes", bytes.len());
+    }
+}
+
+#[test]
+fn a_segment_lists_exactly_the_bases_that_it_needs() {
+    let bases = make_bases();
+    let pages = [make_page(PAGES_PER_BASE, 0), make_page(PAGES_PER_BASE, 1), make_page(100, 0)];
+    let bytes = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &bases, &pages);
+    let (segment, header) = PinnedSegment::open(&bytes, &bases[..1]).unwrap();
+    assert_eq!(read_base_ids(&segment, &header).unwrap(), [bases[1].get_id()]);
+
+    let mut reader = PageReader::default();
+    for index in [PageIndex(0), PageIndex(1)] {
+        assert!(matches!(reader.read_page(&segment, &header, index), Err(ReadError::MissingBase(_))));
+        assert!(matches!(reader.read_encoded_page(&segment, &header, index), Err(ReadError::MissingBase(_))));
+    }
+    assert_eq!(reader.read_page(&segment, &header, PageIndex(2)).unwrap(), &pages[2]);
+}
+
+#[test]
+fn header_errors_name_their_cause() {
+    let mut bytes = build_base(&make_base_pages(0));
+    bytes[8] = 2;
+    assert!(matches!(open_base(&bytes), Err(BaseError::Version(2))));
+    let segment = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &[], &make_base_pages(0));
+    for other_file in [&segment[..], &[], b"text"] {
+        assert!(matches!(open_base(other_file), Err(BaseError::Magic)));
+    }
+}
