@@ -150,6 +150,12 @@ impl Settings {
         self.domains.is_some()
     }
 
+    /// Whether the domain `default` shares pages without saying so, as it does in the file of release 0.1.0.
+    pub fn is_default_domain_shared_implicitly(&self) -> bool {
+        let mut domains = self.domains.iter().flatten();
+        domains.any(|domain| domain.name.as_str() == DEFAULT_DOMAIN && domain.isolate_vms.is_none())
+    }
+
     fn resolve_spill_config(&self) -> anyhow::Result<Option<SpillConfig>> {
         let Some(directory) = &self.spill_dir else {
             ensure!(

@@ -9,13 +9,14 @@ use anyhow::ensure;
 use coldpool_linux::kernel::bugs::Guard;
 use coldpool_linux::kernel::{VERSION_VARIABLE, get_kernel};
 use coldpool_linux::userfaultfd::{FaultScope, OpenError, Userfaultfd};
-use coldpool_operator::{OperatorError, OperatorRequest, send_request};
+use coldpool_operator::{HostStatus, OperatorError, OperatorRequest, send_request};
 use coldpool_segment::PAGE_SIZE;
 use coldpool_service::SpillConfig;
 use rustix::process::{Resource, getrlimit, getuid};
 
 use crate::config::Settings;
 use crate::service_address::DEFAULT_RUNTIME_DIRECTORY;
+use crate::text_table::format_bytes;
 
 const MIN_VM_DESCRIPTORS: u64 = 1024;
 /// Enough for the segments of a few hundred VMs.
@@ -69,15 +70,20 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     ]);
     let mut directories = Some((arguments.runtime_dir, arguments.spill_dir.map(SpillConfig::new)));
     if let Some(path) = &arguments.config {
-        let config = Settings::read_file(path).and_then(|settings| settings.resolve_config());
+        let config =
+            Settings::read_file(path).and_then(|settings| Ok((settings.resolve_config()?, settings)));
         let outcome = match &config {
+            Ok((_, settings)) if settings.is_default_domain_shared_implicitly() => Err(Severity::Warning.with_remedy(
+                "the VMs of the domain default can read each other's pooled pages",
+                "add isolate_vms = true to that domain, or isolate_vms = false if its VMs trust each other",
+            )),
             Ok(_) => Ok(format!("{} is valid", path.display())),
             Err(error) => {
                 Err(Severity::Failure.with_remedy(error, "correct the file; operations.md lists the keys"))
             }
         };
         outcomes.push(("configuration", outcome));
-        directories = config.ok().map(|config| (config.runtime_directory, config.spill));
+        directories = config.ok().map(|(config, _)| (config.runtime_directory, config.spill));
     }
     if let Some((runtime_directory, spill)) = directories {
         outcomes.push(("runtime directory", check_runtime_directory(&runtime_directory)));
@@ -214,9 +220,7 @@ fn check_spill_directory(spill: &SpillConfig) -> Outcome {
 
 fn check_service(runtime_directory: &Path) -> Outcome {
     match send_request(runtime_directory, &OperatorRequest::GetStatus) {
-        Ok(status) if status.version == env!("CARGO_PKG_VERSION") => {
-            Ok(format!("version {} answers", status.version))
-        }
+        Ok(status) if status.version == env!("CARGO_PKG_VERSION") => check_host_status(&status),
         Ok(status) => Err(Severity::Warning.with_remedy(
             format!("version {} runs, but this is version {}", status.version, env!("CARGO_PKG_VERSION")),
             "run `systemctl restart coldpool`; VMs keep running",
@@ -225,5 +229,28 @@ fn check_service(runtime_directory: &Path) -> Outcome {
             Ok("not checked, since only root and the service's user may query it".to_owned())
         }
         Err(error) => Err(Severity::Warning.with_remedy(error, "run `systemctl start coldpool`")),
+    }
+}
+
+fn check_host_status(status: &HostStatus) -> Outcome {
+    let isolating_domains = status.domains.iter().filter(|domain| domain.isolate_vms);
+    let sharing_vm_count =
+        isolating_domains.flat_map(|domain| &domain.vms).filter(|vm| !vm.is_isolated).count();
+    if status.usage.used_bytes > status.budget_bytes {
+        let [used, budget] = [status.usage.used_bytes, status.budget_bytes].map(format_bytes);
+        Err(Severity::Failure.with_remedy(
+            format!("{used} is in use, which exceeds the budget of {budget}"),
+            "raise the budget or migrate VMs away; `coldpool status` shows those with unpooled memory",
+        ))
+    } else if let Some(error) = &status.spill_error {
+        Err(Severity::Failure
+            .with_remedy(error, "repair the disk, or set spill_dir to another one and reload"))
+    } else if sharing_vm_count > 0 {
+        Err(Severity::Warning.with_remedy(
+            format!("VMs that attached before isolate_vms was set and still share pages: {sharing_vm_count}"),
+            "restart or migrate the VMs that `coldpool status` marks as NOT ISOLATED",
+        ))
+    } else {
+        Ok(format!("version {} answers", status.version))
     }
 }

@@ -5,7 +5,10 @@ use std::process::Command;
 
 use anyhow::Result;
 
-use crate::support::{Outcome, PROGRAM, run_against, run_command, start_service};
+use crate::support::{
+    MIB, Outcome, PROGRAM, TIMEOUT, run_against, run_command, spawn_vm, start_service,
+    start_service_from_config,
+};
 
 /// Runs the checks under `wrapper`, with a runtime directory that has no service.
 fn run_doctor(wrapper: &[&str], arguments: &[&str]) -> Outcome {
@@ -54,6 +57,31 @@ fn an_invalid_configuration_fails_with_its_cause() -> Result<()> {
     let outcome = run_doctor(&[], &["--config", file.path().to_str().unwrap()]);
     assert_failed_check(&outcome, "configuration", "correct the file");
     outcome.assert_failure("\"8 gigs\" is not a size");
+    Ok(())
+}
+
+#[test]
+fn a_default_domain_that_shares_pages_without_saying_so_is_a_warning() -> Result<()> {
+    let (file, runtime_directory) = (tempfile::NamedTempFile::new()?, tempfile::tempdir_in("/dev/shm")?);
+    let head =
+        format!("budget = '1G'\nruntime_dir = {:?}\n[[domain]]\nname = 'default'", runtime_directory.path());
+    for (key, expected) in [("", "warn"), ("isolate_vms = true", "ok  "), ("isolate_vms = false", "ok  ")] {
+        fs::write(&file, format!("{head}\n{key}"))?;
+        let text = run_doctor(&[], &["--config", file.path().to_str().unwrap()]).assert_success();
+        assert!(text.contains(&format!("{expected}  configuration")), "{text}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_host_over_its_budget_fails_with_its_remedy() -> Result<()> {
+    let mut service = start_service_from_config("budget = '1G'")?;
+    let mut vm = spawn_vm("vm", 64 * MIB)?;
+    vm.fill()?;
+    vm.attach(service.get_socket_path("default"))?;
+    service.reload_config("budget = '24M'")?;
+    service.wait_for_status(TIMEOUT, |status| status.usage.used_bytes > status.budget_bytes)?;
+    assert_failed_check(&run_against(&service, &["doctor"]), "service", "raise the budget");
     Ok(())
 }
 

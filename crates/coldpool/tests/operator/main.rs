@@ -1,10 +1,12 @@
 //! Runs the operator's subcommands against real services and stand-in VMs.
 
 mod base;
+mod capacity;
 mod configuration;
 mod doctor;
 mod estimate;
 mod installation;
+mod isolation;
 mod lifecycle;
 mod metrics;
 mod packaging;
@@ -12,3 +14,4 @@ mod status;
 mod support;
 mod terminal;
 mod vm_commands;
+mod vm_policy;

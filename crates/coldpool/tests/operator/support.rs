@@ -10,6 +10,7 @@ use coldpool_operator::{HostStatus, VmStatus};
 use coldpool_sim::{
     ContentSource, Launcher, ServiceProcess, ServiceSpec, SyntheticContent, VmHandle, VmSpec,
 };
+use tempfile::TempDir;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_coldpool");
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -82,10 +83,34 @@ pub fn start_service(extra_arguments: &[&str]) -> Result<ServiceProcess> {
     ServiceProcess::start(&Launcher::new(PROGRAM), spec)
 }
 
+pub fn start_service_from_config(text: &str) -> Result<ServiceProcess> {
+    ServiceProcess::start(&Launcher::new(PROGRAM), ServiceSpec::from_config(text))
+}
+
+/// Starts a service from the package's file, with each first text of `replacements` replaced by the second.
+/// Also returns its spill directory.
+pub fn start_packaged_service(replacements: &[(&str, &str)]) -> Result<(ServiceProcess, TempDir)> {
+    let spill_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let mut text = read_packaged_config(spill_directory.path());
+    for (old_text, new_text) in replacements {
+        assert!(text.contains(old_text), "the packaged file lacks {old_text:?}");
+        text = text.replace(old_text, new_text);
+    }
+    Ok((start_service_from_config(&text)?, spill_directory))
+}
+
+fn create_vm_spec(name: &str, size_bytes: usize) -> VmSpec {
+    VmSpec::new(name, size_bytes, ContentSource::Synthetic(SyntheticContent::new(1)))
+}
+
+/// Returns a VM that is neither attached nor filled.
+pub fn spawn_vm(name: &str, size_bytes: usize) -> Result<VmHandle> {
+    VmHandle::spawn(&Launcher::new(PROGRAM), &create_vm_spec(name, size_bytes))
+}
+
 /// Returns an attached and filled VM. All such VMs have the same content.
 pub fn start_vm(service: &ServiceProcess, domain: &str, name: &str) -> Result<VmHandle> {
-    let spec = VmSpec::new(name, VM_BYTES, ContentSource::Synthetic(SyntheticContent::new(1)));
-    start_vm_with_spec(service, domain, &spec)
+    start_vm_with_spec(service, domain, &create_vm_spec(name, VM_BYTES))
 }
 
 /// Returns an attached VM of domain `a` that is filled from the first `size_bytes` of the file at `path`.

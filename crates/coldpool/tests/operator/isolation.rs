@@ -1,0 +1,80 @@
+//! Isolation under the packaged configuration, as the kernel shows it.
+
+use std::collections::HashSet;
+use std::fs;
+
+use anyhow::Result;
+use coldpool_sim::host_memory::{list_memfds, visit_processes};
+use coldpool_sim::{
+    Command, ContentMix, ContentSource, DEFAULT_REPLY_TIMEOUT, Fleet, Launcher, PAGE_SIZE, PageClass,
+    ServiceProcess, SyntheticContent, VmSpec,
+};
+
+use crate::support::{PROGRAM, TIMEOUT, start_packaged_service};
+
+const PHASE_COUNT: usize = 3;
+const PAGES_PER_PHASE: usize = 64;
+
+#[derive(Debug, PartialEq)]
+struct Sharing {
+    has_common_inode: bool,
+    /// The segments are smaller than the incompressible pages that were evicted.
+    has_saving: bool,
+}
+
+fn measure_sharing(fleet: &Fleet, evicted_page_count: usize) -> Result<Sharing> {
+    let (mut inodes, mut has_common_inode, mut stored_bytes) = (HashSet::new(), false, 0);
+    visit_processes(&fleet.get_pids(), |process| {
+        let mut own_inodes = HashSet::new();
+        for memfd in list_memfds(process)?.into_iter().filter(|memfd| own_inodes.insert(memfd.inode)) {
+            if !inodes.insert(memfd.inode) {
+                has_common_inode = true;
+            } else if fs::read_link(&memfd.path).is_ok_and(|name| name.to_string_lossy().contains("segment"))
+            {
+                stored_bytes += memfd.allocated_bytes;
+            }
+        }
+        Ok(())
+    })?;
+    Ok(Sharing { has_common_inode, has_saving: stored_bytes < evicted_page_count * PAGE_SIZE })
+}
+
+/// Identical VMs evict under a new service, a restarted one, and one that lost its ledger. After each restart,
+/// a VM evicts pages that others evicted before it.
+fn assert_sharing(mut service: ServiceProcess, vm_count: usize, is_expected: bool) -> Result<()> {
+    let content = SyntheticContent { mix: ContentMix::only(PageClass::Random), ..SyntheticContent::new(1) };
+    let spec =
+        VmSpec::new("vm", PHASE_COUNT * PAGES_PER_PHASE * PAGE_SIZE, ContentSource::Synthetic(content));
+    let mut fleet = Fleet::spawn(&Launcher::new(PROGRAM), vec![spec; vm_count])?;
+    fleet.fill_all()?;
+    fleet.attach_all(|_| service.get_socket_path("default"))?;
+    for phase in 0..PHASE_COUNT {
+        if phase > 0 {
+            service.kill();
+            if phase == 2 {
+                fs::remove_dir_all(service.get_runtime_directory().join("ledger"))?;
+            }
+            service.restart()?;
+            service.wait_for_recovery(vm_count, DEFAULT_REPLY_TIMEOUT)?;
+        }
+        let page_counts = fleet.execute_all::<usize>(|vm_index, _| {
+            let first_page = (vm_index + phase) % PHASE_COUNT * PAGES_PER_PHASE;
+            Command::Evict { pages: first_page..first_page + PAGES_PER_PHASE, timeout: TIMEOUT }
+        })?;
+        assert_eq!(page_counts, vec![PAGES_PER_PHASE; vm_count]);
+        let sharing = measure_sharing(&fleet, (phase + 1) * vm_count * PAGES_PER_PHASE)?;
+        assert_eq!(
+            sharing,
+            Sharing { has_common_inode: is_expected, has_saving: is_expected },
+            "phase {phase}"
+        );
+    }
+    service.kill();
+    fleet.verify_all().map(drop)
+}
+
+#[test]
+fn the_same_vms_share_in_a_domain_without_isolate_vms() -> Result<()> {
+    let (service, _spill_directory) = start_packaged_service(&[("isolate_vms = true", "")])?;
+    assert_sharing(service, 60, true)
+}
