@@ -6,14 +6,19 @@
 #[expect(dead_code, reason = "this target encodes nothing")]
 mod support;
 
-use coldpool_segment::{Effort, Fingerprint, HEADER_SIZE, Header};
-use support::{DOMAIN_ID, SEGMENT_ID, StoredBlock, assemble_segment, list_encodings, read_segment};
+use std::sync::Arc;
+
+use coldpool_segment::{Base, Effort, Fingerprint, HEADER_SIZE, Header};
+use support::{
+    DOMAIN_ID, SEGMENT_ID, StoredBlock, assemble_segment, list_encodings, open_base, read_segment_with_bases,
+};
 use zerocopy::FromBytes;
 
 libfuzzer_sys::fuzz_target!(|file: &[u8]| {
-    let _ = read_segment(file);
+    let bases = [open_base(include_bytes!("../../tests/fixtures/bases/v1.base")).unwrap()];
+    let _ = read_segment_with_bases(file, &bases);
     if let Some((bytes, page_count)) = extract_first_block(file) {
-        check_block(bytes, page_count);
+        check_block(bytes, page_count, &bases);
     }
 });
 
@@ -27,7 +32,7 @@ fn extract_first_block(file: &[u8]) -> Option<(&[u8], usize)> {
 }
 
 /// Stores the block twice under a valid checksum, which mutation alone would never produce.
-fn check_block(bytes: &[u8], page_count: usize) {
+fn check_block(bytes: &[u8], page_count: usize, bases: &[Arc<Base>]) {
     for encoding in list_encodings() {
         let create_block = || StoredBlock {
             encoding,
@@ -36,7 +41,8 @@ fn check_block(bytes: &[u8], page_count: usize) {
         };
         let segment =
             assemble_segment(SEGMENT_ID, DOMAIN_ID, Effort::Dense, &[create_block(), create_block()]);
-        let pages: Vec<_> = read_segment(&segment).unwrap().into_iter().map(Result::ok).collect();
+        let pages: Vec<_> =
+            read_segment_with_bases(&segment, bases).unwrap().into_iter().map(Result::ok).collect();
         let (first, second) = pages.split_at(pages.len() / 2);
         assert!(first == second, "the result of decoding depends on the previous block");
     }
