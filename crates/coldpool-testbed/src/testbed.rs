@@ -34,10 +34,11 @@ impl Testbed {
         vm_specs.iter().map(|spec| spec.size_bytes / 4 * 9 + (8 << 20)).sum::<usize>() + (512 << 20)
     }
 
-    /// Assigns the VMs to the service's domains in turn.
+    /// Assigns the VMs to the service's declared domains in turn, or to its default domain if it has none.
     pub fn attach_all(&mut self) -> Result<()> {
         let domains = &self.service.spec.domains;
-        self.fleet.attach_all(|vm_index| self.service.get_socket_path(&domains[vm_index % domains.len()]))
+        let get_domain = |vm_index| domains.iter().cycle().nth(vm_index).map_or("default", String::as_str);
+        self.fleet.attach_all(|vm_index| self.service.get_socket_path(get_domain(vm_index)))
     }
 
     pub fn get_pids(&self) -> Vec<u32> {

@@ -12,6 +12,7 @@ mod peer_settings;
 mod ratio;
 mod report;
 mod restore;
+mod sharing;
 mod stampede;
 mod storm;
 mod terabyte;
@@ -39,7 +40,7 @@ const GIB: f64 = 1024.0 * MIB;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Row {
-    /// Net memory ratio, first pass and settled, in both domain set-ups
+    /// Net memory ratio, first pass and settled, of isolated VMs and of one domain
     Ratio,
     /// Eviction throughput by core count
     Storm,
@@ -64,9 +65,12 @@ enum Row {
 /// Runs benchmarks that verify every byte, and writes JSON, Markdown and SVG
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Directory of raw RAM dumps (*.ram), as tools/build-guest-corpus writes it
+    /// Directory of raw RAM dumps (*.ram), as tools/mixed-corpus/build writes it
     #[arg(long, value_name = "DIR")]
     dumps: PathBuf,
+    /// The public base of one image of the dumps; may be repeated
+    #[arg(long = "base", value_name = "FILE")]
+    base_paths: Vec<PathBuf>,
     #[arg(
         long,
         value_delimiter = ',',

@@ -16,6 +16,7 @@ use super::peer_settings::{KernelSetting, MemoryCgroup, ZramSwap, run_ksm_scans}
 use super::ratio::{Stage, StageTimes};
 use super::report::{Record, Section, record};
 use super::restore::time_restores;
+use super::sharing::Sharing;
 use super::{Environment, MIB, OPERATION_TIMEOUT, convert_to_bytes};
 
 /// zram's table entry for each stored page.
@@ -87,9 +88,11 @@ pub fn measure(environment: &Environment) -> Result<Section> {
         "Net ratio with the overheads of KSM + zram lz4" => non_zero_bytes / model_bytes as f64,
     };
     let mut measurements = vec![merged];
-    measurements.extend(measure_coldpool(environment, "one domain", 1)?);
+    measurements.extend(measure_coldpool(environment, Sharing::OneDomain)?);
     measurements.push(measure_zram(environment, false)?.0);
-    measurements.extend(measure_coldpool(environment, "one domain per guest", environment.dump_specs.len())?);
+    for &sharing in &environment.list_sharing_setups()[1..] {
+        measurements.extend(measure_coldpool(environment, sharing)?);
+    }
 
     let mut bars: Vec<_> = measurements.iter().map(|row| (row.name.clone(), row.get_ratio())).collect();
     bars.insert(1, ("KSM + zram zstd (model)".into(), non_zero_bytes / model_bytes as f64));
@@ -136,12 +139,8 @@ fn measure_zram(environment: &Environment, uses_ksm: bool) -> Result<(Measuremen
 }
 
 /// The times of the settled stage include the first pass.
-fn measure_coldpool(
-    environment: &Environment,
-    domain_setup: &str,
-    domain_count: usize,
-) -> Result<Vec<Measurement>> {
-    let mut testbed = environment.start_testbed(environment.dump_specs.clone(), domain_count)?;
+fn measure_coldpool(environment: &Environment, sharing: Sharing) -> Result<Vec<Measurement>> {
+    let mut testbed = environment.start_corpus_testbed(sharing)?;
     let fill_reports = testbed.fleet.fill_each()?;
     testbed.attach_all()?;
     let mut times = StageTimes::default();
@@ -150,8 +149,9 @@ fn measure_coldpool(
         let stage_times = stage.enter(&mut testbed)?;
         times.wall_time += stage_times.wall_time;
         times.cpu_time += stage_times.cpu_time;
-        let host_bytes = testbed.measure_memory_when_stable()?.get_total_bytes();
-        let name = format!("coldpool, {domain_setup}, {}", stage.get_name());
+        let host_bytes = testbed.measure_memory_when_stable()?.get_total_bytes()
+            - environment.get_uncharged_base_bytes(sharing)?;
+        let name = format!("coldpool, {}, {}", sharing.get_name(), stage.get_name());
         measurements.push(Measurement::take(
             environment,
             name,

@@ -8,7 +8,7 @@ use coldpool_sim::{Testbed, measure_memory};
 use procfs::{Current, Meminfo};
 
 use super::report::{Section, record};
-use super::{Environment, MIB, OPERATION_TIMEOUT, convert_to_bytes};
+use super::{Environment, GIB, MIB, OPERATION_TIMEOUT, convert_to_bytes};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Stage {
@@ -57,8 +57,10 @@ fn read_machine_memory_bytes() -> Result<f64> {
 
 pub fn measure(environment: &Environment) -> Result<Section> {
     let (mut ratio_records, mut memory_records, mut bars) = (Vec::new(), Vec::new(), Vec::new());
-    for (domain_setup, domain_count) in [("one domain", 1), ("one per guest", environment.dump_specs.len())] {
-        let mut testbed = environment.start_testbed(environment.dump_specs.clone(), domain_count)?;
+    for &sharing in environment.list_sharing_setups() {
+        let mut testbed = environment.start_corpus_testbed(sharing)?;
+        let base_bytes = environment.get_base_bytes(sharing)? as f64;
+        let uncharged_bytes = environment.get_uncharged_base_bytes(sharing)? as f64;
         let machine_baseline_bytes =
             read_machine_memory_bytes()? - testbed.measure_memory()?.get_total_bytes() as f64;
         let fill_report = testbed.fleet.fill_all()?;
@@ -69,22 +71,25 @@ pub fn measure(environment: &Environment) -> Result<Section> {
             let usage = testbed.measure_memory_when_stable()?;
             let machine_bytes = read_machine_memory_bytes()? - machine_baseline_bytes;
             let service_bytes = measure_memory(testbed.service.get_pid().as_slice())?.anonymous_bytes;
-            let ratio = non_zero_bytes / usage.get_total_bytes() as f64;
-            bars.push((format!("{domain_setup}, {}", stage.get_name()), ratio));
+            let host_bytes = usage.get_total_bytes() as f64;
+            let ratio = non_zero_bytes / (host_bytes - uncharged_bytes);
+            bars.push((format!("{}, {}", sharing.get_name(), stage.get_name()), ratio));
             ratio_records.push(record! {
-                "Domains" => domain_setup,
+                "Sharing" => sharing.get_name(),
                 "Stage" => stage.get_name(),
                 "Non-zero pages, MiB" => non_zero_bytes / MIB,
-                "Host memory, MiB" => usage.get_total_bytes() as f64 / MIB,
+                "Host memory, MiB" => host_bytes / MIB,
                 "Net ratio" => ratio,
-                "Net ratio by /proc/meminfo" => non_zero_bytes / machine_bytes,
+                "With whole bases" => non_zero_bytes / host_bytes,
+                "The same by /proc/meminfo" => non_zero_bytes / machine_bytes,
                 "Wall time, s" => times.wall_time.as_secs_f64(),
-                "CPU time, s" => times.cpu_time.as_secs_f64(),
+                "CPU time, s per GiB" => times.cpu_time.as_secs_f64() / (non_zero_bytes / GIB),
             });
             memory_records.push(record! {
-                "Domains" => domain_setup,
+                "Sharing" => sharing.get_name(),
                 "Stage" => stage.get_name(),
-                "Segments, MiB" => usage.memfd_bytes as f64 / MIB,
+                "Segments, MiB" => (usage.memfd_bytes as f64 - base_bytes) / MIB,
+                "Bases, MiB" => base_bytes / MIB,
                 "Service, MiB" => service_bytes as f64 / MIB,
                 "Clients, MiB" => (usage.anonymous_bytes as f64 - service_bytes as f64) / MIB,
                 "Page tables, MiB" => usage.page_table_bytes as f64 / MIB,
