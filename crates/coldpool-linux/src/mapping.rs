@@ -11,6 +11,8 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, mun
 use zerocopy::FromBytes;
 
 use crate::HUGE_PAGE_SIZE;
+use crate::kernel::bugs::PAGE_TABLE_RECLAIM_FLUSH;
+use crate::kernel::split_to_avoid;
 
 /// Owns a mapped address range.
 pub(crate) struct MappedRange(Range<usize>);
@@ -113,7 +115,14 @@ impl Mapping {
 /// If `advice` changes the content of memory, no Rust reference may point into `addresses`.
 pub unsafe fn advise(addresses: Range<usize>, advice: Advice) -> io::Result<()> {
     // SAFETY: the caller's guarantee.
-    Ok(unsafe { madvise(addresses.start as *mut c_void, addresses.len(), advice) }?)
+    let advise_part =
+        |part: Range<usize>| Ok(unsafe { madvise(part.start as *mut c_void, part.len(), advice) }?);
+    match advice {
+        Advice::LinuxDontNeed => {
+            split_to_avoid(&PAGE_TABLE_RECLAIM_FLUSH, addresses).try_for_each(advise_part)
+        }
+        _ => advise_part(addresses),
+    }
 }
 
 /// Causes a write fault on the page at `address`, which ends its sharing with a forked child.

@@ -139,3 +139,19 @@ fn page_table_in_the_staging_area_does_not_split_a_huge_page_that_moves_whole() 
         service.resume()
     });
 }
+
+#[test]
+fn on_7_0_no_discard_of_the_client_covers_a_page_table() {
+    run_isolated(|| {
+        assume_kernel_version("7.0.3");
+        let service = start_service()?;
+        let guest = create_filled_guest(&create_vm_spec(1, 4 * SUBPAGE_COUNT))?;
+        filter_long_discards(HUGE_PAGE_SIZE, SeccompAction::KillProcess)?;
+        let vm = LocalVm::attach(create_options(&service.get_socket_path(DOMAIN)), guest)?;
+        vm.evict_all()?;
+        vm.verify_all()?;
+        vm.client.discard_region(vm.get_region())?;
+        assert_eq!(count_populated_pages(vm.get_region())?, 0);
+        Ok(())
+    });
+}

@@ -37,3 +37,12 @@ pub fn deny_full_userfaultfd() -> Result<()> {
     let condition = SeccompCondition::new(0, SeccompCmpArgLen::Dword, SeccompCmpOp::MaskedEq(1), 0)?;
     apply_filter(libc::SYS_userfaultfd, vec![SeccompRule::new(vec![condition])?], fail_with(libc::EPERM))
 }
+
+/// Applies `action` to every `MADV_DONTNEED` of at least `min_length` bytes, in all threads.
+pub fn filter_long_discards(min_length: usize, action: SeccompAction) -> Result<()> {
+    let conditions = vec![
+        SeccompCondition::new(1, SeccompCmpArgLen::Qword, SeccompCmpOp::Ge, min_length as u64)?,
+        SeccompCondition::new(2, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, libc::MADV_DONTNEED.try_into()?)?,
+    ];
+    apply_filter(libc::SYS_madvise, vec![SeccompRule::new(conditions)?], action)
+}
