@@ -1,6 +1,7 @@
 //! The generated and the installed documentation, and the systemd unit.
 
 use std::fs;
+use std::os::unix::fs::symlink;
 use std::process::Command;
 
 use anyhow::Result;
@@ -30,17 +31,28 @@ fn every_listed_subcommand_has_a_man_page_and_completions() -> Result<()> {
 
 #[test]
 fn every_link_and_every_reference_to_the_manual_works_in_the_installed_documentation() -> Result<()> {
-    let directory = tempfile::tempdir()?;
-    let manifest = fs::read_to_string(get_packaging_path("debian/docs"))?;
-    let sources = manifest.lines().map(get_repository_path);
-    run_command(Command::new("cp").arg("-r").args(sources).arg(directory.path())).assert_success();
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    symlink(PROGRAM, directory.path().join("coldpool"))?;
+    for library_name in ["libcoldpool.so", "libcoldpool_preload.so"] {
+        fs::write(directory.path().join(library_name), "")?;
+    }
+    let mut command = Command::new(get_packaging_path("build-deb"));
+    command.envs(["BINARY_DIRECTORY", "CARGO_TARGET_DIR"].map(|name| (name, directory.path())));
+    let package_path = run_command(command.env("DPKG_DEB_COMPRESSOR_TYPE", "none")).assert_success();
+    let root = directory.path().join("root");
+    run_command(Command::new("dpkg-deb").args(["--extract", package_path.trim()]).arg(&root))
+        .assert_success();
 
-    run_command(Command::new(get_repository_path("tools/check-links.py")).arg(directory.path()))
+    let documentation_directory = root.join("usr/share/doc/coldpool");
+    run_command(Command::new(get_repository_path("tools/check-links.py")).arg(&documentation_directory))
         .assert_success();
     for file_name in ["coldpool.service", "coldpool.toml"] {
         let text = fs::read_to_string(get_packaging_path(file_name))?;
         let page = text.split_once("/usr/share/doc/coldpool/").and_then(|(_, rest)| rest.lines().next());
-        assert!(page.is_some_and(|page| directory.path().join(page).is_file()), "{file_name} names {page:?}");
+        assert!(
+            page.is_some_and(|page| documentation_directory.join(page).is_file()),
+            "{file_name} names {page:?}"
+        );
     }
     Ok(())
 }
