@@ -1,134 +1,291 @@
-//! The client's half of the budget: what it counts, and how much spill space an allowance requires.
+//! The client's half of the budget, as a state machine without I/O or a clock.
 //!
-//! ```text
-//! used <= allowance                       kept alone, by spilling
-//! allowance + spill space >= demand       checked before an allowance falls or a region is added
-//! ```
+//! The allowance rises by grants, and falls by reclaims and segment reservations, but only as far as the spill
+//! space that is reserved and usable at that moment covers the VM's demand. The caller brings the spill file to
+//! [`AllowanceController::get_spill_target`] and reports the result, so no step waits for the disk.
 
-use coldpool_protocol::{MAX_BATCH_PAGES, MemoryNeeds};
+use coldpool_protocol::MemoryNeeds;
+use coldpool_protocol::footprint::{Footprint, PUBLICATION_MARGIN};
 use coldpool_segment::PAGE_SIZE;
 
-use crate::readahead::{MAX_READAHEAD_BYTES, WORKER_BYTES};
-use crate::spill_file::{SPILL_BATCH_PAGES, SPILL_SLOT_OVERHEAD};
+use crate::page_state::MAX_SPILL_SLOTS;
 
-/// Threads, decoders, the spill buffer and the kernel's objects for them.
-const FIXED_OVERHEAD: usize = 1 << 20;
-/// The page table entry, its share of the chunk, and the kernel's page tables of region and staging area.
-const PAGE_OVERHEAD: usize = 25;
-/// Used only when nothing can be spilled, and in part for the smallest publication.
-pub const EMERGENCY_MARGIN: usize = 1 << 20;
-/// Guest memory that even the lowest allowance keeps resident.
-const RESIDENT_FLOOR: usize = 4 << 20;
-/// Allowance above the floor that lets a client at its minimum pledge for a small batch.
-const PLEDGE_RESERVE: usize = 512 << 10;
+const MAX_SPILL_BYTES: usize = MAX_SPILL_SLOTS * PAGE_SIZE;
 
-/// The quantities that determine a client's memory.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Footprint {
-    pub region_bytes: usize,
-    /// Guest pages in RAM.
-    pub charged_bytes: usize,
-    /// The request buffer and readahead buffers; at most [`Self::get_buffer_limit`].
-    pub buffer_bytes: usize,
-    /// Spill slots whose metadata is allocated.
-    pub spill_slot_count: usize,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum SpillStatus {
+    /// The client has no spill file.
+    #[default]
+    Absent,
+    Usable,
+    /// The reservation is usable, but cannot grow.
+    Full,
+    /// The disk returned an error or does not answer, so the reservation covers nothing.
+    Failed,
 }
 
-impl Footprint {
-    pub fn get_buffer_limit(&self) -> usize {
-        (self.region_bytes / 16).clamp(2 * WORKER_BYTES, MAX_BATCH_PAGES * PAGE_SIZE + MAX_READAHEAD_BYTES)
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ReclaimKind {
+    /// Takes only allowance that is not in use.
+    Unused,
+    /// Also takes what compressing or spilling pages frees.
+    InUse,
+    /// Takes unused allowance that a failed spill file cannot cover, for another VM that is blocked without it.
+    Uncovered,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Reclaim {
+    /// What the client has yet to give up.
+    bytes: usize,
+    kind: ReclaimKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct PendingRegion {
+    bytes: usize,
+    populated_bytes: usize,
+    is_admitted: bool,
+}
+
+/// Each method that takes a `footprint` expects that of the registered regions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct AllowanceController {
+    bytes: usize,
+    /// Given up since the last report.
+    returned_bytes: usize,
+    reclaim: Option<Reclaim>,
+    is_reclaim_answer_due: bool,
+    pending_region: Option<PendingRegion>,
+    /// The next segment reservation, which the spill file covers in advance.
+    expected_segment_bytes: usize,
+    spill_status: SpillStatus,
+    reserved_spill_bytes: usize,
+    /// A transfer could write to a page that has left the region, so no page may be spilled.
+    has_unpinned_io: bool,
+    min_resident_bytes: usize,
+}
+
+impl AllowanceController {
+    pub fn get_bytes(&self) -> usize {
+        self.bytes
     }
 
-    /// Readahead leaves half of the buffer limit, so that it never stops publication.
-    pub(crate) fn get_readahead_limit(&self) -> usize {
-        self.get_buffer_limit() / 2
+    pub fn add_grant(&mut self, bytes: usize) {
+        self.bytes = self.bytes.saturating_add(bytes).min(usize::MAX / 2);
     }
 
-    /// The size of the largest request.
-    pub(crate) fn get_request_limit(&self) -> usize {
-        self.get_buffer_limit().min(MAX_BATCH_PAGES * PAGE_SIZE)
+    /// The next `Hello` states the allowance in full, and its service knows of no reclaim.
+    pub fn reset_connection(&mut self) {
+        (self.returned_bytes, self.reclaim, self.is_reclaim_answer_due) = (0, None, false);
     }
 
-    fn get_overhead(&self) -> usize {
-        let metadata_bytes =
-            self.region_bytes / PAGE_SIZE * PAGE_OVERHEAD + self.spill_slot_count * SPILL_SLOT_OVERHEAD;
-        FIXED_OVERHEAD + EMERGENCY_MARGIN + metadata_bytes
+    pub fn get_needs(&self, footprint: &Footprint) -> MemoryNeeds {
+        self.get_needs_with(footprint, self.get_spill_limit())
     }
 
-    /// Includes the emergency margin.
-    pub fn get_used_bytes(&self) -> usize {
-        self.get_overhead() + self.charged_bytes + self.buffer_bytes
+    fn get_needs_with(&self, footprint: &Footprint, spill_limit_bytes: usize) -> MemoryNeeds {
+        let footprint = self.add_pending_region(footprint);
+        let needs = footprint.get_needs(spill_limit_bytes);
+        let charged_bytes = self.min_resident_bytes.min(footprint.region_bytes);
+        let protected_bytes = Footprint { charged_bytes, buffer_bytes: 0, ..footprint }.get_used_bytes();
+        MemoryNeeds { minimum_bytes: protected_bytes.clamp(needs.minimum_bytes, needs.demand_bytes), ..needs }
     }
 
-    /// The most that [`Self::get_used_bytes`] can become without spilling more.
-    pub fn get_demand_bytes(&self) -> usize {
-        self.get_overhead() + self.region_bytes + self.get_buffer_limit()
+    pub fn get_min_resident_bytes(&self) -> usize {
+        self.min_resident_bytes
     }
 
-    /// Size of the spill file that makes `allowance_bytes` safe.
-    pub fn get_required_spill_bytes(&self, allowance_bytes: usize) -> usize {
-        match self.get_demand_without_spill().saturating_sub(allowance_bytes) {
-            0 => 0,
-            // A spilled page frees all of its size but its metadata, and a fault spills before it frees a slot.
-            shortfall => {
-                (shortfall.div_ceil(PAGE_SIZE - SPILL_SLOT_OVERHEAD) + 2 * SPILL_BATCH_PAGES) * PAGE_SIZE
-            }
+    /// No reclaim takes the allowance that `bytes` of resident guest memory need.
+    pub fn set_min_resident_bytes(&mut self, bytes: usize) {
+        self.min_resident_bytes = bytes;
+    }
+
+    /// Whether the allowance and usable spill space cover all that the VM can touch, with its pending region.
+    pub fn is_covered(&self, footprint: &Footprint) -> bool {
+        self.add_pending_region(footprint).get_required_spill_bytes(self.bytes)
+            <= self.get_usable_spill_bytes()
+    }
+
+    /// The allowance below which [`Self::is_covered`] would not hold.
+    fn get_covered_floor(&self, footprint: &Footprint) -> usize {
+        self.add_pending_region(footprint).get_floor_bytes(self.get_usable_spill_bytes())
+    }
+
+    /// Counts a region of `bytes` in the needs until [`Self::end_admission`].
+    pub fn begin_admission(&mut self, bytes: usize, populated_bytes: usize) {
+        self.pending_region = Some(PendingRegion { bytes, populated_bytes, is_admitted: false });
+        // The service judges the request by the allowance, so it must know what a reclaim has given up so far.
+        self.finish_reclaim();
+    }
+
+    /// The service has granted the pending region's share, so spill space must cover the rest.
+    pub fn mark_admitted(&mut self) {
+        self.pending_region.iter_mut().for_each(|region| region.is_admitted = true);
+    }
+
+    pub fn has_pending_region(&self) -> bool {
+        self.pending_region.is_some()
+    }
+
+    pub fn end_admission(&mut self) {
+        self.pending_region = None;
+    }
+
+    fn add_pending_region(&self, footprint: &Footprint) -> Footprint {
+        self.pending_region.map_or(*footprint, |region| Footprint {
+            region_bytes: footprint.region_bytes + region.bytes,
+            charged_bytes: footprint.charged_bytes + region.populated_bytes,
+            ..*footprint
+        })
+    }
+
+    pub fn begin_reclaim(&mut self, bytes: usize, kind: ReclaimKind) {
+        self.reclaim = Some(Reclaim { bytes, kind });
+    }
+
+    pub fn get_reclaim_kind(&self) -> Option<ReclaimKind> {
+        self.reclaim.map(|reclaim| reclaim.kind)
+    }
+
+    /// Gives up as much of the reclaim as is safe now, and keeps `spare_bytes` above what is in use. The reclaim
+    /// finishes unless more spill space or fewer resident pages would let it continue.
+    pub fn advance_reclaim(&mut self, footprint: &Footprint, spare_bytes: usize) {
+        let Some(reclaim) = self.reclaim else { return };
+        let used_bytes = self.add_pending_region(footprint).get_used_bytes() + spare_bytes;
+        let floor_bytes = if self.may_become_uncovered() { 0 } else { self.get_covered_floor(footprint) };
+        let returned_bytes =
+            self.bytes.saturating_sub(self.get_reclaim_target(footprint).max(floor_bytes).max(used_bytes));
+        self.bytes -= returned_bytes;
+        self.returned_bytes += returned_bytes;
+        self.reclaim = Some(Reclaim { bytes: reclaim.bytes - returned_bytes, ..reclaim });
+        if !self.is_awaiting_spill_space(footprint) && self.get_reclaim_shortfall(footprint) == 0 {
+            self.finish_reclaim();
         }
     }
 
-    /// The lowest allowance with which the client can run while the service is down.
-    /// `spill_limit_bytes` is the largest spill file that the client expects to get.
-    pub fn get_floor_bytes(&self, spill_limit_bytes: usize) -> usize {
-        let page_count = self.region_bytes / PAGE_SIZE;
-        let floor_bytes = Self { spill_slot_count: page_count, ..*self }.get_overhead() + RESIDENT_FLOOR;
-        let spillable_pages = (spill_limit_bytes / PAGE_SIZE).saturating_sub(2 * SPILL_BATCH_PAGES);
-        let uncovered_bytes = self
-            .get_demand_without_spill()
-            .saturating_sub(spillable_pages * (PAGE_SIZE - SPILL_SLOT_OVERHEAD));
-        floor_bytes.max(uncovered_bytes).min(self.get_demand_bytes())
+    /// The memory that must leave RAM before the reclaim can take all that it may.
+    pub fn get_reclaim_shortfall(&self, footprint: &Footprint) -> usize {
+        if self.get_reclaim_kind() != Some(ReclaimKind::InUse) {
+            return 0;
+        }
+        let target_bytes = self.get_reclaim_target(footprint).max(self.get_covered_floor(footprint));
+        if self.bytes <= target_bytes { 0 } else { footprint.get_used_bytes().saturating_sub(target_bytes) }
     }
 
-    pub fn get_needs(&self, spill_limit_bytes: usize) -> MemoryNeeds {
-        let demand_bytes = self.get_demand_bytes();
-        MemoryNeeds {
-            minimum_bytes: (self.get_floor_bytes(spill_limit_bytes) + PLEDGE_RESERVE).min(demand_bytes),
-            used_bytes: self.get_used_bytes().min(demand_bytes),
-            demand_bytes,
-            is_under_pressure: false,
+    /// Ends the reclaim with what it has given up so far.
+    pub fn finish_reclaim(&mut self) {
+        self.is_reclaim_answer_due |= self.reclaim.take().is_some();
+    }
+
+    fn get_reclaim_target(&self, footprint: &Footprint) -> usize {
+        let spill_limit = if self.may_become_uncovered() { MAX_SPILL_BYTES } else { self.get_spill_limit() };
+        let minimum_bytes = self.get_needs_with(footprint, spill_limit).minimum_bytes;
+        self.bytes
+            .saturating_sub(self.reclaim.map_or(0, |reclaim| reclaim.bytes))
+            .max(minimum_bytes)
+            .min(self.bytes)
+    }
+
+    fn may_become_uncovered(&self) -> bool {
+        self.get_reclaim_kind() == Some(ReclaimKind::Uncovered)
+            && self.spill_status == SpillStatus::Failed
+            && !self.has_unpinned_io
+    }
+
+    pub fn is_reclaim_answer_due(&self) -> bool {
+        self.is_reclaim_answer_due
+    }
+
+    /// Returns `returned_bytes` and `answers_reclaim` for a report.
+    pub fn take_report(&mut self) -> (usize, bool) {
+        (std::mem::take(&mut self.returned_bytes), std::mem::take(&mut self.is_reclaim_answer_due))
+    }
+
+    /// Announces the size of the next [`Self::reserve_segment`], or 0 if none will follow.
+    pub fn expect_segment(&mut self, bytes: usize) {
+        self.expected_segment_bytes = bytes;
+    }
+
+    pub fn get_segment_reservation_limit(&self, footprint: &Footprint) -> usize {
+        self.bytes.saturating_sub(self.get_covered_floor(footprint))
+    }
+
+    /// Gives up `bytes` to pay for a segment of a shared domain, if that is safe. Returns whether it did.
+    pub fn reserve_segment(&mut self, footprint: &Footprint, bytes: usize) -> bool {
+        let is_safe = bytes <= self.get_segment_reservation_limit(footprint)
+            && footprint.get_used_bytes() + bytes <= self.bytes + PUBLICATION_MARGIN * 3 / 4;
+        if is_safe {
+            self.bytes -= bytes;
+        }
+        is_safe
+    }
+
+    pub fn get_spill_status(&self) -> SpillStatus {
+        self.spill_status
+    }
+
+    pub fn set_spill_status(&mut self, status: SpillStatus) {
+        self.spill_status = status;
+    }
+
+    pub fn has_unpinned_io(&self) -> bool {
+        self.has_unpinned_io
+    }
+
+    pub fn set_unpinned_io(&mut self, has_unpinned_io: bool) {
+        self.has_unpinned_io = has_unpinned_io;
+    }
+
+    pub fn get_reserved_spill_bytes(&self) -> usize {
+        self.reserved_spill_bytes
+    }
+
+    /// Call after the spill file has grown, and before it shrinks.
+    pub fn set_reserved_spill_bytes(&mut self, bytes: usize) {
+        self.reserved_spill_bytes = bytes;
+    }
+
+    pub fn get_usable_spill_bytes(&self) -> usize {
+        self.get_spill_limit().min(self.reserved_spill_bytes)
+    }
+
+    /// The largest spill file that the client can count on.
+    fn get_spill_limit(&self) -> usize {
+        match self.spill_status {
+            SpillStatus::Usable if !self.has_unpinned_io => MAX_SPILL_BYTES,
+            SpillStatus::Full if !self.has_unpinned_io => self.reserved_spill_bytes,
+            _ => 0,
         }
     }
 
-    fn get_demand_without_spill(&self) -> usize {
-        Self { spill_slot_count: 0, ..*self }.get_demand_bytes()
+    /// The size that the spill file should have: what the allowance requires after the changes in progress.
+    /// It keeps an excess of up to an eighth, so that small grants cost no system call.
+    pub fn get_spill_target(&self, footprint: &Footprint) -> usize {
+        let is_admitted = self.pending_region.is_some_and(|region| region.is_admitted);
+        let covered = if is_admitted { self.add_pending_region(footprint) } else { *footprint };
+        let planned_bytes = self.get_reclaim_target(footprint).saturating_sub(self.expected_segment_bytes);
+        let floor_bytes = covered.get_floor_bytes(MAX_SPILL_BYTES).min(self.bytes);
+        let required_bytes = covered
+            .get_required_spill_bytes(planned_bytes.max(floor_bytes))
+            .max(footprint.spill_slot_count * PAGE_SIZE);
+        let reserved_bytes = self.reserved_spill_bytes;
+        if required_bytes > reserved_bytes {
+            required_bytes.min(self.get_spill_limit()).max(reserved_bytes)
+        } else if reserved_bytes - required_bytes > required_bytes / 8
+            && self.expected_segment_bytes == 0
+            && self.spill_status != SpillStatus::Failed
+        {
+            required_bytes
+        } else {
+            reserved_bytes
+        }
+    }
+
+    pub fn is_awaiting_spill_space(&self, footprint: &Footprint) -> bool {
+        self.get_spill_target(footprint) > self.reserved_spill_bytes
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn floor_is_covered_by_the_spill_limit() {
-        for region_bytes in [PAGE_SIZE, 16 << 20, 3 << 30] {
-            for spill_limit_bytes in [0, PAGE_SIZE, 1 << 20, 1 << 30, 1 << 40] {
-                let footprint = Footprint { region_bytes, ..Footprint::default() };
-                let floor_bytes = footprint.get_floor_bytes(spill_limit_bytes);
-                assert!(footprint.get_required_spill_bytes(floor_bytes) <= spill_limit_bytes);
-            }
-        }
-    }
-
-    #[test]
-    fn full_spill_file_leaves_room_for_every_other_page() {
-        let empty = Footprint { region_bytes: 3 << 30, ..Footprint::default() };
-        let allowance_bytes = 100 << 20;
-        let spilled_bytes = empty.get_required_spill_bytes(allowance_bytes);
-        let full = Footprint {
-            charged_bytes: empty.region_bytes - spilled_bytes,
-            buffer_bytes: empty.get_buffer_limit(),
-            spill_slot_count: spilled_bytes / PAGE_SIZE,
-            ..empty
-        };
-        assert!(full.get_used_bytes() + SPILL_BATCH_PAGES * PAGE_SIZE <= allowance_bytes);
-    }
-}
+mod tests;

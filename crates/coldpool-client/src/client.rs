@@ -1,9 +1,8 @@
 //! The public interface.
 
 use std::ops::Range;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::path::PathBuf;
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -13,7 +12,7 @@ use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::memory_map::MemoryMapFile;
 use coldpool_linux::thread::{DescriptorKeeper, ObservedThread};
 use coldpool_linux::userfaultfd::FaultScope;
-use coldpool_protocol::{ClientStatistics, MAX_MESSAGE_SIZE, VmName, get_marker_thread_name};
+use coldpool_protocol::{ClientStatistics, EvictionMode, MAX_MESSAGE_SIZE, VmName, get_marker_thread_name};
 use coldpool_segment::PAGE_SIZE;
 use parking_lot::Mutex;
 
@@ -26,7 +25,7 @@ use crate::guest_memory::{AdoptedRange, GuestMemory};
 use crate::page_state::PageState;
 use crate::page_table::Region;
 use crate::restorer::{RestoreGuard, needs_restore, restore_range};
-use crate::shared::Shared;
+use crate::shared::{Shared, UNPINNED_IO_MESSAGE};
 use crate::supervisor::{SupervisorRequest, spawn_supervisor};
 
 /// Limit on the regions of one client.
@@ -112,18 +111,12 @@ impl Client {
         let marker_name = get_marker_thread_name(endpoint.get_path());
         let shared = Arc::new(Shared::new(options.fault_scope, options.failure_action)?);
         let (requests, request_receiver) = mpsc::channel();
-        let control = ControlThread::new(
-            shared.clone(),
-            endpoint,
-            options.vm_name,
-            (requests.clone(), request_receiver),
-        )?;
         let receive_buffer = MappedArray::new(MAX_MESSAGE_SIZE).context("map a message buffer")?;
         let keeper = DescriptorKeeper::spawn(&marker_name, shared.handles.guest_faults.as_fd())
             .context("start a thread")?;
         let mut client = Self {
             shared: shared.clone(),
-            requests,
+            requests: requests.clone(),
             memory_map: Mutex::new(MemoryMapFile::open().context("open /proc/self/smaps")?),
             decline: Mutex::new(get_kernel().check_pooling().err().map(Decline::new)),
             supervisor: None,
@@ -132,6 +125,9 @@ impl Client {
         };
         // After an error, the sender must be dropped before `client`, which waits for the supervisor.
         let (supervisor, supervisor_requests) = mpsc::channel();
+        let channel = (requests, request_receiver);
+        let control =
+            ControlThread::new(shared.clone(), endpoint, options.vm_name, channel, supervisor.clone());
         let faults = FaultThread::new(shared.clone(), supervisor.clone());
         client.supervisor = Some(spawn_supervisor(shared, supervisor_requests).context("start a thread")?);
         let observe_thread = |thread| drop(supervisor.send(SupervisorRequest::Observe(thread)));
@@ -276,7 +272,46 @@ impl Client {
     }
 
     pub fn is_connected(&self) -> bool {
-        self.shared.is_connected.load(Ordering::Relaxed)
+        self.shared.is_connected()
+    }
+
+    /// The mode that the service set last.
+    pub fn get_eviction_mode(&self) -> EvictionMode {
+        *self.shared.eviction_mode.lock()
+    }
+
+    /// Whether a fault waits because the allowance is used up.
+    pub fn is_waiting_for_memory(&self) -> bool {
+        self.check_process().is_ok() && self.shared.pager.lock().get_room_wait_start().is_some()
+    }
+
+    /// Call it for a new descriptor, before any transfer. If that descriptor does direct I/O without pinning
+    /// pages, the VM can no longer spill, so the call waits up to `timeout` for an allowance of its full size.
+    /// After an error, close the descriptor. Otherwise the VM's faults may have to wait for the service.
+    pub fn admit_descriptor(&self, descriptor: BorrowedFd<'_>, timeout: Duration) -> Result<(), Error> {
+        const POLL_INTERVAL: Duration = Duration::from_millis(1);
+        self.check_process()?;
+        let start_time = Instant::now();
+        let descriptors = self.shared.descriptors.lock();
+        if !descriptors.is_unpinned_direct_io(descriptor) {
+            return Ok(());
+        }
+        let had_unpinned_io = self.shared.set_unpinned_io(true);
+        drop(descriptors);
+        loop {
+            let pager = self.shared.pager.lock();
+            let bytes = pager.get_footprint().get_demand_bytes().saturating_sub(pager.allowance.get_bytes());
+            if bytes == 0 || pager.table.get_region_bytes() == 0 {
+                return Ok(());
+            }
+            drop(pager);
+            if start_time.elapsed() >= timeout {
+                let _descriptors = self.shared.descriptors.lock();
+                self.shared.set_unpinned_io(had_unpinned_io);
+                return Err(Error::Uncovered { bytes, cause: std::io::Error::other(UNPINNED_IO_MESSAGE) });
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
     }
 
     /// Unregisters every region and frees the client. After an error the client stays open.

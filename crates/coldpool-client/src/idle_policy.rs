@@ -158,6 +158,19 @@ impl ChunkProbe {
         }
     }
 
+    /// Memory is short, so `page_count` pages were staged regardless of the budget. They count as a fine probe.
+    /// Returns whether the chunk has proved hot before.
+    pub fn begin_pressure_probe(&mut self, now: Instant, page_count: usize) -> bool {
+        let is_hot = self.is_hot || self.touch_count > 0;
+        (self.was_huge, self.measurement) = (false, None);
+        self.enter_phase(Phase::Fine { page_count, charged_faults: 0, is_fragmented: false }, now);
+        is_hot
+    }
+
+    pub fn get_stage_time(&self) -> Instant {
+        self.stage_time
+    }
+
     pub fn record_refault(&mut self) {
         self.refault_count += 1;
     }

@@ -3,11 +3,12 @@
 //!
 //! All page state lives in one `Pager` behind one lock. The fault thread reads userfaultfd events and
 //! resolves them under that lock. The control thread talks to the service and takes the lock only in
-//! short steps, never across socket I/O or the decoding of a batch. The supervisor thread starts readahead
+//! short steps, never across socket I/O or the decoding of a batch. The spill thread writes to the disk
+//! without the lock. The supervisor thread starts readahead
 //! workers and watches the other threads.
 
 mod addresses;
-mod allowance;
+pub mod allowance;
 mod client;
 mod control;
 mod descriptor_limit;
@@ -25,6 +26,7 @@ mod restorer;
 mod segment_table;
 mod shared;
 mod spill_file;
+mod spill_thread;
 mod supervisor;
 mod wait_policy;
 
@@ -34,10 +36,10 @@ mod test_support;
 #[cfg(feature = "vm-memory")]
 mod vm_memory;
 
-pub use allowance::Footprint;
 pub use client::{Client, ClientOptions, FailureAction, MAX_REGION_BYTES, MAX_REGIONS};
 pub use coldpool_linux::userfaultfd::FaultScope;
-pub use coldpool_protocol::{ClientStatistics, VmName};
+pub use coldpool_protocol::footprint::Footprint;
+pub use coldpool_protocol::{ClientStatistics, EvictionMode, VmName};
 pub use error::Error;
 #[cfg(feature = "vm-memory")]
 pub use vm_memory::PooledMemory;

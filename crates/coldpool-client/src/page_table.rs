@@ -47,8 +47,6 @@ pub struct Chunk {
     pub is_staged_huge: bool,
     /// A discard covered the chunk, so `MADV_FREE` may have marked a page that was mapped after its event.
     pub has_seen_discard: bool,
-    /// The chunk had a fault since the spill clock last passed it.
-    pub is_referenced: bool,
     pub probe: ChunkProbe,
 }
 
@@ -70,7 +68,6 @@ impl Region {
             counts: PageCounts::default(),
             is_staged_huge: false,
             has_seen_discard: false,
-            is_referenced: false,
             probe: ChunkProbe::new(now),
         };
         Ok(Self { memory, restore_count: 0, entries, chunks: (0..chunk_count).map(create_chunk).collect() })

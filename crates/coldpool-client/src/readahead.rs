@@ -15,7 +15,6 @@ const MAX_HUGE_WINDOW: usize = 64 << 20;
 pub const WORKER_BYTES: usize = 1 << 20;
 pub const STEP_SIZE: usize = 128 * PAGE_SIZE;
 const MAX_WORKER_COUNT: usize = 8;
-pub const MAX_READAHEAD_BYTES: usize = MAX_WORKER_COUNT * WORKER_BYTES;
 
 #[derive(Clone, Default)]
 struct Stream {

@@ -1,20 +1,34 @@
 //! What the client's threads have in common.
 
+use std::io;
+use std::os::fd::RawFd;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use coldpool_linux::direct_io::DescriptorDirectory;
 use coldpool_linux::process::generate_random;
 use coldpool_linux::thread::Yielder;
 use coldpool_linux::waker::Waker;
+use coldpool_protocol::EvictionMode;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
+use crate::addresses::get_page_range;
 use crate::descriptor_limit::raise_descriptor_limit;
 use crate::error::{Context, Error};
 use crate::guest_memory::KernelHandles;
 use crate::pager::Pager;
 use crate::segment_table::ChecksumKey;
 use crate::{FailureAction, FaultScope};
+
+pub const UNPINNED_IO_MESSAGE: &str = "direct I/O that does not pin pages prevents spilling";
+
+#[derive(Debug, thiserror::Error)]
+pub enum DirectIoError {
+    #[error("descriptor {0} does direct I/O through a file system or driver that does not pin pages")]
+    Unpinned(RawFd),
+    #[error("cannot list the process's descriptors: {0}")]
+    Io(#[from] io::Error),
+}
 
 pub struct Shared {
     pub pager: Mutex<Pager>,
@@ -25,14 +39,21 @@ pub struct Shared {
     pub shutdown_waker: Waker,
     /// Signalled when readahead work appears.
     pub readahead_condition: Condvar,
-    pub is_connected: AtomicBool,
+    /// Signalled when the spill thread may have a task.
+    pub spill_condition: Condvar,
+    /// Lock it before `pager`.
+    pub descriptors: Mutex<DescriptorDirectory>,
+    /// As the service last set it.
+    pub eviction_mode: Mutex<EvictionMode>,
+    is_connected: AtomicBool,
 }
 
 impl Shared {
     pub fn new(fault_scope: FaultScope, failure_action: FailureAction) -> Result<Self, Error> {
         raise_descriptor_limit();
         let checksum_key = ChecksumKey(generate_random().context("generate a checksum key")?);
-        let descriptors = DescriptorDirectory::open().context("open /proc/self/fd")?;
+        let open_descriptors = || DescriptorDirectory::open().context("open /proc/self/fd");
+        let descriptors = open_descriptors()?;
         Ok(Self {
             pager: Mutex::new(Pager::new(checksum_key, descriptors, failure_action)),
             handles: Arc::new(KernelHandles::open(fault_scope)?),
@@ -40,8 +61,47 @@ impl Shared {
             control_waker: Waker::new().context("create an eventfd")?,
             shutdown_waker: Waker::new().context("create an eventfd")?,
             readahead_condition: Condvar::new(),
+            spill_condition: Condvar::new(),
+            descriptors: Mutex::new(open_descriptors()?),
+            eviction_mode: Mutex::default(),
             is_connected: AtomicBool::new(false),
         })
+    }
+
+    pub fn is_connected(&self) -> bool {
+        self.is_connected.load(Ordering::Relaxed)
+    }
+
+    pub fn set_connected(&self, is_connected: bool) {
+        self.is_connected.store(is_connected, Ordering::Relaxed);
+    }
+
+    /// Fails if a transfer could write to a page after it has left its region. Until a later check passes, spill
+    /// space then covers nothing.
+    pub fn check_direct_io(&self) -> Result<(), DirectIoError> {
+        let mut descriptors = self.descriptors.lock();
+        let result = match descriptors.find_unpinned_direct_io() {
+            Ok(None) => Ok(()),
+            Ok(Some(number)) => Err(DirectIoError::Unpinned(number)),
+            Err(error) => Err(error.into()),
+        };
+        self.set_unpinned_io(result.is_err());
+        result
+    }
+
+    /// Returns the previous value. The caller holds the lock of `descriptors`.
+    pub fn set_unpinned_io(&self, has_unpinned_io: bool) -> bool {
+        let mut pager = self.pager.lock();
+        let had_unpinned_io = pager.allowance.has_unpinned_io();
+        if had_unpinned_io != has_unpinned_io {
+            pager.allowance.set_unpinned_io(has_unpinned_io);
+            pager.mark_changed();
+            if !pager.has_full_allowance() {
+                pager.signal_pressure();
+            }
+        }
+        self.unlock(pager);
+        had_unpinned_io
     }
 
     /// Runs one short step of background work under the lock, then hands the lock and the core to any
@@ -54,10 +114,18 @@ impl Shared {
         result
     }
 
-    /// Releases the lock, and wakes the control thread if the service should hear of a change.
+    /// Releases the lock, and wakes the threads and the faults that its changes concern.
     pub fn unlock(&self, mut pager: MutexGuard<'_, Pager>) {
         let should_wake = pager.take_wake_request();
+        let has_spill_work = pager.spill.take_wake_request();
+        let ready_pages = pager.take_ready_waiters();
         MutexGuard::unlock_fair(pager);
+        for address in ready_pages {
+            let _ = self.handles.guest_faults.wake(get_page_range(address));
+        }
+        if has_spill_work {
+            self.spill_condition.notify_one();
+        }
         if should_wake {
             self.control_waker.wake();
         }

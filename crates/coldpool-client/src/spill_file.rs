@@ -1,24 +1,25 @@
 //! Encrypted, authenticated storage of pages in an unlinked `O_DIRECT` file.
+//!
+//! [`SpillFile`] is the table of slots, and belongs under the pager's lock. [`SpillWriter`] and [`SpillRead`]
+//! do the encryption and the I/O, and need no lock.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fs::File;
 use std::io;
-use std::os::fd::RawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use coldpool_linux::mapping::MappedArray;
+use coldpool_linux::mapping::{MappedArray, MappedBox};
 use coldpool_linux::process::generate_random;
+use coldpool_protocol::footprint::{SPILL_BATCH_PAGES, SPILL_SLOT_OVERHEAD};
 use coldpool_segment::{PAGE_SIZE, Page};
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, Tag, UnboundKey};
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, Tag, UnboundKey};
 
 use crate::page_state::SpillLocation;
 
-/// Limit on the pages of one write.
-pub const SPILL_BATCH_PAGES: usize = 32;
-/// RAM per slot: its authentication tag and its entry in the free list.
-pub const SPILL_SLOT_OVERHEAD: usize = size_of::<Tag>() + size_of::<u32>();
+/// A key encrypts at most 2 TiB, and is replaced long before the generation in its nonces wraps around.
+const WRITES_PER_KEY: u32 = 1 << 24;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SpillError {
@@ -26,122 +27,101 @@ pub enum SpillError {
     Io(#[from] io::Error),
     #[error("the spilled page fails authentication")]
     Authentication,
-    #[error("the spill file's space or nonces are exhausted")]
-    Exhausted,
-    #[error("direct I/O on descriptor {0} may write to pages without pinning them")]
-    UnpinnedDirectIo(RawFd),
 }
+
+/// Exists only in this process, for as long as the writer or a slot uses it.
+type Key = Arc<MappedBox<LessSafeKey>>;
+
+#[derive(Clone)]
+struct Slot {
+    key: Key,
+    tag: Tag,
+}
+
+const _: () = assert!(size_of::<Option<Slot>>() + size_of::<u32>() == SPILL_SLOT_OVERHEAD);
 
 pub struct SpillFile {
     file: Arc<File>,
-    /// Exists only in this process.
-    key: LessSafeKey,
-    capacity_bytes: usize,
-    /// Incremented by each write, so that no (slot, generation) nonce repeats.
-    generation: u32,
-    /// Indexed by slot. Slots beyond its length are unused.
-    tags: Vec<Tag>,
+    /// The last entry is in use.
+    slots: Vec<Option<Slot>>,
+    /// The unused indexes of `slots`, and possibly some beyond its length.
     free_slots: BinaryHeap<Reverse<u32>>,
-    /// Page-aligned, as direct I/O requires.
-    buffer: MappedArray<Page>,
+    used_count: usize,
 }
 
 impl SpillFile {
-    pub fn new(file: Arc<File>) -> io::Result<Self> {
-        let key =
-            UnboundKey::new(&AES_256_GCM, &generate_random::<[u8; 32]>()?).expect("AES-256 takes 32 bytes");
-        Ok(Self {
-            file,
-            key: LessSafeKey::new(key),
-            capacity_bytes: 0,
-            generation: 0,
-            tags: Vec::new(),
-            free_slots: BinaryHeap::new(),
-            buffer: MappedArray::new(SPILL_BATCH_PAGES)?,
-        })
+    pub fn new(file: File) -> Self {
+        Self { file: Arc::new(file), slots: Vec::new(), free_slots: BinaryHeap::new(), used_count: 0 }
     }
 
-    pub fn get_capacity_bytes(&self) -> usize {
-        self.capacity_bytes
-    }
-
-    /// Sets the size of the file's reserved part, but not below the slots in use. Returns the result.
-    pub fn set_capacity_bytes(&mut self, capacity_bytes: usize) -> usize {
-        self.capacity_bytes = capacity_bytes.max(self.tags.len() * PAGE_SIZE);
-        self.capacity_bytes
-    }
-
-    pub fn get_slot_count(&self) -> usize {
-        self.tags.len()
-    }
-
-    /// Stores `pages`, the content of the guest pages from `address` on, and returns their locations.
-    pub fn write_pages(&mut self, address: usize, pages: &[Page]) -> Result<Vec<SpillLocation>, SpillError> {
-        if self.tags.len() - self.free_slots.len() + pages.len() > self.capacity_bytes / PAGE_SIZE {
-            return Err(SpillError::Exhausted);
-        }
-        self.generation = self.generation.checked_add(1).ok_or(SpillError::Exhausted)?;
-        self.buffer[..pages.len()].copy_from_slice(pages);
-        let locations: Vec<_> =
-            (0..pages.len()).map(|index| self.encrypt_page(index, address + index * PAGE_SIZE)).collect();
-        let mut ciphertext = &self.buffer[..];
-        let result = locations.chunk_by(|first, second| first.slot + 1 == second.slot).try_for_each(|run| {
-            let run_pages =
-                ciphertext.split_off(..run.len()).expect("the buffer holds one page per location");
-            self.file.write_all_at(run_pages.as_flattened(), get_offset(run[0]))
-        });
-        if result.is_err() {
-            locations.iter().for_each(|location| self.free_slot(*location));
-        }
-        Ok(result.map(|()| locations)?)
-    }
-
-    /// Encrypts page `index` of the buffer for the lowest free slot.
-    fn encrypt_page(&mut self, index: usize, address: usize) -> SpillLocation {
-        let new_slot = u32::try_from(self.tags.len()).expect("the capacity is at most MAX_SPILL_SLOTS");
-        let slot = self.free_slots.pop().map_or(new_slot, |Reverse(slot)| slot);
-        let location = SpillLocation { slot, generation: self.generation };
-        let tag = self
-            .key
-            .seal_in_place_separate_tag(
-                build_nonce(location),
-                Aad::from(address.to_le_bytes()),
-                &mut self.buffer[index],
-            )
-            .expect("a page is within the length limit of AES-GCM");
-        match self.tags.get_mut(slot as usize) {
-            Some(stored_tag) => *stored_tag = tag,
-            None => self.tags.push(tag),
-        }
-        location
-    }
-
-    pub fn read_page(&mut self, address: usize, location: SpillLocation) -> Result<&Page, SpillError> {
-        read_slots(&self.file, location, &mut self.buffer[..1])?;
-        decrypt_page(&self.key, self.tags[location.slot as usize], address, location, &mut self.buffer[0])?;
-        Ok(&self.buffer[0])
-    }
-
-    /// For [`read_slots`], which needs no lock.
     pub fn get_file(&self) -> Arc<File> {
         self.file.clone()
     }
 
-    /// Decrypts `page`, which was read from `location`. That must still be in use.
-    pub fn decrypt_page(
-        &self,
-        address: usize,
-        location: SpillLocation,
-        page: &mut Page,
-    ) -> Result<(), SpillError> {
-        decrypt_page(&self.key, self.tags[location.slot as usize], address, location, page)
+    /// The file must not be truncated below this many slots.
+    pub fn get_slot_count(&self) -> usize {
+        self.slots.len()
+    }
+
+    pub fn get_used_count(&self) -> usize {
+        self.used_count
+    }
+
+    /// Takes the lowest free slot, so that the file can shrink again.
+    fn allocate_slot(&mut self, key: Key) -> u32 {
+        let slot = Some(Slot { key, tag: [0; MAX_TAG_LEN].into() });
+        self.used_count += 1;
+        if let Some(Reverse(index)) = self.free_slots.pop()
+            && let Some(entry) = self.slots.get_mut(index as usize)
+        {
+            *entry = slot;
+            return index;
+        }
+        self.free_slots.clear();
+        self.slots.push(slot);
+        u32::try_from(self.slots.len() - 1).expect("the reservation has at most MAX_SPILL_SLOTS")
     }
 
     pub fn free_slot(&mut self, location: SpillLocation) {
+        self.slots[location.slot as usize] = None;
         self.free_slots.push(Reverse(location.slot));
-        if self.free_slots.len() == self.tags.len() {
-            (self.tags, self.free_slots) = Default::default();
+        self.used_count -= 1;
+        while self.slots.pop_if(|slot| slot.is_none()).is_some() {}
+        let slot_count = self.slots.len();
+        if slot_count < self.slots.capacity().div_ceil(4) {
+            self.free_slots.retain(|Reverse(index)| (*index as usize) < slot_count);
+            self.free_slots.shrink_to_fit();
+            self.slots.shrink_to_fit();
         }
+    }
+
+    /// `location` must hold the guest page at `address`.
+    pub fn plan_read(&self, address: usize, location: SpillLocation) -> SpillRead {
+        let slot = self.slots[location.slot as usize].clone().expect("the slot of a spilled page is in use");
+        SpillRead { file: self.file.clone(), address, location, slot }
+    }
+}
+
+/// All that is needed to read one page. If its slot is reused meanwhile, authentication fails.
+pub struct SpillRead {
+    file: Arc<File>,
+    address: usize,
+    location: SpillLocation,
+    slot: Slot,
+}
+
+impl SpillRead {
+    /// `page` must be page-aligned.
+    pub fn read_page(&self, page: &mut Page) -> Result<(), SpillError> {
+        read_slots(&self.file, self.location, std::slice::from_mut(page))?;
+        self.decrypt_page(page)
+    }
+
+    /// Decrypts `page`, which [`read_slots`] has read.
+    pub fn decrypt_page(&self, page: &mut Page) -> Result<(), SpillError> {
+        let (nonce, address) = (build_nonce(self.location), Aad::from(self.address.to_le_bytes()));
+        let result = self.slot.key.open_in_place_separate_tag(nonce, address, self.slot.tag, page, 0..);
+        result.map(drop).map_err(|_| SpillError::Authentication)
     }
 }
 
@@ -150,16 +130,78 @@ pub fn read_slots(file: &File, first: SpillLocation, pages: &mut [Page]) -> io::
     file.read_exact_at(pages.as_flattened_mut(), get_offset(first))
 }
 
-fn decrypt_page(
-    key: &LessSafeKey,
-    tag: Tag,
-    address: usize,
-    location: SpillLocation,
-    page: &mut Page,
-) -> Result<(), SpillError> {
-    key.open_in_place_separate_tag(build_nonce(location), Aad::from(address.to_le_bytes()), tag, page, 0..)
-        .map(drop)
-        .map_err(|_| SpillError::Authentication)
+/// Collects a batch of pages, and writes it.
+pub struct SpillWriter {
+    key: Key,
+    /// Incremented by each batch, so that no (slot, generation) nonce repeats under one key.
+    generation: u32,
+    /// Page-aligned, as direct I/O requires.
+    buffer: MappedArray<Page>,
+    /// The guest address, location and authentication tag of each page in `buffer`.
+    pages: Vec<(usize, SpillLocation, Tag)>,
+}
+
+impl SpillWriter {
+    pub fn new() -> io::Result<Self> {
+        let buffer = MappedArray::new(SPILL_BATCH_PAGES)?;
+        Ok(Self { key: generate_key()?, generation: 0, buffer, pages: Vec::with_capacity(SPILL_BATCH_PAGES) })
+    }
+
+    pub fn begin_batch(&mut self) -> io::Result<()> {
+        let generation = self.generation.wrapping_add(1);
+        if generation.is_multiple_of(WRITES_PER_KEY) {
+            self.key = generate_key()?;
+        }
+        self.generation = generation;
+        Ok(())
+    }
+
+    /// Copies `page`, the content of the guest page at `address`, into the batch, and allocates its slot.
+    pub fn add_page(&mut self, spill_file: &mut SpillFile, address: usize, page: &Page) {
+        let location =
+            SpillLocation { slot: spill_file.allocate_slot(self.key.clone()), generation: self.generation };
+        self.buffer[self.pages.len()] = *page;
+        self.pages.push((address, location, [0; MAX_TAG_LEN].into()));
+    }
+
+    pub fn write_batch(&mut self, file: &File) -> io::Result<()> {
+        for ((address, location, tag), page) in self.pages.iter_mut().zip(self.buffer.iter_mut()) {
+            *tag = self
+                .key
+                .seal_in_place_separate_tag(build_nonce(*location), Aad::from(address.to_le_bytes()), page)
+                .expect("a page is within the length limit of AES-GCM");
+        }
+        let mut ciphertext = &self.buffer[..];
+        self.pages.chunk_by(|first, second| first.1.slot + 1 == second.1.slot).try_for_each(|run| {
+            let run_pages =
+                ciphertext.split_off(..run.len()).expect("the buffer holds one page per location");
+            file.write_all_at(run_pages.as_flattened(), get_offset(run[0].1))
+        })
+    }
+
+    /// Returns the address and location of each page of the batch. The caller frees those that it does not use.
+    pub fn finish_batch(&mut self, spill_file: &mut SpillFile) -> Vec<(usize, SpillLocation)> {
+        let store_tag = |(address, location, tag): (usize, SpillLocation, Tag)| {
+            spill_file.slots[location.slot as usize].as_mut().expect("the batch allocated the slot").tag =
+                tag;
+            (address, location)
+        };
+        self.pages.drain(..).map(store_tag).collect()
+    }
+
+    /// Tests the disk with a write at `offset`, where no slot is in use.
+    pub fn write_test_page(&mut self, file: &File, offset: usize) -> io::Result<()> {
+        self.buffer[0].fill(0);
+        file.write_all_at(&self.buffer[0], offset as u64)
+    }
+}
+
+fn generate_key() -> io::Result<Key> {
+    let create_key = || {
+        let key = UnboundKey::new(&AES_256_GCM, &generate_random::<[u8; 32]>()?);
+        Ok(LessSafeKey::new(key.expect("AES-256 takes 32 bytes")))
+    };
+    MappedBox::new(create_key).map(Arc::new)
 }
 
 fn get_offset(location: SpillLocation) -> u64 {
@@ -171,4 +213,50 @@ fn build_nonce(location: SpillLocation) -> Nonce {
     nonce[..4].copy_from_slice(&location.slot.to_le_bytes());
     nonce[4..8].copy_from_slice(&location.generation.to_le_bytes());
     Nonce::assume_unique_for_key(nonce)
+}
+
+#[cfg(test)]
+mod tests {
+    use coldpool_linux::memfd::create_memfd;
+
+    use super::*;
+
+    fn write_page(writer: &mut SpillWriter, spill_file: &mut SpillFile, byte: u8) -> SpillLocation {
+        writer.begin_batch().unwrap();
+        writer.add_page(spill_file, 0, &[byte; PAGE_SIZE]);
+        writer.write_batch(&spill_file.get_file()).unwrap();
+        writer.finish_batch(spill_file)[0].1
+    }
+
+    #[test]
+    fn generation_wraps_around_under_a_new_key_and_old_pages_stay_readable() {
+        let mut spill_file = SpillFile::new(create_memfd("spill").unwrap());
+        let mut writer = SpillWriter::new().unwrap();
+        let first_location = write_page(&mut writer, &mut spill_file, 1);
+        let mut ciphertexts = [[0; PAGE_SIZE]; 2];
+        read_slots(&spill_file.file, first_location, &mut ciphertexts[..1]).unwrap();
+
+        writer.generation = u32::MAX - 1;
+        let kept_locations = [2, 3].map(|byte| write_page(&mut writer, &mut spill_file, byte));
+        spill_file.free_slot(first_location);
+        assert_eq!(write_page(&mut writer, &mut spill_file, 1), first_location);
+        read_slots(&spill_file.file, first_location, &mut ciphertexts[1..]).unwrap();
+        assert!(ciphertexts[0] != ciphertexts[1], "a nonce was repeated under one key");
+
+        for (location, byte) in [first_location].into_iter().chain(kept_locations).zip(1..) {
+            let mut page = [0; PAGE_SIZE];
+            spill_file.plan_read(0, location).read_page(&mut page).unwrap();
+            assert!(page == [byte; PAGE_SIZE]);
+        }
+    }
+
+    #[test]
+    fn freed_slots_at_the_end_are_released_and_others_are_reused_first() {
+        let mut spill_file = SpillFile::new(create_memfd("spill").unwrap());
+        let mut writer = SpillWriter::new().unwrap();
+        let locations: Vec<_> = (0..8).map(|_| write_page(&mut writer, &mut spill_file, 1)).collect();
+        [2, 6, 7].into_iter().for_each(|index| spill_file.free_slot(locations[index]));
+        assert_eq!((spill_file.get_slot_count(), spill_file.get_used_count()), (6, 5));
+        assert_eq!([(); 4].map(|()| write_page(&mut writer, &mut spill_file, 1).slot), [2, 6, 7, 8]);
+    }
 }

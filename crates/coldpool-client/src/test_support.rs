@@ -1,7 +1,9 @@
 //! A client's state without its threads, so that a test chooses the order of events.
 
 use coldpool_linux::mapping::{Mapping, advise};
+use coldpool_linux::memfd::create_memfd;
 use coldpool_linux::memory_map::MappingProperties;
+use coldpool_protocol::SpillPolicy;
 use coldpool_segment::PAGE_SIZE;
 use rustix::mm::Advice;
 
@@ -9,8 +11,10 @@ use crate::addresses::{CHUNK_SIZE, get_page_range};
 use crate::guest_memory::{AdoptedRange, GuestMemory};
 use crate::page_state::Transition;
 use crate::page_table::Region;
-use crate::pager::Pager;
+use crate::pager::{Pager, SpillTask};
 use crate::shared::Shared;
+use crate::spill_file::{SpillFile, SpillWriter};
+use crate::spill_thread::run_task;
 use crate::{FailureAction, FaultScope};
 
 /// Returns a client with an unlimited allowance, and its untouched region of huge pages.
@@ -22,9 +26,21 @@ pub fn create_shared(chunk_count: usize) -> (Shared, &'static Mapping) {
     let range = unsafe { AdoptedRange::new(mapping.get_addresses()) };
     let properties = MappingProperties { uses_huge_pages: true, is_inherited: false };
     let memory = GuestMemory::new(range, properties, shared.handles.clone()).unwrap();
-    shared.pager.lock().allowance_bytes = usize::MAX / 2;
+    shared.pager.lock().allowance.add_grant(usize::MAX);
     shared.pager.lock().add_region(Region::new(memory).unwrap()).unwrap();
     (shared, mapping)
+}
+
+/// Gives the client a spill file that reserves nothing, and returns a function that spills one batch.
+pub fn add_spill_file(shared: &Shared) -> impl FnMut() {
+    let mut pager = shared.pager.lock();
+    pager.spill_file = Some(SpillFile::new(create_memfd("spill").unwrap()));
+    pager.spill.policy = Some(SpillPolicy { free_floor_bytes: 0, is_thin: true });
+    pager.record_spill_recovery();
+    let region_bytes = pager.table.get_region_bytes();
+    pager.allowance.set_reserved_spill_bytes(region_bytes);
+    let mut writer = SpillWriter::new().unwrap();
+    move || run_task(shared, SpillTask::WriteBatch, &mut writer)
 }
 
 /// Maps content that is no fill pattern at the untouched page `address`.

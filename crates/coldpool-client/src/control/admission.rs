@@ -1,14 +1,11 @@
-//! Adds a region once memory and spill space together cover all of it.
+//! Adds a region once memory and usable spill space together cover all of it.
 
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
-use coldpool_linux::thread::Yielder;
 use coldpool_protocol::{ClientMessage, Refusal};
-use coldpool_segment::PAGE_SIZE;
 
-use super::ControlThread;
-use crate::allowance::Footprint;
+use super::connection::Connection;
 use crate::error::Error;
 use crate::page_table::Region;
 use crate::pager::Pager;
@@ -17,103 +14,126 @@ use crate::shared::Shared;
 /// Longer than the service takes to reclaim memory from other clients or to give up.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(15);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// The request waits for a spill file, which lowers the minimum, and for the answer to a reclaim.
+    Preparing,
+    AwaitingVerdict,
+    AwaitingSpillSpace,
+    /// The region is added, but was populated beyond the allowance.
+    SpillingExcess,
+}
+
 pub struct Admission {
-    region: Region,
+    /// `None` once it is added.
+    region: Option<Region>,
+    region_bytes: usize,
     reply: SyncSender<Result<(), Error>>,
+    phase: Phase,
     deadline: Instant,
     /// Why the first attempt could not be covered. The second one asks for memory instead of spill space.
     cover_error: Option<Error>,
+    refusal: Option<Refusal>,
 }
 
 impl Admission {
-    pub fn get_deadline(&self) -> Instant {
-        self.deadline
-    }
-}
-
-impl ControlThread {
-    /// The API serializes registrations, so at most one is pending.
-    pub(super) fn begin_admission(
-        &mut self,
+    pub fn begin(
+        shared: &Shared,
         region: Region,
         populated_bytes: usize,
         reply: SyncSender<Result<(), Error>>,
-    ) {
+    ) -> Self {
         let region_bytes = region.get_addresses().len();
-        self.escrow.pending_region =
-            Footprint { region_bytes, charged_bytes: populated_bytes, ..Footprint::default() };
-        self.admission = Some(Admission {
-            region,
-            reply,
-            deadline: Instant::now() + ADMISSION_TIMEOUT,
-            cover_error: None,
-        });
-        self.request_admission();
+        let _ = shared.check_direct_io();
+        shared.pager.lock().allowance.begin_admission(region_bytes, populated_bytes);
+        let (phase, deadline) = (Phase::Preparing, Instant::now() + ADMISSION_TIMEOUT);
+        Self { region: Some(region), region_bytes, reply, phase, deadline, cover_error: None, refusal: None }
     }
 
-    fn request_admission(&mut self) {
-        // The service judges the request by the allowance, so it must know what a reclaim has given up so far.
-        if self.escrow.reclaim.take().is_some() {
-            self.answer_reclaim();
-        }
-        let needs = self.escrow.get_needs(&self.shared.pager.lock());
-        match self.get_established_connection() {
-            Some(connection) => connection.send(&ClientMessage::Admit { needs }),
-            None => self.finish_admission(Err(Error::NotConnected)),
-        }
+    /// The other phases end with an event of the spill thread, or with its timeout.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        matches!(self.phase, Phase::Preparing | Phase::AwaitingVerdict).then_some(self.deadline)
     }
 
-    pub(super) fn advance_admission(&mut self) {
-        if self.admission.as_ref().is_some_and(|admission| admission.deadline <= Instant::now()) {
-            self.finish_admission(Err(Error::NotConnected));
+    pub fn handle_verdict(&mut self, shared: &Shared, verdict: Result<(), Refusal>) {
+        match verdict {
+            _ if self.phase != Phase::AwaitingVerdict => {}
+            Ok(()) => {
+                shared.pager.lock().allowance.mark_admitted();
+                self.phase = Phase::AwaitingSpillSpace;
+            }
+            Err(refusal) => self.refusal = Some(refusal),
         }
     }
 
-    pub(super) fn handle_admitted(&mut self) {
-        let Some(admission) = &mut self.admission else { return };
-        let allowance_bytes = self.shared.pager.lock().allowance_bytes;
-        let Err(cause) = self.escrow.cover(&self.shared, allowance_bytes) else {
-            return self.finish_admission(Ok(()));
-        };
-        let error = Error::Uncovered { bytes: self.escrow.pending_region.region_bytes, cause };
-        match admission.cover_error.replace(error) {
-            None => self.request_admission(),
-            Some(error) => self.finish_admission(Err(error)),
+    /// Returns the result once there is one. [`Self::finish`] must follow.
+    pub fn advance(
+        &mut self,
+        shared: &Shared,
+        mut connection: Option<&mut Connection>,
+    ) -> Option<Result<(), Error>> {
+        let mut pager = shared.pager.lock();
+        if let Some(refusal) = self.refusal.take() {
+            let cause = self.cover_error.take().or_else(|| {
+                let is_caused_by_io = refusal.reason.is_lack_of_room() && pager.allowance.has_unpinned_io();
+                is_caused_by_io.then(|| self.build_cover_error(&pager))
+            });
+            return Some(Err(cause.unwrap_or(refusal.into())));
+        }
+        if self.phase == Phase::AwaitingSpillSpace
+            && let Err(error) = self.add_region_if_covered(&mut pager)
+        {
+            return Some(Err(error));
+        }
+        match (self.phase, &mut connection) {
+            (Phase::AwaitingSpillSpace, _) => None,
+            (Phase::SpillingExcess, _) => {
+                (!pager.exceeds_allowance() || !pager.can_spill()).then_some(Ok(()))
+            }
+            (_, None) => Some(Err(self.cover_error.take().unwrap_or(Error::NotConnected))),
+            _ if self.deadline <= Instant::now() => Some(Err(Error::NotConnected)),
+            (Phase::Preparing, Some(connection)) if !connection.is_awaiting_spill_file => {
+                self.phase = Phase::AwaitingVerdict;
+                let needs = pager.get_needs();
+                drop(pager);
+                connection.send(&ClientMessage::Admit { needs });
+                None
+            }
+            _ => None,
         }
     }
 
-    pub(super) fn handle_admission_refusal(&mut self, refusal: Refusal) {
-        let cover_error = self.admission.as_mut().and_then(|admission| admission.cover_error.take());
-        self.finish_admission(Err(cover_error.unwrap_or(refusal.into())));
+    fn add_region_if_covered(&mut self, pager: &mut Pager) -> Result<(), Error> {
+        let footprint = pager.get_footprint();
+        if pager.allowance.is_covered(&footprint) {
+            let region = self.region.take().expect("the region is added once");
+            let addresses = region.get_addresses();
+            pager.allowance.end_admission();
+            pager.add_region(region)?;
+            pager.find_zero_pages(&addresses);
+            self.phase = Phase::SpillingExcess;
+        } else if !pager.allowance.is_awaiting_spill_space(&footprint) {
+            let error = self.build_cover_error(pager);
+            if self.cover_error.is_some() {
+                return Err(error);
+            }
+            (self.cover_error, self.phase) = (Some(error), Phase::Preparing);
+        }
+        Ok(())
     }
 
-    pub(super) fn finish_admission(&mut self, verdict: Result<(), Error>) {
-        let Some(Admission { region, reply, .. }) = self.admission.take() else { return };
-        let result = verdict.and_then(|()| add_region(&self.shared, region));
-        self.escrow.pending_region = Footprint::default();
-        self.escrow.release_spill_space(&self.shared);
-        self.send_report();
-        let _ = reply.send(result);
-    }
-}
-
-/// A region that is already populated beyond the allowance is spilled before the call returns.
-fn add_region(shared: &Shared, region: Region) -> Result<(), Error> {
-    let mut pager = shared.pager.lock();
-    let addresses = region.get_addresses();
-    pager.add_region(region)?;
-    pager.find_zero_pages(&addresses);
-    let get_excess_bytes =
-        |pager: &Pager| pager.get_footprint().get_used_bytes().saturating_sub(pager.allowance_bytes);
-    let max_step_count = get_excess_bytes(&pager).div_ceil(PAGE_SIZE);
-    drop(pager);
-    let mut yielder = Yielder::default();
-    for _ in 0..max_step_count {
-        if !shared.run_step(&mut yielder, |pager| {
-            get_excess_bytes(pager) > 0 && (pager.free_pages_without_storage() || pager.free_coldest_pages())
-        }) {
-            break;
+    fn build_cover_error(&self, pager: &Pager) -> Error {
+        Error::Uncovered {
+            bytes: self.region_bytes,
+            cause: std::io::Error::other(pager.describe_missing_spill_space()),
         }
     }
-    Ok(())
+
+    /// Calls `send_report` before the caller hears the result, so that a status query sees its effect.
+    pub fn finish(self, shared: &Shared, result: Result<(), Error>, send_report: impl FnOnce()) {
+        shared.pager.lock().allowance.end_admission();
+        drop(self.region);
+        send_report();
+        let _ = self.reply.send(result);
+    }
 }

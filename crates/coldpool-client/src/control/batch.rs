@@ -1,10 +1,8 @@
 //! One publication: stage pages, copy them into the request buffer, validate the answer, commit.
 
 use std::io;
-use std::os::fd::RawFd;
 use std::sync::Arc;
 
-use coldpool_linux::direct_io::DescriptorDirectory;
 use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::shared_buffer::SharedBuffer;
 use coldpool_linux::thread::Yielder;
@@ -16,7 +14,7 @@ use crate::descriptor_limit::DescriptorShortage;
 use crate::page_state::{PageState, SegmentLocation, SegmentSlot, Ticket, Transition};
 use crate::pager::Pager;
 use crate::segment_table::ValidatedSegment;
-use crate::shared::Shared;
+use crate::shared::{DirectIoError, Shared};
 
 /// Pages that are copied in one hold of the lock.
 const COPY_STEP_SIZE: usize = 32 * PAGE_SIZE;
@@ -27,18 +25,14 @@ const COMMIT_STEP_SIZE: usize = 256 * PAGE_SIZE;
 
 #[derive(Debug, thiserror::Error)]
 pub enum PrepareError {
-    #[error("descriptor {0} does direct I/O through a file system or driver that does not pin pages")]
-    UnpinnedDirectIo(RawFd),
+    #[error(transparent)]
+    DirectIo(#[from] DirectIoError),
+    #[error("the VM is isolated, and this version of the service cannot keep it so")]
+    NoIsolation,
     #[error(transparent)]
     Descriptors(#[from] DescriptorShortage),
     #[error("cannot build a request: {0}")]
     Io(#[from] io::Error),
-}
-
-pub fn check_direct_io(descriptors: &mut DescriptorDirectory) -> Result<(), PrepareError> {
-    descriptors
-        .find_unpinned_direct_io()?
-        .map_or(Ok(()), |number| Err(PrepareError::UnpinnedDirectIo(number)))
 }
 
 /// A held segment that a message names.
@@ -89,10 +83,9 @@ impl Batch {
         shared: &Shared,
         parts: &[Addresses],
         request: &mut SharedBuffer,
-        descriptors: &mut DescriptorDirectory,
     ) -> Result<Vec<Fingerprint>, PrepareError> {
         // Checked after staging: a transfer that began earlier has either ended or still has its descriptor.
-        check_direct_io(descriptors)?;
+        shared.check_direct_io()?;
         let (mut fingerprints, mut yielder) = (Vec::new(), Yielder::default());
         for step in parts.iter().flat_map(|part| split_aligned(part, COPY_STEP_SIZE)) {
             request.populate(fingerprints.len() * PAGE_SIZE + step.len())?;

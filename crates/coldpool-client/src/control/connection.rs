@@ -2,20 +2,39 @@
 
 use std::os::fd::OwnedFd;
 
-use coldpool_protocol::{Channel, ClientMessage};
+use coldpool_protocol::{Capabilities, Channel, ClientMessage};
 
 pub struct Connection {
     pub channel: Channel,
-    /// `Welcome` has arrived.
+    /// The handshake response has arrived.
     pub is_established: bool,
+    /// Those that both sides have.
+    pub capabilities: Capabilities,
+    /// See [`super::session::Session::lacks_isolation`].
+    pub lacks_isolation: bool,
+    /// The service has a spill directory, and owes the client no file.
+    pub may_request_spill_file: bool,
+    pub is_awaiting_spill_file: bool,
     /// Segments have arrived whose references have not.
     pub is_receiving_delivery: bool,
     pub finished_command_count: u64,
+    /// Why the last finished command was incomplete.
+    pub command_error: Option<String>,
 }
 
 impl Connection {
     pub fn new(channel: Channel) -> Self {
-        Self { channel, is_established: false, is_receiving_delivery: false, finished_command_count: 0 }
+        Self {
+            channel,
+            is_established: false,
+            capabilities: Capabilities::NONE,
+            lacks_isolation: false,
+            may_request_spill_file: false,
+            is_awaiting_spill_file: false,
+            is_receiving_delivery: false,
+            finished_command_count: 0,
+            command_error: None,
+        }
     }
 
     pub fn send(&mut self, message: &ClientMessage) {

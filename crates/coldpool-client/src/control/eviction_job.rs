@@ -14,7 +14,7 @@ use crate::shared::Shared;
 
 /// The delay before each retry of the huge pages that did not split. A split fails while a kernel thread holds
 /// the page's lock or a reference. It also fails on a pinned page, which therefore costs a job the sum of these.
-const SPLIT_RETRY_DELAYS: [Duration; 4] = [
+const BUSY_RETRY_DELAYS: [Duration; 4] = [
     Duration::from_millis(1),
     Duration::from_millis(4),
     Duration::from_millis(16),
@@ -34,10 +34,13 @@ pub struct EvictionJob {
     pub origin: JobOrigin,
     /// Each range lies in one region.
     ranges: VecDeque<Addresses>,
-    /// Parts of huge pages that did not split. They are in no batch and not in `ranges`, so none is counted twice.
-    unsplit_parts: Vec<Addresses>,
-    split_retry_count: usize,
+    /// Parts of huge pages that did not split, and for the operator pinned pages too. They are in no batch and not
+    /// in `ranges`, so none is counted twice.
+    busy_parts: Vec<Addresses>,
+    busy_retry_count: usize,
     pub evicted_count: usize,
+    /// Why the job ended before its last page.
+    pub error: Option<String>,
     /// False while pages are retried whose references did not match.
     pub may_deduplicate: bool,
 }
@@ -47,9 +50,10 @@ impl EvictionJob {
         Self {
             origin,
             ranges: ranges.into(),
-            unsplit_parts: Vec::new(),
-            split_retry_count: 0,
+            busy_parts: Vec::new(),
+            busy_retry_count: 0,
             evicted_count: 0,
+            error: None,
             may_deduplicate: true,
         }
     }
@@ -93,10 +97,15 @@ impl EvictionJob {
                 if matches!(self.origin, JobOrigin::IdleTracker)
                     || pager.stage_range(&part) && pager.split_staged_chunk(part.start)
                 {
+                    if matches!(self.origin, JobOrigin::Operator) {
+                        let find_run = |start| pager.table.find_run(&(start..part.end), PageState::can_stage);
+                        self.busy_parts
+                            .extend(std::iter::successors(find_run(part.start), |run| find_run(run.end)));
+                    }
                     parts.push(part);
                 } else {
                     let _ = pager.unstage_range(&part);
-                    self.unsplit_parts.push(part);
+                    self.busy_parts.push(part);
                 }
             });
         }
@@ -111,15 +120,21 @@ impl EvictionJob {
         self.ranges = ranges.chain(self.ranges.drain(..)).collect();
     }
 
-    /// Queues the parts that did not split, and returns the delay before their retry.
+    /// Says what remains after the last retry.
+    pub fn describe_busy_parts(&self) -> Option<String> {
+        let bytes: usize = self.busy_parts.iter().map(Addresses::len).sum();
+        (bytes > 0)
+            .then(|| format!("the kernel does not move {bytes} bytes, which are pinned or write-protected"))
+    }
+
+    /// Queues the busy parts, and returns the delay before their retry.
     /// Returns `None` if there are none, or no retry is left.
-    pub fn requeue_unsplit_parts(&mut self) -> Option<Duration> {
-        let delay =
-            SPLIT_RETRY_DELAYS.get(self.split_retry_count).filter(|_| !self.unsplit_parts.is_empty())?;
-        self.split_retry_count += 1;
+    pub fn requeue_busy_parts(&mut self) -> Option<Duration> {
+        let delay = BUSY_RETRY_DELAYS.get(self.busy_retry_count).filter(|_| !self.busy_parts.is_empty())?;
+        self.busy_retry_count += 1;
         // A batch lists its pages in ascending order.
-        self.unsplit_parts.sort_unstable_by_key(|part| part.start);
-        self.ranges.extend(self.unsplit_parts.drain(..));
+        self.busy_parts.sort_unstable_by_key(|part| part.start);
+        self.ranges.extend(self.busy_parts.drain(..));
         Some(*delay)
     }
 

@@ -4,17 +4,19 @@ use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
-use coldpool_linux::thread::spawn_critical_thread;
+use coldpool_linux::thread::{Yielder, spawn_critical_thread};
 use coldpool_protocol::{
-    ClientMessage, MAX_HELD_SEGMENTS, PageReference, ProtocolError, Received, ServiceMessage, VmCommand,
+    Capabilities, ClientMessage, MAX_HELD_SEGMENTS, PageReference, ProtocolError, Received, Refusal,
+    ServiceMessage, SpillPolicy, VmCommand,
 };
 use coldpool_segment::SegmentId;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::escrow::Reclaim;
 use super::eviction_job::{EvictionJob, JobOrigin};
 use super::session::Membership;
 use super::{ControlThread, Request, batch, relocation};
+use crate::allowance::ReclaimKind;
+use crate::descriptor_limit::check_free_descriptors;
 use crate::error::print_error;
 use crate::restorer::restore_range;
 use crate::segment_table::ValidatedSegment;
@@ -40,37 +42,53 @@ impl ControlThread {
     }
 
     fn receive_input(&self, buffer: &mut [u8]) -> Option<Input> {
-        self.connection.as_ref()?.channel.receive(buffer).transpose()
+        self.session.connection.as_ref()?.channel.receive(buffer).transpose()
     }
 
     fn handle_input(&mut self, input: Input, buffer: &mut [u8]) {
         let Ok(Received { message, descriptors, .. }) = input else { return self.close_connection() };
         let shared = Arc::clone(&self.shared);
-        let Some(connection) = self.connection.as_mut().filter(|connection| connection.is_established) else {
+        let Some(connection) = self.session.get_established_connection() else {
             return self.handle_first_message(message, descriptors);
         };
         match message {
-            ServiceMessage::Welcome { .. }
-            | ServiceMessage::HandshakeResponse { .. }
-            | ServiceMessage::SpillFile(_)
-            | ServiceMessage::ReclaimUncovered { .. }
-            | ServiceMessage::SetPolicy(_) => self.close_connection(),
-            ServiceMessage::Refused(refusal) => self.publisher.handle_refusal(&shared, refusal.reason),
-            ServiceMessage::SetEvictionMode(mode) => self.eviction_mode = mode,
+            ServiceMessage::Welcome { .. } | ServiceMessage::HandshakeResponse { .. } => {
+                self.close_connection()
+            }
+            ServiceMessage::Refused(refusal) => self.publisher.handle_refusal(&shared, refusal),
+            ServiceMessage::SetEvictionMode(mode) => *shared.eviction_mode.lock() = mode,
+            ServiceMessage::SetPolicy(policy) => {
+                self.settings.apply_policy(&mut shared.pager.lock(), policy);
+                self.finish_command(None);
+            }
+            ServiceMessage::SpillFile(answer) => {
+                // After a refusal, the service sends a file unrequested.
+                (connection.is_awaiting_spill_file, connection.may_request_spill_file) =
+                    (false, answer.is_ok());
+                match (answer, descriptors.into_iter().next()) {
+                    (Ok(policy), Some(file)) => self.spill_supply.accept_file(&shared, file.into(), policy),
+                    (Ok(_), None) => connection.may_request_spill_file = false,
+                    (Err(refusal), _) => shared.pager.lock().spill.error = refusal.detail,
+                }
+            }
             ServiceMessage::Grant { bytes } => {
                 let mut pager = shared.pager.lock();
-                pager.allowance_bytes = pager.allowance_bytes.saturating_add(bytes).min(usize::MAX / 2);
+                pager.allowance.add_grant(bytes);
                 pager.reset_pressure_threshold();
                 pager.mark_changed();
+                shared.unlock(pager);
             }
-            ServiceMessage::Reclaim { bytes, may_spill } => {
-                self.escrow.reclaim = Some(Reclaim { bytes, may_spill });
-                self.advance_reclaim();
+            ServiceMessage::Reclaim { bytes, may_spill: false } => {
+                self.begin_reclaim(bytes, ReclaimKind::Unused)
             }
-            ServiceMessage::Admitted => self.handle_admitted(),
-            ServiceMessage::AdmissionRefused(refusal) => self.handle_admission_refusal(refusal),
+            ServiceMessage::Reclaim { bytes, may_spill: true } => {
+                self.begin_reclaim(bytes, ReclaimKind::InUse)
+            }
+            ServiceMessage::ReclaimUncovered { bytes } => self.begin_reclaim(bytes, ReclaimKind::Uncovered),
+            ServiceMessage::Admitted => self.handle_verdict(Ok(())),
+            ServiceMessage::AdmissionRefused(refusal) => self.handle_verdict(Err(refusal)),
             ServiceMessage::Credit { page_count, needs_pledge } => {
-                self.publisher.handle_credit(&shared, connection, &mut self.escrow, page_count, needs_pledge);
+                self.publisher.handle_credit(&shared, connection, page_count, needs_pledge);
             }
             ServiceMessage::Segments => {
                 connection.is_receiving_delivery = true;
@@ -82,7 +100,10 @@ impl ControlThread {
                 self.handle_published(segments, references, buffer);
                 self.release_segments(&[]);
             }
-            ServiceMessage::FetchSegments { segments } => {
+            ServiceMessage::FetchSegments { mut segments } => {
+                if connection.lacks_isolation {
+                    segments.clear();
+                }
                 let held_segments = batch::resolve_segments(&shared, &segments).into_iter().flatten();
                 let files =
                     held_segments.filter_map(|(_, segment)| segment.get_file().get_file().try_clone().ok());
@@ -107,10 +128,27 @@ impl ControlThread {
             ServiceMessage::EndRelocation { round } => {
                 connection.is_receiving_delivery = false;
                 self.send_report();
-                self.send(&ClientMessage::RelocationFinished { round });
+                self.session.send(&ClientMessage::RelocationFinished { round });
             }
             ServiceMessage::Command(command) => self.handle_command(command),
         }
+    }
+
+    fn begin_reclaim(&mut self, bytes: usize, kind: ReclaimKind) {
+        let _ = self.shared.check_direct_io();
+        let mut yielder = Yielder::default();
+        while self.shared.run_step(&mut yielder, |pager| {
+            pager.get_free_bytes() < bytes && pager.free_pages_without_storage()
+        }) {}
+        self.shared.pager.lock().allowance.begin_reclaim(bytes, kind);
+        self.advance_reclaim();
+    }
+
+    fn handle_verdict(&mut self, verdict: Result<(), Refusal>) {
+        if let Some(admission) = &mut self.admission {
+            admission.handle_verdict(&self.shared, verdict);
+        }
+        self.advance_admission();
     }
 
     /// Publishes the next batch first, if its credit is the next message. Any other message waits for the
@@ -121,11 +159,11 @@ impl ControlThread {
         references: Vec<PageReference>,
         buffer: &mut [u8],
     ) {
-        let Some(connection) = &mut self.connection else { return };
+        let Some(connection) = &mut self.session.connection else { return };
         let Some(delivery) = self.publisher.accept_answer(connection, segments, references) else { return };
         // While batches overlap, this is the only moment at which no answer is awaited.
         self.release_segments(&delivery.segments);
-        let Some(connection) = &mut self.connection else { return };
+        let Some(connection) = &mut self.session.connection else { return };
         if !self.publisher.request_early_credit(&self.shared, connection) {
             self.publisher.commit_delivery(&self.shared, delivery);
             return connection.send(&ClientMessage::ReturnCredit);
@@ -139,8 +177,7 @@ impl ControlThread {
         {
             input = None;
             // A failure recurs with the next credit, when it can end the job.
-            let _ =
-                self.publisher.spend_credit(&self.shared, connection, &mut self.escrow, page_count, false);
+            let _ = self.publisher.spend_credit(&self.shared, connection, page_count, false);
         }
         self.publisher.commit_delivery(&self.shared, delivery);
         if let Some(input) = input {
@@ -150,41 +187,60 @@ impl ControlThread {
 
     fn handle_first_message(&mut self, message: ServiceMessage, descriptors: Vec<OwnedFd>) {
         let mut descriptors = descriptors.into_iter();
-        match (message, descriptors.next()) {
-            (
-                ServiceMessage::Welcome { client_id, domain_id, spill_floor_bytes, is_spill_thin },
-                Some(record),
-            ) if self
-                .session
-                .membership
-                .as_ref()
-                .is_none_or(|membership| membership.domain_id == domain_id) =>
-            {
-                if let Some((file, floor_bytes)) = descriptors.next().zip(spill_floor_bytes)
-                    && let Err(error) =
-                        self.escrow.set_spill_file(&self.shared, file.into(), floor_bytes, is_spill_thin)
-                {
-                    print_error(format_args!("cannot use the spill file: {error}"));
-                }
-                self.establish_connection(Membership { client_id, domain_id, _ledger_record: record });
+        let (client_id, domain_id, capabilities, is_isolated, spill_policy) = match message {
+            ServiceMessage::HandshakeResponse {
+                client_id,
+                domain_id,
+                capabilities,
+                is_isolated,
+                spill_policy,
+            } => (client_id, domain_id, capabilities, is_isolated, spill_policy),
+            ServiceMessage::Welcome { client_id, domain_id, spill_floor_bytes, is_spill_thin: is_thin } => {
+                let spill_policy =
+                    spill_floor_bytes.map(|free_floor_bytes| SpillPolicy { free_floor_bytes, is_thin });
+                (client_id, domain_id, Capabilities::NONE, false, spill_policy)
             }
-            (ServiceMessage::Refused(refusal), _) => self.handle_connection_refusal(&refusal),
-            _ => self.close_connection(),
+            ServiceMessage::Refused(refusal) => {
+                self.session.record_refusal(&refusal);
+                return self.close_connection();
+            }
+            _ => return self.close_connection(),
+        };
+        let membership = descriptors.next().map(|record| Membership {
+            client_id,
+            domain_id,
+            is_isolated,
+            _ledger_record: record,
+        });
+        if !membership.is_some_and(|membership| self.session.establish_connection(membership, capabilities)) {
+            return self.close_connection();
         }
-    }
-
-    pub(super) fn send(&mut self, message: &ClientMessage) {
-        if let Some(connection) = &mut self.connection {
-            connection.send(message);
+        // Without capabilities, the spill file comes with the handshake.
+        match (spill_policy, descriptors.next(), self.session.get_established_connection()) {
+            (Some(policy), Some(file), _) => self.spill_supply.accept_file(&self.shared, file.into(), policy),
+            (Some(policy), None, Some(connection)) => {
+                connection.may_request_spill_file = capabilities.contains(Capabilities::EXTENDED_CONTROL);
+                self.shared.pager.lock().spill.policy = Some(policy);
+            }
+            _ => {}
         }
+        self.shared.set_connected(true);
+        self.publisher.check_staging(&self.shared, self.session.lacks_isolation());
+        self.send_report();
+        self.session.answer_waiters(|| Ok(()));
     }
 
     fn accept_segment(&mut self, descriptor: OwnedFd) {
-        let Some(membership) = &self.session.membership else { return };
-        if let Err(error) = self.publisher.check_segment_descriptor(&self.shared) {
+        let Some(domain_id) = self.session.get_domain_id().filter(|_| !self.session.lacks_isolation()) else {
+            return;
+        };
+        // One delivery can bring many segments. The bound is looser than for staging, so that compaction can
+        // still replace them with fewer.
+        let segment_count = self.shared.pager.lock().segments.iterate_segments().count();
+        if let Err(error) = check_free_descriptors(&self.shared.descriptors.lock(), segment_count / 2) {
             return print_error(format_args!("refused a segment: {error}"));
         }
-        match ValidatedSegment::validate(descriptor, membership.domain_id) {
+        match ValidatedSegment::validate(descriptor, domain_id) {
             Ok(segment) => self.shared.pager.lock().segments.insert(segment),
             Err(error) => print_error(format_args!("refused a segment: {error}")),
         }
@@ -196,29 +252,30 @@ impl ControlThread {
         let segments: Vec<_> =
             ids.iter().zip(resolved).filter(|(_, segment)| segment.is_none()).map(|(id, _)| *id).collect();
         if !segments.is_empty() {
-            self.send(&ClientMessage::Release { segments });
+            self.session.send(&ClientMessage::Release { segments });
         }
     }
 
     fn handle_command(&mut self, command: VmCommand) {
-        self.is_drained = command == VmCommand::Restore;
+        self.settings.is_drained = command == VmCommand::Restore;
         let regions = self.shared.pager.lock().table.get_region_ranges();
         match command {
             VmCommand::Evict => self.publisher.add_job(EvictionJob::new(JobOrigin::Operator, regions)),
-            VmCommand::Resume => self.finish_command(),
+            VmCommand::Resume => self.finish_command(None),
             VmCommand::Restore => {
-                self.publisher.end_jobs(&self.shared, |_| true);
+                self.advance_publisher();
                 // A restore may wait for a grant, which only this thread can receive.
                 let (shared, requests) = (Arc::clone(&self.shared), self.request_sender.clone());
                 let spawned = spawn_critical_thread("coldpool-drain", move || {
-                    if let Err(error) = regions.iter().try_for_each(|region| restore_range(&shared, region)) {
+                    let result = regions.iter().try_for_each(|region| restore_range(&shared, region));
+                    if let Err(error) = &result {
                         print_error(format_args!("the restore command failed: {error}"));
                     }
-                    let _ = requests.send(Request::FinishRestore);
+                    let _ = requests.send(Request::FinishRestore(result));
                     shared.control_waker.wake();
                 });
-                if spawned.is_err() {
-                    self.finish_command();
+                if let Err(error) = spawned {
+                    self.finish_command(Some(format!("cannot start a thread: {error}")));
                 }
             }
         }

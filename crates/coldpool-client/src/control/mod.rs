@@ -1,10 +1,9 @@
 //! The control thread: an event loop over the service's socket, the API's requests and timers.
-//! Nothing that a fault needs ever waits for it.
+//! It never waits for the service or for the disk.
 
 mod admission;
 mod batch;
 mod connection;
-mod escrow;
 mod eviction_job;
 mod idle_tracker;
 mod messages;
@@ -13,29 +12,31 @@ mod relocation;
 mod reporting;
 mod request_cache;
 mod session;
+mod settings;
+mod spill_supply;
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
-use coldpool_linux::direct_io::DescriptorDirectory;
 use coldpool_linux::mapping::MappedArray;
 use coldpool_protocol::{EvictionMode, MAX_MESSAGE_SIZE, VmName};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use self::admission::Admission;
-use self::connection::Connection;
-use self::escrow::Escrow;
 use self::eviction_job::{EvictionJob, JobOrigin};
 use self::idle_tracker::IdleTracker;
 use self::publisher::Publisher;
 use self::reporting::Reporter;
 use self::session::Session;
+use self::settings::EvictionSettings;
+use self::spill_supply::SpillSupply;
 use crate::addresses::Addresses;
 use crate::endpoint::Endpoint;
-use crate::error::{Context, Error};
+use crate::error::Error;
 use crate::page_table::Region;
 use crate::shared::Shared;
+use crate::supervisor::SupervisorRequest;
 
 /// How soon a send is repeated that the kernel refused for too many descriptors in flight.
 const SEND_RETRY_INTERVAL: Duration = Duration::from_millis(10);
@@ -65,7 +66,7 @@ pub enum Request {
         reply: SyncSender<()>,
     },
     /// From the thread that carries out the operator's restore command.
-    FinishRestore,
+    FinishRestore(Result<(), Error>),
     ShutDown,
 }
 
@@ -74,15 +75,12 @@ pub struct ControlThread {
     requests: Receiver<Request>,
     request_sender: Sender<Request>,
     session: Session,
-    connection: Option<Connection>,
-    escrow: Escrow,
+    settings: EvictionSettings,
+    admission: Option<Admission>,
+    spill_supply: SpillSupply,
+    idle_tracker: Option<IdleTracker>,
     publisher: Publisher,
     reporter: Reporter,
-    admission: Option<Admission>,
-    idle_threshold: Option<Duration>,
-    idle_tracker: Option<IdleTracker>,
-    eviction_mode: EvictionMode,
-    is_drained: bool,
 }
 
 impl ControlThread {
@@ -91,22 +89,20 @@ impl ControlThread {
         endpoint: Endpoint,
         vm_name: VmName,
         (request_sender, requests): (Sender<Request>, Receiver<Request>),
-    ) -> Result<Self, Error> {
-        Ok(Self {
+        supervisor: Sender<SupervisorRequest>,
+    ) -> Self {
+        Self {
             shared,
             requests,
             request_sender,
             session: Session::new(endpoint, vm_name),
-            connection: None,
-            escrow: Escrow::default(),
-            publisher: Publisher::new(DescriptorDirectory::open().context("open /proc/self/fd")?),
-            reporter: Reporter::default(),
+            settings: EvictionSettings::default(),
             admission: None,
-            idle_threshold: None,
+            spill_supply: SpillSupply::new(supervisor),
             idle_tracker: None,
-            eviction_mode: EvictionMode::On,
-            is_drained: false,
-        })
+            publisher: Publisher::default(),
+            reporter: Reporter::default(),
+        }
     }
 
     pub fn run(mut self, mut receive_buffer: MappedArray<u8>) {
@@ -119,12 +115,14 @@ impl ControlThread {
                     return;
                 }
             }
-            self.maintain_connection();
-            self.advance_admission();
+            self.session.maintain_connection(&self.shared);
+            self.spill_supply.check_spill_space(&self.shared, self.session.get_established_connection());
             self.advance_reclaim();
+            self.advance_admission();
             self.advance_idle_tracker();
             self.advance_publisher();
             self.report_if_due();
+            self.spill_supply.wake_spill_thread(&self.shared);
             self.wait_for_event();
         }
     }
@@ -132,15 +130,19 @@ impl ControlThread {
     /// Returns false when the thread must exit.
     fn handle_request(&mut self, request: Request) -> bool {
         match request {
-            Request::Connect { reply } => self.await_connection(reply),
+            Request::Connect { reply } => self.session.await_connection(reply),
+            // The API serializes registrations, so at most one is pending.
             Request::Register { region, populated_bytes, reply } => {
-                self.begin_admission(region, populated_bytes, reply)
+                self.admission = Some(Admission::begin(&self.shared, region, populated_bytes, reply));
             }
             Request::Evict { ranges, deadline, reply } => {
                 self.session.retry_now();
                 self.publisher.add_job(EvictionJob::new(JobOrigin::Caller { deadline, reply }, ranges));
             }
-            Request::SetIdleThreshold(threshold) => self.idle_threshold = threshold,
+            Request::SetIdleThreshold(threshold) => {
+                self.settings.idle_threshold = threshold;
+                self.shared.pager.lock().mark_changed();
+            }
             Request::SetUnpooledMemory { bytes, reason } => {
                 (self.reporter.unpooled_bytes, self.reporter.unpooled_reason) = (bytes, reason);
                 self.send_report();
@@ -149,28 +151,50 @@ impl ControlThread {
                 self.send_report();
                 let _ = reply.send(());
             }
-            Request::FinishRestore => self.finish_command(),
-            Request::ShutDown => return false,
+            Request::FinishRestore(result) => {
+                self.finish_command(result.err().map(|error| error.to_string()))
+            }
+            Request::ShutDown => {
+                self.shared.pager.lock().spill.is_shut_down = true;
+                self.shared.spill_condition.notify_one();
+                return false;
+            }
         }
         true
     }
 
+    fn close_connection(&mut self) {
+        self.session.connection = None;
+        self.shared.set_connected(false);
+        self.shared.pager.lock().allowance.finish_reclaim();
+        self.publisher.end_exchange(&self.shared);
+        self.advance_admission();
+    }
+
     fn advance_reclaim(&mut self) {
-        if self.escrow.advance_reclaim(&self.shared) {
-            self.answer_reclaim();
+        let mut pager = self.shared.pager.lock();
+        pager.advance_reclaim(0);
+        let is_answer_due = pager.allowance.is_reclaim_answer_due();
+        self.shared.unlock(pager);
+        if is_answer_due && self.shared.is_connected() {
+            self.send_report();
         }
     }
 
-    fn answer_reclaim(&mut self) {
-        self.reporter.answers_reclaim = true;
-        self.send_report();
+    fn advance_admission(&mut self) {
+        let Some(mut admission) = self.admission.take() else { return };
+        match admission.advance(&self.shared, self.session.get_established_connection()) {
+            Some(result) => admission.finish(&Arc::clone(&self.shared), result, || self.send_report()),
+            None => self.admission = Some(admission),
+        }
     }
 
     fn advance_idle_tracker(&mut self) {
-        let threshold =
-            self.idle_threshold.filter(|_| self.eviction_mode != EvictionMode::Off && !self.is_drained);
+        let mode = *self.shared.eviction_mode.lock();
+        let threshold = self.settings.get_tracking_threshold(mode);
         if self.idle_tracker.as_ref().map(IdleTracker::get_threshold) != threshold {
-            self.publisher.end_jobs(&self.shared, |job| matches!(job.origin, JobOrigin::IdleTracker));
+            let is_idle_job = |job: &EvictionJob| matches!(job.origin, JobOrigin::IdleTracker);
+            self.publisher.end_jobs(&self.shared, "the idle threshold changed", is_idle_job);
             if let Some(tracker) = self.idle_tracker.take() {
                 tracker.reset_probes(&self.shared);
             }
@@ -179,13 +203,18 @@ impl ControlThread {
         let Some(tracker) = &mut self.idle_tracker else { return };
         tracker.advance_measurements(&self.shared);
         if tracker.get_next_tick() <= Instant::now() {
+            let pager = self.shared.pager.lock();
+            let (charged_count, evictable_count) =
+                (pager.table.get_counts().charged, pager.count_evictable_pages());
+            drop(pager);
             // The check visits every descriptor, which is most of a tick once all pages are evicted.
-            let needs_check =
-                self.publisher.obstacle.is_some() || self.shared.pager.lock().table.get_counts().charged > 0;
-            if needs_check && !self.publisher.check_staging(&self.shared) {
+            let needs_check = self.publisher.eviction_blocker.is_some() || charged_count > 0;
+            if needs_check && !self.publisher.check_staging(&self.shared, self.session.lacks_isolation())
+                || charged_count > 0 && evictable_count == 0
+            {
                 return tracker.skip_tick(&self.shared);
             }
-            let is_observing = self.eviction_mode == EvictionMode::Observe;
+            let is_observing = mode == EvictionMode::Observe;
             let cold_chunks =
                 tracker.tick(&self.shared, !is_observing && !self.publisher.has_idle_job(), is_observing);
             if !cold_chunks.is_empty() {
@@ -195,11 +224,10 @@ impl ControlThread {
     }
 
     fn advance_publisher(&mut self) {
-        if self.is_drained {
-            self.publisher.end_jobs(&self.shared, |_| true);
+        if self.settings.is_drained {
+            self.publisher.end_jobs(&self.shared, "a restore command suspended eviction", |_| true);
         }
-        self.publisher
-            .advance(&self.shared, self.connection.as_mut().filter(|connection| connection.is_established));
+        self.publisher.advance(&self.shared, self.session.get_established_connection());
         for job in self.publisher.take_finished_jobs() {
             match job.origin {
                 JobOrigin::Caller { reply, .. } => {
@@ -207,15 +235,16 @@ impl ControlThread {
                     self.send_report();
                     let _ = reply.send(job.evicted_count);
                 }
-                JobOrigin::Operator => self.finish_command(),
+                JobOrigin::Operator => self.finish_command(job.error),
                 JobOrigin::IdleTracker => {}
             }
         }
     }
 
-    fn finish_command(&mut self) {
-        if let Some(connection) = &mut self.connection {
+    fn finish_command(&mut self, error: Option<String>) {
+        if let Some(connection) = &mut self.session.connection {
             connection.finished_command_count += 1;
+            connection.command_error = error;
         }
         self.send_report();
     }
@@ -223,16 +252,16 @@ impl ControlThread {
     fn wait_for_event(&mut self) {
         let now = Instant::now();
         let mut send_retry_time = None;
-        if let Some(connection) = &mut self.connection {
+        if let Some(connection) = &mut self.session.connection {
             let _ = connection.channel.flush();
             send_retry_time =
                 (connection.channel.get_queue_length() > 0).then_some(now + SEND_RETRY_INTERVAL);
         }
         let deadlines = [
             send_retry_time,
-            self.escrow.reclaim.as_ref().map(|_| now),
-            self.get_connection_deadline(),
-            self.admission.as_ref().map(Admission::get_deadline),
+            self.session.get_next_deadline(),
+            self.spill_supply.get_next_deadline(),
+            self.admission.as_ref().and_then(Admission::get_deadline),
             self.idle_tracker.as_ref().map(IdleTracker::get_next_deadline),
             self.publisher.get_next_deadline(),
             self.get_report_deadline(),
@@ -240,11 +269,8 @@ impl ControlThread {
         let timeout =
             deadlines.into_iter().flatten().min().map(|deadline| deadline.saturating_duration_since(now));
         let mut descriptors = vec![PollFd::new(&self.shared.control_waker, PollFlags::IN)];
-        descriptors.extend(
-            self.connection
-                .iter()
-                .map(|connection| PollFd::new(connection.channel.get_socket(), PollFlags::IN)),
-        );
+        let sockets = self.session.connection.iter().map(|connection| connection.channel.get_socket());
+        descriptors.extend(sockets.map(|socket| PollFd::new(socket, PollFlags::IN)));
         let _ = poll(&mut descriptors, timeout.and_then(|timeout| Timespec::try_from(timeout).ok()).as_ref());
     }
 }

@@ -7,18 +7,16 @@ use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
-use coldpool_linux::direct_io::DescriptorDirectory;
 use coldpool_linux::shared_buffer::SharedBuffer;
-use coldpool_protocol::{ClientMessage, PageReference, RefusalReason};
+use coldpool_protocol::{ClientMessage, MAX_BATCH_PAGES, PageReference, Refusal, RefusalReason};
 use coldpool_segment::{Fingerprint, PAGE_SIZE, SegmentId, get_max_segment_size};
 
-use super::batch::{Batch, PrepareError, check_direct_io};
+use super::batch::{Batch, PrepareError};
 use super::connection::Connection;
-use super::escrow::Escrow;
 use super::eviction_job::{EvictionJob, JobOrigin};
 use super::request_cache::RequestCache;
 use crate::addresses::Addresses;
-use crate::descriptor_limit::{DescriptorShortage, check_free_descriptors};
+use crate::descriptor_limit::check_free_descriptors;
 use crate::shared::Shared;
 
 /// How long pages stay staged for a service that does not answer.
@@ -28,9 +26,15 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_RETRY_COUNT: usize = 8;
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
+#[derive(Default)]
 enum Exchange {
+    #[default]
     Idle,
     AwaitingCredit,
+    /// A credit has arrived whose segment reservation the spill file has yet to cover.
+    AwaitingSpillSpace {
+        credit_pages: usize,
+    },
     /// `request` stays charged until the answer, even if `batch` was aborted: it lives on in the socket's queue.
     AwaitingAnswer {
         batch: Option<SentBatch>,
@@ -54,8 +58,8 @@ pub struct Delivery {
 /// Why a credit was returned unspent.
 pub enum CreditError {
     NoMemory,
-    /// [`Publisher::obstacle`] has the reason.
-    Obstacle,
+    /// [`Publisher::eviction_blocker`] has the reason.
+    Blocked,
 }
 
 struct PreparedBatch {
@@ -65,6 +69,7 @@ struct PreparedBatch {
     may_deduplicate: bool,
 }
 
+#[derive(Default)]
 pub struct Publisher {
     jobs: VecDeque<EvictionJob>,
     finished_jobs: Vec<EvictionJob>,
@@ -73,26 +78,11 @@ pub struct Publisher {
     next_ticket: u64,
     retry_count: usize,
     retry_time: Option<Instant>,
-    descriptors: DescriptorDirectory,
     /// Why pages could not be staged, or the last batch could not be prepared.
-    pub obstacle: Option<String>,
+    pub eviction_blocker: Option<String>,
 }
 
 impl Publisher {
-    pub fn new(descriptors: DescriptorDirectory) -> Self {
-        Self {
-            jobs: VecDeque::new(),
-            finished_jobs: Vec::new(),
-            exchange: Exchange::Idle,
-            request_cache: RequestCache::default(),
-            next_ticket: 0,
-            retry_count: 0,
-            retry_time: None,
-            descriptors,
-            obstacle: None,
-        }
-    }
-
     pub fn add_job(&mut self, job: EvictionJob) {
         self.jobs.push_back(job);
     }
@@ -101,24 +91,22 @@ impl Publisher {
         self.jobs.iter().any(|job| matches!(job.origin, JobOrigin::IdleTracker))
     }
 
-    /// Returns whether pages may be staged. If not, `obstacle` says why.
-    pub fn check_staging(&mut self, shared: &Shared) -> bool {
-        let segment_count = shared.pager.lock().segments.iterate_segments().count();
-        let obstacle = check_direct_io(&mut self.descriptors)
-            .and_then(|()| Ok(check_free_descriptors(&self.descriptors, segment_count)?))
-            .err()
-            .map(|error| error.to_string());
-        if obstacle != self.obstacle {
-            self.obstacle = obstacle;
+    /// Returns whether pages may be staged. If not, `eviction_blocker` says why.
+    pub fn check_staging(&mut self, shared: &Shared, lacks_isolation: bool) -> bool {
+        let check = || {
+            if lacks_isolation {
+                return Err(PrepareError::NoIsolation);
+            }
+            shared.check_direct_io()?;
+            let segment_count = shared.pager.lock().segments.iterate_segments().count();
+            Ok(check_free_descriptors(&shared.descriptors.lock(), segment_count)?)
+        };
+        let eviction_blocker = check().err().map(|error| error.to_string());
+        if eviction_blocker != self.eviction_blocker {
+            self.eviction_blocker = eviction_blocker;
             shared.pager.lock().mark_changed();
         }
-        self.obstacle.is_none()
-    }
-
-    /// One delivery can bring many segments. The bound is looser than for staging, so that compaction can
-    /// still replace them with fewer.
-    pub fn check_segment_descriptor(&self, shared: &Shared) -> Result<(), DescriptorShortage> {
-        check_free_descriptors(&self.descriptors, shared.pager.lock().segments.iterate_segments().count() / 2)
+        self.eviction_blocker.is_none()
     }
 
     /// Whether the service may be about to refer to a segment that has no reference now.
@@ -144,39 +132,57 @@ impl Publisher {
     }
 
     /// Ends the jobs that satisfy `should_end`, with the pages that they have evicted so far.
-    pub fn end_jobs(&mut self, shared: &Shared, should_end: impl Fn(&EvictionJob) -> bool) {
+    pub fn end_jobs(&mut self, shared: &Shared, reason: &str, should_end: impl Fn(&EvictionJob) -> bool) {
         if self.jobs.front().is_some_and(&should_end) {
             self.abort_batch(shared);
         }
         let (ended, remaining): (VecDeque<_>, _) = self.jobs.drain(..).partition(should_end);
         self.jobs = remaining;
-        self.finished_jobs.extend(ended);
+        self.finished_jobs.extend(ended.into_iter().map(|mut job| {
+            job.error = Some(reason.to_owned());
+            job
+        }));
     }
 
     /// Handles timeouts, and asks for a credit if a job has pages left.
-    pub fn advance(&mut self, shared: &Shared, connection: Option<&mut Connection>) {
+    pub fn advance(&mut self, shared: &Shared, mut connection: Option<&mut Connection>) {
         let now = Instant::now();
         self.retry_time.take_if(|time| *time <= now);
-        self.end_jobs(shared, |job| job.get_deadline().is_some_and(|deadline| deadline <= now));
+        self.end_jobs(shared, "the timeout passed", |job| {
+            job.get_deadline().is_some_and(|deadline| deadline <= now)
+        });
         if matches!(&self.exchange, Exchange::AwaitingAnswer { batch: Some(sent), .. } if sent.deadline <= now)
         {
             self.abort_batch(shared);
+        }
+        if let Some(connection) = &mut connection {
+            if connection.lacks_isolation {
+                self.end_jobs(shared, &PrepareError::NoIsolation.to_string(), |_| true);
+            }
+            self.spend_credit_if_covered(shared, connection);
         }
         while !self.is_awaiting_answer()
             && let Some(job) = self.jobs.front_mut()
         {
             let page_count = job.skip_to_candidates(shared);
             if page_count == 0 {
-                match job.requeue_unsplit_parts() {
-                    Some(delay) => self.retry_time = Some(Instant::now() + delay),
-                    None => self.finish_front_job(),
+                match (job.requeue_busy_parts(), job.describe_busy_parts()) {
+                    (Some(delay), _) => self.retry_time = Some(Instant::now() + delay),
+                    (None, error) => self.finish_front_job(error),
                 }
+                continue;
+            }
+            if shared.pager.lock().count_evictable_pages() == 0 {
+                self.finish_front_job(None);
                 continue;
             }
             if let (Exchange::Idle, None, Some(connection)) = (&self.exchange, self.retry_time, connection) {
                 self.request_credit(shared, connection, page_count);
             }
             break;
+        }
+        if self.jobs.is_empty() {
+            shared.pager.lock().allowance.expect_segment(0);
         }
         self.request_cache.trim_buffer(shared, !self.jobs.is_empty());
     }
@@ -192,7 +198,9 @@ impl Publisher {
     /// no other page, is retrying, or needs the memory that the commit frees.
     pub fn request_early_credit(&mut self, shared: &Shared, connection: &mut Connection) -> bool {
         let is_memory_short = self.request_cache.is_memory_short(shared);
-        let job = self.jobs.front_mut().filter(|job| job.may_deduplicate && !is_memory_short);
+        // Until the commit, the distance to the minimum is unknown.
+        let has_minimum = shared.pager.lock().allowance.get_min_resident_bytes() > 0;
+        let job = self.jobs.front_mut().filter(|job| job.may_deduplicate && !is_memory_short && !has_minimum);
         let page_count = job.map_or(0, |job| job.skip_to_candidates(shared));
         if page_count > 0 {
             self.request_credit(shared, connection, page_count);
@@ -204,14 +212,44 @@ impl Publisher {
         &mut self,
         shared: &Shared,
         connection: &mut Connection,
-        escrow: &mut Escrow,
         credit_pages: usize,
-        needs_pledge: bool,
+        needs_reservation: bool,
     ) {
-        match self.spend_credit(shared, connection, escrow, credit_pages, needs_pledge) {
+        if !matches!(self.exchange, Exchange::AwaitingCredit) {
+            return;
+        }
+        let segment_bytes = get_max_segment_size(credit_pages.min(MAX_BATCH_PAGES));
+        shared.pager.lock().allowance.expect_segment(if needs_reservation { segment_bytes } else { 0 });
+        if needs_reservation {
+            self.exchange = Exchange::AwaitingSpillSpace { credit_pages };
+            self.spend_credit_if_covered(shared, connection);
+        } else {
+            self.spend_credit_or_retry(shared, connection, credit_pages, false);
+        }
+    }
+
+    fn spend_credit_if_covered(&mut self, shared: &Shared, connection: &mut Connection) {
+        let Exchange::AwaitingSpillSpace { credit_pages } = self.exchange else { return };
+        let pager = shared.pager.lock();
+        if !pager.allowance.is_awaiting_spill_space(&pager.get_footprint()) {
+            drop(pager);
+            self.spend_credit_or_retry(shared, connection, credit_pages, true);
+        }
+    }
+
+    fn spend_credit_or_retry(
+        &mut self,
+        shared: &Shared,
+        connection: &mut Connection,
+        credit_pages: usize,
+        needs_reservation: bool,
+    ) {
+        match self.spend_credit(shared, connection, credit_pages, needs_reservation) {
             Ok(()) => {}
-            Err(CreditError::NoMemory) => self.retry_later(),
-            Err(CreditError::Obstacle) => self.finish_front_job(),
+            Err(CreditError::NoMemory) => {
+                self.retry_later("the allowance has no room for a request".to_owned())
+            }
+            Err(CreditError::Blocked) => self.finish_front_job(self.eviction_blocker.clone()),
         }
     }
 
@@ -220,19 +258,20 @@ impl Publisher {
         &mut self,
         shared: &Shared,
         connection: &mut Connection,
-        escrow: &mut Escrow,
         credit_pages: usize,
-        needs_pledge: bool,
+        needs_reservation: bool,
     ) -> Result<(), CreditError> {
-        if !matches!(self.exchange, Exchange::AwaitingCredit) {
-            return Ok(());
-        }
         self.exchange = Exchange::Idle;
-        let result = match self.request_cache.take_buffer(shared, escrow, credit_pages, needs_pledge) {
+        let result = match self.request_cache.take_buffer(shared, credit_pages, needs_reservation) {
             Ok(Some(mut request)) => match self.prepare_batch(shared, &mut request, credit_pages) {
                 Ok(Some(PreparedBatch { sent, fingerprints, descriptor, may_deduplicate })) => {
                     let segment_bytes = get_max_segment_size(fingerprints.len());
-                    let pledged_bytes = if needs_pledge { escrow.pledge(shared, segment_bytes) } else { 0 };
+                    let mut pager = shared.pager.lock();
+                    let footprint = pager.get_footprint();
+                    let is_reserved =
+                        needs_reservation && pager.allowance.reserve_segment(&footprint, segment_bytes);
+                    drop(pager);
+                    let pledged_bytes = if is_reserved { segment_bytes } else { 0 };
                     let message = ClientMessage::Publish { fingerprints, pledged_bytes, may_deduplicate };
                     connection.send_with_descriptors(&message, vec![descriptor]);
                     self.exchange = Exchange::AwaitingAnswer { batch: Some(sent), request };
@@ -245,8 +284,8 @@ impl Publisher {
             },
             Ok(None) => Err(CreditError::NoMemory),
             Err(error) => {
-                self.obstacle = Some(PrepareError::from(error).to_string());
-                Err(CreditError::Obstacle)
+                self.eviction_blocker = Some(PrepareError::from(error).to_string());
+                Err(CreditError::Blocked)
             }
         };
         connection.send(&ClientMessage::ReturnCredit);
@@ -269,19 +308,20 @@ impl Publisher {
         request: &mut SharedBuffer,
         credit_pages: usize,
     ) -> Result<Option<PreparedBatch>, CreditError> {
-        if !self.check_staging(shared) {
-            return Err(CreditError::Obstacle);
+        if !self.check_staging(shared, false) {
+            return Err(CreditError::Blocked);
         }
         let Some(job) = self.jobs.front_mut() else { return Ok(None) };
-        let page_count = credit_pages.min(request.len() / PAGE_SIZE);
+        let page_count =
+            credit_pages.min(request.len() / PAGE_SIZE).min(shared.pager.lock().count_evictable_pages());
         let parts = job.stage_pages(shared, page_count);
         let mut batch = Batch::new(self.next_ticket);
         let result = batch
-            .prepare(shared, &parts, request, &mut self.descriptors)
+            .prepare(shared, &parts, request)
             .and_then(|fingerprints| Ok((fingerprints, request.duplicate_descriptor()?)));
         self.next_ticket += batch.get_page_count() as u64;
         job.evicted_count += batch.evicted_pages.len();
-        self.obstacle = result.as_ref().err().map(ToString::to_string);
+        self.eviction_blocker = result.as_ref().err().map(ToString::to_string);
         match result {
             Ok((fingerprints, descriptor)) if !fingerprints.is_empty() => {
                 let sent = SentBatch { batch, parts, deadline: Instant::now() + ANSWER_TIMEOUT };
@@ -297,7 +337,7 @@ impl Publisher {
                 batch.commit(shared, &[]);
                 unstage_parts(shared, &parts);
                 job.requeue(&parts, batch.evicted_pages);
-                Err(CreditError::Obstacle)
+                Err(CreditError::Blocked)
             }
         }
     }
@@ -336,17 +376,19 @@ impl Publisher {
         } else if std::mem::take(&mut job.may_deduplicate) {
             job.requeue(&parts, batch.evicted_pages);
         } else {
-            // The service cannot even store the client's own bytes.
             unstage_parts(shared, &parts);
-            self.finish_front_job();
+            self.finish_front_job(Some("the service's segments do not match the VM's pages".to_owned()));
         }
     }
 
-    pub fn handle_refusal(&mut self, shared: &Shared, reason: RefusalReason) {
+    pub fn handle_refusal(&mut self, shared: &Shared, refusal: Refusal) {
         self.end_exchange(shared);
-        match reason {
-            RefusalReason::Budget | RefusalReason::Quota | RefusalReason::Descriptors => self.retry_later(),
-            _ => self.finish_front_job(),
+        let error = format!("the service refused: {refusal}");
+        match refusal.reason {
+            RefusalReason::Budget | RefusalReason::Quota | RefusalReason::Descriptors => {
+                self.retry_later(error)
+            }
+            _ => self.finish_front_job(Some(error)),
         }
     }
 
@@ -371,18 +413,21 @@ impl Publisher {
         }
     }
 
-    fn retry_later(&mut self) {
+    fn retry_later(&mut self, error: String) {
         self.retry_count += 1;
         if self.retry_count > MAX_RETRY_COUNT {
-            self.finish_front_job();
+            self.finish_front_job(Some(error));
         } else {
             self.retry_time = Some(Instant::now() + RETRY_INTERVAL);
         }
     }
 
-    fn finish_front_job(&mut self) {
+    fn finish_front_job(&mut self, error: Option<String>) {
         self.retry_count = 0;
-        self.finished_jobs.extend(self.jobs.pop_front());
+        if let Some(mut job) = self.jobs.pop_front() {
+            job.error = error;
+            self.finished_jobs.push(job);
+        }
     }
 }
 

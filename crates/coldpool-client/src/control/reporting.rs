@@ -3,20 +3,28 @@
 use std::time::{Duration, Instant};
 
 use coldpool_linux::thread::Yielder;
-use coldpool_protocol::{ClientMessage, MAX_REASON_LENGTH, Report};
+use coldpool_protocol::{
+    Capabilities, ClientMessage, ExtendedStatistics, MAX_REASON_LENGTH, Report, ReportExtension,
+};
 use coldpool_segment::SegmentId;
 
 use super::ControlThread;
 use super::idle_tracker::list_chunks;
+use crate::allowance::SpillStatus;
+use crate::error::print_error;
+use crate::pager::Pager;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const PRESSURE_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 /// A page under `MADV_FREE` can stay `Discarding` indefinitely, so it is not looked for often.
 const DISCARD_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
+/// Faults that wait this long for room, and cannot spill, are reported on standard error.
+const BLOCK_LOG_DELAY: Duration = Duration::from_secs(5);
+
 pub struct Reporter {
     last_report_time: Instant,
-    pub answers_reclaim: bool,
+    has_logged_block: bool,
     pub unpooled_bytes: usize,
     pub unpooled_reason: String,
 }
@@ -25,7 +33,7 @@ impl Default for Reporter {
     fn default() -> Self {
         Self {
             last_report_time: Instant::now(),
-            answers_reclaim: false,
+            has_logged_block: false,
             unpooled_bytes: 0,
             unpooled_reason: String::new(),
         }
@@ -37,7 +45,7 @@ impl ControlThread {
         let pager = self.shared.pager.lock();
         let interval = if pager.has_unreported_pressure() {
             PRESSURE_REPORT_INTERVAL
-        } else if pager.has_unreported_changes() || self.reporter.answers_reclaim {
+        } else if pager.has_unreported_changes() {
             REPORT_INTERVAL
         } else if pager.table.get_counts().discarding > 0 && pager.get_zero_page_deadline().is_none() {
             DISCARD_CHECK_INTERVAL
@@ -58,7 +66,7 @@ impl ControlThread {
             self.confirm_discards();
             let (now, mut yielder) = (Instant::now(), Yielder::default());
             while self.shared.run_step(&mut yielder, |pager| pager.expire_zero_pages(now)) {}
-            self.escrow.release_spill_space(&self.shared);
+            self.log_blocked_faults();
             self.send_report();
         }
     }
@@ -68,44 +76,82 @@ impl ControlThread {
         self.release_segments(&[]);
         let mut pager = self.shared.pager.lock();
         pager.mark_reported();
-        let Some(connection) = self.connection.as_mut().filter(|connection| connection.is_established) else {
-            return;
-        };
+        let Some(connection) = self.session.get_established_connection() else { return };
         // Reports must not pile up behind a service that is stopped.
         if connection.channel.get_queue_length() > 0 {
             return pager.mark_changed();
         }
-        let mut unpooled_reason =
-            self.publisher.obstacle.as_ref().unwrap_or(&self.reporter.unpooled_reason).clone();
-        unpooled_reason.truncate(unpooled_reason.floor_char_boundary(MAX_REASON_LENGTH));
-        let report = Report {
-            needs: self.escrow.get_needs(&pager),
-            returned_bytes: self.escrow.take_returned_bytes(),
-            answers_reclaim: std::mem::take(&mut self.reporter.answers_reclaim),
+        let is_extended = connection.capabilities.contains(Capabilities::EXTENDED_CONTROL);
+        // Release 0.1.0 judges a reclaim by the bytes of its answer, so earlier reports carry none.
+        let (returned_bytes, answers_reclaim) = if is_extended || pager.allowance.get_reclaim_kind().is_none()
+        {
+            pager.allowance.take_report()
+        } else {
+            (0, false)
+        };
+        let eviction_blocker = self.publisher.eviction_blocker.clone();
+        let report = Box::new(Report {
+            needs: pager.get_needs(),
+            returned_bytes,
+            answers_reclaim,
             dropped_references: pager.segments.take_dropped_counts(),
             unpooled_bytes: self.reporter.unpooled_bytes,
-            unpooled_reason,
+            unpooled_reason: limit_text(
+                eviction_blocker.clone().or(Some(self.reporter.unpooled_reason.clone())),
+            ),
             finished_command_count: connection.finished_command_count,
-            is_drained: self.is_drained,
+            is_drained: self.settings.is_drained,
             statistics: pager.get_statistics(),
+        });
+        let message = if is_extended {
+            let block_reason = describe_block(&pager);
+            let extension = ReportExtension {
+                is_blocked: block_reason.is_some(),
+                is_spill_failed: pager.allowance.get_spill_status() == SpillStatus::Failed,
+                owned_segment_bytes: pager.get_footprint().owned_segment_bytes.unwrap_or(0),
+                policy: self.settings.get_policy(&pager),
+                eviction_blocker: limit_text(
+                    block_reason.or(eviction_blocker).or_else(|| self.settings.describe_inactivity(&pager)),
+                ),
+                command_error: limit_text(connection.command_error.clone()),
+                statistics: ExtendedStatistics {
+                    stall_microseconds: pager.get_stall_duration().as_micros().try_into().unwrap_or(u64::MAX),
+                },
+            };
+            ClientMessage::ExtendedReport(report, Box::new(extension))
+        } else {
+            ClientMessage::Report(report)
         };
         drop(pager);
-        connection.send(&ClientMessage::Report(Box::new(report)));
+        connection.send(&message);
+    }
+
+    /// Without a service, only the VM's own log can say why its guest has stopped.
+    fn log_blocked_faults(&mut self) {
+        let pager = self.shared.pager.lock();
+        let is_overdue = pager.get_room_wait_start().is_some_and(|time| time.elapsed() >= BLOCK_LOG_DELAY);
+        let reason = describe_block(&pager).filter(|_| is_overdue);
+        drop(pager);
+        if !std::mem::replace(&mut self.reporter.has_logged_block, reason.is_some()) {
+            reason.into_iter().for_each(print_error);
+        }
     }
 
     /// Closes the segments without references, except `kept_ids`, unless references may be on their way.
     pub(super) fn release_segments(&mut self, kept_ids: &[SegmentId]) {
         let suspects = self.shared.pager.lock().segments.take_suspects();
-        suspects.into_iter().for_each(|segment| self.send(&ClientMessage::SuspectSegment { segment }));
+        suspects
+            .into_iter()
+            .for_each(|segment| self.session.send(&ClientMessage::SuspectSegment { segment }));
         if self.publisher.is_awaiting_answer()
-            || self.connection.as_ref().is_some_and(|connection| connection.is_receiving_delivery)
+            || self.session.connection.as_ref().is_some_and(|connection| connection.is_receiving_delivery)
         {
             return;
         }
         let unreferenced = self.shared.pager.lock().segments.take_unreferenced(kept_ids);
         let segments: Vec<_> = unreferenced.into_iter().map(|segment| segment.get_id()).collect();
         if !segments.is_empty() {
-            self.send(&ClientMessage::Release { segments });
+            self.session.send(&ClientMessage::Release { segments });
         }
     }
 
@@ -117,4 +163,16 @@ impl ControlThread {
             }
         }
     }
+}
+
+/// Returns `None` unless faults wait for room that only the service can give.
+fn describe_block(pager: &Pager) -> Option<String> {
+    pager.get_room_wait_start().filter(|_| !pager.can_spill())?;
+    Some(format!("the guest waits for the service to grant memory: {}", pager.describe_missing_spill_space()))
+}
+
+fn limit_text(text: Option<String>) -> String {
+    let mut text = text.unwrap_or_default();
+    text.truncate(text.floor_char_boundary(MAX_REASON_LENGTH));
+    text
 }

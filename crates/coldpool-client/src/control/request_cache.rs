@@ -5,18 +5,17 @@
 use std::io;
 
 use coldpool_linux::shared_buffer::SharedBuffer;
+use coldpool_protocol::footprint::PUBLICATION_MARGIN;
 use coldpool_segment::{PAGE_SIZE, get_max_segment_size};
 
-use super::escrow::Escrow;
-use crate::allowance::EMERGENCY_MARGIN;
 use crate::shared::Shared;
 
 #[derive(Default)]
 pub struct RequestCache {
     /// Still charged to the allowance.
     spare_buffer: Option<SharedBuffer>,
-    /// The last credit needed a pledge, so the host is short of memory.
-    needs_pledge: bool,
+    /// The last credit needed a segment reservation, so the host is short of memory.
+    needs_reservation: bool,
 }
 
 impl RequestCache {
@@ -24,18 +23,17 @@ impl RequestCache {
     pub fn take_buffer(
         &mut self,
         shared: &Shared,
-        escrow: &Escrow,
         credit_pages: usize,
-        needs_pledge: bool,
+        needs_reservation: bool,
     ) -> io::Result<Option<SharedBuffer>> {
-        self.needs_pledge = needs_pledge;
+        self.needs_reservation = needs_reservation;
         if let Some(buffer) =
-            self.spare_buffer.take_if(|buffer| !needs_pledge && buffer.len() / PAGE_SIZE >= credit_pages)
+            self.spare_buffer.take_if(|buffer| !needs_reservation && buffer.len() / PAGE_SIZE >= credit_pages)
         {
             return Ok(Some(buffer));
         }
         self.free_buffer(shared);
-        match reserve_request_pages(shared, escrow, credit_pages, needs_pledge) * PAGE_SIZE {
+        match reserve_request_pages(shared, credit_pages, needs_reservation) * PAGE_SIZE {
             0 => Ok(None),
             length => SharedBuffer::new("coldpool-request", length)
                 .map(Some)
@@ -55,7 +53,7 @@ impl RequestCache {
     }
 
     pub fn is_memory_short(&self, shared: &Shared) -> bool {
-        self.needs_pledge || shared.pager.lock().is_under_pressure()
+        self.needs_reservation || shared.pager.lock().is_under_pressure()
     }
 
     /// Frees the spare buffer if no job is left for it or memory is short.
@@ -68,18 +66,19 @@ impl RequestCache {
 
 /// Charges a request of up to `credit_pages` pages to the allowance, and returns its page count.
 ///
-/// Request and pledge come out of the client's own allowance, so a paused client ties up no shared
-/// memory. Half of the emergency margin is enough to start; each commit then makes room for a larger batch.
-fn reserve_request_pages(shared: &Shared, escrow: &Escrow, credit_pages: usize, needs_pledge: bool) -> usize {
+/// Request and segment reservation come out of the client's own allowance, so a paused client ties up no shared
+/// memory. Half of the publication margin is enough to start; each commit then makes room for a larger batch.
+fn reserve_request_pages(shared: &Shared, credit_pages: usize, needs_reservation: bool) -> usize {
     let mut pager = shared.pager.lock();
-    let mut page_count = credit_pages.min(pager.get_buffer_room(EMERGENCY_MARGIN / 2) / PAGE_SIZE);
-    if needs_pledge {
-        let free_bytes = (pager.allowance_bytes + EMERGENCY_MARGIN / 2)
+    let mut page_count = credit_pages.min(pager.get_buffer_room(PUBLICATION_MARGIN / 2) / PAGE_SIZE);
+    if needs_reservation {
+        let free_bytes = (pager.allowance.get_bytes() + PUBLICATION_MARGIN / 2)
             .saturating_sub(pager.get_footprint().get_used_bytes());
         page_count = page_count.min(count_payable_pages(free_bytes, PAGE_SIZE));
-        // A client that can pledge nothing publishes without a pledge, and the service decides.
-        if let pledge_pages @ 1.. = count_payable_pages(escrow.get_pledge_limit(&pager), 0) {
-            page_count = page_count.min(pledge_pages);
+        // A client that can reserve nothing publishes without a reservation, and the service decides.
+        let limit_bytes = pager.allowance.get_segment_reservation_limit(&pager.get_footprint());
+        if let payable_count @ 1.. = count_payable_pages(limit_bytes, 0) {
+            page_count = page_count.min(payable_count);
         }
     }
     if page_count < credit_pages {

@@ -2,11 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use coldpool_protocol::ClientStatistics;
+use coldpool_protocol::footprint::Footprint;
+use coldpool_protocol::{ClientStatistics, MemoryNeeds};
 use coldpool_segment::PAGE_SIZE;
 
 use super::Pager;
-use crate::allowance::Footprint;
 use crate::spill_file::SpillFile;
 
 /// How long the client keeps asking for more after it came close to its allowance.
@@ -19,7 +19,30 @@ impl Pager {
             charged_bytes: self.table.get_counts().charged * PAGE_SIZE,
             buffer_bytes: self.buffer_bytes,
             spill_slot_count: self.spill_file.as_ref().map_or(0, SpillFile::get_slot_count),
+            owned_segment_bytes: None,
         }
+    }
+
+    /// Counts the room that restores are waiting for as in use.
+    pub fn get_needs(&self) -> MemoryNeeds {
+        let needs = self.allowance.get_needs(&self.get_footprint());
+        let used_bytes = (needs.used_bytes + self.awaited_bytes).min(needs.demand_bytes);
+        MemoryNeeds { used_bytes, is_under_pressure: self.is_under_pressure(), ..needs }
+    }
+
+    /// The pages that eviction may take before it reaches the VM's minimum.
+    pub fn count_evictable_pages(&self) -> usize {
+        let counts = self.table.get_counts();
+        match self.allowance.get_min_resident_bytes().div_ceil(PAGE_SIZE) {
+            0 => counts.charged,
+            min_count => (counts.charged - counts.zero_mapped).saturating_sub(min_count),
+        }
+    }
+
+    /// The time for which the guest has waited for stored pages and for room.
+    pub fn get_stall_duration(&self) -> Duration {
+        Duration::from_micros(self.counters.refault_latency.total_microseconds)
+            + self.get_room_wait_duration()
     }
 
     pub fn get_statistics(&self) -> ClientStatistics {
@@ -30,7 +53,7 @@ impl Pager {
             evicted_bytes: (counts.evicted + counts.filled) * PAGE_SIZE,
             filled_bytes: counts.filled * PAGE_SIZE,
             spilled_bytes: counts.spilled * PAGE_SIZE,
-            spill_reserved_bytes: self.spill_file.as_ref().map_or(0, SpillFile::get_capacity_bytes),
+            spill_reserved_bytes: self.allowance.get_reserved_spill_bytes(),
             ..self.counters.clone()
         }
     }
@@ -38,19 +61,20 @@ impl Pager {
     /// Whether `bytes` more fit without spilling. A shortage is reported to the service.
     pub fn check_room(&mut self, bytes: usize) -> bool {
         let get_used_bytes = |pager: &Self| pager.get_footprint().get_used_bytes() + bytes;
-        let limit_bytes = self.pressure_threshold_bytes.min(self.allowance_bytes);
+        let limit_bytes = self.pressure_threshold_bytes.min(self.allowance.get_bytes());
         while get_used_bytes(self) > limit_bytes && self.free_pages_without_storage() {}
         let used_bytes = get_used_bytes(self);
         if used_bytes > self.pressure_threshold_bytes {
             self.signal_pressure();
         }
-        used_bytes <= self.allowance_bytes
+        used_bytes <= self.allowance.get_bytes()
     }
 
     /// Buffer memory that may be allocated now, if `borrowed_bytes` of the emergency margin are used too.
     pub fn get_buffer_room(&self, borrowed_bytes: usize) -> usize {
         let footprint = self.get_footprint();
-        let free_bytes = (self.allowance_bytes + borrowed_bytes).saturating_sub(footprint.get_used_bytes());
+        let free_bytes =
+            (self.allowance.get_bytes() + borrowed_bytes).saturating_sub(footprint.get_used_bytes());
         free_bytes.min(footprint.get_buffer_limit().saturating_sub(self.buffer_bytes))
     }
 
@@ -72,6 +96,7 @@ impl Pager {
 
     pub fn is_under_pressure(&self) -> bool {
         self.pressure_time.is_some_and(|time| time.elapsed() < PRESSURE_DURATION)
+            || self.get_room_wait_start().is_some()
     }
 
     pub fn mark_changed(&mut self) {
@@ -97,8 +122,8 @@ impl Pager {
     /// Pressure is signalled once half of the present headroom is used.
     pub fn reset_pressure_threshold(&mut self) {
         let footprint = self.get_footprint();
-        self.pressure_threshold_bytes = if self.allowance_bytes < footprint.get_demand_bytes() {
-            footprint.get_used_bytes().midpoint(self.allowance_bytes).min(self.allowance_bytes)
+        self.pressure_threshold_bytes = if self.allowance.get_bytes() < footprint.get_demand_bytes() {
+            footprint.get_used_bytes().midpoint(self.allowance.get_bytes()).min(self.allowance.get_bytes())
         } else {
             usize::MAX
         };

@@ -31,6 +31,8 @@ pub enum FaultOutcome {
     Obsolete,
     /// The kernel cannot take the page now, and no event will say when it can.
     Retry,
+    /// The allowance is used up. The fault is woken once there is room.
+    AwaitingRoom,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -39,18 +41,21 @@ enum RestoreError {
     Segment(#[from] SegmentError),
     #[error(transparent)]
     Spill(#[from] SpillError),
-    #[error("the allowance of {0} bytes is used up and no resident page can be spilled")]
-    Allowance(usize),
+    #[error("the allowance is used up")]
+    Allowance,
     #[error("the kernel refused to map it: {0}")]
     Kernel(#[from] Errno),
 }
+
+/// As direct I/O requires.
+#[repr(align(4096))]
+struct AlignedPage(Page);
 
 impl Pager {
     /// `event_time` is when the fault's event was read.
     pub fn resolve_fault(&mut self, address: usize, is_write: bool, event_time: Instant) -> FaultOutcome {
         let Some(state) = self.table.get_state(address) else { return FaultOutcome::Obsolete };
-        self.spill_clock.protect_page(address);
-        self.get_region_mut(address).get_chunk_mut(address).is_referenced = true;
+        self.victim_clock.protect_page(address);
         let outcome = self.restore_page(address, is_write);
         if outcome == FaultOutcome::Resolved && state.is_stored() {
             self.counters.refault_count += 1;
@@ -68,6 +73,7 @@ impl Pager {
         let state = self.get_region_mut(address).get_state(address);
         match self.install_page(address, state, is_write) {
             Ok(()) => FaultOutcome::Resolved,
+            Err(RestoreError::Allowance) => FaultOutcome::AwaitingRoom,
             Err(RestoreError::Kernel(Errno::AGAIN | Errno::NOMEM | Errno::INTR)) => FaultOutcome::Retry,
             // The range was unmapped, or the process is exiting.
             Err(RestoreError::Kernel(Errno::NOENT | Errno::SRCH)) => FaultOutcome::Obsolete,
@@ -91,8 +97,8 @@ impl Pager {
         if is_write && state == PageState::Unpopulated && self.install_fresh_huge_page(address) {
             return Ok(());
         }
-        if !state.is_charged() && state != PageState::Poisoned && !self.make_room_for_page() {
-            return Err(RestoreError::Allowance(self.allowance_bytes));
+        if !state.is_charged() && state != PageState::Poisoned && !self.make_room_for_page(address) {
+            return Err(RestoreError::Allowance);
         }
         let memory = &self.table.get_region(address).expect("the address is registered").memory;
         let install = |page: &Page| memory.install_pages(address, std::slice::from_ref(page));
@@ -123,8 +129,14 @@ impl Pager {
                 )?)?
             }
             FaultAction::ReadSpill(location) => {
-                let spill_file = self.spill_file.as_mut().expect("a spilled page implies a spill file");
-                install(spill_file.read_page(address, location)?)?
+                let spill_file = self.spill_file.as_ref().expect("a spilled page implies a spill file");
+                let mut page = AlignedPage([0; PAGE_SIZE]);
+                spill_file.plan_read(address, location).read_page(&mut page.0)?;
+                let result = install(&page.0);
+                // A core dump includes the stack.
+                std::hint::black_box(&mut page.0).fill(0);
+                std::hint::black_box(&page.0);
+                result?
             }
         };
         self.apply(address, Transition::Install);

@@ -5,10 +5,12 @@ mod accounting;
 mod bypass;
 mod faults;
 mod regions;
+mod room;
 mod spilling;
 mod staging;
 #[cfg(test)]
 mod tests;
+mod victims;
 mod zero_pages;
 
 use std::time::Instant;
@@ -20,10 +22,14 @@ use coldpool_protocol::ClientStatistics;
 use coldpool_segment::PageReader;
 
 pub use self::faults::FaultOutcome;
-use self::spilling::SpillClock;
+use self::room::RoomWaiters;
+use self::spilling::SpillState;
+pub use self::spilling::{SpillBatch, SpillTask};
+use self::victims::VictimClock;
 use self::zero_pages::ZeroPageQueue;
 use crate::FailureAction;
 use crate::addresses::{Addresses, get_page_range, iterate_pages};
+use crate::allowance::AllowanceController;
 use crate::guest_memory::ZeroedChunk;
 use crate::page_state::{PageState, Transition};
 use crate::page_table::{PageTable, Region};
@@ -35,10 +41,11 @@ pub struct Pager {
     pub table: PageTable,
     pub segments: SegmentTable,
     pub spill_file: Option<SpillFile>,
+    pub spill: SpillState,
     pub readahead: Readahead,
     /// The event counters; [`Self::get_statistics`] adds the sizes.
     pub counters: ClientStatistics,
-    pub allowance_bytes: usize,
+    pub allowance: AllowanceController,
     /// Room that restores in progress are waiting for.
     pub awaited_bytes: usize,
     buffer_bytes: usize,
@@ -48,7 +55,8 @@ pub struct Pager {
     has_unreported_changes: bool,
     has_unreported_pressure: bool,
     has_wake_request: bool,
-    spill_clock: SpillClock,
+    room_waiters: RoomWaiters,
+    victim_clock: VictimClock,
     zero_pages: ZeroPageQueue,
     /// Decodes for faults; other threads have their own.
     reader: PageReader,
@@ -64,7 +72,7 @@ pub struct Pager {
 }
 
 impl Pager {
-    /// `descriptors` serves the spill path, which cannot wait for another thread.
+    /// `descriptors` serves the fault path, which cannot wait for another thread.
     pub fn new(
         checksum_key: ChecksumKey,
         descriptors: DescriptorDirectory,
@@ -74,9 +82,10 @@ impl Pager {
             table: PageTable::default(),
             segments: SegmentTable::default(),
             spill_file: None,
+            spill: SpillState::default(),
             readahead: Readahead::new(!get_kernel().has_bug(&DISCARD_DURING_MAPPING_SPLIT)),
             counters: ClientStatistics::default(),
-            allowance_bytes: 0,
+            allowance: AllowanceController::default(),
             awaited_bytes: 0,
             buffer_bytes: 0,
             pressure_threshold_bytes: usize::MAX,
@@ -84,7 +93,8 @@ impl Pager {
             has_unreported_changes: false,
             has_unreported_pressure: false,
             has_wake_request: false,
-            spill_clock: SpillClock::default(),
+            room_waiters: RoomWaiters::default(),
+            victim_clock: VictimClock::default(),
             zero_pages: ZeroPageQueue::default(),
             reader: PageReader::default(),
             moved_chunk: None,

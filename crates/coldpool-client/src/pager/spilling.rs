@@ -1,125 +1,260 @@
-//! The last resort at the allowance: chooses resident pages and writes them to the spill file.
+//! The last resort at the allowance: decides when the spill thread uses the disk, and does its steps that need
+//! the lock. Nothing here waits for the disk.
 
-use coldpool_segment::PAGE_SIZE;
+use std::fs::File;
+use std::time::{Duration, Instant};
+
+use coldpool_protocol::SpillPolicy;
+use coldpool_protocol::footprint::{PUBLICATION_MARGIN, SPILL_BATCH_PAGES};
+use coldpool_segment::{PAGE_SIZE, find_fill_pattern};
 
 use super::Pager;
-use crate::addresses::{Addresses, CHUNK_SIZE, intersect, iterate_pages, split_aligned};
-use crate::allowance::EMERGENCY_MARGIN;
-use crate::page_state::{PageState, Transition};
-use crate::page_table::Chunk;
-use crate::spill_file::{SPILL_BATCH_PAGES, SpillError};
+use crate::addresses::{Addresses, get_page_range, iterate_pages};
+use crate::allowance::SpillStatus;
+use crate::page_state::{PageState, Ticket, Transition};
+use crate::shared::UNPINNED_IO_MESSAGE;
+use crate::spill_file::{SpillFile, SpillWriter};
 
-const WINDOW_SIZE: usize = SPILL_BATCH_PAGES * PAGE_SIZE;
+/// How long a shortage waits for a connected service, which may grant memory or compress pages.
+const SERVICE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A shortage that comes this soon after a write does not wait for the service again.
+const SPILL_PERIOD: Duration = Duration::from_secs(1);
+/// While the client spills, it keeps this much room ahead of the faults.
+const SPILL_AHEAD_BYTES: usize = 2 * SPILL_BATCH_PAGES * PAGE_SIZE;
+/// How soon the search is repeated after no page could be spilled, as when all are pinned.
+const VICTIM_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A disk that takes longer for one call counts as failed until it answers again.
+const DISK_TIMEOUT: Duration = Duration::from_secs(2);
+/// How soon a full or failed disk is tried again.
+const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// The publisher's tickets count up from 0, and never reach the spill thread's.
+const FIRST_TICKET: u64 = 1 << 59;
 
-/// A clock over the address space. One instruction can need many pages at once, so the most recent
-/// faults are never victims: otherwise a guest with few unpinned pages could fault forever.
-#[derive(Default)]
-pub struct SpillClock {
-    hand: usize,
-    recent_faults: [usize; 32],
-    fault_count: usize,
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SpillTask {
+    /// Close the files that the service sent in vain. The last close of a file writes to its disk.
+    CloseOfferedFiles,
+    /// Find out whether a full or failed disk is usable again.
+    Retry,
+    /// Bring the reservation to its target.
+    Resize,
+    WriteBatch,
 }
 
-impl SpillClock {
-    pub fn protect_page(&mut self, address: usize) {
-        self.recent_faults[self.fault_count % self.recent_faults.len()] = address;
-        self.fault_count += 1;
+#[derive(Default)]
+pub struct SpillState {
+    pub policy: Option<SpillPolicy>,
+    /// Files that the service sent after the first. One may replace a failed file that holds no page.
+    pub offered_files: Vec<File>,
+    /// Why the status is `Full` or `Failed`.
+    pub error: String,
+    /// Set while the spill thread waits for the disk.
+    pub call_start_time: Option<Instant>,
+    pub is_shut_down: bool,
+    has_wake_request: bool,
+    disk_retry_time: Option<Instant>,
+    /// When the present shortage stops waiting for the service.
+    service_deadline: Option<Instant>,
+    period_end_time: Option<Instant>,
+    /// Set while the last search found no page to spill.
+    victim_retry_time: Option<Instant>,
+    batch_count: u64,
+}
+
+impl SpillState {
+    pub(super) fn begin_shortage(&mut self, now: Instant) {
+        self.has_wake_request |= self.service_deadline.is_none();
+        self.service_deadline.get_or_insert(now + SERVICE_TIMEOUT);
     }
 
-    /// The longest prefix of `run` without a protected page.
-    fn trim_run(&self, run: &Addresses) -> Addresses {
-        run.start
-            ..self.recent_faults.into_iter().filter(|address| run.contains(address)).min().unwrap_or(run.end)
+    pub(super) fn end_shortage(&mut self) {
+        (self.service_deadline, self.victim_retry_time) = (None, None);
     }
+
+    /// The service cannot relieve a shortage now, so none waits for it.
+    pub fn begin_period(&mut self, now: Instant) {
+        self.period_end_time = Some(now + SPILL_PERIOD);
+    }
+
+    pub fn take_wake_request(&mut self) -> bool {
+        std::mem::take(&mut self.has_wake_request)
+    }
+
+    /// When [`Pager::plan_spill_task`] may have another result, although no state has changed.
+    pub fn get_next_deadline(&self, now: Instant) -> Option<Instant> {
+        let deadlines = [self.disk_retry_time, self.service_deadline, self.victim_retry_time];
+        deadlines.into_iter().flatten().filter(|time| *time > now).min()
+    }
+}
+
+/// Staged pages of one chunk that are on their way to the disk. A page that the guest touches loses the ticket.
+pub struct SpillBatch {
+    addresses: Vec<usize>,
+    ticket: Ticket,
 }
 
 impl Pager {
-    /// Returns whether one more page may be mapped.
-    pub(super) fn make_room_for_page(&mut self) -> bool {
-        self.check_room(PAGE_SIZE)
-            || self.allowance_bytes >= self.get_footprint().get_demand_bytes()
-            || self.free_coldest_pages()
-            || self.get_footprint().get_used_bytes() + PAGE_SIZE <= self.allowance_bytes + EMERGENCY_MARGIN
-    }
-
-    /// Takes up to one batch of pages out of RAM. Returns false if no page could be taken.
-    pub fn free_coldest_pages(&mut self) -> bool {
-        // Staged pages were already found cold. After them, chunks without a recent fault, then any.
-        let has_staged_pages = self.table.get_counts().staged > 0;
-        let passes: [fn(&mut Chunk) -> bool; 3] =
-            [|chunk| chunk.counts.staged > 0, |chunk| !std::mem::take(&mut chunk.is_referenced), |_| true];
-        for is_candidate in passes.into_iter().skip(usize::from(!has_staged_pages)) {
-            match self.sweep_chunks(is_candidate) {
-                Ok(false) => {}
-                result => return result.is_ok(),
-            }
+    pub fn plan_spill_task(&self, now: Instant, is_connected: bool) -> Option<SpillTask> {
+        self.spill_file.as_ref()?;
+        let target_bytes = self.allowance.get_spill_target(&self.get_footprint());
+        if self.spill.offered_files.len() > usize::from(self.can_replace_spill_file()) {
+            Some(SpillTask::CloseOfferedFiles)
+        } else if self.spill.disk_retry_time.is_some_and(|time| time <= now) {
+            Some(SpillTask::Retry)
+        } else if target_bytes != self.allowance.get_reserved_spill_bytes() {
+            Some(SpillTask::Resize)
+        } else {
+            self.should_spill(now, is_connected).then_some(SpillTask::WriteBatch)
         }
-        false
     }
 
-    /// Advances the hand by at most one revolution, until the number of charged pages has fallen.
-    fn sweep_chunks(&mut self, is_candidate: fn(&mut Chunk) -> bool) -> Result<bool, SpillError> {
-        let charged_count = self.table.get_counts().charged;
-        let (hand, regions) = (self.spill_clock.hand, self.table.get_region_ranges());
-        let ranges = [hand..usize::MAX, 0..hand]
-            .map(|side| regions.iter().map(move |region| intersect(region, &side)));
-        for part in ranges.into_iter().flatten().flat_map(|range| split_aligned(&range, CHUNK_SIZE)) {
-            let chunk = self.get_region_mut(part.start).get_chunk_mut(part.start);
-            if chunk.counts.charged == 0 || !is_candidate(chunk) {
-                continue;
+    fn should_spill(&self, now: Instant, is_connected: bool) -> bool {
+        let SpillState { service_deadline, period_end_time, victim_retry_time, .. } = self.spill;
+        let is_in_period = period_end_time.is_some_and(|time| now < time);
+        let is_due = service_deadline.is_some_and(|time| time <= now || is_in_period || !is_connected);
+        let is_ahead = is_in_period && self.is_under_pressure() && self.get_free_bytes() < SPILL_AHEAD_BYTES;
+        (is_due && self.has_shortage() || is_ahead || self.exceeds_allowance())
+            && self.count_free_slots() > 0
+            && victim_retry_time.is_none_or(|time| time <= now)
+    }
+
+    /// Only a region that was populated before its registration can cause this.
+    pub fn exceeds_allowance(&self) -> bool {
+        self.get_footprint().get_used_bytes() > self.allowance.get_bytes() + PUBLICATION_MARGIN
+            && !self.has_full_allowance()
+    }
+
+    /// Whether the client lacks a spill file, or has a failed one that it could replace.
+    pub fn needs_spill_file(&self) -> bool {
+        self.spill_file.as_ref().is_none_or(|_| self.can_replace_spill_file())
+            && self.spill.offered_files.is_empty()
+    }
+
+    fn can_replace_spill_file(&self) -> bool {
+        self.allowance.get_spill_status() == SpillStatus::Failed
+            && self.spill_file.as_ref().is_some_and(|spill_file| spill_file.get_used_count() == 0)
+    }
+
+    pub fn can_spill(&self) -> bool {
+        self.count_free_slots() > 0 && self.spill.victim_retry_time.is_none()
+    }
+
+    pub fn describe_missing_spill_space(&self) -> String {
+        match self.allowance.get_spill_status() {
+            _ if self.allowance.has_unpinned_io() => UNPINNED_IO_MESSAGE.to_owned(),
+            SpillStatus::Absent if self.spill.error.is_empty() => "the service has no --spill-dir".to_owned(),
+            SpillStatus::Usable => "no resident page can be spilled".to_owned(),
+            SpillStatus::Failed => format!("the spill disk has failed: {}", self.spill.error),
+            SpillStatus::Absent | SpillStatus::Full => self.spill.error.clone(),
+        }
+    }
+
+    fn count_free_slots(&self) -> usize {
+        let used_count = self.spill_file.as_ref().map_or(0, SpillFile::get_used_count);
+        (self.allowance.get_usable_spill_bytes() / PAGE_SIZE).saturating_sub(used_count)
+    }
+
+    /// Stops counting on more disk space, or with `Failed` on any, until a retry succeeds.
+    pub fn record_spill_error(&mut self, status: SpillStatus, error: String) {
+        self.spill.disk_retry_time = Some(Instant::now() + DISK_RETRY_INTERVAL);
+        self.set_spill_status(status, error);
+    }
+
+    pub fn record_spill_recovery(&mut self) {
+        self.spill.disk_retry_time = None;
+        self.set_spill_status(SpillStatus::Usable, String::new());
+    }
+
+    fn set_spill_status(&mut self, status: SpillStatus, error: String) {
+        self.allowance.set_spill_status(status);
+        self.spill.error = error;
+        self.mark_changed();
+    }
+
+    /// When the present disk call, or else one that starts at `next_call_time`, will count as hung.
+    pub fn get_disk_deadline(&self, next_call_time: Option<Instant>) -> Option<Instant> {
+        let start_time = self.spill.call_start_time.or(next_call_time)?;
+        (self.allowance.get_spill_status() != SpillStatus::Failed).then_some(start_time + DISK_TIMEOUT)
+    }
+
+    /// Marks a disk that hangs as failed. The spill thread tests it as soon as the call returns.
+    pub fn check_disk_timeout(&mut self, now: Instant) {
+        if self.get_disk_deadline(None).is_some_and(|deadline| deadline <= now) {
+            self.spill.disk_retry_time = Some(now);
+            self.set_spill_status(SpillStatus::Failed, format!("no answer within {DISK_TIMEOUT:?}"));
+        }
+    }
+
+    /// Takes the next batch out of the coldest chunk. Returns `None` if no chunk has staged pages that can be
+    /// freed one by one.
+    pub fn select_spill_batch(&mut self) -> Option<SpillBatch> {
+        let (chunk, _) = self.find_coldest_chunk()?;
+        if !self.split_staged_chunk(chunk.start) {
+            let _ = self.unstage_range(&chunk);
+            return None;
+        }
+        let states = self.table.get_region(chunk.start)?.iterate_states(&chunk);
+        let page_count = SPILL_BATCH_PAGES.min(self.count_free_slots());
+        let pages: Vec<_> = states.filter(|(_, state)| state.is_staged()).take(page_count).collect();
+        let ticket = Ticket(FIRST_TICKET + self.spill.batch_count);
+        self.spill.batch_count += 1;
+        for &(address, state) in &pages {
+            // The service may never answer the request that has the page.
+            if let PageState::Publishing(request_ticket) = state {
+                self.apply(address, Transition::Abort(request_ticket));
             }
-            let takes_staged_only = chunk.counts.staged > 0;
-            for window in split_aligned(&part, WINDOW_SIZE) {
-                self.spill_clock.hand = window.end;
-                self.spill_window(&window, takes_staged_only)?;
-                if self.table.get_counts().charged < charged_count {
-                    return Ok(true);
+            self.apply(address, Transition::Publish(ticket));
+        }
+        Some(SpillBatch { addresses: pages.into_iter().map(|(address, _)| address).collect(), ticket })
+    }
+
+    /// Copies the pages of `batch` into `writer`. Those that repeat one word need no disk.
+    pub fn copy_spill_batch(&mut self, batch: &SpillBatch, writer: &mut SpillWriter) {
+        for &address in &batch.addresses {
+            let (Some(region), Some(spill_file)) = (self.table.get_region(address), &mut self.spill_file)
+            else {
+                continue;
+            };
+            if region.get_state(address) == PageState::Publishing(batch.ticket) {
+                let page = &region.memory.get_staged_pages(&get_page_range(address))[0];
+                match find_fill_pattern(page) {
+                    Some(pattern) => drop(self.apply(address, Transition::Fill(pattern))),
+                    None => writer.add_page(spill_file, address, page),
                 }
             }
         }
-        Ok(false)
     }
 
-    fn spill_window(&mut self, window: &Addresses, takes_staged_only: bool) -> Result<(), SpillError> {
-        self.confirm_discards(window.start);
-        let mut remaining = window.clone();
-        while let Some(run) = self.table.find_run(&remaining, |state| !takes_staged_only && state.can_stage())
-        {
-            let victims = self.spill_clock.trim_run(&run);
-            self.stage_range(&victims);
-            remaining.start = victims.end + PAGE_SIZE;
-        }
-        if self.table.find_run(window, PageState::is_staged).is_none()
-            || !self.split_staged_chunk(window.start)
-        {
-            return Ok(());
-        }
-        let result = self.write_staged_pages(window);
-        self.free_unused_staging(window);
-        if result.is_err() {
-            let _ = self.unstage_range(window);
-        }
-        result
-    }
-
-    fn write_staged_pages(&mut self, window: &Addresses) -> Result<(), SpillError> {
-        if let Some(descriptor) = self.descriptors.find_unpinned_direct_io()? {
-            return Err(SpillError::UnpinnedDirectIo(descriptor));
-        }
-        self.evict_filled_pages(window);
-        while let Some(run) = self.table.find_run(window, PageState::is_staged) {
-            let pages = self
-                .table
-                .get_region(run.start)
-                .expect("a staged page is registered")
-                .memory
-                .get_staged_pages(&run);
-            let locations =
-                self.spill_file.as_mut().ok_or(SpillError::Exhausted)?.write_pages(run.start, pages)?;
-            for (address, location) in iterate_pages(&run).zip(locations) {
+    /// Frees the pages that were written and have kept their ticket. The others stay in RAM.
+    pub fn finish_spill_batch(&mut self, batch: &SpillBatch, writer: &mut SpillWriter, is_written: bool) {
+        let Some(spill_file) = &mut self.spill_file else { return };
+        for (address, location) in writer.finish_batch(spill_file) {
+            if is_written && self.table.get_state(address) == Some(PageState::Publishing(batch.ticket)) {
                 self.apply(address, Transition::Spill(location));
+            } else if let Some(spill_file) = &mut self.spill_file {
+                spill_file.free_slot(location);
             }
         }
-        Ok(())
+        let Some(addresses) = get_bounds(&batch.addresses) else { return };
+        for address in iterate_pages(&addresses) {
+            self.apply(address, Transition::Abort(batch.ticket));
+        }
+        self.free_unused_staging(&addresses);
+        if is_written {
+            self.spill.victim_retry_time = None;
+            self.spill.begin_period(Instant::now());
+            self.advance_reclaim(batch.addresses.len() * PAGE_SIZE);
+        }
     }
+
+    /// No page can be spilled now, so only the service can end a shortage, and a reclaim gets nothing more.
+    pub fn record_missing_victims(&mut self) {
+        self.spill.victim_retry_time = Some(Instant::now() + VICTIM_RETRY_INTERVAL);
+        self.allowance.finish_reclaim();
+        self.mark_changed();
+    }
+}
+
+fn get_bounds(pages: &[usize]) -> Option<Addresses> {
+    Some(*pages.first()?..pages.last()? + PAGE_SIZE)
 }

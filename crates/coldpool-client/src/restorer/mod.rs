@@ -3,7 +3,6 @@
 mod spilled_pages;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -110,7 +109,7 @@ impl Restorer {
             let Pager { readahead, table, .. } = &mut *pager;
             let Some(step) = readahead.claim_step(|start| table.is_fresh_huge_chunk(start)) else { return };
             // Speculation must not take the room that faults need.
-            if !has_room(&mut pager, 2 * step.addresses.len()) {
+            if !pager.has_room(2 * step.addresses.len()) {
                 pager.readahead.cancel();
                 shared.unlock(pager);
             } else if !step.is_huge {
@@ -292,17 +291,13 @@ impl Drop for AwaitedRoom<'_> {
 
 fn wait_for_room(shared: &Shared, bytes: usize) -> Result<(), Error> {
     let deadline = Instant::now() + ALLOWANCE_TIMEOUT;
-    while bytes > 0 && !shared.run_step(&mut Yielder::default(), |pager| has_room(pager, bytes)) {
-        if Instant::now() >= deadline || !shared.is_connected.load(Ordering::Relaxed) {
+    while bytes > 0 && !shared.run_step(&mut Yielder::default(), |pager| pager.has_room(bytes)) {
+        if Instant::now() >= deadline || !shared.is_connected() {
             return Err(Error::NoRoom(bytes));
         }
         thread::sleep(Duration::from_millis(5));
     }
     Ok(())
-}
-
-fn has_room(pager: &mut Pager, bytes: usize) -> bool {
-    pager.check_room(bytes) || pager.allowance_bytes >= pager.get_footprint().get_demand_bytes()
 }
 
 /// Restores what [`Restorer::restore_step`] leaves: staged pages, those that failed to decode, and those
@@ -315,7 +310,7 @@ fn restore_remaining_pages(pager: &mut Pager, step: &Addresses) -> Result<(), Er
                 pager.apply(address, Transition::RestoreZeros);
             }
             Some(state) if needs_restore(state) => {
-                if !state.is_charged() && !has_room(pager, PAGE_SIZE) {
+                if !state.is_charged() && !pager.has_room(PAGE_SIZE) {
                     return Err(Error::NoRoom(PAGE_SIZE));
                 }
                 if pager.restore_page(address, true) == FaultOutcome::Obsolete {

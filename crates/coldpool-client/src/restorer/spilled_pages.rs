@@ -4,7 +4,7 @@
 
 use coldpool_segment::{PAGE_SIZE, Page};
 
-use super::{AwaitedRoom, Restorer, has_room};
+use super::{AwaitedRoom, Restorer};
 use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned};
 use crate::page_state::{PageState, SpillLocation, Transition};
 use crate::pager::Pager;
@@ -78,9 +78,9 @@ fn get_buffer_index(group: &[SpilledPage], page: &SpilledPage) -> usize {
 /// A location is never used twice, so a page that still has the listed one kept its slot throughout the read.
 fn install_page(pager: &mut Pager, &SpilledPage { address, location }: &SpilledPage, content: &mut Page) {
     if pager.table.get_state(address) == Some(PageState::Spilled(location))
-        && has_room(pager, PAGE_SIZE)
+        && pager.has_room(PAGE_SIZE)
         && let (Some(spill_file), Some(region)) = (&pager.spill_file, pager.table.get_region(address))
-        && spill_file.decrypt_page(address, location, content).is_ok()
+        && spill_file.plan_read(address, location).decrypt_page(content).is_ok()
         && region.memory.install_pages(address, std::slice::from_ref(content)).is_ok()
     {
         pager.apply(address, Transition::Install);
@@ -89,22 +89,20 @@ fn install_page(pager: &mut Pager, &SpilledPage { address, location }: &SpilledP
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
-    use coldpool_linux::memfd::create_memfd;
+    use parking_lot::MutexGuard;
 
     use super::*;
     use crate::addresses::iterate_pages;
-    use crate::test_support::{create_shared, fill_page};
+    use crate::test_support::{add_spill_file, create_shared, fill_page};
 
     #[test]
     fn page_that_was_spilled_again_during_the_read_is_not_mapped() {
         let (shared, mapping) = create_shared(1);
+        let mut spill_batch = add_spill_file(&shared);
         let (mut pager, region) = (shared.pager.lock(), mapping.get_addresses());
-        let file = Arc::new(create_memfd("spill").unwrap());
-        pager.spill_file.insert(SpillFile::new(file.clone()).unwrap()).set_capacity_bytes(CHUNK_SIZE);
+        let file = pager.spill_file.as_ref().unwrap().get_file();
         iterate_pages(&region).take(3).for_each(|address| fill_page(&mut pager, address));
-        assert!(pager.free_coldest_pages());
+        MutexGuard::unlocked(&mut pager, &mut spill_batch);
         let pages: Vec<_> = list_spilled_pages(&pager, &region).collect();
         let mut contents = [[0; PAGE_SIZE]; 3];
         read_slots(&file, pages[0].location, &mut contents).unwrap();
@@ -112,7 +110,7 @@ mod tests {
         // The second page moves to the first slot. Its old slot still authenticates.
         pager.discard_range(&(pages[0].address..pages[2].address));
         fill_page(&mut pager, pages[1].address);
-        assert!(pager.free_coldest_pages());
+        MutexGuard::unlocked(&mut pager, &mut spill_batch);
         pages.iter().zip(&mut contents).for_each(|(page, content)| install_page(&mut pager, page, content));
         let is_mapped = |page: &SpilledPage| pager.table.get_state(page.address) == Some(PageState::Resident);
         assert_eq!(pages.iter().map(is_mapped).collect::<Vec<_>>(), [false, false, true]);

@@ -20,6 +20,7 @@ mod pinned_pages;
 mod pledges;
 mod privileges;
 mod regions;
+mod spill_failures;
 mod spilling;
 mod support;
 mod zero_pages;

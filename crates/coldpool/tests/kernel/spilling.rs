@@ -25,11 +25,7 @@ fn start_vm_with_spill_file() -> Result<(MockService, LocalVm, File)> {
 /// Returns a VM that has room for all of its pages again, and its spill file, in which they are out of order.
 fn start_spilled_vm() -> Result<(MockService, LocalVm, File)> {
     let (mut service, vm, spill_file) = start_vm_with_spill_file()?;
-    service.peer.send_message(&ServiceMessage::Reclaim { bytes: 1024 * MIB, may_spill: true })?;
-    let report = service.peer.receive_until(|message, _| match message {
-        ClientMessage::Report(report) if report.answers_reclaim => Some(report),
-        _ => None,
-    })?;
+    let report = service.reclaim_allowance(1024 * MIB, true)?;
     assert_eq!(report.returned_bytes, 1024 * MIB - report.needs.minimum_bytes);
     (0..PAGE_COUNT).try_for_each(|index| vm.guest.verify_page(index * 1021 % PAGE_COUNT).map(drop))?;
     assert!(vm.client.get_statistics().spilled_bytes > PAGE_COUNT * PAGE_SIZE * 3 / 4);
@@ -80,10 +76,7 @@ fn reclaims_and_restores_finish_under_constant_writes_and_lose_none() {
         };
         run_with_background_loops(&[&rewrite_pages, &restore_pages], || {
             (0..10).try_for_each(|_| {
-                service.peer.send_message(&ServiceMessage::Reclaim { bytes: 2048 * MIB, may_spill: true })?;
-                service.peer.receive_until(|message, _| {
-                    matches!(message, ClientMessage::Report(report) if report.answers_reclaim).then_some(())
-                })?;
+                service.reclaim_allowance(2048 * MIB, true)?;
                 service.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB })?;
                 restore_pages()
             })

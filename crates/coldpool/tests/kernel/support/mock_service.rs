@@ -9,7 +9,7 @@ use std::thread;
 use anyhow::Result;
 use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_linux::socket::PacketListener;
-use coldpool_protocol::{ClientId, ClientMessage, EvictionMode, PageReference, ServiceMessage};
+use coldpool_protocol::{ClientId, ClientMessage, EvictionMode, PageReference, Report, ServiceMessage};
 use coldpool_segment::{DomainId, Effort, EncodingSet, PAGE_SIZE, Page, PageIndex, SegmentId};
 use rustix::event::PollFlags;
 
@@ -112,6 +112,15 @@ impl MockService {
         self.peer.receive_until(|message, _| matches!(message, ClientMessage::Admit { .. }).then_some(()))?;
         self.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB })?;
         self.peer.send_message(&ServiceMessage::Admitted)
+    }
+
+    /// Returns the report that answers the reclaim.
+    pub fn reclaim_allowance(&mut self, bytes: usize, may_spill: bool) -> Result<Report> {
+        self.peer.send_message(&ServiceMessage::Reclaim { bytes, may_spill })?;
+        self.peer.receive_until(|message, _| match message {
+            ClientMessage::Report(report) if report.answers_reclaim => Some(*report),
+            _ => None,
+        })
     }
 
     /// Answers the next request correctly.

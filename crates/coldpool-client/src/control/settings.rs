@@ -1,0 +1,53 @@
+//! What the program and the operator have set. The client keeps it, so it outlasts a restart of the service.
+
+use std::time::Duration;
+
+use coldpool_protocol::{EvictionMode, VmPolicy};
+
+use crate::pager::Pager;
+
+#[derive(Default)]
+pub struct EvictionSettings {
+    pub idle_threshold: Option<Duration>,
+    /// The operator's `restore` command has suspended eviction.
+    pub is_drained: bool,
+}
+
+impl EvictionSettings {
+    /// The threshold of the idle tracker, if it should run.
+    pub fn get_tracking_threshold(&self, mode: EvictionMode) -> Option<Duration> {
+        self.idle_threshold.filter(|_| mode != EvictionMode::Off && !self.is_drained)
+    }
+
+    pub fn apply_policy(&mut self, pager: &mut Pager, policy: VmPolicy) {
+        if let Some(milliseconds) = policy.idle_threshold_ms {
+            self.idle_threshold = (milliseconds > 0).then(|| Duration::from_millis(milliseconds.into()));
+        }
+        if let Some(bytes) = policy.min_resident_bytes {
+            pager.allowance.set_min_resident_bytes(bytes);
+        }
+    }
+
+    pub fn get_policy(&self, pager: &Pager) -> VmPolicy {
+        let milliseconds = self.idle_threshold.map_or(0, |threshold| threshold.as_millis().max(1));
+        VmPolicy {
+            idle_threshold_ms: Some(milliseconds.try_into().unwrap_or(u32::MAX)),
+            min_resident_bytes: Some(pager.allowance.get_min_resident_bytes()),
+        }
+    }
+
+    /// Says why a VM that is able to evict does not. The service knows of the mode and of a suspension itself.
+    pub fn describe_inactivity(&self, pager: &Pager) -> Option<String> {
+        let counts = pager.table.get_counts();
+        let min_resident_bytes = pager.allowance.get_min_resident_bytes();
+        if min_resident_bytes > 0 && pager.count_evictable_pages() == 0 {
+            return Some(format!(
+                "its resident memory is at or below its minimum of {min_resident_bytes} bytes"
+            ));
+        }
+        (counts.charged > 0 && counts.evicted + counts.filled == 0).then(|| match self.idle_threshold {
+            Some(threshold) => format!("no page has been found idle for the threshold of {threshold:?}"),
+            None => "its idle threshold is 0, which turns idle eviction off".to_owned(),
+        })
+    }
+}

@@ -1,0 +1,213 @@
+//! Spill space counts only while it is usable, and a VM that cannot spill waits for memory instead of dying.
+
+use std::fs::File;
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::time::Duration;
+use std::{process, thread};
+
+use coldpool_client::Error;
+use coldpool_linux::spill_directory::create_spill_file;
+use coldpool_protocol::{ClientMessage, Report, ServiceMessage};
+use coldpool_testbed::{Command, Guest, PageClass, ServiceProcess, ServiceSpec, VmHandle, wait_until};
+
+use crate::support::*;
+
+const PAGE_COUNT: usize = 16384;
+const VM_BYTES: usize = PAGE_COUNT * PAGE_SIZE;
+
+/// The client recognizes the device by its name alone, so a regular file stands in for it.
+fn open_unpinned_device() -> Result<File> {
+    Ok(File::create(tempfile::tempdir()?.path().join("vhost-scsi"))?)
+}
+
+/// Starts untouched VMs whose total size exceeds a budget of four VMs, so that none has its full size by default.
+fn start_idle_vms(service: &ServiceProcess) -> Result<Vec<VmHandle>> {
+    let start_vm = |seed| {
+        let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(seed, PAGE_COUNT))?;
+        vm.attach(service.get_socket_path(DOMAIN))?;
+        Ok(vm)
+    };
+    (10..18).map(start_vm).collect()
+}
+
+fn attach_untouched_vm(service: &ServiceProcess, page_count: usize) -> Result<LocalVm> {
+    LocalVm::attach(
+        create_options(&service.get_socket_path(DOMAIN)),
+        Guest::new(&create_vm_spec(1, page_count))?,
+    )
+}
+
+fn write_and_verify(vm: &LocalVm) -> Result<()> {
+    vm.rewrite_pages(vm.get_all_pages())?;
+    vm.verify_all()?;
+    Ok(vm.client.discard_region(vm.get_region())?)
+}
+
+#[test]
+fn vm_with_unpinned_direct_io_keeps_its_full_size_or_is_refused() {
+    run_isolated(|| {
+        let (mut service, _spill_directory) = start_spilling_service(4 * VM_BYTES)?;
+        let _device = open_unpinned_device()?;
+        let error = attach_untouched_vm(&service, 5 * PAGE_COUNT).err().expect("the VM exceeds the budget");
+        assert_eq!(error.downcast::<Error>()?.get_errno(), libc::ENOMEM);
+        let vm = attach_untouched_vm(&service, PAGE_COUNT)?;
+        let _idle_vms = start_idle_vms(&service)?;
+        service.kill();
+        write_and_verify(&vm)
+    });
+}
+
+#[test]
+fn vm_that_opens_unpinned_direct_io_later_waits_for_grants() {
+    run_isolated(|| {
+        let (mut service, _spill_directory) = start_spilling_service(4 * VM_BYTES)?;
+        let _idle_vms = start_idle_vms(&service)?;
+        let vm = attach_untouched_vm(&service, 2 * PAGE_COUNT)?;
+        service.kill();
+        let _device = open_unpinned_device()?;
+        thread::scope(|scope| {
+            let writes = scope.spawn(|| write_and_verify(&vm));
+            wait_until(TIMEOUT, "a fault at the allowance", || Ok(vm.client.is_waiting_for_memory()))?;
+            assert_eq!(vm.client.get_statistics().spilled_bytes, 0);
+            service.restart()?;
+            writes.join().unwrap()
+        })
+    });
+}
+
+#[test]
+fn descriptor_that_prevents_spilling_is_admitted_only_with_the_full_size() {
+    run_isolated(|| {
+        for (vm_count, is_admitted) in [(2, true), (5, false)] {
+            let (mut service, _spill_directory) = start_spilling_service(4 * VM_BYTES)?;
+            let _idle_vms = start_idle_vms(&service)?;
+            let vm = attach_untouched_vm(&service, vm_count * PAGE_COUNT)?;
+            vm.client.admit_descriptor(File::open("/dev/null")?.as_fd(), Duration::ZERO)?;
+            let device = open_unpinned_device()?;
+            let timeout = if is_admitted { TIMEOUT } else { Duration::from_millis(50) };
+            let result = vm.client.admit_descriptor(device.as_fd(), timeout);
+            assert_eq!(result.is_ok(), is_admitted, "{result:?}");
+            let _kept_device = result.ok().map(|()| device);
+            service.kill();
+            write_and_verify(&vm)?;
+        }
+        Ok(())
+    });
+}
+
+/// Returns an untouched VM whose spill file on `disk` covers all but its minimum allowance.
+fn start_vm_at_minimum(disk: &DiskRoot) -> Result<(MockService, LocalVm)> {
+    let guest = Guest::new(&create_vm_spec(1, PAGE_COUNT))?;
+    let (mut service, vm) = MockService::start_with_guest(
+        guest,
+        Some(create_spill_file(&disk.get_spill_directory())?),
+        MockService::admit_region,
+    )?;
+    let report = service.reclaim_allowance(1024 * MIB, true)?;
+    assert!(report.needs.minimum_bytes < VM_BYTES / 4, "{report:?}");
+    Ok((service, vm))
+}
+
+fn receive_report_with(service: &MockService, is_expected: impl Fn(&Report) -> bool) -> Result<()> {
+    service.peer.receive_until(|message, _| match message {
+        ClientMessage::Report(report) => is_expected(&report).then_some(()),
+        _ => None,
+    })
+}
+
+fn needs_full_size(report: &Report) -> bool {
+    report.needs.minimum_bytes == report.needs.demand_bytes
+}
+
+/// Calls `body` in a child process, with a new disk.
+fn run_with_disk(body: impl FnOnce(&DiskRoot) -> Result<()>) -> Result<()> {
+    run_if_child(|path| body(&DiskRoot::open(Path::new(path))?));
+    let disk = LoopDisk::create("ext4")?;
+    spawn_child(disk.root.get_path().to_str().unwrap()).assert_success();
+    Ok(())
+}
+
+#[test]
+fn faults_wait_for_a_grant_when_the_disk_has_failed() -> Result<()> {
+    run_with_disk(|disk| {
+        let (mut service, vm) = start_vm_at_minimum(disk)?;
+        disk.shut_down()?;
+        thread::scope(|scope| {
+            let writes = scope.spawn(|| write_and_verify(&vm));
+            receive_report_with(&service, needs_full_size)?;
+            service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
+            writes.join().unwrap()
+        })
+    })
+}
+
+#[test]
+fn hung_disk_blocks_neither_grants_nor_faults_and_counts_again_when_it_answers() -> Result<()> {
+    run_with_disk(|disk| {
+        let (mut service, vm) = start_vm_at_minimum(disk)?;
+        disk.freeze()?;
+        thread::scope(|scope| {
+            let writes = scope.spawn(|| vm.rewrite_pages(vm.get_all_pages()));
+            receive_report_with(&service, needs_full_size)?;
+            service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
+            writes.join().unwrap()
+        })?;
+        vm.verify_all()?;
+        disk.thaw()?;
+        receive_report_with(&service, |report| !needs_full_size(report))?;
+        service.reclaim_allowance(1024 * MIB, true)?;
+        assert!(vm.client.get_statistics().spilled_bytes > VM_BYTES / 2);
+        write_and_verify(&vm)
+    })
+}
+
+#[test]
+fn idle_vm_reports_its_lower_minimum_once_a_full_disk_has_space_again() -> Result<()> {
+    run_with_disk(|disk| {
+        let spill_file = Some(create_spill_file(&disk.get_spill_directory())?);
+        let (mut service, _vm) =
+            MockService::start_with_admission(PAGE_COUNT, spill_file, MockService::admit_region)?;
+        let filler = disk.fill()?;
+        assert!(needs_full_size(&service.reclaim_allowance(1024 * MIB, true)?));
+        drop(filler);
+        receive_report_with(&service, |report| !needs_full_size(report))
+    })
+}
+
+#[test]
+fn reservation_on_btrfs_covers_rewrites_on_a_full_disk() -> Result<()> {
+    let disk = LoopDisk::create("btrfs")?;
+    let config = format!(
+        "budget = \"64MiB\"\nspill_dir = {:?}\nspill_free_floor = \"0B\"\n",
+        disk.root.get_spill_directory()
+    );
+    let mut service = ServiceProcess::start(&create_launcher(), ServiceSpec::from_config(&config))?;
+    let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(1, 2 * PAGE_COUNT))?;
+    vm.attach(service.get_socket_path("default"))?;
+    service.kill();
+    let rewrite = Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Random };
+    vm.execute::<()>(&rewrite)?;
+    let _filler = disk.root.fill()?;
+    for _ in 0..2 {
+        vm.send_command(&rewrite)?;
+        vm.receive_reply::<()>(TIMEOUT)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn doctor_fails_for_a_spill_directory_on_a_file_system_that_does_not_pin_pages() -> Result<()> {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let script = r#"mkdir lower upper work merged &&
+        mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work overlay merged &&
+        exec "$0" doctor --runtime-dir "$PWD" --spill-dir merged"#;
+    let output = process::Command::new("unshare")
+        .args(["--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_coldpool")])
+        .current_dir(&directory)
+        .output()?;
+    let text = String::from_utf8(output.stdout)?;
+    assert!(text.contains("FAIL  spill directory") && text.contains("is not ext4, XFS"), "{text}");
+    assert!(!output.status.success());
+    Ok(())
+}

@@ -1,0 +1,136 @@
+//! A file system on a loop device that a test can fill, freeze or shut down.
+//!
+//! Each of these would harm the machine's own file systems. The disk therefore has no mount point that could be
+//! mistaken for it: it is reachable only through a descriptor, and [`DiskRoot::open`] checks what it has opened.
+
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::process::{self, Command};
+use std::sync::mpsc;
+use std::thread;
+
+use anyhow::{Result, ensure};
+use rustix::fs::FallocateFlags;
+use rustix::mount::MountPropagationFlags;
+use rustix::thread::UnshareFlags;
+
+use super::{MIB, TIMEOUT};
+
+const DISK_BYTES: u64 = 512 << 20;
+/// Only a [`LoopDisk`] has a directory of this name in its root.
+const SPILL_DIRECTORY_NAME: &str = "coldpool-test-disk";
+const FIFREEZE: libc::c_ulong = 0xc004_5877;
+const FITHAW: libc::c_ulong = 0xc004_5878;
+const FS_IOC_SHUTDOWN: libc::c_ulong = 0x8004_587d;
+const SHUTDOWN_WITHOUT_FLUSH: u32 = 2;
+
+pub struct LoopDisk {
+    pub root: DiskRoot,
+    /// A process that waits for a frozen disk cannot be killed, so a timer thaws it if the test hangs.
+    _thaw_timer: mpsc::Sender<()>,
+}
+
+impl LoopDisk {
+    pub fn create(file_system: &str) -> Result<Self> {
+        let root = thread::scope(|scope| scope.spawn(|| mount_image(file_system)).join().unwrap())?;
+        let (thaw_timer, cancellation) = mpsc::channel();
+        let timer_root = DiskRoot::open(&root.get_path())?;
+        thread::spawn(move || {
+            let _ = cancellation.recv_timeout(TIMEOUT);
+            let _ = timer_root.thaw();
+        });
+        Ok(Self { root, _thaw_timer: thaw_timer })
+    }
+}
+
+impl Drop for LoopDisk {
+    fn drop(&mut self) {
+        let _ = self.root.thaw();
+    }
+}
+
+/// The mount belongs to a namespace that ends with the calling thread. The result keeps the file system alive.
+fn mount_image(file_system: &str) -> Result<DiskRoot> {
+    // SAFETY: the new namespace belongs to this thread and affects no descriptor.
+    unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS) }?;
+    rustix::mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let (image_path, mount_point) = (directory.path().join("image"), directory.path().join("mount"));
+    File::create(&image_path)?.set_len(DISK_BYTES)?;
+    fs::create_dir(&mount_point)?;
+    // On ext4, root could use the reserved blocks that `statvfs` does not report.
+    let options: &[&str] = if file_system == "ext4" { &["-m", "0"] } else { &[] };
+    run_command(Command::new(format!("/sbin/mkfs.{file_system}")).args(options).arg(&image_path))?;
+    run_command(Command::new("mount").args(["-o", "loop"]).args([&image_path, &mount_point]))?;
+    fs::create_dir(mount_point.join(SPILL_DIRECTORY_NAME))?;
+    let root = DiskRoot::open(&mount_point)?;
+    rustix::mount::unmount(&mount_point, rustix::mount::UnmountFlags::DETACH)?;
+    Ok(root)
+}
+
+/// The root directory of a [`LoopDisk`].
+pub struct DiskRoot(File);
+
+impl DiskRoot {
+    /// `path` is the result of [`Self::get_path`], possibly in another process.
+    pub fn open(path: &Path) -> Result<Self> {
+        let root = Self(File::open(path)?);
+        let status = rustix::fs::fstatvfs(&root.0)?;
+        ensure!(
+            root.get_spill_directory().is_dir()
+                && status.f_blocks * status.f_frsize <= DISK_BYTES
+                && root.0.metadata()?.dev() != fs::metadata(env!("CARGO_TARGET_TMPDIR"))?.dev(),
+            "{} is not the root of a test's loop disk",
+            path.display()
+        );
+        Ok(root)
+    }
+
+    pub fn get_path(&self) -> PathBuf {
+        format!("/proc/{}/fd/{}", process::id(), self.0.as_raw_fd()).into()
+    }
+
+    pub fn get_spill_directory(&self) -> PathBuf {
+        self.get_path().join(SPILL_DIRECTORY_NAME)
+    }
+
+    /// Every later write waits until [`Self::thaw`].
+    pub fn freeze(&self) -> Result<()> {
+        self.call_ioctl(FIFREEZE, 0)
+    }
+
+    pub fn thaw(&self) -> Result<()> {
+        self.call_ioctl(FITHAW, 0)
+    }
+
+    /// Every later call fails with `EIO`.
+    pub fn shut_down(&self) -> Result<()> {
+        self.call_ioctl(FS_IOC_SHUTDOWN, SHUTDOWN_WITHOUT_FLUSH)
+    }
+
+    /// Allocates all free space to the returned file.
+    pub fn fill(&self) -> Result<File> {
+        let file = tempfile::tempfile_in(self.get_path())?;
+        for length in [16 * MIB, MIB, 4096].map(|length| length as u64) {
+            while rustix::fs::fallocate(&file, FallocateFlags::empty(), file.metadata()?.len(), length)
+                .is_ok()
+            {}
+        }
+        Ok(file)
+    }
+
+    fn call_ioctl(&self, request: libc::c_ulong, argument: u32) -> Result<()> {
+        // SAFETY: each of the requests above reads at most `argument`.
+        let result = unsafe { libc::ioctl(self.0.as_raw_fd(), request, &raw const argument) };
+        ensure!(result == 0, "ioctl {request:#x} failed: {}", std::io::Error::last_os_error());
+        Ok(())
+    }
+}
+
+fn run_command(command: &mut Command) -> Result<()> {
+    let output = command.output()?;
+    ensure!(output.status.success(), "{command:?} failed: {}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
