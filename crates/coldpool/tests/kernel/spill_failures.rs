@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::os::fd::AsFd;
-use std::path::Path;
 use std::time::Duration;
 use std::{process, thread};
 
@@ -122,9 +121,9 @@ fn needs_full_size(report: &Report) -> bool {
 
 /// Calls `body` in a child process, with a new disk.
 fn run_with_disk(body: impl FnOnce(&DiskRoot) -> Result<()>) -> Result<()> {
-    run_if_child(|path| body(&DiskRoot::open(Path::new(path))?));
+    run_if_child(|locator| body(&DiskRoot::open(locator)?));
     let disk = LoopDisk::create("ext4")?;
-    spawn_child(disk.root.get_path().to_str().unwrap()).assert_success();
+    spawn_child(&disk.root.get_locator()).assert_success();
     Ok(())
 }
 

@@ -1,17 +1,17 @@
 //! A file system on a loop device that a test can fill, freeze or shut down.
 //!
 //! Each of these would harm the machine's own file systems. The disk therefore has no mount point that could be
-//! mistaken for it: it is reachable only through a descriptor, and [`DiskRoot::open`] checks what it has opened.
+//! mistaken for it: it is reachable only through a descriptor, and each call checks that descriptor's device.
 
 use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{self, Command};
 use std::sync::mpsc;
 use std::thread;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::fs::FallocateFlags;
 use rustix::mount::MountPropagationFlags;
 use rustix::thread::UnshareFlags;
@@ -19,8 +19,6 @@ use rustix::thread::UnshareFlags;
 use super::{MIB, TIMEOUT};
 
 const DISK_BYTES: u64 = 512 << 20;
-/// Only a [`LoopDisk`] has a directory of this name in its root.
-const SPILL_DIRECTORY_NAME: &str = "coldpool-test-disk";
 const FIFREEZE: libc::c_ulong = 0xc004_5877;
 const FITHAW: libc::c_ulong = 0xc004_5878;
 const FS_IOC_SHUTDOWN: libc::c_ulong = 0x8004_587d;
@@ -36,7 +34,7 @@ impl LoopDisk {
     pub fn create(file_system: &str) -> Result<Self> {
         let root = thread::scope(|scope| scope.spawn(|| mount_image(file_system)).join().unwrap())?;
         let (thaw_timer, cancellation) = mpsc::channel();
-        let timer_root = DiskRoot::open(&root.get_path())?;
+        let timer_root = DiskRoot::open(&root.get_locator())?;
         thread::spawn(move || {
             let _ = cancellation.recv_timeout(TIMEOUT);
             let _ = timer_root.thaw();
@@ -64,36 +62,46 @@ fn mount_image(file_system: &str) -> Result<DiskRoot> {
     let options: &[&str] = if file_system == "ext4" { &["-m", "0"] } else { &[] };
     run_command(Command::new(format!("/sbin/mkfs.{file_system}")).args(options).arg(&image_path))?;
     run_command(Command::new("mount").args(["-o", "loop"]).args([&image_path, &mount_point]))?;
-    fs::create_dir(mount_point.join(SPILL_DIRECTORY_NAME))?;
-    let root = DiskRoot::open(&mount_point)?;
+    let device = fs::metadata(&mount_point)?.dev();
+    ensure!(device != fs::metadata(&directory)?.dev(), "{} is no mount point", mount_point.display());
+    let root = DiskRoot { file: File::open(&mount_point)?, device };
+    fs::create_dir(root.get_spill_directory())?;
     rustix::mount::unmount(&mount_point, rustix::mount::UnmountFlags::DETACH)?;
     Ok(root)
 }
 
 /// The root directory of a [`LoopDisk`].
-pub struct DiskRoot(File);
+pub struct DiskRoot {
+    file: File,
+    /// The `st_dev` of the file system that [`mount_image`] mounted.
+    device: u64,
+}
 
 impl DiskRoot {
-    /// `path` is the result of [`Self::get_path`], possibly in another process.
-    pub fn open(path: &Path) -> Result<Self> {
-        let root = Self(File::open(path)?);
-        let status = rustix::fs::fstatvfs(&root.0)?;
-        ensure!(
-            root.get_spill_directory().is_dir()
-                && status.f_blocks * status.f_frsize <= DISK_BYTES
-                && root.0.metadata()?.dev() != fs::metadata(env!("CARGO_TARGET_TMPDIR"))?.dev(),
-            "{} is not the root of a test's loop disk",
-            path.display()
-        );
-        Ok(root)
+    /// `locator` is the result of [`Self::get_locator`], possibly in another process.
+    pub fn open(locator: &str) -> Result<Self> {
+        let (device, path) = locator.split_once(':').context("the locator has no device")?;
+        Ok(Self { file: File::open(path)?, device: device.parse()? })
     }
 
-    pub fn get_path(&self) -> PathBuf {
-        format!("/proc/{}/fd/{}", process::id(), self.0.as_raw_fd()).into()
+    pub fn get_locator(&self) -> String {
+        format!("{}:{}", self.device, self.get_path().display())
+    }
+
+    fn get_path(&self) -> PathBuf {
+        format!("/proc/{}/fd/{}", process::id(), self.file.as_raw_fd()).into()
     }
 
     pub fn get_spill_directory(&self) -> PathBuf {
-        self.get_path().join(SPILL_DIRECTORY_NAME)
+        self.get_path().join("spill")
+    }
+
+    fn check_device(&self, file: &File) -> Result<()> {
+        let status = rustix::fs::fstatvfs(file)?;
+        let is_loop_disk =
+            file.metadata()?.dev() == self.device && status.f_blocks * status.f_frsize <= DISK_BYTES;
+        ensure!(is_loop_disk, "the descriptor is not on the test's loop disk, device {:#x}", self.device);
+        Ok(())
     }
 
     /// Every later write waits until [`Self::thaw`].
@@ -113,6 +121,7 @@ impl DiskRoot {
     /// Allocates all free space to the returned file.
     pub fn fill(&self) -> Result<File> {
         let file = tempfile::tempfile_in(self.get_path())?;
+        self.check_device(&file)?;
         for length in [16 * MIB, MIB, 4096].map(|length| length as u64) {
             while rustix::fs::fallocate(&file, FallocateFlags::empty(), file.metadata()?.len(), length)
                 .is_ok()
@@ -122,8 +131,9 @@ impl DiskRoot {
     }
 
     fn call_ioctl(&self, request: libc::c_ulong, argument: u32) -> Result<()> {
+        self.check_device(&self.file)?;
         // SAFETY: each of the requests above reads at most `argument`.
-        let result = unsafe { libc::ioctl(self.0.as_raw_fd(), request, &raw const argument) };
+        let result = unsafe { libc::ioctl(self.file.as_raw_fd(), request, &raw const argument) };
         ensure!(result == 0, "ioctl {request:#x} failed: {}", std::io::Error::last_os_error());
         Ok(())
     }
