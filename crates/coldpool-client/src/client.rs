@@ -20,13 +20,13 @@ use crate::addresses::{Addresses, intersect};
 use crate::control::{ControlThread, Request};
 use crate::endpoint::Endpoint;
 use crate::error::{Context, Error};
-use crate::fault_thread::FaultThread;
 use crate::guest_memory::{AdoptedRange, GuestMemory};
 use crate::page_state::PageState;
 use crate::page_table::Region;
 use crate::restorer::{RestoreGuard, needs_restore, restore_range};
 use crate::shared::{Shared, UNPINNED_IO_MESSAGE};
 use crate::supervisor::{SupervisorRequest, spawn_supervisor};
+use crate::workers::{WorkerKind, spawn_worker};
 
 /// Limit on the regions of one client.
 pub const MAX_REGIONS: usize = 1024;
@@ -128,10 +128,12 @@ impl Client {
         let channel = (requests, request_receiver);
         let control =
             ControlThread::new(shared.clone(), endpoint, options.vm_name, channel, supervisor.clone());
-        let faults = FaultThread::new(shared.clone(), supervisor.clone());
-        client.supervisor = Some(spawn_supervisor(shared, supervisor_requests).context("start a thread")?);
+        client.supervisor =
+            Some(spawn_supervisor(shared.clone(), supervisor_requests).context("start a thread")?);
         let observe_thread = |thread| drop(supervisor.send(SupervisorRequest::Observe(thread)));
-        observe_thread(ObservedThread::spawn("coldpool-fault", || faults.run()).context("start a thread")?);
+        observe_thread(
+            spawn_worker(&shared, WorkerKind::Fault, supervisor.clone()).context("start a thread")?,
+        );
         observe_thread(
             ObservedThread::spawn("coldpool-ctl", || control.run(receive_buffer))
                 .context("start a thread")?,
@@ -382,7 +384,7 @@ impl Drop for Client {
             return std::mem::forget((self.keeper.take(), self.supervisor.take()));
         }
         let _ = self.send(Request::ShutDown);
-        self.shared.shutdown_waker.wake();
+        self.shared.shut_down_workers();
         drop(self.supervisor.take().map(JoinHandle::join));
     }
 }

@@ -1,10 +1,9 @@
 //! The coldpool client. It runs inside a VM process, evicts cold pages to the host's pool, and restores
 //! them on access without the service.
 //!
-//! All page state lives in one `Pager` behind one lock. The fault thread reads userfaultfd events and
-//! resolves them under that lock. The control thread talks to the service and takes the lock only in
-//! short steps, never across socket I/O or the decoding of a batch. The spill thread writes to the disk
-//! without the lock. The supervisor thread starts readahead
+//! All page state lives in one `Pager` behind one lock, which is never held across I/O or decoding. Workers
+//! plan a restore under the lock, load the pages without it, and map them if their state is unchanged. The
+//! control thread talks to the service, and the spill thread writes to the disk. The supervisor thread starts
 //! workers and watches the other threads.
 
 mod addresses;
@@ -14,7 +13,6 @@ mod control;
 mod descriptor_limit;
 mod endpoint;
 mod error;
-mod fault_thread;
 #[allow(unsafe_code)]
 mod guest_memory;
 mod idle_policy;
@@ -29,6 +27,7 @@ mod spill_file;
 mod spill_thread;
 mod supervisor;
 mod wait_policy;
+mod workers;
 
 #[cfg(test)]
 #[allow(unsafe_code)]

@@ -90,7 +90,7 @@ pub enum Transition {
     /// The staged content repeats this pattern.
     Fill([u8; 4]),
     /// An explicit restore passed a page of zeros, which needs no RAM.
-    RestoreZeros,
+    Restore,
     /// The staged content was written to the spill file.
     Spill(SpillLocation),
     /// `to` decodes to the same bytes as `from`.
@@ -140,8 +140,8 @@ impl PageState {
                 Evicted { location, checksum }
             }
             (Staged | Publishing(_), Transition::Fill(pattern)) => Filled(pattern),
-            (Filled([0, 0, 0, 0]), Transition::RestoreZeros) => Zeroed,
-            (ZeroMapped { .. }, Transition::RestoreZeros) => ZeroMapped { was_filled: false },
+            (Filled([0, 0, 0, 0]), Transition::Restore) => Zeroed,
+            (ZeroMapped { .. }, Transition::Restore) => ZeroMapped { was_filled: false },
             (Staged | Publishing(_), Transition::Spill(location)) => Spilled(location),
             (Evicted { location, checksum }, Transition::Relocate { from, to }) if location == from => {
                 Evicted { location: to, checksum }

@@ -189,6 +189,14 @@ impl PageTable {
         self.get_region(address).map(|region| region.get_state(address))
     }
 
+    /// Like [`Region::iterate_states`], in the region that contains the start of `addresses`.
+    pub fn iterate_states(
+        &self,
+        addresses: &Addresses,
+    ) -> impl Iterator<Item = (usize, PageState)> + use<'_> {
+        self.get_region(addresses.start).map(|region| region.iterate_states(addresses)).into_iter().flatten()
+    }
+
     /// Like [`Region::find_run`], in the region that contains the start of `addresses`.
     pub fn find_run(
         &self,

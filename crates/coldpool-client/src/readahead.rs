@@ -60,8 +60,6 @@ pub struct Readahead {
     clock: u64,
     /// Steps in progress, except those that a fault has waited for in vain.
     active_steps: Vec<Step>,
-    /// Worker threads that exist.
-    pub worker_count: usize,
     can_bypass: bool,
 }
 

@@ -18,6 +18,7 @@ use crate::error::{Context, Error};
 use crate::guest_memory::KernelHandles;
 use crate::pager::Pager;
 use crate::segment_table::ChecksumKey;
+use crate::workers::FaultPoller;
 use crate::{FailureAction, FaultScope};
 
 pub const UNPINNED_IO_MESSAGE: &str = "direct I/O that does not pin pages prevents spilling";
@@ -35,8 +36,9 @@ pub struct Shared {
     pub handles: Arc<KernelHandles>,
     pub checksum_key: ChecksumKey,
     pub control_waker: Waker,
-    /// Becomes readable when the fault thread must exit.
-    pub shutdown_waker: Waker,
+    pub fault_poller: FaultPoller,
+    /// Signalled when a fault waits for a disk worker.
+    pub disk_condition: Condvar,
     /// Signalled when readahead work appears.
     pub readahead_condition: Condvar,
     /// Signalled when the spill thread may have a task.
@@ -46,6 +48,7 @@ pub struct Shared {
     /// As the service last set it.
     pub eviction_mode: Mutex<EvictionMode>,
     is_connected: AtomicBool,
+    is_shut_down: AtomicBool,
 }
 
 impl Shared {
@@ -54,22 +57,37 @@ impl Shared {
         let checksum_key = ChecksumKey(generate_random().context("generate a checksum key")?);
         let open_descriptors = || DescriptorDirectory::open().context("open /proc/self/fd");
         let descriptors = open_descriptors()?;
+        let handles = Arc::new(KernelHandles::open(fault_scope)?);
         Ok(Self {
-            pager: Mutex::new(Pager::new(checksum_key, descriptors, failure_action)),
-            handles: Arc::new(KernelHandles::open(fault_scope)?),
+            pager: Mutex::new(Pager::new(descriptors, failure_action)),
+            fault_poller: FaultPoller::new(&handles.guest_faults).context("create an epoll set")?,
+            handles,
             checksum_key,
             control_waker: Waker::new().context("create an eventfd")?,
-            shutdown_waker: Waker::new().context("create an eventfd")?,
+            disk_condition: Condvar::new(),
             readahead_condition: Condvar::new(),
             spill_condition: Condvar::new(),
             descriptors: Mutex::new(open_descriptors()?),
             eviction_mode: Mutex::default(),
             is_connected: AtomicBool::new(false),
+            is_shut_down: AtomicBool::new(false),
         })
     }
 
     pub fn is_connected(&self) -> bool {
         self.is_connected.load(Ordering::Relaxed)
+    }
+
+    pub fn is_shut_down(&self) -> bool {
+        self.is_shut_down.load(Ordering::SeqCst)
+    }
+
+    /// Makes the workers exit. The client must have no region.
+    pub fn shut_down_workers(&self) {
+        self.is_shut_down.store(true, Ordering::SeqCst);
+        self.fault_poller.wake_worker();
+        self.disk_condition.notify_all();
+        self.readahead_condition.notify_all();
     }
 
     pub fn set_connected(&self, is_connected: bool) {
@@ -115,13 +133,30 @@ impl Shared {
     }
 
     /// Releases the lock, and wakes the threads and the faults that its changes concern.
-    pub fn unlock(&self, mut pager: MutexGuard<'_, Pager>) {
+    pub fn unlock(&self, pager: MutexGuard<'_, Pager>) {
+        self.unlock_with(pager, MutexGuard::unlock_fair);
+    }
+
+    /// Like [`Self::unlock`], and wakes the workers to which a fault has handed work. Giving the lock to a thread
+    /// that sleeps would stop all faults until that one runs, so the next running thread gets it.
+    pub fn unlock_for_fault(&self, pager: MutexGuard<'_, Pager>) {
+        let (has_disk_faults, step_count) =
+            (pager.faults.has_disk_faults(), pager.readahead.count_useful_workers());
+        self.unlock_with(pager, drop);
+        if has_disk_faults {
+            self.disk_condition.notify_one();
+        }
+        (0..step_count).take_while(|_| self.readahead_condition.notify_one()).for_each(drop);
+    }
+
+    fn unlock_with<'a>(&self, mut pager: MutexGuard<'a, Pager>, unlock: fn(MutexGuard<'a, Pager>)) {
         let should_wake = pager.take_wake_request();
         let has_spill_work = pager.spill.take_wake_request();
         let ready_pages = pager.take_ready_waiters();
-        MutexGuard::unlock_fair(pager);
-        for address in ready_pages {
-            let _ = self.handles.guest_faults.wake(get_page_range(address));
+        let ready_ranges = pager.take_ready_faults();
+        unlock(pager);
+        for addresses in ready_pages.into_iter().map(get_page_range).chain(ready_ranges) {
+            let _ = self.handles.guest_faults.wake(addresses);
         }
         if has_spill_work {
             self.spill_condition.notify_one();

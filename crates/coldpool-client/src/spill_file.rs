@@ -111,13 +111,22 @@ pub struct SpillRead {
 }
 
 impl SpillRead {
+    pub fn get_slot(&self) -> usize {
+        self.location.slot as usize
+    }
+
+    /// Reads the ciphertext of this slot and the following ones. `pages` must be page-aligned.
+    pub fn read_slots(&self, pages: &mut [Page]) -> io::Result<()> {
+        read_slots(&self.file, self.location, pages)
+    }
+
     /// `page` must be page-aligned.
     pub fn read_page(&self, page: &mut Page) -> Result<(), SpillError> {
-        read_slots(&self.file, self.location, std::slice::from_mut(page))?;
+        self.read_slots(std::slice::from_mut(page))?;
         self.decrypt_page(page)
     }
 
-    /// Decrypts `page`, which [`read_slots`] has read.
+    /// Decrypts `page`, which [`Self::read_slots`] has read.
     pub fn decrypt_page(&self, page: &mut Page) -> Result<(), SpillError> {
         let (nonce, address) = (build_nonce(self.location), Aad::from(self.address.to_le_bytes()));
         let result = self.slot.key.open_in_place_separate_tag(nonce, address, self.slot.tag, page, 0..);
@@ -125,8 +134,7 @@ impl SpillRead {
     }
 }
 
-/// Reads the ciphertext of the slots from `first` on. `pages` must be page-aligned.
-pub fn read_slots(file: &File, first: SpillLocation, pages: &mut [Page]) -> io::Result<()> {
+fn read_slots(file: &File, first: SpillLocation, pages: &mut [Page]) -> io::Result<()> {
     file.read_exact_at(pages.as_flattened_mut(), get_offset(first))
 }
 

@@ -1,27 +1,27 @@
-//! The thread that starts readahead workers, and aborts the process if one of the client's threads is killed or
+//! The thread that starts workers, and aborts the process if one of the client's threads is killed or
 //! the userfaultfd is closed.
 //!
-//! Creating a thread is slow and waits for the mmap lock, so the fault thread must not do it.
+//! Creating a thread is slow and waits for the mmap lock, so a fault worker must not do it.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use coldpool_linux::thread::{ObservedThread, ThreadStatus, spawn_critical_thread};
 
 use crate::error::abort_process;
-use crate::restorer;
 use crate::shared::Shared;
+use crate::workers::{WorkerKind, spawn_worker};
 
 /// A wake-up costs 0.1 ms with cold caches, so all checks of an idle VM share this one.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub enum SupervisorRequest {
     Observe(ObservedThread),
-    /// Starts a worker that [`restorer::reserve_worker`] has reserved.
-    SpawnWorker,
+    /// Starts a worker that the pager has reserved. The sender is for its own requests.
+    SpawnWorker(WorkerKind, Sender<SupervisorRequest>),
 }
 
 /// Starts the supervisor, and a thread that only waits for it: a seccomp filter can kill the supervisor too.
@@ -44,7 +44,9 @@ fn supervise_threads(shared: &Arc<Shared>, requests: &Receiver<SupervisorRequest
     loop {
         match requests.recv_timeout(CHECK_INTERVAL) {
             Ok(SupervisorRequest::Observe(thread)) => threads.push(thread),
-            Ok(SupervisorRequest::SpawnWorker) => threads.extend(restorer::spawn_worker(shared)),
+            Ok(SupervisorRequest::SpawnWorker(kind, sender)) => {
+                threads.extend(spawn_worker(shared, kind, sender))
+            }
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => break,
         }
@@ -55,8 +57,6 @@ fn supervise_threads(shared: &Arc<Shared>, requests: &Receiver<SupervisorRequest
         });
         shared.handles.check_userfaultfd();
     }
-    // Idle workers exit when they are woken.
-    shared.readahead_condition.notify_all();
 }
 
 fn abort_if_killed(status: ThreadStatus) {

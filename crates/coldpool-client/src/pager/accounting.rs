@@ -16,7 +16,7 @@ impl Pager {
     pub fn get_footprint(&self) -> Footprint {
         Footprint {
             region_bytes: self.table.get_region_bytes(),
-            charged_bytes: self.table.get_counts().charged * PAGE_SIZE,
+            charged_bytes: self.table.get_counts().charged * PAGE_SIZE + self.reserved_bytes,
             buffer_bytes: self.buffer_bytes,
             spill_slot_count: self.spill_file.as_ref().map_or(0, SpillFile::get_slot_count),
             owned_segment_bytes: None,
@@ -58,12 +58,21 @@ impl Pager {
         }
     }
 
+    /// Whether `bytes` more fit without asking the service for more. Speculation needs that.
+    pub fn has_spare_room(&mut self, bytes: usize) -> bool {
+        let limit_bytes = self.pressure_threshold_bytes.min(self.allowance.get_bytes());
+        while self.get_footprint().get_used_bytes() + bytes > limit_bytes {
+            if !self.free_pages_without_storage() {
+                return self.has_full_allowance();
+            }
+        }
+        true
+    }
+
     /// Whether `bytes` more fit without spilling. A shortage is reported to the service.
     pub fn check_room(&mut self, bytes: usize) -> bool {
-        let get_used_bytes = |pager: &Self| pager.get_footprint().get_used_bytes() + bytes;
-        let limit_bytes = self.pressure_threshold_bytes.min(self.allowance.get_bytes());
-        while get_used_bytes(self) > limit_bytes && self.free_pages_without_storage() {}
-        let used_bytes = get_used_bytes(self);
+        self.has_spare_room(bytes);
+        let used_bytes = self.get_footprint().get_used_bytes() + bytes;
         if used_bytes > self.pressure_threshold_bytes {
             self.signal_pressure();
         }

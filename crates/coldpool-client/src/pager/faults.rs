@@ -1,224 +1,296 @@
-//! Resolves one fault, with nothing but this process's own descriptors.
+//! The faults that were read and are not resolved yet, and the steps of each that need the lock.
 
-use std::sync::LazyLock;
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use coldpool_linux::mapping::{MappedArray, collapse_huge_pages};
+use coldpool_linux::userfaultfd::Event;
 use coldpool_segment::{PAGE_SIZE, Page};
-use rustix::io::Errno;
-use rustix::process::{Signal, getpid, kill_process};
 
 use super::Pager;
-use super::staging::can_move_huge_pages;
-use crate::FailureAction;
-use crate::addresses::{CHUNK_PAGES, CHUNK_SIZE, get_page_range};
-use crate::error::{abort_process, print_error};
+use super::failures::KernelBusy;
+use super::restoring::{Access, InstallError, RestoreError, RestorePlan};
+use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range};
 use crate::guest_memory::ZeroedChunk;
-use crate::page_state::{FaultAction, PageState, Transition};
-use crate::segment_table::SegmentError;
-use crate::spill_file::SpillError;
+use crate::page_state::{FaultAction, PageState};
 
-/// How long the first failed page waits for the control thread to send a report, before the process may die of it.
-const FAILURE_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
+/// How soon a fault is repeated after the kernel could not take its page.
+const RETRY_INTERVAL: Duration = Duration::from_micros(20);
+/// Limit on the time that a fault waits for a readahead worker.
+const MAX_STEP_WAIT: Duration = Duration::from_millis(1);
+/// An upper estimate of the time that the kernel takes to drop a discarded page.
+const PAGE_DISCARD_DURATION: Duration = Duration::from_micros(2);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
+pub struct Fault {
+    address: usize,
+    access: Access,
+    /// When the event was read.
+    event_time: Instant,
+    /// No attempt to map a huge page has failed.
+    may_map_huge_page: bool,
+    /// The worker that takes the fault may wait for the disk.
+    may_block: bool,
+}
+
+/// The work of one fault outside the lock.
+pub enum FaultWork {
+    Restore(RestorePlan),
+    /// Allocate a huge page for the untouched chunk, whose allowance is reserved.
+    AllocateChunk,
+}
+
+/// The pages that a task will map and wake, and the state for which it was planned.
+#[derive(Clone, PartialEq, Eq)]
+struct Claim {
+    addresses: Addresses,
+    state: PageState,
+}
+
+pub struct FaultTask {
+    fault: Fault,
+    claim: Claim,
+    pub work: FaultWork,
+}
+
+impl FaultTask {
+    pub fn get_address(&self) -> usize {
+        self.fault.address
+    }
+}
+
+#[derive(PartialEq, Eq)]
 pub enum FaultOutcome {
-    /// The page is mapped or poisoned, and its waiters are awake.
-    Resolved,
-    /// Like `Resolved`, for a fault on a stored page.
+    /// A stored page was restored.
     Refaulted,
-    /// Nothing is left to do but to wake the waiters.
-    Obsolete,
-    /// The kernel cannot take the page now, and no event will say when it can.
-    Retry,
-    /// The allowance is used up. The fault is woken once there is room.
-    AwaitingRoom,
+    /// This chunk got base pages, which the caller should collapse without the lock.
+    NeedsCollapse(Addresses),
+    Other,
 }
 
-#[derive(Debug, thiserror::Error)]
-enum RestoreError {
-    #[error(transparent)]
-    Segment(#[from] SegmentError),
-    #[error(transparent)]
-    Spill(#[from] SpillError),
-    #[error("the allowance is used up")]
-    Allowance,
-    #[error("the kernel refused to map it: {0}")]
-    Kernel(#[from] Errno),
+#[derive(Default)]
+pub struct FaultQueue {
+    pending: VecDeque<Fault>,
+    /// Faults on spilled pages. They have workers of their own, so that no other fault waits for the disk.
+    disk: VecDeque<Fault>,
+    active: Vec<Claim>,
+    /// Faults that could not be resolved, and when to wake them. A thread faults again if it still needs the
+    /// page. Resolving it later instead could restore a page that has been evicted since.
+    deferred: Vec<(usize, Instant)>,
+    /// Ranges whose waiters are woken when the lock is released.
+    ready: Vec<Addresses>,
+    /// Until then a discard may hold the mmap lock. A new thread would queue for it, and every woken guest
+    /// thread behind that.
+    discard_end_time: Option<Instant>,
 }
 
-/// As direct I/O requires.
-#[repr(align(4096))]
-struct AlignedPage(Page);
+impl FaultQueue {
+    pub fn has_pending_faults(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    /// The faults that are queued or in progress: those that need no disk, and those that do.
+    pub fn count_outstanding(&self) -> [usize; 2] {
+        let disk_count =
+            self.active.iter().filter(|claim| matches!(claim.state, PageState::Spilled(_))).count();
+        [self.pending.len() + self.active.len() - disk_count, self.disk.len() + disk_count]
+    }
+
+    pub fn has_disk_faults(&self) -> bool {
+        !self.disk.is_empty()
+    }
+
+    /// Gives the faults on spilled pages to the other workers, because no disk worker could be started.
+    pub fn requeue_disk_faults(&mut self) {
+        self.pending.extend(self.disk.drain(..));
+    }
+
+    pub fn get_next_wake_time(&self) -> Option<Instant> {
+        self.deferred.iter().map(|(_, wake_time)| *wake_time).min()
+    }
+
+    pub fn may_be_discarding(&self, now: Instant) -> bool {
+        self.discard_end_time.is_some_and(|time| now < time)
+    }
+}
 
 impl Pager {
-    /// `event_time` is when the fault's event was read.
-    pub fn resolve_fault(&mut self, address: usize, is_write: bool, event_time: Instant) -> FaultOutcome {
-        let Some(state) = self.table.get_state(address) else { return FaultOutcome::Obsolete };
+    /// Reading a discard event releases its caller, so the caller read `events` under this hold of the lock.
+    pub fn record_events(&mut self, events: impl Iterator<Item = Event>, event_time: Instant) {
+        for event in events {
+            match event {
+                Event::Remove(addresses) => {
+                    self.discard_range(&addresses);
+                    let duration = PAGE_DISCARD_DURATION.mul_f64((addresses.len() / PAGE_SIZE) as f64);
+                    self.faults.discard_end_time =
+                        self.faults.discard_end_time.max(Some(event_time + duration));
+                }
+                Event::Fault { address, is_write } => {
+                    let access = if is_write { Access::Write } else { Access::Read };
+                    let fault =
+                        Fault { address, access, event_time, may_map_huge_page: true, may_block: false };
+                    self.faults.pending.push_back(fault);
+                }
+            }
+        }
+        for (address, _) in self.faults.deferred.extract_if(.., |(_, wake_time)| *wake_time <= event_time) {
+            self.readahead.stop_awaiting(address);
+            self.faults.ready.push(get_page_range(address));
+        }
+    }
+
+    /// Returns the ranges whose waiters must repeat their access.
+    pub fn take_ready_faults(&mut self) -> Vec<Addresses> {
+        std::mem::take(&mut self.faults.ready)
+    }
+
+    /// Resolves pending faults until one needs work outside the lock. [`Self::finish_fault`] must follow.
+    pub fn begin_next_fault(&mut self) -> Option<FaultTask> {
+        std::iter::from_fn(|| self.faults.pending.pop_front().map(|fault| self.begin_fault(fault)))
+            .flatten()
+            .next()
+    }
+
+    /// Like [`Self::begin_next_fault`], for the faults on spilled pages.
+    pub fn begin_next_disk_fault(&mut self) -> Option<FaultTask> {
+        std::iter::from_fn(|| self.faults.disk.pop_front().map(|fault| self.begin_fault(fault)))
+            .flatten()
+            .next()
+    }
+
+    fn begin_fault(&mut self, fault: Fault) -> Option<FaultTask> {
+        let address = fault.address;
+        let Some(state) = self.table.get_state(address) else {
+            self.faults.ready.push(get_page_range(address));
+            return None;
+        };
+        // Another thread, or this one before a signal, has asked for the page already.
+        if self.faults.active.iter().any(|claim| claim.addresses.contains(&address) && claim.state == state) {
+            return None;
+        }
         self.victim_clock.protect_page(address);
-        let outcome = self.restore_page(address, is_write);
-        if outcome == FaultOutcome::Resolved && state.is_stored() {
-            self.counters.refault_count += 1;
-            self.counters.refault_latency.record(event_time.elapsed());
-            return FaultOutcome::Refaulted;
-        }
-        if state == PageState::Staged {
-            self.get_region_mut(address).get_chunk_mut(address).probe.record_handling(event_time.elapsed());
-        }
-        outcome
-    }
-
-    /// Maps the content of the registered page at `address`, or poisons it.
-    pub fn restore_page(&mut self, address: usize, is_write: bool) -> FaultOutcome {
-        let state = self.get_region_mut(address).get_state(address);
-        match self.install_page(address, state, is_write) {
-            Ok(()) => FaultOutcome::Resolved,
-            Err(RestoreError::Allowance) => FaultOutcome::AwaitingRoom,
-            Err(RestoreError::Kernel(Errno::AGAIN | Errno::NOMEM | Errno::INTR)) => FaultOutcome::Retry,
-            // The range was unmapped, or the process is exiting.
-            Err(RestoreError::Kernel(Errno::NOENT | Errno::SRCH)) => FaultOutcome::Obsolete,
-            Err(RestoreError::Kernel(Errno::EXIST)) if !state.is_stored() && !state.is_staged() => {
-                FaultOutcome::Obsolete
-            }
-            Err(error)
-                if state == PageState::Poisoned || matches!(error, RestoreError::Kernel(Errno::EXIST)) =>
-            {
-                abort_process(format_args!("cannot restore or poison the page at {address:#x}: {error}"))
-            }
-            Err(error) => {
-                self.fail_page(address, state, &error);
-                self.restore_page(address, is_write)
-            }
-        }
-    }
-
-    fn install_page(&mut self, address: usize, state: PageState, is_write: bool) -> Result<(), RestoreError> {
-        // As without the client, reading untouched memory allocates none.
-        if is_write && state == PageState::Unpopulated && self.install_fresh_huge_page(address) {
-            return Ok(());
-        }
-        if !state.is_charged() && state != PageState::Poisoned && !self.make_room_for_page(address) {
-            return Err(RestoreError::Allowance);
-        }
-        let memory = &self.table.get_region(address).expect("the address is registered").memory;
-        let install = |page: &Page| memory.install_pages(address, std::slice::from_ref(page));
         match state.plan_fault() {
-            FaultAction::Unstage => return Ok(self.return_touched_page(address, state)?),
-            FaultAction::Poison if self.failure_report_deadline.is_some_and(|time| Instant::now() < time) => {
-                return Err(Errno::AGAIN.into());
+            FaultAction::Unstage => {
+                if let Err(error) = self.return_touched_page(address, fault.event_time) {
+                    self.end_failed_fault(address, &error.into());
+                }
+                return None;
             }
             FaultAction::Poison => {
-                self.apply_failure_action();
-                memory.poison_page(address)?
+                let result = self.poison_page(address);
+                self.wake_unless_busy(address, result);
+                return None;
             }
-            FaultAction::InstallZeros | FaultAction::InstallPattern([0, 0, 0, 0]) if !is_write => {
-                memory.install_zero_pages(&get_page_range(address))?;
-                self.limit_zero_pages(PAGE_SIZE);
-                self.record_zero_pages(&get_page_range(address));
-                return Ok(());
+            FaultAction::ReadSpill(_) if !fault.may_block => {
+                if self.faults.disk.iter().all(|queued| queued.address != address) {
+                    self.faults.disk.push_back(Fault { may_block: true, ..fault });
+                }
+                return None;
             }
-            FaultAction::InstallZeros => install(&[0; PAGE_SIZE])?,
-            FaultAction::InstallPattern(pattern) => install(&coldpool_segment::build_filled_page(pattern))?,
-            FaultAction::Decode { location, checksum } => {
-                let segment = self.segments.get_segment(location.slot);
-                install(segment.read_verified_page(
-                    &mut self.reader,
-                    location.page,
-                    self.checksum_key,
-                    checksum,
-                )?)?
+            _ => {}
+        }
+        // A worker that is decoding the page wakes the guest itself. Racing it page by page would slow both.
+        if !state.is_charged() && !fault.may_block && self.readahead.is_worth_awaiting(address) {
+            self.faults.deferred.push((address, fault.event_time + MAX_STEP_WAIT));
+            self.record_absent_fault(&get_page_range(address), fault.access);
+            return None;
+        }
+        let (addresses, work) = self.plan_fault_work(fault, state)?;
+        if !state.is_charged() {
+            self.record_absent_fault(&(address..addresses.end), fault.access);
+        }
+        let claim = Claim { addresses, state };
+        self.faults.active.push(claim.clone());
+        Some(FaultTask { fault, claim, work })
+    }
+
+    /// Returns the work with the pages that it will map, or `None` if the fault waits for room.
+    fn plan_fault_work(&mut self, fault: Fault, state: PageState) -> Option<(Addresses, FaultWork)> {
+        let address = fault.address;
+        // As without the client, reading untouched memory allocates none.
+        if fault.access == Access::Write
+            && fault.may_map_huge_page
+            && state == PageState::Unpopulated
+            && self.table.is_fresh_huge_chunk(address)
+            && self.check_room(CHUNK_SIZE)
+        {
+            self.reserved_bytes += CHUNK_SIZE;
+            let chunk = self.get_region_mut(address).get_chunk_range(address);
+            return Some((chunk, FaultWork::AllocateChunk));
+        }
+        (state.is_charged() || self.make_room_for_page(address)).then(|| {
+            (get_page_range(address), FaultWork::Restore(self.plan_restore([address], fault.access)))
+        })
+    }
+
+    fn record_absent_fault(&mut self, mapped: &Addresses, access: Access) {
+        let region = self.get_region_mut(mapped.start).get_addresses();
+        self.readahead.record_fault(mapped, access == Access::Write, &region);
+    }
+
+    /// Maps what the worker has loaded into `contents` or allocated in `zeros`.
+    pub fn finish_fault(
+        &mut self,
+        task: FaultTask,
+        contents: &mut [Page],
+        zeros: &mut Option<ZeroedChunk>,
+    ) -> FaultOutcome {
+        let FaultTask { fault, claim, work } = task;
+        self.faults.active.retain(|other| *other != claim);
+        let is_unchanged = |pager: &Self| pager.table.get_state(fault.address) == Some(claim.state);
+        match work {
+            FaultWork::Restore(plan) => {
+                let was_unchanged = is_unchanged(self);
+                if let Some((_, error)) = self.finish_restore(plan, contents).pop() {
+                    self.end_failed_fault(fault.address, &error);
+                } else if !was_unchanged || is_unchanged(self) {
+                    self.faults.ready.push(claim.addresses);
+                } else if claim.state.is_stored() {
+                    self.counters.refault_count += 1;
+                    self.counters.refault_latency.record(fault.event_time.elapsed());
+                    return FaultOutcome::Refaulted;
+                }
+                FaultOutcome::Other
             }
-            FaultAction::ReadSpill(location) => {
-                let spill_file = self.spill_file.as_ref().expect("a spilled page implies a spill file");
-                let mut page = AlignedPage([0; PAGE_SIZE]);
-                spill_file.plan_read(address, location).read_page(&mut page.0)?;
-                let result = install(&page.0);
-                // A core dump includes the stack.
-                std::hint::black_box(&mut page.0).fill(0);
-                std::hint::black_box(&page.0);
-                result?
+            FaultWork::AllocateChunk => {
+                self.reserved_bytes -= CHUNK_SIZE;
+                let needs_collapse = self.install_fresh_chunk(&claim.addresses, zeros);
+                if is_unchanged(self) {
+                    self.faults.pending.push_back(Fault { may_map_huge_page: false, ..fault });
+                }
+                self.faults.ready.push(claim.addresses.clone());
+                if needs_collapse {
+                    FaultOutcome::NeedsCollapse(claim.addresses)
+                } else {
+                    FaultOutcome::Other
+                }
             }
-        };
-        self.apply(address, Transition::Install);
-        Ok(())
+        }
     }
 
     /// Moves back the page at `address`, and the neighbours that its chunk's probe gives up with it.
-    fn return_touched_page(&mut self, address: usize, state: PageState) -> Result<(), Errno> {
+    fn return_touched_page(&mut self, address: usize, event_time: Instant) -> Result<(), InstallError> {
         self.counters.probe_fault_count += 1;
-        if state != PageState::Staged {
-            return self.unstage_run(&get_page_range(address)).map(drop);
-        }
         let region = self.get_region_mut(address);
+        if matches!(region.get_state(address), PageState::Publishing(_)) {
+            return Ok(self.unstage_run(&get_page_range(address)).map(drop)?);
+        }
         let chunk = region.get_chunk_range(address);
         let addresses = region.get_chunk_mut(address).probe.record_touch(&chunk, address, Instant::now());
-        self.unstage_range(&addresses)
+        let result = self.unstage_range(&addresses);
+        self.get_region_mut(address).get_chunk_mut(address).probe.record_handling(event_time.elapsed());
+        Ok(result?)
     }
 
-    /// Backs the untouched chunk at `address` with a huge page, if it qualifies. Returns whether `address` is mapped.
-    fn install_fresh_huge_page(&mut self, address: usize) -> bool {
-        if !self.get_region_mut(address).is_fresh_huge_chunk(address) || !self.check_room(CHUNK_SIZE) {
-            return false;
-        }
-        if !can_move_huge_pages() {
-            self.copy_zeroed_chunk(address);
-        } else if let Ok(zeros) = ZeroedChunk::allocate(self.moved_chunk.take(), address) {
-            self.moved_chunk = self.install_zeroed_chunk(address, zeros);
-        }
-        self.table.get_state(address) == Some(PageState::Resident)
+    /// Wakes the waiters of a page that was not mapped, now or after a delay.
+    fn end_failed_fault(&mut self, address: usize, error: &RestoreError) {
+        let result = self.handle_restore_error(address, error);
+        self.wake_unless_busy(address, result);
     }
 
-    /// Fills the fresh huge chunk at `address` without a move. If the collapse fails, it keeps its base pages.
-    fn copy_zeroed_chunk(&mut self, address: usize) {
-        /// Never written, so it maps only the shared zero page.
-        static ZEROS: LazyLock<Option<MappedArray<Page>>> =
-            LazyLock::new(|| MappedArray::new(CHUNK_PAGES).ok());
-        let Some(zeros) = &*ZEROS else { return };
-        let region = self.get_region_mut(address);
-        let chunk = region.get_chunk_range(address);
-        let byte_count = region.memory.install_pages(chunk.start, zeros).unwrap_or(0);
-        self.apply_to_range(&(chunk.start..chunk.start + byte_count), Transition::Install);
-        let _ = collapse_huge_pages(chunk);
-    }
-
-    /// Moves `zeros` into the chunk at `address`, which must be a fresh huge chunk. Returns it if it moved
-    /// whole; any other outcome leaves pages or a page table in its mapping.
-    fn install_zeroed_chunk(&mut self, address: usize, mut zeros: ZeroedChunk) -> Option<ZeroedChunk> {
-        let region = self.get_region_mut(address);
-        let start = region.get_chunk_range(address).start;
-        let byte_count = region.memory.install_chunk(start, &mut zeros).unwrap_or(0);
-        let is_moved_whole = byte_count == CHUNK_SIZE && region.memory.is_huge(start);
-        self.apply_to_range(&(start..start + byte_count), Transition::Install);
-        is_moved_whole.then_some(zeros)
-    }
-
-    fn fail_page(&mut self, address: usize, state: PageState, error: &RestoreError) {
-        print_error(format_args!("cannot restore the page at {address:#x}: {error}"));
-        if self.counters.poisoned_page_count == 0 {
-            self.failure_report_deadline = Some(Instant::now() + FAILURE_REPORT_TIMEOUT);
-            self.has_wake_request = true;
-        }
-        if let (PageState::Evicted { location, .. }, RestoreError::Segment(_)) = (state, error) {
-            self.segments.mark_suspect(location.slot);
-        }
-        self.counters.poisoned_page_count += 1;
-        self.apply(address, Transition::Poison);
-        self.free_unused_staging(&get_page_range(address));
-    }
-
-    pub fn has_unreported_failure(&self) -> bool {
-        self.failure_report_deadline.is_some()
-    }
-
-    /// The service has been sent the first failure, or cannot be sent it now.
-    pub fn finish_failure_report(&mut self) {
-        self.failure_report_deadline = None;
-        self.apply_failure_action();
-    }
-
-    fn apply_failure_action(&self) {
-        if self.failure_action == FailureAction::TerminateProcess {
-            let _ = kill_process(getpid(), Signal::KILL);
+    fn wake_unless_busy(&mut self, address: usize, result: Result<(), KernelBusy>) {
+        match result {
+            Ok(()) => self.faults.ready.push(get_page_range(address)),
+            Err(KernelBusy) => self.faults.deferred.push((address, Instant::now() + RETRY_INTERVAL)),
         }
     }
 }

@@ -3,14 +3,18 @@
 
 mod accounting;
 mod bypass;
+mod failures;
 mod faults;
+mod huge_pages;
 mod regions;
+mod restoring;
 mod room;
 mod spilling;
 mod staging;
 #[cfg(test)]
 mod tests;
 mod victims;
+mod worker_counts;
 mod zero_pages;
 
 use std::time::Instant;
@@ -19,22 +23,24 @@ use coldpool_linux::direct_io::DescriptorDirectory;
 use coldpool_linux::kernel::bugs::DISCARD_DURING_MAPPING_SPLIT;
 use coldpool_linux::kernel::get_kernel;
 use coldpool_protocol::ClientStatistics;
-use coldpool_segment::PageReader;
 
-pub use self::faults::FaultOutcome;
+use self::faults::FaultQueue;
+pub use self::faults::{FaultOutcome, FaultTask, FaultWork};
+pub use self::huge_pages::allocate_huge_page;
+pub use self::restoring::{Access, InstallError, RestoreError, RestorePlan};
 use self::room::RoomWaiters;
 use self::spilling::SpillState;
 pub use self::spilling::{SpillBatch, SpillTask};
 use self::victims::VictimClock;
+use self::worker_counts::WorkerCounts;
 use self::zero_pages::ZeroPageQueue;
 use crate::FailureAction;
 use crate::addresses::{Addresses, get_page_range, iterate_pages};
 use crate::allowance::AllowanceController;
-use crate::guest_memory::ZeroedChunk;
 use crate::page_state::{PageState, Transition};
 use crate::page_table::{PageTable, Region};
 use crate::readahead::Readahead;
-use crate::segment_table::{ChecksumKey, SegmentTable};
+use crate::segment_table::SegmentTable;
 use crate::spill_file::SpillFile;
 
 pub struct Pager {
@@ -42,6 +48,7 @@ pub struct Pager {
     pub segments: SegmentTable,
     pub spill_file: Option<SpillFile>,
     pub spill: SpillState,
+    pub faults: FaultQueue,
     pub readahead: Readahead,
     /// The event counters; [`Self::get_statistics`] adds the sizes.
     pub counters: ClientStatistics,
@@ -58,13 +65,11 @@ pub struct Pager {
     room_waiters: RoomWaiters,
     victim_clock: VictimClock,
     zero_pages: ZeroPageQueue,
-    /// Decodes for faults; other threads have their own.
-    reader: PageReader,
-    /// The mapping from which the last fault took its huge page.
-    moved_chunk: Option<ZeroedChunk>,
+    workers: WorkerCounts,
+    /// The allowance of the pages that are being loaded.
+    reserved_bytes: usize,
     /// Chunks that are not registered with the userfaultfd at the moment.
     bypassed_chunks: Option<Addresses>,
-    checksum_key: ChecksumKey,
     descriptors: DescriptorDirectory,
     failure_action: FailureAction,
     /// Set from the first failed page until it is reported.
@@ -73,11 +78,7 @@ pub struct Pager {
 
 impl Pager {
     /// `descriptors` serves the fault path, which cannot wait for another thread.
-    pub fn new(
-        checksum_key: ChecksumKey,
-        descriptors: DescriptorDirectory,
-        failure_action: FailureAction,
-    ) -> Self {
+    pub fn new(descriptors: DescriptorDirectory, failure_action: FailureAction) -> Self {
         Self {
             table: PageTable::default(),
             segments: SegmentTable::default(),
@@ -96,10 +97,10 @@ impl Pager {
             room_waiters: RoomWaiters::default(),
             victim_clock: VictimClock::default(),
             zero_pages: ZeroPageQueue::default(),
-            reader: PageReader::default(),
-            moved_chunk: None,
+            faults: FaultQueue::default(),
+            workers: WorkerCounts::new(),
+            reserved_bytes: 0,
             bypassed_chunks: None,
-            checksum_key,
             descriptors,
             failure_action,
             failure_report_deadline: None,

@@ -119,6 +119,15 @@ impl Pager {
         Ok(())
     }
 
+    /// Like [`Self::unstage_range`], and also takes pages out of their batches.
+    pub fn unstage_all(&mut self, addresses: &Addresses) -> Result<(), Errno> {
+        self.unstage_range(addresses)?;
+        while let Some(run) = self.table.find_run(addresses, PageState::is_staged) {
+            self.unstage_run(&run)?;
+        }
+        Ok(())
+    }
+
     /// Moves back a prefix of `run`, and returns its end.
     pub(super) fn unstage_run(&mut self, run: &Addresses) -> Result<usize, Errno> {
         let byte_count = match self.get_region_mut(run.start).memory.unstage_pages(run) {

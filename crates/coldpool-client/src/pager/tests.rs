@@ -1,10 +1,13 @@
 //! States and orders of events that a running client rarely reaches.
 
 use coldpool_segment::PAGE_SIZE;
+use parking_lot::MutexGuard;
 
-use crate::addresses::{CHUNK_PAGES, CHUNK_SIZE, split_aligned};
+use super::Access;
+use crate::addresses::{CHUNK_PAGES, CHUNK_SIZE, iterate_pages, split_aligned};
 use crate::page_state::{PageState, Transition};
-use crate::test_support::{create_shared, touch_page};
+use crate::restorer::Loader;
+use crate::test_support::{add_spill_file, create_shared, fill_page, touch_page};
 
 #[test]
 fn discard_that_is_reported_during_a_bypass_lets_no_page_appear_uncharged() {
@@ -16,6 +19,28 @@ fn discard_that_is_reported_during_a_bypass_lets_no_page_appear_uncharged() {
     pager.confirm_discards(chunk.start);
     assert_eq!(pager.get_footprint().charged_bytes, 0);
     assert!(!touch_page(chunk.start), "the kernel mapped a page without a userfaultfd fault");
+}
+
+#[test]
+fn page_that_was_spilled_again_during_its_load_is_not_mapped() {
+    let (shared, mapping) = create_shared(1);
+    let mut spill_batch = add_spill_file(&shared);
+    let (mut pager, region) = (shared.pager.lock(), mapping.get_addresses());
+    let pages: Vec<_> = iterate_pages(&region).take(3).collect();
+    pages.iter().for_each(|address| fill_page(&mut pager, *address));
+    MutexGuard::unlocked(&mut pager, &mut spill_batch);
+    let mut plan = pager.plan_restore(pages.clone(), Access::Write);
+    assert_eq!(pager.get_footprint().charged_bytes, 3 * PAGE_SIZE);
+    let mut loader = Loader::for_background(shared.checksum_key, 3).unwrap();
+    loader.load_pages(&mut plan.pages);
+
+    // The second page moves to the first slot. Its old slot still authenticates.
+    pager.discard_range(&(pages[0]..pages[2]));
+    fill_page(&mut pager, pages[1]);
+    MutexGuard::unlocked(&mut pager, &mut spill_batch);
+    assert!(pager.finish_restore(plan, loader.get_pages()).is_empty());
+    assert_eq!(pager.list_pages(&region, PageState::is_charged), [pages[2]]);
+    assert_eq!(pager.get_footprint().charged_bytes, PAGE_SIZE);
 }
 
 #[test]

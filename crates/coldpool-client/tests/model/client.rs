@@ -166,7 +166,7 @@ impl Executor<'_> {
             ClientStep::Fill => {
                 self.apply(Transition::Fill(self.kernel.staging?.content.find_fill_pattern()?))?
             }
-            ClientStep::RestoreZeros => self.apply(Transition::RestoreZeros)?,
+            ClientStep::RestoreZeros => self.apply(Transition::Restore)?,
             ClientStep::Spill => {
                 self.client.spilled_content = Some(self.kernel.staging?.content);
                 self.apply(Transition::Spill(SpillLocation { slot: 0, generation: 0 }))?;

@@ -122,7 +122,9 @@ fn before_7_2_a_first_touch_gets_a_huge_page_without_a_move() {
         filter_ioctl(UFFDIO_MOVE, SeccompAction::KillProcess)?;
         vm.rewrite_pages(7..8)?;
         assert_eq!(vm.client.get_statistics().resident_bytes, HUGE_PAGE_SIZE);
-        assert_eq!(count_pages_of_huge_folios(vm.get_region())?, SUBPAGE_COUNT);
+        wait_until(TIMEOUT, "the collapse", || {
+            Ok(count_pages_of_huge_folios(vm.get_region())? == SUBPAGE_COUNT)
+        })?;
         vm.verify_all()
     });
 }

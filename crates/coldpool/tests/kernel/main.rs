@@ -16,6 +16,7 @@ mod invalid_deliveries;
 mod kernel_bugs;
 mod memory_placement;
 mod overlapping_batches;
+mod parallel_faults;
 mod pinned_pages;
 mod pledges;
 mod privileges;

@@ -7,6 +7,7 @@ mod memory;
 mod mock_client;
 mod mock_service;
 mod peer;
+mod read_gate;
 mod seccomp;
 #[path = "../../../../coldpool-segment/tests/format/support.rs"]
 #[expect(dead_code, reason = "the tests of the format use the rest")]
@@ -30,6 +31,7 @@ pub use memory::*;
 pub use mock_client::*;
 pub use mock_service::*;
 pub use peer::*;
+pub use read_gate::*;
 pub use seccomp::*;
 use tempfile::TempDir;
 pub use vm::*;

@@ -1,0 +1,87 @@
+//! Decides whether a failed restore is a race or the end of the page, and stops a VM that has lost one.
+
+use std::time::{Duration, Instant};
+
+use rustix::process::{Signal, getpid, kill_process};
+
+use super::Pager;
+use super::restoring::{InstallError, RestoreError};
+use crate::FailureAction;
+use crate::addresses::get_page_range;
+use crate::error::{abort_process, print_error};
+use crate::page_state::{PageState, Transition};
+use crate::restorer::LoadError;
+
+/// How long the first failed page waits for the control thread to send a report, before the process may die of it.
+const FAILURE_REPORT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The page cannot be mapped or poisoned now, and no event will say when it can.
+#[derive(Debug)]
+pub struct KernelBusy;
+
+impl Pager {
+    /// Handles the failure to restore the registered page at `address`. Unless it was a race, the page is poisoned.
+    pub fn handle_restore_error(&mut self, address: usize, error: &RestoreError) -> Result<(), KernelBusy> {
+        let state = self.get_region_mut(address).get_state(address);
+        match error {
+            RestoreError::Install(InstallError::Busy) => Err(KernelBusy),
+            RestoreError::Install(InstallError::Unmapped) => Ok(()),
+            RestoreError::Install(InstallError::Present) if !state.is_stored() && !state.is_staged() => {
+                Ok(())
+            }
+            _ if state == PageState::Poisoned
+                || matches!(error, RestoreError::Install(InstallError::Present)) =>
+            {
+                abort_process(format_args!("cannot restore or poison the page at {address:#x}: {error}"))
+            }
+            _ => {
+                self.fail_page(address, state, error);
+                self.poison_page(address)
+            }
+        }
+    }
+
+    /// Makes every access to a page in the `Poisoned` state raise `SIGBUS`.
+    pub(super) fn poison_page(&mut self, address: usize) -> Result<(), KernelBusy> {
+        if self.failure_report_deadline.is_some_and(|time| Instant::now() < time) {
+            return Err(KernelBusy);
+        }
+        self.apply_failure_action();
+        match self.get_region_mut(address).memory.poison_page(address) {
+            Ok(_) => Ok(()),
+            Err(errno) => self.handle_restore_error(address, &InstallError::from(errno).into()),
+        }
+    }
+
+    fn fail_page(&mut self, address: usize, state: PageState, error: &RestoreError) {
+        print_error(format_args!("cannot restore the page at {address:#x}: {error}"));
+        if self.counters.poisoned_page_count == 0 {
+            self.failure_report_deadline = Some(Instant::now() + FAILURE_REPORT_TIMEOUT);
+            self.has_wake_request = true;
+        }
+        if let (PageState::Evicted { location, .. }, RestoreError::Load(LoadError::Segment(_))) =
+            (state, error)
+        {
+            self.segments.mark_suspect(location.slot);
+        }
+        self.counters.poisoned_page_count += 1;
+        self.apply(address, Transition::Poison);
+        self.free_unused_staging(&get_page_range(address));
+    }
+
+    pub fn has_unreported_failure(&self) -> bool {
+        self.failure_report_deadline.is_some()
+    }
+
+    /// The service has been sent the first failure, or cannot be sent it now.
+    pub fn finish_failure_report(&mut self) {
+        self.failure_report_deadline = None;
+        self.apply_failure_action();
+    }
+
+    fn apply_failure_action(&self) {
+        if self.failure_action == FailureAction::TerminateProcess {
+            let _ = kill_process(getpid(), Signal::KILL);
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! The one way in which an absent page returns: plan it and reserve its allowance under the lock, load it
+//! outside, and map it if its state has not changed meanwhile.
+
+use std::sync::Arc;
+
+use coldpool_segment::{PAGE_SIZE, Page};
+use rustix::io::Errno;
+
+use super::Pager;
+use crate::addresses::Addresses;
+use crate::page_state::{FaultAction, PageState, Transition};
+use crate::restorer::{LoadError, PlannedPage, Source};
+
+/// Why the guest needs the pages of a plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    Read,
+    /// The shared zero page would only cost a second fault.
+    Write,
+}
+
+/// Pages in ascending order, with the allowance for them.
+#[must_use = "only `Pager::finish_restore` returns the reserved allowance"]
+pub struct RestorePlan {
+    pub pages: Vec<PlannedPage>,
+    reserved_bytes: usize,
+}
+
+/// Why the kernel did not map a page into a region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InstallError {
+    /// A discard is in progress, or memory is short. No event will say when that ends.
+    #[error("the kernel cannot map it now")]
+    Busy,
+    /// The range was unmapped or unregistered, or the process is exiting.
+    #[error("it is not registered")]
+    Unmapped,
+    /// The fault was a late duplicate, or a discard has yet to drop the page.
+    #[error("the kernel maps it already")]
+    Present,
+    #[error("the kernel refused to map it: {0}")]
+    Refused(Errno),
+}
+
+impl From<Errno> for InstallError {
+    fn from(errno: Errno) -> Self {
+        match errno {
+            Errno::AGAIN | Errno::NOMEM | Errno::INTR => Self::Busy,
+            Errno::NOENT | Errno::SRCH => Self::Unmapped,
+            Errno::EXIST => Self::Present,
+            _ => Self::Refused(errno),
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RestoreError {
+    #[error(transparent)]
+    Load(#[from] LoadError),
+    #[error(transparent)]
+    Install(#[from] InstallError),
+}
+
+impl Pager {
+    /// Plans those of `addresses` that are neither staged nor poisoned. The caller has checked that they fit.
+    pub fn plan_restore(
+        &mut self,
+        addresses: impl IntoIterator<Item = usize>,
+        access: Access,
+    ) -> RestorePlan {
+        let pages: Vec<_> =
+            addresses.into_iter().filter_map(|address| self.plan_page(address, access)).collect();
+        let reserved_bytes = pages.iter().filter(|page| !page.state.is_charged()).count() * PAGE_SIZE;
+        self.reserved_bytes += reserved_bytes;
+        RestorePlan { pages, reserved_bytes }
+    }
+
+    fn plan_page(&self, address: usize, access: Access) -> Option<PlannedPage> {
+        let state = self.table.get_state(address)?;
+        let source = match state.plan_fault() {
+            FaultAction::InstallZeros | FaultAction::InstallPattern([0, 0, 0, 0])
+                if access == Access::Read =>
+            {
+                Source::SharedZeros
+            }
+            FaultAction::InstallZeros => Source::Pattern([0; 4]),
+            FaultAction::InstallPattern(pattern) => Source::Pattern(pattern),
+            FaultAction::Decode { location, checksum } => {
+                let segment = self.segments.get_segment(location.slot).clone();
+                Source::Segment { segment, page: location.page, checksum }
+            }
+            FaultAction::ReadSpill(location) => {
+                Source::Spill(self.spill_file.as_ref()?.plan_read(address, location))
+            }
+            FaultAction::Unstage | FaultAction::Poison => return None,
+        };
+        Some(PlannedPage { address, state, source, error: None })
+    }
+
+    /// Maps the loaded `contents` of the pages whose state is still the planned one, and wakes their waiters.
+    /// Returns those of them that failed.
+    pub fn finish_restore(&mut self, plan: RestorePlan, contents: &mut [Page]) -> Vec<(usize, RestoreError)> {
+        self.reserved_bytes -= plan.reserved_bytes;
+        let (mut failures, mut loaded_pages) = (Vec::new(), Vec::with_capacity(plan.pages.len()));
+        for (index, page) in plan.pages.into_iter().enumerate().filter(|(_, page)| self.is_current(page)) {
+            match page.error {
+                Some(error) => failures.push((page.address, error.into())),
+                None => loaded_pages.push((index, page.address, matches!(page.source, Source::SharedZeros))),
+            }
+        }
+        for mut run in
+            loaded_pages.chunk_by(|first, second| first.1 + PAGE_SIZE == second.1 && first.2 == second.2)
+        {
+            while let [(index, address, is_shared_zeros), ..] = *run {
+                let result = if is_shared_zeros {
+                    self.install_zero_pages(address, run.len())
+                } else {
+                    self.install_contents(address, &mut contents[index..][..run.len()])
+                };
+                let byte_count = result.unwrap_or_else(|error| {
+                    failures.push((address, error.into()));
+                    PAGE_SIZE
+                });
+                run = &run[byte_count / PAGE_SIZE..];
+            }
+        }
+        failures
+    }
+
+    /// Equal states imply equal content: a spill location is never used twice, and a segment never changes.
+    fn is_current(&self, page: &PlannedPage) -> bool {
+        self.table.get_state(page.address) == Some(page.state)
+            && match (page.state.plan_fault(), &page.source) {
+                (FaultAction::Decode { location, .. }, Source::Segment { segment, .. }) => {
+                    Arc::ptr_eq(segment, self.segments.get_segment(location.slot))
+                }
+                _ => true,
+            }
+    }
+
+    fn install_zero_pages(&mut self, address: usize, page_count: usize) -> Result<usize, InstallError> {
+        let memory = &self.get_region_mut(address).memory;
+        let byte_count = memory.install_zero_pages(&(address..address + page_count * PAGE_SIZE))?;
+        self.limit_zero_pages(byte_count);
+        self.record_zero_pages(&(address..address + byte_count));
+        Ok(byte_count)
+    }
+
+    fn install_contents(&mut self, address: usize, contents: &mut [Page]) -> Result<usize, InstallError> {
+        let byte_count = self.get_region_mut(address).memory.transfer_pages(address, contents)?;
+        self.apply_to_range(&(address..address + byte_count), Transition::Install);
+        Ok(byte_count)
+    }
+
+    /// Lists the pages of `addresses`, in one region, whose state satisfies `predicate`.
+    pub fn list_pages(&self, addresses: &Addresses, predicate: impl Fn(PageState) -> bool) -> Vec<usize> {
+        self.table
+            .iterate_states(addresses)
+            .filter(|(_, state)| predicate(*state))
+            .map(|(address, _)| address)
+            .collect()
+    }
+}

@@ -1,0 +1,78 @@
+//! Decides when a worker starts, and charges its memory.
+
+use std::time::Instant;
+
+use super::Pager;
+use crate::workers::WorkerKind;
+
+/// The lock serializes a part of each fault, so more workers than this gain nothing.
+const MAX_WORKER_COUNT: usize = 16;
+
+pub struct WorkerCounts {
+    /// Indexed by [`WorkerKind`]. It includes the workers that are about to start.
+    counts: [usize; 3],
+    charged_bytes: usize,
+    cpu_count: usize,
+}
+
+impl WorkerCounts {
+    /// The client starts with one fault worker.
+    pub fn new() -> Self {
+        let cpu_count = rustix::thread::sched_getaffinity(None).map_or(1, |cpus| cpus.count() as usize);
+        Self { counts: [1, 0, 0], charged_bytes: 0, cpu_count }
+    }
+
+    pub fn get_count(&self, kind: WorkerKind) -> usize {
+        self.counts[kind as usize]
+    }
+
+    /// What the next worker of `kind` costs.
+    fn get_charge(&self, kind: WorkerKind) -> usize {
+        if self.get_count(kind) < kind.get_essential_count() { 0 } else { kind.get_bytes() }
+    }
+}
+
+impl Pager {
+    /// Reserves one more worker if the outstanding work warrants it and it fits.
+    /// [`crate::workers::spawn_worker`] must follow.
+    pub fn reserve_worker(&mut self, now: Instant) -> Option<WorkerKind> {
+        let kind = WorkerKind::ALL.into_iter().find(|kind| self.needs_worker(*kind, now))?;
+        let bytes = self.workers.get_charge(kind);
+        self.workers.counts[kind as usize] += 1;
+        self.workers.charged_bytes += bytes;
+        self.charge_buffer(bytes);
+        Some(kind)
+    }
+
+    fn needs_worker(&mut self, kind: WorkerKind, now: Instant) -> bool {
+        let [fault_count, disk_fault_count] = self.faults.count_outstanding();
+        let useful_count = match kind {
+            WorkerKind::Fault => fault_count.min(self.workers.cpu_count),
+            WorkerKind::Disk => disk_fault_count,
+            WorkerKind::Readahead => self.readahead.count_useful_workers().min(self.workers.cpu_count),
+        };
+        let bytes = self.workers.get_charge(kind);
+        if self.workers.get_count(kind) >= useful_count.min(MAX_WORKER_COUNT) {
+            return false;
+        }
+        bytes == 0
+            || !self.faults.may_be_discarding(now)
+                && self.workers.charged_bytes + bytes <= self.get_footprint().get_readahead_limit()
+                && bytes <= self.get_buffer_room(0)
+                && (kind != WorkerKind::Readahead || self.has_spare_room(2 * bytes))
+    }
+
+    pub fn release_worker(&mut self, kind: WorkerKind) {
+        self.workers.counts[kind as usize] -= 1;
+        let bytes = self.workers.get_charge(kind);
+        self.workers.charged_bytes -= bytes;
+        self.release_buffer(bytes);
+        if self.workers.get_count(WorkerKind::Disk) == 0 {
+            self.faults.requeue_disk_faults();
+        }
+    }
+
+    pub fn count_workers(&self, kind: WorkerKind) -> usize {
+        self.workers.get_count(kind)
+    }
+}

@@ -1,0 +1,51 @@
+//! The workers that restore pages before the guest asks for them.
+
+use std::time::Duration;
+
+use coldpool_linux::thread::Yielder;
+
+use super::WorkerKind;
+use crate::page_state::PageState;
+use crate::pager::{Access, Pager};
+use crate::restorer::{Loader, restore_pages};
+use crate::shared::Shared;
+
+/// Short, because a bypass stays charged until its worker exits.
+const IDLE_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// Serves the readahead queue until it stays empty.
+pub fn run_worker(shared: &Shared, mut loader: Loader) {
+    let (mut finished_step, mut yielder) = (None, Yielder::default());
+    loop {
+        let mut pager = shared.pager.lock();
+        finished_step.iter().for_each(|step| pager.readahead.finish_step(step));
+        if pager.readahead.get_unclaimed_bytes() == 0 {
+            shared.readahead_condition.wait_for(&mut pager, IDLE_TIMEOUT);
+        }
+        let Pager { readahead, table, .. } = &mut *pager;
+        let Some(step) = readahead.claim_step(|start| table.is_fresh_huge_chunk(start)) else {
+            pager.end_bypass();
+            pager.release_worker(WorkerKind::Readahead);
+            return shared.unlock(pager);
+        };
+        // Speculation must not take the room that faults need.
+        if !pager.has_spare_room(2 * step.addresses.len()) {
+            pager.readahead.cancel();
+            shared.unlock(pager);
+        } else if step.is_huge {
+            pager.begin_bypass(&step.addresses);
+            shared.unlock(pager);
+        } else {
+            // A worker that stays busy must not leave earlier chunks charged.
+            pager.end_bypass();
+            let is_speculable =
+                |state: PageState| !state.is_charged() && !matches!(state, PageState::Spilled(_));
+            let pages = pager.list_pages(&step.addresses, is_speculable);
+            let plan = pager.plan_restore(pages, if step.is_write { Access::Write } else { Access::Read });
+            shared.unlock(pager);
+            // A page that fails is left for its fault to report.
+            restore_pages(shared, &mut loader, &mut yielder, plan, |_, _| ());
+        }
+        finished_step = Some(step);
+    }
+}

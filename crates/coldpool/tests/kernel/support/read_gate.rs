@@ -1,0 +1,63 @@
+//! Holds the reads of one descriptor, as a disk that hangs would.
+
+use std::io;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd, RawFd};
+
+use anyhow::{Result, ensure};
+use rustix::event::PollFlags;
+
+use super::wait_for_socket;
+
+/// While it exists, each `pread` of the descriptor waits for [`ReadGate::release_read`].
+pub struct ReadGate(OwnedFd);
+
+pub struct HeldRead(u64);
+
+impl ReadGate {
+    pub fn new(descriptor: RawFd) -> Result<Self> {
+        let build =
+            |code: u32, k: u32, jf: u8| libc::sock_filter { code: code.try_into().unwrap(), jt: 0, jf, k };
+        let (load, jump) = (libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, libc::BPF_JMP | libc::BPF_JEQ);
+        let mut instructions = [
+            build(load, std::mem::offset_of!(libc::seccomp_data, nr).try_into()?, 0),
+            build(jump, libc::SYS_pread64.try_into()?, 3),
+            build(load, std::mem::offset_of!(libc::seccomp_data, args).try_into()?, 0),
+            build(jump, descriptor.try_into()?, 1),
+            build(libc::BPF_RET, libc::SECCOMP_RET_USER_NOTIF, 0),
+            build(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
+        ];
+        let program =
+            libc::sock_fprog { len: instructions.len().try_into()?, filter: instructions.as_mut_ptr() };
+        let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER
+            | libc::SECCOMP_FILTER_FLAG_TSYNC
+            | libc::SECCOMP_FILTER_FLAG_TSYNC_ESRCH;
+        // SAFETY: the call only reads `program` and its instructions.
+        let listener = unsafe {
+            libc::syscall(libc::SYS_seccomp, libc::SECCOMP_SET_MODE_FILTER, flags, &raw const program)
+        };
+        ensure!(listener >= 0, io::Error::last_os_error());
+        // SAFETY: the call returned a new descriptor that nothing else owns.
+        Ok(Self(unsafe { OwnedFd::from_raw_fd(listener.try_into()?) }))
+    }
+
+    pub fn wait_for_read(&self) -> Result<HeldRead> {
+        wait_for_socket(&self.0, PollFlags::IN)?;
+        // SAFETY: the structure consists of integers, and the call writes only to it.
+        let (result, id) = unsafe {
+            let mut request: libc::seccomp_notif = std::mem::zeroed();
+            (libc::ioctl(self.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut request), request.id)
+        };
+        ensure!(result == 0, io::Error::last_os_error());
+        Ok(HeldRead(id))
+    }
+
+    pub fn release_read(&self, HeldRead(id): HeldRead) -> Result<()> {
+        let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE.try_into()?;
+        let response = libc::seccomp_notif_resp { id, val: 0, error: 0, flags };
+        // SAFETY: the call only reads `response`.
+        let result =
+            unsafe { libc::ioctl(self.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_SEND, &raw const response) };
+        ensure!(result == 0, io::Error::last_os_error());
+        Ok(())
+    }
+}
