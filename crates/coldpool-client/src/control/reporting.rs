@@ -11,7 +11,6 @@ use coldpool_segment::SegmentId;
 use super::ControlThread;
 use super::idle_tracker::list_chunks;
 use crate::allowance::SpillStatus;
-use crate::error::print_error;
 use crate::pager::Pager;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
@@ -19,24 +18,15 @@ const PRESSURE_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 /// A page under `MADV_FREE` can stay `Discarding` indefinitely, so it is not looked for often.
 const DISCARD_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Faults that wait this long for room, and cannot spill, are reported on standard error.
-const BLOCK_LOG_DELAY: Duration = Duration::from_secs(5);
-
 pub struct Reporter {
     last_report_time: Instant,
-    has_logged_block: bool,
     pub unpooled_bytes: usize,
     pub unpooled_reason: String,
 }
 
 impl Default for Reporter {
     fn default() -> Self {
-        Self {
-            last_report_time: Instant::now(),
-            has_logged_block: false,
-            unpooled_bytes: 0,
-            unpooled_reason: String::new(),
-        }
+        Self { last_report_time: Instant::now(), unpooled_bytes: 0, unpooled_reason: String::new() }
     }
 }
 
@@ -63,10 +53,11 @@ impl ControlThread {
             self.shared.pager.lock().finish_failure_report();
         }
         if self.get_report_deadline().is_some_and(|deadline| deadline <= Instant::now()) {
+            let elapsed = self.reporter.last_report_time.elapsed().min(REPORT_INTERVAL);
+            self.shared.run_step(&mut Yielder::default(), |pager| pager.record_blocked_time(elapsed));
             self.confirm_discards();
             let (now, mut yielder) = (Instant::now(), Yielder::default());
             while self.shared.run_step(&mut yielder, |pager| pager.expire_zero_pages(now)) {}
-            self.log_blocked_faults();
             self.send_report();
         }
     }
@@ -126,17 +117,6 @@ impl ControlThread {
         connection.send(&message);
     }
 
-    /// Without a service, only the VM's own log can say why its guest has stopped.
-    fn log_blocked_faults(&mut self) {
-        let pager = self.shared.pager.lock();
-        let is_overdue = pager.get_room_wait_start().is_some_and(|time| time.elapsed() >= BLOCK_LOG_DELAY);
-        let reason = describe_block(&pager).filter(|_| is_overdue);
-        drop(pager);
-        if !std::mem::replace(&mut self.reporter.has_logged_block, reason.is_some()) {
-            reason.into_iter().for_each(print_error);
-        }
-    }
-
     /// Closes the segments without references, except `kept_ids`, unless references may be on their way.
     pub(super) fn release_segments(&mut self, kept_ids: &[SegmentId]) {
         let suspects = self.shared.pager.lock().segments.take_suspects();
@@ -167,8 +147,10 @@ impl ControlThread {
 
 /// Returns `None` unless faults wait for room that only the service can give.
 fn describe_block(pager: &Pager) -> Option<String> {
-    pager.get_room_wait_start().filter(|_| !pager.can_spill())?;
-    Some(format!("the guest waits for the service to grant memory: {}", pager.describe_missing_spill_space()))
+    let describe = || {
+        format!("the guest waits for the service to grant memory: {}", pager.describe_missing_spill_space())
+    };
+    pager.is_blocked().then(describe)
 }
 
 fn limit_text(text: Option<String>) -> String {

@@ -1,12 +1,17 @@
 //! What happens at the allowance. A fault that has no room waits, without the lock, until a grant, compression
-//! or spilling makes some. It never fails for lack of memory.
+//! or spilling makes some.
 
 use std::time::{Duration, Instant};
 
 use coldpool_segment::PAGE_SIZE;
 
-use super::Pager;
+use super::{Pager, RestoreError};
 use crate::allowance::ReclaimKind;
+use crate::page_state::PageState;
+
+/// A fault that cannot spill fails after this time without a grant. A service restarts much sooner, so either
+/// the budget has no room or the service stays down, and a guest that stops is better than one that hangs.
+const GRANT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The faults that wait for room.
 #[derive(Default)]
@@ -14,6 +19,8 @@ pub struct RoomWaiters {
     pages: Vec<usize>,
     /// Set while `pages` is not empty.
     start_time: Option<Instant>,
+    /// The part of the present wait in which only a grant could have helped.
+    blocked_duration: Duration,
     past_wait_duration: Duration,
 }
 
@@ -55,17 +62,50 @@ impl Pager {
             + self.get_room_wait_start().map_or(Duration::ZERO, |time| time.elapsed())
     }
 
-    /// Returns the pages whose faults must be woken, because there is room now.
+    /// Returns the pages whose faults must be woken, because there is room now or because they have failed.
     pub fn take_ready_waiters(&mut self) -> Vec<usize> {
-        if self.room_waiters.pages.is_empty()
-            || self.get_free_bytes() < PAGE_SIZE && !self.has_full_allowance()
-        {
+        if self.room_waiters.pages.is_empty() {
             return Vec::new();
         }
+        if self.get_free_bytes() < PAGE_SIZE && !self.has_full_allowance() {
+            if self.room_waiters.blocked_duration < GRANT_TIMEOUT {
+                return Vec::new();
+            }
+            self.fail_waiting_pages();
+        }
+        self.room_waiters.blocked_duration = Duration::ZERO;
         self.room_waiters.past_wait_duration = self.get_room_wait_duration();
         self.room_waiters.start_time = None;
         self.end_shortage_if_relieved();
         std::mem::take(&mut self.room_waiters.pages)
+    }
+
+    /// Whether faults wait for room that only the service can give.
+    pub fn is_blocked(&self) -> bool {
+        self.room_waiters.start_time.is_some() && !self.can_spill()
+    }
+
+    /// Counts `duration` towards the timeout of blocked faults. The caller leaves out time in which the
+    /// process was paused. A disk that hangs may still answer, so that time does not count either.
+    pub fn record_blocked_time(&mut self, duration: Duration) {
+        if self.is_blocked() && self.spill.call_start_time.is_none() {
+            self.room_waiters.blocked_duration += duration;
+        }
+    }
+
+    fn fail_waiting_pages(&mut self) {
+        let (allowance_bytes, cause) = (self.allowance.get_bytes(), self.describe_missing_spill_space());
+        let error = RestoreError::NoRoom { allowance_bytes, cause };
+        for address in self.room_waiters.pages.clone() {
+            if self
+                .table
+                .get_state(address)
+                .is_some_and(|state| !state.is_charged() && state != PageState::Poisoned)
+            {
+                // If the kernel is busy, the repeated fault poisons the page.
+                let _ = self.handle_restore_error(address, &error);
+            }
+        }
     }
 
     /// Whether a fault or a reclaim waits for pages to leave RAM.
