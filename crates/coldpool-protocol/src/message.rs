@@ -167,6 +167,10 @@ pub enum ServiceMessage {
     },
     /// Changes the fields that are set. The client keeps them, and counts the message as a `Command`.
     SetPolicy(VmPolicy),
+    /// Like `Reclaim`, and takes what compressing the coldest pages frees, which may be nothing. It never spills.
+    ReclaimByCompression {
+        bytes: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

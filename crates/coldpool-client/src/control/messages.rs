@@ -84,6 +84,7 @@ impl ControlThread {
             ServiceMessage::Reclaim { bytes, may_spill: true } => {
                 self.begin_reclaim(bytes, ReclaimKind::InUse)
             }
+            ServiceMessage::ReclaimByCompression { bytes } => self.begin_reclaim(bytes, ReclaimKind::Unused),
             ServiceMessage::ReclaimUncovered { bytes } => self.begin_reclaim(bytes, ReclaimKind::Uncovered),
             ServiceMessage::Admitted => self.handle_verdict(Ok(())),
             ServiceMessage::AdmissionRefused(refusal) => self.handle_verdict(Err(refusal)),
