@@ -1,5 +1,7 @@
 //! The public interface.
 
+mod regions;
+
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::PathBuf;
@@ -16,14 +18,12 @@ use coldpool_protocol::{ClientStatistics, EvictionMode, MAX_MESSAGE_SIZE, VmName
 use coldpool_segment::PAGE_SIZE;
 use parking_lot::Mutex;
 
+pub use self::regions::ReleaseLimits;
 use crate::addresses::{Addresses, intersect};
 use crate::control::{ControlThread, Request};
 use crate::endpoint::Endpoint;
 use crate::error::{Context, Error};
-use crate::guest_memory::{AdoptedRange, GuestMemory};
-use crate::page_state::PageState;
-use crate::page_table::Region;
-use crate::restorer::{RestoreGuard, needs_restore, restore_range};
+use crate::restorer::restore_range;
 use crate::shared::{Shared, UNPINNED_IO_MESSAGE};
 use crate::supervisor::{SupervisorRequest, spawn_supervisor};
 use crate::workers::{WorkerKind, spawn_worker};
@@ -53,6 +53,9 @@ pub struct ClientOptions {
     pub vm_name: VmName,
     pub fault_scope: FaultScope,
     pub failure_action: FailureAction,
+    /// Maps an untouched page ahead of its access only where the kernel could too. Set it if a released region can
+    /// get another userfaultfd without being discarded first. It slows the first touches of 4 KiB pages.
+    pub preserves_holes: bool,
 }
 
 impl ClientOptions {
@@ -62,6 +65,7 @@ impl ClientOptions {
             vm_name,
             fault_scope: FaultScope::Full,
             failure_action: FailureAction::RaiseSigbus,
+            preserves_holes: false,
         }
     }
 }
@@ -85,8 +89,11 @@ impl Decline {
 pub struct Client {
     shared: Arc<Shared>,
     requests: mpsc::Sender<Request>,
-    /// Its lock also serializes the adding and removing of regions.
+    /// Its lock also serializes registrations, which wait for the service.
     memory_map: Mutex<MemoryMapFile>,
+    /// Serializes the splitting and removing of regions.
+    removal_lock: Mutex<()>,
+    preserves_holes: bool,
     /// Set if the kernel makes pooling unsafe for this VM.
     decline: Mutex<Option<Decline>>,
     supervisor: Option<JoinHandle<()>>,
@@ -98,8 +105,13 @@ impl Client {
     /// Starts a client and waits until the service has accepted it.
     pub fn connect(options: ClientOptions) -> Result<Self, Error> {
         let client = Self::start(options)?;
-        client.call(|reply| Request::Connect { reply })??;
+        client.wait_for_connection()?;
         Ok(client)
+    }
+
+    /// Waits until the service has accepted the client, or returns why the next attempt failed.
+    pub fn wait_for_connection(&self) -> Result<(), Error> {
+        self.call(|reply| Request::Connect { reply })?
     }
 
     /// Opens every descriptor and thread that the client needs, and connects in the background.
@@ -119,6 +131,8 @@ impl Client {
             requests: requests.clone(),
             memory_map: Mutex::new(MemoryMapFile::open().context("open /proc/self/smaps")?),
             decline: Mutex::new(get_kernel().check_pooling().err().map(Decline::new)),
+            removal_lock: Mutex::new(()),
+            preserves_holes: options.preserves_holes,
             supervisor: None,
             keeper: Some(keeper),
             pid: std::process::id(),
@@ -168,46 +182,6 @@ impl Client {
         Err(Error::Kernel(*cause))
     }
 
-    /// Manages a page-aligned private anonymous mapping, populated or not.
-    ///
-    /// # Safety
-    /// Until the range is unregistered or discarded, it must not be unmapped, remapped, mapped over or
-    /// locked. It must not hold the heap or a thread's stack, and no Rust reference may point into it.
-    #[allow(unsafe_code)]
-    pub unsafe fn register_region(&self, addresses: Range<usize>) -> Result<(), Error> {
-        self.check_range(&addresses)?;
-        let mut memory_map = self.memory_map.lock();
-        self.check_decline(&addresses)?;
-        let regions = self.get_regions();
-        if regions.iter().any(|region| !intersect(region, &addresses).is_empty()) {
-            return Err(Error::Overlap(addresses));
-        }
-        let properties = memory_map.inspect_range(addresses.clone()).context("read /proc/self/smaps")?;
-        let properties =
-            properties.map_err(|cause| Error::Unsupported { addresses: addresses.clone(), cause })?;
-        if regions.len() >= MAX_REGIONS
-            || regions.iter().map(Range::len).sum::<usize>() + addresses.len() > MAX_REGION_BYTES
-        {
-            return Err(Error::RegionLimit);
-        }
-        self.call(|reply| Request::Connect { reply })?.map_err(|error| match error {
-            Error::Connect { .. } => Error::NotConnected,
-            error => error,
-        })?;
-        // SAFETY: this function has the same contract.
-        let memory = GuestMemory::new(
-            unsafe { AdoptedRange::new(addresses.clone()) },
-            properties,
-            self.shared.handles.clone(),
-        )?;
-        let mut populated_bytes = 0;
-        memory
-            .visit_populated_pages(&addresses, |run| populated_bytes += run.len())
-            .context("scan the region with PAGEMAP_SCAN")?;
-        let region = Region::new(memory)?;
-        self.call(|reply| Request::Register { region, populated_bytes, reply })?
-    }
-
     /// Treats `addresses` as cold now, and returns the number of pages that left RAM. That is fewer than
     /// the range has if pages are in use, the service refuses, or `timeout` passes. Other threads may read
     /// and write the range meanwhile.
@@ -226,36 +200,6 @@ impl Client {
     /// Brings every page of `addresses` back into RAM. Needs no service unless the allowance is too small.
     pub fn restore_range(&self, addresses: Range<usize>) -> Result<(), Error> {
         self.split_by_region(addresses)?.iter().try_for_each(|range| restore_range(&self.shared, range))
-    }
-
-    /// Restores every page of a region and stops managing it. After an error the region is still managed.
-    pub fn unregister_region(&self, addresses: Range<usize>) -> Result<(), Error> {
-        const MAX_PASS_COUNT: usize = 4;
-        let _serialized = self.lock_region(&addresses)?;
-        let _guard = RestoreGuard::new(&self.shared, addresses.start);
-        // The guest's own faults can spill pages that were just restored.
-        for _ in 0..MAX_PASS_COUNT {
-            restore_range(&self.shared, &addresses)?;
-            let mut pager = self.shared.pager.lock();
-            // A page whose poisoning the kernel has yet to accept would read as zeros.
-            let is_missing = |state| needs_restore(state) || state == PageState::Poisoned;
-            if pager.table.find_run(&addresses, is_missing).is_none()
-                && pager.map_zero_pages(&addresses).is_ok()
-            {
-                let memory = pager.remove_region(&addresses)?;
-                drop((pager, memory));
-                return self.call(|reply| Request::Flush { reply });
-            }
-        }
-        Err(Error::NoRoom(addresses.len()))
-    }
-
-    /// Drops the content of a region and stops managing it.
-    pub fn discard_region(&self, addresses: Range<usize>) -> Result<(), Error> {
-        let _serialized = self.lock_region(&addresses)?;
-        let memory = self.shared.pager.lock().remove_region(&addresses)?;
-        memory.drop_content().context("free the region's pages")?;
-        self.call(|reply| Request::Flush { reply })
     }
 
     /// Charges `bytes` of guest memory that cannot be pooled to the budget, and shows `reason` in the status.
@@ -341,17 +285,6 @@ impl Client {
             return Err(Error::Unaligned(addresses.clone()));
         }
         Ok(())
-    }
-
-    /// Checks that `addresses` is a region, which it stays until the guard is dropped.
-    fn lock_region(&self, addresses: &Addresses) -> Result<impl Drop, Error> {
-        self.check_range(addresses)?;
-        let guard = self.memory_map.lock();
-        if self.get_regions().contains(addresses) {
-            Ok(guard)
-        } else {
-            Err(Error::NotRegion(addresses.clone()))
-        }
     }
 
     fn split_by_region(&self, addresses: Addresses) -> Result<Vec<Addresses>, Error> {

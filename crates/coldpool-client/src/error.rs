@@ -45,6 +45,8 @@ pub enum Error {
     NoRoom(usize),
     #[error("the page at {0:#x} cannot be restored")]
     Unrestorable(usize),
+    #[error("the registration was cancelled")]
+    Cancelled,
     #[error("the client belongs to the parent of this forked process")]
     Forked,
     #[error("cannot {operation}: {cause}")]
@@ -52,6 +54,12 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether a registration failed because the budget, a quota or the spill disk has no room.
+    pub fn is_lack_of_room(&self) -> bool {
+        matches!(self, Self::Uncovered { .. })
+            || matches!(self, Self::Refused(refusal) if refusal.reason.is_lack_of_room())
+    }
+
     /// The positive errno that the C API reports for this error.
     pub fn get_errno(&self) -> i32 {
         let errno = match self {
@@ -77,6 +85,7 @@ impl Error {
             Self::RegionLimit => Errno::TOOBIG,
             Self::Uncovered { .. } | Self::NoRoom(_) => Errno::NOMEM,
             Self::Unrestorable(_) => Errno::IO,
+            Self::Cancelled => Errno::CANCELED,
             Self::Forked => Errno::CHILD,
         };
         errno.raw_os_error()

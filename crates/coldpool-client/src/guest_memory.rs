@@ -2,9 +2,10 @@
 //! page; all methods take guest addresses.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, slice};
 
-use coldpool_linux::mapping::{Mapping, advise};
+use coldpool_linux::mapping::{Mapping, advise, unshare_page};
 use coldpool_linux::memory_map::MappingProperties;
 use coldpool_linux::memory_policy::MemoryPolicy;
 use coldpool_linux::pagemap::{PageRun, Pagemap};
@@ -60,6 +61,23 @@ impl AdoptedRange {
     }
 }
 
+/// Lets another thread withdraw a registration that waits for the service. Clones are equal, and share one flag.
+#[derive(Clone, Debug, Default)]
+pub struct Cancellation(Arc<AtomicBool>);
+
+impl Cancellation {
+    /// Afterwards the range is either among the client's regions already, or the client never changes it.
+    pub fn cancel(&self) {
+        self.0.store(true, Ordering::SeqCst);
+    }
+}
+
+impl PartialEq for Cancellation {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
 /// A newly allocated huge page of zeros, ready to be moved into a region.
 pub struct ZeroedChunk {
     mapping: Mapping,
@@ -101,14 +119,17 @@ impl ZeroedChunk {
 /// One region and its staging area, which has the same size and huge page alignment.
 pub struct GuestMemory {
     addresses: Addresses,
-    properties: MappingProperties,
+    pub properties: MappingProperties,
+    /// See [`crate::ClientOptions::preserves_holes`].
+    pub preserves_holes: bool,
+    pub cancellation: Cancellation,
     staging: Mapping,
     staging_policy: Box<MemoryPolicy>,
     handles: Arc<KernelHandles>,
 }
 
 impl GuestMemory {
-    /// Prepares the range for [`Self::start_trapping`]. Dropping the result undoes that.
+    /// Creates the staging area. The range stays as it is until [`Self::attach`].
     pub fn new(
         range: AdoptedRange,
         properties: MappingProperties,
@@ -120,29 +141,75 @@ impl GuestMemory {
         staging.unlock_and_clear().context("unlock the staging area")?;
         staging.set_huge_pages(false);
         staging.exclude_from_core_dumps().context("exclude the staging area from core dumps")?;
-        let memory = Self { addresses, properties, staging, staging_policy: Box::default(), handles };
-        for addresses in [memory.staging.get_addresses(), memory.get_addresses()] {
-            // SAFETY: the advice does not change the content of memory. Without it, a child would read zeros.
-            unsafe { advise(addresses, Advice::LinuxDontFork) }.context("exclude the region from fork")?;
-        }
+        // SAFETY: the advice does not change the content of memory.
+        unsafe { advise(staging.get_addresses(), Advice::LinuxDontFork) }
+            .context("exclude the staging area from fork")?;
         // SAFETY: the staging area holds no Rust value.
-        unsafe { memory.handles.staging_faults.register(memory.staging.get_addresses()) }
+        unsafe { handles.staging_faults.register(staging.get_addresses()) }
             .context("register the staging area")?;
-        memory.unshare_pages().context("make the region's pages exclusive")?;
-        Ok(memory)
+        Ok(Self {
+            addresses,
+            properties,
+            preserves_holes: false,
+            cancellation: Cancellation::default(),
+            staging,
+            staging_policy: Box::default(),
+            handles,
+        })
     }
 
-    /// A page that an earlier `fork` shared stays immovable until it is written, and one under `MADV_FREE`
-    /// could vanish from the staging area. A write fault cures both.
-    fn unshare_pages(&self) -> io::Result<()> {
-        let mut result = Ok(());
-        self.handles.pagemap.visit_populated_pages(self.get_addresses(), |run| {
-            if !run.is_zero_page && result.is_ok() {
-                // SAFETY: populating does not change the content of memory.
-                result = unsafe { advise(run.addresses, Advice::LinuxPopulateWrite) };
-            }
-        })?;
-        result
+    /// Starts trapping the whole range, and returns its populated runs. It maps and unmaps no page: the program may
+    /// be discarding pages, and a hole that became present would never fault on the program's own userfaultfd.
+    pub fn attach(&self) -> Result<Vec<Addresses>, Error> {
+        if self.cancellation.0.load(Ordering::SeqCst) {
+            return Err(Error::Cancelled);
+        }
+        let attach = || {
+            // SAFETY: the advice does not change the content of memory. Without it, a child would read zeros.
+            unsafe { advise(self.get_addresses(), Advice::LinuxDontFork) }
+                .context("exclude the region from fork")?;
+            self.start_trapping(self.get_addresses()).context("register the region with userfaultfd")?;
+            let mut runs = Vec::new();
+            let scan = self.visit_populated_pages(&self.addresses, |run| runs.push(run));
+            scan.context("scan the region with PAGEMAP_SCAN").map(|()| runs)
+        };
+        attach().inspect_err(|_| {
+            let _ = self.stop_trapping(self.get_addresses());
+            self.restore_inheritance();
+        })
+    }
+
+    /// Undoes [`Self::attach`]. Afterwards, missing pages read as zeros.
+    pub fn detach(&self) -> Result<(), Error> {
+        self.stop_trapping(self.get_addresses()).context("unregister the region from userfaultfd")?;
+        self.restore_inheritance();
+        Ok(())
+    }
+
+    fn restore_inheritance(&self) {
+        if self.properties.is_inherited {
+            // SAFETY: the advice does not change the content of memory.
+            let _ = unsafe { advise(self.get_addresses(), Advice::LinuxDoFork) };
+        }
+    }
+
+    /// Wakes the threads that wait for a page of the range, also after it was unmapped.
+    pub fn wake_waiters(&self) {
+        let _ = self.handles.guest_faults.wake(self.get_addresses());
+    }
+
+    /// Gives the part from `address` on, and its staging area, to a new owner.
+    pub fn split_off(&mut self, address: usize) -> Self {
+        let staging = self.staging.split_off(self.translate(&get_page_range(address)).start);
+        Self {
+            addresses: address..std::mem::replace(&mut self.addresses.end, address),
+            properties: self.properties,
+            preserves_holes: self.preserves_holes,
+            cancellation: self.cancellation.clone(),
+            staging,
+            staging_policy: self.staging_policy.clone(),
+            handles: self.handles.clone(),
+        }
     }
 
     pub fn start_trapping(&self, addresses: Addresses) -> Result<(), Errno> {
@@ -155,7 +222,7 @@ impl GuestMemory {
         self.handles.guest_faults.unregister(intersect(&addresses, &self.addresses))
     }
 
-    /// Frees the mapped pages. It raises a discard event, so call it after [`Self::stop_trapping`].
+    /// Frees the mapped pages. It raises a discard event, so call it after [`Self::detach`].
     pub fn drop_content(self) -> io::Result<()> {
         // SAFETY: the range was adopted, and its owner asked for the discard.
         unsafe { advise(self.get_addresses(), Advice::LinuxDontNeed) }
@@ -218,9 +285,15 @@ impl GuestMemory {
     /// Freeing part of a huge page returns no memory, and moving part of one that has an extra
     /// reference can spin in the kernel. `MADV_COLD` on one page splits it, or gives up at once.
     pub fn split_huge_page(&self, address: usize) -> bool {
-        // SAFETY: the advice does not change the content of memory.
-        let _ = unsafe { advise(get_page_range(address), Advice::LinuxCold) };
-        !self.is_huge(address)
+        let split = || {
+            // SAFETY: the advice does not change the content of memory.
+            let _ = unsafe { advise(get_page_range(address), Advice::LinuxCold) };
+            !self.is_huge(address)
+        };
+        split() || {
+            unshare_page(address);
+            split()
+        }
     }
 
     pub fn split_staged_huge_page(&self, address: usize) -> bool {
@@ -246,10 +319,27 @@ impl GuestMemory {
         let is_huge_zero_page = addresses.len() == CHUNK_SIZE
             && self.may_be_mapped_as(addresses.start, |run| run.is_huge && run.is_zero_page);
         let addresses = if is_huge_zero_page { &get_page_range(addresses.start) } else { addresses };
-        // SAFETY: the range was adopted, and an access to a moved page waits until the client returns it.
-        retry_with_one_page(addresses, |source| unsafe {
-            self.handles.staging_faults.move_pages_checked(destination, source, &self.handles.pagemap)
-        })
+        let move_pages = || {
+            // SAFETY: the range was adopted, and an access to a moved page waits until the client returns it.
+            retry_with_one_page(addresses, |source| unsafe {
+                self.handles.staging_faults.move_pages_checked(destination, source, &self.handles.pagemap)
+            })
+        };
+        match move_pages() {
+            // The page is pinned, or a `fork` before the registration shared it and probably the following ones.
+            Err(Errno::BUSY) => {
+                unshare_page(addresses.start);
+                move_pages()
+                    .inspect(|byte_count| self.unshare_pages(addresses.start + byte_count..addresses.end))
+            }
+            result => result,
+        }
+    }
+
+    fn unshare_pages(&self, addresses: Addresses) {
+        let _ = self.handles.pagemap.visit_populated_pages(addresses, |run| {
+            iterate_pages(&run.addresses).filter(|_| !run.is_zero_page).for_each(unshare_page);
+        });
     }
 
     /// Cancels `MADV_FREE` on staged pages, which a move preserves, so that reclaim cannot drop them.
@@ -382,15 +472,6 @@ impl GuestMemory {
     fn translate_back(&self, staged: &Addresses) -> Addresses {
         let start = self.addresses.start + (staged.start - self.staging.get_addresses().start);
         start..start + staged.len()
-    }
-}
-
-impl Drop for GuestMemory {
-    fn drop(&mut self) {
-        if self.properties.is_inherited {
-            // SAFETY: the advice does not change the content of memory.
-            let _ = unsafe { advise(self.get_addresses(), Advice::LinuxDoFork) };
-        }
     }
 }
 

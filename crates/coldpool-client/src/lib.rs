@@ -35,10 +35,11 @@ mod test_support;
 #[cfg(feature = "vm-memory")]
 mod vm_memory;
 
-pub use client::{Client, ClientOptions, FailureAction, MAX_REGION_BYTES, MAX_REGIONS};
+pub use client::{Client, ClientOptions, FailureAction, MAX_REGION_BYTES, MAX_REGIONS, ReleaseLimits};
 pub use coldpool_linux::userfaultfd::FaultScope;
 pub use coldpool_protocol::footprint::Footprint;
 pub use coldpool_protocol::{ClientStatistics, EvictionMode, VmName};
 pub use error::Error;
+pub use guest_memory::Cancellation;
 #[cfg(feature = "vm-memory")]
 pub use vm_memory::PooledMemory;

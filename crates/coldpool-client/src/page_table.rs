@@ -41,6 +41,7 @@ impl PageCounts {
     }
 }
 
+#[derive(Clone)]
 pub struct Chunk {
     pub counts: PageCounts,
     /// The chunk was staged as one huge page, and must return as one or be split.
@@ -129,6 +130,28 @@ impl Region {
             && self.iterate_states(&chunk).all(|(_, state)| state == PageState::Unpopulated)
     }
 
+    /// Gives the part from `address` on to a new region. A chunk that this divides must have no staged page.
+    fn split_off(&mut self, address: usize) -> Result<Self, Error> {
+        let (head, tail) = self.entries.split_at(self.get_entry_index(address));
+        let (head_entries, entries) = (copy_entries(head)?, copy_entries(tail)?);
+        let mut chunks = self.chunks.split_off(self.get_chunk_index(address));
+        if !address.is_multiple_of(CHUNK_SIZE) {
+            chunks[0].probe = ChunkProbe::new(Instant::now());
+            self.chunks.push(chunks[0].clone());
+        }
+        self.entries = head_entries;
+        let mut tail = Self { memory: self.memory.split_off(address), restore_count: 0, entries, chunks };
+        self.recount_chunk(address - PAGE_SIZE);
+        tail.recount_chunk(address);
+        Ok(tail)
+    }
+
+    fn recount_chunk(&mut self, address: usize) {
+        let mut counts = PageCounts::default();
+        self.iterate_states(&self.get_chunk_range(address)).for_each(|(_, state)| counts.update(state, 1));
+        self.get_chunk_mut(address).counts = counts;
+    }
+
     /// Returns the part of `addresses` that lies in the region, and its entries.
     fn get_entries(&self, addresses: &Addresses) -> (Addresses, &[u64]) {
         let addresses = intersect(addresses, &self.get_addresses());
@@ -144,6 +167,13 @@ impl Region {
     fn get_chunk_index(&self, address: usize) -> usize {
         address / CHUNK_SIZE - self.get_addresses().start / CHUNK_SIZE
     }
+}
+
+/// Writes no `Unpopulated` entry, so that the untouched part of the copy needs no memory.
+fn copy_entries(entries: &[u64]) -> Result<MappedArray<u64>, Error> {
+    let mut copy = MappedArray::new(entries.len()).context("map a page table")?;
+    copy.iter_mut().zip(entries).filter(|(_, entry)| **entry != 0).for_each(|(slot, entry)| *slot = *entry);
+    Ok(copy)
 }
 
 #[derive(Default)]
@@ -240,6 +270,14 @@ impl PageTable {
     pub fn insert_region(&mut self, region: Region) {
         self.region_bytes += region.get_addresses().len();
         self.regions.insert(self.find_index(region.get_addresses().start), region);
+    }
+
+    /// Divides the region that has pages on both sides of `address`. See [`Region::split_off`].
+    pub fn split_region(&mut self, address: usize) -> Result<(), Error> {
+        let index = self.find_index(address);
+        let tail = self.regions[index].split_off(address)?;
+        self.regions.insert(index + 1, tail);
+        Ok(())
     }
 
     /// Every page of the region at `address` must be `Unpopulated`.

@@ -29,13 +29,15 @@ pub enum UnsupportedMapping {
 }
 
 /// Properties of a supported range.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MappingProperties {
     /// The kernel would back the whole range with transparent huge pages.
     pub uses_huge_pages: bool,
     /// A forked child would inherit the whole range.
     pub is_inherited: bool,
 }
+
+pub type Inspection = Result<MappingProperties, UnsupportedMapping>;
 
 pub struct MemoryMapFile(File);
 
@@ -45,33 +47,65 @@ impl MemoryMapFile {
         File::open("/proc/self/smaps").map(Self)
     }
 
-    pub fn inspect_range(
-        &mut self,
-        addresses: Range<usize>,
-    ) -> io::Result<Result<MappingProperties, UnsupportedMapping>> {
+    pub fn inspect_range(&mut self, addresses: Range<usize>) -> io::Result<Inspection> {
+        let mut properties = MappingProperties { uses_huge_pages: true, is_inherited: true };
+        for (_, inspection) in inspect_maps(&self.read_maps()?, &addresses) {
+            let Ok(other) = inspection else { return Ok(inspection) };
+            properties.uses_huge_pages &= other.uses_huge_pages;
+            properties.is_inherited &= other.is_inherited;
+        }
+        Ok(Ok(properties))
+    }
+
+    /// Returns the end of the longest prefix of `addresses` that has one result, and that result.
+    pub fn inspect_prefix(&mut self, addresses: Range<usize>) -> io::Result<(usize, Inspection)> {
+        let parts = inspect_maps(&self.read_maps()?, &addresses);
+        let prefix = parts.chunk_by(|first, second| first.1 == second.1).next().and_then(<[_]>::last);
+        Ok(prefix.copied().unwrap_or((addresses.end, Err(UnsupportedMapping::Unmapped))))
+    }
+
+    /// Like [`MappingProperties::uses_huge_pages`], also for a range that is registered.
+    pub fn is_huge_page_eligible(&mut self, addresses: Range<usize>) -> io::Result<bool> {
+        Ok(iterate_overlapping(&self.read_maps()?, &addresses).all(|map| get_properties(map).uses_huge_pages))
+    }
+
+    fn read_maps(&mut self) -> io::Result<MemoryMaps> {
         let mut bytes = Vec::new();
         self.0.rewind()?;
         self.0.read_to_end(&mut bytes)?;
         // Paths of mapped files need not be UTF-8.
-        let maps = MemoryMaps::from_buf_read(String::from_utf8_lossy(&bytes).as_bytes())
-            .map_err(io::Error::other)?;
-        Ok(inspect_maps(&maps, addresses.start as u64..addresses.end as u64))
+        MemoryMaps::from_buf_read(String::from_utf8_lossy(&bytes).as_bytes()).map_err(io::Error::other)
     }
 }
 
-fn inspect_maps(maps: &MemoryMaps, addresses: Range<u64>) -> Result<MappingProperties, UnsupportedMapping> {
-    let mut properties = MappingProperties { uses_huge_pages: true, is_inherited: true };
-    let mut next_address = addresses.start;
-    for map in maps.iter().filter(|map| map.address.1 > addresses.start && map.address.0 < addresses.end) {
-        if map.address.0 > next_address {
-            break;
+fn iterate_overlapping<'a>(
+    maps: &'a MemoryMaps,
+    addresses: &Range<usize>,
+) -> impl Iterator<Item = &'a MemoryMap> {
+    maps.iter().filter(|map| map.address.1 > addresses.start as u64 && map.address.0 < addresses.end as u64)
+}
+
+/// Divides `addresses` into mappings and gaps, and returns the end of each with its result.
+#[expect(clippy::cast_possible_truncation, reason = "the kernel lists addresses of this process")]
+fn inspect_maps(maps: &MemoryMaps, addresses: &Range<usize>) -> Vec<(usize, Inspection)> {
+    let (mut parts, mut next_address) = (Vec::new(), addresses.start);
+    for map in iterate_overlapping(maps, addresses) {
+        if map.address.0 as usize > next_address {
+            parts.push((map.address.0 as usize, Err(UnsupportedMapping::Unmapped)));
         }
-        check_map(map)?;
-        properties.uses_huge_pages &= map.extension.map.get("THPeligible") == Some(&1);
-        properties.is_inherited &= !map.extension.vm_flags.contains(VmFlags::DC);
-        next_address = map.address.1;
+        next_address = addresses.end.min(map.address.1 as usize);
+        parts.push((next_address, check_map(map).map(|()| get_properties(map))));
     }
-    if next_address < addresses.end { Err(UnsupportedMapping::Unmapped) } else { Ok(properties) }
+    parts
+        .extend((next_address < addresses.end).then_some((addresses.end, Err(UnsupportedMapping::Unmapped))));
+    parts
+}
+
+fn get_properties(map: &MemoryMap) -> MappingProperties {
+    MappingProperties {
+        uses_huge_pages: map.extension.map.get("THPeligible") == Some(&1),
+        is_inherited: !map.extension.vm_flags.contains(VmFlags::DC),
+    }
 }
 
 fn check_map(map: &MemoryMap) -> Result<(), UnsupportedMapping> {

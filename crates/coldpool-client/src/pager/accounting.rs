@@ -16,7 +16,8 @@ impl Pager {
     pub fn get_footprint(&self) -> Footprint {
         Footprint {
             region_bytes: self.table.get_region_bytes(),
-            charged_bytes: self.table.get_counts().charged * PAGE_SIZE + self.reserved_bytes,
+            charged_bytes: (self.table.get_counts().charged * PAGE_SIZE + self.reserved_bytes)
+                .saturating_sub(self.exempt_bytes),
             buffer_bytes: self.buffer_bytes,
             spill_slot_count: self.spill_file.as_ref().map_or(0, SpillFile::get_slot_count),
             owned_segment_bytes: None,

@@ -55,6 +55,10 @@ pub struct Pager {
     pub allowance: AllowanceController,
     /// Room that restores in progress are waiting for.
     pub awaited_bytes: usize,
+    /// The size of a region that is being released beyond the allowance. So many charged bytes do not count.
+    pub exempt_bytes: usize,
+    /// Ranges outside the regions whose discard was reported, and whose pages the kernel may have yet to drop.
+    unconfirmed_discards: Vec<Addresses>,
     buffer_bytes: usize,
     /// Use at which the client asks for a larger allowance.
     pressure_threshold_bytes: usize,
@@ -88,6 +92,8 @@ impl Pager {
             counters: ClientStatistics::default(),
             allowance: AllowanceController::default(),
             awaited_bytes: 0,
+            exempt_bytes: 0,
+            unconfirmed_discards: Vec::new(),
             buffer_bytes: 0,
             pressure_threshold_bytes: usize::MAX,
             pressure_time: None,

@@ -1,4 +1,4 @@
-//! Adds and removes regions, and applies the guest's discards.
+//! Adds, splits and removes regions, and applies the guest's discards.
 
 use coldpool_segment::PAGE_SIZE;
 use rustix::io::Errno;
@@ -8,31 +8,55 @@ use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, intersect, iterate_pa
 use crate::error::{Context, Error};
 use crate::guest_memory::GuestMemory;
 use crate::page_state::{PageState, Transition};
-use crate::page_table::Region;
+use crate::page_table::{Chunk, Region};
+
+impl Region {
+    /// Whether the `Unpopulated` page at `address` may be mapped although nothing has touched it.
+    ///
+    /// A program that later registers the range with a userfaultfd of its own, as postcopy migration does, gets
+    /// no fault for such a page, and reads zeros instead of what its handler would have supplied.
+    pub fn may_prefill(&self, address: usize) -> bool {
+        let Chunk { counts, has_seen_discard, .. } = self.get_chunk(address);
+        // The kernel too can fill the holes of a chunk that is eligible for a huge page and has been touched.
+        let is_touched = counts.charged + counts.evicted + counts.filled + counts.spilled > 0;
+        !has_seen_discard && (!self.memory.preserves_holes || self.memory.uses_huge_pages() && is_touched)
+    }
+}
 
 impl Pager {
     /// Starts managing `region`. Faults wait for the lock, so no page appears between trapping and the scan.
     pub fn add_region(&mut self, region: Region) -> Result<(), Error> {
-        region
-            .memory
-            .start_trapping(region.get_addresses())
-            .context("register the region with userfaultfd")?;
-        let mut populated_runs = Vec::new();
-        let scan =
-            region.memory.visit_populated_pages(&region.get_addresses(), |run| populated_runs.push(run));
-        if scan.is_err() {
-            region
-                .memory
-                .stop_trapping(region.get_addresses())
-                .context("unregister the region from userfaultfd")?;
-        }
-        scan.context("scan the region with PAGEMAP_SCAN")?;
+        let (addresses, populated_runs) = (region.get_addresses(), region.memory.attach()?);
         self.table.insert_region(region);
-        for run in &populated_runs {
-            self.apply_to_range(run, Transition::Install);
+        for part in populated_runs.iter().flat_map(|run| split_aligned(run, CHUNK_SIZE)) {
+            // The program may have used `MADV_FREE` earlier.
+            self.get_region_mut(part.start).get_chunk_mut(part.start).has_seen_discard = true;
+            self.apply_to_range(&part, Transition::Install);
+        }
+        let is_overlapping = |discard: &mut Addresses| !intersect(discard, &addresses).is_empty();
+        for discard in self.unconfirmed_discards.extract_if(.., is_overlapping).collect::<Vec<_>>() {
+            self.discard_in_region(&intersect(&discard, &addresses));
+            let outer_parts = [discard.start..addresses.start, addresses.end..discard.end];
+            self.unconfirmed_discards.extend(outer_parts.into_iter().filter(|part| !part.is_empty()));
         }
         self.mark_changed();
         Ok(())
+    }
+
+    /// Divides the region that has pages on both sides of `address` there. No page is restored.
+    pub fn split_region(&mut self, address: usize) -> Result<(), Error> {
+        self.end_speculation();
+        let chunk = self.get_region_mut(address).get_chunk_range(address);
+        if chunk.start < address {
+            // A batch in progress frees the staging area of a chunk as one range.
+            for address in iterate_pages(&chunk) {
+                if let Some(PageState::Publishing(ticket)) = self.table.get_state(address) {
+                    self.apply(address, Transition::Abort(ticket));
+                }
+            }
+            self.unstage_range(&chunk).context("move staged pages back")?;
+        }
+        self.table.split_region(address)
     }
 
     /// Maps the shared zero page wherever the client unmapped zeros, ignoring the allowance: the region is
@@ -49,28 +73,73 @@ impl Pager {
 
     /// Stops managing the region at `addresses`. Every page that is not mapped becomes zeros.
     pub fn remove_region(&mut self, addresses: &Addresses) -> Result<GuestMemory, Error> {
+        self.end_speculation();
+        self.get_region_mut(addresses.start).memory.detach()?;
+        for chunk in split_aligned(addresses, CHUNK_SIZE) {
+            self.confirm_discards(chunk.start);
+        }
+        let mut remaining = addresses.clone();
+        while let Some(run) = self.table.find_run(&remaining, |state| state == PageState::Discarding) {
+            remaining.start = run.end;
+            self.unconfirmed_discards.push(run);
+        }
+        Ok(self.forget_region(addresses))
+    }
+
+    /// Calls `unmap`, and forgets the regions within `addresses` if it returns true. No page moves meanwhile,
+    /// so the content is intact if it returns false.
+    pub fn unmap_regions(
+        &mut self,
+        addresses: &Addresses,
+        unmap: impl FnOnce() -> bool,
+    ) -> Option<Vec<GuestMemory>> {
+        self.end_speculation();
+        let mut regions = self.table.get_region_ranges();
+        regions.retain(|region| addresses.contains(&region.start));
+        unmap().then(|| {
+            self.forget_discards(addresses);
+            regions
+                .iter()
+                .map(|region| self.forget_region(region))
+                .inspect(GuestMemory::wake_waiters)
+                .collect()
+        })
+    }
+
+    /// For `addresses` whose content is gone, so that no discard in progress has anything left to drop.
+    pub fn forget_discards(&mut self, addresses: &Addresses) {
+        self.unconfirmed_discards.retain(|discard| intersect(discard, addresses) != *discard);
+    }
+
+    /// A stream must not outlive its region: other regions may divide the same addresses differently.
+    fn end_speculation(&mut self) {
         self.end_bypass();
-        // A stream must not outlive its region: other regions may divide the same addresses differently.
         self.readahead.cancel();
-        let memory = &self.get_region_mut(addresses.start).memory;
-        memory.stop_trapping(addresses.clone()).context("unregister the region from userfaultfd")?;
+    }
+
+    fn forget_region(&mut self, addresses: &Addresses) -> GuestMemory {
         self.apply_to_range(addresses, Transition::Discard);
         self.apply_to_range(addresses, Transition::FindAbsent);
         self.mark_changed();
-        Ok(self.table.remove_region(addresses.start).memory)
+        self.table.remove_region(addresses.start).memory
     }
 
     /// Applies a discard event. The caller read the event under the same hold of the lock.
     pub fn discard_range(&mut self, addresses: &Addresses) {
         let mut remaining = addresses.clone();
-        while let Some(region) = self.table.find_next_region(remaining.start) {
-            let overlap = intersect(&remaining, &region.get_addresses());
-            if overlap.is_empty() {
-                break;
-            }
-            split_aligned(&overlap, CHUNK_SIZE).for_each(|part| self.discard_in_chunk(&part));
+        while !remaining.is_empty() {
+            let region = self.table.find_next_region(remaining.start).map(Region::get_addresses);
+            let overlap = intersect(&remaining, &region.unwrap_or(remaining.end..remaining.end));
+            // The event was raised before a region was removed.
+            let gap = remaining.start..overlap.start.min(remaining.end);
+            self.unconfirmed_discards.extend((!gap.is_empty()).then_some(gap));
+            self.discard_in_region(&overlap);
             remaining.start = overlap.end;
         }
+    }
+
+    fn discard_in_region(&mut self, addresses: &Addresses) {
+        split_aligned(addresses, CHUNK_SIZE).for_each(|part| self.discard_in_chunk(&part));
     }
 
     fn discard_in_chunk(&mut self, addresses: &Addresses) {

@@ -24,6 +24,7 @@ pub enum Access {
 pub struct RestorePlan {
     pub pages: Vec<PlannedPage>,
     reserved_bytes: usize,
+    is_speculative: bool,
 }
 
 /// Why the kernel did not map a page into a region.
@@ -74,7 +75,20 @@ impl Pager {
             addresses.into_iter().filter_map(|address| self.plan_page(address, access)).collect();
         let reserved_bytes = pages.iter().filter(|page| !page.state.is_charged()).count() * PAGE_SIZE;
         self.reserved_bytes += reserved_bytes;
-        RestorePlan { pages, reserved_bytes }
+        RestorePlan { pages, reserved_bytes, is_speculative: false }
+    }
+
+    /// Like [`Self::plan_restore`], for pages that no thread has asked for.
+    pub fn plan_speculation(&mut self, mut addresses: Vec<usize>, access: Access) -> RestorePlan {
+        addresses.retain(|address| self.may_speculate(*address));
+        RestorePlan { is_speculative: true, ..self.plan_restore(addresses, access) }
+    }
+
+    fn may_speculate(&self, address: usize) -> bool {
+        let region = self.table.get_region(address);
+        region.is_some_and(|region| {
+            region.get_state(address) != PageState::Unpopulated || region.may_prefill(address)
+        })
     }
 
     fn plan_page(&self, address: usize, access: Access) -> Option<PlannedPage> {
@@ -104,7 +118,11 @@ impl Pager {
     pub fn finish_restore(&mut self, plan: RestorePlan, contents: &mut [Page]) -> Vec<(usize, RestoreError)> {
         self.reserved_bytes -= plan.reserved_bytes;
         let (mut failures, mut loaded_pages) = (Vec::new(), Vec::with_capacity(plan.pages.len()));
-        for (index, page) in plan.pages.into_iter().enumerate().filter(|(_, page)| self.is_current(page)) {
+        // A discard leaves an `Unpopulated` page in that state.
+        let is_current = |page: &PlannedPage| {
+            self.is_current(page) && (!plan.is_speculative || self.may_speculate(page.address))
+        };
+        for (index, page) in plan.pages.into_iter().enumerate().filter(|(_, page)| is_current(page)) {
             match page.error {
                 Some(error) => failures.push((page.address, error.into())),
                 None => loaded_pages.push((index, page.address, matches!(page.source, Source::SharedZeros))),

@@ -4,8 +4,9 @@ use coldpool_segment::PAGE_SIZE;
 use parking_lot::MutexGuard;
 
 use super::Access;
-use crate::addresses::{CHUNK_PAGES, CHUNK_SIZE, iterate_pages, split_aligned};
+use crate::addresses::{CHUNK_PAGES, CHUNK_SIZE, get_page_range, iterate_pages, split_aligned};
 use crate::page_state::{PageState, Transition};
+use crate::page_table::Region;
 use crate::restorer::Loader;
 use crate::test_support::{add_spill_file, create_shared, fill_page, touch_page};
 
@@ -70,4 +71,48 @@ fn transition_of_a_range_follows_the_state_of_each_page_and_counts_per_chunk() {
     assert_eq!(pager.table.find_run(&region, PageState::is_charged), Some(resident_run));
     pager.apply_to_range(&region, Transition::Install);
     assert_eq!((pager.table.get_counts().charged, pager.table.get_counts().staged), (2 * CHUNK_PAGES, 0));
+}
+
+#[test]
+fn speculation_leaves_a_page_absent_that_is_discarded_during_its_load() {
+    let (shared, mapping) = create_shared(2);
+    let (mut pager, region) = (shared.pager.lock(), mapping.get_addresses());
+    let pages = [region.start, region.start + CHUNK_SIZE];
+    let mut plan = pager.plan_speculation(pages.into(), Access::Write);
+    let mut loader = Loader::for_background(shared.checksum_key, 2).unwrap();
+    loader.load_pages(&mut plan.pages);
+    pager.discard_range(&get_page_range(pages[0]));
+    assert!(pager.finish_restore(plan, loader.get_pages()).is_empty());
+    assert_eq!(pages.map(touch_page), [false, true]);
+}
+
+#[test]
+fn page_whose_discard_is_in_progress_is_not_staged_after_a_new_registration() {
+    let (shared, mapping) = create_shared(1);
+    let (mut pager, region) = (shared.pager.lock(), mapping.get_addresses());
+    let pages: Vec<_> = iterate_pages(&region).take(3).collect();
+    pages.iter().for_each(|address| fill_page(&mut pager, *address));
+    // One event is read before the removal, and one after it. The kernel has dropped neither page.
+    pager.discard_range(&get_page_range(pages[0]));
+    let memory = pager.remove_region(&region).unwrap();
+    pager.discard_range(&get_page_range(pages[2]));
+    pager.add_region(Region::new(memory).unwrap()).unwrap();
+    pager.stage_range(&region);
+    assert_eq!(pager.list_pages(&region, PageState::is_staged), [pages[1]]);
+}
+
+#[test]
+fn split_keeps_the_pages_and_divides_the_counts_of_a_chunk() {
+    let (shared, mapping) = create_shared(2);
+    let (mut pager, region) = (shared.pager.lock(), mapping.get_addresses());
+    let boundary = region.start + 2 * PAGE_SIZE;
+    let pages: Vec<_> = iterate_pages(&region).take(5).chain([region.end - PAGE_SIZE]).collect();
+    pages.iter().for_each(|address| fill_page(&mut pager, *address));
+    split_aligned(&region, CHUNK_SIZE).for_each(|chunk| assert!(pager.stage_range(&chunk)));
+    pager.split_region(boundary).unwrap();
+    assert_eq!(pager.table.get_region_ranges(), [region.start..boundary, boundary..region.end]);
+    let get_counts = |address| pager.table.get_region(address).unwrap().get_chunk(address).counts;
+    let counts = [region.start, boundary, pages[5]].map(get_counts);
+    assert_eq!(counts.map(|counts| (counts.charged, counts.staged)), [(2, 0), (3, 0), (1, 1)]);
+    assert_eq!(pager.get_staged_pages(&get_page_range(pages[5]))[0][..2], [1, 0]);
 }

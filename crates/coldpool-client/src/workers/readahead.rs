@@ -41,7 +41,8 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
             let is_speculable =
                 |state: PageState| !state.is_charged() && !matches!(state, PageState::Spilled(_));
             let pages = pager.list_pages(&step.addresses, is_speculable);
-            let plan = pager.plan_restore(pages, if step.is_write { Access::Write } else { Access::Read });
+            let plan =
+                pager.plan_speculation(pages, if step.is_write { Access::Write } else { Access::Read });
             shared.unlock(pager);
             // A page that fails is left for its fault to report.
             restore_pages(shared, &mut loader, &mut yielder, plan, |_, _| ());

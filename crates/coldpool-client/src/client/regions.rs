@@ -1,0 +1,199 @@
+//! The operations that add, split and remove regions.
+
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use coldpool_linux::memory_map::MappingProperties;
+
+use super::{Client, MAX_REGION_BYTES, MAX_REGIONS};
+use crate::addresses::{Addresses, get_page_range, intersect};
+use crate::control::Request;
+use crate::error::{Context, Error};
+use crate::guest_memory::{AdoptedRange, Cancellation, GuestMemory};
+use crate::page_state::PageState;
+use crate::page_table::Region;
+use crate::restorer::{ALLOWANCE_TIMEOUT, RestoreGuard, needs_restore, restore_range_until};
+
+/// Limits on the release of a region whose pages do not fit the allowance.
+#[derive(Clone, Copy, Debug)]
+pub struct ReleaseLimits {
+    /// Until when the release waits for a larger allowance.
+    pub grant_deadline: Instant,
+    /// After the deadline, up to this many bytes are restored beyond the allowance.
+    pub max_overdraft_bytes: usize,
+}
+
+impl Client {
+    /// Manages a page-aligned private anonymous mapping, populated or not.
+    ///
+    /// # Safety
+    /// Until the range is unregistered or discarded, it must not be unmapped, remapped, mapped over or
+    /// locked. It must not hold the heap or a thread's stack, and no Rust reference may point into it.
+    #[allow(unsafe_code)]
+    pub unsafe fn register_region(&self, addresses: Range<usize>) -> Result<(), Error> {
+        // SAFETY: this function has the same contract.
+        unsafe { self.register_region_unless_cancelled(addresses, &Cancellation::default()) }
+    }
+
+    /// Like [`Self::register_region`]. While it waits for the service, only other registrations wait for it.
+    ///
+    /// # Safety
+    /// As for [`Self::register_region`], except that the mapping may change after [`Cancellation::cancel`] if the
+    /// range is then not a region.
+    #[allow(unsafe_code)]
+    pub unsafe fn register_region_unless_cancelled(
+        &self,
+        addresses: Range<usize>,
+        cancellation: &Cancellation,
+    ) -> Result<(), Error> {
+        self.check_range(&addresses)?;
+        let mut memory_map = self.memory_map.lock();
+        self.check_decline(&addresses)?;
+        let regions = {
+            let _serialized = self.removal_lock.lock();
+            self.get_regions()
+        };
+        if regions.iter().any(|region| !intersect(region, &addresses).is_empty()) {
+            return Err(Error::Overlap(addresses));
+        }
+        let properties = memory_map.inspect_range(addresses.clone()).context("read /proc/self/smaps")?;
+        let properties =
+            properties.map_err(|cause| Error::Unsupported { addresses: addresses.clone(), cause })?;
+        if regions.len() >= MAX_REGIONS
+            || regions.iter().map(Range::len).sum::<usize>() + addresses.len() > MAX_REGION_BYTES
+        {
+            return Err(Error::RegionLimit);
+        }
+        self.wait_for_connection().map_err(|error| match error {
+            Error::Connect { .. } => Error::NotConnected,
+            error => error,
+        })?;
+        // SAFETY: this function has the same contract.
+        let range = unsafe { AdoptedRange::new(addresses.clone()) };
+        let mut memory = GuestMemory::new(range, properties, self.shared.handles.clone())?;
+        (memory.preserves_holes, memory.cancellation) = (self.preserves_holes, cancellation.clone());
+        let mut populated_bytes = 0;
+        memory
+            .visit_populated_pages(&addresses, |run| populated_bytes += run.len())
+            .context("scan the region with PAGEMAP_SCAN")?;
+        let region = Region::new(memory)?;
+        self.call(|reply| Request::Register { region, populated_bytes, reply })?
+    }
+
+    /// Divides the region that has pages on both sides of `address` into two. No page is restored.
+    pub fn split_region(&self, address: usize) -> Result<(), Error> {
+        let page = get_page_range(address);
+        self.check_range(&page)?;
+        let _serialized = self.removal_lock.lock();
+        let regions = self.get_regions();
+        if !regions.iter().any(|region| region.start < address && address < region.end) {
+            return Err(Error::NotRegistered(page));
+        }
+        if regions.len() >= MAX_REGIONS {
+            return Err(Error::RegionLimit);
+        }
+        self.shared.pager.lock().split_region(address)
+    }
+
+    /// Returns `None` unless `addresses` is exactly one region.
+    pub fn get_region_properties(&self, addresses: &Range<usize>) -> Option<MappingProperties> {
+        self.check_process().ok()?;
+        let pager = self.shared.pager.lock();
+        let region = pager.table.get_region(addresses.start)?;
+        (region.get_addresses() == *addresses).then_some(region.memory.properties)
+    }
+
+    /// Tells the client of `MADV_HUGEPAGE`, `MADV_NOHUGEPAGE` or `MADV_DONTFORK` on the region at `addresses`.
+    pub fn set_region_properties(&self, addresses: &Range<usize>, properties: MappingProperties) {
+        if let Ok(_serialized) = self.lock_region(addresses)
+            && let Some(region) = self.shared.pager.lock().table.get_region_mut(addresses.start)
+        {
+            region.memory.properties = properties;
+        }
+    }
+
+    /// Restores every page of a region and stops managing it. After an error the region is still managed.
+    pub fn unregister_region(&self, addresses: Range<usize>) -> Result<(), Error> {
+        let grant_deadline = Instant::now() + ALLOWANCE_TIMEOUT;
+        self.unregister_region_within(addresses, ReleaseLimits { grant_deadline, max_overdraft_bytes: 0 })
+    }
+
+    /// Like [`Self::unregister_region`], with other limits.
+    pub fn unregister_region_within(
+        &self,
+        addresses: Range<usize>,
+        limits: ReleaseLimits,
+    ) -> Result<(), Error> {
+        let _serialized = self.lock_region(&addresses)?;
+        let _guard = RestoreGuard::new(&self.shared, addresses.start);
+        match self.release_region(&addresses, limits.grant_deadline) {
+            Err(Error::NoRoom(missing_bytes)) if missing_bytes <= limits.max_overdraft_bytes => {
+                self.shared.pager.lock().exempt_bytes = addresses.len();
+                let result = self.release_region(&addresses, Instant::now());
+                self.shared.pager.lock().exempt_bytes = 0;
+                result
+            }
+            result => result,
+        }?;
+        self.call(|reply| Request::Flush { reply })
+    }
+
+    fn release_region(&self, addresses: &Addresses, grant_deadline: Instant) -> Result<(), Error> {
+        const MAX_PASS_COUNT: usize = 16;
+        const RETRY_INTERVAL: Duration = Duration::from_micros(100);
+        // The guest's own faults can spill pages that were just restored, and its discards can delay a restore.
+        for _ in 0..MAX_PASS_COUNT {
+            restore_range_until(&self.shared, addresses, grant_deadline)?;
+            let mut pager = self.shared.pager.lock();
+            // A page whose poisoning the kernel has yet to accept would read as zeros.
+            let is_missing = |state| needs_restore(state) || state == PageState::Poisoned;
+            if pager.table.find_run(addresses, is_missing).is_none()
+                && pager.map_zero_pages(addresses).is_ok()
+            {
+                let memory = pager.remove_region(addresses)?;
+                drop((pager, memory));
+                return Ok(());
+            }
+            drop(pager);
+            std::thread::sleep(RETRY_INTERVAL);
+        }
+        Err(Error::NoRoom(addresses.len()))
+    }
+
+    /// Drops the content of a region and stops managing it.
+    pub fn discard_region(&self, addresses: Range<usize>) -> Result<(), Error> {
+        let _serialized = self.lock_region(&addresses)?;
+        let memory = self.shared.pager.lock().remove_region(&addresses)?;
+        memory.drop_content().context("free the region's pages")?;
+        self.shared.pager.lock().forget_discards(&addresses);
+        self.call(|reply| Request::Flush { reply })
+    }
+
+    /// Calls `unmap`, which returns whether it has unmapped or replaced `addresses`, and returns its result. If it
+    /// has, the regions there are gone. If not, they keep their content. No page is restored in either case.
+    ///
+    /// # Safety
+    /// No region crosses an end of `addresses`. `unmap` must not touch a region or call the client.
+    #[allow(unsafe_code)]
+    pub unsafe fn unmap_regions(&self, addresses: Range<usize>, unmap: impl FnOnce() -> bool) -> bool {
+        if self.check_process().is_err() {
+            return unmap();
+        }
+        let _serialized = self.removal_lock.lock();
+        let mut pager = self.shared.pager.lock();
+        let removed_regions = pager.unmap_regions(&addresses, unmap);
+        self.shared.unlock(pager);
+        removed_regions.is_some()
+    }
+
+    /// Checks that `addresses` is a region, which it stays until the guard is dropped.
+    fn lock_region(&self, addresses: &Addresses) -> Result<impl Drop, Error> {
+        self.check_range(addresses)?;
+        let guard = self.removal_lock.lock();
+        if self.get_regions().contains(addresses) {
+            Ok(guard)
+        } else {
+            Err(Error::NotRegion(addresses.clone()))
+        }
+    }
+}
