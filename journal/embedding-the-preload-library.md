@@ -26,3 +26,14 @@ shell scripts working.
 The memfd has two costs. Each VM holds its own copy (1.6 MB in a release build), outside the budget. And a child
 process that closes inherited descriptors makes the loader print a complaint. A file has neither, so the Debian
 package installs one, and `run` prefers `../lib/coldpool/libcoldpool_preload.so` relative to its own directory.
+
+## Children that cannot load it
+
+QEMU closes all descriptors before it runs a network script, and GLib marks them close-on-exec, so each helper printed a loader error.
+
+| Option | Outcome |
+|---|---|
+| Remove the library from `LD_PRELOAD` once it is loaded | Breaks wrapper scripts. |
+| Remove it at the first advice | QEMU runs network scripts before it creates RAM. |
+| Preload `/proc/PID/fd/N` | Fails after a change of uid, and once a daemonizing parent has exited. |
+| Interpose `execve`, `execv`, `execvp` and `execvpe`, and remove the entry if the new program could not open it | Chosen. It also covers an installed library after `chroot`. |

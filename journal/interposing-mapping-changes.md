@@ -21,6 +21,18 @@ The cost is that a small change to a large cold region restores all of it. QEMU 
 a page with a hardware error. Only `munmap` discards instead of restoring, and only a region that it covers whole: `MAP_FIXED`
 and `mremap` can fail and leave the old content in place.
 
+## Small changes to large regions
+
+That cost turned out to matter. On an overcommitted host a region does not fit its allowance, so a 1 MiB `MAP_FIXED` failed, and so would
+QEMU's `MADV_NOHUGEPAGE` before postcopy. The rule now applies to pages instead of regions:
+
+- The client splits a region at the ends of the changed range. That copies its page table and restores nothing.
+- `munmap` and `MAP_FIXED` run under the pager's lock, where no page can move. If the call succeeds the regions are forgotten, and if it
+  fails they are intact, so neither case restores a page. Faults in other regions wait for the call.
+- Advice that only sets a flag changes the live region; see [waiting for the service](waiting-for-the-service.md).
+
+Regions are not merged again. At the limit of 1,024, a change restores its whole region as before.
+
 ## Calls that were not on the first list
 
 - `mprotect`: `UFFDIO_MOVE` needs equal protection on both sides.

@@ -1,13 +1,19 @@
 //! The memory that the program has advised `MADV_MERGEABLE`, and what became of each range.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
+
+use coldpool_client::Cancellation;
+
+/// Lets a sequence of changes to a mapping finish before it is registered again.
+const CHANGE_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum State {
-    /// The range is exactly one region of the client. `is_inherited`: the program expects a forked
-    /// child to have it.
-    Pooled { is_inherited: bool },
+    /// The range is exactly one region of the client.
+    Pooled,
+    /// The registration thread has offered the range to the client, which can adopt it at any moment.
+    Registering(Cancellation),
     /// Registration is due at `due_time`. `reason` says why the previous attempt failed.
     Pending { due_time: Instant, reason: Option<String> },
     /// Only a change to the mapping can make the range poolable.
@@ -17,6 +23,23 @@ pub enum State {
 }
 
 impl State {
+    pub fn new_due() -> Self {
+        Self::Pending { due_time: Instant::now(), reason: None }
+    }
+
+    pub fn new_changed() -> Self {
+        Self::Pending { due_time: Instant::now() + CHANGE_DELAY, reason: None }
+    }
+
+    pub fn new_retry(delay: Duration, reason: impl ToString) -> Self {
+        Self::Pending { due_time: Instant::now() + delay, reason: Some(reason.to_string()) }
+    }
+
+    /// Whether the client has the range, or has been offered it.
+    pub fn is_with_client(&self) -> bool {
+        matches!(self, Self::Pooled | Self::Registering(_))
+    }
+
     /// Returns why the last registration failed.
     pub fn get_reason(&self) -> Option<&str> {
         match self {
@@ -41,17 +64,18 @@ pub fn are_overlapping(first: &Range<usize>, second: &Range<usize>) -> bool {
 }
 
 impl AdvisedRanges {
-    /// Adds the parts of `addresses` that no range covers.
-    pub fn fill_gaps(&mut self, addresses: &Range<usize>, state: &State) {
+    /// Adds the parts of `addresses` that no range covers, and returns them.
+    pub fn fill_gaps(&mut self, addresses: &Range<usize>, state: &State) -> Vec<Range<usize>> {
         let gaps = self.find_gaps(addresses);
-        self.0.extend(gaps.into_iter().map(|addresses| AdvisedRange { addresses, state: state.clone() }));
+        self.0.extend(gaps.iter().cloned().map(|addresses| AdvisedRange { addresses, state: state.clone() }));
         self.0.sort_by_key(|range| range.addresses.start);
+        gaps
     }
 
     fn find_gaps(&self, addresses: &Range<usize>) -> Vec<Range<usize>> {
         let mut gaps = Vec::new();
         let mut start = addresses.start;
-        for range in self.0.iter().filter(|range| are_overlapping(&range.addresses, addresses)) {
+        for range in self.iterate_overlapping(addresses) {
             gaps.push(start..range.addresses.start);
             start = range.addresses.end;
         }
@@ -60,23 +84,36 @@ impl AdvisedRanges {
         gaps
     }
 
-    /// Splits the ranges that cross an end of `addresses`, except pooled ones, and returns those that overlap it.
+    pub fn iterate_overlapping(&self, addresses: &Range<usize>) -> impl Iterator<Item = &AdvisedRange> {
+        self.0.iter().filter(|range| are_overlapping(&range.addresses, addresses))
+    }
+
+    /// Returns the index of the range that has pages on both sides of `address`.
+    pub fn find_crossing_index(&self, address: usize) -> Option<usize> {
+        let index = self.0.partition_point(|range| range.addresses.end <= address);
+        (self.0.get(index)?.addresses.start < address).then_some(index)
+    }
+
+    pub fn split_range(&mut self, index: usize, address: usize) {
+        let head = &mut self.0[index];
+        let tail = AdvisedRange { addresses: address..head.addresses.end, state: head.state.clone() };
+        head.addresses.end = address;
+        self.0.insert(index + 1, tail);
+    }
+
+    /// Splits the ranges that cross an end of `addresses`, except the client's, and returns those that overlap it.
     pub fn split_around(&mut self, addresses: &Range<usize>) -> impl Iterator<Item = &mut AdvisedRange> {
         for address in [addresses.start, addresses.end] {
-            let index = self.0.partition_point(|range| range.addresses.end <= address);
-            if let Some(head) = self.0.get_mut(index)
-                && head.addresses.start < address
-                && !matches!(head.state, State::Pooled { .. })
+            if let Some(index) = self.find_crossing_index(address)
+                && !self.0[index].state.is_with_client()
             {
-                let tail = AdvisedRange { addresses: address..head.addresses.end, state: head.state.clone() };
-                head.addresses.end = address;
-                self.0.insert(index + 1, tail);
+                self.split_range(index, address);
             }
         }
         self.0.iter_mut().filter(|range| are_overlapping(&range.addresses, addresses))
     }
 
-    /// Removes `addresses`, which no pooled range overlaps, and returns the removed parts.
+    /// Removes `addresses`, whose ends no range of the client crosses, and returns the removed parts.
     pub fn remove_ranges(&mut self, addresses: &Range<usize>) -> Vec<AdvisedRange> {
         let removed = self.split_around(addresses).map(|range| range.clone()).collect();
         self.0.retain(|range| !are_overlapping(&range.addresses, addresses));
@@ -96,8 +133,9 @@ impl AdvisedRanges {
         self.iterate_unpooled().max_by_key(|range| range.addresses.len())
     }
 
+    /// Leaves out a range that is being registered, since its admission charges it.
     fn iterate_unpooled(&self) -> impl Iterator<Item = &AdvisedRange> {
-        self.0.iter().filter(|range| !matches!(range.state, State::Pooled { .. }))
+        self.0.iter().filter(|range| !range.state.is_with_client())
     }
 }
 

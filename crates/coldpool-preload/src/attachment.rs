@@ -1,244 +1,349 @@
 //! Keeps the client's regions, and its report of unpooled memory, in step with the advised ranges.
 
-use std::io::{self, Write};
+use std::ffi::c_void;
+use std::mem;
 use std::ops::Range;
-use std::time::{Duration, Instant};
-use std::{env, fmt, mem};
+use std::sync::Arc;
+use std::time::Instant;
 
-use coldpool_client::{Client, ClientOptions, FailureAction, FaultScope};
-use coldpool_linux::memory_map::MemoryMapFile;
-use coldpool_protocol::launch;
+use coldpool_client::{Cancellation, Client, ReleaseLimits};
 use rustix::io::Errno;
+use rustix::mm::{MsyncFlags, msync};
 
 use crate::advised_ranges::{AdvisedRange, AdvisedRanges, State, are_overlapping};
+use crate::connection::{Connection, REFUSED_RETRY_DELAY, Verdict};
+use crate::print_warning;
+use crate::range_filter::ADVISED_FILTER;
+use crate::restriction::Restriction;
 
-/// Lets a sequence of changes to a mapping finish before it is registered again.
-const CHANGE_DELAY: Duration = Duration::from_millis(50);
-const DISCONNECTED_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// Longer, because each attempt reads the memory map and counts as a refusal.
-const REFUSED_RETRY_DELAY: Duration = Duration::from_secs(10);
-
-type AnyError = Box<dyn std::error::Error>;
-
-/// What happens to the content of the regions that lie wholly within a released range.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Content {
-    Restore,
-    Discard,
+/// What a release does about pages for which the service grants no room in time. They count as unpooled
+/// memory afterwards in either case.
+#[derive(Clone, Copy)]
+pub enum Shortage {
+    /// Fails with `ENOMEM`, unless the pages are at most [`SMALL_RELEASE_BYTES`].
+    Fail,
+    /// Restores them beyond the allowance, because the program cannot survive a failure of the call.
+    Overdraw,
 }
 
-/// The client and its descriptors, opened at the first advice: after QEMU has daemonized, and before it
-/// changes its root directory and uid.
-struct Connection {
-    client: Client,
-    memory_map: MemoryMapFile,
-    /// Set if the client can only report, because the process may not handle kernel faults.
-    denial_reason: Option<String>,
+/// The largest ROM or video RAM. A VM at its allowance has no room even for one page.
+const SMALL_RELEASE_BYTES: usize = 16 << 20;
+
+/// Advice that changes a mapping without a need to release it.
+#[derive(Clone, Copy)]
+pub enum FlagAdvice {
+    HugePage,
+    NoHugePage,
+    DontFork,
+    /// The client does not depend on the flag.
+    Other,
 }
 
-impl Connection {
-    fn open() -> Result<Self, AnyError> {
-        let read_variable = |name| env::var(name).map_err(|error| format!("{name}: {error}"));
-        let socket_path = env::var_os(launch::SOCKET_VARIABLE).unwrap_or_default();
-        let mut options = ClientOptions::new(socket_path, read_variable(launch::VM_NAME_VARIABLE)?.parse()?);
-        // QEMU handles SIGBUS, and may forward it to the guest and carry on.
-        options.failure_action = FailureAction::TerminateProcess;
-        let idle_threshold = Duration::from_millis(read_variable(launch::IDLE_THRESHOLD_VARIABLE)?.parse()?);
-
-        let start_client = |options: &ClientOptions| {
-            Client::connect(options.clone()).or_else(|error| {
-                Client::start(options.clone()).inspect(|_| print_warning(format_args!("{error}; retrying")))
-            })
-        };
-        let (client, denial_reason) = match start_client(&options) {
-            Ok(client) => (client, None),
-            Err(error) => {
-                options.fault_scope = FaultScope::UserModeOnly;
-                (start_client(&options)?, Some(error.to_string()))
-            }
-        };
-        client.set_idle_threshold((!idle_threshold.is_zero()).then_some(idle_threshold))?;
-        Ok(Self { client, memory_map: MemoryMapFile::open()?, denial_reason })
-    }
-
-    /// Reports the unpooled ranges, apart from `admitted_bytes` that an admission is about to charge.
-    fn report_unpooled(&self, ranges: &AdvisedRanges, admitted_bytes: usize) {
-        let byte_count = ranges.sum_unpooled_bytes() - admitted_bytes;
-        let reason = match ranges.find_largest_unpooled().filter(|_| byte_count > 0) {
-            None => "",
-            Some(range) if range.state == State::OptedOut => "the program opted out with MADV_UNMERGEABLE",
-            Some(range) => range.state.get_reason().unwrap_or("registration is pending"),
-        };
-        if let Err(error) = self.client.set_unpooled_memory(byte_count, reason) {
-            print_warning(format_args!("cannot report {byte_count} unpooled bytes: {error}"));
-        }
-    }
-
-    /// Tries to register a pending range of `ranges`, and returns its new state.
-    fn register_range(&mut self, ranges: &AdvisedRanges, range: &AdvisedRange) -> State {
-        let retry_after =
-            |delay, reason| State::Pending { due_time: Instant::now() + delay, reason: Some(reason) };
-        if let Some(reason) = self.denial_reason.clone() {
-            return State::Unsupported { reason };
-        }
-        let disconnected_state =
-            retry_after(DISCONNECTED_RETRY_DELAY, "the client is not connected to the service".into());
-        if !self.client.is_connected() {
-            return disconnected_state;
-        }
-        let properties = match self.memory_map.inspect_range(range.addresses.clone()) {
-            Ok(Ok(properties)) => properties,
-            Ok(Err(mapping)) => return State::Unsupported { reason: mapping.to_string() },
-            Err(error) => {
-                return retry_after(REFUSED_RETRY_DELAY, format!("cannot read the memory map: {error}"));
-            }
-        };
-        self.report_unpooled(ranges, range.addresses.len());
-        // SAFETY: the program offered the range, and the interposers release it before its mapping changes.
-        match unsafe { self.client.register_region(range.addresses.clone()) } {
-            Ok(()) => State::Pooled { is_inherited: properties.is_inherited },
-            Err(error) if error.get_errno() == libc::ENOTCONN => disconnected_state,
-            Err(error) => retry_after(REFUSED_RETRY_DELAY, error.to_string()),
-        }
-    }
+/// A range that the registration thread registers without the lock.
+pub struct Registration {
+    pub connection: Arc<Connection>,
+    pub addresses: Range<usize>,
+    pub cancellation: Cancellation,
 }
 
 pub struct Attachment {
     pub ranges: AdvisedRanges,
-    connection: Option<Connection>,
+    pub connection: Option<Arc<Connection>>,
+    pub restrictions: Vec<Restriction>,
+    /// Until when the call that holds the lock may wait for the service.
+    pub deadline: Option<Instant>,
     /// QEMU advises its RAM twice and then each ROM, and every refusal names other sizes.
     has_printed_reason: bool,
 }
 
 impl Attachment {
     pub const fn new() -> Self {
-        Self { ranges: AdvisedRanges(Vec::new()), connection: None, has_printed_reason: false }
+        Self {
+            ranges: AdvisedRanges(Vec::new()),
+            connection: None,
+            restrictions: Vec::new(),
+            deadline: None,
+            has_printed_reason: false,
+        }
     }
 
     /// Handles `MADV_MERGEABLE`. Pooled parts of `addresses` stay as they are.
     pub fn opt_in(&mut self, addresses: &Range<usize>) {
-        let state = State::Pending { due_time: Instant::now(), reason: None };
-        self.ranges.fill_gaps(addresses, &state);
+        self.insert_range(addresses, &State::new_due());
         for range in self.ranges.split_around(addresses) {
             if let State::OptedOut | State::Pending { reason: None, .. } = range.state {
-                range.state = state.clone();
+                range.state = State::new_due();
             }
         }
     }
 
     /// Handles `MADV_UNMERGEABLE`.
     pub fn opt_out(&mut self, addresses: &Range<usize>) -> Result<(), Errno> {
-        self.release_regions(addresses, Content::Restore)?;
+        self.release_range(addresses, Shortage::Fail)?;
         self.ranges.split_around(addresses).for_each(|range| range.state = State::OptedOut);
         Ok(())
     }
 
-    /// Prepares for a change to the mappings at `addresses`, after which they are examined again.
-    pub fn prepare_change(&mut self, addresses: &Range<usize>) -> Result<(), Errno> {
-        self.release_regions(addresses, Content::Restore)?;
-        for range in self.ranges.split_around(addresses).filter(|range| range.state != State::OptedOut) {
-            range.state = create_changed_state();
+    /// Adds the mapped parts of `addresses` that are not advised yet.
+    pub fn insert_range(&mut self, addresses: &Range<usize>, state: &State) {
+        let gaps = self.ranges.fill_gaps(addresses, state);
+        if !gaps.is_empty() {
+            self.store_filter();
+            // A call that passed the filter earlier could change the mappings after they are registered.
+            ADVISED_FILTER.wait_for_unlocked_calls();
+        }
+        for gap in gaps.iter().filter(|gap| check_mapped(gap).is_err()) {
+            self.ranges.remove_ranges(gap);
+        }
+    }
+
+    /// Makes `addresses` ordinary memory, which is examined again later. On failure no content is lost.
+    pub fn release_range(&mut self, addresses: &Range<usize>, shortage: Shortage) -> Result<(), Errno> {
+        self.isolate_range(addresses, shortage)?;
+        for index in 0..self.ranges.0.len() {
+            let range = &self.ranges.0[index];
+            if are_overlapping(&range.addresses, addresses) && range.state != State::OptedOut {
+                self.release_region(index, shortage)?;
+            }
         }
         Ok(())
     }
 
-    /// Forgets `addresses`, which are about to be unmapped, and returns their advised parts.
-    pub fn remove_ranges(
-        &mut self,
-        addresses: &Range<usize>,
-        content: Content,
-    ) -> Result<Vec<AdvisedRange>, Errno> {
-        self.release_regions(addresses, content)?;
-        Ok(self.ranges.remove_ranges(addresses))
+    /// Releases and forgets `addresses`, and returns their advised parts.
+    pub fn remove_ranges(&mut self, addresses: &Range<usize>) -> Result<Vec<AdvisedRange>, Errno> {
+        self.release_range(addresses, Shortage::Fail)?;
+        let removed_ranges = self.ranges.remove_ranges(addresses);
+        self.store_filter();
+        Ok(removed_ranges)
     }
 
-    /// Makes the regions that overlap `addresses` ordinary memory. On failure no content is lost.
-    fn release_regions(&mut self, addresses: &Range<usize>, content: Content) -> Result<(), Errno> {
-        let Some(Connection { client, .. }) = &self.connection else { return Ok(()) };
-        // Restoring can fail, so it precedes every discard.
-        for pass in [Content::Restore, Content::Discard] {
-            for AdvisedRange { addresses: region, state } in &mut self.ranges.0 {
-                let is_contained = addresses.start <= region.start && region.end <= addresses.end;
-                let region_content = if is_contained { content } else { Content::Restore };
-                if matches!(state, State::Pooled { .. })
-                    && are_overlapping(region, addresses)
-                    && region_content == pass
-                {
-                    let result = match pass {
-                        Content::Restore => client.unregister_region(region.clone()),
-                        Content::Discard => client.discard_region(region.clone()),
-                    };
-                    result.map_err(|error| {
-                        print_warning(format_args!("cannot release the region {region:#x?}: {error}"));
-                        Errno::from_raw_os_error(error.get_errno())
-                    })?;
-                    *state = create_changed_state();
+    /// Makes a call that unmaps `addresses` unless it fails. Nothing is restored in either case.
+    pub fn unmap_range<T>(
+        &mut self,
+        addresses: &Range<usize>,
+        call: impl FnOnce() -> Result<T, Errno>,
+    ) -> Result<T, Errno> {
+        let Some(first_range) = self.ranges.iterate_overlapping(addresses).next() else { return call() };
+        let first_address = first_range.addresses.start.max(addresses.start);
+        self.isolate_range(addresses, Shortage::Fail)?;
+        let remaining_ranges = self.ranges.0.iter().map(|range| range.addresses.clone());
+        let remaining_ranges = remaining_ranges.filter(|range| !are_overlapping(range, addresses));
+        let mut result = Err(Errno::INVAL);
+        let unmap = || {
+            result = call();
+            // A MAP_FIXED can fail after it has removed the old mappings.
+            result.is_ok() || check_mapped(&(first_address..first_address + 1)).is_err()
+        };
+        let unmap = || ADVISED_FILTER.store_after_unmapping(unmap, remaining_ranges);
+        let is_unmapped = match self.get_client() {
+            // SAFETY: no region crosses an end of `addresses`, and `unmap` makes only system calls.
+            Some(client) => unsafe { client.unmap_regions(addresses.clone(), unmap) },
+            None => unmap(),
+        };
+        if is_unmapped {
+            self.ranges.remove_ranges(addresses);
+        }
+        result
+    }
+
+    /// Makes a call that applies `advice` to `addresses`, which stay pooled.
+    pub fn apply_advice<T>(
+        &mut self,
+        addresses: &Range<usize>,
+        advice: FlagAdvice,
+        call: impl FnOnce() -> Result<T, Errno>,
+    ) -> Result<T, Errno> {
+        self.isolate_range(addresses, Shortage::Fail)?;
+        let result = call();
+        // ENOMEM reports an unmapped part, and the kernel has applied the advice to the rest.
+        let (Some(connection), Ok(_) | Err(Errno::NOMEM)) = (&self.connection, &result) else {
+            return result;
+        };
+        for AdvisedRange { addresses: region, .. } in self.ranges.iterate_overlapping(addresses) {
+            let Some(mut properties) = connection.client.get_region_properties(region) else { continue };
+            match advice {
+                FlagAdvice::HugePage => {
+                    let eligibility = connection.lock_memory_map().is_huge_page_eligible(region.clone());
+                    properties.uses_huge_pages = eligibility.unwrap_or(false);
+                }
+                FlagAdvice::NoHugePage => properties.uses_huge_pages = false,
+                FlagAdvice::DontFork => properties.is_inherited = false,
+                FlagAdvice::Other => continue,
+            }
+            connection.client.set_region_properties(region, properties);
+        }
+        result
+    }
+
+    /// Releases the addresses of `restriction`, and keeps them unpooled while it is active.
+    pub fn add_restriction(&mut self, restriction: Restriction, shortage: Shortage) -> Result<(), Errno> {
+        self.release_range(&restriction.addresses, shortage)?;
+        self.restrictions.retain(Restriction::is_active);
+        self.restrictions.push(restriction);
+        Ok(())
+    }
+
+    /// Ends the registrations that overlap `addresses`, and splits the ranges that cross one of its ends.
+    fn isolate_range(&mut self, addresses: &Range<usize>, shortage: Shortage) -> Result<(), Errno> {
+        if addresses.is_empty() {
+            return Ok(());
+        }
+        self.cancel_registrations(addresses);
+        for address in [addresses.start, addresses.end] {
+            let Some(index) = self.ranges.find_crossing_index(address) else { continue };
+            if self.ranges.0[index].state == State::Pooled
+                && self.get_client().is_some_and(|client| client.split_region(address).is_err())
+            {
+                self.release_region(index, shortage)?;
+            }
+            self.ranges.split_range(index, address);
+        }
+        Ok(())
+    }
+
+    fn cancel_registrations(&mut self, addresses: &Range<usize>) {
+        let Some(connection) = &self.connection else { return };
+        for range in &mut self.ranges.0 {
+            if let State::Registering(cancellation) = &range.state
+                && are_overlapping(&range.addresses, addresses)
+            {
+                cancellation.cancel();
+                let is_registered = connection.client.get_region_properties(&range.addresses).is_some();
+                range.state = if is_registered { State::Pooled } else { State::new_changed() };
+            }
+        }
+    }
+
+    /// The range at `index` must not be `Registering`.
+    fn release_region(&mut self, index: usize, shortage: Shortage) -> Result<(), Errno> {
+        let AdvisedRange { addresses, state } = &self.ranges.0[index];
+        if let (State::Pooled, Some(client)) = (state, self.get_client()) {
+            let limits = ReleaseLimits {
+                grant_deadline: self.deadline.unwrap_or_else(Instant::now),
+                max_overdraft_bytes: match shortage {
+                    Shortage::Fail => SMALL_RELEASE_BYTES,
+                    Shortage::Overdraw => usize::MAX,
+                },
+            };
+            client.unregister_region_within(addresses.clone(), limits).map_err(|error| {
+                print_warning(format_args!("cannot release the region {addresses:#x?}: {error}"));
+                Errno::from_raw_os_error(error.get_errno())
+            })?;
+        }
+        self.ranges.0[index].state = State::new_changed();
+        Ok(())
+    }
+
+    /// Returns the next range that is due. [`Self::finish_registration`] must follow.
+    pub fn begin_registration(&mut self) -> Option<Registration> {
+        let now = Instant::now();
+        let is_due = |range: &AdvisedRange| range.get_due_time().is_some_and(|due_time| due_time <= now);
+        self.restrictions.retain(Restriction::is_active);
+        while let Some(index) = self.ranges.0.iter().position(is_due) {
+            let connection =
+                match self.connection.clone().map_or_else(|| Connection::open().map(Arc::new), Ok) {
+                    Ok(connection) => self.connection.insert(connection).clone(),
+                    Err(error) => {
+                        self.set_state(index, State::Unsupported { reason: error.to_string() });
+                        continue;
+                    }
+                };
+            let addresses = self.ranges.0[index].addresses.clone();
+            match self.restrictions.iter().find(|other| are_overlapping(&other.addresses, &addresses)) {
+                Some(Restriction { reason, descriptor: None, .. }) => {
+                    self.set_state(index, State::Unsupported { reason: reason.clone() });
+                }
+                Some(Restriction { reason, .. }) => {
+                    self.set_state(index, State::new_retry(REFUSED_RETRY_DELAY, reason))
+                }
+                None => {
+                    let cancellation = Cancellation::default();
+                    self.ranges.0[index].state = State::Registering(cancellation.clone());
+                    return Some(Registration { connection, addresses, cancellation });
                 }
             }
         }
-        Ok(())
+        None
     }
 
-    /// Registers the ranges that are due, and reports the others.
-    pub fn register_due_ranges(&mut self) {
-        let now = Instant::now();
-        let mut open_error = None;
-        for index in 0..self.ranges.0.len() {
-            let range = &self.ranges.0[index];
-            if range.get_due_time().is_none_or(|due_time| due_time > now) {
-                continue;
-            }
-            if self.connection.is_none() && open_error.is_none() {
-                self.connection =
-                    Connection::open().map_err(|error| open_error = Some(error.to_string())).ok();
-            }
-            let state = match &mut self.connection {
-                Some(connection) => connection.register_range(&self.ranges, range),
-                None => State::Unsupported { reason: open_error.clone().unwrap_or_default() },
-            };
-            if let Some(reason) = state.get_reason()
-                && !mem::replace(&mut self.has_printed_reason, true)
-            {
-                print_warning(format_args!("memory is not pooled: {reason}"));
-            }
-            self.ranges.0[index].state = state;
+    /// Ignores the verdict on a cancelled registration, whose canceller has set the state.
+    pub fn finish_registration(&mut self, registration: &Registration, verdict: Verdict) {
+        let expected_state = State::Registering(registration.cancellation.clone());
+        let Some(index) = self.ranges.0.iter().position(|range| range.state == expected_state) else {
+            return;
+        };
+        if verdict.end < registration.addresses.end {
+            self.ranges.0[index].state = State::new_due();
+            self.ranges.split_range(index, verdict.end);
         }
-        self.has_printed_reason &= self.ranges.sum_unpooled_bytes() > 0;
-        if let Some(connection) = &self.connection {
-            connection.report_unpooled(&self.ranges, 0);
+        self.set_state(index, verdict.state);
+        let has_refusal = self.ranges.0.iter().any(|range| range.state.get_reason().is_some());
+        self.has_printed_reason &= has_refusal;
+    }
+
+    fn set_state(&mut self, index: usize, state: State) {
+        if let Some(reason) = state.get_reason()
+            && !mem::replace(&mut self.has_printed_reason, true)
+        {
+            print_warning(format_args!("memory is not pooled: {reason}"));
+        }
+        self.ranges.0[index].state = state;
+    }
+
+    pub fn store_filter(&self) {
+        ADVISED_FILTER.store_ranges(self.ranges.0.iter().map(|range| range.addresses.clone()));
+    }
+
+    pub fn report_unpooled_memory(&self) {
+        let Some(client) = self.get_client() else { return };
+        let byte_count = self.ranges.sum_unpooled_bytes();
+        let reason = match self.ranges.find_largest_unpooled() {
+            None => "",
+            Some(range) if range.state == State::OptedOut => "the program opted out with MADV_UNMERGEABLE",
+            Some(range) => range.state.get_reason().unwrap_or("registration is pending"),
+        };
+        if let Err(error) = client.set_unpooled_memory(byte_count, reason) {
+            print_warning(format_args!("cannot report {byte_count} unpooled bytes: {error}"));
         }
     }
 
     /// Restores the regions that the program expects a child to inherit, since a child has no fault handler.
     pub fn prepare_fork(&mut self) {
-        let is_inherited = |range: &&AdvisedRange| range.state == State::Pooled { is_inherited: true };
-        let regions: Vec<_> =
-            self.ranges.0.iter().filter(is_inherited).map(|range| range.addresses.clone()).collect();
-        for region in &regions {
-            // `fork` cannot be made to fail from here. A region that stays pooled is unmapped in the child.
-            let _ = self.release_regions(region, Content::Restore);
+        self.cancel_registrations(&(0..usize::MAX));
+        let mut has_released_region = false;
+        for index in 0..self.ranges.0.len() {
+            let addresses = &self.ranges.0[index].addresses;
+            let properties = self.get_client().and_then(|client| client.get_region_properties(addresses));
+            if properties.is_some_and(|properties| properties.is_inherited) {
+                // `fork` cannot be made to fail from here. A region that stays pooled is unmapped in the child.
+                has_released_region |= self.release_region(index, Shortage::Overdraw).is_ok();
+            }
         }
-        if !regions.is_empty() {
-            // A daemonizing child would otherwise keep the parent's connection and ledger record open.
-            self.connection.take_if(|connection| connection.client.get_regions().is_empty());
-        }
+        // A daemonizing child would otherwise keep the parent's connection and ledger record open.
+        self.connection.take_if(|connection| {
+            has_released_region
+                && Arc::strong_count(connection) == 1
+                && connection.client.get_regions().is_empty()
+        });
     }
 
-    /// Starts afresh in a forked child, with the ranges for which `is_mapped` holds.
-    pub fn reset_in_child(&mut self, is_mapped: impl Fn(&Range<usize>) -> bool) {
+    /// Starts afresh in a forked child, with the ranges that it has inherited.
+    pub fn reset_in_child(&mut self) {
         // The client's threads do not exist here, and its userfaultfds act on the parent.
         mem::forget(self.connection.take());
-        self.ranges.0.retain(|range| is_mapped(&range.addresses));
+        self.ranges.0.retain(|range| check_mapped(&range.addresses).is_ok());
         for range in self.ranges.0.iter_mut().filter(|range| range.state != State::OptedOut) {
-            range.state = create_changed_state();
+            range.state = State::new_changed();
         }
+    }
+
+    fn get_client(&self) -> Option<&Client> {
+        self.connection.as_ref().map(|connection| &connection.client)
     }
 }
 
-pub fn create_changed_state() -> State {
-    State::Pending { due_time: Instant::now() + CHANGE_DELAY, reason: None }
-}
-
-pub fn print_warning(message: fmt::Arguments<'_>) {
-    let _ = io::stderr().write_all(format!("coldpool: {message}\n").as_bytes());
+/// Fails as `madvise` would: with `EINVAL` at an unaligned address, and with `ENOMEM` at an unmapped one.
+pub fn check_mapped(addresses: &Range<usize>) -> Result<(), Errno> {
+    // SAFETY: on Linux, MS_ASYNC does nothing but check the range.
+    unsafe { msync(addresses.start as *mut c_void, addresses.len(), MsyncFlags::ASYNC) }
 }

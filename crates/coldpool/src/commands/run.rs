@@ -34,12 +34,13 @@ const MIN_LIBRARY_DESCRIPTOR: i32 = 100;
 /// Run an unmodified program, such as QEMU, with its memory in the pool
 ///
 /// Pools the memory that the program advises MADV_MERGEABLE, as QEMU does for guest RAM. The program must
-/// be dynamically linked. It replaces this process, and starts even if the service is down. Memory that
+/// be dynamically linked. It replaces this process, and starts even if the service is down or hung.
+/// If the service has no room for the first guest RAM, the program ends with exit status 75. Other memory that
 /// cannot be pooled is charged to the budget, and `coldpool status` gives the reason.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Socket of the trust domain, such as /run/coldpool/domains/NAME/pool.sock
-    #[arg(long, value_name = "PATH")]
+    /// Socket of the trust domain
+    #[arg(long, value_name = "PATH", default_value = "/run/coldpool/domains/default/pool.sock")]
     socket: PathBuf,
     /// Name in the status [default: the value of QEMU's -name, or else the program's file name]
     #[arg(long, value_name = "VM")]
@@ -47,6 +48,9 @@ pub struct Arguments {
     /// Evict pages that were neither read nor written for this long; 0s evicts only on request
     #[arg(long, value_name = "DURATION", default_value = "120s", value_parser = parse_duration)]
     idle_threshold: Duration,
+    /// Run outside the pool, and beyond the budget, if the service has no room for the VM
+    #[arg(long)]
+    allow_unpooled: bool,
     /// The program and its arguments
     #[arg(value_name = "PROGRAM", required = true, trailing_var_arg = true)]
     command_line: Vec<OsString>,
@@ -67,7 +71,13 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     if let Some(other_libraries) = env::var_os("LD_PRELOAD") {
         preload_list.extend([OsStr::new(":"), &other_libraries]);
     }
-    let error = Command::new(program)
+    let mut command = Command::new(program);
+    if arguments.allow_unpooled {
+        command.env(launch::ALLOW_UNPOOLED_VARIABLE, "1");
+    } else {
+        command.env_remove(launch::ALLOW_UNPOOLED_VARIABLE);
+    }
+    let error = command
         .args(program_arguments)
         .env("LD_PRELOAD", preload_list)
         // The program may change its working directory before it connects.

@@ -7,15 +7,13 @@ use anyhow::Result;
 use rustix::io::Errno;
 
 use crate::pool::{MIB, Pool, TIMEOUT};
-use crate::program::{Program, VM_NAME};
-
-const ADVISE: &str = "map_private; mergeable 0 16";
+use crate::program::{ADVISE, Program, VM_NAME};
 
 #[test]
 fn repeated_advice_keeps_pages_evicted_and_never_reaches_ksm() -> Result<()> {
     let (mut pool, mut program) = Program::spawn_evicted("map_private; mergeable 0 8; mergeable 4 12")?;
     program.execute_all("mergeable 0 16; mergeable 2 2")?;
-    assert!(coldpool_sim::measure_memory(&[program.process.get_pid()])?.anonymous_bytes < 8 * MIB);
+    assert!(program.measure_mebibytes()? < 8);
     assert!(program.has_mapping_flag(" um")? && !program.has_mapping_flag(" mg")?);
     pool.service.kill();
     program.execute_all("verify 0 16")
@@ -67,6 +65,48 @@ fn partial_munmap_and_map_fixed_keep_the_rest_pooled() -> Result<()> {
         pool.evict_vm(VM_NAME, remaining_mebibytes * MIB)?;
     }
     program.execute_all("verify 0 2; verify 4 4; verify_zeros 8 4; verify 12 4")
+}
+
+const SMALL_CHANGES: &str =
+    "map_fixed 1 1; munmap 3 1; mprotect 5 1 1; mlock 7 1; hugepage 0 3; dontfork 8 8";
+const VERIFY_SMALL_CHANGES: &str = "verify 0 1; verify_zeros 1 1; verify 2 1; verify 4 12";
+
+#[test]
+fn a_small_change_leaves_the_rest_of_its_region_evicted() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    program.execute_all(SMALL_CHANGES)?;
+    assert!(program.measure_mebibytes()? < 8);
+    program.execute_all(VERIFY_SMALL_CHANGES)
+}
+
+#[test]
+fn a_small_change_succeeds_on_an_overcommitted_host_without_the_service() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_overcommitted()?;
+    pool.service.kill();
+    program
+        .execute_all(&format!("{SMALL_CHANGES}; {VERIFY_SMALL_CHANGES}; verify 16 112; map_fixed 16 112"))?;
+    assert!(program.measure_mebibytes()? < 24);
+    program.execute_all(&format!("{VERIFY_SMALL_CHANGES}; verify_zeros 16 112"))
+}
+
+#[test]
+fn a_helper_that_cannot_load_the_library_prints_no_error() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    program.execute_all(&format!("run_helper 0; run_helper {}", libc::CLOSE_RANGE_CLOEXEC))?;
+    assert_eq!(program.process.read_log(), "");
+    Ok(())
+}
+
+#[test]
+fn a_child_inherits_the_part_of_an_advised_range_that_lacks_dontfork() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted("map_private; dontfork 0 4; mergeable 0 16")?;
+    program.execute_all("verify_in_child 4 12; verify 0 16")
+}
+
+#[test]
+fn pages_that_an_earlier_child_shared_are_evicted() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted("map_private; verify_in_child 0 16; mergeable 0 16")?;
+    program.execute_all("verify 0 16")
 }
 
 #[test]
@@ -143,7 +183,7 @@ fn hugepage_advice_after_the_first_mergeable_takes_effect() -> Result<()> {
 #[test]
 fn a_forked_child_inherits_evicted_pages() -> Result<()> {
     let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
-    program.execute_all("verify_in_child; verify 0 16; fill")?;
+    program.execute_all("verify_in_child 0 16; verify 0 16; fill")?;
     pool.evict_vm(VM_NAME, 16 * MIB)?;
     program.execute_all("verify 0 16")
 }
@@ -152,8 +192,8 @@ fn a_forked_child_inherits_evicted_pages() -> Result<()> {
 fn fork_leaves_dontfork_memory_evicted() -> Result<()> {
     let (_pool, mut program) =
         Program::spawn_evicted("map_private; mergeable 0 16; dontfork 0 16; mergeable 0 16")?;
-    assert_eq!(program.execute("verify_in_child")?, Errno::FAULT.raw_os_error());
-    assert!(coldpool_sim::measure_memory(&[program.process.get_pid()])?.anonymous_bytes < 8 * MIB);
+    assert_eq!(program.execute("verify_in_child 0 16")?, Errno::FAULT.raw_os_error());
+    assert!(program.measure_mebibytes()? < 8);
     program.execute_all("verify 0 16")
 }
 

@@ -1,11 +1,15 @@
 //! Tests of `coldpool run`, with a small C program and with real QEMU guests.
 
+mod admission;
 mod interposition;
 mod kvm;
+mod pinning;
 mod pool;
+mod postcopy;
 mod program;
 mod qemu;
 mod qemu_features;
+mod races;
 mod rollout;
 mod segments;
 mod service_lifecycle;

@@ -24,13 +24,25 @@ pub struct Pool {
     pub launcher: Launcher,
     /// The `--idle-threshold` of the VMs that start from now on.
     pub idle_threshold: &'static str,
+    /// Whether they get `--allow-unpooled`.
+    pub allows_unpooled: bool,
     /// Writable by any user.
     pub scratch_directory: TempDir,
+    _spill_directory: Option<TempDir>,
 }
 
 impl Pool {
     pub fn start(budget_bytes: usize) -> Result<Self> {
         Self::start_with(PROGRAM_PATH.as_ref(), ServiceSpec::new(budget_bytes, &["test"]))
+    }
+
+    pub fn start_with_spill_directory(budget_bytes: usize) -> Result<Self> {
+        let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+        let spec = ServiceSpec {
+            spill_directory: Some(directory.path().into()),
+            ..ServiceSpec::new(budget_bytes, &["test"])
+        };
+        Ok(Self { _spill_directory: Some(directory), ..Self::start_with(PROGRAM_PATH.as_ref(), spec)? })
     }
 
     pub fn start_with(program: &Path, spec: ServiceSpec) -> Result<Self> {
@@ -41,7 +53,9 @@ impl Pool {
             service: ServiceProcess::start(&launcher, spec)?,
             launcher,
             idle_threshold: "0s",
+            allows_unpooled: false,
             scratch_directory,
+            _spill_directory: None,
         })
     }
 
@@ -57,7 +71,9 @@ impl Pool {
     pub fn build_run_arguments(&self, vm_name: &str) -> Vec<OsString> {
         let options = ["run", "--name", vm_name, "--idle-threshold", self.idle_threshold, "--socket"];
         let socket_path = self.service.get_socket_path("test");
-        options.into_iter().map(OsString::from).chain([socket_path.into(), "--".into()]).collect()
+        let last_options = self.allows_unpooled.then_some("--allow-unpooled").into_iter().chain(["--"]);
+        let arguments = options.into_iter().map(OsString::from).chain([socket_path.into()]);
+        arguments.chain(last_options.map(OsString::from)).collect()
     }
 
     pub fn wait_for_vm(

@@ -1,5 +1,5 @@
 /* An unmodified program for `coldpool run`. It reads one command per line from the socket on standard
- * input and answers "errno=N". OFFSET and LENGTH are in MiB within its 16 MiB of patterned memory. */
+ * input and answers "errno=N". OFFSET and LENGTH are in MiB within its patterned memory, 16 MiB by default. */
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -24,10 +24,11 @@
 #include "kvm.h"
 #endif
 
-enum { MIB = 1 << 20, SIZE = 16 * MIB, READ_WRITE = PROT_READ | PROT_WRITE, PRIVATE = MAP_PRIVATE | MAP_ANONYMOUS };
+enum { MIB = 1 << 20, READ_WRITE = PROT_READ | PROT_WRITE, PRIVATE = MAP_PRIVATE | MAP_ANONYMOUS };
 enum { HUGETLB = PRIVATE | MAP_HUGETLB | MAP_NORESERVE };
 
 static char *memory;
+static size_t size = 16 * MIB;
 static uint64_t seed;
 
 static uint64_t get_expected_word(char *address) {
@@ -38,7 +39,7 @@ static uint64_t get_expected_word(char *address) {
 static int fill_memory(void *allocation) {
     if (allocation == MAP_FAILED || allocation == NULL) return -1;
     memory = allocation;
-    for (char *address = memory; address < memory + SIZE; address += 8) *(uint64_t *)address = get_expected_word(address);
+    for (char *address = memory; address < memory + size; address += 8) *(uint64_t *)address = get_expected_word(address);
     return 0;
 }
 
@@ -50,10 +51,10 @@ static int verify_range(char *start, size_t length, int expects_zeros) {
     return 0;
 }
 
-static int verify_in_child(void) {
+static int verify_in_child(char *start, size_t length) {
     int status;
     pid_t pid = fork();
-    if (pid == 0) _exit(verify_range(memory, SIZE, 0) != 0);
+    if (pid == 0) _exit(verify_range(start, length, 0) != 0);
     if (pid < 0 || waitpid(pid, &status, 0) != pid) return -1;
     errno = WIFSIGNALED(status) ? EFAULT : EBADMSG;
     return status == 0 ? 0 : -1;
@@ -61,7 +62,7 @@ static int verify_in_child(void) {
 
 static int move_memory(size_t new_length) {
     char *destination = mmap(NULL, new_length, PROT_NONE, PRIVATE, -1, 0);
-    memory = mremap(memory, SIZE, new_length, MREMAP_MAYMOVE | MREMAP_FIXED, destination);
+    memory = mremap(memory, size, new_length, MREMAP_MAYMOVE | MREMAP_FIXED, destination);
     return memory == destination ? 0 : -1;
 }
 
@@ -72,6 +73,11 @@ static int register_userfaultfd(char *start, size_t length) {
     return ioctl(descriptor, UFFDIO_API, &api) < 0 ? -1 : ioctl(descriptor, UFFDIO_REGISTER, &request);
 }
 
+static int install_filter(struct sock_fprog *filter) {
+    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+    return syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, filter);
+}
+
 static int filter_system_call(uint32_t number, uint32_t action) {
     struct sock_filter instructions[] = {
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
@@ -79,9 +85,7 @@ static int filter_system_call(uint32_t number, uint32_t action) {
         BPF_STMT(BPF_RET | BPF_K, action),
         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
     };
-    struct sock_fprog filter = {4, instructions};
-    prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-    return syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, &filter);
+    return install_filter(&(struct sock_fprog){4, instructions});
 }
 
 /* Makes every evicted page unrestorable: the client's segments become /dev/zero. */
@@ -99,6 +103,9 @@ static void survive_sigbus(int number) {
     _exit(0);
 }
 
+#include "descriptors.h"
+#include "races.h"
+
 static int execute_command(char *line) {
     char name[32], text[256] = "";
     size_t offset = 0, length = 0;
@@ -109,18 +116,19 @@ static int execute_command(char *line) {
     length *= MIB;
 #define COMMAND(command_name, result) if (strcmp(name, command_name) == 0) return (result)
     COMMAND("set_seed", (seed = offset, 0));
-    COMMAND("map_private", fill_memory(mmap(NULL, SIZE, READ_WRITE, PRIVATE, -1, 0)));
-    COMMAND("map_shared", fill_memory(mmap(NULL, SIZE, READ_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0)));
+    COMMAND("set_size", (size = offset * MIB, 0));
+    COMMAND("map_private", fill_memory(mmap(NULL, size, READ_WRITE, PRIVATE, -1, 0)));
+    COMMAND("map_shared", fill_memory(mmap(NULL, size, READ_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0)));
     /* Not filled, since the host may have no huge page to give. */
-    COMMAND("map_hugetlb", (memory = mmap(NULL, SIZE, READ_WRITE, HUGETLB, -1, 0)) == MAP_FAILED ? -1 : 0);
-    COMMAND("allocate", fill_memory(aligned_alloc(4096, SIZE)));
+    COMMAND("map_hugetlb", (memory = mmap(NULL, size, READ_WRITE, HUGETLB, -1, 0)) == MAP_FAILED ? -1 : 0);
+    COMMAND("allocate", fill_memory(aligned_alloc(4096, size)));
     COMMAND("fill", fill_memory(memory));
     COMMAND("exit", (_exit(0), 0));
     COMMAND("free", (free(memory), 0));
-    COMMAND("realloc", (memory = realloc(memory, 2 * SIZE)) ? 0 : -1);
+    COMMAND("realloc", (memory = realloc(memory, 2 * size)) ? 0 : -1);
     COMMAND("verify", verify_range(start, length, 0));
     COMMAND("verify_zeros", verify_range(start, length, 1));
-    COMMAND("verify_in_child", verify_in_child());
+    COMMAND("verify_in_child", verify_in_child(start, length));
     COMMAND("mergeable", madvise(start, length, MADV_MERGEABLE));
     COMMAND("mergeable_unaligned", madvise(start + 1, length, MADV_MERGEABLE));
     COMMAND("unmergeable", madvise(start, length, MADV_UNMERGEABLE));
@@ -132,7 +140,7 @@ static int execute_command(char *line) {
     COMMAND("munmap_unaligned", munmap(start + 1, length));
     COMMAND("map_fixed", mmap(start, length, READ_WRITE, PRIVATE | MAP_FIXED, -1, 0) == start ? 0 : -1);
     COMMAND("map_fixed_bad_file", mmap(start, length, READ_WRITE, MAP_PRIVATE | MAP_FIXED, -1, 0) == start ? 0 : -1);
-    COMMAND("move_and_grow", move_memory(2 * SIZE));
+    COMMAND("move_and_grow", move_memory(2 * size));
     COMMAND("mprotect", mprotect(start, length, value));
     COMMAND("mlock", mlock(start, length));
     COMMAND("mlockall", mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT));
@@ -144,8 +152,22 @@ static int execute_command(char *line) {
     COMMAND("deny_userfaultfd", filter_system_call(SYS_userfaultfd, SECCOMP_RET_ERRNO | EPERM));
     COMMAND("forbid_unshare", filter_system_call(SYS_unshare, SECCOMP_RET_KILL_PROCESS));
     COMMAND("replace_segments", (signal(SIGBUS, survive_sigbus), replace_segments()));
+    COMMAND("register_umem", register_umem(start, length));
+    /* Above the descriptors of the library, which must never get the number that `emulate_device` filters. */
+    COMMAND("open_device", device = dup2(open("/dev/null", O_RDWR), 900));
+    COMMAND("emulate_device", emulate_device());
+    COMMAND("control_device", ioctl(device, offset, text));
+    COMMAND("close_device", close(device));
+    COMMAND("mount_overlay", mount_overlay(text));
+    COMMAND("open", open(text, O_RDWR));
+    COMMAND("open_direct", open(text, O_RDWR | O_DIRECT));
+    COMMAND("set_direct", fcntl(open(text, O_RDWR), F_SETFL, O_DIRECT));
+    COMMAND("receive_direct", receive_direct(text));
+    COMMAND("run_helper", run_helper(offset));
+    COMMAND("prepare_race", prepare_race(offset));
+    COMMAND("run_race", run_race());
 #ifdef __x86_64__
-    COMMAND("copy_with_vcpu", copy_with_vcpu(memory, SIZE, (size_t)value * MIB, offset * MIB, length));
+    COMMAND("copy_with_vcpu", copy_with_vcpu(memory, size, (size_t)value * MIB, offset * MIB, length));
 #endif
     errno = ENOSYS;
     return -1;

@@ -6,11 +6,12 @@ use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use coldpool_sim::ChildProcess;
+use coldpool_sim::{ChildProcess, measure_memory};
 
 use crate::pool::{LineChannel, MIB, Pool};
 
 pub const VM_NAME: &str = "program";
+pub const ADVISE: &str = "map_private; mergeable 0 16";
 pub const AS_NOBODY: [&str; 4] = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"];
 
 pub struct Program {
@@ -40,6 +41,20 @@ impl Program {
         program.execute_all(commands)?;
         pool.evict_vm(VM_NAME, 16 * MIB)?;
         Ok((pool, program))
+    }
+
+    /// Returns a pool of 96 MiB, and a program whose 128 MiB are in part on its spill disk.
+    pub fn spawn_overcommitted() -> Result<(Pool, Self)> {
+        let pool = Pool::start_with_spill_directory(96 * MIB)?;
+        let mut program = Self::spawn(&pool, VM_NAME, &[])?;
+        program.execute_all("set_size 128; map_private; dontneed 0 128; mergeable 0 128; fill")?;
+        ensure!(program.measure_mebibytes()? < 96, "{}", program.process.read_log());
+        Ok((pool, program))
+    }
+
+    /// Returns the program's anonymous memory, as the kernel counts it.
+    pub fn measure_mebibytes(&self) -> Result<usize> {
+        Ok(measure_memory(&[self.process.get_pid()])?.anonymous_bytes / MIB)
     }
 
     /// Returns the command's errno, or 0.

@@ -111,12 +111,23 @@ impl Guest {
 
     pub fn wait_for_workload(&self) -> Result<()> {
         wait_until(BOOT_TIMEOUT, "the guest's workload", || {
-            let console = String::from_utf8_lossy(&fs::read(&self.console_path)?).into_owned();
+            let console = self.read_console()?;
             if fs::read_link(format!("/proc/{}/exe", self.pid)).is_err() {
                 bail!("QEMU exited: {}{console}", self.process.read_log());
             }
             Ok(console.contains("WORKLOAD-DONE"))
         })
+    }
+
+    pub fn read_console(&self) -> Result<String> {
+        Ok(String::from_utf8_lossy(&fs::read(&self.console_path)?).into_owned())
+    }
+
+    pub fn start_migration(&mut self, pool: &Pool, destination: &mut Self) -> Result<()> {
+        let address =
+            format!("unix:{}/{}.migration", pool.scratch_directory.path().display(), destination.name);
+        destination.run_monitor_command(&format!("migrate_incoming {address}"))?;
+        self.run_monitor_command(&format!("migrate -d {address}")).map(drop)
     }
 
     /// Returns QEMU's standard error.

@@ -20,12 +20,6 @@ fn get_touched_bytes(vm: &VmStatus) -> usize {
     vm.usage.statistics.evicted_bytes + vm.usage.statistics.resident_bytes
 }
 
-fn start_migration(pool: &Pool, source: &mut Guest, destination: &mut Guest) -> Result<()> {
-    let address = format!("unix:{}/{}.migration", pool.scratch_directory.path().display(), destination.name);
-    destination.run_monitor_command(&format!("migrate_incoming {address}"))?;
-    source.run_monitor_command(&format!("migrate -d {address}")).map(drop)
-}
-
 /// Evicts the guest, reads its files with the service dead, and evicts it again after a restart.
 fn check_service_restart(pool: &mut Pool, guest: &mut Guest) -> Result<()> {
     let expected_checksum = guest.run_command(SMALL_GUEST_QUERY)?;
@@ -99,7 +93,7 @@ fn an_evicted_guest_migrates_by_precopy_and_by_postcopy() -> Result<()> {
             source.run_monitor_command("migrate_set_parameter max-bandwidth 4M")?;
             destination.run_monitor_command("migrate_set_capability postcopy-ram on")?;
         }
-        start_migration(&pool, &mut source, &mut destination)?;
+        source.start_migration(&pool, &mut destination)?;
         if is_postcopy {
             // The destination has evicted pages when QEMU's own userfaultfd takes over.
             pool.wait_for_vm(name, |vm| vm.usage.statistics.resident_bytes > 4 * MIB)?;
@@ -154,6 +148,7 @@ fn a_guest_opts_out_at_start_or_while_it_runs() -> Result<()> {
 /// Starts a guest of 384 MiB under a budget of 256 MiB, and checks how its refusal is reported.
 fn check_single_refusal(qemu_options: &str, min_unpooled_bytes: usize) -> Result<()> {
     let mut pool = Pool::start(256 * MIB)?;
+    pool.allows_unpooled = true;
     let mut guest = Guest::spawn(&pool, &GuestSpec::new_small("guest", 1, qemu_options))?;
     guest.wait_for_monitor_output("info status", "paused")?;
     let is_refused = |vm: &VmStatus| {
@@ -220,7 +215,7 @@ fn a_background_snapshot_of_an_evicted_guest_is_complete() -> Result<()> {
     pool.wait_for_vm("guest", |vm| vm.unpooled_reason.is_none())?;
     pool.evict_vm("guest", TOUCHED_BYTES)?;
     let mut copy = Guest::spawn(&pool, &GuestSpec::new_small("copy", 1, "-incoming defer"))?;
-    start_migration(&pool, &mut guest, &mut copy)?;
+    guest.start_migration(&pool, &mut copy)?;
     guest.wait_for_monitor_output("info migrate", "status: completed")?;
     assert_eq!(copy.run_command(SMALL_GUEST_QUERY)?, expected_checksum);
     pool.wait_for_vm("guest", |vm| vm.unpooled_reason.is_none())?;

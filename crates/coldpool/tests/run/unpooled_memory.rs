@@ -32,6 +32,7 @@ fn hugetlb_memory_is_refused_by_name_and_charged() -> Result<()> {
 #[test]
 fn a_vm_that_the_budget_refuses_attaches_once_there_is_room() -> Result<()> {
     let mut pool = Pool::start(256 * MIB)?;
+    pool.allows_unpooled = true;
     let mut programs = Vec::new();
     let refused_name = loop {
         let vm_name = format!("vm-{}", programs.len());

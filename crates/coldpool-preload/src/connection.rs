@@ -1,0 +1,112 @@
+//! The client of this process, and one attempt to register a range with it.
+
+use std::env;
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use coldpool_client::{Cancellation, Client, ClientOptions, Error, FailureAction, FaultScope};
+use coldpool_linux::memory_map::MemoryMapFile;
+use coldpool_protocol::{EvictionMode, launch};
+
+use crate::advised_ranges::State;
+
+const DISCONNECTED_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Longer, because each attempt reads the memory map and counts as a refusal.
+pub const REFUSED_RETRY_DELAY: Duration = Duration::from_secs(10);
+
+/// The result of an attempt to register a range.
+pub struct Verdict {
+    /// The attempt covered the range up to this address. The mappings above it differ.
+    pub end: usize,
+    pub state: State,
+    /// The service, in the mode `on`, has no room for the range.
+    pub is_lack_of_room: bool,
+}
+
+/// The client and its descriptors, opened at the first advice: after QEMU has daemonized, and before it
+/// changes its root directory and uid.
+pub struct Connection {
+    pub client: Client,
+    memory_map: Mutex<MemoryMapFile>,
+    /// Set if the client can only report, because the process may not handle kernel faults.
+    denial_reason: Option<String>,
+    has_awaited_service: AtomicBool,
+}
+
+impl Connection {
+    /// Does not wait for the service.
+    pub fn open() -> Result<Self, Box<dyn std::error::Error>> {
+        let read_variable = |name| env::var(name).map_err(|error| format!("{name}: {error}"));
+        let socket_path = env::var_os(launch::SOCKET_VARIABLE).unwrap_or_default();
+        let mut options = ClientOptions::new(socket_path, read_variable(launch::VM_NAME_VARIABLE)?.parse()?);
+        // QEMU handles SIGBUS, and may forward it to the guest and carry on.
+        options.failure_action = FailureAction::TerminateProcess;
+        options.preserves_holes = true;
+        let idle_threshold = Duration::from_millis(read_variable(launch::IDLE_THRESHOLD_VARIABLE)?.parse()?);
+
+        let (client, denial_reason) = match Client::start(options.clone()) {
+            Ok(client) => (client, None),
+            Err(error) => {
+                options.fault_scope = FaultScope::UserModeOnly;
+                (Client::start(options)?, Some(error.to_string()))
+            }
+        };
+        client.set_idle_threshold(Some(idle_threshold))?;
+        let memory_map = Mutex::new(MemoryMapFile::open()?);
+        Ok(Self { client, memory_map, denial_reason, has_awaited_service: AtomicBool::new(false) })
+    }
+
+    pub fn lock_memory_map(&self) -> MutexGuard<'_, MemoryMapFile> {
+        self.memory_map.lock().expect("a panic under the lock aborts the process")
+    }
+
+    /// Waits for the service. Whoever changes the mappings at `addresses` meanwhile sets `cancellation` first.
+    pub fn register_range(&self, addresses: Range<usize>, cancellation: &Cancellation) -> Verdict {
+        let create_verdict = |end, state| Verdict { end, state, is_lack_of_room: false };
+        if let Some(reason) = self.denial_reason.clone() {
+            return create_verdict(addresses.end, State::Unsupported { reason });
+        }
+        if let Err(error) = self.check_service() {
+            return create_verdict(addresses.end, State::new_retry(DISCONNECTED_RETRY_DELAY, error));
+        }
+        let inspection = self.lock_memory_map().inspect_prefix(addresses.clone());
+        let end = match inspection {
+            Ok((end, Ok(_))) => end,
+            Ok((end, Err(cause))) => {
+                return create_verdict(end, State::Unsupported { reason: cause.to_string() });
+            }
+            Err(error) => {
+                let reason = format!("cannot read the memory map: {error}");
+                return create_verdict(addresses.end, State::new_retry(REFUSED_RETRY_DELAY, reason));
+            }
+        };
+        if end < addresses.end {
+            // A canceller looks for a region that equals the whole range.
+            return create_verdict(end, State::new_due());
+        }
+        // SAFETY: the program offered the range, and the interposers release it before its mapping changes.
+        let result = unsafe { self.client.register_region_unless_cancelled(addresses, cancellation) };
+        let is_lack_of_room = result.as_ref().is_err_and(Error::is_lack_of_room)
+            && self.client.get_eviction_mode() == EvictionMode::On;
+        let state = match result {
+            Ok(()) => State::Pooled,
+            Err(error) => match error.get_errno() {
+                libc::ENOTCONN => State::new_retry(DISCONNECTED_RETRY_DELAY, error),
+                libc::ENOTSUP => State::Unsupported { reason: error.to_string() },
+                _ => State::new_retry(REFUSED_RETRY_DELAY, error),
+            },
+        };
+        Verdict { end, state, is_lack_of_room }
+    }
+
+    /// Only the first call waits, since waiting makes the client skip its delay between connection attempts.
+    fn check_service(&self) -> Result<(), Error> {
+        if self.has_awaited_service.swap(true, Ordering::Relaxed) {
+            self.client.is_connected().then_some(()).ok_or(Error::NotConnected)
+        } else {
+            self.client.wait_for_connection()
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The calls that can give the program a descriptor with which the client cannot spill: one of vhost-scsi, or one
+//! for direct I/O that pins no pages. They fail unless the service grants the VM its full size.
+
+use std::ffi::{CStr, c_char, c_int, c_long};
+use std::os::fd::BorrowedFd;
+use std::{iter, slice};
+
+use rustix::io::Errno;
+
+use super::set_errno;
+use crate::print_warning;
+use crate::process_state::{SERVICE_TIMEOUT, inspect_attachment};
+use crate::range_filter::ADVISED_FILTER;
+
+/// Whether the program may keep the open `descriptor`.
+fn admit_descriptor(descriptor: c_int) -> bool {
+    // A program without advised memory does not even take the lock.
+    let get_connection = || inspect_attachment(|attachment| attachment.connection.clone());
+    let Some(connection) = (!ADVISED_FILTER.is_empty()).then(get_connection).flatten() else { return true };
+    // SAFETY: the program has yet to learn of the descriptor, or passed it to the interposed call.
+    let result =
+        connection.client.admit_descriptor(unsafe { BorrowedFd::borrow_raw(descriptor) }, SERVICE_TIMEOUT);
+    result
+        .inspect_err(|error| print_warning(format_args!("refused descriptor {descriptor}: {error}")))
+        .is_ok()
+}
+
+fn close_descriptor(descriptor: c_int) {
+    // SAFETY: the program never learns of the descriptor.
+    unsafe { libc::close(descriptor) };
+}
+
+/// Returns what an `open` of `path` with `flags`, which resulted in `descriptor`, returns to the program.
+///
+/// # Safety
+/// `path` is a C string unless the call failed.
+unsafe fn finish_open(descriptor: c_int, path: *const c_char, flags: c_int) -> c_int {
+    // SAFETY: the caller's guarantee.
+    let is_vhost_scsi = || unsafe { CStr::from_ptr(path) }.to_bytes().ends_with(b"vhost-scsi");
+    if descriptor < 0 || flags & libc::O_DIRECT == 0 && !is_vhost_scsi() || admit_descriptor(descriptor) {
+        return descriptor;
+    }
+    close_descriptor(descriptor);
+    set_errno(Errno::NOMEM);
+    -1
+}
+
+macro_rules! interpose_open {
+    ($($($name:ident)|+ => $arguments:tt;)*) => {$($(interpose_open!($name $arguments);)+)*};
+    ($name:ident([$($directory:ident)?] $(, $mode:ident)?)) => {
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(
+            $($directory: c_int,)? path: *const c_char, flags: c_int $(, $mode: libc::mode_t)?
+        ) -> c_int {
+            type Open =
+                unsafe extern "C" fn($($directory: c_int,)? *const c_char, c_int $(, $mode: libc::mode_t)?) -> c_int;
+            // SAFETY: the symbol has this signature, and the arguments are the caller's.
+            unsafe { finish_open(get_next_function!($name: Open)($($directory,)? path, flags $(, $mode)?), path, flags) }
+        }
+    };
+}
+
+interpose_open! {
+    open | open64 => ([], mode);
+    openat | openat64 => ([directory], mode);
+    __open_2 | __open64_2 => ([]);
+    __openat_2 | __openat64_2 => ([directory]);
+}
+
+type Fcntl = unsafe extern "C" fn(c_int, c_int, c_long) -> c_int;
+
+/// # Safety
+/// The contract of `fcntl`, which `next_fcntl` implements.
+unsafe fn control_descriptor(
+    next_fcntl: Fcntl,
+    descriptor: c_int,
+    command: c_int,
+    argument: c_long,
+) -> c_int {
+    // SAFETY: the caller's guarantee; the other two calls only read and restore the descriptor's flags.
+    let call = |command, argument| unsafe { next_fcntl(descriptor, command, argument) };
+    if command != libc::F_SETFL || argument & c_long::from(libc::O_DIRECT) == 0 {
+        return call(command, argument);
+    }
+    let previous_flags = call(libc::F_GETFL, 0);
+    let result = call(command, argument);
+    if result < 0 || admit_descriptor(descriptor) {
+        return result;
+    }
+    call(libc::F_SETFL, previous_flags.into());
+    set_errno(Errno::NOMEM);
+    -1
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fcntl(descriptor: c_int, command: c_int, argument: c_long) -> c_int {
+    // SAFETY: the symbol has this signature, and the arguments are the caller's.
+    unsafe { control_descriptor(get_next_function!(fcntl: Fcntl), descriptor, command, argument) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fcntl64(descriptor: c_int, command: c_int, argument: c_long) -> c_int {
+    // SAFETY: the symbol has this signature, and the arguments are the caller's.
+    unsafe { control_descriptor(get_next_function!(fcntl64: Fcntl), descriptor, command, argument) }
+}
+
+/// A refused descriptor is lost like one beyond `RLIMIT_NOFILE`. An error would end the monitor's connection.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn recvmsg(socket: c_int, message: *mut libc::msghdr, flags: c_int) -> isize {
+    type Recvmsg = unsafe extern "C" fn(c_int, *mut libc::msghdr, c_int) -> isize;
+    // SAFETY: the symbol has this signature, and the arguments are the caller's.
+    let length = unsafe { get_next_function!(recvmsg: Recvmsg)(socket, message, flags) };
+    if length >= 0 {
+        // SAFETY: the kernel has filled the message.
+        unsafe { remove_refused_descriptors(&mut *message) };
+    }
+    length
+}
+
+/// # Safety
+/// `recvmsg` has filled `message`.
+unsafe fn remove_refused_descriptors(message: &mut libc::msghdr) {
+    // SAFETY: the control buffer holds well-formed headers, and one of SCM_RIGHTS is followed by descriptors.
+    let rights = unsafe {
+        iter::successors(libc::CMSG_FIRSTHDR(message).as_ref(), |header| {
+            libc::CMSG_NXTHDR(message, *header).as_ref()
+        })
+        .find(|header| (header.cmsg_level, header.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_RIGHTS))
+        .map(|header| {
+            let count = (header.cmsg_len - libc::CMSG_LEN(0) as usize) / size_of::<c_int>();
+            (&raw const *header, slice::from_raw_parts(libc::CMSG_DATA(header).cast::<c_int>(), count))
+        })
+    };
+    if let Some((header, descriptors)) = rights
+        && !descriptors.iter().copied().all(admit_descriptor)
+    {
+        descriptors.iter().copied().for_each(close_descriptor);
+        message.msg_controllen = header.addr() - message.msg_control.addr();
+        message.msg_flags |= libc::MSG_CTRUNC;
+    }
+}

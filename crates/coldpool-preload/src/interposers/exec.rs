@@ -1,0 +1,98 @@
+//! Takes the library out of `LD_PRELOAD` for a program that could not load it, and whose loader would print an
+//! error. QEMU's helpers close the descriptor of the embedded copy, and an installed file is outside a chroot.
+//!
+//! The functions can run after `vfork`, so they allocate nothing and leave `environ` as it is.
+
+use std::ffi::{CStr, c_char, c_int, c_void};
+use std::io::Write;
+use std::mem::MaybeUninit;
+use std::{ptr, str};
+
+const PRELOAD_PREFIX: &[u8] = b"LD_PRELOAD=";
+/// An environment beyond these limits is passed on unchanged.
+const MAX_VARIABLE_COUNT: usize = 1024;
+const MAX_PRELOAD_LENGTH: usize = 4096;
+
+type StringList = *const *const c_char;
+
+unsafe extern "C" {
+    static environ: StringList;
+}
+
+/// Returns the path from which this library was loaded, unless the next program can open it too.
+fn find_unloadable_path() -> Option<&'static CStr> {
+    let mut information = MaybeUninit::<libc::Dl_info>::uninit();
+    // SAFETY: `dladdr` initializes `information` if it succeeds, and a preloaded library is never unloaded.
+    let path = unsafe {
+        (libc::dladdr(find_unloadable_path as *const c_void, information.as_mut_ptr()) != 0)
+            .then(|| CStr::from_ptr(information.assume_init().dli_fname))?
+    };
+    let descriptor = path.to_bytes().strip_prefix(b"/proc/self/fd/");
+    let descriptor = descriptor.and_then(|number| str::from_utf8(number).ok()?.parse::<c_int>().ok());
+    let is_closed_by_exec =
+        descriptor.is_some_and(|descriptor| (forward_call!(SYS_fcntl, descriptor, libc::F_GETFD))() != Ok(0));
+    (is_closed_by_exec || rustix::fs::access(path, rustix::fs::Access::READ_OK).is_err()).then_some(path)
+}
+
+/// Writes `preload_list` without `library_path` to `buffer` as a variable. Returns `None` if it does not fit.
+fn write_preload_variable(mut buffer: &mut [u8], preload_list: &[u8], library_path: &CStr) -> Option<()> {
+    buffer.write_all(PRELOAD_PREFIX).ok()?;
+    let paths = preload_list.split(|byte| b": ".contains(byte));
+    for path in paths.filter(|path| *path != library_path.to_bytes()) {
+        buffer.write_all(path).and_then(|()| buffer.write_all(b":")).ok()?;
+    }
+    buffer.write_all(b"\0").ok()
+}
+
+/// Calls `execute` with `environment`, or with a copy that does not preload this library.
+///
+/// # Safety
+/// `environment` is null, or a list of C strings that ends with null.
+unsafe fn execute_with_environment(environment: StringList, execute: impl Fn(StringList) -> c_int) -> c_int {
+    let (mut variables, mut preload_variable) = ([ptr::null(); MAX_VARIABLE_COUNT], [0; MAX_PRELOAD_LENGTH]);
+    let mut copy_environment = || {
+        let library_path = find_unloadable_path().filter(|_| !environment.is_null())?;
+        for (index, variable) in variables.iter_mut().enumerate() {
+            // SAFETY: the caller's guarantee; the loop ends at the null.
+            let Some(text) =
+                (unsafe { environment.add(index).read().as_ref().map(|text| CStr::from_ptr(text)) })
+            else {
+                return Some(());
+            };
+            *variable = match text.to_bytes().strip_prefix(PRELOAD_PREFIX) {
+                Some(preload_list) => {
+                    write_preload_variable(&mut preload_variable, preload_list, library_path)?;
+                    preload_variable.as_ptr().cast()
+                }
+                None => text.as_ptr(),
+            };
+        }
+        None
+    };
+    execute(copy_environment().map_or(environment, |()| variables.as_ptr()))
+}
+
+macro_rules! interpose_exec {
+    ($($name:ident, $name_without_environment:ident;)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(path: *const c_char, arguments: StringList, environment: StringList) -> c_int {
+            type Exec = unsafe extern "C" fn(*const c_char, StringList, StringList) -> c_int;
+            // SAFETY: the symbol has this signature, and the arguments are the caller's.
+            unsafe {
+                let next_exec = get_next_function!($name: Exec);
+                execute_with_environment(environment, |environment| next_exec(path, arguments, environment))
+            }
+        }
+
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name_without_environment(path: *const c_char, arguments: StringList) -> c_int {
+            // SAFETY: the arguments are the caller's, and the C library keeps `environ` well-formed.
+            unsafe { $name(path, arguments, environ) }
+        }
+    )*};
+}
+
+interpose_exec! {
+    execve, execv;
+    execvpe, execvp;
+}

@@ -1,0 +1,119 @@
+//! What a VM gets from a service that has no room, or does not answer.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use coldpool_operator::OperatorRequest;
+use coldpool_protocol::EvictionMode;
+use rustix::io::Errno;
+
+use crate::pool::{MIB, Pool};
+use crate::program::{ADVISE, Program, VM_NAME};
+
+const ADVISE_LARGE: &str = "set_size 128; map_private; mergeable 0 128";
+
+#[test]
+fn a_vm_whose_first_ram_does_not_fit_ends_with_status_75() -> Result<()> {
+    let pool = Pool::start(96 * MIB)?;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    assert!(program.execute_all(ADVISE_LARGE).is_err());
+    assert_eq!(program.process.wait_for_exit()?.code(), Some(75));
+    let log = program.process.read_log();
+    assert!(log.contains("budget") && log.contains("--allow-unpooled"), "{log}");
+    Ok(())
+}
+
+#[test]
+fn a_vm_that_does_not_fit_runs_unpooled_if_allowed_or_outside_the_mode_on() -> Result<()> {
+    for (allows_unpooled, mode) in
+        [(true, EvictionMode::On), (false, EvictionMode::Observe), (false, EvictionMode::Off)]
+    {
+        let mut pool = Pool::start(96 * MIB)?;
+        pool.allows_unpooled = allows_unpooled;
+        pool.service.send_request(&OperatorRequest::SetEvictionMode(Some(mode)))?;
+        let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+        program.execute_all(&format!("{ADVISE_LARGE}; verify 0 128"))?;
+        pool.wait_for_mebibytes(VM_NAME, 0, 128)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn later_ram_that_does_not_fit_runs_unpooled() -> Result<()> {
+    let mut pool = Pool::start(96 * MIB)?;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all(&format!("{ADVISE}; {ADVISE_LARGE}; verify 0 128"))?;
+    pool.wait_for_unpooled_reason(VM_NAME, "budget")?;
+    pool.wait_for_mebibytes(VM_NAME, 16, 128).map(drop)
+}
+
+/// Fails if `command` waits as long as `limit`. The fastest of several tries counts, since a wait for the service
+/// slows all of them, and a busy machine only some.
+fn check_wait(limit: Duration, mut measure_command: impl FnMut() -> Result<Duration>) -> Result<()> {
+    let mut durations = Vec::new();
+    while durations.last().is_none_or(|duration| *duration >= limit) {
+        assert!(durations.len() < 5, "the call took {durations:?}; the limit is {limit:?}");
+        durations.push(measure_command()?);
+    }
+    Ok(())
+}
+
+fn measure_command(program: &mut Program, command: &str) -> Result<Duration> {
+    let start = Instant::now();
+    program.execute(command).map(|_| start.elapsed())
+}
+
+#[test]
+fn the_first_advice_waits_less_than_2_s_for_a_hung_service() -> Result<()> {
+    let mut pool = Pool::start(256 * MIB)?;
+    pool.service.pause()?;
+    check_wait(Duration::from_secs(2), || {
+        let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+        program.execute_all("map_private")?;
+        measure_command(&mut program, "mergeable 0 16")
+    })
+}
+
+#[test]
+fn later_calls_wait_less_than_100_ms_for_a_hung_service() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_overcommitted()?;
+    pool.service.pause()?;
+    let limit = Duration::from_millis(100);
+    // This call needs a grant.
+    check_wait(limit, || measure_command(&mut program, "mprotect 0 128 1"))?;
+    // QEMU's calls for a hotplug. All but the first find a registration in progress.
+    for command in
+        ["mergeable 0 1", "hugepage 0 1", "dontfork 0 1", "dontneed 0 1", "mprotect 0 1 1", "munmap 0 1"]
+    {
+        check_wait(limit, || {
+            program.execute_all("set_size 1; map_private")?;
+            if !command.starts_with("mergeable") {
+                program.execute_all("mergeable 0 1")?;
+            }
+            measure_command(&mut program, command)
+        })?;
+    }
+    pool.service.resume()?;
+    pool.wait_for_vm(VM_NAME, |vm| vm.usage.statistics.region_bytes >= 132 * MIB).map(drop)
+}
+
+#[test]
+fn a_descriptor_that_rules_out_spilling_is_refused_unless_the_vm_fits_in_full() -> Result<()> {
+    let (overcommitted, fitting) = (Program::spawn_overcommitted()?, Program::spawn_evicted(ADVISE)?);
+    for ((pool, mut program), expected_errnos, mebibytes) in [
+        (overcommitted, [Errno::NOMEM, Errno::NOMEM, Errno::MFILE].map(Errno::raw_os_error), 128),
+        (fitting, [0; 3], 16),
+    ] {
+        let device_path = pool.scratch_directory.path().join("vhost-scsi");
+        fs::write(&device_path, "")?;
+        program.execute_all(&format!("mount_overlay {}", pool.scratch_directory.path().display()))?;
+        let commands = ["open_direct disk", "set_direct disk", "receive_direct disk"];
+        for (command, expected_errno) in commands.into_iter().zip(expected_errnos) {
+            assert_eq!(program.execute(command)?, expected_errno, "{command}");
+        }
+        assert_eq!(program.execute(&format!("open {}", device_path.display()))?, expected_errnos[0]);
+        program.execute_all(&format!("fill; verify 0 {mebibytes}"))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,31 @@
+# Interposed calls and a hung service
+
+## Problem
+
+With the service stopped, plugging in a DIMM froze a running guest for 30 s. QEMU advises new RAM twice on its main thread, and each
+advice waited 15 s for an admission. A background registration held the library's lock for as long, so any other call could wait too.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A short timeout on the admission | A busy service needs seconds to reclaim memory, so a VM would never be admitted. |
+| Admit without the lock, then add the region under it | The control thread would keep a granted region pending until another thread returns. |
+| One thread registers without the lock, and any call that touches the range cancels the attempt | Chosen. The client checks the cancellation under the pager's lock, so the caller knows at once whether the range became a region. |
+
+The first advice waits 1.8 s for that thread, because only then can a VM that does not fit be stopped before it runs. A later advice
+waits 40 ms, which makes the ordinary case synchronous, and not at all if the thread is waiting already.
+
+QEMU's `MADV_HUGEPAGE` and `MADV_DONTFORK` used to release the region, which its second `MADV_MERGEABLE` registered again. That would have
+put the admission that counts into a call that may not wait. These advices now change a live region.
+
+## Releases
+
+A release needs room for the pages that it restores, and waited 3 s for a grant. It now waits 40 ms from the start of the call, time
+in the queue for the lock included. What follows is a choice between the budget and the program.
+
+| Call | Without a grant |
+|---|---|
+| One that restores at most 16 MiB | Restores beyond the allowance. A VM at its allowance never has room, and released memory is charged as unpooled anyway. |
+| `UFFDIO_REGISTER`, a DMA mapping, `fork`, offering nested virtualization | The same at any size, since a failure loses the guest or cannot be reported. |
+| Any other | Fails with `ENOMEM`, which the kernel may also return. |
