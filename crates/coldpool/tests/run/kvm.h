@@ -45,3 +45,8 @@ static int copy_with_vcpu(char *ram, size_t ram_size, size_t destination, size_t
     errno = EPROTO;
     return run->exit_reason == KVM_EXIT_MMIO && run->mmio.phys_addr == EXIT_ADDRESS ? 0 : -1;
 }
+
+/* Gives `vcpu` a CPUID table whose second entry has this `leaf` and `ecx`. */
+#define SET_CPUID(request, header_type, entry_type, vcpu, leaf, ecx_value) \
+    ioctl(vcpu, request, &(struct { struct header_type header; struct entry_type entries[2]; }){ \
+        .header.nent = 2, .entries[1] = {.function = leaf, .ecx = ecx_value}})

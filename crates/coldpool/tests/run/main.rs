@@ -3,6 +3,7 @@
 mod admission;
 mod interposition;
 mod kvm;
+mod nested_virtualization;
 mod pinning;
 mod pool;
 mod postcopy;

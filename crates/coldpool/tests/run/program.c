@@ -168,6 +168,8 @@ static int execute_command(char *line) {
     COMMAND("run_race", run_race());
 #ifdef __x86_64__
     COMMAND("copy_with_vcpu", copy_with_vcpu(memory, size, (size_t)value * MIB, offset * MIB, length));
+    COMMAND("set_cpuid", SET_CPUID(KVM_SET_CPUID, kvm_cpuid, kvm_cpuid_entry, device, offset, length / MIB));
+    COMMAND("set_cpuid2", SET_CPUID(KVM_SET_CPUID2, kvm_cpuid2, kvm_cpuid_entry2, device, offset, length / MIB));
 #endif
     errno = ENOSYS;
     return -1;
