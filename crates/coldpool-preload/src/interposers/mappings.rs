@@ -101,32 +101,25 @@ unsafe extern "C" fn munmap(address: *mut c_void, length: usize) -> c_int {
     ))
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn mmap(
-    address: *mut c_void,
-    length: usize,
-    protection: c_int,
-    flags: c_int,
-    descriptor: c_int,
-    offset: libc::off_t,
-) -> *mut c_void {
-    let call = forward_call!(SYS_mmap, address, length, protection, flags, descriptor, offset);
-    let replaced_pages = if flags & libc::MAP_FIXED == 0 { 0..0 } else { get_pages(address, length) };
-    return_pointer(unmap_pages(address, replaced_pages, call))
+macro_rules! interpose_mmap {
+    ($($name:ident),*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(
+            address: *mut c_void,
+            length: usize,
+            protection: c_int,
+            flags: c_int,
+            descriptor: c_int,
+            offset: libc::off_t,
+        ) -> *mut c_void {
+            let call = forward_call!(SYS_mmap, address, length, protection, flags, descriptor, offset);
+            let replaced_pages = if flags & libc::MAP_FIXED == 0 { 0..0 } else { get_pages(address, length) };
+            return_pointer(unmap_pages(address, replaced_pages, call))
+        }
+    )*};
 }
 
-#[unsafe(no_mangle)]
-unsafe extern "C" fn mmap64(
-    address: *mut c_void,
-    length: usize,
-    protection: c_int,
-    flags: c_int,
-    descriptor: c_int,
-    offset: libc::off_t,
-) -> *mut c_void {
-    // SAFETY: the two functions have one contract.
-    unsafe { mmap(address, length, protection, flags, descriptor, offset) }
-}
+interpose_mmap!(mmap, mmap64);
 
 #[unsafe(no_mangle)]
 unsafe extern "C" fn mremap(

@@ -12,10 +12,12 @@ use crate::qemu::{Guest, GuestSpec};
 /// Waits for two more passes of `rewriting_guest.S`, so that it has checked every page.
 fn check_pages(guest: &Guest) -> Result<()> {
     let pass_count = guest.read_console()?.matches('.').count();
-    wait_until(TIMEOUT, "two passes", || Ok(guest.read_console()?.matches('.').count() >= pass_count + 2))?;
-    let error_count = guest.read_console()?.matches('X').count();
-    ensure!(error_count == 0, "{} found {error_count} wrong pages", guest.name);
-    Ok(())
+    wait_until(TIMEOUT, "two passes", || {
+        let console = guest.read_console()?;
+        let error_count = console.matches('X').count();
+        ensure!(error_count == 0, "{} found {error_count} wrong pages", guest.name);
+        Ok(console.matches('.').count() >= pass_count + 2)
+    })
 }
 
 #[test]
