@@ -27,8 +27,8 @@ struct ProcessState {
     registration_thread: Option<Thread>,
     is_awaiting_service: bool,
     has_seen_advice: bool,
-    /// Advising threads. Each is sent the refusals for lack of room, and is disconnected once nothing is due.
-    waiters: Vec<Sender<String>>,
+    /// Advising threads. Each is notified of a refusal for lack of room, and is disconnected once nothing is due.
+    waiters: Vec<Sender<()>>,
 }
 
 /// Discards hold it for reading. A discard that is in progress while a mapping is split is cut short before Linux 6.17.
@@ -90,9 +90,9 @@ pub fn advise_range(addresses: &Range<usize>) {
     drop(state);
     let timeout = if is_first { FIRST_ADVICE_TIMEOUT } else { SERVICE_TIMEOUT };
     match refusals.recv_timeout(timeout.saturating_sub(start.elapsed())) {
-        Ok(refusal) if is_first && env::var_os(launch::ALLOW_UNPOOLED_VARIABLE).is_none() => {
+        Ok(()) if is_first && env::var_os(launch::ALLOW_UNPOOLED_VARIABLE).is_none() => {
             print_warning(format_args!(
-                "the VM cannot start: {refusal}; with --allow-unpooled it would run outside the pool"
+                "the VM does not fit and cannot start; with --allow-unpooled it would run outside the pool"
             ));
             // SAFETY: the call ends the process. Exit handlers would run in the middle of the program's own call.
             unsafe { libc::_exit(launch::NO_ROOM_EXIT_STATUS) }
@@ -134,11 +134,11 @@ fn run_registration_loop() {
             let verdict = registration
                 .connection
                 .register_range(registration.addresses.clone(), &registration.cancellation);
-            let refusal = verdict.state.get_reason().filter(|_| verdict.is_lack_of_room).map(str::to_owned);
+            let is_lack_of_room = verdict.is_lack_of_room;
             state = lock_for_writing();
             state.attachment.finish_registration(&registration, verdict);
-            if let Some(refusal) = refusal {
-                state.waiters.iter().for_each(|waiter| _ = waiter.send(refusal.clone()));
+            if is_lack_of_room {
+                state.waiters.iter().for_each(|waiter| _ = waiter.send(()));
             }
             continue;
         }
