@@ -38,3 +38,8 @@ These came from reading the code with that question in mind.
 | One range with and without `MADV_DONTFORK` was missing from a child altogether. | Ranges are divided where their mappings differ. |
 
 A presence test needs huge pages off, since `khugepaged` fills holes in the twin too. With them, the test compares content only.
+
+## Results
+
+With the library of ff33910, both race tests fail at their first seed, and the postcopy test's guest finds 88 wrong pages before its migration
+stalls. Afterwards, both race tests passed 300 seeds on Linux 7.3 (`COLDPOOL_TEST_RACE_SEEDS=300`), and 200 with the guards for 6.12.124.

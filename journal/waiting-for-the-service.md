@@ -29,3 +29,5 @@ in the queue for the lock included. What follows is a choice between the budget 
 | One that restores at most 16 MiB | Restores beyond the allowance. A VM at its allowance never has room, and released memory is charged as unpooled anyway. |
 | `UFFDIO_REGISTER`, a DMA mapping, `fork`, offering nested virtualization | The same at any size, since a failure loses the guest or cannot be reported. |
 | Any other | Fails with `ENOMEM`, which the kernel may also return. |
+
+With the library of ff33910, the tests in `tests/run/admission.rs` measure 15.0 s for the first advice and 3.0 s for an `mprotect`.
