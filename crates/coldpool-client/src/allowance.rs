@@ -5,7 +5,7 @@
 //! [`AllowanceController::get_spill_target`] and reports the result, so no step waits for the disk.
 
 use coldpool_protocol::MemoryNeeds;
-use coldpool_protocol::footprint::{Footprint, PUBLICATION_MARGIN};
+use coldpool_protocol::footprint::{Footprint, PUBLICATION_MARGIN, get_segment_limit};
 use coldpool_segment::PAGE_SIZE;
 
 use crate::page_state::MAX_SPILL_SLOTS;
@@ -28,6 +28,8 @@ pub enum SpillStatus {
 pub enum ReclaimKind {
     /// Takes only allowance that is not in use.
     Unused,
+    /// Also takes what compressing pages frees.
+    ByCompression,
     /// Also takes what compressing or spilling pages frees.
     InUse,
     /// Takes unused allowance that a failed spill file cannot cover, for another VM that is blocked without it.
@@ -166,7 +168,7 @@ impl AllowanceController {
 
     /// The memory that must leave RAM before the reclaim can take all that it may.
     pub fn get_reclaim_shortfall(&self, footprint: &Footprint) -> usize {
-        if self.get_reclaim_kind() != Some(ReclaimKind::InUse) {
+        if !matches!(self.get_reclaim_kind(), Some(ReclaimKind::ByCompression | ReclaimKind::InUse)) {
             return 0;
         }
         let target_bytes = self.get_reclaim_target(footprint).max(self.get_covered_floor(footprint));
@@ -219,6 +221,28 @@ impl AllowanceController {
             self.bytes -= bytes;
         }
         is_safe
+    }
+
+    /// The size of a segment that leaves the guest its resident floor, since segments cannot be spilled.
+    pub fn get_affordable_segment_bytes(&self, footprint: &Footprint) -> usize {
+        let limit_bytes = get_segment_limit(footprint.region_bytes);
+        if self.bytes >= footprint.get_demand_bytes() {
+            return limit_bytes;
+        }
+        limit_bytes.min(self.bytes.saturating_sub(footprint.get_floor_bytes(MAX_SPILL_BYTES)))
+    }
+
+    /// Whether a segment of `bytes` may join the owned ones. `reserved_bytes` of the buffers are kept for it.
+    pub fn can_own_segment(&self, footprint: &Footprint, bytes: usize, reserved_bytes: usize) -> bool {
+        let next = Footprint {
+            buffer_bytes: footprint.buffer_bytes - reserved_bytes.min(bytes),
+            owned_segment_bytes: Some(footprint.owned_segment_bytes.unwrap_or(0) + bytes),
+            largest_segment_bytes: footprint.largest_segment_bytes.max(bytes),
+            ..*footprint
+        };
+        bytes <= self.get_affordable_segment_bytes(footprint)
+            && next.get_used_bytes() <= footprint.get_used_bytes().max(self.bytes + PUBLICATION_MARGIN / 2)
+            && next.get_segment_headroom() >= 0
     }
 
     pub fn get_spill_status(&self) -> SpillStatus {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use coldpool_linux::memfd::{SealError, SealedFile};
 use coldpool_protocol::MAX_HELD_SEGMENTS;
 use coldpool_segment::{
-    DomainId, EncodedPage, Header, Page, PageIndex, PageReader, ReadError, SegmentId, read_header,
+    DomainId, EncodedPage, Header, PAGE_SIZE, Page, PageIndex, PageReader, ReadError, SegmentId, read_header,
 };
 
 use crate::descriptor_limit::renumber_descriptor;
@@ -38,6 +38,11 @@ impl ValidatedSegment {
 
     pub fn get_id(&self) -> SegmentId {
         self.header.get_id()
+    }
+
+    /// The average size of one page in the segment.
+    pub fn get_page_cost(&self) -> usize {
+        self.file.get_size() / self.header.get_index_count().max(1)
     }
 
     pub fn get_file(&self) -> &SealedFile {
@@ -93,6 +98,17 @@ struct Entry {
 #[derive(Default)]
 pub struct SegmentTable {
     entries: Vec<Option<Entry>>,
+    /// The segments count against the client's allowance.
+    pub is_owned: bool,
+    total_bytes: usize,
+    largest_bytes: usize,
+}
+
+pub struct SegmentUsage {
+    pub id: SegmentId,
+    pub size: usize,
+    /// What its evicted pages would take in RAM.
+    pub live_bytes: usize,
 }
 
 impl SegmentTable {
@@ -112,6 +128,37 @@ impl SegmentTable {
             None if self.entries.len() < MAX_HELD_SEGMENTS => self.entries.push(entry),
             None => {}
         }
+        self.update_sizes();
+    }
+
+    fn update_sizes(&mut self) {
+        let sizes = self.iterate_segments().map(|segment| segment.get_file().get_size());
+        (self.total_bytes, self.largest_bytes) =
+            sizes.fold((0, 0), |(total, largest), size| (total + size, size.max(largest)));
+    }
+
+    pub fn get_owned_bytes(&self) -> Option<usize> {
+        self.is_owned.then_some(self.total_bytes)
+    }
+
+    pub fn get_largest_bytes(&self) -> usize {
+        self.largest_bytes
+    }
+
+    /// Returns the segment, other than `kept_ids`, whose size exceeds that of its evicted pages by the most.
+    pub fn find_sparsest(&self, kept_ids: &[SegmentId]) -> Option<SegmentUsage> {
+        let usages = self.entries.iter().flatten().map(|entry| SegmentUsage {
+            id: entry.segment.get_id(),
+            size: entry.segment.get_file().get_size(),
+            live_bytes: entry.reference_count * PAGE_SIZE,
+        });
+        usages
+            .filter(|usage| !kept_ids.contains(&usage.id))
+            .max_by_key(|usage| usage.size.cast_signed() - usage.live_bytes.cast_signed())
+    }
+
+    pub fn is_referenced(&self, slot: SegmentSlot) -> bool {
+        self.entries[usize::from(slot.0)].as_ref().is_some_and(|entry| entry.reference_count > 0)
     }
 
     pub fn find_slot(&self, id: SegmentId) -> Option<SegmentSlot> {
@@ -147,7 +194,9 @@ impl SegmentTable {
         let is_unused =
             |entry: &mut Entry| entry.reference_count == 0 && !kept_ids.contains(&entry.segment.get_id());
         let entries = self.entries.iter_mut().filter_map(|entry| entry.take_if(is_unused));
-        entries.map(|entry| entry.segment).collect()
+        let segments = entries.map(|entry| entry.segment).collect();
+        self.update_sizes();
+        segments
     }
 
     pub fn take_dropped_counts(&mut self) -> Vec<(SegmentId, usize)> {

@@ -1,4 +1,4 @@
-//! The thread that reserves and writes the spill file. It holds no lock during a call, so a disk that hangs
+//! The thread that reserves and writes the spill file, and empties it when there is room. It holds no lock during a call, so a disk that hangs
 //! blocks neither the control thread nor a fault that a grant can serve.
 
 use std::fs::File;
@@ -12,7 +12,8 @@ use coldpool_segment::PAGE_SIZE;
 use rustix::fs::FallocateFlags;
 
 use crate::allowance::SpillStatus;
-use crate::pager::{Pager, SpillBatch, SpillTask};
+use crate::pager::{Pager, SpillBatch, SpillTask, UNSPILL_BATCH_PAGES};
+use crate::restorer::Loader;
 use crate::shared::Shared;
 use crate::spill_file::{SpillFile, SpillWriter};
 
@@ -42,14 +43,13 @@ pub fn run_task(shared: &Shared, task: SpillTask, writer: &mut SpillWriter) {
     let result = match task {
         SpillTask::CloseOfferedFiles => {
             let file = shared.pager.lock().spill.offered_files.remove(0);
-            call_disk(shared, |_| {
-                drop(file);
-                Ok(())
-            })
+            call_disk(shared, |_| drop(file));
+            Ok(())
         }
         SpillTask::Retry => retry_disk(shared, writer),
         SpillTask::Resize => resize_file(shared),
         SpillTask::WriteBatch => write_batch(shared, writer),
+        SpillTask::ReadBatch => read_batch(shared),
     };
     let mut pager = shared.pager.lock();
     if let Err(error) = &result {
@@ -69,7 +69,7 @@ pub fn run_task(shared: &Shared, task: SpillTask, writer: &mut SpillWriter) {
 }
 
 /// Runs `call` with the spill file and without the lock. The control thread notices if it hangs.
-fn call_disk<T>(shared: &Shared, call: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
+fn call_disk<T>(shared: &Shared, call: impl FnOnce(&File) -> T) -> T {
     let mut pager = shared.pager.lock();
     let file: Arc<File> = pager.spill_file.as_ref().expect("a task implies a spill file").get_file();
     pager.spill.call_start_time = Some(Instant::now());
@@ -192,12 +192,21 @@ fn write_batch(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
     result.map(drop)
 }
 
+fn read_batch(shared: &Shared) -> io::Result<()> {
+    let (mut loader, mut yielder) =
+        (Loader::for_background(shared.checksum_key, UNSPILL_BATCH_PAGES)?, Yielder::default());
+    let Some(mut plan) = shared.run_step(&mut yielder, Pager::plan_unspill_batch) else { return Ok(()) };
+    call_disk(shared, |_| loader.load_pages(&mut plan.pages));
+    shared.run_step(&mut yielder, |pager| pager.finish_unspill_batch(plan, loader.get_pages()));
+    Ok(())
+}
+
 /// Stages a chunk of later victims along with each batch. Without a victim, it tries every chunk once.
 fn select_batch(shared: &Shared, yielder: &mut Yielder) -> Option<SpillBatch> {
     let mut run_step = || {
         shared.run_step(yielder, |pager| {
             if pager.lacks_victim_candidates() {
-                pager.stage_next_chunk();
+                pager.stage_next_chunk(true);
             }
             pager.select_spill_batch()
         })

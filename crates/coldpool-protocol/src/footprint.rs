@@ -6,7 +6,7 @@
 //! allowance + usable spill space >= demand     checked before an allowance falls or a region is added
 //! ```
 
-use coldpool_segment::PAGE_SIZE;
+use coldpool_segment::{PAGE_SIZE, get_max_segment_size};
 
 use crate::{MAX_BATCH_PAGES, MemoryNeeds};
 
@@ -34,6 +34,19 @@ pub fn get_segment_limit(region_bytes: usize) -> usize {
     (region_bytes / 64).max(1 << 20)
 }
 
+/// A number of pages whose largest segment, plus `extra_page_bytes` per page, fits in `bytes`.
+pub fn count_payable_pages(bytes: usize, extra_page_bytes: usize) -> usize {
+    // Covers a page's entries in the segment's tables. The size is also rounded up to a page.
+    const TABLE_BYTES: usize = 32;
+    const {
+        assert!(
+            get_max_segment_size(PAGE_SIZE) - get_max_segment_size(0)
+                <= PAGE_SIZE * (PAGE_SIZE + TABLE_BYTES)
+        )
+    };
+    bytes.saturating_sub(get_max_segment_size(0) + PAGE_SIZE) / (PAGE_SIZE + TABLE_BYTES + extra_page_bytes)
+}
+
 /// The quantities that determine a client's memory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Footprint {
@@ -46,6 +59,8 @@ pub struct Footprint {
     pub spill_slot_count: usize,
     /// The size of the client's segments, if they count against its allowance.
     pub owned_segment_bytes: Option<usize>,
+    pub largest_segment_bytes: usize,
+    pub spilled_bytes: usize,
 }
 
 impl Footprint {
@@ -55,7 +70,7 @@ impl Footprint {
     }
 
     pub fn get_buffer_limit(&self) -> usize {
-        (self.region_bytes / 16).clamp(MIN_BUFFER_LIMIT, MAX_BUFFER_LIMIT)
+        (self.region_bytes / 32).clamp(MIN_BUFFER_LIMIT, MAX_BUFFER_LIMIT)
     }
 
     /// Readahead leaves half of the buffer limit, so that it never stops publication.
@@ -63,9 +78,14 @@ impl Footprint {
         self.get_buffer_limit() / 2
     }
 
-    /// The size of the largest request.
+    /// The size of the largest request. An owned segment counts as a buffer until it arrives.
     pub fn get_request_limit(&self) -> usize {
-        self.get_buffer_limit().min(MAX_BATCH_PAGES * PAGE_SIZE)
+        let page_count = match self.owned_segment_bytes {
+            Some(_) => count_payable_pages(self.get_buffer_limit(), PAGE_SIZE)
+                .min(count_payable_pages(get_segment_limit(self.region_bytes), 0)),
+            None => self.get_buffer_limit() / PAGE_SIZE,
+        };
+        page_count.min(MAX_BATCH_PAGES) * PAGE_SIZE
     }
 
     fn get_overhead(&self) -> usize {
@@ -86,6 +106,15 @@ impl Footprint {
     pub fn get_demand_bytes(&self) -> usize {
         let segment_bytes = self.owned_segment_bytes.map_or(0, |_| get_segment_limit(self.region_bytes));
         self.get_overhead() + self.region_bytes + self.get_buffer_limit() + segment_bytes
+    }
+
+    /// What the client may add before it must free an owned segment, for which it keeps the size of the largest.
+    pub fn get_segment_headroom(&self) -> isize {
+        if self.owned_segment_bytes.unwrap_or(0) == 0 {
+            return isize::MAX;
+        }
+        let committed_bytes = self.get_used_bytes() + self.spilled_bytes + self.largest_segment_bytes;
+        self.get_demand_bytes().cast_signed() - committed_bytes.cast_signed()
     }
 
     /// Size of the spill file that makes `allowance_bytes` safe.

@@ -83,8 +83,10 @@ fn memory_returns_at_a_full_budget() {
     let ample_report =
         longrun::measure_garbage(&create_launcher(), scale.create_vm_specs(), GarbageCause::Refault, false)
             .unwrap();
-    assert!(report.spilled_mib > 0.0, "{report:?}");
-    assert!(report.compacted_mib <= MAX_SIZE_RATIO * ample_report.fresh_mib, "{report:?}, {ample_report:?}");
+    // Pressure makes the VMs evict refaulted pages again, so sizes are compared per evicted byte.
+    let fresh_mib = ample_report.fresh_mib * report.live_guest_mib / ample_report.live_guest_mib;
+    assert!(report.live_guest_mib > 2.0 * ample_report.live_guest_mib, "the budget did not bind: {report:?}");
+    assert!(report.compacted_mib <= MAX_SIZE_RATIO * fresh_mib, "{report:?}, {ample_report:?}");
 }
 
 #[test]

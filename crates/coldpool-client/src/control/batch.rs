@@ -66,6 +66,8 @@ pub struct Validation {
     pub pages: Vec<Option<ValidatedPage>>,
     /// A reference was missing, did not decode, or decoded to other bytes.
     pub has_mismatch: bool,
+    /// The share of the segments that the batch's pages take.
+    pub stored_bytes: usize,
 }
 
 impl Batch {
@@ -121,7 +123,8 @@ impl Batch {
         references: &[PageReference],
     ) -> Validation {
         let has_mismatch = references.len() != self.addresses.len();
-        let mut validation = Validation { pages: vec![None; self.addresses.len()], has_mismatch };
+        let mut validation =
+            Validation { pages: vec![None; self.addresses.len()], has_mismatch, stored_bytes: 0 };
         if has_mismatch {
             return validation;
         }
@@ -129,6 +132,10 @@ impl Batch {
         // Decoding in segment order reads each block once.
         let mut order: Vec<usize> = (0..references.len()).collect();
         order.sort_unstable_by_key(|index| (references[*index].segment_index, references[*index].page));
+        validation.stored_bytes = (order.chunk_by(|first, second| references[*first] == references[*second]))
+            .filter_map(|equal| segments.get(usize::from(references[equal[0]].segment_index))?.as_ref())
+            .map(|(_, segment)| segment.get_page_cost())
+            .sum();
         let (mut reader, mut yielder) = (PageReader::default(), Yielder::default());
         let mut decoded_pages =
             MappedArray::<Page>::new(COMPARE_STEP_PAGES).expect("the address space has room for a buffer");

@@ -3,6 +3,7 @@
 use std::os::fd::OwnedFd;
 
 use coldpool_protocol::{Capabilities, Channel, ClientMessage};
+use coldpool_segment::SegmentId;
 
 pub struct Connection {
     pub channel: Channel,
@@ -15,8 +16,8 @@ pub struct Connection {
     /// The service has a spill directory, and owes the client no file.
     pub may_request_spill_file: bool,
     pub is_awaiting_spill_file: bool,
-    /// Segments have arrived whose references have not.
-    pub is_receiving_delivery: bool,
+    /// From the first message of a delivery to its last, the segments that it has brought.
+    pub delivered_segments: Option<Vec<SegmentId>>,
     pub finished_command_count: u64,
     /// Why the last finished command was incomplete.
     pub command_error: Option<String>,
@@ -31,7 +32,7 @@ impl Connection {
             lacks_isolation: false,
             may_request_spill_file: false,
             is_awaiting_spill_file: false,
-            is_receiving_delivery: false,
+            delivered_segments: None,
             finished_command_count: 0,
             command_error: None,
         }

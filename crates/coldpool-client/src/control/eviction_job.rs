@@ -23,11 +23,29 @@ const BUSY_RETRY_DELAYS: [Duration; 4] = [
 
 pub enum JobOrigin {
     /// `evict_range`, which waits for the number of evicted pages.
-    Caller { deadline: Option<Instant>, reply: SyncSender<usize> },
+    Caller {
+        deadline: Option<Instant>,
+        reply: SyncSender<usize>,
+    },
     /// The operator's `evict` command.
     Operator,
-    /// The idle tracker. Only pages that are already staged are cold.
     IdleTracker,
+    /// Memory is short.
+    Pressure,
+    /// The pages have returned from the disk.
+    Unspilling,
+}
+
+impl JobOrigin {
+    /// Whether only pages that are already staged are cold.
+    pub fn takes_staged_only(&self) -> bool {
+        matches!(self, Self::IdleTracker | Self::Pressure)
+    }
+
+    /// Whether a batch that saves little is dropped. A segment cannot be spilled, but a page in RAM can.
+    pub fn needs_gain(&self) -> bool {
+        matches!(self, Self::Pressure | Self::Unspilling)
+    }
 }
 
 pub struct EvictionJob {
@@ -94,7 +112,7 @@ impl EvictionJob {
                 if candidate_count == 0 {
                     return;
                 }
-                if matches!(self.origin, JobOrigin::IdleTracker)
+                if self.origin.takes_staged_only()
                     || pager.stage_range(&part) && pager.split_staged_chunk(part.start)
                 {
                     if matches!(self.origin, JobOrigin::Operator) {
@@ -156,7 +174,7 @@ impl EvictionJob {
         pager: &'a Pager,
         part: &Addresses,
     ) -> impl Iterator<Item = usize> + use<'a> {
-        let takes_resident = !matches!(self.origin, JobOrigin::IdleTracker);
+        let takes_resident = !self.origin.takes_staged_only();
         let region = pager.table.get_region(part.start).filter(|region| region.restore_count == 0);
         let states = region.map(|region| region.iterate_states(part)).into_iter().flatten();
         states

@@ -9,7 +9,7 @@ use coldpool_protocol::{
     Capabilities, ClientMessage, MAX_HELD_SEGMENTS, PageReference, ProtocolError, Received, Refusal,
     ServiceMessage, SpillPolicy, VmCommand,
 };
-use coldpool_segment::SegmentId;
+use coldpool_segment::{PAGE_SIZE, SegmentId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::eviction_job::{EvictionJob, JobOrigin};
@@ -18,6 +18,7 @@ use super::{ControlThread, Request, batch, relocation};
 use crate::allowance::ReclaimKind;
 use crate::descriptor_limit::check_free_descriptors;
 use crate::error::print_error;
+use crate::pager::Pager;
 use crate::restorer::restore_range;
 use crate::segment_table::ValidatedSegment;
 
@@ -84,7 +85,9 @@ impl ControlThread {
             ServiceMessage::Reclaim { bytes, may_spill: true } => {
                 self.begin_reclaim(bytes, ReclaimKind::InUse)
             }
-            ServiceMessage::ReclaimByCompression { bytes } => self.begin_reclaim(bytes, ReclaimKind::Unused),
+            ServiceMessage::ReclaimByCompression { bytes } => {
+                self.begin_reclaim(bytes, ReclaimKind::ByCompression)
+            }
             ServiceMessage::ReclaimUncovered { bytes } => self.begin_reclaim(bytes, ReclaimKind::Uncovered),
             ServiceMessage::Admitted => self.handle_verdict(Ok(())),
             ServiceMessage::AdmissionRefused(refusal) => self.handle_verdict(Err(refusal)),
@@ -92,11 +95,12 @@ impl ControlThread {
                 self.publisher.handle_credit(&shared, connection, page_count, needs_pledge);
             }
             ServiceMessage::Segments => {
-                connection.is_receiving_delivery = true;
+                connection.delivered_segments.get_or_insert_default();
                 descriptors.into_iter().for_each(|descriptor| self.accept_segment(descriptor));
             }
             ServiceMessage::Published { segments, references } => {
-                connection.is_receiving_delivery = false;
+                connection.delivered_segments = None;
+                self.relocator.apply_moves(&shared);
                 self.release_missing_segments(&segments);
                 self.handle_published(segments, references, buffer);
                 self.release_segments(&[]);
@@ -122,12 +126,13 @@ impl ControlThread {
                 }
             }
             ServiceMessage::Relocate { source, segments, moves } => {
-                connection.is_receiving_delivery = true;
+                connection.delivered_segments.get_or_insert_default();
                 self.release_missing_segments(&segments);
-                relocation::relocate_pages(&shared, source, &segments, moves);
+                self.relocator.add_moves(&shared, source, segments, moves);
             }
             ServiceMessage::EndRelocation { round } => {
-                connection.is_receiving_delivery = false;
+                connection.delivered_segments = None;
+                self.relocator.apply_moves(&shared);
                 self.send_report();
                 self.session.send(&ClientMessage::RelocationFinished { round });
             }
@@ -138,9 +143,11 @@ impl ControlThread {
     fn begin_reclaim(&mut self, bytes: usize, kind: ReclaimKind) {
         let _ = self.shared.check_direct_io();
         let mut yielder = Yielder::default();
-        while self.shared.run_step(&mut yielder, |pager| {
-            pager.get_free_bytes() < bytes && pager.free_pages_without_storage()
-        }) {}
+        // The guest can add such pages as fast as they are freed.
+        let max_step_count = self.shared.pager.lock().table.get_counts().charged.min(bytes / PAGE_SIZE + 1);
+        let run_step =
+            |pager: &mut Pager| pager.get_free_bytes() < bytes && pager.free_pages_without_storage();
+        let _ = (0..max_step_count).all(|_| self.shared.run_step(&mut yielder, run_step));
         self.shared.pager.lock().allowance.begin_reclaim(bytes, kind);
         self.advance_reclaim();
     }
@@ -161,7 +168,10 @@ impl ControlThread {
         buffer: &mut [u8],
     ) {
         let Some(connection) = &mut self.session.connection else { return };
-        let Some(delivery) = self.publisher.accept_answer(connection, segments, references) else { return };
+        let Some(delivery) = self.publisher.accept_answer(&self.shared, connection, segments, references)
+        else {
+            return;
+        };
         // While batches overlap, this is the only moment at which no answer is awaited.
         self.release_segments(&delivery.segments);
         let Some(connection) = &mut self.session.connection else { return };
@@ -225,6 +235,9 @@ impl ControlThread {
             }
             _ => {}
         }
+        if is_isolated && capabilities.contains(Capabilities::OWNED_SEGMENTS) {
+            self.shared.pager.lock().segments.is_owned = true;
+        }
         self.shared.set_connected(true);
         self.publisher.check_staging(&self.shared, self.session.lacks_isolation());
         self.send_report();
@@ -241,10 +254,22 @@ impl ControlThread {
         if let Err(error) = check_free_descriptors(&self.shared.descriptors.lock(), segment_count / 2) {
             return print_error(format_args!("refused a segment: {error}"));
         }
-        match ValidatedSegment::validate(descriptor, domain_id) {
-            Ok(segment) => self.shared.pager.lock().segments.insert(segment),
-            Err(error) => print_error(format_args!("refused a segment: {error}")),
+        let segment = match ValidatedSegment::validate(descriptor, domain_id) {
+            Ok(segment) => segment,
+            Err(error) => return print_error(format_args!("refused a segment: {error}")),
+        };
+        let (id, size) = (segment.get_id(), segment.get_file().get_size());
+        let mut pager = self.shared.pager.lock();
+        if pager.segments.is_owned
+            && (pager.segments.find_slot(id).is_some()
+                || !self.publisher.request_cache.claim_segment_room(&mut pager, size))
+        {
+            return;
         }
+        pager.segments.insert(segment);
+        let delivery =
+            self.session.connection.as_mut().and_then(|connection| connection.delivered_segments.as_mut());
+        delivery.into_iter().filter(|ids| ids.len() < MAX_HELD_SEGMENTS).for_each(|ids| ids.push(id));
     }
 
     /// Tells the service of segments that it believes delivered, but that were refused or lost in transit.

@@ -7,10 +7,12 @@ mod connection;
 mod eviction_job;
 mod idle_tracker;
 mod messages;
+mod pressure;
 mod publisher;
 mod relocation;
 mod reporting;
 mod request_cache;
+mod segment_release;
 mod session;
 mod settings;
 mod spill_supply;
@@ -26,8 +28,11 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use self::admission::Admission;
 use self::eviction_job::{EvictionJob, JobOrigin};
 use self::idle_tracker::IdleTracker;
+use self::pressure::PressureRelief;
 use self::publisher::Publisher;
+use self::relocation::Relocator;
 use self::reporting::Reporter;
+use self::segment_release::SegmentReleaser;
 use self::session::Session;
 use self::settings::EvictionSettings;
 use self::spill_supply::SpillSupply;
@@ -79,7 +84,10 @@ pub struct ControlThread {
     admission: Option<Admission>,
     spill_supply: SpillSupply,
     idle_tracker: Option<IdleTracker>,
+    pressure_relief: PressureRelief,
     publisher: Publisher,
+    relocator: Relocator,
+    segment_releaser: SegmentReleaser,
     reporter: Reporter,
 }
 
@@ -100,7 +108,10 @@ impl ControlThread {
             admission: None,
             spill_supply: SpillSupply::new(supervisor),
             idle_tracker: None,
+            pressure_relief: PressureRelief::default(),
             publisher: Publisher::default(),
+            relocator: Relocator::default(),
+            segment_releaser: SegmentReleaser::default(),
             reporter: Reporter::default(),
         }
     }
@@ -120,6 +131,8 @@ impl ControlThread {
             self.advance_reclaim();
             self.advance_admission();
             self.advance_idle_tracker();
+            self.advance_segment_release();
+            self.advance_pressure_relief();
             self.advance_publisher();
             self.report_if_due();
             self.spill_supply.wake_spill_thread(&self.shared);
@@ -164,6 +177,7 @@ impl ControlThread {
     }
 
     fn close_connection(&mut self) {
+        self.relocator.apply_moves(&self.shared);
         self.session.connection = None;
         self.shared.set_connected(false);
         self.shared.pager.lock().allowance.finish_reclaim();
@@ -223,6 +237,31 @@ impl ControlThread {
         }
     }
 
+    fn advance_segment_release(&mut self) {
+        // A service that stops in the middle of a delivery must not keep a fault waiting.
+        if self.shared.pager.lock().is_awaiting_segment_release()
+            && let Some(ids) =
+                self.session.connection.as_mut().and_then(|connection| connection.delivered_segments.as_mut())
+        {
+            self.relocator.apply_moves(&self.shared);
+            ids.clear();
+        }
+        if self
+            .segment_releaser
+            .advance(&self.shared, self.session.get_delivered_segments().unwrap_or_default())
+        {
+            self.release_segments(&[]);
+        }
+    }
+
+    fn advance_pressure_relief(&mut self) {
+        let may_publish = self.shared.is_connected()
+            && !self.session.lacks_isolation()
+            && !self.settings.is_drained
+            && *self.shared.eviction_mode.lock() == EvictionMode::On;
+        self.pressure_relief.advance(&self.shared, &mut self.publisher, may_publish);
+    }
+
     fn advance_publisher(&mut self) {
         if self.settings.is_drained {
             self.publisher.end_jobs(&self.shared, "a restore command suspended eviction", |_| true);
@@ -236,7 +275,12 @@ impl ControlThread {
                     let _ = reply.send(job.evicted_count);
                 }
                 JobOrigin::Operator => self.finish_command(job.error),
-                JobOrigin::IdleTracker => {}
+                JobOrigin::Pressure => {
+                    self.pressure_relief
+                        .record_result(&self.shared, job.evicted_count > 0 && job.error.is_none());
+                }
+                // A shortage may have waited for the job.
+                JobOrigin::IdleTracker | JobOrigin::Unspilling => self.shared.control_waker.wake(),
             }
         }
     }
@@ -263,6 +307,8 @@ impl ControlThread {
             self.spill_supply.get_next_deadline(),
             self.admission.as_ref().and_then(Admission::get_deadline),
             self.idle_tracker.as_ref().map(IdleTracker::get_next_deadline),
+            self.segment_releaser.get_next_deadline(),
+            self.pressure_relief.get_next_deadline(),
             self.publisher.get_next_deadline(),
             self.get_report_deadline(),
         ];

@@ -8,6 +8,7 @@ use std::os::fd::OwnedFd;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::shared_buffer::SharedBuffer;
+use coldpool_linux::thread::Yielder;
 use coldpool_protocol::{ClientMessage, MAX_BATCH_PAGES, PageReference, Refusal, RefusalReason};
 use coldpool_segment::{Fingerprint, PAGE_SIZE, SegmentId, get_max_segment_size};
 
@@ -74,7 +75,7 @@ pub struct Publisher {
     jobs: VecDeque<EvictionJob>,
     finished_jobs: Vec<EvictionJob>,
     exchange: Exchange,
-    request_cache: RequestCache,
+    pub request_cache: RequestCache,
     next_ticket: u64,
     retry_count: usize,
     retry_time: Option<Instant>,
@@ -85,6 +86,10 @@ pub struct Publisher {
 impl Publisher {
     pub fn add_job(&mut self, job: EvictionJob) {
         self.jobs.push_back(job);
+    }
+
+    pub fn has_jobs(&self) -> bool {
+        !self.jobs.is_empty()
     }
 
     pub fn has_idle_job(&self) -> bool {
@@ -278,7 +283,7 @@ impl Publisher {
                     return Ok(());
                 }
                 result => {
-                    self.request_cache.return_buffer(request);
+                    self.request_cache.return_buffer(shared, request);
                     result.map(drop)
                 }
             },
@@ -293,11 +298,11 @@ impl Publisher {
     }
 
     /// Ends the exchange, and keeps its buffer.
-    fn return_request(&mut self) {
+    fn return_request(&mut self, shared: &Shared) {
         if let Exchange::AwaitingAnswer { request, .. } =
             std::mem::replace(&mut self.exchange, Exchange::Idle)
         {
-            self.request_cache.return_buffer(request);
+            self.request_cache.return_buffer(shared, request);
         }
     }
 
@@ -346,13 +351,14 @@ impl Publisher {
     /// front job can change.
     pub fn accept_answer(
         &mut self,
+        shared: &Shared,
         connection: &mut Connection,
         segments: Vec<SegmentId>,
         references: Vec<PageReference>,
     ) -> Option<Delivery> {
         let Exchange::AwaitingAnswer { batch, .. } = &mut self.exchange else { return None };
         let sent = batch.take();
-        self.return_request();
+        self.return_request(shared);
         if sent.is_none() {
             connection.send(&ClientMessage::ReturnCredit);
         }
@@ -363,7 +369,16 @@ impl Publisher {
     pub fn commit_delivery(&mut self, shared: &Shared, delivery: Delivery) {
         let Delivery { sent: SentBatch { mut batch, parts, .. }, segments, references } = delivery;
         let validation = batch.validate(shared, &segments, &references);
+        let has_gain = validation.stored_bytes < batch.get_page_count() * PAGE_SIZE / 8 * 7;
+        if !has_gain && self.jobs.front().is_some_and(|job| job.origin.needs_gain()) {
+            batch.commit(shared, &[]);
+            self.abort_batch(shared);
+            return self.finish_front_job(Some("the pages do not compress".to_owned()));
+        }
         let committed_count = batch.commit(shared, &validation.pages);
+        if let freed_bytes @ 1.. = (committed_count * PAGE_SIZE).saturating_sub(validation.stored_bytes) {
+            shared.run_step(&mut Yielder::default(), |pager| pager.record_compression(freed_bytes));
+        }
         if validation.has_mismatch {
             shared.pager.lock().counters.rejected_delivery_count += 1;
             self.abort_batch(shared);
@@ -395,7 +410,7 @@ impl Publisher {
     /// Aborts the batch, if any, and uncharges its request. Call it when the service can no longer hold the request.
     pub fn end_exchange(&mut self, shared: &Shared) {
         self.abort_batch(shared);
-        self.return_request();
+        self.return_request(shared);
         self.request_cache.free_buffer(shared);
     }
 
@@ -406,7 +421,7 @@ impl Publisher {
                 (batch.take(), self.jobs.front_mut())
         {
             batch.commit(shared, &[]);
-            if !matches!(job.origin, JobOrigin::IdleTracker) {
+            if !job.origin.takes_staged_only() {
                 unstage_parts(shared, &parts);
             }
             job.requeue(&parts, batch.evicted_pages);

@@ -123,12 +123,18 @@ impl ControlThread {
         suspects
             .into_iter()
             .for_each(|segment| self.session.send(&ClientMessage::SuspectSegment { segment }));
-        if self.publisher.is_awaiting_answer()
-            || self.session.connection.as_ref().is_some_and(|connection| connection.is_receiving_delivery)
-        {
+        let delivered_ids = self.session.get_delivered_segments();
+        let mut pager = self.shared.pager.lock();
+        // A delivery to an isolated client refers to no segment but its own.
+        if !pager.segments.is_owned && (self.publisher.is_awaiting_answer() || delivered_ids.is_some()) {
             return;
         }
-        let unreferenced = self.shared.pager.lock().segments.take_unreferenced(kept_ids);
+        let unreferenced =
+            pager.segments.take_unreferenced(&[kept_ids, delivered_ids.unwrap_or_default()].concat());
+        if !unreferenced.is_empty() {
+            pager.mark_changed();
+        }
+        drop(pager);
         let segments: Vec<_> = unreferenced.into_iter().map(|segment| segment.get_id()).collect();
         if !segments.is_empty() {
             self.session.send(&ClientMessage::Release { segments });

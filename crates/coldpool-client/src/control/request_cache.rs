@@ -5,15 +5,19 @@
 use std::io;
 
 use coldpool_linux::shared_buffer::SharedBuffer;
-use coldpool_protocol::footprint::PUBLICATION_MARGIN;
+use coldpool_protocol::footprint::{PUBLICATION_MARGIN, count_payable_pages};
 use coldpool_segment::{PAGE_SIZE, get_max_segment_size};
+use parking_lot::MutexGuard;
 
+use crate::pager::Pager;
 use crate::shared::Shared;
 
 #[derive(Default)]
 pub struct RequestCache {
     /// Still charged to the allowance.
     spare_buffer: Option<SharedBuffer>,
+    /// Charged as a buffer for the owned segment that will answer the request.
+    reserved_segment_bytes: usize,
     /// The last credit needed a segment reservation, so the host is short of memory.
     needs_reservation: bool,
 }
@@ -27,23 +31,54 @@ impl RequestCache {
         needs_reservation: bool,
     ) -> io::Result<Option<SharedBuffer>> {
         self.needs_reservation = needs_reservation;
-        if let Some(buffer) =
-            self.spare_buffer.take_if(|buffer| !needs_reservation && buffer.len() / PAGE_SIZE >= credit_pages)
-        {
-            return Ok(Some(buffer));
+        let mut pager = shared.pager.lock();
+        let footprint = pager.get_footprint();
+        let get_owned_bytes =
+            |page_count| footprint.owned_segment_bytes.map_or(0, |_| get_max_segment_size(page_count));
+        let room_bytes =
+            pager.get_buffer_room(0).min(pager.allowance.get_affordable_segment_bytes(&footprint));
+        let can_reuse = !needs_reservation && get_owned_bytes(credit_pages) <= room_bytes;
+        let spare_buffer =
+            self.spare_buffer.take_if(|buffer| can_reuse && buffer.len() / PAGE_SIZE >= credit_pages);
+        let mut page_count = credit_pages;
+        if spare_buffer.is_none() {
+            MutexGuard::unlocked(&mut pager, || self.free_buffer(shared));
+            page_count = count_request_pages(&pager, credit_pages, needs_reservation);
+            if page_count < credit_pages && !pager.has_full_allowance() {
+                pager.signal_pressure();
+            }
+            if page_count == 0 {
+                return Ok(None);
+            }
+            pager.charge_buffer(page_count * PAGE_SIZE);
         }
-        self.free_buffer(shared);
-        match reserve_request_pages(shared, credit_pages, needs_reservation) * PAGE_SIZE {
-            0 => Ok(None),
-            length => SharedBuffer::new("coldpool-request", length)
-                .map(Some)
-                .inspect_err(|_| shared.pager.lock().release_buffer(length)),
-        }
+        self.reserved_segment_bytes = get_owned_bytes(page_count);
+        pager.charge_buffer(self.reserved_segment_bytes);
+        drop(pager);
+        let buffer =
+            spare_buffer.map_or_else(|| SharedBuffer::new("coldpool-request", page_count * PAGE_SIZE), Ok);
+        buffer.map(Some).inspect_err(|_| {
+            shared
+                .pager
+                .lock()
+                .release_buffer(page_count * PAGE_SIZE + std::mem::take(&mut self.reserved_segment_bytes))
+        })
+    }
+
+    /// Charges an owned segment of `bytes` that has arrived, if it fits. The caller then adds it to the table.
+    pub fn claim_segment_room(&mut self, pager: &mut Pager, bytes: usize) -> bool {
+        let fits =
+            pager.allowance.can_own_segment(&pager.get_footprint(), bytes, self.reserved_segment_bytes);
+        let used_bytes = if fits { bytes.min(self.reserved_segment_bytes) } else { 0 };
+        self.reserved_segment_bytes -= used_bytes;
+        pager.release_buffer(used_bytes);
+        fits
     }
 
     /// No service may still be reading `buffer`, unless [`Self::free_buffer`] follows.
-    pub fn return_buffer(&mut self, buffer: SharedBuffer) {
+    pub fn return_buffer(&mut self, shared: &Shared, buffer: SharedBuffer) {
         self.spare_buffer = Some(buffer);
+        shared.pager.lock().release_buffer(std::mem::take(&mut self.reserved_segment_bytes));
     }
 
     pub fn free_buffer(&mut self, shared: &Shared) {
@@ -64,39 +99,26 @@ impl RequestCache {
     }
 }
 
-/// Charges a request of up to `credit_pages` pages to the allowance, and returns its page count.
+/// The number of pages, up to `credit_pages`, for which a new request and its segment have room.
 ///
-/// Request and segment reservation come out of the client's own allowance, so a paused client ties up no shared
-/// memory. Half of the publication margin is enough to start; each commit then makes room for a larger batch.
-fn reserve_request_pages(shared: &Shared, credit_pages: usize, needs_reservation: bool) -> usize {
-    let mut pager = shared.pager.lock();
-    let mut page_count = credit_pages.min(pager.get_buffer_room(PUBLICATION_MARGIN / 2) / PAGE_SIZE);
-    if needs_reservation {
-        let free_bytes = (pager.allowance.get_bytes() + PUBLICATION_MARGIN / 2)
-            .saturating_sub(pager.get_footprint().get_used_bytes());
-        page_count = page_count.min(count_payable_pages(free_bytes, PAGE_SIZE));
+/// Both come out of the client's own allowance, so a paused client ties up no shared memory. Half of the
+/// publication margin is enough to start; each commit then makes room for a larger batch.
+fn count_request_pages(pager: &Pager, credit_pages: usize, needs_reservation: bool) -> usize {
+    let (footprint, room_bytes) = (pager.get_footprint(), pager.get_buffer_room(PUBLICATION_MARGIN / 2));
+    let page_count = credit_pages.min(room_bytes / PAGE_SIZE);
+    if footprint.owned_segment_bytes.is_some() {
+        let segment_pages = count_payable_pages(pager.allowance.get_affordable_segment_bytes(&footprint), 0);
+        return page_count.min(segment_pages).min(count_payable_pages(room_bytes, PAGE_SIZE));
+    }
+    if !needs_reservation {
+        return page_count;
+    }
+    let free_bytes =
+        (pager.allowance.get_bytes() + PUBLICATION_MARGIN / 2).saturating_sub(footprint.get_used_bytes());
+    let page_count = page_count.min(count_payable_pages(free_bytes, PAGE_SIZE));
+    match count_payable_pages(pager.allowance.get_segment_reservation_limit(&footprint), 0) {
         // A client that can reserve nothing publishes without a reservation, and the service decides.
-        let limit_bytes = pager.allowance.get_segment_reservation_limit(&pager.get_footprint());
-        if let payable_count @ 1.. = count_payable_pages(limit_bytes, 0) {
-            page_count = page_count.min(payable_count);
-        }
+        0 => page_count,
+        payable_count => page_count.min(payable_count),
     }
-    if page_count < credit_pages {
-        pager.signal_pressure();
-    }
-    pager.charge_buffer(page_count * PAGE_SIZE);
-    page_count
-}
-
-/// A number of pages whose largest segment, plus `extra_page_bytes` per page, fits in `bytes`.
-fn count_payable_pages(bytes: usize, extra_page_bytes: usize) -> usize {
-    // Covers a page's entries in the segment's tables. The size is also rounded up to a page.
-    const TABLE_BYTES: usize = 32;
-    const {
-        assert!(
-            get_max_segment_size(PAGE_SIZE) - get_max_segment_size(0)
-                <= PAGE_SIZE * (PAGE_SIZE + TABLE_BYTES)
-        )
-    };
-    bytes.saturating_sub(get_max_segment_size(0) + PAGE_SIZE) / (PAGE_SIZE + TABLE_BYTES + extra_page_bytes)
 }

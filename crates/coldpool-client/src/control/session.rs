@@ -7,14 +7,14 @@ use std::time::{Duration, Instant};
 use coldpool_protocol::{
     Capabilities, Channel, ClientId, ClientMessage, HeldSegment, PreviousState, Refusal, VmName,
 };
-use coldpool_segment::{DomainId, EncodingSet};
+use coldpool_segment::{DomainId, EncodingSet, SegmentId};
 
 use super::connection::Connection;
 use crate::endpoint::Endpoint;
 use crate::error::Error;
 use crate::shared::Shared;
 
-const CAPABILITIES: Capabilities = Capabilities::EXTENDED_CONTROL;
+const CAPABILITIES: Capabilities = Capabilities::EXTENDED_CONTROL.union(Capabilities::OWNED_SEGMENTS);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
 /// A refusal is unlikely to end soon, and the service logs each one.
 const REFUSED_RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
@@ -61,6 +61,11 @@ impl Session {
     /// share the VM's pages with the other tenants of its socket.
     pub fn lacks_isolation(&self) -> bool {
         self.connection.as_ref().is_some_and(|connection| connection.lacks_isolation)
+    }
+
+    /// The segments of the delivery in progress, if there is one.
+    pub fn get_delivered_segments(&self) -> Option<&[SegmentId]> {
+        self.connection.as_ref()?.delivered_segments.as_deref()
     }
 
     pub fn send(&mut self, message: &ClientMessage) {

@@ -20,7 +20,9 @@ impl Pager {
                 .saturating_sub(self.exempt_bytes),
             buffer_bytes: self.buffer_bytes,
             spill_slot_count: self.spill_file.as_ref().map_or(0, SpillFile::get_slot_count),
-            owned_segment_bytes: None,
+            owned_segment_bytes: self.segments.get_owned_bytes(),
+            largest_segment_bytes: self.segments.get_largest_bytes(),
+            spilled_bytes: self.table.get_counts().spilled * PAGE_SIZE,
         }
     }
 
@@ -61,6 +63,10 @@ impl Pager {
 
     /// Whether `bytes` more fit without asking the service for more. Speculation needs that.
     pub fn has_spare_room(&mut self, bytes: usize) -> bool {
+        self.is_below_pressure_threshold(bytes) && self.has_segment_headroom(bytes)
+    }
+
+    fn is_below_pressure_threshold(&mut self, bytes: usize) -> bool {
         let limit_bytes = self.pressure_threshold_bytes.min(self.allowance.get_bytes());
         while self.get_footprint().get_used_bytes() + bytes > limit_bytes {
             if !self.free_pages_without_storage() {
@@ -70,22 +76,28 @@ impl Pager {
         true
     }
 
-    /// Whether `bytes` more fit without spilling. A shortage is reported to the service.
-    pub fn check_room(&mut self, bytes: usize) -> bool {
-        self.has_spare_room(bytes);
-        let used_bytes = self.get_footprint().get_used_bytes() + bytes;
-        if used_bytes > self.pressure_threshold_bytes {
-            self.signal_pressure();
-        }
-        used_bytes <= self.allowance.get_bytes()
+    /// Whether `bytes` more of guest pages fit now. A shortage is reported to the service.
+    pub fn has_room(&mut self, bytes: usize) -> bool {
+        // Both have effects.
+        self.has_allowance_for(bytes) & self.has_segment_headroom(bytes)
     }
 
-    /// Buffer memory that may be allocated now, if `borrowed_bytes` of the emergency margin are used too.
+    /// Like [`Self::has_room`], once sparse segments are freed.
+    pub fn has_allowance_for(&mut self, bytes: usize) -> bool {
+        if !self.is_below_pressure_threshold(bytes) {
+            self.signal_pressure();
+        }
+        self.get_footprint().get_used_bytes() + bytes <= self.allowance.get_bytes()
+            || self.has_full_allowance()
+    }
+
+    /// Buffer memory that may be allocated now, if `borrowed_bytes` of the publication margin are used too.
     pub fn get_buffer_room(&self, borrowed_bytes: usize) -> usize {
         let footprint = self.get_footprint();
         let free_bytes =
             (self.allowance.get_bytes() + borrowed_bytes).saturating_sub(footprint.get_used_bytes());
-        free_bytes.min(footprint.get_buffer_limit().saturating_sub(self.buffer_bytes))
+        let headroom_bytes = footprint.get_segment_headroom().max(0).cast_unsigned();
+        free_bytes.min(headroom_bytes).min(footprint.get_buffer_limit().saturating_sub(self.buffer_bytes))
     }
 
     pub fn charge_buffer(&mut self, bytes: usize) {

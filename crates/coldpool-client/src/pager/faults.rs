@@ -211,7 +211,7 @@ impl Pager {
             && fault.may_map_huge_page
             && state == PageState::Unpopulated
             && self.table.is_fresh_huge_chunk(address)
-            && self.check_room(CHUNK_SIZE)
+            && self.has_room(CHUNK_SIZE)
         {
             self.reserved_bytes += CHUNK_SIZE;
             let chunk = self.get_region_mut(address).get_chunk_range(address);

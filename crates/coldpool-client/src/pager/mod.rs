@@ -30,7 +30,7 @@ pub use self::huge_pages::allocate_huge_page;
 pub use self::restoring::{Access, InstallError, RestoreError, RestorePlan};
 use self::room::RoomWaiters;
 use self::spilling::SpillState;
-pub use self::spilling::{SpillBatch, SpillTask};
+pub use self::spilling::{SpillBatch, SpillTask, UNSPILL_BATCH_PAGES};
 use self::victims::VictimClock;
 use self::worker_counts::WorkerCounts;
 use self::zero_pages::ZeroPageQueue;

@@ -3,11 +3,13 @@
 
 use std::time::{Duration, Instant};
 
+use coldpool_protocol::footprint::Footprint;
 use coldpool_segment::PAGE_SIZE;
 
 use super::{Pager, RestoreError};
 use crate::allowance::ReclaimKind;
 use crate::page_state::PageState;
+use crate::restorer::MAX_PLAN_PAGES;
 
 /// A fault that cannot spill fails after this time without a grant. A service restarts much sooner, so either
 /// the budget has no room or the service stays down, and a guest that stops is better than one that hangs.
@@ -22,6 +24,8 @@ pub struct RoomWaiters {
     /// The part of the present wait in which only a grant could have helped.
     blocked_duration: Duration,
     past_wait_duration: Duration,
+    /// The control thread has been woken to free a segment.
+    has_release_request: bool,
 }
 
 impl Pager {
@@ -32,15 +36,43 @@ impl Pager {
             let now = Instant::now();
             self.room_waiters.pages.push(address);
             self.room_waiters.start_time.get_or_insert(now);
-            self.signal_pressure();
+            self.has_wake_request = true;
             self.spill.begin_shortage(now);
         }
         has_room
     }
 
-    /// Like [`Self::check_room`], for guest pages: an allowance of the full size has room for all of them.
-    pub fn has_room(&mut self, bytes: usize) -> bool {
-        self.check_room(bytes) || self.has_full_allowance()
+    /// Whether `bytes` more fit before an owned segment must be freed. The control thread is asked to free one
+    /// ahead of need.
+    pub fn has_segment_headroom(&mut self, bytes: usize) -> bool {
+        if self.is_segment_release_due() {
+            self.has_wake_request |= !std::mem::replace(&mut self.room_waiters.has_release_request, true);
+        }
+        self.get_footprint().get_segment_headroom() >= bytes.cast_signed()
+    }
+
+    /// Whether pages and owned segments together exceed the VM's size by half of its buffer limit.
+    fn is_segment_release_due(&self) -> bool {
+        let footprint = Footprint { buffer_bytes: 0, ..self.get_footprint() };
+        footprint.get_segment_headroom() < (footprint.get_buffer_limit() / 2).cast_signed()
+            || self.is_awaiting_segment_release()
+    }
+
+    /// Whether the headroom is too small for the next restore.
+    pub fn is_awaiting_segment_release(&self) -> bool {
+        let headroom_bytes = self.get_footprint().get_segment_headroom();
+        self.room_waiters.start_time.is_some() && headroom_bytes < PAGE_SIZE.cast_signed()
+            || self.awaited_bytes > 0 && headroom_bytes < (MAX_PLAN_PAGES * PAGE_SIZE).cast_signed()
+    }
+
+    /// Returns whether a segment should be freed now.
+    pub fn take_segment_release_request(&mut self) -> bool {
+        self.room_waiters.has_release_request = false;
+        self.is_segment_release_due()
+    }
+
+    fn is_allowance_used_up(&self) -> bool {
+        self.get_free_bytes() < PAGE_SIZE && !self.has_full_allowance()
     }
 
     pub fn has_full_allowance(&self) -> bool {
@@ -67,22 +99,24 @@ impl Pager {
         if self.room_waiters.pages.is_empty() {
             return Vec::new();
         }
-        if self.get_free_bytes() < PAGE_SIZE && !self.has_full_allowance() {
+        if self.is_allowance_used_up() {
             if self.room_waiters.blocked_duration < GRANT_TIMEOUT {
                 return Vec::new();
             }
             self.fail_waiting_pages();
+        } else if self.get_footprint().get_segment_headroom() < PAGE_SIZE.cast_signed() {
+            return Vec::new();
         }
         self.room_waiters.blocked_duration = Duration::ZERO;
         self.room_waiters.past_wait_duration = self.get_room_wait_duration();
         self.room_waiters.start_time = None;
-        self.end_shortage_if_relieved();
+        self.update_shortage();
         std::mem::take(&mut self.room_waiters.pages)
     }
 
     /// Whether faults wait for room that only the service can give.
     pub fn is_blocked(&self) -> bool {
-        self.room_waiters.start_time.is_some() && !self.can_spill()
+        self.room_waiters.start_time.is_some() && self.is_allowance_used_up() && !self.can_spill()
     }
 
     /// Counts `duration` towards the timeout of blocked faults. The caller leaves out time in which the
@@ -108,40 +142,79 @@ impl Pager {
         }
     }
 
-    /// Whether a fault or a reclaim waits for pages to leave RAM.
+    /// Whether a fault or a reclaim waits for pages to leave RAM, to the disk if need be.
     pub fn has_shortage(&self) -> bool {
-        self.room_waiters.start_time.is_some()
-            || self.allowance.get_reclaim_shortfall(&self.get_footprint()) > 0
+        self.room_waiters.start_time.is_some() && self.is_allowance_used_up()
+            || self.allowance.get_reclaim_kind() == Some(ReclaimKind::InUse) && self.has_reclaim_shortfall()
     }
 
-    fn end_shortage_if_relieved(&mut self) {
-        if !self.has_shortage() {
-            self.spill.end_shortage();
+    pub fn has_reclaim_shortfall(&self) -> bool {
+        self.allowance.get_reclaim_shortfall(&self.get_footprint()) > 0
+    }
+
+    /// The free allowance below which a growing VM compresses pages: enough for a batch of a useful size.
+    pub(super) fn get_low_watermark(&self) -> usize {
+        let footprint = self.get_footprint();
+        (footprint.get_buffer_limit() / 2).min(footprint.charged_bytes / 8).max(PAGE_SIZE)
+    }
+
+    /// The memory that compression should free, for the guest's next faults or for a reclaim.
+    pub fn get_compression_shortfall(&self) -> usize {
+        let (free_bytes, watermark_bytes) = (self.get_free_bytes(), self.get_low_watermark());
+        let is_low = free_bytes < watermark_bytes && self.is_under_pressure() && !self.has_full_allowance();
+        let fault_bytes = if is_low { 2 * watermark_bytes - free_bytes } else { 0 };
+        fault_bytes.max(self.allowance.get_reclaim_shortfall(&self.get_footprint()))
+    }
+
+    /// A commit has lowered the client's memory by `freed_bytes`, so a shortage goes on waiting for the service.
+    pub fn record_compression(&mut self, freed_bytes: usize) {
+        self.spill.end_period();
+        self.spill.end_shortage();
+        self.advance_reclaim(freed_bytes);
+    }
+
+    /// No page can be compressed now, so a reclaim does not wait for that.
+    pub fn abandon_compression(&mut self) {
+        match self.allowance.get_reclaim_kind() {
+            Some(ReclaimKind::ByCompression) => self.finish_reclaim(),
+            Some(ReclaimKind::InUse) => self.spill.begin_period(Instant::now()),
+            _ => {}
         }
     }
 
-    /// Lowers the allowance for the reclaim in progress, after a step that freed `freed_bytes`.
+    /// Ends the reclaim with all that is unused now.
+    pub fn finish_reclaim(&mut self) {
+        self.allowance.advance_reclaim(&self.get_footprint(), self.awaited_bytes);
+        self.allowance.finish_reclaim();
+        self.has_wake_request |= self.allowance.is_reclaim_answer_due();
+    }
+
+    /// Lowers the allowance for the reclaim in progress, if any, after a step that freed `freed_bytes`.
     ///
     /// While more pages must leave RAM, the client keeps room to publish them. The reclaim takes at least half
     /// of each step all the same, or a busy guest would refill what the step has freed.
     pub fn advance_reclaim(&mut self, freed_bytes: usize) {
-        let Some(kind) = self.allowance.get_reclaim_kind() else { return };
-        let footprint = self.get_footprint();
-        let spare_bytes = match kind {
-            ReclaimKind::InUse => (self.get_free_bytes().saturating_sub(freed_bytes / 2))
-                .min(footprint.get_request_limit())
-                .min(self.allowance.get_reclaim_shortfall(&footprint)),
-            _ => self.awaited_bytes,
-        };
-        self.allowance.advance_reclaim(&footprint, spare_bytes);
-        self.has_wake_request |= self.allowance.is_reclaim_answer_due();
-        if self.has_shortage() {
-            let now = Instant::now();
-            self.spill.begin_shortage(now);
-            if kind == ReclaimKind::InUse {
-                self.spill.begin_period(now);
-            }
+        if let Some(kind) = self.allowance.get_reclaim_kind() {
+            let footprint = self.get_footprint();
+            let spare_bytes = match kind {
+                ReclaimKind::ByCompression | ReclaimKind::InUse => {
+                    (self.get_free_bytes().saturating_sub(freed_bytes / 2))
+                        .min(footprint.get_buffer_limit())
+                        .min(self.allowance.get_reclaim_shortfall(&footprint))
+                }
+                ReclaimKind::Unused | ReclaimKind::Uncovered => self.awaited_bytes,
+            };
+            self.allowance.advance_reclaim(&footprint, spare_bytes);
+            self.has_wake_request |= self.allowance.is_reclaim_answer_due();
         }
-        self.end_shortage_if_relieved();
+        self.update_shortage();
+    }
+
+    fn update_shortage(&mut self) {
+        if self.has_shortage() {
+            self.spill.begin_shortage(Instant::now());
+        } else {
+            self.spill.end_shortage();
+        }
     }
 }

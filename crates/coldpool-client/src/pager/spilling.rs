@@ -6,21 +6,23 @@ use std::time::{Duration, Instant};
 
 use coldpool_protocol::SpillPolicy;
 use coldpool_protocol::footprint::{PUBLICATION_MARGIN, SPILL_BATCH_PAGES};
-use coldpool_segment::{PAGE_SIZE, find_fill_pattern};
+use coldpool_segment::{PAGE_SIZE, Page, find_fill_pattern};
 
-use super::Pager;
+use super::{Access, Pager, RestorePlan};
 use crate::addresses::{Addresses, get_page_range, iterate_pages};
 use crate::allowance::SpillStatus;
 use crate::page_state::{PageState, Ticket, Transition};
+use crate::page_table::Chunk;
 use crate::shared::UNPINNED_IO_MESSAGE;
 use crate::spill_file::{SpillFile, SpillWriter};
 
 /// How long a shortage waits for a connected service, which may grant memory or compress pages.
 const SERVICE_TIMEOUT: Duration = Duration::from_millis(250);
-/// A shortage that comes this soon after a write does not wait for the service again.
+/// A shortage that comes this soon after a write does not wait for the service again, and no page returns sooner.
 const SPILL_PERIOD: Duration = Duration::from_secs(1);
 /// While the client spills, it keeps this much room ahead of the faults.
 const SPILL_AHEAD_BYTES: usize = 2 * SPILL_BATCH_PAGES * PAGE_SIZE;
+pub const UNSPILL_BATCH_PAGES: usize = 64;
 /// How soon the search is repeated after no page could be spilled, as when all are pinned.
 const VICTIM_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A disk that takes longer for one call counts as failed until it answers again.
@@ -39,6 +41,8 @@ pub enum SpillTask {
     /// Bring the reservation to its target.
     Resize,
     WriteBatch,
+    /// Bring spilled pages back, because there is room again.
+    ReadBatch,
 }
 
 #[derive(Default)]
@@ -51,6 +55,10 @@ pub struct SpillState {
     /// Set while the spill thread waits for the disk.
     pub call_start_time: Option<Instant>,
     pub is_shut_down: bool,
+    /// Pages that have returned from the disk, for the publisher.
+    pub restored_pages: Vec<Addresses>,
+    /// Where the search for spilled pages continues.
+    read_cursor: usize,
     has_wake_request: bool,
     disk_retry_time: Option<Instant>,
     /// When the present shortage stops waiting for the service.
@@ -58,6 +66,8 @@ pub struct SpillState {
     period_end_time: Option<Instant>,
     /// Set while the last search found no page to spill.
     victim_retry_time: Option<Instant>,
+    /// No page returns from the disk before then.
+    read_time: Option<Instant>,
     batch_count: u64,
 }
 
@@ -76,13 +86,17 @@ impl SpillState {
         self.period_end_time = Some(now + SPILL_PERIOD);
     }
 
+    pub(super) fn end_period(&mut self) {
+        self.period_end_time = None;
+    }
+
     pub fn take_wake_request(&mut self) -> bool {
         std::mem::take(&mut self.has_wake_request)
     }
 
     /// When [`Pager::plan_spill_task`] may have another result, although no state has changed.
     pub fn get_next_deadline(&self, now: Instant) -> Option<Instant> {
-        let deadlines = [self.disk_retry_time, self.service_deadline, self.victim_retry_time];
+        let deadlines = [self.disk_retry_time, self.service_deadline, self.victim_retry_time, self.read_time];
         deadlines.into_iter().flatten().filter(|time| *time > now).min()
     }
 }
@@ -103,9 +117,50 @@ impl Pager {
             Some(SpillTask::Retry)
         } else if target_bytes != self.allowance.get_reserved_spill_bytes() {
             Some(SpillTask::Resize)
+        } else if self.should_spill(now, is_connected) {
+            Some(SpillTask::WriteBatch)
         } else {
-            self.should_spill(now, is_connected).then_some(SpillTask::WriteBatch)
+            (is_connected && self.should_unspill(now)).then_some(SpillTask::ReadBatch)
         }
+    }
+
+    /// Pages return only while they leave the room that compression would otherwise have to make.
+    fn should_unspill(&self, now: Instant) -> bool {
+        let bytes = UNSPILL_BATCH_PAGES * PAGE_SIZE;
+        self.table.get_counts().spilled > 0
+            && self.spill.read_time.is_none_or(|time| time <= now)
+            && self.allowance.get_spill_status() != SpillStatus::Failed
+            && self.allowance.get_reclaim_kind().is_none()
+            // An explicit restore reads them in file order.
+            && self.awaited_bytes == 0
+            && (self.get_free_bytes() >= 2 * self.get_low_watermark() + bytes || self.has_full_allowance())
+            && self.get_footprint().get_segment_headroom() >= bytes.cast_signed()
+    }
+
+    /// Plans the restore of the next spilled pages, which lie in one chunk.
+    pub fn plan_unspill_batch(&mut self) -> Option<RestorePlan> {
+        let cursor = self.spill.read_cursor;
+        let has_spilled_pages = |(_, chunk): &(Addresses, &Chunk)| chunk.counts.spilled > 0;
+        let (chunk, _) = self
+            .iterate_chunks(cursor..usize::MAX)
+            .chain(self.iterate_chunks(0..cursor))
+            .find(has_spilled_pages)?;
+        let start = if chunk.contains(&cursor) { cursor } else { chunk.start };
+        let mut pages = self.list_pages(&(start..chunk.end), |state| matches!(state, PageState::Spilled(_)));
+        self.spill.read_cursor = pages.get(UNSPILL_BATCH_PAGES).copied().unwrap_or(chunk.end);
+        pages.truncate(UNSPILL_BATCH_PAGES);
+        self.has_room(pages.len() * PAGE_SIZE).then(|| self.plan_restore(pages, Access::Write))
+    }
+
+    /// Maps the pages of `plan`, and queues them for the pool. One that cannot be read stays where it is, and
+    /// only an access to it stops the VM.
+    pub fn finish_unspill_batch(&mut self, plan: RestorePlan, contents: &mut [Page]) {
+        let pages: Vec<_> = plan.pages.iter().map(|page| page.address).collect();
+        if !self.finish_restore(plan, contents).is_empty() {
+            self.spill.read_time = Some(Instant::now() + SPILL_PERIOD);
+        }
+        let runs = pages.chunk_by(|first, second| first + PAGE_SIZE == *second);
+        self.spill.restored_pages.extend(runs.filter_map(get_bounds));
     }
 
     fn should_spill(&self, now: Instant, is_connected: bool) -> bool {
@@ -188,7 +243,7 @@ impl Pager {
     /// Takes the next batch out of the coldest chunk. Returns `None` if no chunk has staged pages that can be
     /// freed one by one.
     pub fn select_spill_batch(&mut self) -> Option<SpillBatch> {
-        let (chunk, _) = self.find_coldest_chunk()?;
+        let chunk = self.find_coldest_chunk()?.addresses;
         if !self.split_staged_chunk(chunk.start) {
             let _ = self.unstage_range(&chunk);
             return None;
@@ -243,6 +298,7 @@ impl Pager {
         if is_written {
             self.spill.victim_retry_time = None;
             self.spill.begin_period(Instant::now());
+            self.spill.read_time = self.spill.period_end_time;
             self.advance_reclaim(batch.addresses.len() * PAGE_SIZE);
         }
     }
@@ -250,7 +306,7 @@ impl Pager {
     /// No page can be spilled now, so only the service can end a shortage, and a reclaim gets nothing more.
     pub fn record_missing_victims(&mut self) {
         self.spill.victim_retry_time = Some(Instant::now() + VICTIM_RETRY_INTERVAL);
-        self.allowance.finish_reclaim();
+        self.finish_reclaim();
         self.mark_changed();
     }
 }

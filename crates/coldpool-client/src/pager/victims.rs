@@ -16,6 +16,12 @@ use crate::page_table::{Chunk, Region};
 /// The clock keeps one of this many pages staged. More would give hot pages longer to return, at more faults.
 const CANDIDATE_DIVISOR: usize = 4;
 
+pub struct ColdChunk {
+    pub addresses: Addresses,
+    pub staged_count: usize,
+    pub stage_time: Instant,
+}
+
 #[derive(Default)]
 pub struct VictimClock {
     hand: usize,
@@ -52,13 +58,17 @@ impl Pager {
     }
 
     /// Stages the next chunk that has resident pages and no staged one. Returns false if there is none.
-    pub fn stage_next_chunk(&mut self) -> bool {
+    /// A region that is being restored is left alone, unless `is_urgent`.
+    pub fn stage_next_chunk(&mut self, is_urgent: bool) -> bool {
         let hand = self.victim_clock.hand;
         let mut chunks = self.iterate_chunks(hand..usize::MAX).chain(self.iterate_chunks(0..hand));
         let next = chunks.find(|(_, chunk)| chunk.counts.charged > 0 && chunk.counts.staged == 0);
         drop(chunks);
         let Some((addresses, _)) = next else { return false };
         self.victim_clock.hand = addresses.end;
+        if !is_urgent && self.get_region_mut(addresses.start).restore_count > 0 {
+            return true;
+        }
         self.confirm_discards(addresses.start);
         let mut remaining = addresses.clone();
         while let Some(run) = self.table.find_run(&remaining, PageState::can_stage) {
@@ -74,9 +84,9 @@ impl Pager {
         true
     }
 
-    /// Returns the chunk whose pages have been staged for the longest time, and their number. It remains the
+    /// Returns the chunk whose pages have been staged for the longest time. It remains the
     /// result until it has no staged page, or until [`Self::skip_coldest_chunk`].
-    pub fn find_coldest_chunk(&mut self) -> Option<(Addresses, usize)> {
+    pub fn find_coldest_chunk(&mut self) -> Option<ColdChunk> {
         self.find_listed_chunk().or_else(|| {
             let staged_chunks =
                 self.iterate_chunks(0..usize::MAX).filter(|(_, chunk)| chunk.counts.staged > 0);
@@ -93,21 +103,23 @@ impl Pager {
         self.victim_clock.candidates.pop();
     }
 
-    fn find_listed_chunk(&mut self) -> Option<(Addresses, usize)> {
+    fn find_listed_chunk(&mut self) -> Option<ColdChunk> {
         while let Some(&(stage_time, address)) = self.victim_clock.candidates.last() {
             if let Some(region) = self.table.get_region(address)
                 && let chunk = region.get_chunk(address)
                 && chunk.counts.staged > 0
                 && chunk.probe.get_stage_time() == stage_time
             {
-                return Some((region.get_chunk_range(address), chunk.counts.staged));
+                let (addresses, staged_count) = (region.get_chunk_range(address), chunk.counts.staged);
+                return Some(ColdChunk { addresses, staged_count, stage_time });
             }
             self.skip_coldest_chunk();
         }
         None
     }
 
-    fn iterate_chunks(&self, addresses: Addresses) -> impl Iterator<Item = (Addresses, &Chunk)> {
+    /// Yields the chunks that overlap `addresses`.
+    pub fn iterate_chunks(&self, addresses: Addresses) -> impl Iterator<Item = (Addresses, &Chunk)> {
         let regions =
             std::iter::successors(self.table.find_next_region(addresses.start), |region: &&Region| {
                 self.table.find_next_region(region.get_addresses().end)

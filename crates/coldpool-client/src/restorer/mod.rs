@@ -17,6 +17,8 @@ use crate::shared::Shared;
 
 /// How long an explicit restore waits for a larger allowance.
 pub const ALLOWANCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long an explicit restore waits for one owned segment to be freed, which needs no service.
+const HEADROOM_TIMEOUT: Duration = Duration::from_secs(30);
 /// Limit on the spilled pages that are sorted together. Their list takes 256 KiB.
 const MAX_SORTED_PAGES: usize = 16384;
 
@@ -112,7 +114,7 @@ impl<'a> RangeRestore<'a> {
 
     fn wait_for_room(&mut self, deadline: Instant) -> Result<(), Error> {
         let bytes = self.awaited_bytes;
-        while bytes > 0 && !self.shared.run_step(&mut self.yielder, |pager| pager.has_room(bytes)) {
+        while bytes > 0 && !self.shared.run_step(&mut self.yielder, |pager| pager.has_allowance_for(bytes)) {
             if Instant::now() >= deadline || !self.shared.is_connected() {
                 return Err(Error::NoRoom(bytes));
             }
@@ -161,12 +163,21 @@ impl<'a> RangeRestore<'a> {
 
     /// Restores the stored ones of at most [`MAX_PLAN_PAGES`] ascending `addresses`.
     fn restore_group(&mut self, addresses: impl Iterator<Item = usize>) -> Result<(), Error> {
+        let headroom_deadline = Instant::now() + HEADROOM_TIMEOUT;
+        // The control thread frees the owned segments that the restore has emptied.
+        let lacks_headroom = |pager: &mut Pager| !pager.has_segment_headroom(MAX_PLAN_PAGES * PAGE_SIZE);
+        while self.awaited_bytes > 0 && self.shared.run_step(&mut self.yielder, lacks_headroom) {
+            if Instant::now() >= headroom_deadline {
+                return Err(Error::NoRoom(self.awaited_bytes));
+            }
+            thread::sleep(Duration::from_millis(1));
+        }
         let plan = self.shared.run_step(&mut self.yielder, |pager| {
             let pages: Vec<_> = addresses
                 .filter(|address| pager.table.get_state(*address).is_some_and(needs_loading))
                 .collect();
             let bytes = pages.len() * PAGE_SIZE;
-            if bytes > 0 && !pager.has_room(bytes) {
+            if bytes > 0 && !pager.has_allowance_for(bytes) {
                 return Err(Error::NoRoom(bytes));
             }
             let received_bytes = bytes.min(self.awaited_bytes);

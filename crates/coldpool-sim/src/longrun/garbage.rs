@@ -200,7 +200,7 @@ pub struct FullBudgetReport {
     pub rewritten_mib: f64,
 }
 
-/// Refaults 90% of the pages under a budget of half the guests' size, so that the VMs must spill.
+/// Refaults 90% of the pages under a budget of half the guests' size, so that they do not all fit.
 pub fn measure_full_budget(
     launcher: &Launcher,
     scale: Scale,

@@ -6,7 +6,8 @@ use std::thread;
 
 use coldpool_client::Error;
 use coldpool_linux::mapping::Mapping;
-use coldpool_protocol::{ClientMessage, RefusalReason, ServiceMessage};
+use coldpool_protocol::{ClientMessage, RefusalReason, ServiceMessage, VmCommand};
+use coldpool_testbed::wait_until;
 
 use crate::support::*;
 
@@ -22,15 +23,25 @@ fn start_vm_with_spill_file() -> Result<(MockService, LocalVm, File)> {
     Ok((service, vm, spill_file))
 }
 
-/// Returns a VM that has room for all of its pages again, and its spill file, in which they are out of order.
+/// Returns a VM at its minimum allowance, and its spill file, in which its pages are out of order.
 fn start_spilled_vm() -> Result<(MockService, LocalVm, File)> {
     let (mut service, vm, spill_file) = start_vm_with_spill_file()?;
     let report = service.reclaim_allowance(1024 * MIB, true)?;
     assert_eq!(report.returned_bytes, 1024 * MIB - report.needs.minimum_bytes);
     (0..PAGE_COUNT).try_for_each(|index| vm.guest.verify_page(index * 1021 % PAGE_COUNT).map(drop))?;
     assert!(vm.client.get_statistics().spilled_bytes > PAGE_COUNT * PAGE_SIZE * 3 / 4);
-    service.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB })?;
     Ok((service, vm, spill_file))
+}
+
+/// Gives the VM room for all of its pages. Without a service, they stay on the disk until they are needed.
+fn grant_and_disconnect(mut service: MockService, vm: &LocalVm) -> Result<()> {
+    service.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB })?;
+    service.peer.send_message(&ServiceMessage::Command(VmCommand::Resume))?;
+    service.peer.receive_until(|message, _| {
+        matches!(message, ClientMessage::Report(report) if report.finished_command_count > 0).then_some(())
+    })?;
+    drop(service);
+    wait_until(TIMEOUT, "the disconnection", || Ok(!vm.client.is_connected()))
 }
 
 fn count_read_calls() -> Result<u64> {
@@ -41,7 +52,8 @@ fn count_read_calls() -> Result<u64> {
 #[test]
 fn unregistering_reads_many_spilled_pages_at_a_time() {
     run_isolated(|| {
-        let (_service, vm, _) = start_spilled_vm()?;
+        let (service, vm, _) = start_spilled_vm()?;
+        grant_and_disconnect(service, &vm)?;
         let count_before = count_read_calls()?;
         vm.client.unregister_region(vm.get_region())?;
         let read_count = count_read_calls()? - count_before;
@@ -53,8 +65,9 @@ fn unregistering_reads_many_spilled_pages_at_a_time() {
 #[test]
 fn unregistering_fails_at_a_damaged_spilled_page() {
     run_isolated(|| {
-        let (_service, vm, spill_file) = start_spilled_vm()?;
+        let (service, vm, spill_file) = start_spilled_vm()?;
         spill_file.write_all_at(&[0; 64 * PAGE_SIZE], 1000 * PAGE_SIZE as u64)?;
+        grant_and_disconnect(service, &vm)?;
         let result = vm.client.unregister_region(vm.get_region());
         assert!(matches!(result, Err(Error::Unrestorable(_))), "{result:?}");
         Ok(vm.client.discard_region(vm.get_region())?)
@@ -65,6 +78,7 @@ fn unregistering_fails_at_a_damaged_spilled_page() {
 fn reclaims_and_restores_finish_under_constant_writes_and_lose_none() {
     run_isolated(|| {
         let (mut service, vm, _) = start_spilled_vm()?;
+        service.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB })?;
         let rewrite_pages = || {
             (0..PAGE_COUNT)
                 .map(|index| index * 509 % PAGE_COUNT)
