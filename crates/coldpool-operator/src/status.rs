@@ -43,6 +43,9 @@ pub struct CompactionStatus {
     pub finished_round_count: u64,
     /// Stored bytes of the segments that the last `compact` request has yet to handle.
     pub requested_bytes: usize,
+    /// Stored bytes that it has left out, because a holder was paused or disconnected, or for lack of memory.
+    #[serde(default)]
+    pub skipped_bytes: usize,
     /// Bytes of all segments that publication has written.
     pub published_bytes: usize,
     /// Bytes of all segments that compaction has written.

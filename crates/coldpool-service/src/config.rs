@@ -1,7 +1,6 @@
 //! The service's configuration, and the limits that follow from it.
 
 use std::collections::HashSet;
-use std::fs::File;
 use std::io;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -10,8 +9,8 @@ use std::time::Duration;
 use coldpool_linux::spill_directory::{SpillDirectoryError, create_spill_file};
 use coldpool_protocol::{DomainName, EvictionMode};
 
-use crate::workers::WORKER_BYTES;
-
+/// A worker's page buffer, fast encoder, decoder and stack.
+const WORKER_BYTES: usize = 3 << 19;
 /// The service's own memory, its smallest working reserve and one small client.
 pub const MIN_BUDGET_BYTES: usize = 24 << 20;
 /// Far above any host, and low enough that sums of byte counts cannot overflow.
@@ -62,6 +61,7 @@ impl Config {
         }
     }
 
+    /// Touches no file.
     pub fn validate(&self) -> Result<(), ConfigError> {
         if !(MIN_BUDGET_BYTES..=MAX_BYTES).contains(&self.budget_bytes) {
             return Err(ConfigError::Budget(self.budget_bytes));
@@ -73,7 +73,7 @@ impl Config {
         if let Some(domain) = self.domains.iter().find(|domain| !names.insert(&domain.name)) {
             return Err(ConfigError::DuplicateDomain(domain.name.clone()));
         }
-        self.spill.as_ref().map_or(Ok(()), SpillConfig::check_directory)
+        Ok(())
     }
 
     /// The part of the budget that no client gets, so that compression runs when the rest is full.
@@ -90,9 +90,9 @@ impl Config {
         self.get_working_reserve_bytes() - self.get_worker_count() * WORKER_BYTES
     }
 
-    /// A segment of this size can be rewritten within the compaction reserve.
-    pub(crate) fn get_max_segment_bytes(&self) -> usize {
-        self.get_compaction_reserve_bytes() / 2
+    /// A segment of this size can be rewritten within the compaction reserve, which also pays for an owned source.
+    pub(crate) fn get_max_segment_bytes(&self, is_owned: bool) -> usize {
+        self.get_compaction_reserve_bytes() / if is_owned { 3 } else { 2 }
     }
 }
 
@@ -124,12 +124,8 @@ impl DomainConfig {
         self.allowed_uids.is_empty() && self.allowed_gids.is_empty()
     }
 
-    /// `get_groups` is called only if the uid does not decide.
-    pub(crate) fn allows_user(&self, uid: u32, get_groups: impl FnOnce() -> Vec<u32>) -> bool {
-        uid == 0
-            || uid == rustix::process::geteuid().as_raw()
-            || self.allowed_uids.contains(&uid)
-            || !self.allowed_gids.is_empty() && get_groups().iter().any(|gid| self.allowed_gids.contains(gid))
+    pub(crate) fn allows_user(&self, uid: u32, groups: &[u32]) -> bool {
+        self.allowed_uids.contains(&uid) || groups.iter().any(|gid| self.allowed_gids.contains(gid))
     }
 }
 
@@ -180,11 +176,10 @@ impl SpillConfig {
     }
 
     pub fn check_directory(&self) -> Result<(), ConfigError> {
-        let describe = |cause| ConfigError::SpillUnusable { path: self.directory.clone(), cause };
-        create_spill_file(&self.directory).map(drop).map_err(describe)
+        create_spill_file(&self.directory).map(drop).map_err(|cause| self.describe_error(cause))
     }
 
-    pub(crate) fn create_file(&self) -> io::Result<File> {
-        create_spill_file(&self.directory).map_err(io::Error::other)
+    pub(crate) fn describe_error(&self, cause: SpillDirectoryError) -> ConfigError {
+        ConfigError::SpillUnusable { path: self.directory.clone(), cause }
     }
 }

@@ -2,29 +2,16 @@
 //! trust domain, and compacts the result.
 //!
 //! It owns nothing that a VM needs: clients pin their segments, and the index is a cache that is rebuilt
-//! from them. One thread owns all state and never blocks on a client; workers only hash and encode.
+//! from them. [`core`] makes every decision without I/O, and the runtime connects it to the kernel.
 
 #![forbid(unsafe_code)]
 
-mod allocation;
-mod client;
-mod compaction;
 mod config;
-mod discovery;
-mod domain;
-mod handle;
-mod index;
-mod ledger;
-mod log_limit;
-mod runtime_directory;
-mod segment_file;
-mod segment_store;
-mod segment_writer;
-mod service;
-mod workers;
+pub mod core;
+mod runtime;
 
-pub use config::{Config, ConfigError, DomainConfig, FreeFloor, MAX_DOMAINS, MIN_BUDGET_BYTES, SpillConfig};
-pub use handle::ServiceHandle;
-pub use index::MAX_INDEX_BYTES_PER_PAGE;
-pub use runtime_directory::StartError;
-pub use service::{Service, configure_process};
+pub use self::config::{
+    Config, ConfigError, DomainConfig, FreeFloor, MAX_DOMAINS, MIN_BUDGET_BYTES, SpillConfig,
+};
+pub use self::core::MAX_INDEX_BYTES_PER_PAGE;
+pub use self::runtime::{Service, ServiceHandle, StartError, configure_process};

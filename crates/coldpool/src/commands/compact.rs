@@ -22,9 +22,11 @@ pub fn execute(Arguments { options }: Arguments) -> anyhow::Result<()> {
     let status = options.wait_for_completion("compacting", status, |status| {
         Ok(Some(status.compaction.requested_bytes).filter(|byte_count| *byte_count > 0))
     })?;
-    Ok(writeln!(
-        io::stdout(),
-        "stored {size_before} before, {} now",
-        format_bytes(status.usage.object_bytes)
-    )?)
+    writeln!(io::stdout(), "stored {size_before} before, {} now", format_bytes(status.usage.object_bytes))?;
+    anyhow::ensure!(
+        status.compaction.skipped_bytes == 0,
+        "{} were not compacted: a VM that holds them is paused or disconnected, or the budget has no room",
+        format_bytes(status.compaction.skipped_bytes)
+    );
+    Ok(())
 }

@@ -435,6 +435,7 @@ fn repeated_bad_connections_write_a_bounded_log() {
         }
         let _client = MockClient::connect(&service.get_socket_path(OTHER_DOMAIN))?;
         service.wait_for_status(TIMEOUT, |status| status.usage.refused_request_count == 1024)?;
+        wait_until(TIMEOUT, "the last line", || Ok(service.read_log().matches(OTHER_DOMAIN).count() == 2))?;
         let log = service.read_log();
         let count_lines =
             |texts: &[&str]| log.lines().filter(|line| texts.iter().all(|text| line.contains(text))).count();

@@ -56,7 +56,7 @@ fn the_table_shows_the_figures_of_the_model() -> Result<()> {
 
     let text = run_against(&service, &["status", "--interval=100ms"]).assert_success();
     assert_eq!(
-        find_row(&text, "active")[7..],
+        find_row(&text, "active")[7..11],
         ["0", "-", "-", "0.0%"],
         "earlier faults are not part of the rate"
     );

@@ -1,0 +1,169 @@
+//! One client's allowance, and the claims that follow from what it reports.
+
+use coldpool_protocol::MemoryNeeds;
+use coldpool_protocol::footprint::{Footprint, PUBLICATION_MARGIN};
+
+/// Allowances move in steps of at least this size, unless a smaller one completes a claim.
+pub const MIN_TRANSFER_BYTES: usize = 256 << 10;
+/// The least that a growing client is expected to need next.
+const MIN_GROWTH_BYTES: usize = 32 << 20;
+
+/// The priorities of a client's claims. Each level is satisfied for all clients before the next one for any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Level {
+    /// The least that the client can accept.
+    Minimum,
+    /// What it uses. For this, clients that use more are made to spill.
+    Used,
+    /// What it is about to use. For this, others are made to compress.
+    Imminent,
+    /// What it will use if it keeps growing. For this, others give up their headroom.
+    Expected,
+    /// What it could ever use.
+    Demand,
+}
+
+impl Level {
+    pub const ALL: [Self; 5] = [Self::Minimum, Self::Used, Self::Imminent, Self::Expected, Self::Demand];
+}
+
+/// An allowance for each [`Level`], in ascending order.
+pub type Claims = [usize; Level::ALL.len()];
+
+/// The ways to take allowance back, from the cheapest to the last resort.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ReclaimKind {
+    Unused,
+    /// Unused, but without spill space to cover it.
+    Uncovered,
+    Compression,
+    Spilling,
+}
+
+/// What the budget takes from a client's report.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Usage {
+    pub minimum_bytes: usize,
+    pub used_bytes: usize,
+    pub demand_bytes: usize,
+    pub region_bytes: usize,
+    pub spilled_bytes: usize,
+    pub spill_reserved_bytes: usize,
+    pub is_under_pressure: bool,
+    pub is_blocked: bool,
+    pub is_spill_failed: bool,
+}
+
+impl Usage {
+    pub fn with_needs(self, needs: MemoryNeeds) -> Self {
+        let MemoryNeeds { minimum_bytes, used_bytes, demand_bytes, is_under_pressure } = needs;
+        Self { minimum_bytes, used_bytes, demand_bytes, is_under_pressure, ..self }
+    }
+
+    /// Lowers every figure to what a process with `claim_limit_bytes` can truthfully report.
+    pub(super) fn bound(self, claim_limit_bytes: usize) -> Self {
+        let demand_bytes = self.demand_bytes.min(claim_limit_bytes);
+        Self {
+            minimum_bytes: self.minimum_bytes.min(demand_bytes),
+            used_bytes: self.used_bytes.min(demand_bytes),
+            demand_bytes,
+            region_bytes: self.region_bytes.min(demand_bytes),
+            spilled_bytes: self.spilled_bytes.min(demand_bytes),
+            spill_reserved_bytes: self.spill_reserved_bytes.min(2 * demand_bytes),
+            ..self
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Reclaim {
+    pub kind: ReclaimKind,
+    pub bytes: usize,
+    pub returned_bytes: usize,
+    /// The client is planned around until it answers.
+    pub is_overdue: bool,
+}
+
+/// State that ends with the connection.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Session {
+    /// The client compresses on request, and brings spilled pages back by itself.
+    pub is_extended: bool,
+    pub owns_segments: bool,
+    /// `None` until the first report or admission.
+    pub usage: Option<Usage>,
+    pub reclaim: Option<Reclaim>,
+    /// The client has just answered a reclaim of this kind with less than half of it.
+    pub declined_kind: Option<ReclaimKind>,
+    /// The minimum of the admission in progress.
+    pub requested_minimum_bytes: Option<usize>,
+    /// Room that is kept for the outputs of a compaction round.
+    pub loan_bytes: usize,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Account {
+    /// Never below the client's own figure.
+    pub allowance_bytes: usize,
+    /// Allowance that the client gave up for a publication in progress, and will mostly get back.
+    pub segment_reservation_bytes: usize,
+    pub unpooled_bytes: usize,
+    /// Bound on every byte count that the client reports.
+    pub claim_limit_bytes: usize,
+    /// What admission has confirmed. A higher minimum or size that the client merely reports binds nobody.
+    pub admitted_minimum_bytes: usize,
+    /// `None` if an earlier service admitted the client, and it has yet to report its size.
+    pub admitted_region_bytes: Option<usize>,
+    pub session: Option<Session>,
+}
+
+impl Account {
+    pub fn get_held_bytes(&self) -> usize {
+        self.allowance_bytes + self.segment_reservation_bytes
+    }
+
+    pub fn get_usage(&self) -> Option<(&Session, Usage)> {
+        self.session.as_ref().and_then(|session| Some((session, session.usage?)))
+    }
+
+    pub fn compute_claims(&self) -> Claims {
+        let held_bytes = self.get_held_bytes();
+        let Some((session, usage)) = self.get_usage() else { return Level::ALL.map(|_| held_bytes) };
+        let is_overdue = session.reclaim.is_some_and(|reclaim| reclaim.is_overdue);
+        let is_unyielding = is_overdue
+            || usage.is_spill_failed
+            || session.declined_kind.is_some_and(|kind| kind != ReclaimKind::Compression);
+        let minimum_bytes = usage
+            .minimum_bytes
+            .min(self.admitted_minimum_bytes.max(held_bytes))
+            .max(session.requested_minimum_bytes.unwrap_or(0));
+        let minimum_bytes = match (is_unyielding, session.requested_minimum_bytes) {
+            (true, Some(_)) => minimum_bytes.max(held_bytes),
+            (true, None) => held_bytes,
+            (false, _) => minimum_bytes,
+        };
+
+        let growth_bytes = (usage.used_bytes / 2).max(MIN_GROWTH_BYTES);
+        let is_growing = usage.is_under_pressure || usage.is_blocked;
+        let has_spilled = usage.spilled_bytes > 0;
+        // A client brings spilled pages back through its request buffer.
+        let return_bytes =
+            Footprint::new(usage.region_bytes, false).get_buffer_limit() + 2 * PUBLICATION_MARGIN;
+        let select = |condition: bool, bytes: usize| if condition { bytes } else { 0 };
+        let extra_bytes = [
+            select(is_growing && has_spilled || usage.is_blocked, growth_bytes / 8),
+            select(is_growing, growth_bytes / 8)
+                .max(select(has_spilled && session.is_extended, return_bytes)),
+            select(is_growing && !is_overdue, growth_bytes),
+            select(!is_overdue, usage.demand_bytes),
+        ];
+        // A client without spill space reports its whole size as its minimum, but can run with less.
+        let floor_bytes = select(!usage.is_spill_failed, usage.minimum_bytes);
+        let mut claims = Level::ALL.map(|_| minimum_bytes);
+        for (index, bytes) in extra_bytes.into_iter().enumerate() {
+            let bytes = (usage.used_bytes + bytes).clamp(floor_bytes, usage.demand_bytes);
+            claims[index + 1] = claims[index].max(bytes + session.loan_bytes);
+        }
+        claims
+    }
+}

@@ -1,0 +1,220 @@
+//! Admits regions. The prediction for the operator runs the same check as a real request.
+
+use std::time::Duration;
+
+use coldpool_protocol::footprint::Footprint;
+use coldpool_protocol::{MemoryNeeds, Refusal, RefusalReason, ServiceMessage};
+use coldpool_segment::{DomainId, PAGE_SIZE};
+
+use super::account::Level;
+use super::outlook::Outlook;
+use super::pool::{Standing, Total};
+use super::{Budget, CLIENT_BYTES, Timer};
+use crate::config::MAX_BYTES;
+use crate::core::{ClientKey, Outbox, Time};
+
+/// How long an admission waits for its minimum. Within half of it, it also waits for what it uses already.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+/// An equal share of the budget counts as no less than one of this many, so that a large VM can join many small ones.
+const MAX_SHARE_COUNT: usize = 16;
+
+/// Returns the largest multiple of the page size up to `max_bytes` that `is_valid`, or zero.
+fn find_largest_size(max_bytes: usize, is_valid: impl Fn(usize) -> bool) -> usize {
+    let bits = (PAGE_SIZE.ilog2()..=max_bytes.max(1).ilog2()).rev();
+    bits.fold(0, |bytes, bit| if is_valid(bytes | 1 << bit) { bytes | 1 << bit } else { bytes })
+}
+
+/// `Admit` states a demand, which determines the size of the guest.
+pub fn estimate_region_bytes(demand_bytes: usize, owns_segments: bool) -> usize {
+    find_largest_size(demand_bytes, |bytes| {
+        Footprint::new(bytes, owns_segments).get_demand_bytes() <= demand_bytes
+    })
+}
+
+struct Request {
+    domain: DomainId,
+    /// `None` for a VM that has yet to connect.
+    client: Option<ClientKey>,
+    minimum_bytes: usize,
+    region_bytes: usize,
+    demand_bytes: usize,
+    /// The minimums of the other clients of the same process.
+    sibling_bytes: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Shortage {
+    Quota,
+    Budget,
+    Overcommit,
+    Disk,
+}
+
+impl Budget {
+    /// Refuses what could not fit even if every other client fell to its minimum.
+    fn check_request(&self, request: &Request) -> Result<(), Shortage> {
+        let (host, absent) = (self.get_host_outlook(), Standing::default());
+        let own = request.client.and_then(|client| self.host.get_standing(client)).unwrap_or(&absent);
+        let connection_bytes = if request.client.is_none() { CLIENT_BYTES } else { 0 };
+        // With spill space a minimum is about 1% of a VM, so a process that asks for more than an equal share
+        // may make no other VM spill.
+        let client_count = self.accounts.len() + usize::from(request.client.is_none());
+        let may_displace = !self.limits.can_spill
+            || request.minimum_bytes + request.sibling_bytes
+                <= self.limits.budget_bytes / client_count.min(MAX_SHARE_COUNT);
+        let get_kept_bytes = |standing: &Standing| match may_displace {
+            true => standing.claims[Level::Minimum as usize],
+            false => standing.get_total(Total::Occupied),
+        };
+        let has_room = |outlook: &Outlook<'_>, bytes| {
+            get_kept_bytes(&outlook.pool.sums) - get_kept_bytes(own) + bytes <= outlook.get_capacity()
+        };
+        let get_others = |total| self.host.get_total(total) - own.get_total(total);
+        let guest_bytes =
+            get_others(Total::Guests) + self.host.get_total(Total::Unpooled) + request.region_bytes;
+        let uncovered_bytes = (get_others(Total::Coverage) + request.demand_bytes + connection_bytes)
+            .checked_sub(host.get_capacity() + 1);
+        // Clients keep up to an eighth more disk space than they need, and what is withheld is not theirs.
+        let disk_bytes = uncovered_bytes.map_or(0, |bytes| (bytes + host.get_capacity() / 64) / 8 * 9);
+        let is_growth = request.region_bytes > own.get_total(Total::Guests);
+        if self
+            .get_quota_outlook(request.domain)
+            .is_some_and(|quota| !has_room(&quota, request.minimum_bytes))
+        {
+            Err(Shortage::Quota)
+        } else if !has_room(&host, request.minimum_bytes + connection_bytes) {
+            Err(Shortage::Budget)
+        } else if is_growth && guest_bytes > self.limits.max_guest_bytes {
+            Err(Shortage::Overcommit)
+        } else if is_growth && self.limits.can_spill && disk_bytes > self.spill_capacity_bytes {
+            Err(Shortage::Disk)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The refusal names no figure that depends on other domains.
+    fn build_refusal(&self, shortage: Shortage, purpose: &str, bytes: usize) -> Refusal {
+        let (reason, limit) = match shortage {
+            Shortage::Quota => (RefusalReason::Quota, "the domain's quota"),
+            Shortage::Budget => (RefusalReason::Budget, "the host budget"),
+            Shortage::Overcommit => (RefusalReason::Budget, "max_overcommit"),
+            Shortage::Disk => (RefusalReason::Budget, "the spill directory"),
+        };
+        let remedy = match self.limits.can_spill {
+            true => "",
+            false => "; with --spill-dir, the service admits more guest memory than the budget",
+        };
+        reason.with_detail(format_args!(
+            "{limit} has no room for the {bytes} bytes that {purpose} needs{remedy}"
+        ))
+    }
+
+    /// Names the limit that leaves `domain` the least.
+    pub fn build_memory_refusal(&self, domain: DomainId, purpose: &str, bytes: usize) -> Refusal {
+        let host_balance = self.get_host_outlook().balance;
+        let is_quota = self.get_quota_outlook(domain).is_some_and(|quota| quota.balance < host_balance);
+        self.build_refusal(if is_quota { Shortage::Quota } else { Shortage::Budget }, purpose, bytes)
+    }
+
+    /// Refuses a new client whose connection alone would exceed the budget.
+    pub fn check_new_client(&self) -> Result<(), Refusal> {
+        let host = self.get_host_outlook();
+        let needed_bytes = self.host.sums.claims[Level::Minimum as usize] + CLIENT_BYTES;
+        // A host that is over its budget for another reason must still hear of unpooled memory.
+        let is_exactly_full = (1..=CLIENT_BYTES).contains(&needed_bytes.saturating_sub(host.get_capacity()));
+        if is_exactly_full {
+            Err(self.build_refusal(Shortage::Budget, "a client", CLIENT_BYTES))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The largest VM that `domain` would admit now.
+    pub fn get_admissible_bytes(&self, domain: DomainId, owns_segments: bool) -> usize {
+        let spill_limit_bytes =
+            if self.limits.can_spill && self.spill_capacity_bytes > 0 { MAX_BYTES } else { 0 };
+        find_largest_size(MAX_BYTES, |region_bytes| {
+            let MemoryNeeds { minimum_bytes, demand_bytes, .. } =
+                Footprint::new(region_bytes, owns_segments).get_needs(spill_limit_bytes);
+            let request =
+                Request { domain, client: None, minimum_bytes, region_bytes, demand_bytes, sibling_bytes: 0 };
+            self.check_request(&request).is_ok()
+        })
+    }
+
+    /// `siblings` are the clients of the same process.
+    pub fn request_admission(
+        &mut self,
+        client: ClientKey,
+        needs: MemoryNeeds,
+        siblings: &[ClientKey],
+        now: Time,
+        outbox: &mut Outbox,
+    ) {
+        let (domain, account) = &self.accounts[&client];
+        let Some(session) = &account.session else { return };
+        let usage = session.usage.unwrap_or_default().with_needs(needs).bound(account.claim_limit_bytes);
+        let others =
+            siblings.iter().filter(|key| **key != client).filter_map(|key| self.host.get_standing(*key));
+        let request = Request {
+            domain: *domain,
+            client: Some(client),
+            minimum_bytes: usage.minimum_bytes,
+            region_bytes: estimate_region_bytes(usage.demand_bytes, session.owns_segments),
+            demand_bytes: usage.demand_bytes,
+            sibling_bytes: others.map(|standing| standing.claims[Level::Minimum as usize]).sum(),
+        };
+        if let Err(shortage) = self.check_request(&request) {
+            let bytes = if matches!(shortage, Shortage::Quota | Shortage::Budget) {
+                usage.minimum_bytes
+            } else {
+                request.region_bytes
+            };
+            return outbox.send(
+                client,
+                ServiceMessage::AdmissionRefused(self.build_refusal(shortage, "the VM", bytes)),
+            );
+        }
+        self.deadlines.set((Timer::FullShare, client), now + ADMISSION_TIMEOUT / 2);
+        self.deadlines.set((Timer::Admission, client), now + ADMISSION_TIMEOUT);
+        self.update_account(client, |account| account.admitted_region_bytes = Some(request.region_bytes));
+        self.update_session(client, |session| {
+            (session.usage, session.requested_minimum_bytes) = (Some(usage), Some(usage.minimum_bytes));
+        });
+    }
+
+    /// Admits the waiting clients that hold what they use, and all that hold their minimum if no more is coming.
+    pub(super) fn advance_admissions(&mut self, outbox: &mut Outbox) {
+        let host = self.get_host_outlook();
+        let is_more_coming =
+            self.host.get_total(Total::Reclaiming) > 0 || host.get_projected_balance() > host.balance;
+        let is_ready = |client: &&ClientKey| {
+            let standing = self.domains[&self.accounts[*client].0].pool.get_standing(**client);
+            !is_more_coming || standing.is_some_and(|standing| standing.deficits[Level::Used as usize] == 0)
+        };
+        for client in self.admissible_clients.iter().filter(is_ready).copied().collect::<Vec<_>>() {
+            self.finish_admission(client, outbox);
+        }
+    }
+
+    /// Answers the admission in progress by whether the client holds its minimum.
+    pub(super) fn finish_admission(&mut self, client: ClientKey, outbox: &mut Outbox) {
+        let is_admitted = self.admissible_clients.contains(&client);
+        let Some(bytes) =
+            self.update_session(client, |session| session.requested_minimum_bytes.take()).flatten()
+        else {
+            return;
+        };
+        [Timer::FullShare, Timer::Admission]
+            .into_iter()
+            .for_each(|timer| self.deadlines.remove((timer, client)));
+        if is_admitted {
+            self.update_account(client, |account| account.admitted_minimum_bytes = bytes);
+            outbox.send(client, ServiceMessage::Admitted);
+        } else {
+            let refusal = self.build_memory_refusal(self.accounts[&client].0, "the VM", bytes);
+            outbox.send(client, ServiceMessage::AdmissionRefused(refusal));
+        }
+    }
+}

@@ -1,0 +1,540 @@
+//! Owns every count of bytes and descriptors, as running totals, and moves allowances between clients.
+//!
+//! ```text
+//! allowances + unpooled memory + segments + reservations + service memory + working reserve <= budget
+//! ```
+//!
+//! Other modules hold a [`Charge`] for what they use. Only this module changes an allowance.
+
+mod account;
+mod admission;
+mod descriptors;
+mod outlook;
+mod pool;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use coldpool_protocol::{Refusal, ServiceMessage};
+use coldpool_segment::DomainId;
+
+pub use self::account::Usage;
+use self::account::{Account, Level, MIN_TRANSFER_BYTES, Reclaim, ReclaimKind, Session};
+use self::outlook::Outlook;
+use self::pool::{Pool, Standing, Total};
+use super::deadlines::Deadlines;
+use super::{ClientKey, Outbox, Time, check_protocol};
+
+/// The service's data, stack and kernel objects before it has any client.
+const BASE_BYTES: usize = 4 << 20;
+/// A client's socket, ledger record and entries in the service.
+const CLIENT_BYTES: usize = 24 << 10;
+/// A segment's inode, its mapping and its entry in the service.
+const SEGMENT_BYTES: usize = 4 << 10;
+/// A client that takes longer to make progress with a reclaim, or has just declined one, is planned around.
+const RECLAIM_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Resource {
+    /// Bytes of the segments that no allowance covers.
+    Segments,
+    /// Bytes of those that one does cover.
+    OwnedSegments,
+    /// Bytes set aside for segments under construction.
+    Reserved,
+    /// The part of `Segments` that the service is closing for the last time.
+    Closing,
+    /// Bytes of compaction, and of the service's copies of owned segments. The working reserve covers them.
+    Working,
+    /// Bytes that are charged as a segment or an allowance, but that the working reserve covers until a round ends.
+    Borrowed,
+    /// Bytes of the indexes.
+    Index,
+    SegmentCount,
+    Descriptors,
+    Connections,
+    DescriptorsInFlight,
+}
+
+impl Resource {
+    const COUNT: usize = Self::DescriptorsInFlight as usize + 1;
+}
+
+/// An amount of a resource that counts until it is passed to [`Budget::release`].
+#[must_use]
+#[derive(Debug)]
+pub struct Charge {
+    domain: DomainId,
+    resource: Resource,
+    amount: usize,
+}
+
+impl Charge {
+    pub fn get_amount(&self) -> usize {
+        self.amount
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Limits {
+    pub budget_bytes: usize,
+    /// The part of the working reserve that the worker threads take, and the rest of it.
+    pub worker_bytes: usize,
+    pub reserve_bytes: usize,
+    pub can_spill: bool,
+    pub max_guest_bytes: usize,
+    pub descriptor_count: usize,
+    pub domain_count: usize,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Domain {
+    quota_bytes: Option<usize>,
+    pool: Pool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Timer {
+    Reclaim,
+    FullShare,
+    Admission,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Budget {
+    limits: Limits,
+    /// Disk space that all spill files together may take.
+    spill_capacity_bytes: usize,
+    unknown_client_bytes: usize,
+    host: Pool,
+    domains: BTreeMap<DomainId, Domain>,
+    /// The domains with a quota in which something has changed since the last rebalancing.
+    changed_quotas: BTreeSet<DomainId>,
+    accounts: BTreeMap<ClientKey, (DomainId, Account)>,
+    /// The clients that wait for admission and hold their minimum.
+    admissible_clients: BTreeSet<ClientKey>,
+    deadlines: Deadlines<(Timer, ClientKey)>,
+}
+
+impl Budget {
+    pub fn set_limits(&mut self, limits: Limits) {
+        self.limits = limits;
+    }
+
+    /// Declares `domain`, or changes its quota. `clients` are its members.
+    pub fn set_quota(
+        &mut self,
+        domain: DomainId,
+        quota_bytes: Option<usize>,
+        clients: impl Iterator<Item = ClientKey>,
+    ) {
+        if std::mem::replace(&mut self.domains.entry(domain).or_default().quota_bytes, quota_bytes)
+            != quota_bytes
+        {
+            clients.for_each(|client| _ = self.refresh_standing(client));
+        }
+        self.changed_quotas.extend(quota_bytes.map(|_| domain));
+    }
+
+    /// `unreserved_bytes` is the disk space above the floor; `None` if no spill file can be created.
+    pub fn set_spill_space(&mut self, unreserved_bytes: Option<isize>) {
+        let reserved_bytes = self.host.get_total(Total::SpillReserved);
+        self.spill_capacity_bytes =
+            unreserved_bytes.map_or(0, |bytes| reserved_bytes.saturating_add_signed(bytes));
+    }
+
+    pub fn set_unknown_client_bytes(&mut self, bytes: usize) {
+        self.unknown_client_bytes = bytes;
+    }
+
+    pub fn charge(&mut self, domain: DomainId, resource: Resource, amount: usize) -> Charge {
+        let mut charge = Charge { domain, resource, amount: 0 };
+        self.resize(&mut charge, amount);
+        charge
+    }
+
+    pub fn resize(&mut self, charge: &mut Charge, amount: usize) {
+        let domain = self.domains.get_mut(&charge.domain).expect("a domain is declared before it is charged");
+        for total in
+            [&mut self.host, &mut domain.pool].map(|pool| &mut pool.charges[charge.resource as usize])
+        {
+            *total = *total - charge.amount + amount;
+        }
+        self.changed_quotas.extend(domain.quota_bytes.map(|_| charge.domain));
+        charge.amount = amount;
+    }
+
+    pub fn release(&mut self, charges: impl IntoIterator<Item = Charge>) {
+        charges.into_iter().for_each(|mut charge| self.resize(&mut charge, 0));
+    }
+
+    /// Starts to charge `client`. Both figures are those of its ledger record, or zero.
+    pub fn open_account(
+        &mut self,
+        client: ClientKey,
+        domain: DomainId,
+        allowance_bytes: usize,
+        unpooled_bytes: usize,
+    ) {
+        let admitted_region_bytes = (allowance_bytes == 0).then_some(0);
+        let account =
+            Account { allowance_bytes, unpooled_bytes, admitted_region_bytes, ..Account::default() };
+        self.accounts.insert(client, (domain, account));
+        self.update_account(client, |_| ());
+    }
+
+    pub fn close_account(&mut self, client: ClientKey) {
+        self.end_session(client);
+        let Some((id, _)) = self.accounts.remove(&client) else { return };
+        self.host.set_standing(client, None);
+        self.set_domain_standing(id, client, None);
+    }
+
+    /// The client's own `allowance_bytes` replaces the service's, which may include grants that never arrived.
+    pub fn begin_session(
+        &mut self,
+        client: ClientKey,
+        allowance_bytes: usize,
+        is_extended: bool,
+        owns_segments: bool,
+    ) {
+        self.update_account(client, |account| {
+            account.admitted_region_bytes.take_if(|_| allowance_bytes > account.allowance_bytes);
+            account.allowance_bytes =
+                allowance_bytes.min(account.claim_limit_bytes.max(account.allowance_bytes));
+            account.session = Some(Session { is_extended, owns_segments, ..Session::default() });
+        });
+    }
+
+    pub fn end_session(&mut self, client: ClientKey) {
+        self.update_account(client, |account| account.session = None);
+        for timer in [Timer::Reclaim, Timer::FullShare, Timer::Admission] {
+            self.deadlines.remove((timer, client));
+        }
+    }
+
+    pub fn raise_claim_limit(&mut self, client: ClientKey, bytes: usize) {
+        self.update_account(client, |account| {
+            account.claim_limit_bytes = account.claim_limit_bytes.max(bytes)
+        });
+    }
+
+    pub fn set_unpooled_bytes(&mut self, client: ClientKey, bytes: usize, outbox: &mut Outbox) {
+        if self.update_account(client, |account| std::mem::replace(&mut account.unpooled_bytes, bytes))
+            != Some(bytes)
+        {
+            outbox.changed_records.insert(client);
+        }
+    }
+
+    pub fn apply_report(
+        &mut self,
+        client: ClientKey,
+        usage: Usage,
+        returned_bytes: usize,
+        answers_reclaim: bool,
+        now: Time,
+        outbox: &mut Outbox,
+    ) -> Result<(), Refusal> {
+        check_protocol(
+            returned_bytes <= self.get_allowance_bytes(client),
+            "returned_bytes exceeds the allowance",
+        )?;
+        outbox.changed_records.extend((returned_bytes > 0).then_some(client));
+        let needs_timer = self.update_account(client, |account| {
+            let usage = usage.bound(account.claim_limit_bytes);
+            account.allowance_bytes -= returned_bytes;
+            account.admitted_region_bytes.get_or_insert(usage.region_bytes);
+            let session = account.session.as_mut()?;
+            session.usage = Some(usage);
+            let reclaim = session.reclaim.as_mut()?;
+            reclaim.returned_bytes += returned_bytes;
+            if !answers_reclaim {
+                return (returned_bytes >= MIN_TRANSFER_BYTES).then_some(true);
+            }
+            session.declined_kind =
+                (reclaim.returned_bytes < reclaim.bytes.div_ceil(2)).then_some(reclaim.kind);
+            session.reclaim = None;
+            Some(session.declined_kind.is_some())
+        });
+        match needs_timer.flatten() {
+            Some(true) => self.deadlines.set((Timer::Reclaim, client), now + RECLAIM_TIMEOUT),
+            Some(false) => self.deadlines.remove((Timer::Reclaim, client)),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Takes `bytes` of the client's allowance for a segment. The caller charges at least that as `Reserved`.
+    pub fn begin_segment_reservation(&mut self, client: ClientKey, bytes: usize) -> Result<(), Refusal> {
+        check_protocol(bytes <= self.get_allowance_bytes(client), "pledged_bytes exceeds the allowance")?;
+        self.update_account(client, |account| {
+            account.allowance_bytes -= bytes;
+            account.segment_reservation_bytes += bytes;
+        });
+        Ok(())
+    }
+
+    /// Ends a reservation of `bytes`, and gives back the `refund_bytes` that the segment did not need.
+    pub fn end_segment_reservation(
+        &mut self,
+        client: ClientKey,
+        bytes: usize,
+        refund_bytes: usize,
+        outbox: &mut Outbox,
+    ) {
+        self.update_account(client, |account| account.segment_reservation_bytes -= bytes);
+        self.grant(client, refund_bytes.min(bytes), outbox);
+    }
+
+    /// Makes room in the client's allowance for `bytes` of new segments beside the ones that they replace, until
+    /// [`Self::end_loan`]. Returns `None` while the working reserve cannot cover that.
+    pub fn begin_loan(&mut self, client: ClientKey, bytes: usize, outbox: &mut Outbox) -> Option<Charge> {
+        let (domain, account) = self.accounts.get(&client)?;
+        // The guest keeps running, so the client needs more room than it last reported.
+        let missing_bytes = (account.get_usage()?.1.used_bytes + 2 * bytes)
+            .saturating_sub(account.allowance_bytes)
+            .min(bytes);
+        let domain = Some(*domain).filter(|_| missing_bytes <= self.get_working_room())?;
+        self.update_session(client, |session| session.loan_bytes = bytes);
+        self.grant(client, missing_bytes, outbox);
+        Some(self.charge(domain, Resource::Borrowed, missing_bytes))
+    }
+
+    pub fn end_loan(&mut self, client: ClientKey) {
+        self.update_session(client, |session| session.loan_bytes = 0);
+    }
+
+    pub fn get_deadline(&self) -> Option<Time> {
+        self.deadlines.get_earliest()
+    }
+
+    /// Handles timeouts, and makes up to `max_step_count` grants and reclaims. Returns whether more may be due.
+    pub fn rebalance(&mut self, now: Time, max_step_count: usize, outbox: &mut Outbox) -> bool {
+        while let Some((timer, client)) = self.deadlines.pop_expired(now) {
+            match timer {
+                Timer::Reclaim => drop(self.update_session(client, |session| {
+                    session.declined_kind = None;
+                    session.reclaim.iter_mut().for_each(|reclaim| reclaim.is_overdue = true);
+                })),
+                Timer::FullShare if !self.admissible_clients.contains(&client) => {}
+                Timer::FullShare | Timer::Admission => self.finish_admission(client, outbox),
+            }
+        }
+        let is_unfinished = (0..max_step_count).all(|_| self.run_step(now, outbox));
+        if !is_unfinished {
+            self.advance_admissions(outbox);
+        }
+        is_unfinished
+    }
+
+    /// Returns false if there is nothing to do.
+    fn run_step(&mut self, now: Time, outbox: &mut Outbox) -> bool {
+        if let Some(domain) = self.changed_quotas.pop_first() {
+            let Some(quota) = self.get_quota_outlook(domain) else { return true };
+            let (grant, reclaim) = (quota.plan_grant(), quota.plan_reclaim());
+            grant.into_iter().for_each(|(client, _)| _ = self.refresh_standing(client));
+            reclaim
+                .into_iter()
+                .for_each(|(client, kind, bytes)| self.reclaim(client, kind, bytes, now, outbox));
+        } else if self.host.find_receiver().is_some_and(|(_, client, _)| self.refresh_standing(client)) {
+            // Its quota has changed since it was queued.
+        } else if let Some((client, bytes)) = self.get_host_outlook().plan_grant() {
+            self.grant(client, bytes, outbox);
+        } else if let Some((client, kind, bytes)) = self.get_host_outlook().plan_reclaim() {
+            self.reclaim(client, kind, bytes, now, outbox);
+        } else {
+            return false;
+        }
+        true
+    }
+
+    fn grant(&mut self, client: ClientKey, bytes: usize, outbox: &mut Outbox) {
+        if bytes > 0 && self.accounts.get(&client).is_some_and(|(_, account)| account.session.is_some()) {
+            self.update_account(client, |account| account.allowance_bytes += bytes);
+            outbox.changed_records.insert(client);
+            outbox.send(client, ServiceMessage::Grant { bytes });
+        }
+    }
+
+    fn reclaim(
+        &mut self,
+        client: ClientKey,
+        kind: ReclaimKind,
+        bytes: usize,
+        now: Time,
+        outbox: &mut Outbox,
+    ) {
+        let bytes = bytes.min(self.get_allowance_bytes(client));
+        self.update_session(client, |session| {
+            session.reclaim = Some(Reclaim { kind, bytes, returned_bytes: 0, is_overdue: false });
+            session.declined_kind = None;
+        });
+        self.deadlines.set((Timer::Reclaim, client), now + RECLAIM_TIMEOUT);
+        let message = match kind {
+            ReclaimKind::Unused => ServiceMessage::Reclaim { bytes, may_spill: false },
+            ReclaimKind::Uncovered => ServiceMessage::ReclaimUncovered { bytes },
+            ReclaimKind::Compression => ServiceMessage::ReclaimByCompression { bytes },
+            ReclaimKind::Spilling => ServiceMessage::Reclaim { bytes, may_spill: true },
+        };
+        outbox.send(client, message);
+    }
+
+    /// Every change of an account passes through here, which keeps the totals and queues true.
+    fn update_account<T>(&mut self, client: ClientKey, update: impl FnOnce(&mut Account) -> T) -> Option<T> {
+        let (domain, account) = self.accounts.get_mut(&client)?;
+        let (domain, result) = (*domain, update(account));
+        match account.session.as_ref().and_then(|session| session.requested_minimum_bytes) {
+            Some(bytes) if bytes <= account.get_held_bytes() => self.admissible_clients.insert(client),
+            _ => self.admissible_clients.remove(&client),
+        };
+        let standing = Standing::new(account, usize::MAX);
+        self.set_domain_standing(domain, client, Some(standing));
+        self.refresh_standing(client);
+        Some(result)
+    }
+
+    fn update_session<T>(&mut self, client: ClientKey, update: impl FnOnce(&mut Session) -> T) -> Option<T> {
+        self.update_account(client, |account| account.session.as_mut().map(update)).flatten()
+    }
+
+    fn set_domain_standing(&mut self, id: DomainId, client: ClientKey, standing: Option<Standing>) {
+        let domain = self.domains.get_mut(&id).expect("a domain is declared before it has clients");
+        domain.pool.set_standing(client, standing);
+        self.changed_quotas.extend(domain.quota_bytes.map(|_| id));
+    }
+
+    /// Updates the client's standing on the host, where it claims only what its quota would grant it next.
+    /// Returns whether that changed anything.
+    fn refresh_standing(&mut self, client: ClientKey) -> bool {
+        let (domain, account) = &self.accounts[&client];
+        let standing = match self.get_quota_outlook(*domain).map(|quota| quota.plan_grant()) {
+            None => self.domains[domain].pool.get_standing(client).cloned(),
+            Some(grant) => Some(Standing::new(
+                account,
+                grant.filter(|(key, _)| *key == client).map_or(0, |grant| grant.1),
+            )),
+        };
+        self.host.set_standing(client, standing)
+    }
+
+    fn get_host_outlook(&self) -> Outlook<'_> {
+        Outlook {
+            pool: &self.host,
+            balance: self.limits.budget_bytes.cast_signed() - self.get_committed_bytes().cast_signed(),
+            borrowed_bytes: self.get_reserve_use().saturating_sub(self.limits.reserve_bytes),
+            unverified_bytes: self.unknown_client_bytes + self.host.get_total(Total::Unpooled),
+            can_spill: self.limits.can_spill,
+        }
+    }
+
+    fn get_quota_outlook(&self, domain: DomainId) -> Option<Outlook<'_>> {
+        let Domain { quota_bytes, pool } = &self.domains[&domain];
+        let committed_bytes =
+            pool.get_committed_bytes() - pool.get_charge(Resource::Borrowed).min(pool.get_committed_bytes());
+        Some(Outlook {
+            pool,
+            balance: (*quota_bytes)?.min(self.limits.budget_bytes).cast_signed()
+                - committed_bytes.cast_signed(),
+            borrowed_bytes: 0,
+            unverified_bytes: 0,
+            can_spill: self.limits.can_spill,
+        })
+    }
+
+    fn get_reserve_use(&self) -> usize {
+        self.host.get_charge(Resource::Working) + self.host.get_charge(Resource::Borrowed)
+    }
+
+    /// Memory of the service apart from segments and the working reserve.
+    pub fn get_service_bytes(&self) -> usize {
+        BASE_BYTES
+            + self.accounts.len() * CLIENT_BYTES
+            + self.host.get_charge(Resource::SegmentCount) * SEGMENT_BYTES
+            + self.host.get_charge(Resource::Index)
+    }
+
+    pub fn get_committed_bytes(&self) -> usize {
+        self.host.get_committed_bytes()
+            + self.unknown_client_bytes
+            + self.get_service_bytes()
+            + self.limits.worker_bytes
+            + self.host.get_charge(Resource::Working)
+            + self.limits.reserve_bytes.saturating_sub(self.get_reserve_use())
+    }
+
+    /// RAM that VMs can still take before any of them spills.
+    pub fn get_available_bytes(&self) -> usize {
+        self.get_host_outlook().get_capacity().saturating_sub(self.host.get_total(Total::Used))
+    }
+
+    /// Memory that may be charged as `Working`: the unused reserve, and half of the free budget.
+    pub fn get_working_room(&self) -> usize {
+        let Outlook { balance, unverified_bytes, .. } = self.get_host_outlook();
+        // A small deficit is a loan that a client has yet to repay. Withholding the reserve cannot end a
+        // larger one, but the work that it pays for can.
+        let overdraft_bytes = Some(0_usize.saturating_add_signed(-balance).saturating_sub(unverified_bytes))
+            .filter(|bytes| *bytes <= self.limits.reserve_bytes);
+        self.limits.reserve_bytes.saturating_sub(self.get_reserve_use() + overdraft_bytes.unwrap_or(0))
+            + balance.max(0).cast_unsigned() / 2
+    }
+
+    /// Memory that `domain` may add in segments that no allowance covers.
+    pub fn get_segment_room(&self, domain: DomainId) -> usize {
+        let get_room = |outlook: Outlook<'_>| {
+            // Once unpooled memory alone breaks the limit, compression can only lower the real use.
+            let is_broken = outlook.balance + outlook.pool.get_charge(Resource::Segments).cast_signed() < 0;
+            let ignored_bytes = if is_broken { outlook.pool.get_total(Total::Unpooled) } else { 0 };
+            ignored_bytes.saturating_add_signed(outlook.balance)
+        };
+        get_room(self.get_host_outlook()).min(self.get_quota_outlook(domain).map_or(usize::MAX, get_room))
+    }
+
+    /// `None` if the domain has no quota.
+    pub fn get_quota_room(&self, domain: DomainId) -> Option<usize> {
+        self.get_quota_outlook(domain).map(|quota| quota.balance.max(0).cast_unsigned())
+    }
+
+    /// Whether some VM has pages on disk or is about to, so that garbage is no longer worth keeping.
+    pub fn is_short_of_memory(&self) -> bool {
+        let host = self.get_host_outlook();
+        self.host.get_total(Total::Spilled) > 0
+            || host.get_deficit(Level::Used).cast_signed() > host.get_projected_balance().max(0)
+    }
+
+    /// Whether a VM is waiting for memory that compaction has borrowed.
+    pub fn is_borrowed_memory_needed(&self) -> bool {
+        let host = self.get_host_outlook();
+        host.borrowed_bytes > 0 && host.get_deficit(Level::Imminent).cast_signed() > host.balance.max(0)
+    }
+
+    pub fn get_unknown_client_bytes(&self) -> usize {
+        self.unknown_client_bytes
+    }
+
+    pub fn get_domain_charge(&self, domain: DomainId, resource: Resource) -> usize {
+        self.domains[&domain].pool.get_charge(resource)
+    }
+
+    pub fn get_domain_client_count(&self, domain: DomainId) -> usize {
+        self.domains[&domain].pool.get_client_count()
+    }
+
+    pub fn get_allowance_bytes(&self, client: ClientKey) -> usize {
+        self.accounts[&client].1.allowance_bytes
+    }
+
+    pub fn get_unpooled_bytes(&self, client: ClientKey) -> usize {
+        self.accounts[&client].1.unpooled_bytes
+    }
+
+    pub fn get_claim_limit_bytes(&self, client: ClientKey) -> usize {
+        self.accounts[&client].1.claim_limit_bytes
+    }
+
+    /// RAM that the client uses, as far as it has reported.
+    pub fn get_used_bytes(&self, client: ClientKey) -> usize {
+        let account = &self.accounts[&client].1;
+        account.get_usage().map_or(usize::MAX, |(_, usage)| usage.used_bytes).min(account.get_held_bytes())
+    }
+}

@@ -1,0 +1,154 @@
+//! Decides the next grant and the next reclaim under one limit.
+//!
+//! Memory goes to the client with the most urgent claim, and comes from the one that can best afford it. Repeated,
+//! that converges on max-min fairness at each level, without ever visiting all clients.
+
+use super::Resource;
+use super::account::{Level, MIN_TRANSFER_BYTES, ReclaimKind};
+use super::pool::{Pool, Total};
+use crate::core::ClientKey;
+
+/// An overcommitted host keeps this fraction of its capacity free, so that a growing VM waits for no reclaim.
+const WATERMARK_DIVISOR: usize = 64;
+/// A paused client returns no headroom, so a small host keeps enough for the minimums of two small VMs.
+const MIN_WITHHELD_BYTES: usize = 16 << 20;
+
+pub struct Outlook<'a> {
+    pub pool: &'a Pool,
+    /// The limit less what is committed. A lowered limit or a late client can make it negative.
+    pub balance: isize,
+    /// Compaction's memory beyond its reserve.
+    pub borrowed_bytes: usize,
+    /// Unknown clients and unpooled memory. They are estimates and claims, so they take only headroom.
+    pub unverified_bytes: usize,
+    pub can_spill: bool,
+}
+
+fn get_shortfall(needed_bytes: usize, free_bytes: isize) -> usize {
+    needed_bytes.saturating_add_signed(-free_bytes)
+}
+
+impl Outlook<'_> {
+    /// The balance once the work in progress has ended. No VM spills or is refused for memory that is about to return.
+    pub fn get_projected_balance(&self) -> isize {
+        let refund_bytes = self.pool.get_total(Total::Held) - self.pool.get_total(Total::Allowances);
+        let returning_bytes = self.pool.get_charge(Resource::Closing)
+            + self.pool.get_charge(Resource::Reserved)
+            + self.borrowed_bytes;
+        self.balance + returning_bytes.cast_signed() - refund_bytes.cast_signed()
+    }
+
+    /// What all clients together can hold.
+    pub fn get_capacity(&self) -> usize {
+        self.pool.get_total(Total::Held).saturating_add_signed(self.get_projected_balance())
+    }
+
+    pub fn get_deficit(&self, level: Level) -> usize {
+        self.pool.sums.deficits[level as usize]
+    }
+
+    fn get_surplus(&self, level: Level) -> Option<usize> {
+        self.get_capacity().checked_sub(self.pool.sums.claims[level as usize])
+    }
+
+    /// Free memory that only imminent use may take.
+    pub fn get_watermark_bytes(&self) -> usize {
+        let is_overcommitted = self.can_spill && self.get_surplus(Level::Demand).is_none();
+        if is_overcommitted { self.get_capacity() / WATERMARK_DIVISOR } else { 0 }
+    }
+
+    /// Free memory that is not handed out as headroom.
+    fn get_withheld_bytes(&self) -> usize {
+        let get_half_surplus = |level| self.get_surplus(level).unwrap_or(0) / 2;
+        match self.get_watermark_bytes() {
+            // No client can pay for a shared segment, so one with an invented demand must not get everything.
+            _ if !self.can_spill => get_half_surplus(Level::Minimum),
+            0 => 0,
+            bytes => bytes.max(MIN_WITHHELD_BYTES.min(get_half_surplus(Level::Expected))),
+        }
+    }
+
+    /// Returns the client with the most urgent claim and what it should get, if that is free.
+    pub fn plan_grant(&self) -> Option<(ClientKey, usize)> {
+        let ((satisfied, offset), client, receiver_count) = self.pool.find_receiver()?;
+        let level = Level::ALL[satisfied.map_or(0, |level| level as usize + 1)];
+        let deficit = self.pool.get_standing(client)?.deficits[level as usize];
+        let urgent_level = if self.can_spill { Level::Imminent } else { Level::Minimum };
+        let withheld_bytes = if level > urgent_level { self.get_withheld_bytes() } else { 0 };
+        let free_bytes = usize::try_from(self.balance).ok()?.checked_sub(withheld_bytes)?;
+        let bytes = if level < Level::Demand || self.get_deficit(level) <= free_bytes {
+            deficit
+        } else if free_bytes >= MIN_TRANSFER_BYTES.max(withheld_bytes / 4) {
+            let mean_bytes = (self.pool.get_total(Total::Headroom) + free_bytes) / receiver_count;
+            deficit.min(mean_bytes.saturating_sub(offset).max(offset / 4).max(MIN_TRANSFER_BYTES))
+        } else {
+            0
+        };
+        Some((client, bytes.min(free_bytes))).filter(|(_, bytes)| *bytes > 0)
+    }
+
+    pub fn plan_reclaim(&self) -> Option<(ClientKey, ReclaimKind, usize)> {
+        let free_bytes = self.get_projected_balance() + self.pool.get_total(Total::Reclaiming).cast_signed();
+        let verified_bytes = free_bytes + self.unverified_bytes.cast_signed();
+        let imminent_bytes = self.get_deficit(Level::Imminent) + self.get_watermark_bytes();
+        [ReclaimKind::Unused, ReclaimKind::Uncovered, ReclaimKind::Compression, ReclaimKind::Spilling]
+            .into_iter()
+            .find_map(|kind| {
+                let ((level, offset), client, donor_count) = self.pool.find_donor(kind)?;
+                let bytes = match (kind, level) {
+                    (ReclaimKind::Unused, Some(Level::Demand)) => offset,
+                    (ReclaimKind::Unused, Some(Level::Expected)) => {
+                        let expected_bytes = self.get_deficit(Level::Expected) + self.get_withheld_bytes();
+                        let bytes =
+                            get_shortfall(expected_bytes + self.get_imbalance(donor_count), free_bytes);
+                        // The donors are cut to one level, and by enough to be left alone for a while.
+                        let kept_bytes =
+                            self.pool.get_total(Total::Unused).saturating_sub(bytes) / donor_count;
+                        if bytes == 0 {
+                            0
+                        } else {
+                            bytes.min(offset.saturating_sub(kept_bytes)).max(offset / 8).max(1)
+                        }
+                    }
+                    (ReclaimKind::Unused, _) => get_shortfall(imminent_bytes, free_bytes),
+                    (ReclaimKind::Uncovered, _) if self.pool.get_total(Total::BlockedCount) == 0 => 0,
+                    (ReclaimKind::Uncovered, _) => get_shortfall(self.get_deficit(Level::Used), free_bytes),
+                    (ReclaimKind::Compression, _) if !self.can_spill => 0,
+                    // An eighth at a time, so that no VM loses hot pages while others keep cold ones.
+                    (ReclaimKind::Compression, _) => {
+                        get_shortfall(imminent_bytes, verified_bytes).min(offset / 8)
+                    }
+                    (ReclaimKind::Spilling, _) => self.plan_spilling(offset, verified_bytes),
+                };
+                (bytes > 0).then(|| (client, kind, bytes.max(MIN_TRANSFER_BYTES).min(offset)))
+            })
+    }
+
+    /// What the client with the least headroom lacks of the mean, if it has less than half of that.
+    fn get_imbalance(&self, donor_count: usize) -> usize {
+        let Some(((Some(Level::Expected), offset), client, _)) = self.pool.find_receiver() else { return 0 };
+        let mean_bytes = self.pool.get_total(Total::Unused) / (donor_count + 1);
+        let deficit =
+            self.pool.get_standing(client).map_or(0, |standing| standing.deficits[Level::Demand as usize]);
+        let is_imbalanced =
+            self.pool.get_total(Total::Reclaiming) == 0 && 2 * offset + MIN_TRANSFER_BYTES < mean_bytes;
+        if is_imbalanced { deficit.min(mean_bytes - offset) } else { 0 }
+    }
+
+    /// What the largest user, with `offset` above its minimum, must give up.
+    fn plan_spilling(&self, offset: usize, free_bytes: isize) -> usize {
+        let debt_bytes = get_shortfall(self.get_deficit(Level::Minimum), free_bytes);
+        if debt_bytes > 0 {
+            let surplus_bytes = self.get_surplus(Level::Minimum).unwrap_or(0);
+            return debt_bytes.min(offset.saturating_sub(surplus_bytes / self.pool.get_client_count()));
+        }
+        let receiver = self.pool.find_receiver().filter(|_| self.pool.get_total(Total::Reclaiming) == 0);
+        let Some(((Some(Level::Minimum), _), client, _)) = receiver else { return 0 };
+        let Some(standing) = self.pool.get_standing(client) else { return 0 };
+        let receiver_offset = standing.get_total(Total::Held) - standing.claims[Level::Minimum as usize];
+        match offset.saturating_sub(receiver_offset) / 2 {
+            ..MIN_TRANSFER_BYTES => 0,
+            bytes => bytes.min(get_shortfall(standing.deficits[Level::Used as usize], free_bytes)),
+        }
+    }
+}

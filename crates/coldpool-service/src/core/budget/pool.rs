@@ -1,0 +1,187 @@
+//! The running totals and queues of the clients under one limit: the host's budget or a domain's quota.
+//!
+//! Each client contributes a [`Standing`]. Replacing it takes logarithmic time, and so does every decision.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use coldpool_protocol::footprint::Footprint;
+
+use super::Resource;
+use super::account::{Account, Claims, Level, MIN_TRANSFER_BYTES, ReclaimKind};
+use super::admission::estimate_region_bytes;
+use crate::core::ClientKey;
+
+/// A sum over the clients. All are bytes, except the counts.
+#[derive(Clone, Copy)]
+pub enum Total {
+    Allowances,
+    Held,
+    Unpooled,
+    Used,
+    /// What the clients keep unless one is made to spill.
+    Occupied,
+    /// What the clients in the queue of [`ReclaimKind::Unused`] can give up.
+    Unused,
+    /// What the clients that lack only headroom have of it.
+    Headroom,
+    /// What outstanding reclaims have yet to return.
+    Reclaiming,
+    Spilled,
+    SpillReserved,
+    /// The admitted guests' size, and what RAM and spill space must cover for them.
+    Guests,
+    Coverage,
+    BlockedCount,
+    DisconnectedCount,
+}
+
+const TOTAL_COUNT: usize = Total::DisconnectedCount as usize + 1;
+const RECEIVER_QUEUE: usize = ReclaimKind::Spilling as usize + 1;
+
+/// The highest claim that a client's allowance satisfies, if any, and the bytes beyond it.
+pub type Rank = (Option<Level>, usize);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Standing {
+    pub totals: [usize; TOTAL_COUNT],
+    pub claims: Claims,
+    /// What the client lacks for each claim, as far as another limit lets it have that.
+    pub deficits: Claims,
+    /// Its position in the queue of each [`ReclaimKind`], and in that of the receivers.
+    ranks: [Option<Rank>; RECEIVER_QUEUE + 1],
+}
+
+impl Standing {
+    pub fn new(account: &Account, max_grant_bytes: usize) -> Self {
+        let (held_bytes, claims) = (account.get_held_bytes(), account.compute_claims());
+        let [minimum_bytes, used_bytes, _, _, demand_bytes] = claims;
+        let mut standing = Self { claims, ..Self::default() };
+        let mut set_total = |total: Total, value: usize| standing.totals[total as usize] = value;
+        set_total(Total::Allowances, account.allowance_bytes);
+        set_total(Total::Held, held_bytes);
+        set_total(Total::Unpooled, account.unpooled_bytes);
+        set_total(Total::Occupied, used_bytes.min(held_bytes).max(minimum_bytes));
+        set_total(Total::DisconnectedCount, account.session.is_none().into());
+        let Some((session, usage)) = account.get_usage() else {
+            [Total::Used, Total::Guests, Total::Coverage]
+                .into_iter()
+                .for_each(|total| set_total(total, held_bytes));
+            return standing;
+        };
+        let region_bytes = estimate_region_bytes(usage.demand_bytes, session.owns_segments)
+            .min(account.admitted_region_bytes.unwrap_or(0));
+        let admitted_bytes = Footprint::new(region_bytes, session.owns_segments).get_demand_bytes();
+        set_total(Total::Guests, region_bytes);
+        set_total(Total::Coverage, usage.demand_bytes.min(admitted_bytes));
+        set_total(Total::Used, usage.used_bytes);
+        set_total(Total::Spilled, usage.spilled_bytes);
+        set_total(Total::SpillReserved, usage.spill_reserved_bytes);
+        set_total(Total::BlockedCount, usage.is_blocked.into());
+
+        let get_rank = |level: Level| {
+            Some((Some(level), held_bytes.checked_sub(claims[level as usize]).filter(|bytes| *bytes > 0)?))
+        };
+        let mut set_rank = |kind: ReclaimKind, rank: Option<Rank>| standing.ranks[kind as usize] = rank;
+        let mut deficits = claims.map(|bytes| bytes.saturating_sub(held_bytes).min(max_grant_bytes));
+        if let Some(reclaim) = session.reclaim {
+            let pending_bytes = reclaim.bytes.saturating_sub(reclaim.returned_bytes);
+            set_total(Total::Reclaiming, if reclaim.is_overdue { 0 } else { pending_bytes });
+            deficits = deficits.map(|bytes| bytes.min(deficits[Level::Imminent as usize]));
+        } else if account.allowance_bytes > 0 {
+            let excess = get_rank(Level::Demand).filter(|_| held_bytes >= demand_bytes + MIN_TRANSFER_BYTES);
+            let unused = excess.or(get_rank(Level::Expected)).or(get_rank(Level::Imminent));
+            set_total(Total::Unused, unused.map_or(0, |(_, bytes)| bytes));
+            set_rank(ReclaimKind::Unused, unused);
+            set_rank(ReclaimKind::Spilling, get_rank(Level::Minimum));
+            if session.declined_kind.is_none() && !usage.is_under_pressure && !usage.is_blocked {
+                if usage.is_spill_failed {
+                    let bytes = held_bytes.saturating_sub(usage.used_bytes + MIN_TRANSFER_BYTES);
+                    set_rank(ReclaimKind::Uncovered, (bytes > 0).then_some((None, bytes)));
+                } else if session.is_extended && usage.spilled_bytes == 0 {
+                    set_rank(ReclaimKind::Compression, get_rank(Level::Minimum));
+                }
+            }
+        }
+        if deficits[Level::Demand as usize] > 0 {
+            let satisfied = Level::ALL.into_iter().rfind(|level| deficits[*level as usize] == 0);
+            let offset = held_bytes - satisfied.map_or(0, |level| claims[level as usize]);
+            set_total(Total::Headroom, if satisfied == Some(Level::Expected) { offset } else { 0 });
+            // A client whose guest is stopped precedes all others of its level.
+            standing.ranks[RECEIVER_QUEUE] = Some((satisfied, if usage.is_blocked { 0 } else { offset }));
+        }
+        Self { deficits, ..standing }
+    }
+
+    pub fn get_total(&self, total: Total) -> usize {
+        self.totals[total as usize]
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Pool {
+    pub charges: [usize; Resource::COUNT],
+    /// The sums of `standings`.
+    pub sums: Standing,
+    standings: BTreeMap<ClientKey, Standing>,
+    queues: [BTreeSet<(Rank, ClientKey)>; RECEIVER_QUEUE + 1],
+}
+
+impl Pool {
+    /// Returns whether that changed anything.
+    pub fn set_standing(&mut self, client: ClientKey, standing: Option<Standing>) -> bool {
+        if self.standings.get(&client) == standing.as_ref() {
+            return false;
+        }
+        let old = self.standings.remove(&client).unwrap_or_default();
+        let new = standing.clone().unwrap_or_default();
+        let update_sums = |sums: &mut [usize], old: &[usize], new: &[usize]| {
+            sums.iter_mut().zip(old.iter().zip(new)).for_each(|(sum, (old, new))| *sum = *sum - old + new);
+        };
+        update_sums(&mut self.sums.totals, &old.totals, &new.totals);
+        update_sums(&mut self.sums.claims, &old.claims, &new.claims);
+        update_sums(&mut self.sums.deficits, &old.deficits, &new.deficits);
+        for (queue, (old_rank, new_rank)) in self.queues.iter_mut().zip(old.ranks.into_iter().zip(new.ranks))
+        {
+            old_rank.iter().for_each(|rank| _ = queue.remove(&(*rank, client)));
+            queue.extend(new_rank.map(|rank| (rank, client)));
+        }
+        self.standings.extend(standing.map(|standing| (client, standing)));
+        true
+    }
+
+    pub fn get_standing(&self, client: ClientKey) -> Option<&Standing> {
+        self.standings.get(&client)
+    }
+
+    pub fn get_client_count(&self) -> usize {
+        self.standings.len()
+    }
+
+    pub fn get_charge(&self, resource: Resource) -> usize {
+        self.charges[resource as usize]
+    }
+
+    pub fn get_total(&self, total: Total) -> usize {
+        self.sums.get_total(total)
+    }
+
+    /// What counts against a quota. The host's budget also bears the service's own memory.
+    pub fn get_committed_bytes(&self) -> usize {
+        self.get_total(Total::Allowances)
+            + self.get_total(Total::Unpooled)
+            + self.get_charge(Resource::Segments)
+            + self.get_charge(Resource::Reserved)
+    }
+
+    /// The client that can best afford a reclaim of `kind`, and the number of clients that can afford one.
+    pub fn find_donor(&self, kind: ReclaimKind) -> Option<(Rank, ClientKey, usize)> {
+        let queue = &self.queues[kind as usize];
+        queue.last().map(|(rank, client)| (*rank, *client, queue.len()))
+    }
+
+    /// The client with the most urgent claim, and the number of clients with any unsatisfied one.
+    pub fn find_receiver(&self) -> Option<(Rank, ClientKey, usize)> {
+        let queue = &self.queues[RECEIVER_QUEUE];
+        queue.first().map(|(rank, client)| (*rank, *client, queue.len()))
+    }
+}

@@ -1,0 +1,216 @@
+//! Scores a scope's segments by their estimated garbage, and selects the sources of a round.
+
+use std::collections::{BTreeMap, HashSet};
+
+use coldpool_segment::{Effort, MAX_SEGMENT_PAGES};
+
+use super::score::{Score, Tolerance};
+use crate::core::registry::Scope;
+use crate::core::store::{Origin, Segment};
+use crate::core::{Context, SegmentKey, Time};
+
+/// Leaves a holder enough descriptors for the outputs, and bounds its query.
+const MAX_SOURCES: usize = 96;
+/// Similar pages are found only within a round, so it takes up to 8 GiB of them.
+const MAX_ROUND_PAGES: usize = 16 * MAX_SEGMENT_PAGES;
+/// A higher factor copies less and leaves more segments; see `journal/compaction-policy.md`.
+const MIN_MERGE_GROWTH: usize = 4;
+
+/// What compaction remembers about a segment between rounds.
+#[derive(Default)]
+pub struct History {
+    pub is_claimed: bool,
+    /// The segment's size, while the operator waits for it.
+    pub requested_bytes: usize,
+    /// A dense copy turned out to be no smaller.
+    pub has_no_size_gain: bool,
+    /// Consecutive rounds that should have freed the segment and did not.
+    pub failure_count: u32,
+    pub next_round_time: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reason {
+    Garbage,
+    Descriptor,
+    /// The segment is old enough to be recompressed densely. Nothing waits for that.
+    Age,
+    Request,
+}
+
+#[derive(Clone, Copy)]
+pub struct Candidate {
+    pub key: SegmentKey,
+    pub effort: Effort,
+    pub reason: Reason,
+    pub score: Score,
+    /// A guess, unless `is_content_known`.
+    pub page_count: usize,
+    pub is_content_known: bool,
+}
+
+pub struct Selection {
+    /// Best first, and all with one effort.
+    pub sources: Vec<Candidate>,
+    /// For all the segments that can be rewritten now, and their estimated garbage.
+    pub tolerance: Tolerance,
+    pub garbage_bytes: usize,
+    /// Some segments must wait for a holder, a file or a backoff.
+    pub has_waiting_segments: bool,
+    /// Requested segments that wait for a holder or a file.
+    pub unreachable_keys: Vec<SegmentKey>,
+}
+
+/// A settled segment stays dense, because a fast copy can be half as large again.
+pub fn choose_effort(segment: &Segment, history: &History, is_due: bool) -> Effort {
+    let is_settled = segment.content.is_some_and(|content| content.is_settled);
+    if (is_settled || is_due || history.requested_bytes > 0) && !history.has_no_size_gain {
+        Effort::Dense
+    } else {
+        Effort::Fast
+    }
+}
+
+pub fn compute_bonus(segment: &Segment, effort: Effort, reason: Reason) -> usize {
+    let gains_density = effort == Effort::Dense && !segment.content.is_some_and(|content| content.is_settled);
+    match reason {
+        Reason::Garbage => 0,
+        Reason::Descriptor => segment.size,
+        Reason::Age | Reason::Request if gains_density => segment.size,
+        Reason::Age => 0,
+        // With this, a thirty-second of garbage is enough.
+        Reason::Request => segment.size - segment.size / 16,
+    }
+}
+
+/// Whether a merge would put the segment's pages into a larger one, or group them by holder.
+fn can_merge(segment: &Segment, page_count: usize, max_segment_bytes: usize) -> bool {
+    let is_small = segment.size < max_segment_bytes / 2 && page_count < MAX_SEGMENT_PAGES / 4;
+    is_small
+        || segment.origin != Origin::Compaction
+            && (segment.size < max_segment_bytes / 4 * 3 || segment.holders.len() > 1)
+}
+
+/// Returns the length of the longest prefix of the ascending `page_counts` whose merge makes each of its
+/// segments [`MIN_MERGE_GROWTH`] times larger. So a page is merged a logarithmic number of times.
+fn count_merge_sources(page_counts: impl Iterator<Item = usize>) -> usize {
+    let (mut source_count, mut total_page_count) = (0, 0);
+    for (index, page_count) in page_counts.take(MAX_SOURCES).enumerate() {
+        total_page_count += page_count;
+        if page_count * MIN_MERGE_GROWTH <= total_page_count {
+            source_count = index + 1;
+        }
+    }
+    source_count
+}
+
+/// `may_recompress` says whether a round may start for age alone, and `may_serve_request` for the operator.
+pub fn select_sources(
+    scope: Scope,
+    histories: &BTreeMap<SegmentKey, History>,
+    max_segment_bytes: usize,
+    (may_recompress, may_serve_request): (bool, bool),
+    context: &Context,
+) -> Selection {
+    let Context { now, store, budget, registry, config, .. } = context;
+    let list_holdings = |client| store.iterate_holdings(client).map(|(key, _)| key);
+    // Copying a segment that a silent holder keeps anyway would only add memory.
+    let blocked_keys: HashSet<_> =
+        registry.iterate_unresponsive_clients(scope.key).flat_map(list_holdings).collect();
+    let crowded_keys: HashSet<_> = store.iterate_crowded_clients(scope.key).flat_map(list_holdings).collect();
+    let is_near_descriptor_limit = !scope.is_private() && budget.is_near_descriptor_limit();
+    let default_history = History::default();
+    let (mut available, mut unreachable_keys, mut has_waiting_segments) = (Vec::new(), Vec::new(), false);
+    let mut scope_bytes = 0;
+    for (key, segment) in store.iterate_segments(scope.key) {
+        let history = histories.get(&key).unwrap_or(&default_history);
+        let is_reachable = (segment.is_usable() || scope.is_private()) && !blocked_keys.contains(&key);
+        let is_ready =
+            !store.is_closing(key) && (history.next_round_time <= *now || history.requested_bytes > 0);
+        if history.is_claimed || segment.holders.is_empty() {
+            continue;
+        }
+        unreachable_keys.extend((!is_reachable && history.requested_bytes > 0).then_some(key));
+        has_waiting_segments |= !is_reachable || !is_ready;
+        scope_bytes += if is_reachable { segment.size } else { 0 };
+        available.extend((is_reachable && is_ready).then_some((key, segment, history)));
+    }
+
+    // Once one segment is old enough, those of half its age join it.
+    let is_older = |segment: &Segment, history: &History, age| {
+        let is_fast = segment.content.is_some_and(|content| !content.is_settled);
+        may_recompress && is_fast && !history.has_no_size_gain && segment.creation_time + age <= *now
+    };
+    let is_any_due =
+        available.iter().any(|(_, segment, history)| is_older(segment, history, config.settle_after));
+    let build_candidate = |(key, segment, history): &(SegmentKey, &Segment, &History)| {
+        let is_due = is_any_due && is_older(segment, history, config.settle_after / 2);
+        let (effort, size) = (choose_effort(segment, history, is_due), segment.size);
+        let reason = match (history.requested_bytes, is_due) {
+            (1.., _) => Reason::Request,
+            (0, true) => Reason::Age,
+            (0, false) => Reason::Garbage,
+        };
+        // The operator's request gets a query, whatever the estimate says.
+        let garbage_bytes = if reason == Reason::Request { size } else { segment.garbage_bytes.min(size) };
+        let score = Score { size, garbage_bytes, bonus_bytes: compute_bonus(segment, effort, reason) };
+        let page_count = segment.content.map_or(size / 1024, |content| content.page_count);
+        let is_mergeable = (is_near_descriptor_limit || crowded_keys.contains(key))
+            && can_merge(segment, page_count, max_segment_bytes);
+        (
+            Candidate {
+                key: *key,
+                effort,
+                reason,
+                score,
+                page_count,
+                is_content_known: segment.content.is_some(),
+            },
+            is_mergeable,
+        )
+    };
+    let mut candidates: Vec<_> = available.iter().map(build_candidate).collect();
+    candidates.retain(|(candidate, _)| may_serve_request || candidate.reason != Reason::Request);
+    for effort in [Effort::Fast, Effort::Dense] {
+        let mergeable = candidates.iter_mut().filter(|(candidate, is_mergeable)| {
+            *is_mergeable && candidate.effort == effort && candidate.reason == Reason::Garbage
+        });
+        let mut mergeable: Vec<_> = mergeable.map(|(candidate, _)| candidate).collect();
+        mergeable.sort_by_key(|candidate| candidate.page_count);
+        let source_count = count_merge_sources(mergeable.iter().map(|candidate| candidate.page_count));
+        // Only the smallest can be merged if memory is short, so they get the highest scores.
+        let price_bytes =
+            mergeable[..source_count].iter().map(|candidate| candidate.score.size).max().unwrap_or(0);
+        for candidate in &mut mergeable[..source_count] {
+            (candidate.reason, candidate.score.bonus_bytes) = (Reason::Descriptor, 2 * price_bytes);
+        }
+    }
+
+    let tolerance = Tolerance::new(scope_bytes, budget.is_short_of_memory());
+    let garbage_bytes = candidates.iter().map(|(candidate, _)| candidate.score.garbage_bytes).sum();
+    let is_exceeded = tolerance.widen().is_exceeded(garbage_bytes);
+    let mut sources: Vec<_> = candidates.into_iter().map(|(candidate, _)| candidate).collect();
+    sources.retain(|candidate| tolerance.is_worthwhile(candidate.score, is_exceeded));
+    // Equal scores keep the order of age, so that pages that went cold together stay together.
+    sources.sort_by(|first, second| second.score.get_value().total_cmp(&first.score.get_value()));
+    let (effort, mut page_count) = (sources.first().map(|candidate| candidate.effort), 0);
+    sources.retain(|candidate| Some(candidate.effort) == effort);
+    sources.truncate(MAX_SOURCES);
+    sources.retain(|candidate| {
+        page_count += candidate.page_count;
+        page_count <= MAX_ROUND_PAGES
+    });
+    Selection { sources, tolerance, garbage_bytes, has_waiting_segments, unreachable_keys }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn merge_leaves_out_segments_that_would_grow_little() {
+        assert_eq!(count_merge_sources([4, 4, 4, 4, 1000].into_iter()), 4);
+        assert_eq!(count_merge_sources([4, 99, 99, 99, 99, 1000].into_iter()), 5);
+        assert_eq!(count_merge_sources([4, 8, 16].into_iter()), 0);
+    }
+}

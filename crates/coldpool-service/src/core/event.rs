@@ -1,0 +1,318 @@
+//! What the core is told, and what it asks for. It names sockets and files by keys, and never holds one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldpool_protocol::{
+    ClientId, ClientMessage, DomainName, HeldSegment, Refusal, RoundId, ServiceMessage, SpillPolicy, VmName,
+};
+use coldpool_segment::{DomainId, Effort, EncodingSet, Fingerprint, PageIndex, SegmentId};
+use serde::{Deserialize, Serialize};
+
+use super::Setup;
+use super::compaction::Tolerance;
+
+/// Time since the service started.
+pub type Time = Duration;
+
+/// Names a connection. Like the other keys, it is never reused within one run of the service.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionKey(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientKey(pub u64);
+
+/// Names a segment within its scope, from before its file exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SegmentKey(pub u64);
+
+pub type Location = (SegmentKey, PageIndex);
+
+pub enum Event {
+    Reconfigured(Box<Setup>),
+    /// `fresh_id` is random, and names the client if it is a new one.
+    Connected {
+        connection: ConnectionKey,
+        domain: DomainId,
+        peer: Peer,
+        fresh_id: ClientId,
+    },
+    Message {
+        connection: ConnectionKey,
+        message: ClientMessage,
+        evidence: Evidence,
+    },
+    /// The peer has read every descriptor and every `Relocate` that it was sent.
+    OutputRead(ConnectionKey),
+    /// The peer closed the connection, or `refusal` says why it must end. Answered by [`Action::Disconnect`].
+    Disconnected {
+        connection: ConnectionKey,
+        refusal: Option<Refusal>,
+    },
+    /// The socket has left the event loop, and none of its descriptors is in flight.
+    SocketClosed(ConnectionKey),
+    /// `count` descriptors from the domain's peers are waiting to be closed.
+    ClosingCountChanged {
+        domain: DomainId,
+        count: usize,
+    },
+    ClientExited(ClientKey),
+    ProcessExited(u32),
+    ProcessMeasured {
+        client: ClientKey,
+        memory: ProcessMemory,
+    },
+    /// Answers [`Action::CheckSpillDisk`].
+    SpillDiskChecked {
+        connection: Option<ConnectionKey>,
+        result: Result<SpillDiskStatus, String>,
+    },
+    /// One [`Action::Encode`] has finished. `Sealed` reports its errors.
+    Encoded(SegmentKey),
+    Sealed {
+        segment: SegmentKey,
+        result: Result<SegmentInfo, String>,
+    },
+    SegmentClosed(SegmentKey),
+    /// The last descriptor of a segment that the service has closed is gone, in any process.
+    SegmentDeleted(SegmentKey),
+    SegmentCorrupt(SegmentKey),
+    /// Answers [`Action::Rewrite`], and returns its sources with their targets and verdicts.
+    Rewritten {
+        round: RoundId,
+        sources: Vec<RewriteSource>,
+        outputs: Result<Vec<SegmentInfo>, RewriteError>,
+    },
+}
+
+/// What the kernel says about a message or its sender.
+pub enum Evidence {
+    None,
+    /// Accompanies `Hello` and `Admit`.
+    Process(ProcessMemory),
+    /// `Publish` carries a valid request. Without this, its descriptor was lost at the descriptor limit.
+    Request,
+    /// The valid files of a `Segments` message, which are now open.
+    Segments {
+        files: Vec<(SegmentKey, SegmentInfo)>,
+        has_lost_descriptors: bool,
+    },
+}
+
+/// The runtime executes actions in order, and all of them before it passes the next event.
+pub enum Action {
+    /// If this fails, `connection` must end without being sent anything more.
+    WriteRecord {
+        id: ClientId,
+        record: Record,
+        connection: Option<ConnectionKey>,
+    },
+    Send {
+        connection: ConnectionKey,
+        message: ServiceMessage,
+        attachments: Vec<Attachment>,
+    },
+    /// Sends `FetchSegments`. The files that arrive must have `identity` in their headers.
+    Fetch {
+        connection: ConnectionKey,
+        identity: DomainId,
+        segments: Vec<(SegmentId, SegmentKey)>,
+    },
+    Disconnect {
+        connection: ConnectionKey,
+        refusal: Option<Refusal>,
+    },
+    /// Deletes the record and raises `ClientExited`, if no process holds the record's lock.
+    CheckClient {
+        client: ClientKey,
+        id: ClientId,
+        pid: u32,
+    },
+    /// Raises `ProcessExited` if an [`EarlierProcess`] no longer runs a client.
+    CheckProcess(u32),
+    MeasureProcess {
+        client: ClientKey,
+        pid: u32,
+    },
+    /// Measures the disk, and creates a spill file if `should_create` is set, for `connection` if there is one.
+    CheckSpillDisk {
+        connection: Option<ConnectionKey>,
+        should_create: bool,
+    },
+    /// Encodes the `pages` of the request in the present event as blocks from `first_block_index` on.
+    Encode {
+        segment: SegmentKey,
+        identity: DomainId,
+        encodings: EncodingSet,
+        first_block_index: usize,
+        pages: Vec<usize>,
+    },
+    Seal(SegmentKey),
+    CloseSegment(SegmentKey),
+    /// Raises `SegmentCorrupt` if a page does not decode to its fingerprint.
+    VerifySegment(SegmentKey),
+    Rewrite(Box<Rewrite>),
+    CancelRewrite(RoundId),
+    /// A line of the log about a VM of `domain`.
+    Log {
+        domain: DomainName,
+        text: String,
+    },
+    /// The domain has been refused `count` times for this reason.
+    LogRefusal {
+        domain: DomainName,
+        pid: u32,
+        count: u64,
+        refusal: Refusal,
+    },
+}
+
+/// A descriptor that a message carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Attachment {
+    LockedRecord(ClientId),
+    /// The file that was last created for the connection.
+    SpillFile,
+    Segment(SegmentKey),
+}
+
+#[derive(Clone, Debug)]
+pub struct Peer {
+    /// Zero if the peer is outside the service's pid namespace.
+    pub pid: u32,
+    pub uid: u32,
+    pub groups: Vec<u32>,
+    /// The peer is root or the service's own user.
+    pub is_privileged: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct ProcessMemory {
+    /// The most that the process can truthfully claim.
+    pub claim_limit_bytes: usize,
+    pub resident_bytes: usize,
+    /// The process exists, but a pid namespace or `hidepid` hides it.
+    pub is_hidden: bool,
+}
+
+/// A process that ran clients when the service started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EarlierProcess {
+    /// Of any socket, because a jailed client knows this service's under another path.
+    pub client_count: usize,
+    /// Those of this service's sockets that are not accounted for yet.
+    pub unknown_client_count: usize,
+    /// An upper bound of their allowances.
+    pub charged_bytes: usize,
+}
+
+/// What a restarted service must know about a client that may be paused.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    /// The identity of a shared scope, or the one derived from the client's identifier.
+    pub domain_id: DomainId,
+    pub domain_name: DomainName,
+    pub vm_name: VmName,
+    pub pid: u32,
+    pub allowance_bytes: usize,
+    pub unpooled_bytes: usize,
+    /// Without those that the allowance covers.
+    pub segments: Vec<HeldSegment>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SpillDiskStatus {
+    pub policy: SpillPolicy,
+    pub free_bytes: usize,
+}
+
+/// One per page index. A real segment's are a mapping, which keeps its file alive.
+pub type Fingerprints = Arc<dyn AsRef<[Fingerprint]> + Send + Sync>;
+
+pub struct SegmentInfo {
+    pub id: SegmentId,
+    /// RAM that the file occupies.
+    pub size: usize,
+    pub encodings: EncodingSet,
+    pub is_settled: bool,
+    pub fingerprints: Fingerprints,
+}
+
+/// Copies the live pages of those `sources` that are worth it into new segments.
+pub struct Rewrite {
+    pub round: RoundId,
+    pub sources: Vec<RewriteSource>,
+    pub tolerance: Tolerance,
+    pub identity: DomainId,
+    pub effort: Effort,
+    pub encodings: EncodingSet,
+    /// Output `n` has this key plus `n`.
+    pub first_key: SegmentKey,
+    pub max_output_count: usize,
+    pub max_output_bytes: usize,
+    pub max_segment_bytes: usize,
+    pub max_task_count: usize,
+    /// Blocks are split by holder, so that each holder needs fewer segments.
+    pub should_group_by_holder: bool,
+    /// Private pages of different holders may share a dense block.
+    pub may_mix_holders: bool,
+}
+
+pub struct RewriteSource {
+    pub key: SegmentKey,
+    /// Each holder's referenced pages: bit `n % 8` of byte `n / 8` stands for page `n`.
+    pub bitmaps: BTreeMap<ClientKey, Vec<u8>>,
+    /// The new location of each page index. A page that has one from the start needs no copy.
+    pub targets: Vec<Option<Location>>,
+    /// What rewriting gains besides the garbage, in bytes.
+    pub bonus_bytes: usize,
+    /// Set by the rewrite, like `is_chosen`.
+    pub dead_bytes: usize,
+    pub is_chosen: bool,
+}
+
+impl RewriteSource {
+    /// Yields the pages that `holder` references, from the byte of its bitmap that has `start` on.
+    pub fn iterate_references(&self, holder: ClientKey, start: usize) -> impl Iterator<Item = usize> {
+        let bytes = self.bitmaps.get(&holder).into_iter().flatten().enumerate().skip(start / 8);
+        let pages = bytes.filter(|(_, byte)| **byte != 0).flat_map(|(index, byte)| {
+            (0..8).filter(move |bit| byte >> bit & 1 == 1).map(move |bit| index * 8 + bit)
+        });
+        pages.filter(move |page| (start..self.targets.len()).contains(page))
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum RewriteError {
+    /// The dense copy was larger than its sources.
+    NoSizeGain,
+    Failed(String),
+}
+
+/// An action, or a message whose connection is not resolved yet.
+pub enum Output {
+    Message(ClientKey, ServiceMessage, Vec<Attachment>),
+    Action(Action),
+}
+
+/// Collects what the modules ask for during one event.
+///
+/// The records in `changed_records` are written before any of `outputs`, so no client hears of a grant or a
+/// delivery that a crash could make the service forget.
+#[derive(Default)]
+pub struct Outbox {
+    pub changed_records: BTreeSet<ClientKey>,
+    pub outputs: Vec<Output>,
+}
+
+impl Outbox {
+    /// Does nothing if the client is not connected.
+    pub(super) fn send(&mut self, client: ClientKey, message: ServiceMessage) {
+        self.outputs.push(Output::Message(client, message, Vec::new()));
+    }
+
+    pub(super) fn push_action(&mut self, action: Action) {
+        self.outputs.push(Output::Action(action));
+    }
+}

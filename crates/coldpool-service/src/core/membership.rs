@@ -1,0 +1,398 @@
+//! Clients join, reconnect and exit, and a restarted service waits for those of the earlier one.
+//!
+//! Nothing that a client says about its past is believed unless the ledger or the kernel bears it out.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use coldpool_protocol::{
+    Capabilities, ClientId, HeldSegment, MAX_HELD_SEGMENTS, MemoryNeeds, PreviousState, Refusal,
+    RefusalReason, ServiceMessage, SpillPolicy, VmName,
+};
+use coldpool_segment::{DomainId, EncodingSet, MAX_SEGMENT_PAGES, PAGE_SIZE, get_max_segment_size};
+
+use super::deadlines::Deadlines;
+use super::registry::{Phase, derive_identity};
+use super::{
+    Action, Attachment, ClientKey, ConnectionKey, Context, EarlierProcess, Output, ProcessMemory, Record,
+    Time, check_protocol,
+};
+use crate::DomainConfig;
+
+/// No event says when a disconnected client exits, or when a guest touches its unpooled memory.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Running clients reconnect well within this time of each other. The rest are paused, and charged all the same.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(1);
+/// No client may withhold every grant for longer than this.
+const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(5);
+
+/// The fields of `Hello`, and what the kernel says about its sender.
+pub struct Hello {
+    pub vm_name: VmName,
+    pub announcement: EncodingSet,
+    pub previous_state: Option<PreviousState>,
+    pub memory: ProcessMemory,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Poll {
+    Client(ClientKey),
+    Process(u32),
+    UnpooledMemory(ClientKey),
+}
+
+#[derive(Default)]
+pub struct Membership {
+    earlier_processes: BTreeMap<u32, EarlierProcess>,
+    unknown_client_bytes: usize,
+    /// Until then, or until every known client is back, nothing is granted.
+    recovery_deadline: Option<Time>,
+    deferred_admissions: BTreeMap<ClientKey, MemoryNeeds>,
+    polls: Deadlines<Poll>,
+}
+
+impl Membership {
+    /// Charges the clients of an earlier service: by their `records`, and by estimate in the other `processes`.
+    pub fn recover(
+        records: Vec<(ClientId, Record)>,
+        processes: BTreeMap<u32, EarlierProcess>,
+        context: &mut Context,
+    ) -> Self {
+        let unknown = processes.values().filter(|process| process.unknown_client_count > 0);
+        let unknown_client_bytes = unknown.map(|process| process.charged_bytes).sum();
+        let mut membership = Self { earlier_processes: processes, unknown_client_bytes, ..Self::default() };
+        for (id, record) in records {
+            let shared_identity = Some(record.domain_id).filter(|identity| *identity != derive_identity(id));
+            let domain = shared_identity
+                .or_else(|| context.registry.find_domain(&record.domain_name))
+                .unwrap_or(record.domain_id);
+            if !context.registry.get_domains().contains_key(&domain) {
+                context.registry.set_domain(
+                    domain,
+                    DomainConfig::new(record.domain_name),
+                    true,
+                    &mut context.budget,
+                );
+            }
+            let key = context.registry.add_client(id, domain, shared_identity, record.vm_name, record.pid);
+            context.budget.open_account(key, domain, record.allowance_bytes, record.unpooled_bytes);
+            let scope = context.registry.get_client(key).scope;
+            context.store.set_holdings(key, scope, &record.segments, context.now, &mut context.budget);
+            membership.identify_clients(record.pid, 1, context);
+            membership.polls.set(Poll::Client(key), POLL_INTERVAL);
+        }
+        for (pid, _) in
+            membership.earlier_processes.iter().filter(|(_, process)| process.unknown_client_count > 0)
+        {
+            membership.polls.set(Poll::Process(*pid), POLL_INTERVAL);
+        }
+        context.budget.set_unknown_client_bytes(membership.unknown_client_bytes);
+        membership.recovery_deadline = Some(RECOVERY_TIMEOUT);
+        membership.advance(context);
+        membership
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.recovery_deadline.is_some()
+    }
+
+    pub fn extend_recovery(&mut self, now: Time) {
+        self.recovery_deadline =
+            self.recovery_deadline.map(|_| (now + RECOVERY_TIMEOUT).min(MAX_RECOVERY_DURATION));
+    }
+
+    pub fn get_deadline(&self) -> Option<Time> {
+        self.polls.get_earliest().into_iter().chain(self.recovery_deadline).min()
+    }
+
+    pub fn advance(&mut self, context: &mut Context) {
+        while let Some(poll) = self.polls.pop_expired(context.now) {
+            self.polls.set(poll, context.now + POLL_INTERVAL);
+            let get_pid = |client| context.registry.get_client(client).pid;
+            context.outbox.push_action(match poll {
+                Poll::Client(client) => Action::CheckClient {
+                    client,
+                    id: context.registry.get_client(client).id,
+                    pid: get_pid(client),
+                },
+                Poll::Process(pid) => Action::CheckProcess(pid),
+                Poll::UnpooledMemory(client) => Action::MeasureProcess { client, pid: get_pid(client) },
+            });
+        }
+        let is_complete = self.unknown_client_bytes == 0
+            && !context.registry.has_unreported_clients()
+            && !context.store.is_fetching();
+        if self.recovery_deadline.take_if(|deadline| is_complete || *deadline <= context.now).is_some() {
+            for (client, needs) in std::mem::take(&mut self.deferred_admissions) {
+                self.request_admission(client, needs, context);
+            }
+        }
+    }
+
+    /// Notes that `count` clients of process `pid` are accounted for, or have exited.
+    pub fn identify_clients(&mut self, pid: u32, count: usize, context: &mut Context) {
+        let Some(process) =
+            self.earlier_processes.get_mut(&pid).filter(|process| process.unknown_client_count > 0)
+        else {
+            return;
+        };
+        process.unknown_client_count = process.unknown_client_count.saturating_sub(count);
+        if process.unknown_client_count == 0 {
+            self.unknown_client_bytes -= process.charged_bytes;
+            context.budget.set_unknown_client_bytes(self.unknown_client_bytes);
+            self.polls.remove(Poll::Process(pid));
+        }
+    }
+
+    /// Answers `hello`. `spill_policy` is that of the connection's spill file, if the client takes one in the handshake.
+    pub fn accept_hello(
+        &mut self,
+        connection: ConnectionKey,
+        hello: Hello,
+        spill_policy: Option<SpillPolicy>,
+        context: &mut Context,
+    ) -> Result<(), Refusal> {
+        let Some(socket) = context.registry.get_connection(connection) else { return Ok(()) };
+        let (Phase::AwaitingHello { fresh_id }, domain, pid) = (socket.phase, socket.domain, socket.peer.pid)
+        else {
+            return Ok(());
+        };
+        let Hello { vm_name, announcement, previous_state, memory } = hello;
+        check_protocol(
+            announcement.contains_all(EncodingSet::REQUIRED),
+            "a client must announce the raw and zstd encodings",
+        )?;
+        let isolates_vms = context.registry.get_domains()[&domain].config.isolate_vms;
+        let is_reconnection = previous_state.is_some();
+        let mut state = previous_state.unwrap_or_else(|| PreviousState {
+            client_id: fresh_id,
+            domain_id: if isolates_vms { derive_identity(fresh_id) } else { domain },
+            allowance_bytes: 0,
+            segments: Vec::new(),
+        });
+        check_protocol(state.segments.len() <= MAX_HELD_SEGMENTS, "previous_state has too many segments")?;
+        let key = match context.registry.find_client(state.client_id) {
+            Some(key) => key,
+            None => {
+                context.registry.check_process_clients(pid)?;
+                if !is_reconnection {
+                    context.budget.check_new_client()?;
+                }
+                // Only a socket that shares lets an unknown client into a shared scope, and only into its own.
+                let shared_identity =
+                    Some(domain).filter(|identity| !isolates_vms && *identity == state.domain_id);
+                let key = context.registry.add_client(
+                    state.client_id,
+                    domain,
+                    shared_identity,
+                    vm_name.clone(),
+                    pid,
+                );
+                context.budget.open_account(key, domain, 0, 0);
+                self.identify_clients(pid, 1, context);
+                key
+            }
+        };
+        context.registry.begin_session(key, connection, vm_name, state.domain_id, announcement);
+        self.polls.remove(Poll::Client(key));
+        self.limit_previous_state(key, domain, &mut state, memory, context);
+        if is_reconnection {
+            self.earlier_processes
+                .entry(pid)
+                .and_modify(|process| process.client_count = process.client_count.saturating_sub(1));
+            self.extend_recovery(context.now);
+        }
+
+        let Context { registry, budget, store, outbox, now, .. } = context;
+        let (client, capabilities) = (
+            registry.get_client(key),
+            registry.get_session(key).map_or(Capabilities::NONE, |session| session.capabilities),
+        );
+        let (client_id, domain_id, is_extended) =
+            (client.id, client.scope.identity, capabilities != Capabilities::NONE);
+        budget.raise_claim_limit(key, memory.claim_limit_bytes);
+        budget.begin_session(key, state.allowance_bytes, is_extended, client.scope.is_owned);
+        store.set_holdings(key, client.scope, &state.segments, *now, budget);
+        if !client.scope.is_private() {
+            store.queue_fetch(
+                key,
+                connection,
+                store.iterate_holdings(key).map(|(key, _)| key).collect(),
+                *now,
+            );
+        }
+        let mut attachments = vec![Attachment::LockedRecord(client_id)];
+        let response = if is_extended {
+            ServiceMessage::HandshakeResponse {
+                client_id,
+                domain_id,
+                capabilities,
+                is_isolated: client.is_isolated,
+                spill_policy,
+            }
+        } else {
+            attachments.extend(spill_policy.map(|_| Attachment::SpillFile));
+            let (spill_floor_bytes, is_spill_thin) = (
+                spill_policy.map(|policy| policy.free_floor_bytes),
+                spill_policy.is_some_and(|policy| policy.is_thin),
+            );
+            ServiceMessage::Welcome { client_id, domain_id, spill_floor_bytes, is_spill_thin }
+        };
+        outbox.changed_records.insert(key);
+        outbox.outputs.push(Output::Message(key, response, attachments));
+        context.outbox.send(key, ServiceMessage::SetEvictionMode(context.get_eviction_mode()));
+        context.log_client_event(key, "a VM connected");
+        Ok(())
+    }
+
+    /// Lowers what `state` adds to the client's present charge until it fits. A false claim would take that memory
+    /// from every other VM.
+    ///
+    /// An allowance includes untouched pages, so the kernel cannot confirm it. But only a client that ran before
+    /// this service did can have one that the service does not know, and it was within the quota.
+    fn limit_previous_state(
+        &self,
+        key: ClientKey,
+        domain: DomainId,
+        state: &mut PreviousState,
+        memory: ProcessMemory,
+        context: &Context,
+    ) {
+        let Context { registry, budget, store, .. } = context;
+        let (client, allowance_bytes) = (registry.get_client(key), budget.get_allowance_bytes(key));
+        let is_credible = memory.is_hidden
+            || self.earlier_processes.get(&client.pid).is_some_and(|process| process.client_count > 0);
+        let mut room_bytes = budget.get_quota_room(domain).unwrap_or(usize::MAX);
+        if !is_credible {
+            let siblings = registry.list_process_clients(client.pid).into_iter();
+            let charged_bytes =
+                siblings.map(|key| budget.get_allowance_bytes(key) + budget.get_unpooled_bytes(key)).sum();
+            room_bytes = room_bytes.min(memory.resident_bytes.saturating_sub(charged_bytes));
+        }
+        state.allowance_bytes = state.allowance_bytes.min(allowance_bytes.saturating_add(room_bytes));
+        room_bytes -= state.allowance_bytes.saturating_sub(allowance_bytes);
+        // The service learns the real size of a segment when it fetches the file.
+        let size_limit = (memory.claim_limit_bytes / state.segments.len().max(1))
+            .min(get_max_segment_size(MAX_SEGMENT_PAGES));
+        for HeldSegment { size, .. } in
+            state.segments.iter_mut().filter(|held| !store.has_segment(client.scope.key, held.id))
+        {
+            *size = (*size).min(size_limit);
+            if !client.scope.is_owned {
+                *size = if is_credible { (*size).min(room_bytes - room_bytes % PAGE_SIZE) } else { 0 };
+                room_bytes -= size.next_multiple_of(PAGE_SIZE);
+            }
+        }
+    }
+
+    pub fn request_admission(&mut self, client: ClientKey, needs: MemoryNeeds, context: &mut Context) {
+        if let Err(refusal) = context.registry.check_membership(client) {
+            context.outbox.send(client, ServiceMessage::AdmissionRefused(refusal));
+        } else if self.is_recovering() {
+            self.deferred_admissions.insert(client, needs);
+        } else {
+            let siblings = context.registry.list_process_clients(context.registry.get_client(client).pid);
+            context.budget.request_admission(client, needs, &siblings, context.now, &mut context.outbox);
+        }
+    }
+
+    /// Follows a report of `bytes` of unpooled memory that differs from the last.
+    pub fn update_unpooled_memory(&mut self, client: ClientKey, bytes: usize, context: &mut Context) {
+        if bytes > context.budget.get_unpooled_bytes(client) {
+            context
+                .outbox
+                .push_action(Action::MeasureProcess { client, pid: context.registry.get_client(client).pid });
+        } else {
+            self.polls.remove(Poll::UnpooledMemory(client));
+            context.budget.set_unpooled_bytes(client, bytes, &mut context.outbox);
+        }
+    }
+
+    /// Charges the client's unpooled memory as far as it is resident, or within a quota.
+    pub fn charge_unpooled_memory(&mut self, key: ClientKey, memory: ProcessMemory, context: &mut Context) {
+        let Context { registry, budget, outbox, now, .. } = context;
+        let Some((client, (report, _))) =
+            registry.get_clients().get(&key).and_then(|client| Some((client, client.report.as_ref()?)))
+        else {
+            return;
+        };
+        budget.raise_claim_limit(key, memory.claim_limit_bytes);
+        let charged_bytes = registry
+            .list_process_clients(client.pid)
+            .into_iter()
+            .map(|key| budget.get_unpooled_bytes(key))
+            .sum();
+        let room_bytes = budget
+            .get_quota_room(client.scope.domain)
+            .unwrap_or(if memory.is_hidden { usize::MAX } else { 0 })
+            .max(memory.resident_bytes.saturating_sub(charged_bytes));
+        let claimed_bytes = report.unpooled_bytes.min(budget.get_claim_limit_bytes(key));
+        let bytes = claimed_bytes.min(budget.get_unpooled_bytes(key).saturating_add(room_bytes));
+        budget.set_unpooled_bytes(key, bytes, outbox);
+        match bytes < claimed_bytes {
+            true => self.polls.set(Poll::UnpooledMemory(key), *now + 5 * POLL_INTERVAL),
+            false => self.polls.remove(Poll::UnpooledMemory(key)),
+        }
+    }
+
+    /// The client stays charged for as long as it holds its ledger record.
+    pub fn end_session(&mut self, client: ClientKey, context: &mut Context) {
+        self.deferred_admissions.remove(&client);
+        self.polls.set(Poll::Client(client), context.now);
+        context.budget.end_session(client);
+        context.store.cancel_fetch(client, &mut context.budget);
+    }
+
+    /// Makes sure that clients which have just exited do not count against their process's limit.
+    pub fn poll_process_clients(&mut self, pid: u32, context: &mut Context) {
+        if context.registry.check_process_clients(pid).is_err() {
+            let clients = context.registry.list_process_clients(pid).into_iter();
+            clients
+                .filter(|key| context.registry.get_session(*key).is_none())
+                .for_each(|key| self.polls.set(Poll::Client(key), context.now));
+            self.advance(context);
+        }
+    }
+
+    pub fn remove_client(&mut self, key: ClientKey, context: &mut Context) {
+        let Some(client) = context.registry.get_clients().get(&key).filter(|client| client.session.is_none())
+        else {
+            return;
+        };
+        context.store.set_holdings(key, client.scope, &[], context.now, &mut context.budget);
+        context.log_client_event(key, "a VM left");
+        context.budget.close_account(key);
+        context.registry.remove_client(key);
+        [Poll::Client(key), Poll::UnpooledMemory(key)].into_iter().for_each(|poll| self.polls.remove(poll));
+    }
+}
+
+/// Returns the known client that `state` names, if the socket of `domain` may give it its scope back.
+pub fn find_returning_client(
+    state: &PreviousState,
+    domain: DomainId,
+    context: &Context,
+) -> Result<Option<ClientKey>, Refusal> {
+    let Some(key) = context.registry.find_client(state.client_id) else { return Ok(None) };
+    let (scope, domains) = (context.registry.get_client(key).scope, context.registry.get_domains());
+    if domains[&scope.domain].config.name == domains[&domain].config.name
+        && (scope.is_private() || scope.identity == state.domain_id)
+    {
+        return Ok(Some(key));
+    }
+    Err(RefusalReason::Permission.with_detail("previous_state belongs to another domain"))
+}
+
+pub fn build_record(key: ClientKey, context: &Context) -> Record {
+    let client = context.registry.get_client(key);
+    let holdings = context.store.iterate_holdings(key).filter(|_| !client.scope.is_owned);
+    Record {
+        domain_id: if client.scope.is_private() { derive_identity(client.id) } else { client.scope.identity },
+        domain_name: context.registry.get_domains()[&client.scope.domain].config.name.clone(),
+        vm_name: client.name.clone(),
+        pid: client.pid,
+        allowance_bytes: context.budget.get_allowance_bytes(key),
+        unpooled_bytes: context.budget.get_unpooled_bytes(key),
+        segments: holdings.map(|(_, segment)| HeldSegment { id: segment.id, size: segment.size }).collect(),
+    }
+}

@@ -1,0 +1,582 @@
+//! The service's decisions. [`Core`] takes events and the time, and returns actions. It does no I/O and reads no
+//! clock, so a test can drive it through any order of events.
+//!
+//! Each module keeps its state private. This one dispatches events to them, and orders what they ask for.
+
+pub mod budget;
+mod compaction;
+mod deadlines;
+mod event;
+mod membership;
+mod publication;
+mod registry;
+mod spill_disk;
+mod status;
+mod store;
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::time::Duration;
+
+use coldpool_protocol::{
+    Capabilities, ClientId, ClientMessage, EvictionMode, MAX_HELD_SEGMENTS, MAX_REASON_LENGTH, Refusal,
+    RefusalReason, Report, ReportExtension, ServiceMessage, SpillPolicy,
+};
+use coldpool_segment::DomainId;
+
+use self::budget::{Budget, Limits, Usage};
+use self::compaction::Compaction;
+pub use self::compaction::{Score, Tolerance};
+use self::deadlines::Deadlines;
+pub use self::event::*;
+use self::membership::{Hello, Membership, build_record, find_returning_client};
+use self::publication::{Publication, Request};
+use self::registry::{Phase, Registry};
+pub use self::spill_disk::DISK_TIMEOUT;
+use self::spill_disk::SpillDisk;
+pub use self::status::StatusBuilder;
+use self::store::Store;
+pub use self::store::{MAX_INDEX_BYTES_PER_PAGE, iterate_pages};
+use crate::Config;
+use crate::config::scale_bytes;
+
+const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+/// Work that can be in proportion to the clients is done this many steps at a time, between the sockets' turns.
+const MAX_STEPS_PER_TURN: usize = 256;
+
+pub(crate) fn check_protocol(condition: bool, violation: &str) -> Result<(), Refusal> {
+    if condition { Ok(()) } else { Err(RefusalReason::Protocol.with_detail(violation)) }
+}
+
+/// A configuration, and what the runtime has found out about it.
+pub struct Setup {
+    pub config: Config,
+    /// One for each of `config.domains`.
+    pub identities: Vec<DomainId>,
+    /// `None` without a spill directory.
+    pub spill_status: Option<Result<SpillDiskStatus, String>>,
+    pub descriptor_limit: usize,
+}
+
+/// What the runtime directory and `/proc` hold of an earlier service.
+#[derive(Default)]
+pub struct Inheritance {
+    pub records: Vec<(ClientId, Record)>,
+    pub processes: BTreeMap<u32, EarlierProcess>,
+    pub mode_override: Option<EvictionMode>,
+}
+
+/// The modules that the others build on.
+struct Context {
+    now: Time,
+    config: Config,
+    mode_override: Option<EvictionMode>,
+    registry: Registry,
+    budget: Budget,
+    store: Store,
+    outbox: Outbox,
+}
+
+impl Context {
+    fn get_eviction_mode(&self) -> EvictionMode {
+        self.mode_override.unwrap_or(self.config.eviction_mode)
+    }
+
+    fn log(&mut self, domain: DomainId, text: impl Display) {
+        let domain = self.registry.get_domains()[&domain].config.name.clone();
+        self.outbox.push_action(Action::Log { domain, text: text.to_string() });
+    }
+
+    fn log_client_event(&mut self, key: ClientKey, event: &str) {
+        let client = self.registry.get_client(key);
+        self.log(client.scope.domain, format!("{event} vm={} pid={}", client.name, client.pid));
+    }
+
+    /// A peer can repeat a refused request at will, so only occurrences 1, 2, 4, ... of a reason are logged.
+    fn count_refusal(&mut self, domain: DomainId, pid: u32, refusal: &Refusal) {
+        let count = self.registry.count_refusal(domain, refusal.reason);
+        if count.is_power_of_two() {
+            let domain = self.registry.get_domains()[&domain].config.name.clone();
+            self.outbox.push_action(Action::LogRefusal { domain, pid, count, refusal: refusal.clone() });
+        }
+    }
+}
+
+pub struct Core {
+    context: Context,
+    membership: Membership,
+    publication: Publication,
+    compaction: Compaction,
+    spill_disk: SpillDisk,
+    hello_deadlines: Deadlines<ConnectionKey>,
+    /// A client without capabilities takes its spill file only in the handshake, which therefore waits for it.
+    waiting_hellos: BTreeMap<ConnectionKey, Hello>,
+    has_unfinished_work: bool,
+}
+
+impl Core {
+    /// The time starts at zero. `index_seed` is random, and keeps guests from aiming their pages at one bucket.
+    pub fn new(setup: Setup, inheritance: Inheritance, index_seed: u64) -> Self {
+        let context = Context {
+            now: Time::ZERO,
+            config: setup.config.clone(),
+            mode_override: inheritance.mode_override,
+            registry: Registry::default(),
+            budget: Budget::default(),
+            store: Store::new(index_seed),
+            outbox: Outbox::default(),
+        };
+        let mut core = Self {
+            context,
+            membership: Membership::default(),
+            publication: Publication::default(),
+            compaction: Compaction::default(),
+            spill_disk: SpillDisk::default(),
+            hello_deadlines: Deadlines::default(),
+            waiting_hellos: BTreeMap::new(),
+            has_unfinished_work: true,
+        };
+        core.apply_setup(setup);
+        core.membership = Membership::recover(inheritance.records, inheritance.processes, &mut core.context);
+        core
+    }
+
+    /// When [`Self::advance`] must be called even if no event arrives.
+    pub fn get_deadline(&self) -> Option<Time> {
+        let now = self.context.now;
+        let deadlines = [
+            self.has_unfinished_work.then_some(now),
+            self.hello_deadlines.get_earliest(),
+            self.membership.get_deadline(),
+            self.spill_disk.get_deadline(),
+            self.context.budget.get_deadline(),
+            self.context.store.get_deadline(),
+            self.publication.get_deadline(now),
+            self.compaction.get_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    /// Handles timeouts, and makes the decisions that the events so far call for. Call it after each batch of events.
+    pub fn advance(&mut self, now: Time) -> Vec<Action> {
+        self.context.now = now;
+        while let Some(connection) = self.hello_deadlines.pop_expired(now) {
+            self.disconnect(connection, None);
+        }
+        for (connection, result) in self.spill_disk.advance(&mut self.context) {
+            self.deliver_spill_file(connection, result);
+        }
+        let context = &mut self.context;
+        context.store.advance_fetches(now, &mut context.budget, &mut context.outbox);
+        self.membership.advance(context);
+        let is_running = !self.membership.is_recovering();
+        // Indexing starts once the segments have arrived, so that each index is allocated once and never rehashed.
+        if is_running {
+            context.store.index_recovered_segments(context.config.get_worker_count(), &mut context.budget);
+        }
+        let is_indexing = is_running && context.store.has_unindexed_segments();
+        let is_examining = self.compaction.advance(is_running && !is_indexing, context);
+        self.publication.advance(is_running, context);
+        context.store.release_segments(&mut context.budget, &mut context.outbox);
+        let is_rebalancing =
+            is_running && context.budget.rebalance(now, MAX_STEPS_PER_TURN, &mut context.outbox);
+        self.has_unfinished_work =
+            is_indexing || is_examining || is_rebalancing || context.store.has_changed_scopes();
+        self.take_actions()
+    }
+
+    pub fn handle_event(&mut self, event: Event, now: Time) -> Vec<Action> {
+        self.context.now = now;
+        self.has_unfinished_work = true;
+        let context = &mut self.context;
+        match event {
+            Event::Reconfigured(setup) => self.apply_setup(*setup),
+            Event::Connected { connection, domain, peer, fresh_id } => {
+                self.membership.poll_process_clients(peer.pid, context);
+                match context.registry.add_connection(connection, domain, peer, fresh_id, &mut context.budget)
+                {
+                    Ok(()) => self.hello_deadlines.set(connection, now + HELLO_TIMEOUT),
+                    Err(refusal) => self.disconnect(connection, Some(refusal)),
+                }
+            }
+            Event::Message { connection, message, evidence } => {
+                if let Err(refusal) = self.handle_message(connection, message, evidence) {
+                    self.disconnect(connection, Some(refusal));
+                }
+            }
+            Event::OutputRead(connection) => {
+                context.registry.count_unread_descriptors(connection, None, &mut context.budget);
+                if let Some(Phase::Established(client)) =
+                    context.registry.get_connection(connection).map(|connection| connection.phase)
+                {
+                    self.compaction.record_read_output(client, now);
+                }
+            }
+            Event::Disconnected { connection, refusal } => self.disconnect(connection, refusal),
+            Event::SocketClosed(connection) => {
+                context.registry.remove_connection(connection, &mut context.budget)
+            }
+            Event::ClosingCountChanged { domain, count } => {
+                context.registry.set_closing_count(domain, count, &mut context.budget)
+            }
+            Event::ClientExited(client) => self.membership.remove_client(client, context),
+            Event::ProcessExited(pid) => self.membership.identify_clients(pid, usize::MAX, context),
+            Event::ProcessMeasured { client, memory } => {
+                self.membership.charge_unpooled_memory(client, memory, context)
+            }
+            Event::SpillDiskChecked { connection, result } => {
+                self.spill_disk.finish_check(connection, result, context)
+            }
+            Event::Encoded(segment) => self.publication.finish_encoding(segment),
+            Event::Sealed { segment, result } => {
+                self.publication.finish_segment(segment, result.map(Some), context)
+            }
+            Event::SegmentClosed(segment) => context.store.finish_closing(segment, &mut context.budget),
+            Event::SegmentDeleted(segment) => context.store.record_deletion(segment, &mut context.budget),
+            Event::SegmentCorrupt(segment) => context.store.mark_corrupt(segment, &mut context.budget),
+            Event::Rewritten { round, sources, outputs } => {
+                self.compaction.finish_rewrite(round, sources, outputs, context)
+            }
+        }
+        self.context.store.release_segments(&mut self.context.budget, &mut self.context.outbox);
+        self.take_actions()
+    }
+
+    /// Sends a `Command` or `SetPolicy` to the connected clients of process `pid`.
+    pub fn command_vm(&mut self, pid: u32, message: &ServiceMessage) -> Result<Vec<Action>, String> {
+        let registry = &self.context.registry;
+        let sessions = registry
+            .list_process_clients(pid)
+            .into_iter()
+            .filter_map(|key| Some((key, registry.get_session(key)?)));
+        let (keys, capabilities): (Vec<_>, Vec<_>) =
+            sessions.map(|(key, session)| (key, session.capabilities)).unzip();
+        if keys.is_empty() {
+            return Err(format!("no connected VM has pid {pid}"));
+        }
+        if matches!(message, ServiceMessage::SetPolicy(_)) && capabilities.contains(&Capabilities::NONE) {
+            return Err(format!(
+                "the VM with pid {pid} runs the client of release 0.1.0, whose settings cannot change"
+            ));
+        }
+        keys.into_iter().for_each(|key| self.context.outbox.send(key, message.clone()));
+        Ok(self.take_actions())
+    }
+
+    /// Has every segment recompressed, and its garbage collected, as soon as the recovery allows.
+    pub fn request_compaction(&mut self) {
+        self.compaction.request_all();
+        self.has_unfinished_work = true;
+    }
+
+    pub fn set_mode_override(&mut self, mode: Option<EvictionMode>) -> Vec<Action> {
+        self.context.mode_override = mode;
+        self.announce_eviction_mode();
+        self.take_actions()
+    }
+
+    fn announce_eviction_mode(&mut self) {
+        let message = ServiceMessage::SetEvictionMode(self.context.get_eviction_mode());
+        self.context
+            .registry
+            .get_clients()
+            .keys()
+            .for_each(|key| self.context.outbox.send(*key, message.clone()));
+    }
+
+    /// Grants resume at the deadline, but a large pool takes longer to index.
+    fn is_recovering(&self) -> bool {
+        self.membership.is_recovering() || self.context.store.has_unindexed_segments()
+    }
+
+    fn apply_setup(&mut self, Setup { config, identities, spill_status, descriptor_limit }: Setup) {
+        let Context { registry, budget, .. } = &mut self.context;
+        let max_overcommit = config.spill.as_ref().and_then(|spill| spill.max_overcommit);
+        budget.set_limits(Limits {
+            budget_bytes: config.budget_bytes,
+            worker_bytes: config.get_working_reserve_bytes() - config.get_compaction_reserve_bytes(),
+            reserve_bytes: config.get_compaction_reserve_bytes(),
+            can_spill: config.spill.is_some(),
+            max_guest_bytes: max_overcommit
+                .map_or(usize::MAX, |factor| scale_bytes(config.budget_bytes, factor)),
+            descriptor_count: descriptor_limit,
+            domain_count: config.domains.len(),
+        });
+        let mut domains: BTreeMap<_, _> =
+            registry.get_domains().iter().map(|(id, domain)| (*id, (domain.config.clone(), true))).collect();
+        domains
+            .extend(identities.into_iter().zip(config.domains.iter().map(|domain| (domain.clone(), false))));
+        domains
+            .into_iter()
+            .for_each(|(id, (domain, is_removed))| registry.set_domain(id, domain, is_removed, budget));
+        self.context.config = config;
+        self.spill_disk.reset(spill_status, &mut self.context);
+        for (connection, refusal) in self.context.registry.list_forbidden_connections() {
+            self.disconnect(connection, Some(refusal));
+        }
+        self.announce_eviction_mode();
+    }
+
+    fn disconnect(&mut self, key: ConnectionKey, refusal: Option<Refusal>) {
+        let context = &mut self.context;
+        let Some(connection) =
+            context.registry.get_connection(key).filter(|connection| connection.phase != Phase::Closing)
+        else {
+            return;
+        };
+        let (domain, pid) = (connection.domain, connection.peer.pid);
+        refusal.iter().for_each(|refusal| context.count_refusal(domain, pid, refusal));
+        if let Phase::Established(client) = context.registry.close_connection(key, refusal.as_ref()) {
+            self.membership.end_session(client, context);
+            self.publication.end_session(client, context);
+            self.compaction.end_session(client, context.now);
+        }
+        self.hello_deadlines.remove(key);
+        self.waiting_hellos.remove(&key);
+        self.spill_disk.forget_connection(key);
+        context.outbox.push_action(Action::Disconnect { connection: key, refusal });
+    }
+
+    /// No message is trusted. An error closes the connection.
+    fn handle_message(
+        &mut self,
+        connection: ConnectionKey,
+        message: ClientMessage,
+        evidence: Evidence,
+    ) -> Result<(), Refusal> {
+        let context = &mut self.context;
+        let client = match (
+            context.registry.get_connection(connection).map(|connection| connection.phase),
+            &message,
+        ) {
+            (Some(Phase::Established(client)), _) => client,
+            (None | Some(Phase::Closing), _) => return Ok(()),
+            _ => return self.handle_first_message(connection, message, evidence),
+        };
+        context.registry.set_responsive(client, true);
+        let is_extended = context
+            .registry
+            .get_session(client)
+            .is_some_and(|session| session.capabilities != Capabilities::NONE);
+        let is_extension =
+            matches!(message, ClientMessage::ExtendedReport(..) | ClientMessage::RequestSpillFile);
+        check_protocol(
+            is_extended || !is_extension,
+            "the message needs a capability that was not negotiated",
+        )?;
+        if let Evidence::Process(memory) = evidence {
+            context.budget.raise_claim_limit(client, memory.claim_limit_bytes);
+        }
+        match message {
+            ClientMessage::Hello { .. } => check_protocol(false, "Hello is valid only as the first message")?,
+            ClientMessage::Report(report) => {
+                let mut extension = ReportExtension::default();
+                extension.statistics.stall_microseconds =
+                    report.statistics.refault_latency.total_microseconds;
+                self.handle_report(client, *report, extension)?;
+            }
+            ClientMessage::ExtendedReport(report, extension) => {
+                self.handle_report(client, *report, *extension)?
+            }
+            ClientMessage::Admit { needs } => self.membership.request_admission(client, needs, context),
+            ClientMessage::RequestSpillFile => self.spill_disk.request_file(connection, context),
+            ClientMessage::RequestCredit { page_count } => {
+                self.publication.request_credit(client, page_count, context)?
+            }
+            ClientMessage::Publish {
+                fingerprints,
+                pledged_bytes: segment_reservation_bytes,
+                may_deduplicate,
+            } => {
+                let is_lost = !matches!(evidence, Evidence::Request);
+                let request = Request { fingerprints, segment_reservation_bytes, may_deduplicate, is_lost };
+                self.publication.publish(client, request, context)?;
+            }
+            ClientMessage::ReturnCredit => self.publication.return_credit(client, context),
+            ClientMessage::Release { segments } => {
+                let held_count = context.store.count_holdings(client);
+                segments.into_iter().for_each(|id| context.store.remove_holder(client, id));
+                let is_recorded = !context.registry.get_client(client).scope.is_owned;
+                context.outbox.changed_records.extend(
+                    (is_recorded && context.store.count_holdings(client) < held_count).then_some(client),
+                );
+            }
+            ClientMessage::Segments => {
+                let Evidence::Segments { files, has_lost_descriptors } = evidence else { return Ok(()) };
+                if context.store.adopt_files(
+                    client,
+                    files,
+                    has_lost_descriptors,
+                    context.now,
+                    &mut context.budget,
+                    &mut context.outbox,
+                )? {
+                    self.membership.extend_recovery(context.now);
+                }
+            }
+            ClientMessage::LivePages { round, segment, bitmap } => {
+                self.compaction.record_live_pages(client, round, segment, bitmap, context)
+            }
+            ClientMessage::RelocationFinished { round } => {
+                self.compaction.record_finished_relocation(client, round, context.now)
+            }
+            ClientMessage::SuspectSegment { segment } => {
+                context.store.request_verification(client, segment, context.now, &mut context.outbox)
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_first_message(
+        &mut self,
+        connection: ConnectionKey,
+        message: ClientMessage,
+        evidence: Evidence,
+    ) -> Result<(), Refusal> {
+        let (ClientMessage::Hello { vm_name, encodings, previous_state }, Evidence::Process(memory), false) =
+            (message, evidence, self.waiting_hellos.contains_key(&connection))
+        else {
+            return check_protocol(false, "the first message must be Hello");
+        };
+        self.hello_deadlines.remove(connection);
+        let hello = Hello { vm_name, announcement: encodings, previous_state, memory };
+        let spill_policy = self.spill_disk.get_policy(&self.context);
+        if spill_policy.is_none()
+            || Capabilities::from_announcement(encodings).contains(Capabilities::EXTENDED_CONTROL)
+        {
+            return self.accept_hello(connection, hello, spill_policy);
+        }
+        self.waiting_hellos.insert(connection, hello);
+        self.spill_disk.request_file(connection, &mut self.context);
+        Ok(())
+    }
+
+    fn accept_hello(
+        &mut self,
+        connection: ConnectionKey,
+        hello: Hello,
+        spill_policy: Option<SpillPolicy>,
+    ) -> Result<(), Refusal> {
+        if let (Some(state), Some(socket)) =
+            (&hello.previous_state, self.context.registry.get_connection(connection))
+            && let Some(client) = find_returning_client(state, socket.domain, &self.context)?
+            && let Some(session) = self.context.registry.get_session(client)
+        {
+            self.disconnect(session.connection, None);
+        }
+        if spill_policy.is_none()
+            && Capabilities::from_announcement(hello.announcement).contains(Capabilities::EXTENDED_CONTROL)
+        {
+            self.spill_disk.remember_connection(connection);
+        }
+        self.membership.accept_hello(connection, hello, spill_policy, &mut self.context)
+    }
+
+    fn deliver_spill_file(&mut self, connection: ConnectionKey, result: Result<SpillPolicy, String>) {
+        let phase = self.context.registry.get_connection(connection).map(|connection| connection.phase);
+        if let Some(hello) = self.waiting_hellos.remove(&connection) {
+            if let Err(refusal) = self.accept_hello(connection, hello, result.ok()) {
+                self.disconnect(connection, Some(refusal));
+            }
+        } else if let Some(Phase::Established(client)) = phase
+            && self
+                .context
+                .registry
+                .get_session(client)
+                .is_some_and(|session| session.capabilities != Capabilities::NONE)
+        {
+            let attachments = result.iter().map(|_| Attachment::SpillFile).collect();
+            let result = result.inspect_err(|_| self.spill_disk.remember_connection(connection));
+            let message =
+                ServiceMessage::SpillFile(result.map_err(|error| RefusalReason::Internal.with_detail(error)));
+            self.context.outbox.outputs.push(Output::Message(client, message, attachments));
+        }
+    }
+
+    fn handle_report(
+        &mut self,
+        client: ClientKey,
+        mut report: Report,
+        mut extension: ReportExtension,
+    ) -> Result<(), Refusal> {
+        let context = &mut self.context;
+        check_protocol(
+            report.dropped_references.len() <= MAX_HELD_SEGMENTS,
+            "dropped_references is too long",
+        )?;
+        for text in
+            [&mut report.unpooled_reason, &mut extension.eviction_blocker, &mut extension.command_error]
+        {
+            check_protocol(text.len() <= MAX_REASON_LENGTH, "a text of the report is too long")?;
+            *text = text.replace(char::is_control, " ");
+        }
+        let usage = Usage {
+            region_bytes: report.statistics.region_bytes,
+            spilled_bytes: report.statistics.spilled_bytes,
+            spill_reserved_bytes: report.statistics.spill_reserved_bytes,
+            is_blocked: extension.is_blocked,
+            is_spill_failed: extension.is_spill_failed,
+            ..Usage::default().with_needs(report.needs)
+        };
+        context.budget.apply_report(
+            client,
+            usage,
+            report.returned_bytes,
+            report.answers_reclaim,
+            context.now,
+            &mut context.outbox,
+        )?;
+        for (id, count) in std::mem::take(&mut report.dropped_references) {
+            context.store.record_dropped_references(client, id, count);
+        }
+        let previous_report = context.registry.get_client(client).report.as_ref();
+        if previous_report.is_none_or(|(previous, _)| previous.unpooled_bytes != report.unpooled_bytes) {
+            self.membership.update_unpooled_memory(client, report.unpooled_bytes, context);
+        }
+        context.registry.set_report(client, report, extension);
+        Ok(())
+    }
+
+    /// Empties the outbox: first the ledger records, then everything else in order.
+    fn take_actions(&mut self) -> Vec<Action> {
+        let (context, mut actions) = (&mut self.context, Vec::new());
+        for key in std::mem::take(&mut context.outbox.changed_records) {
+            if let Some(client) = context.registry.get_clients().get(&key) {
+                let connection = client.session.as_ref().map(|session| session.connection);
+                actions.push(Action::WriteRecord {
+                    id: client.id,
+                    record: build_record(key, context),
+                    connection,
+                });
+            }
+        }
+        // Counting a refusal can add a line for the log.
+        while !context.outbox.outputs.is_empty() {
+            for output in std::mem::take(&mut context.outbox.outputs) {
+                match output {
+                    Output::Action(action) => actions.push(action),
+                    Output::Message(client, message, attachments) => {
+                        actions.extend(address_message(client, message, attachments, context))
+                    }
+                }
+            }
+        }
+        actions
+    }
+}
+
+fn address_message(
+    key: ClientKey,
+    message: ServiceMessage,
+    attachments: Vec<Attachment>,
+    context: &mut Context,
+) -> Option<Action> {
+    let connection = context.registry.get_session(key)?.connection;
+    if let ServiceMessage::Refused(refusal) | ServiceMessage::AdmissionRefused(refusal) = &message {
+        let client = context.registry.get_client(key);
+        context.count_refusal(client.scope.domain, client.pid, refusal);
+    }
+    context.registry.record_message(key, &message);
+    context.registry.count_unread_descriptors(connection, Some(attachments.len()), &mut context.budget);
+    Some(Action::Send { connection, message, attachments })
+}

@@ -1,0 +1,232 @@
+//! Credits bound the publications in flight. Domains take turns, and so do the clients of a domain.
+//!
+//! The request lives in the client's own allowance, so the credit of a paused client can simply stop counting.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use coldpool_protocol::{
+    EvictionMode, MAX_BATCH_PAGES, MAX_HELD_SEGMENTS, Refusal, RefusalReason, ServiceMessage,
+};
+use coldpool_segment::{DomainId, PAGE_SIZE, get_max_segment_size};
+
+use crate::core::budget::{Budget, Charge, Resource};
+use crate::core::registry::{Scope, ScopeKey};
+use crate::core::{ClientKey, Context, Time, check_protocol};
+
+/// How long a credit counts while the service waits for its client.
+const LEASE_DURATION: Duration = Duration::from_millis(300);
+/// A client spends most of a credit's time outside the service, so fewer would leave cores idle.
+const CREDITS_PER_WORKER: usize = 4;
+const MIN_CREDIT_PAGES: usize = 32;
+/// A client with this many segments publishes no more. The rest of its limit is left to compaction.
+const MAX_SEGMENTS_FOR_PUBLICATION: usize = MAX_HELD_SEGMENTS - 32;
+
+/// Progress of a client through one publication.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Credit {
+    Queued {
+        page_count: usize,
+    },
+    /// The client is staging pages.
+    Granted {
+        page_count: usize,
+    },
+    /// The request is being encoded, or waits for its segment to be sealed.
+    Spent,
+    /// The client is validating.
+    Delivered,
+}
+
+/// A credit that counts although the service is waiting for its client.
+struct Lease {
+    scope: Scope,
+    start_time: Time,
+    /// Memory for the segment, unless that is delivered or the client pays for it.
+    charge: Option<Charge>,
+}
+
+#[derive(Default)]
+pub struct Credits {
+    credits: BTreeMap<ClientKey, Credit>,
+    /// No more than the limit on credits, so they can be scanned.
+    leases: BTreeMap<ClientKey, Lease>,
+    queues: BTreeMap<DomainId, VecDeque<ClientKey>>,
+    /// The keys of `queues`, in the order of their turns.
+    rotation: VecDeque<DomainId>,
+}
+
+/// The kind of memory that a segment of `scope` takes while it is built, and how much of that is free.
+pub fn get_segment_room(scope: Scope, budget: &Budget) -> (Resource, usize) {
+    match scope.is_owned {
+        true => (Resource::Working, budget.get_working_room()),
+        false => (Resource::Reserved, budget.get_segment_room(scope.domain)),
+    }
+}
+
+impl Credits {
+    pub fn queue_request(
+        &mut self,
+        client: ClientKey,
+        page_count: usize,
+        context: &mut Context,
+    ) -> Result<(), Refusal> {
+        check_protocol(page_count > 0, "a credit must be for at least one page")?;
+        let is_idle = matches!(self.credits.get(&client), None | Some(Credit::Delivered));
+        check_protocol(is_idle, "a client may have one credit at a time")?;
+        self.set_credit(client, Some(Credit::Queued { page_count }), &mut context.budget);
+        let domain = context.registry.get_client(client).scope.domain;
+        self.rotation.extend((!self.queues.contains_key(&domain)).then_some(domain));
+        self.queues.entry(domain).or_default().push_back(client);
+        Ok(())
+    }
+
+    fn set_credit(&mut self, client: ClientKey, credit: Option<Credit>, budget: &mut Budget) {
+        budget.release(self.leases.remove(&client).and_then(|lease| lease.charge));
+        match credit {
+            Some(credit) => self.credits.insert(client, credit),
+            None => self.credits.remove(&client),
+        };
+    }
+
+    pub fn spend_credit(
+        &mut self,
+        client: ClientKey,
+        page_count: usize,
+        budget: &mut Budget,
+    ) -> Result<(), Refusal> {
+        let Some(Credit::Granted { page_count: max_page_count }) = self.credits.get(&client).copied() else {
+            return check_protocol(false, "Publish needs a credit");
+        };
+        check_protocol(
+            (1..=max_page_count).contains(&page_count),
+            "a request must have pages, within the credit",
+        )?;
+        self.set_credit(client, Some(Credit::Spent), budget);
+        Ok(())
+    }
+
+    pub fn record_delivery(&mut self, client: ClientKey, scope: Scope, context: &mut Context) {
+        self.set_credit(client, Some(Credit::Delivered), &mut context.budget);
+        self.leases.insert(client, Lease { scope, start_time: context.now, charge: None });
+    }
+
+    pub fn return_credit(&mut self, client: ClientKey, budget: &mut Budget) {
+        if matches!(self.credits.get(&client), Some(Credit::Granted { .. } | Credit::Delivered)) {
+            self.cancel_credit(client, budget);
+        }
+    }
+
+    pub fn cancel_credit(&mut self, client: ClientKey, budget: &mut Budget) {
+        self.set_credit(client, None, budget);
+    }
+
+    pub fn count_leases(&self, scope: ScopeKey) -> usize {
+        self.leases.values().filter(|lease| lease.scope.key == scope).count()
+    }
+
+    /// When the latest credit that is still unspent was granted in `scope`.
+    pub fn get_latest_grant_time(&self, scope: ScopeKey) -> Option<Time> {
+        let leases = self.leases.iter().filter(|(client, lease)| {
+            lease.scope.key == scope && matches!(self.credits[client], Credit::Granted { .. })
+        });
+        leases.map(|(_, lease)| lease.start_time).max()
+    }
+
+    pub fn get_deadline(&self) -> Option<Time> {
+        self.leases.values().map(|lease| lease.start_time + LEASE_DURATION).min()
+    }
+
+    /// `job_domains` has the domain of each request in progress, which counts even if its session has ended.
+    pub fn grant_credits(&mut self, job_domains: impl Iterator<Item = DomainId>, context: &mut Context) {
+        let expired = self.leases.extract_if(.., |_, lease| lease.start_time + LEASE_DURATION <= context.now);
+        context.budget.release(expired.filter_map(|(_, lease)| lease.charge));
+        if self.rotation.is_empty() {
+            return;
+        }
+        let mut busy_domains: Vec<_> =
+            job_domains.chain(self.leases.values().map(|lease| lease.scope.domain)).collect();
+        let (limit, mut position) = (CREDITS_PER_WORKER * context.config.get_worker_count(), 0);
+        while let Some(domain) =
+            self.rotation.get(position).copied().filter(|_| busy_domains.len() < 2 * limit)
+        {
+            // The last credits go only to domains that have none, so no domain can lock out the others.
+            let may_grant = busy_domains.len() < limit || !busy_domains.contains(&domain);
+            let client = self.queues[&domain][0];
+            let Some(is_granted) =
+                may_grant.then(|| self.answer_request(client, &busy_domains, context)).flatten()
+            else {
+                position += 1;
+                continue;
+            };
+            busy_domains.extend(is_granted.then_some(domain));
+            self.rotation.remove(position);
+            let mut queue = self.queues.remove(&domain).expect("the domain has a queue");
+            queue.pop_front();
+            if !queue.is_empty() {
+                self.queues.insert(domain, queue);
+                self.rotation.push_back(domain);
+            }
+        }
+    }
+
+    /// Returns whether a credit was granted, or `None` if the request must wait for the working reserve.
+    fn answer_request(
+        &mut self,
+        client: ClientKey,
+        busy_domains: &[DomainId],
+        context: &mut Context,
+    ) -> Option<bool> {
+        // The client may have reconnected or exited since it queued.
+        let Some(Credit::Queued { page_count }) = self.credits.get(&client).copied() else {
+            return Some(false);
+        };
+        if let Err(refusal) = check_publication(client, context) {
+            self.cancel_credit(client, &mut context.budget);
+            context.outbox.send(client, ServiceMessage::Refused(refusal));
+            return Some(false);
+        }
+        let scope = context.registry.get_client(client).scope;
+        // No segment may be too large for compaction to rewrite within its reserve.
+        let mut page_count = page_count
+            .min(MAX_BATCH_PAGES)
+            .min(context.config.get_max_segment_bytes(scope.is_owned) / PAGE_SIZE);
+        let (resource, room_bytes) = get_segment_room(scope, &context.budget);
+        let share_bytes = if scope.is_owned { room_bytes } else { room_bytes / (busy_domains.len() + 2) };
+        let is_short = share_bytes < get_max_segment_size(page_count);
+        let needs_pledge = is_short && !scope.is_owned && context.config.spill.is_some();
+        if is_short && !needs_pledge {
+            page_count = page_count.min((share_bytes / 2 / PAGE_SIZE).max(MIN_CREDIT_PAGES));
+        }
+        let is_affordable = get_max_segment_size(page_count) <= room_bytes;
+        // Waiting for the publications in flight yields one full segment instead of several small ones.
+        if scope.is_owned && is_short && (busy_domains.contains(&scope.domain) || !is_affordable) {
+            return None;
+        }
+        let charge = (is_affordable && !needs_pledge)
+            .then(|| context.budget.charge(scope.domain, resource, get_max_segment_size(page_count)));
+        self.credits.insert(client, Credit::Granted { page_count });
+        self.leases.insert(client, Lease { scope, start_time: context.now, charge });
+        context.outbox.send(client, ServiceMessage::Credit { page_count, needs_pledge });
+        Some(true)
+    }
+}
+
+fn check_publication(client: ClientKey, context: &Context) -> Result<(), Refusal> {
+    let Context { registry, budget, store, .. } = context;
+    let (scope, held_count, mode) =
+        (registry.get_client(client).scope, store.count_holdings(client), context.get_eviction_mode());
+    let get_held_bytes = || store.iterate_holdings(client).map(|(_, segment)| segment.size).sum::<usize>();
+    registry.check_membership(client)?;
+    if mode != EvictionMode::On {
+        Err(RefusalReason::EvictionOff.with_detail(format_args!("the eviction mode is {mode}")))
+    } else if held_count >= MAX_SEGMENTS_FOR_PUBLICATION {
+        Err(RefusalReason::Descriptors.with_detail(format_args!("the client holds {held_count} segments")))
+    } else if registry.get_transmission_room(client, budget) == 0 {
+        Err(RefusalReason::Descriptors.with_detail("the client has not read its earlier deliveries"))
+    } else if scope.is_owned && get_held_bytes() > budget.get_allowance_bytes(client) {
+        Err(RefusalReason::Budget.with_detail("the client's segments exceed its allowance"))
+    } else {
+        budget.check_publication_descriptors(scope.domain)
+    }
+}

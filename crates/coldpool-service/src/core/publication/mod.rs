@@ -1,0 +1,360 @@
+//! Turns requests into segments: place, encode, seal, deliver.
+//!
+//! The requests of a scope that overlap in time share one open segment. Identical pages that arrive together are
+//! therefore stored once, and a storm makes few segments.
+//!
+//! The client's fingerprints select the matches. A segment records those of the bytes that were encoded,
+//! so a wrong one misleads only the requests of the same moment, whose clients then retry without matches.
+
+mod credits;
+mod placement;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use coldpool_protocol::{PageReference, Refusal, RefusalReason, ServiceMessage};
+use coldpool_segment::{
+    Effort, EncodingSet, Fingerprint, MAX_SEGMENT_PAGES, PAGE_SIZE, get_max_segment_size,
+};
+
+use self::credits::{Credits, get_segment_room};
+pub use self::placement::build_references;
+use self::placement::{PendingPages, limit_new_segments};
+use super::budget::{Charge, Resource};
+use super::registry::{Scope, ScopeKey};
+use super::store::{MAX_INDEX_BYTES_PER_PAGE, Origin};
+use super::{Action, ClientKey, ConnectionKey, Context, Location, SegmentInfo, SegmentKey, Time};
+
+const PAGES_PER_BLOCK: usize = Effort::Fast.get_pages_per_block();
+/// How long an open segment accepts requests.
+const OPEN_DURATION: Duration = Duration::from_millis(60);
+/// An open segment takes a third of its scope's publishing clients, so that some validate while others wait for
+/// it, but at least this many.
+const MIN_JOB_CAPACITY: usize = 4;
+
+/// The fields of `Publish`.
+pub struct Request {
+    pub fingerprints: Vec<Fingerprint>,
+    pub segment_reservation_bytes: usize,
+    pub may_deduplicate: bool,
+    /// Its descriptor was dropped at the descriptor limit.
+    pub is_lost: bool,
+}
+
+/// A request and the connection that awaits its answer.
+struct Job {
+    client: ClientKey,
+    connection: ConnectionKey,
+    /// What the client has paid.
+    segment_reservation_bytes: usize,
+    new_page_count: usize,
+    /// Pinned until the answer.
+    segments: Vec<SegmentKey>,
+    references: Vec<PageReference>,
+    /// The memory of the largest segment that the new pages can make, and the request's descriptor.
+    charges: Vec<Charge>,
+}
+
+struct OpenSegment {
+    key: SegmentKey,
+    scope: Scope,
+    encodings: EncodingSet,
+    /// It accepts requests until then.
+    closing_time: Time,
+    max_job_count: usize,
+    pages: PendingPages,
+    jobs: Vec<Job>,
+    encoding_count: usize,
+    is_sealing: bool,
+    descriptor: Charge,
+}
+
+impl OpenSegment {
+    fn is_accepting(&self, now: Time) -> bool {
+        now < self.closing_time && self.jobs.len() < self.max_job_count && !self.is_sealing
+    }
+}
+
+#[derive(Default)]
+pub struct Publication {
+    credits: Credits,
+    /// Oldest first. Each has a job, so the limit on credits bounds them.
+    open_segments: BTreeMap<ScopeKey, VecDeque<OpenSegment>>,
+    published_bytes: usize,
+}
+
+impl Publication {
+    pub fn get_published_bytes(&self) -> usize {
+        self.published_bytes
+    }
+
+    pub fn request_credit(
+        &mut self,
+        client: ClientKey,
+        page_count: usize,
+        context: &mut Context,
+    ) -> Result<(), Refusal> {
+        self.credits.queue_request(client, page_count, context)
+    }
+
+    pub fn return_credit(&mut self, client: ClientKey, context: &mut Context) {
+        self.credits.return_credit(client, &mut context.budget);
+    }
+
+    pub fn end_session(&mut self, client: ClientKey, context: &mut Context) {
+        self.credits.cancel_credit(client, &mut context.budget);
+    }
+
+    pub fn get_deadline(&self, now: Time) -> Option<Time> {
+        let closing_times = self.open_segments.values().map(|segments| segments[0].closing_time);
+        closing_times.filter(|time| *time > now).chain(self.credits.get_deadline()).min()
+    }
+
+    /// An error is a violation of the protocol.
+    pub fn publish(
+        &mut self,
+        client: ClientKey,
+        request: Request,
+        context: &mut Context,
+    ) -> Result<(), Refusal> {
+        let Some(session) = context.registry.get_session(client) else { return Ok(()) };
+        let (connection, encodings) = (session.connection, session.encodings);
+        let segment_reservation_bytes = request.segment_reservation_bytes;
+        self.credits.spend_credit(client, request.fingerprints.len(), &mut context.budget)?;
+        let scope = context.registry.get_client(client).scope;
+        context.budget.begin_segment_reservation(client, segment_reservation_bytes)?;
+        let mut job = Job {
+            client,
+            connection,
+            segment_reservation_bytes,
+            new_page_count: 0,
+            segments: Vec::new(),
+            references: Vec::new(),
+            charges: vec![context.budget.charge(scope.domain, Resource::Reserved, segment_reservation_bytes)],
+        };
+        let mut matches = self.find_matches(client, scope, encodings, &request, context);
+        let cost_bytes = match matches.iter().filter(|entry| entry.is_none()).count() {
+            0 => 0,
+            page_count => get_max_segment_size(page_count),
+        };
+        let (resource, room_bytes) = get_segment_room(scope, &context.budget);
+        let unpaid_bytes = cost_bytes.saturating_sub(segment_reservation_bytes);
+        if request.is_lost || unpaid_bytes > room_bytes {
+            let refusal = match request.is_lost {
+                true => context.budget.build_descriptor_refusal(),
+                false => context.budget.build_memory_refusal(scope.domain, "the segment", cost_bytes),
+            };
+            self.finish_job(job, scope, 0, Err(refusal), context);
+            return Ok(());
+        }
+        job.charges.push(context.budget.charge(scope.domain, resource, unpaid_bytes));
+
+        let segment = self.join_open_segment(scope, encodings, request.fingerprints.len(), context);
+        let first_block_index = segment.pages.index_count / PAGES_PER_BLOCK;
+        let pages = segment.pages.place_pages(
+            segment.key,
+            PAGES_PER_BLOCK,
+            &request.fingerprints,
+            &mut matches,
+            request.may_deduplicate,
+        );
+        (job.segments, job.references) = build_references(matches.into_iter().flatten());
+        job.segments.iter().for_each(|key| context.store.pin_segment(*key));
+        job.new_page_count = pages.len();
+        job.charges.push(context.budget.charge(scope.domain, Resource::Descriptors, 1));
+        segment.jobs.push(job);
+        if !pages.is_empty() {
+            segment.encoding_count += 1;
+            let (segment, identity) = (segment.key, scope.identity);
+            context.outbox.push_action(Action::Encode {
+                segment,
+                identity,
+                encodings,
+                first_block_index,
+                pages,
+            });
+        }
+        Ok(())
+    }
+
+    /// Looks the pages up in the scope's index and in its open segments.
+    fn find_matches(
+        &self,
+        client: ClientKey,
+        scope: Scope,
+        encodings: EncodingSet,
+        request: &Request,
+        context: &Context,
+    ) -> Vec<Option<Location>> {
+        if !request.may_deduplicate {
+            return vec![None; request.fingerprints.len()];
+        }
+        let mut matches = context.store.find_pages(scope.key, &request.fingerprints, encodings);
+        let open_segments = self.open_segments.get(&scope.key).into_iter().flatten();
+        for segment in
+            open_segments.filter(|segment| !scope.is_private() && encodings.contains_all(segment.encodings))
+        {
+            for (entry, fingerprint) in matches.iter_mut().zip(&request.fingerprints) {
+                *entry = entry.or_else(|| Some((segment.key, segment.pages.find_page(*fingerprint)?)));
+            }
+        }
+        let room = context.registry.get_transmission_room(client, &context.budget).saturating_sub(1);
+        let is_held = |key| context.store.is_holder(client, key);
+        limit_new_segments(&mut matches, is_held, context.store.count_holdings(client), room);
+        matches
+    }
+
+    /// Returns the scope's last open segment, or a new one if that cannot take `page_count` pages.
+    fn join_open_segment(
+        &mut self,
+        scope: Scope,
+        encodings: EncodingSet,
+        page_count: usize,
+        context: &mut Context,
+    ) -> &mut OpenSegment {
+        let max_index_count =
+            MAX_SEGMENT_PAGES.min(2 * context.config.get_max_segment_bytes(false) / PAGE_SIZE);
+        let segments = self.open_segments.entry(scope.key).or_default();
+        let can_join = |segment: &OpenSegment| {
+            segment.encodings == encodings
+                && segment.is_accepting(context.now)
+                && segment.pages.index_count + page_count.next_multiple_of(PAGES_PER_BLOCK) <= max_index_count
+        };
+        if !segments.back().is_some_and(can_join) {
+            let job_count: usize = segments.iter().map(|segment| segment.jobs.len()).sum();
+            let publisher_count = 1 + job_count + self.credits.count_leases(scope.key);
+            segments.push_back(OpenSegment {
+                key: context.store.allocate_keys(1),
+                scope,
+                encodings,
+                closing_time: context.now + OPEN_DURATION,
+                max_job_count: if scope.is_private() {
+                    1
+                } else {
+                    publisher_count.div_ceil(3).max(MIN_JOB_CAPACITY)
+                },
+                pages: PendingPages::default(),
+                jobs: Vec::new(),
+                encoding_count: 0,
+                is_sealing: false,
+                descriptor: context.budget.charge(scope.domain, Resource::Descriptors, 1),
+            });
+        }
+        segments.back_mut().expect("the scope has an open segment")
+    }
+
+    pub fn finish_encoding(&mut self, key: SegmentKey) {
+        let segments = self.open_segments.values_mut().flatten();
+        segments.filter(|segment| segment.key == key).for_each(|segment| segment.encoding_count -= 1);
+    }
+
+    /// Seals the open segments that are complete, and grants credits if `may_grant`.
+    pub fn advance(&mut self, may_grant: bool, context: &mut Context) {
+        // A scope's segments are sealed in order, because a request may refer to the pages of earlier ones.
+        let is_complete = |segments: &&mut VecDeque<OpenSegment>, credits: &Credits, now| {
+            let segment = &segments[0];
+            let expects_request = || {
+                credits
+                    .get_latest_grant_time(segment.scope.key)
+                    .is_some_and(|time| now < time + OPEN_DURATION)
+            };
+            segment.encoding_count == 0
+                && !segment.is_sealing
+                && !(segments.len() == 1 && segment.is_accepting(now) && expects_request())
+        };
+        while let Some(segments) =
+            self.open_segments.values_mut().find(|segments| is_complete(segments, &self.credits, context.now))
+        {
+            let segment = &mut segments[0];
+            segment.is_sealing = true;
+            match (segment.key, segment.pages.index_count) {
+                (key, 0) => self.finish_segment(key, Ok(None), context),
+                (key, _) => context.outbox.push_action(Action::Seal(key)),
+            }
+        }
+        if may_grant {
+            let segments = self.open_segments.values().flatten();
+            let job_domains = segments.flat_map(|segment| segment.jobs.iter().map(|_| segment.scope.domain));
+            self.credits.grant_credits(job_domains, context);
+        }
+    }
+
+    /// Answers the jobs of a segment that is sealed, has failed, or has no page.
+    pub fn finish_segment(
+        &mut self,
+        key: SegmentKey,
+        result: Result<Option<SegmentInfo>, String>,
+        context: &mut Context,
+    ) {
+        let segment = self
+            .open_segments
+            .values_mut()
+            .find_map(|segments| segments.pop_front_if(|segment| segment.key == key));
+        let OpenSegment { scope, jobs, descriptor, .. } =
+            segment.expect("only the oldest open segment is sealed");
+        self.open_segments.retain(|_, segments| !segments.is_empty());
+        context.budget.release([descriptor]);
+        let Context { store, budget, now, .. } = context;
+        let result = result
+            .map(|info| {
+                info.map_or(0, |info| {
+                    store.insert_segment(key, scope, info, Origin::Publication, *now, budget)
+                })
+            })
+            .map_err(|error| {
+                RefusalReason::Internal.with_detail(format_args!("cannot write a segment: {error}"))
+            });
+        let segment_bytes = *result.as_ref().unwrap_or(&0);
+        self.published_bytes += segment_bytes;
+        // The segment comes out of the jobs' memory in proportion to its size, so the refunds never exceed the rest.
+        let page_count: usize = jobs.iter().map(|job| job.new_page_count).sum();
+        let cost_bytes = segment_bytes + page_count * MAX_INDEX_BYTES_PER_PAGE;
+        let get_reserved_bytes = |job: &Job| match job.new_page_count {
+            0 => 0,
+            _ => job.charges.iter().map(Charge::get_amount).sum::<usize>() as u128,
+        };
+        let total_bytes = jobs.iter().map(get_reserved_bytes).sum::<u128>().max(1);
+        for job in jobs {
+            let share_bytes = (cost_bytes as u128 * get_reserved_bytes(&job)).div_ceil(total_bytes);
+            self.finish_job(
+                job,
+                scope,
+                share_bytes.try_into().unwrap_or(usize::MAX),
+                result.clone().map(drop),
+                context,
+            );
+        }
+    }
+
+    /// Refunds what the client has paid less `cost_bytes`, and answers it.
+    fn finish_job(
+        &mut self,
+        job: Job,
+        scope: Scope,
+        cost_bytes: usize,
+        result: Result<(), Refusal>,
+        context: &mut Context,
+    ) {
+        let Job { client, segment_reservation_bytes: paid_bytes, references, .. } = job;
+        let is_awaited =
+            context.registry.get_session(client).is_some_and(|session| session.connection == job.connection);
+        let refund_bytes = if is_awaited { paid_bytes.saturating_sub(cost_bytes) } else { 0 };
+        context.budget.release(job.charges);
+        context.budget.end_segment_reservation(client, paid_bytes, refund_bytes, &mut context.outbox);
+        job.segments.iter().for_each(|key| context.store.unpin_segment(*key));
+        if !is_awaited {
+            return;
+        }
+        match result.and_then(|()| context.store.deliver_segments(client, &job.segments, &mut context.outbox))
+        {
+            Ok(segments) => {
+                self.credits.record_delivery(client, scope, context);
+                context.outbox.send(client, ServiceMessage::Published { segments, references });
+            }
+            Err(refusal) => {
+                self.credits.cancel_credit(client, &mut context.budget);
+                context.outbox.send(client, ServiceMessage::Refused(refusal));
+            }
+        }
+    }
+}

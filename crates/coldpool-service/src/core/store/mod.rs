@@ -1,0 +1,504 @@
+//! Each scope's segments, their holders and their index.
+//!
+//! Holder lists only guide accounting and compaction. What keeps a segment alive is the kernel's count of its
+//! descriptors, so it stays charged until the kernel says that it is gone.
+//!
+//! The service keeps the files of a shared scope open. It opens one of a private scope only while a publication or
+//! a round pins it, and has no index for that scope: a paused service must not keep alive what a client frees.
+
+mod fetching;
+mod index;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::time::Duration;
+
+use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
+use coldpool_protocol::{HeldSegment, MAX_HELD_SEGMENTS, Refusal, RefusalReason, ServiceMessage};
+use coldpool_segment::{EncodingSet, Fingerprint, PAGE_SIZE, SegmentId};
+
+use self::fetching::Fetch;
+use self::index::Index;
+pub use self::index::{MAX_INDEX_BYTES_PER_PAGE, iterate_pages};
+use super::budget::{Budget, Charge, Resource};
+use super::deadlines::Deadlines;
+use super::registry::{Scope, ScopeKey};
+use super::{
+    Action, Attachment, ClientKey, Fingerprints, Location, Outbox, Output, SegmentInfo, SegmentKey, Time,
+};
+
+/// A client with more segments than this gets duplicates instead of further shared ones, and has some merged.
+pub const MAX_SEGMENTS_FOR_SHARING: usize = 160;
+/// A segment is verified at most this often, however many clients suspect it.
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(30);
+/// What one thread indexes in about 40 ms.
+const INDEXED_PAGES_PER_THREAD: usize = 1 << 18;
+
+/// Where a segment's file comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Publication,
+    Compaction,
+    Recovery,
+}
+
+/// What only the file can tell.
+#[derive(Clone, Copy)]
+pub struct Content {
+    pub page_count: usize,
+    pub index_count: usize,
+    pub encodings: EncodingSet,
+    pub is_settled: bool,
+}
+
+struct OpenFile {
+    fingerprints: Fingerprints,
+    /// Released once the file is closed.
+    charges: Vec<Charge>,
+}
+
+pub struct Segment {
+    pub scope: Scope,
+    pub id: SegmentId,
+    pub size: usize,
+    pub origin: Origin,
+    pub creation_time: Time,
+    pub holders: BTreeSet<ClientKey>,
+    /// `None` until a holder has sent the file to a restarted service.
+    pub content: Option<Content>,
+    /// An upper bound of the dead bytes: what the last query found, and a page for each reference dropped since.
+    pub garbage_bytes: usize,
+    /// Some of its pages are indexed in another segment.
+    pub has_duplicates: bool,
+    pub is_corrupt: bool,
+    file: Option<OpenFile>,
+    /// The runtime will report the file's deletion.
+    is_watched: bool,
+    /// When a holder was last asked for the file, or last reported corruption.
+    inquiry_time: Option<Time>,
+    /// Its bytes and its count.
+    charges: [Charge; 2],
+}
+
+impl Segment {
+    /// Whether its pages may be handed out or copied now.
+    pub fn is_usable(&self) -> bool {
+        self.file.is_some() && !self.is_corrupt
+    }
+
+    fn add_garbage(&mut self, page_count: usize) {
+        self.garbage_bytes =
+            self.garbage_bytes.saturating_add(page_count.saturating_mul(PAGE_SIZE)).min(self.size);
+    }
+
+    fn record_duplicates(&mut self, page_count: usize) {
+        self.has_duplicates |= page_count > 0;
+        self.add_garbage(page_count);
+    }
+
+    fn recharge(&mut self, scope: Scope, size: usize, budget: &mut Budget) {
+        (self.scope, self.size) = (scope, size.next_multiple_of(PAGE_SIZE));
+        let old_charges = std::mem::replace(&mut self.charges, charge_segment(scope, self.size, budget));
+        budget.release(old_charges);
+    }
+}
+
+fn charge_segment(scope: Scope, size: usize, budget: &mut Budget) -> [Charge; 2] {
+    let resource = if scope.is_owned { Resource::OwnedSegments } else { Resource::Segments };
+    [budget.charge(scope.domain, resource, size), budget.charge(scope.domain, Resource::SegmentCount, 1)]
+}
+
+struct SharedIndex {
+    index: Index,
+    charge: Charge,
+    /// Recovered segments that wait for [`Store::index_recovered_segments`], with their page counts.
+    pending: BTreeMap<SegmentKey, usize>,
+}
+
+#[derive(Default)]
+pub struct Store {
+    segments: HashMap<SegmentKey, Segment>,
+    /// Inode numbers ascend, so a scope's segments are roughly in the order of their creation.
+    keys: BTreeMap<(ScopeKey, SegmentId), SegmentKey>,
+    holdings: BTreeMap<ClientKey, BTreeMap<SegmentId, SegmentKey>>,
+    /// The clients with more than [`MAX_SEGMENTS_FOR_SHARING`].
+    crowded_clients: BTreeSet<(ScopeKey, ClientKey)>,
+    indexes: BTreeMap<ScopeKey, SharedIndex>,
+    unindexed_scopes: BTreeSet<ScopeKey>,
+    /// A pinned segment stays open. A key may be pinned before its segment is sealed.
+    pin_counts: HashMap<SegmentKey, usize>,
+    /// Segments that may have to be closed or forgotten.
+    changed_segments: BTreeSet<SegmentKey>,
+    changed_scopes: BTreeSet<ScopeKey>,
+    closing_charges: HashMap<SegmentKey, Vec<Charge>>,
+    /// Segments that no client admits to holding, but that the kernel has not freed.
+    pending_deletions: HashMap<SegmentKey, Charge>,
+    fetches: BTreeMap<ClientKey, Fetch>,
+    fetch_deadlines: Deadlines<ClientKey>,
+    index_seed: u64,
+    last_key: u64,
+}
+
+impl Store {
+    pub fn new(index_seed: u64) -> Self {
+        Self { index_seed, ..Self::default() }
+    }
+
+    /// Returns the first of `count` consecutive new keys.
+    pub fn allocate_keys(&mut self, count: usize) -> SegmentKey {
+        let first_key = SegmentKey(self.last_key + 1);
+        self.last_key += count as u64;
+        first_key
+    }
+
+    pub fn get_segment(&self, key: SegmentKey) -> Option<&Segment> {
+        self.segments.get(&key)
+    }
+
+    pub fn has_segment(&self, scope: ScopeKey, id: SegmentId) -> bool {
+        self.keys.contains_key(&(scope, id))
+    }
+
+    pub fn iterate_segments(&self, scope: ScopeKey) -> impl Iterator<Item = (SegmentKey, &Segment)> {
+        let entries = self.keys.range((scope, SegmentId(0))..=(scope, SegmentId(u64::MAX)));
+        entries.map(|(_, key)| (*key, &self.segments[key]))
+    }
+
+    pub fn iterate_holdings(&self, client: ClientKey) -> impl Iterator<Item = (SegmentKey, &Segment)> {
+        self.holdings.get(&client).into_iter().flatten().map(|(_, key)| (*key, &self.segments[key]))
+    }
+
+    pub fn count_holdings(&self, client: ClientKey) -> usize {
+        self.holdings.get(&client).map_or(0, BTreeMap::len)
+    }
+
+    pub fn is_holder(&self, client: ClientKey, key: SegmentKey) -> bool {
+        self.segments.get(&key).is_some_and(|segment| segment.holders.contains(&client))
+    }
+
+    pub fn iterate_crowded_clients(&self, scope: ScopeKey) -> impl Iterator<Item = ClientKey> {
+        self.crowded_clients.range((scope, ClientKey(0))..=(scope, ClientKey(u64::MAX))).map(|(_, key)| *key)
+    }
+
+    pub fn is_closing(&self, key: SegmentKey) -> bool {
+        self.closing_charges.contains_key(&key)
+    }
+
+    pub fn has_changed_scopes(&self) -> bool {
+        !self.changed_scopes.is_empty()
+    }
+
+    /// Returns a scope whose segments have changed since it was last returned.
+    pub fn pop_changed_scope(&mut self) -> Option<ScopeKey> {
+        self.changed_scopes.pop_first()
+    }
+
+    /// Returns, for each fingerprint, a copy that a client with `encodings` can decode.
+    pub fn find_pages(
+        &self,
+        scope: ScopeKey,
+        fingerprints: &[Fingerprint],
+        encodings: EncodingSet,
+    ) -> Vec<Option<Location>> {
+        match self.indexes.get(&scope) {
+            Some(shared) => shared.index.find_pages(fingerprints, encodings).collect(),
+            None => vec![None; fingerprints.len()],
+        }
+    }
+
+    /// Returns, for each page index of an open segment, the copy that the index prefers.
+    pub fn find_copies(&self, key: SegmentKey, encodings: EncodingSet) -> Vec<Option<Location>> {
+        let segment = &self.segments[&key];
+        match segment.file.as_ref().filter(|_| segment.has_duplicates) {
+            Some(file) => self.find_pages(segment.scope.key, (*file.fingerprints).as_ref(), encodings),
+            None => vec![None; segment.content.map_or(0, |content| content.index_count)],
+        }
+    }
+
+    fn declare_segment(
+        &mut self,
+        key: SegmentKey,
+        scope: Scope,
+        id: SegmentId,
+        now: Time,
+        budget: &mut Budget,
+    ) -> &mut Segment {
+        self.keys.insert((scope.key, id), key);
+        self.changed_segments.insert(key);
+        self.segments.entry(key).or_insert_with(|| Segment {
+            scope,
+            id,
+            size: 0,
+            origin: Origin::Recovery,
+            creation_time: now,
+            holders: BTreeSet::new(),
+            content: None,
+            garbage_bytes: usize::MAX,
+            has_duplicates: false,
+            is_corrupt: false,
+            file: None,
+            is_watched: false,
+            inquiry_time: None,
+            charges: charge_segment(scope, 0, budget),
+        })
+    }
+
+    /// Adds a segment that the service has just sealed. Returns its size.
+    pub fn insert_segment(
+        &mut self,
+        key: SegmentKey,
+        scope: Scope,
+        info: SegmentInfo,
+        origin: Origin,
+        now: Time,
+        budget: &mut Budget,
+    ) -> usize {
+        // A client has claimed this inode number in advance.
+        if let Some(impostor) = self.keys.get(&(scope.key, info.id)).copied() {
+            self.segments[&impostor]
+                .holders
+                .clone()
+                .into_iter()
+                .for_each(|holder| self.remove_holder(holder, info.id));
+        }
+        let segment = self.declare_segment(key, scope, info.id, now, budget);
+        // No client reports the pages that died while compaction copied them.
+        (segment.origin, segment.garbage_bytes) =
+            (origin, if origin == Origin::Publication { 0 } else { info.size });
+        self.open_file(key, info, budget);
+        self.segments[&key].size
+    }
+
+    fn open_file(&mut self, key: SegmentKey, info: SegmentInfo, budget: &mut Budget) {
+        let SegmentInfo { size, encodings, is_settled, fingerprints, .. } = info;
+        let segment = self.segments.get_mut(&key).expect("the segment is declared");
+        let (scope, page_count) = (segment.scope, iterate_pages((*fingerprints).as_ref()).count());
+        segment.recharge(scope, size, budget);
+        segment.content =
+            Some(Content { page_count, index_count: (*fingerprints).as_ref().len(), encodings, is_settled });
+        if !scope.is_private() {
+            let shared = self.indexes.entry(scope.key).or_insert_with(|| SharedIndex {
+                index: Index::new(self.index_seed),
+                charge: budget.charge(scope.domain, Resource::Index, 0),
+                pending: BTreeMap::new(),
+            });
+            if segment.origin == Origin::Recovery {
+                shared.pending.insert(key, page_count);
+                self.unindexed_scopes.insert(scope.key);
+            } else {
+                let should_replace = segment.origin == Origin::Compaction;
+                segment.record_duplicates(
+                    shared.index.insert_segment((key, encodings, fingerprints.clone()), should_replace),
+                );
+                budget.resize(&mut shared.charge, shared.index.get_memory_bytes());
+            }
+        }
+        let charges = vec![
+            budget.charge(scope.domain, Resource::Descriptors, 1),
+            budget.charge(scope.domain, Resource::Working, if scope.is_owned { segment.size } else { 0 }),
+        ];
+        (segment.file, segment.inquiry_time) = (Some(OpenFile { fingerprints, charges }), None);
+        self.changed_segments.insert(key);
+    }
+
+    pub fn has_unindexed_segments(&self) -> bool {
+        !self.unindexed_scopes.is_empty()
+    }
+
+    /// Indexes the next recovered segments of one scope, in an index that has room for all of them.
+    pub fn index_recovered_segments(&mut self, max_thread_count: usize, budget: &mut Budget) {
+        let Some(scope) = self.unindexed_scopes.pop_first() else { return };
+        let shared = self.indexes.get_mut(&scope).expect("an index is never removed");
+        let (expected_page_count, mut files, mut page_count) = (shared.pending.values().sum(), Vec::new(), 0);
+        while page_count < max_thread_count * INDEXED_PAGES_PER_THREAD
+            && let Some((key, count)) = shared.pending.pop_first()
+        {
+            if let Some(Segment { file: Some(file), content: Some(content), is_corrupt: false, .. }) =
+                self.segments.get(&key)
+            {
+                files.push((key, content.encodings, file.fingerprints.clone()));
+            }
+            page_count += count;
+        }
+        let thread_count = page_count.div_ceil(INDEXED_PAGES_PER_THREAD).clamp(1, max_thread_count);
+        for ((key, ..), count) in
+            files.iter().zip(shared.index.insert_segments(&files, expected_page_count, thread_count))
+        {
+            self.segments.entry(*key).and_modify(|segment| segment.record_duplicates(count));
+        }
+        budget.resize(&mut shared.charge, shared.index.get_memory_bytes());
+        self.unindexed_scopes.extend((!shared.pending.is_empty()).then_some(scope));
+    }
+
+    /// Replaces what the client holds with what its ledger record or its `Hello` says.
+    pub fn set_holdings(
+        &mut self,
+        client: ClientKey,
+        scope: Scope,
+        held_segments: &[HeldSegment],
+        now: Time,
+        budget: &mut Budget,
+    ) {
+        let kept_ids: BTreeSet<_> = held_segments.iter().map(|held| held.id).collect();
+        let old_ids: Vec<_> = self.iterate_holdings(client).map(|(_, segment)| segment.id).collect();
+        old_ids.into_iter().filter(|id| !kept_ids.contains(id)).for_each(|id| self.remove_holder(client, id));
+        for HeldSegment { id, size } in held_segments {
+            let known_key = self.keys.get(&(scope.key, *id)).copied();
+            let key = known_key.unwrap_or_else(|| self.allocate_keys(1));
+            let segment = self.declare_segment(key, scope, *id, now, budget);
+            if known_key.is_none() || segment.scope != scope {
+                segment.recharge(scope, known_key.map_or(*size, |_| segment.size), budget);
+            }
+            self.add_holder(client, key);
+        }
+    }
+
+    fn add_holder(&mut self, client: ClientKey, key: SegmentKey) {
+        let segment = self.segments.get_mut(&key).expect("the segment exists");
+        segment.holders.insert(client);
+        let holdings = self.holdings.entry(client).or_default();
+        holdings.insert(segment.id, key);
+        self.crowded_clients
+            .extend((holdings.len() > MAX_SEGMENTS_FOR_SHARING).then_some((segment.scope.key, client)));
+        self.changed_scopes.insert(segment.scope.key);
+    }
+
+    pub fn remove_holder(&mut self, client: ClientKey, id: SegmentId) {
+        let Some(key) = self.holdings.get_mut(&client).and_then(|holdings| holdings.remove(&id)) else {
+            return;
+        };
+        let held_count = self.count_holdings(client);
+        let segment = self.segments.get_mut(&key).expect("a held segment exists");
+        segment.holders.remove(&client);
+        // Any page may have been the holder's own.
+        segment.garbage_bytes = segment.size;
+        self.changed_segments.insert(key);
+        if held_count <= MAX_SEGMENTS_FOR_SHARING {
+            self.crowded_clients.remove(&(segment.scope.key, client));
+        }
+        if held_count == 0 {
+            self.holdings.remove(&client);
+        }
+    }
+
+    pub fn record_dropped_references(&mut self, client: ClientKey, id: SegmentId, count: usize) {
+        let key = self.holdings.get(&client).and_then(|holdings| holdings.get(&id));
+        if let Some(segment) = key.and_then(|key| self.segments.get_mut(key)) {
+            segment.add_garbage(count);
+            self.changed_scopes.insert(segment.scope.key);
+        }
+    }
+
+    /// Restarts the estimate of garbage, because the holders are being asked for the truth.
+    pub fn reset_garbage(&mut self, key: SegmentKey) {
+        self.segments.entry(key).and_modify(|segment| segment.garbage_bytes = 0);
+    }
+
+    /// Adds what a round has found dead. `was_copied` says that the live pages now exist elsewhere too.
+    pub fn record_garbage(&mut self, key: SegmentKey, dead_bytes: usize, was_copied: bool) {
+        if let Some(segment) = self.segments.get_mut(&key) {
+            segment.garbage_bytes = segment.garbage_bytes.saturating_add(dead_bytes).min(segment.size);
+            segment.has_duplicates |= was_copied;
+        }
+    }
+
+    /// Makes the client a holder of `keys`, sends it those that it lacks, and returns their identifiers.
+    pub fn deliver_segments(
+        &mut self,
+        client: ClientKey,
+        keys: &[SegmentKey],
+        outbox: &mut Outbox,
+    ) -> Result<Vec<SegmentId>, Refusal> {
+        let new_keys: Vec<_> = keys.iter().copied().filter(|key| !self.is_holder(client, *key)).collect();
+        if self.count_holdings(client) + new_keys.len() > MAX_HELD_SEGMENTS {
+            return Err(RefusalReason::Descriptors.with_detail("the client cannot take more segments now"));
+        }
+        if !new_keys.iter().all(|key| self.get_segment(*key).is_some_and(Segment::is_usable)) {
+            return Err(RefusalReason::Internal.with_detail("a segment of the answer is lost or corrupt"));
+        }
+        for packet in new_keys.chunks(MAX_PACKET_DESCRIPTORS) {
+            packet.iter().for_each(|key| self.add_holder(client, *key));
+            outbox.changed_records.extend((!self.segments[&packet[0]].scope.is_owned).then_some(client));
+            let attachments = packet.iter().copied().map(Attachment::Segment).collect();
+            outbox.outputs.push(Output::Message(client, ServiceMessage::Segments, attachments));
+        }
+        Ok(keys.iter().map(|key| self.segments[key].id).collect())
+    }
+
+    pub fn pin_segment(&mut self, key: SegmentKey) {
+        *self.pin_counts.entry(key).or_default() += 1;
+    }
+
+    pub fn unpin_segment(&mut self, key: SegmentKey) {
+        if let Some(count @ 2..) = self.pin_counts.remove(&key) {
+            self.pin_counts.insert(key, count - 1);
+        }
+        self.changed_segments.insert(key);
+    }
+
+    /// Closes the files that are no longer needed, and forgets the segments that no client holds.
+    pub fn release_segments(&mut self, budget: &mut Budget, outbox: &mut Outbox) {
+        while let Some(key) = self.changed_segments.pop_first() {
+            let Some(segment) = self.segments.get_mut(&key) else { continue };
+            let (scope, size, is_held) = (segment.scope, segment.size, !segment.holders.is_empty());
+            self.changed_scopes.insert(scope.key);
+            if self.pin_counts.contains_key(&key) {
+                continue;
+            }
+            if let Some(OpenFile { mut charges, .. }) =
+                segment.file.take_if(|_| !is_held || scope.is_private())
+            {
+                segment.is_watched = true;
+                charges.push(budget.charge(scope.domain, Resource::Closing, if is_held { 0 } else { size }));
+                self.closing_charges.entry(key).or_default().extend(charges);
+                self.remove_from_index(key, budget);
+                outbox.push_action(Action::CloseSegment(key));
+            }
+            if !is_held && let Some(segment) = self.segments.remove(&key) {
+                if self.keys.get(&(scope.key, segment.id)) == Some(&key) {
+                    self.keys.remove(&(scope.key, segment.id));
+                }
+                budget.release(segment.charges);
+                if segment.is_watched {
+                    self.pending_deletions.insert(key, budget.charge(scope.domain, Resource::Segments, size));
+                }
+            }
+        }
+    }
+
+    fn remove_from_index(&mut self, key: SegmentKey, budget: &mut Budget) {
+        if let Some(shared) = self.indexes.get_mut(&self.segments[&key].scope.key) {
+            shared.index.remove_segment(key);
+            if shared.pending.is_empty() {
+                shared.index.shrink();
+            }
+            budget.resize(&mut shared.charge, shared.index.get_memory_bytes());
+        }
+    }
+
+    pub fn finish_closing(&mut self, key: SegmentKey, budget: &mut Budget) {
+        budget.release(self.closing_charges.remove(&key).into_iter().flatten());
+    }
+
+    pub fn record_deletion(&mut self, key: SegmentKey, budget: &mut Budget) {
+        self.segments.entry(key).and_modify(|segment| segment.is_watched = false);
+        budget.release(self.pending_deletions.remove(&key));
+    }
+
+    /// A holder's report of corruption is only a hint, so the service decodes the segment itself.
+    pub fn request_verification(&mut self, client: ClientKey, id: SegmentId, now: Time, outbox: &mut Outbox) {
+        let Some(key) = self.holdings.get(&client).and_then(|holdings| holdings.get(&id)) else { return };
+        let segment = self.segments.get_mut(key).expect("a held segment exists");
+        if segment.is_usable() && segment.inquiry_time.is_none_or(|time| now > time + VERIFICATION_INTERVAL) {
+            segment.inquiry_time = Some(now);
+            outbox.push_action(Action::VerifySegment(*key));
+        }
+    }
+
+    /// Stops handing out the segment's pages. Its holders keep it.
+    pub fn mark_corrupt(&mut self, key: SegmentKey, budget: &mut Budget) {
+        if let Some(segment) = self.segments.get_mut(&key) {
+            segment.is_corrupt = true;
+            self.remove_from_index(key, budget);
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! Executes the core's actions.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+
+use coldpool_linux::thread::spawn_critical_thread;
+use coldpool_protocol::{RefusalReason, ServiceMessage};
+
+use super::Service;
+use super::processes::{is_process_running, measure_process};
+use super::rewrite::run_rewrite;
+use crate::core::{Action, Attachment, ConnectionKey, Event, Rewrite, RewriteError, SegmentKey};
+
+impl Service {
+    /// Passes `event` to the core, and executes all that follows from it.
+    pub(super) fn dispatch(&mut self, event: Event) {
+        let actions = self.core.handle_event(event, self.start_time.elapsed());
+        self.execute_actions(actions);
+    }
+
+    pub(super) fn execute_actions(&mut self, actions: Vec<Action>) {
+        let events: Vec<_> = actions.into_iter().filter_map(|action| self.execute_action(action)).collect();
+        events.into_iter().for_each(|event| self.dispatch(event));
+    }
+
+    /// Returns the action's result, if it is known at once.
+    fn execute_action(&mut self, action: Action) -> Option<Event> {
+        match action {
+            Action::WriteRecord { id, record, connection } => {
+                let error = self.ledger.write_record(id, &record).err()?;
+                return self.fail_connection(connection?, "write the ledger record", &error);
+            }
+            Action::Send { connection, message, attachments } => {
+                match attachments
+                    .into_iter()
+                    .map(|attachment| self.open_attachment(connection, attachment))
+                    .collect()
+                {
+                    Ok(descriptors) => self.sockets.send_message(connection, &message, descriptors),
+                    Err(error) => {
+                        return self.fail_connection(connection, "open a file for the client", &error);
+                    }
+                }
+            }
+            Action::Fetch { connection, identity, segments } => {
+                let message =
+                    ServiceMessage::FetchSegments { segments: segments.iter().map(|(id, _)| *id).collect() };
+                self.sockets.get_connection(connection)?.fetch = Some((identity, segments));
+                self.sockets.send_message(connection, &message, Vec::new());
+            }
+            Action::Disconnect { connection, refusal } => {
+                self.sockets.end_connection(connection, refusal);
+                let spill_files = self.sockets.remove_closed_connection(connection)?;
+                spill_files.into_iter().for_each(|file| self.close_spill_file(file));
+                return Some(Event::SocketClosed(connection));
+            }
+            Action::CheckClient { client, id, pid } => {
+                if !self.ledger.is_locked(id).unwrap_or_else(|| is_process_running(pid)) {
+                    self.ledger.remove_record(id);
+                    return Some(Event::ClientExited(client));
+                }
+            }
+            Action::CheckProcess(pid) => {
+                return (!self.markers.is_client_running(pid)).then_some(Event::ProcessExited(pid));
+            }
+            Action::MeasureProcess { client, pid } => {
+                return Some(Event::ProcessMeasured { client, memory: measure_process(pid) });
+            }
+            Action::CheckSpillDisk { connection, should_create } => {
+                self.check_spill_disk(connection, should_create)
+            }
+            Action::Encode { segment, identity, encodings, first_block_index, pages } => {
+                let request = self.request.take().expect("only a valid request is encoded");
+                self.segments.encode_request(
+                    segment,
+                    identity,
+                    encodings,
+                    first_block_index,
+                    request,
+                    &pages,
+                );
+            }
+            Action::Seal(segment) => {
+                return Some(Event::Sealed {
+                    segment,
+                    result: self.segments.seal_segment(segment).map_err(|error| error.to_string()),
+                });
+            }
+            Action::CloseSegment(segment) => {
+                let unwatched_key = self.segments.close_segment(segment).unwrap_or_else(|error| {
+                    self.log.warn_once(format!(
+                        "cannot watch released segments, so they count as freed: {error}"
+                    ));
+                    Some(segment)
+                });
+                return unwatched_key.map(Event::SegmentDeleted);
+            }
+            Action::VerifySegment(segment) => self.segments.verify_segment(segment),
+            Action::Rewrite(rewrite) => return self.begin_rewrite(*rewrite),
+            Action::CancelRewrite(round) => self.cancellations.get(&round)?.store(true, Ordering::Relaxed),
+            Action::Log { domain, text } => self.log.write_vm_line(domain, text),
+            Action::LogRefusal { domain, pid, count, refusal } => {
+                self.log
+                    .thread
+                    .submit(move || tracing::info!(%domain, pid, count, %refusal, "refusing a request"));
+            }
+        }
+        None
+    }
+
+    /// The client reconnects and states what it has, which makes both sides agree again.
+    fn fail_connection(
+        &mut self,
+        connection: ConnectionKey,
+        operation: &str,
+        error: &io::Error,
+    ) -> Option<Event> {
+        self.sockets.get_connection(connection)?.has_failed = true;
+        let refusal =
+            RefusalReason::Internal.with_detail(format_args!("the service cannot {operation}: {error}"));
+        Some(Event::Disconnected { connection, refusal: Some(refusal) })
+    }
+
+    fn open_attachment(&mut self, key: ConnectionKey, attachment: Attachment) -> io::Result<OwnedFd> {
+        match attachment {
+            Attachment::LockedRecord(id) => self.ledger.lock_record(id),
+            Attachment::Segment(segment) => {
+                self.segments.get_file(segment).ok_or(io::ErrorKind::NotFound)?.file.reopen()
+            }
+            Attachment::SpillFile => {
+                let connection = self.sockets.get_connection(key).ok_or(io::ErrorKind::NotConnected)?;
+                let duplicate =
+                    connection.new_spill_file.as_ref().ok_or(io::ErrorKind::NotFound)?.try_clone()?;
+                let earlier_file =
+                    std::mem::replace(&mut connection.sent_spill_file, connection.new_spill_file.take());
+                self.close_spill_file(earlier_file);
+                Ok(duplicate.into())
+            }
+        }
+    }
+
+    fn check_spill_disk(&self, connection: Option<ConnectionKey>, should_create: bool) {
+        let (Some(directory), mailbox) = (&self.spill_directory, self.handle.0.clone()) else { return };
+        directory.check(should_create, move |result| {
+            mailbox.post(move |service| {
+                let (status, mut file) = result
+                    .map(|(status, file)| (Ok(status), file))
+                    .unwrap_or_else(|error| (Err(error), None));
+                if let Some(connection) = connection.and_then(|key| service.sockets.get_connection(key)) {
+                    std::mem::swap(&mut connection.new_spill_file, &mut file);
+                }
+                service.close_spill_file(file);
+                let result = status.map_err(|error| error.to_string());
+                result.as_ref().err().into_iter().for_each(|error| service.log.warn_once(error.clone()));
+                service.dispatch(Event::SpillDiskChecked { connection, result });
+            });
+        });
+    }
+
+    /// The last close of a spill file waits for its disk.
+    pub(super) fn close_spill_file(&self, file: Option<File>) {
+        file.into_iter().for_each(|file| self.spill_closer.submit(|_| drop(file)));
+    }
+
+    pub(super) fn report_deletions(&mut self) {
+        self.segments
+            .take_deleted_segments()
+            .into_iter()
+            .for_each(|key| self.dispatch(Event::SegmentDeleted(key)));
+    }
+
+    fn begin_rewrite(&mut self, rewrite: Rewrite) -> Option<Event> {
+        let get_file = |key| self.segments.get_file(key).cloned().expect("a source is open");
+        let files = rewrite.sources.iter().map(|source| get_file(source.key)).collect();
+        let (round, first_key, is_cancelled) =
+            (rewrite.round, rewrite.first_key, Arc::new(AtomicBool::new(false)));
+        let (workers, mailbox, (sender, receiver)) =
+            (self.segments.encoders.clone(), self.handle.0.clone(), mpsc::channel());
+        let cancellation = is_cancelled.clone();
+        let spawned = spawn_critical_thread("coldpool-round", move || {
+            let Ok(rewrite) = receiver.recv() else { return };
+            let (sources, outputs) = run_rewrite(rewrite, files, &workers, is_cancelled);
+            mailbox.post(move |service| {
+                service.cancellations.remove(&round);
+                let insert_file = |(file, key)| service.segments.insert_file(SegmentKey(key), file);
+                let outputs =
+                    outputs.map(|files| files.into_iter().zip(first_key.0..).map(insert_file).collect());
+                service.dispatch(Event::Rewritten { round, sources, outputs });
+            });
+        });
+        if let Err(error) = spawned {
+            return Some(Event::Rewritten {
+                round,
+                sources: rewrite.sources,
+                outputs: Err(RewriteError::Failed(error.to_string())),
+            });
+        }
+        self.cancellations.insert(round, cancellation);
+        sender.send(rewrite).expect("the thread waits for it");
+        None
+    }
+}

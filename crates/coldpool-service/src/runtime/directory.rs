@@ -1,0 +1,162 @@
+//! The files in the runtime directory, other than the ledger's records.
+
+use std::fs::{self, File, Permissions, TryLockError};
+use std::io;
+use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::net::UnixListener;
+use std::path::{Path, PathBuf};
+
+use coldpool_linux::process::generate_random;
+use coldpool_linux::socket::PacketListener;
+use coldpool_protocol::{DomainName, EvictionMode, paths};
+use coldpool_segment::DomainId;
+
+use crate::config::{ConfigError, DomainConfig};
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error("another service is already running on runtime directory {}", .0.display())]
+    AlreadyRunning(PathBuf),
+    #[error("socket path {} exceeds the kernel's limit of 107 bytes", .0.display())]
+    SocketPathLength(PathBuf),
+    #[error("cannot set up {}: {cause}", path.display())]
+    File { path: PathBuf, cause: io::Error },
+    #[error("the runtime directory cannot change without a restart")]
+    RuntimeDirectoryChanged,
+    #[error("cannot set up the event loop: {0}")]
+    EventLoop(#[from] io::Error),
+}
+
+/// Runs `operation` on `path`, and names the path in its error.
+fn set_up<T>(path: &Path, operation: impl FnOnce(&Path) -> io::Result<T>) -> Result<T, StartError> {
+    operation(path).map_err(|cause| StartError::File { path: path.to_owned(), cause })
+}
+
+pub struct RuntimeDirectory {
+    path: PathBuf,
+    /// Held for the life of the service; the kernel drops it when the process dies.
+    _lock: File,
+}
+
+impl RuntimeDirectory {
+    pub fn lock(path: &Path) -> Result<Self, StartError> {
+        let path = set_up(path, |path| std::path::absolute(path))?;
+        if !path.is_dir() {
+            set_up(&path, |path| create_directory(path, 0o755))?;
+        }
+        // Not the directory itself, which any user could lock.
+        let lock_path = path.join("lock");
+        let lock = set_up(&lock_path, |path| {
+            let file = File::create(path)?;
+            file.set_permissions(Permissions::from_mode(0o600)).map(|()| file)
+        })?;
+        match lock.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => return Err(StartError::AlreadyRunning(path)),
+            Err(TryLockError::Error(cause)) => return Err(StartError::File { path: lock_path, cause }),
+        }
+        set_up(&paths::get_domains_directory(&path), |path| create_directory(path, 0o711))?;
+        let directory = Self { path, _lock: lock };
+        // The file gets its block now, so that the mode can change even when the file system is full.
+        let _ = directory.write_mode_override(directory.read_mode_override());
+        Ok(directory)
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn create_ledger_directory(&self) -> Result<PathBuf, StartError> {
+        set_up(&self.path.join("ledger"), |path| create_directory(path, 0o700).map(|()| path.to_owned()))
+    }
+
+    pub fn bind_operator_socket(&self) -> Result<UnixListener, StartError> {
+        bind_socket(&coldpool_operator::get_operator_socket_path(&self.path), 0o600, |path| {
+            let listener = UnixListener::bind(path)?;
+            listener.set_nonblocking(true).map(|()| listener)
+        })
+    }
+
+    /// Creates the domain's directory and socket, and returns its identity, which is new if the directory is.
+    pub fn open_domain(&self, config: &DomainConfig) -> Result<(DomainId, PacketListener), StartError> {
+        let directory = paths::get_domain_directory(&self.path, &config.name);
+        set_up(&directory, |path| create_directory(path, 0o711))?;
+        let id = set_up(&directory.join("identity"), |path| {
+            if let Some(id) =
+                fs::read_to_string(path).ok().and_then(|text| u128::from_str_radix(text.trim(), 16).ok())
+            {
+                return Ok(DomainId(id));
+            }
+            let id = DomainId(generate_random()?);
+            fs::write(path, format!("{id}\n")).map(|()| id)
+        })?;
+        let socket_path = paths::get_domain_socket_path(&self.path, &config.name);
+        Ok((id, bind_socket(&socket_path, get_socket_mode(config), PacketListener::bind)?))
+    }
+
+    pub fn update_socket_mode(&self, config: &DomainConfig) -> Result<(), StartError> {
+        let path = paths::get_domain_socket_path(&self.path, &config.name);
+        set_up(&path, |path| fs::set_permissions(path, Permissions::from_mode(get_socket_mode(config))))
+    }
+
+    /// The domains that have a directory.
+    pub fn list_domains(&self) -> Vec<DomainName> {
+        let entries = fs::read_dir(paths::get_domains_directory(&self.path)).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect()
+    }
+
+    /// Deletes the domain's identity, so that a later domain of the same name is a different one.
+    pub fn remove_domain(&self, name: &DomainName) -> Result<(), StartError> {
+        let directory = paths::get_domain_directory(&self.path, name);
+        set_up(&directory.join("identity"), remove_file)?;
+        set_up(&paths::get_domain_socket_path(&self.path, name), remove_file)?;
+        // The directory stays if the operator has put something there or mounted it elsewhere.
+        let _ = fs::remove_dir(directory);
+        Ok(())
+    }
+
+    pub fn read_mode_override(&self) -> Option<EvictionMode> {
+        serde_json::from_slice(&fs::read(self.get_mode_path()).ok()?).ok()?
+    }
+
+    pub fn write_mode_override(&self, mode: Option<EvictionMode>) -> io::Result<()> {
+        let file = File::options().write(true).create(true).truncate(false).open(self.get_mode_path())?;
+        file.write_all_at(format!("{:16}", serde_json::to_string(&mode)?).as_bytes(), 0)
+    }
+
+    fn get_mode_path(&self) -> PathBuf {
+        self.path.join("eviction-mode")
+    }
+}
+
+/// File permissions cannot express a list of users, so `SO_PEERCRED` alone guards an open domain.
+fn get_socket_mode(config: &DomainConfig) -> u32 {
+    if config.is_closed() { 0o600 } else { 0o666 }
+}
+
+fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
+    fs::create_dir_all(path)?;
+    fs::set_permissions(path, Permissions::from_mode(mode))
+}
+
+fn remove_file(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+fn bind_socket<T>(
+    path: &Path,
+    mode: u32,
+    bind: impl FnOnce(&Path) -> io::Result<T>,
+) -> Result<T, StartError> {
+    if std::os::unix::net::SocketAddr::from_pathname(path).is_err() {
+        return Err(StartError::SocketPathLength(path.to_owned()));
+    }
+    set_up(path, |path| {
+        remove_file(path)?;
+        let listener = bind(path)?;
+        fs::set_permissions(path, Permissions::from_mode(mode)).map(|()| listener)
+    })
+}

@@ -1,0 +1,110 @@
+//! Control of a running service from other threads, and from the operator's socket.
+
+use std::io::{self, BufReader, Read, Write};
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::sync::mpsc;
+
+use coldpool_operator::{OPERATOR_TIMEOUT, OperatorRequest, OperatorResponse};
+use coldpool_protocol::ServiceMessage;
+
+use super::workers::Mailbox;
+use super::{CheckedConfig, Service};
+use crate::Config;
+use crate::core::StatusBuilder;
+
+const MAX_REQUEST_SIZE: u64 = 4096;
+
+#[derive(Clone)]
+pub struct ServiceHandle(pub(super) Mailbox);
+
+impl ServiceHandle {
+    pub fn execute(&self, request: OperatorRequest) -> OperatorResponse {
+        let is_summary = matches!(request, OperatorRequest::GetSummary);
+        let (mut request, mut builder, mut is_complete) = (Some(request), StatusBuilder::default(), false);
+        while !is_complete {
+            let request = request.take();
+            (is_complete, builder) = self.call(move |service| {
+                request.map_or(Ok(()), |request| service.execute_request(request))?;
+                Ok((service.core.extend_status(&mut builder), builder))
+            })?;
+        }
+        let mut status = builder.finish();
+        status.domains.iter_mut().filter(|_| is_summary).for_each(|domain| domain.vms.clear());
+        Ok(status)
+    }
+
+    /// Applies `config` without disturbing any VM. After an error the previous one stays in force.
+    pub fn reconfigure(&self, config: Config) -> Result<(), String> {
+        let checked = CheckedConfig::new(config).map_err(|error| error.to_string())?;
+        self.call(|service| service.apply_config(checked).map_err(|error| error.to_string()))
+    }
+
+    /// Makes [`Service::run`] return. Clients keep their pages and reconnect to the next service.
+    pub fn shut_down(&self) {
+        self.0.post(|service| service.is_stopping = true);
+    }
+
+    fn call<T: Send + 'static>(
+        &self,
+        function: impl FnOnce(&mut Service) -> Result<T, String> + Send + 'static,
+    ) -> Result<T, String> {
+        let (sender, receiver) = mpsc::sync_channel(1);
+        self.0.post(move |service| drop(sender.send(function(service))));
+        receiver.recv().map_err(|_| "the service has stopped".to_owned())?
+    }
+
+    /// Each connection gets a thread, so that a slow reader cannot stall the event loop.
+    pub(super) fn accept_operator(&self, listener: &UnixListener) {
+        if let Ok((stream, _)) = listener.accept() {
+            let handle = self.clone();
+            let _ = std::thread::Builder::new()
+                .name("coldpool-status".into())
+                .spawn(move || handle.serve_operator(&stream));
+        }
+    }
+
+    /// Answers the one request of an operator's connection.
+    fn serve_operator(&self, mut stream: &UnixStream) -> io::Result<()> {
+        stream.set_read_timeout(Some(OPERATOR_TIMEOUT))?;
+        stream.set_write_timeout(Some(OPERATOR_TIMEOUT))?;
+        let request = serde_json::from_reader(BufReader::new(stream.take(MAX_REQUEST_SIZE)));
+        let response = request
+            .map_err(|error| format!("malformed request: {error}"))
+            .and_then(|request| self.execute(request));
+        stream.write_all(&serde_json::to_vec(&response)?)
+    }
+}
+
+impl Service {
+    fn execute_request(&mut self, request: OperatorRequest) -> Result<(), String> {
+        let mut result = Ok(());
+        let actions = match request {
+            OperatorRequest::GetStatus | OperatorRequest::GetSummary => Vec::new(),
+            OperatorRequest::CommandVm { pid, command } => {
+                self.core.command_vm(pid, &ServiceMessage::Command(command))?
+            }
+            OperatorRequest::SetVmPolicy { pid, policy } => {
+                self.core.command_vm(pid, &ServiceMessage::SetPolicy(policy))?
+            }
+            OperatorRequest::Compact => {
+                self.core.request_compaction();
+                Vec::new()
+            }
+            OperatorRequest::SetEvictionMode(mode) => {
+                self.log.thread.submit(move || {
+                    tracing::info!(
+                        mode = mode.map(tracing::field::display),
+                        "the operator set the eviction mode"
+                    )
+                });
+                result = self.runtime_directory.write_mode_override(mode);
+                self.core.set_mode_override(mode)
+            }
+        };
+        self.execute_actions(actions);
+        self.report_deletions();
+        result.map_err(|error| {
+            format!("the mode is in force, but a restart of the service will undo it: {error}")
+        })
+    }
+}

@@ -1,0 +1,164 @@
+//! Turns what arrives on the domains' sockets into events, with the kernel's evidence about it.
+
+use std::fs::File;
+
+use coldpool_linux::process::generate_random;
+use coldpool_linux::shared_buffer::get_fixed_size;
+use coldpool_linux::socket::{MAX_PACKET_DESCRIPTORS, Packet};
+use coldpool_protocol::{
+    ClientId, ClientMessage, MAX_BATCH_PAGES, ProtocolError, Refusal, RefusalReason, decode_packet,
+};
+use coldpool_segment::{DomainId, PAGE_SIZE, SegmentId};
+
+use super::Service;
+use super::processes::{is_privileged, measure_process};
+use super::segment_file::SegmentFile;
+use super::sockets::LISTENER_KEY;
+use crate::core::{ConnectionKey, Event, Evidence, Peer, check_protocol};
+
+/// Messages that are read from one connection before the others get a turn.
+const MAX_MESSAGES_PER_TURN: usize = 8;
+/// A client that lets more messages than this queue up is disconnected.
+const MAX_QUEUE_LENGTH: usize = 256;
+
+impl Service {
+    pub(super) fn serve_domain(&mut self, token: u64, buffer: &mut [u8]) {
+        let Some((domain, keys)) = self.sockets.take_ready_sockets(token) else { return };
+        for key in &keys {
+            match *key {
+                // The listener gets as many turns as the connections together.
+                LISTENER_KEY => {
+                    _ = (0..keys.len().max(MAX_MESSAGES_PER_TURN)).all(|_| self.accept_connection(domain))
+                }
+                key => self.read_connection(domain, key, buffer),
+            }
+        }
+    }
+
+    /// Returns false if there is none.
+    fn accept_connection(&mut self, domain: DomainId) -> bool {
+        let Some(socket) = self.sockets.accept_socket(domain) else { return false };
+        let (Ok(credentials), Ok(fresh_id)) =
+            (socket.get_peer_credentials(), generate_random().map(ClientId))
+        else {
+            self.sockets.close_socket(domain, socket);
+            return true;
+        };
+        let is_privileged = is_privileged(credentials.uid);
+        let mut groups =
+            if is_privileged { Vec::new() } else { socket.get_peer_groups().unwrap_or_default() };
+        groups.push(credentials.gid);
+        let peer = Peer { pid: credentials.pid, uid: credentials.uid, groups, is_privileged };
+        if let Some(connection) = self.sockets.add_connection(socket, domain, peer.pid) {
+            self.dispatch(Event::Connected { connection, domain, peer, fresh_id });
+        }
+        true
+    }
+
+    pub(super) fn advance_output(&mut self, key: ConnectionKey) {
+        if self.sockets.flush_connection(key) {
+            let spill_file =
+                self.sockets.get_connection(key).and_then(|connection| connection.sent_spill_file.take());
+            self.close_spill_file(spill_file);
+            self.dispatch(Event::OutputRead(key));
+        }
+        if let Some(spill_files) = self.sockets.remove_closed_connection(key) {
+            spill_files.into_iter().for_each(|file| self.close_spill_file(file));
+            self.dispatch(Event::SocketClosed(key));
+        }
+    }
+
+    fn read_connection(&mut self, domain: DomainId, key: ConnectionKey, buffer: &mut [u8]) {
+        for _ in 0..MAX_MESSAGES_PER_TURN {
+            if self.sockets.is_congested(domain) {
+                break;
+            }
+            let result = self.sockets.receive_packet(key, buffer);
+            // A client that answers a delivery has read it, and the core must know that first.
+            self.advance_output(key);
+            let mut packet = match result {
+                Ok(Some(packet)) => packet,
+                Ok(None) => return,
+                Err(_) => return self.dispatch(Event::Disconnected { connection: key, refusal: None }),
+            };
+            let event = match decode_packet(buffer, packet.length) {
+                Ok(message) => self
+                    .gather_evidence(key, &message, &mut packet)
+                    .map(|evidence| (message, evidence))
+                    .map_err(Some),
+                Err(ProtocolError::Closed) => Err(None),
+                Err(error) => Err(Some(RefusalReason::Protocol.with_detail(error))),
+            };
+            self.dispatch(match event {
+                Ok((message, evidence)) => Event::Message { connection: key, message, evidence },
+                Err(refusal) => Event::Disconnected { connection: key, refusal },
+            });
+            packet.descriptors.extend(self.request.take().map(Into::into));
+            let count = packet.descriptors.len();
+            self.sockets.close_in_background(domain, packet.descriptors, count);
+        }
+        self.sockets.rearm_connection(key);
+    }
+
+    fn gather_evidence(
+        &mut self,
+        key: ConnectionKey,
+        message: &ClientMessage,
+        packet: &mut Packet,
+    ) -> Result<Evidence, Refusal> {
+        let Some(connection) = self.sockets.get_connection(key) else { return Ok(Evidence::None) };
+        let max_descriptor_count = match message {
+            ClientMessage::Publish { .. } => 1,
+            ClientMessage::Segments => MAX_PACKET_DESCRIPTORS,
+            _ => 0,
+        };
+        check_protocol(
+            packet.descriptors.len() <= max_descriptor_count,
+            "the message carries too many descriptors",
+        )?;
+        check_protocol(connection.get_queue_length() <= MAX_QUEUE_LENGTH, "too many answers are unread")?;
+        Ok(match message {
+            ClientMessage::Hello { .. } | ClientMessage::Admit { .. } => {
+                Evidence::Process(measure_process(connection.pid))
+            }
+            ClientMessage::Publish { .. } if packet.has_lost_descriptors => Evidence::None,
+            ClientMessage::Publish { fingerprints, .. } => {
+                let valid_sizes = fingerprints.len() * PAGE_SIZE..=MAX_BATCH_PAGES * PAGE_SIZE;
+                let is_valid_size =
+                    |size: usize| size.is_multiple_of(PAGE_SIZE) && valid_sizes.contains(&size);
+                self.request = packet
+                    .descriptors
+                    .pop_if(|request| get_fixed_size(&*request).is_some_and(is_valid_size))
+                    .map(File::from);
+                check_protocol(
+                    self.request.is_some(),
+                    "Publish must carry a memfd of fixed size, with a whole page per fingerprint",
+                )?;
+                Evidence::Request
+            }
+            ClientMessage::Segments => {
+                let (domain, fetch, mut files) = (connection.domain, connection.fetch.take(), Vec::new());
+                let Some((identity, keys)) = fetch else {
+                    return check_protocol(false, "Segments must answer FetchSegments")
+                        .map(|()| Evidence::None);
+                };
+                for file in packet.descriptors.iter().filter_map(SegmentFile::reopen) {
+                    let entry = keys.iter().find(|(id, _)| *id == SegmentId(file.get_inode_number()));
+                    let Some((_, key)) = entry.filter(|(_, key)| self.segments.get_file(*key).is_none())
+                    else {
+                        continue;
+                    };
+                    match SegmentFile::open(file, identity) {
+                        Ok(file) => files.push((*key, self.segments.insert_file(*key, file))),
+                        Err(error) => self.log.write_vm_line(
+                            self.sockets.get_domain_name(domain).clone(),
+                            format!("ignoring a VM's segment: {error}"),
+                        ),
+                    }
+                }
+                Evidence::Segments { files, has_lost_descriptors: packet.has_lost_descriptors }
+            }
+            _ => Evidence::None,
+        })
+    }
+}

@@ -1,0 +1,281 @@
+//! Connects the core to the kernel: the event loop, sockets, files, `/proc` and workers.
+//!
+//! The loop's own calls go to tmpfs, `/proc` and non-blocking sockets. Whatever can wait for a disk, a peer or a
+//! reader of the log runs on another thread.
+
+mod actions;
+mod directory;
+mod handle;
+mod input;
+mod ledger;
+mod log;
+mod processes;
+mod rewrite;
+mod segment_file;
+mod segment_writer;
+mod segments;
+mod sockets;
+mod spill;
+mod workers;
+
+use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixListener;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
+
+use coldpool_linux::process::{configure_allocator, generate_random, trim_allocator};
+use coldpool_linux::thread::request_high_priority;
+use coldpool_linux::waker::Waker;
+use coldpool_protocol::{MAX_MESSAGE_SIZE, RoundId};
+use coldpool_segment::DomainId;
+use crossbeam_channel::Receiver;
+use rustix::buffer::spare_capacity;
+use rustix::event::{Timespec, epoll};
+use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
+
+use self::directory::RuntimeDirectory;
+pub use self::directory::StartError;
+pub use self::handle::ServiceHandle;
+use self::ledger::Ledger;
+use self::log::Log;
+use self::processes::Markers;
+use self::segments::Segments;
+use self::sockets::Sockets;
+use self::spill::SpillDirectory;
+use self::workers::{Callback, Mailbox, Workers};
+use crate::Config;
+use crate::core::{Core, Event, Inheritance, Setup, SpillDiskStatus};
+
+/// The service stays below this many descriptors, whatever its limit allows.
+const MAX_DESCRIPTORS: usize = 19_900;
+/// Period of the retries that no event prompts.
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+const MAILBOX_TOKEN: u64 = 0;
+const OPERATOR_TOKEN: u64 = 1;
+const DELETION_TOKEN: u64 = 2;
+
+/// Prepares the calling process to be a service.
+pub fn configure_process() -> io::Result<()> {
+    // Keeps other processes of the same uid away from this one's memory and descriptors.
+    set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    configure_allocator();
+    Ok(())
+}
+
+/// A valid configuration. Making one can wait for the spill disk.
+struct CheckedConfig {
+    config: Config,
+    spill_directory: Option<SpillDirectory>,
+    spill_status: Option<Result<SpillDiskStatus, String>>,
+}
+
+impl CheckedConfig {
+    fn new(config: Config) -> Result<Self, StartError> {
+        config.validate()?;
+        let (spill_directory, spill_status) =
+            config.spill.as_ref().map(SpillDirectory::open).transpose()?.unzip();
+        if let Some(Err(error)) = &spill_status {
+            tracing::warn!("admitting no more guest memory than the budget: {error}");
+        }
+        Ok(Self { config, spill_directory, spill_status })
+    }
+
+    fn build_setup(self, identities: Vec<DomainId>) -> (Setup, Option<SpillDirectory>) {
+        let limit = getrlimit(Resource::Nofile).current.and_then(|limit| usize::try_from(limit).ok());
+        let descriptor_limit = limit.unwrap_or(usize::MAX).min(MAX_DESCRIPTORS);
+        (
+            Setup { config: self.config, identities, spill_status: self.spill_status, descriptor_limit },
+            self.spill_directory,
+        )
+    }
+}
+
+pub struct Service {
+    core: Core,
+    start_time: Instant,
+    runtime_directory: RuntimeDirectory,
+    ledger: Ledger,
+    markers: Markers,
+    sockets: Sockets,
+    segments: Segments,
+    spill_directory: Option<SpillDirectory>,
+    spill_closer: Workers,
+    log: Log,
+    operator_listener: UnixListener,
+    handle: ServiceHandle,
+    callbacks: Receiver<Callback>,
+    /// The request of the `Publish` that the core is handling.
+    request: Option<File>,
+    cancellations: HashMap<RoundId, Arc<AtomicBool>>,
+    is_stopping: bool,
+}
+
+impl Service {
+    /// Locks the runtime directory, accounts for the clients of an earlier service, and listens.
+    pub fn start(config: Config) -> Result<Self, StartError> {
+        let checked = CheckedConfig::new(config)?;
+        let runtime_directory = RuntimeDirectory::lock(&checked.config.runtime_directory)?;
+        let (sender, callbacks) = crossbeam_channel::unbounded();
+        let mailbox = Mailbox { sender, waker: Arc::new(Waker::new()?) };
+        let (mut sockets, segments) =
+            (Sockets::new(DELETION_TOKEN, mailbox.clone())?, Segments::new(mailbox.clone())?);
+        let (operator_listener, log) = (runtime_directory.bind_operator_socket()?, Log::new()?);
+        let sources = [
+            (MAILBOX_TOKEN, mailbox.waker.as_fd()),
+            (OPERATOR_TOKEN, operator_listener.as_fd()),
+            (DELETION_TOKEN, segments.as_fd()),
+        ];
+        for (token, descriptor) in sources {
+            epoll::add(&sockets.epoll, descriptor, epoll::EventData::new_u64(token), epoll::EventFlags::IN)
+                .map_err(io::Error::from)?;
+        }
+        let identities = open_domains(&checked.config, &runtime_directory, &mut sockets, &segments, &log)?;
+        let ledger = Ledger::new(runtime_directory.create_ledger_directory()?);
+        let (markers, processes) = Markers::discover(runtime_directory.get_path(), &checked.config.domains);
+        let inheritance = Inheritance {
+            records: ledger.load_records()?,
+            processes,
+            mode_override: runtime_directory.read_mode_override(),
+        };
+        if !inheritance.records.is_empty() {
+            tracing::info!(
+                client_count = inheritance.records.len(),
+                "waiting for the clients of an earlier service"
+            );
+        }
+        let (setup, spill_directory) = checked.build_setup(identities);
+        Ok(Self {
+            core: Core::new(setup, inheritance, generate_random()?),
+            start_time: Instant::now(),
+            runtime_directory,
+            ledger,
+            markers,
+            sockets,
+            segments,
+            spill_directory,
+            spill_closer: Workers::new("coldpool-close"),
+            log,
+            operator_listener,
+            handle: ServiceHandle(mailbox),
+            callbacks,
+            request: None,
+            cancellations: HashMap::new(),
+            is_stopping: false,
+        })
+    }
+
+    pub fn get_handle(&self) -> ServiceHandle {
+        self.handle.clone()
+    }
+
+    /// Serves until [`ServiceHandle::shut_down`].
+    pub fn run(mut self) -> io::Result<()> {
+        // Every client waits for this one thread, which busy guests and their fault threads would starve.
+        request_high_priority();
+        let (mut events, mut buffer) = (Vec::with_capacity(64), vec![0; MAX_MESSAGE_SIZE]);
+        let (mut retry_time, mut needs_trim) = (Duration::ZERO, false);
+        while !self.is_stopping {
+            let wake_time = self.core.get_deadline().map_or(retry_time, |deadline| deadline.min(retry_time));
+            let timeout = Timespec::try_from(wake_time.saturating_sub(self.start_time.elapsed()))
+                .map_err(io::Error::other)?;
+            match epoll::wait(&self.sockets.epoll, spare_capacity(&mut events), Some(&timeout)) {
+                Ok(_) | Err(rustix::io::Errno::INTR) => {}
+                Err(errno) => return Err(errno.into()),
+            }
+            needs_trim |= !events.is_empty();
+            for event in events.drain(..) {
+                match event.data.u64() {
+                    MAILBOX_TOKEN => self.run_callbacks(),
+                    OPERATOR_TOKEN => self.handle.accept_operator(&self.operator_listener),
+                    DELETION_TOKEN => self.report_deletions(),
+                    token => self.serve_domain(token, &mut buffer),
+                }
+            }
+            if self.start_time.elapsed() >= retry_time {
+                retry_time = self.start_time.elapsed() + RETRY_INTERVAL;
+                self.sockets.list_stalled_connections().into_iter().for_each(|key| self.advance_output(key));
+                [&self.segments.encoders, &self.segments.closers, &self.spill_closer]
+                    .into_iter()
+                    .for_each(Workers::spawn_if_needed);
+                if self.segments.encoders.get_thread_count() == 0 && std::mem::take(&mut needs_trim) {
+                    trim_allocator();
+                }
+            }
+            let actions = self.core.advance(self.start_time.elapsed());
+            self.execute_actions(actions);
+        }
+        Ok(())
+    }
+
+    fn run_callbacks(&mut self) {
+        self.handle.0.waker.reset();
+        // Callbacks that arrive meanwhile wake the loop again, so sockets get their turn.
+        for _ in 0..self.callbacks.len() {
+            self.callbacks.try_recv().into_iter().for_each(|callback| callback(self));
+        }
+    }
+
+    fn apply_config(&mut self, checked: CheckedConfig) -> Result<(), StartError> {
+        if std::path::absolute(&checked.config.runtime_directory)? != self.runtime_directory.get_path() {
+            return Err(StartError::RuntimeDirectoryChanged);
+        }
+        let identities = open_domains(
+            &checked.config,
+            &self.runtime_directory,
+            &mut self.sockets,
+            &self.segments,
+            &self.log,
+        )?;
+        let setup;
+        (setup, self.spill_directory) = checked.build_setup(identities);
+        self.dispatch(Event::Reconfigured(Box::new(setup)));
+        Ok(())
+    }
+}
+
+/// Makes the sockets and the threads match `config`, and returns the identities of its domains.
+fn open_domains(
+    config: &Config,
+    directory: &RuntimeDirectory,
+    sockets: &mut Sockets,
+    segments: &Segments,
+    log: &Log,
+) -> Result<Vec<DomainId>, StartError> {
+    // Everything that is likely to fail comes before the first change.
+    let mut entries = Vec::new();
+    for domain in &config.domains {
+        entries.push(match sockets.find_listening_domain(&domain.name) {
+            Some(id) => (id, None),
+            None => directory.open_domain(domain).map(|(id, listener)| (id, Some(listener)))?,
+        });
+    }
+    let identities: Vec<_> = entries.iter().map(|(id, _)| *id).collect();
+    config.domains.iter().try_for_each(|domain| directory.update_socket_mode(domain))?;
+    for (name, (id, listener)) in config.domains.iter().map(|domain| domain.name.clone()).zip(entries) {
+        if let Some(listener) = listener {
+            sockets.add_domain(id, name.clone(), listener)?;
+            log.thread.submit(move || tracing::info!(domain = %name, "listening"));
+        }
+    }
+    sockets.retain_domains(&identities);
+    for name in
+        directory.list_domains().into_iter().filter(|name| sockets.find_listening_domain(name).is_none())
+    {
+        let result = directory.remove_domain(&name);
+        log.thread.submit(move || match result {
+            Ok(()) => tracing::info!(domain = %name, "removing the domain"),
+            Err(error) => tracing::warn!(domain = %name, %error, "cannot delete the removed domain"),
+        });
+    }
+    [&segments.encoders, &segments.closers]
+        .into_iter()
+        .for_each(|workers| workers.set_max_thread_count(config.get_worker_count()));
+    Ok(identities)
+}

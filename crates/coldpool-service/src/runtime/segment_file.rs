@@ -1,0 +1,90 @@
+//! A sealed segment that the service has open.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+
+use coldpool_linux::memfd::{SealedFile, SealedMapping};
+use coldpool_linux::shared_buffer::get_fixed_size;
+use coldpool_segment::{
+    BlockEntry, DomainId, Fingerprint, Header, Page, PageIndex, PageReader, ReadError, SegmentId,
+    SegmentSource, read_header,
+};
+use zerocopy::{FromBytes, FromZeros, IntoBytes};
+
+use crate::core::{SegmentInfo, iterate_pages};
+
+pub struct SegmentFile {
+    pub file: SealedFile,
+    pub header: Header,
+    /// It exceeds the size if the file has huge pages.
+    allocated_bytes: usize,
+    /// The index compares against these, so fingerprints exist once in RAM.
+    fingerprints: SealedMapping,
+}
+
+impl AsRef<[Fingerprint]> for SegmentFile {
+    fn as_ref(&self) -> &[Fingerprint] {
+        <[Fingerprint]>::ref_from_bytes(&self.fingerprints).expect("the header was checked against the size")
+    }
+}
+
+impl SegmentFile {
+    pub fn open(file: SealedFile, identity: DomainId) -> io::Result<Self> {
+        let id = SegmentId(file.get_inode_number());
+        let header = read_header(file.get_file(), file.get_size(), id, identity).map_err(io::Error::other)?;
+        let metadata = file.get_file().metadata()?;
+        let allocated_bytes = usize::try_from(metadata.blocks() * 512).map_err(io::Error::other)?;
+        // A file that another user made could change its mode, and mapping a sparse one would allocate.
+        if metadata.uid() != rustix::process::geteuid().as_raw() || allocated_bytes < file.get_size() {
+            return Err(io::Error::other("the file is sparse or belongs to another user"));
+        }
+        Ok(Self {
+            fingerprints: file.map_tail(header.get_fingerprint_range().start)?,
+            file,
+            header,
+            allocated_bytes,
+        })
+    }
+
+    /// Opens a description of its own for a client's `descriptor`, whose flags and locks are thus not kept.
+    pub fn reopen(descriptor: &OwnedFd) -> Option<SealedFile> {
+        // Closing even a duplicate of any other kind of file can block.
+        let duplicate = get_fixed_size(descriptor).and_then(|_| descriptor.try_clone().ok())?;
+        SealedFile::verify(SealedFile::verify(duplicate).ok()?.reopen().ok()?).ok()
+    }
+
+    pub fn describe(self: &Arc<Self>) -> SegmentInfo {
+        SegmentInfo {
+            id: self.header.get_id(),
+            size: self.allocated_bytes,
+            encodings: self.header.get_encodings(),
+            is_settled: self.header.is_settled(),
+            fingerprints: self.clone(),
+        }
+    }
+
+    /// Yields the pages that exist, with their fingerprints.
+    pub fn iterate_pages(&self) -> impl Iterator<Item = (PageIndex, Fingerprint)> {
+        iterate_pages(self.as_ref())
+    }
+
+    pub fn read_page<'a>(&self, reader: &'a mut PageReader, index: PageIndex) -> Result<&'a Page, ReadError> {
+        reader.read_page(self.file.get_file(), &self.header, index)
+    }
+
+    pub fn read_block_table(&self) -> io::Result<Vec<BlockEntry>> {
+        let mut entries = vec![BlockEntry::new_zeroed(); self.header.get_block_count()];
+        self.file.get_file().read_bytes(self.header.get_entry_offset(0), entries.as_mut_bytes())?;
+        Ok(entries)
+    }
+
+    /// Whether every page decodes to its fingerprint.
+    pub fn is_intact(&self) -> bool {
+        let mut reader = PageReader::default();
+        self.iterate_pages().all(|(index, fingerprint)| {
+            self.read_page(&mut reader, index).is_ok_and(|page| Fingerprint::compute(page) == fingerprint)
+        })
+    }
+}

@@ -1,0 +1,113 @@
+//! Builds one segment from groups of blocks that several workers encode at the same time.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use coldpool_linux::memfd::{SealedFile, create_memfd};
+use coldpool_linux::thread::Yielder;
+use coldpool_segment::{
+    BlockEncoder, BlockEntry, DomainId, Effort, Encoding, EncodingSet, Fingerprint, HEADER_SIZE, Page,
+    PageIndex, PageReader, SegmentId, SegmentTables,
+};
+use parking_lot::Mutex;
+use zerocopy::IntoBytes;
+
+use super::segment_file::SegmentFile;
+
+/// Limit on the pages that a worker holds at once.
+pub const GROUP_PAGES: usize = 64;
+
+/// Consecutive blocks that are written with one call, because writers of one file exclude each other in the kernel.
+pub struct Group {
+    encoder: BlockEncoder,
+    bytes: Vec<u8>,
+    /// Each block's encoding, range in `bytes` and fingerprints.
+    blocks: Vec<(Encoding, Range<usize>, Vec<Fingerprint>)>,
+    yielder: Yielder,
+}
+
+impl Group {
+    pub fn new(effort: Effort, encodings: EncodingSet) -> Self {
+        Self {
+            encoder: BlockEncoder::new(effort, encodings),
+            bytes: Vec::new(),
+            blocks: Vec::new(),
+            yielder: Yielder::default(),
+        }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn encode_block(&mut self, pages: &[Page]) {
+        let (start, fingerprints) = (self.bytes.len(), pages.iter().map(Fingerprint::compute).collect());
+        let (encoding, bytes) = self.encoder.encode_block(pages);
+        self.bytes.extend_from_slice(bytes);
+        self.blocks.push((encoding, start..self.bytes.len(), fingerprints));
+        self.yielder.yield_if_due();
+    }
+
+    /// Appends the block of `file` that starts with `first_page`, without decoding it.
+    pub fn copy_block(
+        &mut self,
+        file: &SegmentFile,
+        first_page: PageIndex,
+        reader: &mut PageReader,
+    ) -> io::Result<()> {
+        let page = reader
+            .read_encoded_page(file.file.get_file(), &file.header, first_page)
+            .map_err(io::Error::other)?;
+        let (start, fingerprints) =
+            (self.bytes.len(), &file.as_ref()[first_page.to_usize()..][..page.block_page_count]);
+        self.bytes.extend_from_slice(page.block_bytes);
+        self.blocks.push((page.encoding, start..self.bytes.len(), fingerprints.to_vec()));
+        self.yielder.yield_if_due();
+        Ok(())
+    }
+}
+
+pub struct SegmentWriter {
+    file: File,
+    identity: DomainId,
+    end_offset: AtomicUsize,
+    tables: Mutex<SegmentTables>,
+}
+
+impl SegmentWriter {
+    pub fn create(identity: DomainId, effort: Effort) -> io::Result<Self> {
+        let (file, tables) = (create_memfd("coldpool-segment")?, Mutex::new(SegmentTables::new(effort)));
+        Ok(Self { file, identity, end_offset: AtomicUsize::new(HEADER_SIZE), tables })
+    }
+
+    /// Empties `group` into the blocks from `first_block_index` on.
+    pub fn write_group(&self, first_block_index: usize, group: &mut Group) -> io::Result<()> {
+        let offset = self.end_offset.fetch_add(group.bytes.len(), Ordering::Relaxed);
+        self.file.write_all_at(&group.bytes, offset as u64)?;
+        for (index, (encoding, range, fingerprints)) in group.blocks.drain(..).enumerate() {
+            let entry =
+                BlockEntry::new(offset + range.start, encoding, fingerprints.len(), &group.bytes[range]);
+            self.tables.lock().set_block(first_block_index + index, entry, &fingerprints);
+        }
+        group.bytes.clear();
+        Ok(())
+    }
+
+    /// Appends the tables, writes the header and seals the file. Every `write_group` must have succeeded.
+    pub fn seal(self) -> io::Result<SegmentFile> {
+        let (tables, table_offset) = (self.tables.into_inner(), self.end_offset.into_inner());
+        let mut offset = table_offset;
+        for bytes in tables.get_trailer() {
+            self.file.write_all_at(bytes, offset as u64)?;
+            offset += bytes.len();
+        }
+        let header = tables.build_header(SegmentId(self.file.metadata()?.ino()), self.identity, table_offset);
+        self.file.write_all_at(header.as_bytes(), 0)?;
+        // Frees the rest of the last huge page, if tmpfs uses those.
+        self.file.set_len(offset as u64)?;
+        SegmentFile::open(SealedFile::seal(self.file)?, self.identity)
+    }
+}

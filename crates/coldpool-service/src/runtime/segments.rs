@@ -1,0 +1,177 @@
+//! The files behind the core's segment keys, from the first block that is encoded until the kernel frees them.
+
+use std::collections::{HashMap, HashSet};
+use std::fs::{self, File};
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use coldpool_segment::{DomainId, Effort, EncodingSet, PAGE_SIZE, Page};
+use rustix::fs::inotify;
+
+use super::segment_file::SegmentFile;
+use super::segment_writer::{GROUP_PAGES, Group, SegmentWriter};
+use super::workers::{Mailbox, Workers};
+use crate::core::{Event, SegmentInfo, SegmentKey};
+
+/// A request is split, so that one VM can use several workers. Smaller parts would wait for the segment's inode lock.
+const TASK_PAGES: usize = 512;
+
+pub struct Segments {
+    files: HashMap<SegmentKey, Arc<SegmentFile>>,
+    /// The segments that publication is writing, or the first error of each.
+    writers: HashMap<SegmentKey, io::Result<Arc<SegmentWriter>>>,
+    /// Reports when the last descriptor and mapping of a closed segment are gone, in any process.
+    inotify: OwnedFd,
+    watches: HashMap<i32, SegmentKey>,
+    pub encoders: Workers,
+    /// The last close frees a segment's pages, which takes up to a second per GiB.
+    pub closers: Workers,
+    mailbox: Mailbox,
+}
+
+impl AsFd for Segments {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.inotify.as_fd()
+    }
+}
+
+impl Segments {
+    pub fn new(mailbox: Mailbox) -> io::Result<Self> {
+        Ok(Self {
+            files: HashMap::new(),
+            writers: HashMap::new(),
+            inotify: inotify::init(inotify::CreateFlags::CLOEXEC | inotify::CreateFlags::NONBLOCK)?,
+            watches: HashMap::new(),
+            encoders: Workers::new("coldpool-encode"),
+            closers: Workers::new("coldpool-free"),
+            mailbox,
+        })
+    }
+
+    pub fn get_file(&self, key: SegmentKey) -> Option<&Arc<SegmentFile>> {
+        self.files.get(&key)
+    }
+
+    pub fn insert_file(&mut self, key: SegmentKey, file: SegmentFile) -> SegmentInfo {
+        self.files.entry(key).insert_entry(Arc::new(file)).get().describe()
+    }
+
+    pub fn encode_request(
+        &mut self,
+        key: SegmentKey,
+        identity: DomainId,
+        encodings: EncodingSet,
+        first_block_index: usize,
+        request: File,
+        pages: &[usize],
+    ) {
+        let writer = self
+            .writers
+            .entry(key)
+            .or_insert_with(|| SegmentWriter::create(identity, Effort::Fast).map(Arc::new));
+        let Ok(writer) = writer else {
+            self.closers.submit(|_| drop(request));
+            return self.mailbox.post_event(Event::Encoded(key));
+        };
+        let (request, remaining_count) =
+            (Arc::new(request), Arc::new(AtomicUsize::new(pages.len().div_ceil(TASK_PAGES))));
+        for (task_index, pages) in pages.chunks(TASK_PAGES).map(<[_]>::to_vec).enumerate() {
+            let (writer, request, remaining_count, mailbox) =
+                (writer.clone(), request.clone(), remaining_count.clone(), self.mailbox.clone());
+            let block_index =
+                first_block_index + task_index * TASK_PAGES / Effort::Fast.get_pages_per_block();
+            self.encoders.submit(move |buffer| {
+                let result = encode_pages(&writer, encodings, block_index, &request, &pages, buffer);
+                drop((writer, request));
+                if let Err(error) = result {
+                    mailbox.post(move |service| drop(service.segments.writers.insert(key, Err(error))));
+                }
+                if remaining_count.fetch_sub(1, Ordering::AcqRel) == 1 {
+                    mailbox.post_event(Event::Encoded(key));
+                }
+            });
+        }
+    }
+
+    pub fn seal_segment(&mut self, key: SegmentKey) -> io::Result<SegmentInfo> {
+        let writer = self.writers.remove(&key).expect("a segment with pages has a writer")?;
+        let file = Arc::into_inner(writer).expect("a task drops its writer before it reports").seal()?;
+        Ok(self.insert_file(key, file))
+    }
+
+    /// Returns the segment whose deletion will not be reported, if any, and why.
+    pub fn close_segment(&mut self, key: SegmentKey) -> Result<Option<SegmentKey>, io::Error> {
+        let Some(file) = self.files.remove(&key) else { return Ok(None) };
+        let watch =
+            inotify::add_watch(&self.inotify, file.file.get_proc_path(), inotify::WatchFlags::DELETE_SELF);
+        let mailbox = self.mailbox.clone();
+        self.closers.submit(move |_| {
+            drop(file);
+            mailbox.post(move |service| {
+                service.report_deletions();
+                service.dispatch(Event::SegmentClosed(key));
+            });
+        });
+        // A file that came back under another key and left again is charged only under that one.
+        Ok(self.watches.insert(watch?, key).filter(|earlier_key| *earlier_key != key))
+    }
+
+    pub fn take_deleted_segments(&mut self) -> Vec<SegmentKey> {
+        let (mut buffer, mut keys, mut has_overflowed) = ([MaybeUninit::uninit(); 4096], Vec::new(), false);
+        let mut events = inotify::Reader::new(&self.inotify, &mut buffer);
+        while let Ok(event) = events.next() {
+            keys.extend(self.watches.remove(&event.wd()));
+            has_overflowed |= event.events().contains(inotify::ReadFlags::QUEUE_OVERFLOW);
+        }
+        // Many VMs have exited at once. The kernel lists the watches whose files still exist.
+        if has_overflowed
+            && let Ok(text) = fs::read_to_string(format!("/proc/self/fdinfo/{}", self.inotify.as_raw_fd()))
+        {
+            let parse_watch = |line: &str| {
+                i32::from_str_radix(line.strip_prefix("inotify wd:")?.split(' ').next()?, 16).ok()
+            };
+            let live_watches: HashSet<_> = text.lines().filter_map(parse_watch).collect();
+            keys.extend(
+                self.watches.extract_if(|watch, _| !live_watches.contains(watch)).map(|(_, key)| key),
+            );
+        }
+        keys
+    }
+
+    pub fn verify_segment(&self, key: SegmentKey) {
+        let (Some(file), mailbox) = (self.files.get(&key).cloned(), self.mailbox.clone()) else { return };
+        self.encoders.submit(move |_| {
+            if !file.is_intact() {
+                tracing::error!(segment = %file.header.get_id(), "a segment is corrupt and is no longer handed out");
+                mailbox.post_event(Event::SegmentCorrupt(key));
+            }
+        });
+    }
+}
+
+/// Encodes the pages with the ascending `indexes` of `request`. Its client may be rewriting it, so they are copied.
+fn encode_pages(
+    writer: &SegmentWriter,
+    encodings: EncodingSet,
+    first_block_index: usize,
+    request: &File,
+    indexes: &[usize],
+    buffer: &mut [Page],
+) -> io::Result<()> {
+    let (mut group, pages_per_block) =
+        (Group::new(Effort::Fast, encodings), Effort::Fast.get_pages_per_block());
+    for (group_index, indexes) in indexes.chunks(GROUP_PAGES).enumerate() {
+        let mut unread = &mut *buffer;
+        for run in indexes.chunk_by(|first, second| first + 1 == *second) {
+            let destination = unread.split_off_mut(..run.len()).expect("the buffer holds a group");
+            request.read_exact_at(destination.as_flattened_mut(), (run[0] * PAGE_SIZE) as u64)?;
+        }
+        buffer[..indexes.len()].chunks(pages_per_block).for_each(|pages| group.encode_block(pages));
+        writer.write_group(first_block_index + group_index * GROUP_PAGES / pages_per_block, &mut group)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,305 @@
+//! The domains' listeners and connections. Nothing here blocks.
+//!
+//! `close` can: it waits for a FUSE server's flush or a socket's `SO_LINGER`, and it frees a memfd of any size. So
+//! whatever a peer can influence is closed on a thread of its domain. Each domain has an epoll instance of its own,
+//! which leaves the main one while that thread is behind.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::fs::File;
+use std::io;
+use std::os::fd::{AsFd, OwnedFd};
+
+use coldpool_linux::socket::{Packet, PacketListener, PacketSocket};
+use coldpool_protocol::{Channel, DomainName, Refusal, ServiceMessage, encode_message};
+use coldpool_segment::{DomainId, SegmentId};
+use rustix::buffer::spare_capacity;
+use rustix::event::Timespec;
+use rustix::event::epoll::{self, EventData, EventFlags};
+
+use super::workers::{Mailbox, Workers};
+use crate::core::{ConnectionKey, Event, SegmentKey};
+
+/// While a domain has this many descriptors to close, the service takes no input from it.
+const MAX_CLOSING_COUNT: usize = 64;
+/// Sockets of one domain that are served before the others get a turn.
+const MAX_EVENTS_PER_TURN: usize = 64;
+/// Stands for the listener among the keys of connections.
+pub const LISTENER_KEY: ConnectionKey = ConnectionKey(0);
+
+struct Domain {
+    name: DomainName,
+    epoll: OwnedFd,
+    /// Its key in the main epoll instance.
+    token: u64,
+    /// `None` once the domain is removed.
+    listener: Option<PacketListener>,
+    closer: Workers,
+    closing_count: usize,
+}
+
+pub struct Connection {
+    channel: Channel,
+    pub domain: DomainId,
+    pub pid: u32,
+    /// The core waits for [`Event::OutputRead`].
+    is_tracked: bool,
+    has_unread_descriptors: bool,
+    is_closing: bool,
+    /// Nothing more may be sent, and the core is about to hear of that.
+    pub has_failed: bool,
+    /// The identity and the segments of the unanswered `FetchSegments`.
+    pub fetch: Option<(DomainId, Vec<(SegmentId, SegmentKey)>)>,
+    pub new_spill_file: Option<File>,
+    /// Kept until the peer has read its duplicate, so that the event loop is never the last to close it.
+    pub sent_spill_file: Option<File>,
+}
+
+impl Connection {
+    pub fn get_queue_length(&self) -> usize {
+        self.channel.get_queue_length()
+    }
+
+    fn has_unread_output(&self) -> bool {
+        self.get_queue_length() > 0 || self.channel.get_socket().has_unread_output().unwrap_or(false)
+    }
+}
+
+pub struct Sockets {
+    pub epoll: OwnedFd,
+    domains: BTreeMap<DomainId, Domain>,
+    tokens: HashMap<u64, DomainId>,
+    connections: HashMap<ConnectionKey, Connection>,
+    /// Connections whose progress may raise no event: the uid has too many descriptors in flight.
+    stalled_connections: BTreeSet<ConnectionKey>,
+    last_key: u64,
+    mailbox: Mailbox,
+}
+
+impl Sockets {
+    /// The tokens up to `last_token` in [`Self::epoll`] are the caller's.
+    pub fn new(last_token: u64, mailbox: Mailbox) -> io::Result<Self> {
+        Ok(Self {
+            epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
+            domains: BTreeMap::new(),
+            tokens: HashMap::new(),
+            connections: HashMap::new(),
+            stalled_connections: BTreeSet::new(),
+            last_key: last_token,
+            mailbox,
+        })
+    }
+
+    pub fn find_listening_domain(&self, name: &DomainName) -> Option<DomainId> {
+        self.domains
+            .iter()
+            .find(|(_, domain)| domain.listener.is_some() && domain.name == *name)
+            .map(|(id, _)| *id)
+    }
+
+    pub fn get_domain_name(&self, id: DomainId) -> &DomainName {
+        &self.domains[&id].name
+    }
+
+    pub fn add_domain(&mut self, id: DomainId, name: DomainName, listener: PacketListener) -> io::Result<()> {
+        self.last_key += 1;
+        let (epoll, token) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, self.last_key);
+        epoll::add(&epoll, &listener, EventData::new_u64(LISTENER_KEY.0), EventFlags::IN)?;
+        epoll::add(&self.epoll, &epoll, EventData::new_u64(token), EventFlags::IN)?;
+        let closer = Workers::new("coldpool-close");
+        self.domains
+            .insert(id, Domain { name, epoll, token, listener: Some(listener), closer, closing_count: 0 });
+        self.tokens.insert(token, id);
+        Ok(())
+    }
+
+    /// Stops listening for all other domains. Their connections stay.
+    pub fn retain_domains(&mut self, ids: &[DomainId]) {
+        let busy_ids: BTreeSet<_> = self.connections.values().map(|connection| connection.domain).collect();
+        self.domains.retain(|id, domain| {
+            domain.listener.is_some() || domain.closing_count > 0 || busy_ids.contains(id)
+        });
+        self.tokens.retain(|_, id| self.domains.contains_key(id));
+        let removed = self.domains.iter_mut().filter(|(id, _)| !ids.contains(id));
+        for (id, listener) in
+            removed.filter_map(|(id, domain)| Some((*id, domain.listener.take()?))).collect::<Vec<_>>()
+        {
+            self.close_socket(id, listener);
+        }
+    }
+
+    /// Returns the domain with `token`, and some of its sockets that are ready.
+    pub fn take_ready_sockets(&self, token: u64) -> Option<(DomainId, Vec<ConnectionKey>)> {
+        let (id, mut events) = (*self.tokens.get(&token)?, Vec::with_capacity(MAX_EVENTS_PER_TURN));
+        epoll::wait(&self.domains[&id].epoll, spare_capacity(&mut events), Some(&Timespec::default()))
+            .ok()?;
+        Some((id, events.into_iter().map(|event| ConnectionKey(event.data.u64())).collect()))
+    }
+
+    pub fn is_congested(&self, id: DomainId) -> bool {
+        self.domains[&id].closing_count >= MAX_CLOSING_COUNT
+    }
+
+    pub fn accept_socket(&self, id: DomainId) -> Option<PacketSocket> {
+        self.domains[&id].listener.as_ref().filter(|_| !self.is_congested(id))?.accept().ok()
+    }
+
+    pub fn add_connection(
+        &mut self,
+        socket: PacketSocket,
+        domain: DomainId,
+        pid: u32,
+    ) -> Option<ConnectionKey> {
+        self.last_key += 1;
+        if epoll::add(
+            &self.domains[&domain].epoll,
+            &socket,
+            EventData::new_u64(self.last_key),
+            EventFlags::IN | EventFlags::ET,
+        )
+        .is_err()
+        {
+            self.close_socket(domain, socket);
+            return None;
+        }
+        let (key, channel) = (ConnectionKey(self.last_key), Channel::new(socket));
+        let connection = Connection {
+            channel,
+            domain,
+            pid,
+            is_tracked: false,
+            has_unread_descriptors: false,
+            is_closing: false,
+            has_failed: false,
+            fetch: None,
+            new_spill_file: None,
+            sent_spill_file: None,
+        };
+        self.connections.insert(key, connection);
+        Some(key)
+    }
+
+    pub fn get_connection(&mut self, key: ConnectionKey) -> Option<&mut Connection> {
+        self.connections.get_mut(&key).filter(|connection| !connection.is_closing)
+    }
+
+    /// Has the connection reported again if it is ready. While its output matters, that includes each read of the peer.
+    pub fn rearm_connection(&self, key: ConnectionKey) {
+        let Some(connection) = self.connections.get(&key) else { return };
+        let flags = EventFlags::IN
+            | EventFlags::ET
+            | if connection.is_tracked { EventFlags::OUT } else { EventFlags::empty() };
+        let _ = epoll::modify(
+            &self.domains[&connection.domain].epoll,
+            &connection.channel,
+            EventData::new_u64(key.0),
+            flags,
+        );
+    }
+
+    /// An error means that the connection has ended.
+    pub fn receive_packet(&self, key: ConnectionKey, buffer: &mut [u8]) -> io::Result<Option<Packet>> {
+        let connection = self.connections.get(&key).filter(|connection| !connection.is_closing);
+        connection.map_or(Ok(None), |connection| connection.channel.receive_packet(buffer))
+    }
+
+    /// A failed send needs no handling here: the next receive reports the end of the connection.
+    pub fn send_message(&mut self, key: ConnectionKey, message: &ServiceMessage, descriptors: Vec<OwnedFd>) {
+        let Some(connection) = self.get_connection(key).filter(|connection| !connection.has_failed) else {
+            return;
+        };
+        connection.has_unread_descriptors |= !descriptors.is_empty();
+        connection.channel.enqueue(message, descriptors);
+        if connection.channel.flush().is_err() {
+            connection.channel.clear_queue();
+        }
+        let is_queued = connection.get_queue_length() > 0;
+        let needs_tracking = is_queued
+            || connection.has_unread_descriptors
+            || matches!(message, ServiceMessage::Relocate { .. });
+        if needs_tracking && !std::mem::replace(&mut connection.is_tracked, true) {
+            self.rearm_connection(key);
+        }
+        self.stalled_connections.extend(is_queued.then_some(key));
+    }
+
+    /// Sends what is queued. Returns whether the peer has now read all the output that was tracked.
+    pub fn flush_connection(&mut self, key: ConnectionKey) -> bool {
+        let Some(connection) = self.connections.get_mut(&key).filter(|connection| connection.is_tracked)
+        else {
+            return false;
+        };
+        if connection.channel.flush().is_err() {
+            connection.channel.clear_queue();
+        }
+        if connection.has_unread_output() {
+            return false;
+        }
+        (connection.is_tracked, connection.has_unread_descriptors) = (false, false);
+        self.stalled_connections.remove(&key);
+        self.rearm_connection(key);
+        true
+    }
+
+    pub fn list_stalled_connections(&self) -> Vec<ConnectionKey> {
+        self.domains.values().for_each(|domain| domain.closer.spawn_if_needed());
+        self.stalled_connections.iter().copied().collect()
+    }
+
+    /// Ends the conversation. [`Self::remove_closed_connection`] must follow, now and after each of its events.
+    pub fn end_connection(&mut self, key: ConnectionKey, refusal: Option<Refusal>) {
+        let Some(connection) = self.get_connection(key) else { return };
+        connection.is_closing = true;
+        connection.channel.clear_queue();
+        let socket = connection.channel.get_socket();
+        refusal.into_iter().for_each(|refusal| {
+            drop(socket.send_packet(&encode_message(&ServiceMessage::Refused(refusal)), &[]))
+        });
+        let _ = socket.shut_down_output();
+        self.stalled_connections.insert(key);
+    }
+
+    /// The kernel counts a descriptor against this uid until the peer reads or drops it, so an ended connection is
+    /// kept, and counted, until then. Returns its spill files if it is gone now.
+    pub fn remove_closed_connection(&mut self, key: ConnectionKey) -> Option<[Option<File>; 2]> {
+        let connection = self.connections.get(&key)?;
+        if !connection.is_closing || connection.has_unread_descriptors && connection.has_unread_output() {
+            return None;
+        }
+        let Connection { channel, domain, new_spill_file, sent_spill_file, .. } =
+            self.connections.remove(&key)?;
+        self.stalled_connections.remove(&key);
+        self.close_socket(domain, channel);
+        Some([new_spill_file, sent_spill_file])
+    }
+
+    /// Closing a connection or a listener also closes the descriptors that are queued in it.
+    pub fn close_socket(&mut self, id: DomainId, socket: impl AsFd + Send + 'static) {
+        let _ = epoll::delete(&self.domains[&id].epoll, &socket);
+        // The peer must not wait for the thread.
+        let _ = rustix::net::shutdown(&socket, rustix::net::Shutdown::Both);
+        self.close_in_background(id, socket, 1);
+    }
+
+    /// Drops `owner`, which has `count` descriptors, on the domain's thread.
+    pub fn close_in_background(&mut self, id: DomainId, owner: impl Send + 'static, count: usize) {
+        if count > 0 {
+            let mailbox = self.mailbox.clone();
+            self.add_closing_count(id, count.cast_signed());
+            self.domains[&id].closer.submit(move |_| {
+                drop(owner);
+                mailbox.post(move |service| service.sockets.add_closing_count(id, -count.cast_signed()));
+            });
+        }
+    }
+
+    fn add_closing_count(&mut self, id: DomainId, difference: isize) {
+        let domain = self.domains.get_mut(&id).expect("a domain outlives what it is closing");
+        let was_congested = domain.closing_count >= MAX_CLOSING_COUNT;
+        domain.closing_count = domain.closing_count.strict_add_signed(difference);
+        if was_congested != (domain.closing_count >= MAX_CLOSING_COUNT) {
+            let flags = if was_congested { EventFlags::IN } else { EventFlags::empty() };
+            let _ = epoll::modify(&self.epoll, &domain.epoll, EventData::new_u64(domain.token), flags);
+        }
+        self.mailbox.post_event(Event::ClosingCountChanged { domain: id, count: domain.closing_count });
+    }
+}

@@ -1,0 +1,156 @@
+//! Threads that take work off the event loop, and the mailbox through which they report to it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use coldpool_linux::mapping::MappedArray;
+use coldpool_linux::thread::{request_long_slice, spawn_critical_thread};
+use coldpool_linux::waker::Waker;
+use coldpool_segment::Page;
+use parking_lot::{Condvar, Mutex};
+
+use super::Service;
+use super::segment_writer::GROUP_PAGES;
+use crate::core::Event;
+
+const IDLE_TIMEOUT: Duration = Duration::from_millis(300);
+
+pub type Callback = Box<dyn FnOnce(&mut Service) + Send>;
+type Task = Box<dyn FnOnce(&mut [Page]) + Send>;
+
+/// Lets any thread schedule a callback on the event loop. It is dropped if the loop has ended.
+#[derive(Clone)]
+pub struct Mailbox {
+    pub sender: crossbeam_channel::Sender<Callback>,
+    pub waker: Arc<Waker>,
+}
+
+impl Mailbox {
+    pub fn post(&self, callback: impl FnOnce(&mut Service) + Send + 'static) {
+        let _ = self.sender.send(Box::new(callback));
+        self.waker.wake();
+    }
+
+    pub fn post_event(&self, event: Event) {
+        self.post(|service| service.dispatch(event));
+    }
+}
+
+/// One thread for calls that can block without limit. It ends with the last handle.
+pub struct BlockingThread(mpsc::Sender<Box<dyn FnOnce() + Send>>);
+
+impl BlockingThread {
+    pub fn spawn(name: &str) -> io::Result<Self> {
+        let (sender, receiver) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
+        spawn_critical_thread(name, move || receiver.into_iter().for_each(|task| task()))?;
+        Ok(Self(sender))
+    }
+
+    pub fn submit(&self, task: impl FnOnce() + Send + 'static) {
+        let _ = self.0.send(Box::new(task));
+    }
+}
+
+#[derive(Default)]
+struct Queue {
+    tasks: VecDeque<Task>,
+    thread_count: usize,
+    idle_count: usize,
+    max_thread_count: usize,
+}
+
+/// A pool of threads that exit when idle.
+#[derive(Clone)]
+pub struct Workers {
+    thread_name: &'static str,
+    queue: Arc<(Mutex<Queue>, Condvar)>,
+}
+
+impl Workers {
+    pub fn new(thread_name: &'static str) -> Self {
+        let workers = Self { thread_name, queue: Arc::default() };
+        workers.set_max_thread_count(1);
+        workers
+    }
+
+    pub fn set_max_thread_count(&self, count: usize) {
+        self.queue.0.lock().max_thread_count = count;
+    }
+
+    pub fn get_thread_count(&self) -> usize {
+        self.queue.0.lock().thread_count
+    }
+
+    /// Runs `task` on a worker, with a buffer of [`GROUP_PAGES`].
+    pub fn submit(&self, task: impl FnOnce(&mut [Page]) + Send + 'static) {
+        self.queue.0.lock().tasks.push_back(Box::new(task));
+        self.queue.1.notify_one();
+        self.spawn_if_needed();
+    }
+
+    /// Applies `function` to each of `items` on up to `max_task_count` workers, and waits for the results. After an
+    /// error, it waits only for the tasks that have started.
+    pub fn map<T: Send + 'static, R: Send + 'static>(
+        &self,
+        items: impl IntoIterator<Item = T>,
+        max_task_count: usize,
+        function: impl Fn(T, &mut [Page]) -> io::Result<R> + Send + Sync + 'static,
+    ) -> io::Result<Vec<R>> {
+        let (function, (sender, receiver)) = (Arc::new(function), mpsc::channel());
+        let (mut items, mut results, mut task_count) = (items.into_iter().enumerate(), BTreeMap::new(), 0);
+        let mut has_failed = false;
+        loop {
+            if task_count < max_task_count
+                && !has_failed
+                && let Some((index, item)) = items.next()
+            {
+                let (function, sender) = (function.clone(), sender.clone());
+                self.submit(move |buffer| {
+                    let result = function(item, buffer);
+                    // The caller may need the last reference to what the function has captured.
+                    drop(function);
+                    let _ = sender.send((index, result));
+                });
+                task_count += 1;
+            } else if task_count > 0 {
+                let (index, result) = receiver.recv().map_err(io::Error::other)?;
+                (has_failed, task_count) = (has_failed || result.is_err(), task_count - 1);
+                results.insert(index, result);
+            } else {
+                return results.into_values().collect();
+            }
+        }
+    }
+
+    /// Also called periodically, in case an earlier attempt failed.
+    pub fn spawn_if_needed(&self) {
+        let mut queue = self.queue.0.lock();
+        if queue.tasks.len() > queue.idle_count && queue.thread_count < queue.max_thread_count {
+            let shared_queue = self.queue.clone();
+            let spawn =
+                |buffer| spawn_critical_thread(self.thread_name, move || run_worker(&shared_queue, buffer));
+            queue.thread_count += usize::from(MappedArray::new(GROUP_PAGES).and_then(spawn).is_ok());
+        }
+    }
+}
+
+fn run_worker((queue, condition): &(Mutex<Queue>, Condvar), mut buffer: MappedArray<Page>) {
+    request_long_slice();
+
+    let mut queue = queue.lock();
+    while queue.thread_count <= queue.max_thread_count {
+        if let Some(task) = queue.tasks.pop_front() {
+            parking_lot::MutexGuard::unlocked(&mut queue, || task(&mut buffer));
+            continue;
+        }
+        queue.idle_count += 1;
+        let is_timeout = condition.wait_for(&mut queue, IDLE_TIMEOUT).timed_out();
+        queue.idle_count -= 1;
+        if is_timeout && queue.tasks.is_empty() {
+            break;
+        }
+    }
+    queue.thread_count -= 1;
+}
