@@ -10,7 +10,10 @@ use coldpool_sim::{
     ServiceProcess, SyntheticContent, VmSpec,
 };
 
-use crate::support::{PROGRAM, TIMEOUT, start_packaged_service};
+use crate::support::{
+    PROGRAM, TIMEOUT, evict_vm, find_vm, run_against, start_packaged_service, start_service_from_config,
+    start_vm,
+};
 
 const PHASE_COUNT: usize = 3;
 const PAGES_PER_PHASE: usize = 64;
@@ -74,7 +77,44 @@ fn assert_sharing(mut service: ServiceProcess, vm_count: usize, is_expected: boo
 }
 
 #[test]
+fn packaged_vms_share_nothing_across_a_restart_and_a_lost_ledger() -> Result<()> {
+    let (service, _spill_directory) = start_packaged_service(&[])?;
+    assert_sharing(service, 60, false)
+}
+
+#[test]
+#[ignore = "needs a budget of 8 GiB and 10,000 threads"]
+fn a_thousand_packaged_vms_share_nothing() -> Result<()> {
+    let (service, _spill_directory) = start_packaged_service(&[])?;
+    assert_sharing(service, 1000, false)
+}
+
+#[test]
 fn the_same_vms_share_in_a_domain_without_isolate_vms() -> Result<()> {
     let (service, _spill_directory) = start_packaged_service(&[("isolate_vms = true", "")])?;
     assert_sharing(service, 60, true)
+}
+
+#[test]
+fn vms_that_attached_before_isolation_are_marked_and_share_nothing_with_later_ones() -> Result<()> {
+    let config = "budget = '1G'\n[[domain]]\nname = 'default'";
+    let mut service = start_service_from_config(config)?;
+    let earlier_vm = start_vm(&service, "default", "earlier")?;
+    evict_vm(&service, &earlier_vm);
+    service.reload_config(&format!("{config}\nisolate_vms = true"))?;
+    service.wait_for_status(TIMEOUT, |status| status.domains[0].isolate_vms)?;
+
+    let later_vm = start_vm(&service, "default", "later")?;
+    evict_vm(&service, &later_vm);
+
+    let status = service.get_status()?;
+    assert_eq!([&earlier_vm, &later_vm].map(|vm| find_vm(&status, vm).unwrap().is_isolated), [false, true]);
+    let text = run_against(&service, &["status"]).assert_success();
+    let marked_rows: Vec<_> = text.lines().filter(|row| row.contains("NOT ISOLATED")).collect();
+    assert!(matches!(marked_rows[..], [row] if row.contains("earlier")), "{text}");
+    assert!(run_against(&service, &["doctor"]).assert_success().contains("still share pages: 1"));
+    let mut fleet = Fleet::default();
+    fleet.extend([earlier_vm, later_vm]);
+    assert!(!measure_sharing(&fleet, 0)?.has_common_inode);
+    Ok(())
 }
