@@ -37,6 +37,10 @@ These came from reading the code with that question in mind.
 | Before Linux 6.17, a discard that waits for its event skips whatever a concurrent call splits off its mapping. | Interposed discards hold the library's lock for reading. |
 | One range with and without `MADV_DONTFORK` was missing from a child altogether. | Ranges are divided where their mappings differ. |
 
+The first version of the readahead rule made reading 1 GiB of untouched huge pages take 261,000 faults instead of about 1,000: each window
+was spent on chunks that the guest had yet to touch. A stream now pauses at such a chunk until its first fault, which leaves about 13,000
+on a loaded host. A discarded chunk that has only been read since may be filled too, as by the kernel's huge zero page.
+
 A presence test needs huge pages off, since `khugepaged` fills holes in the twin too. With them, the test compares content only.
 
 ## Results

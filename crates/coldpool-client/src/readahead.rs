@@ -140,6 +140,14 @@ impl Readahead {
         Some(step)
     }
 
+    /// Gives back the step that was claimed last. Its stream continues there after its next fault.
+    pub fn suspend_stream(&mut self, step: &Step) {
+        for stream in self.streams.iter_mut().filter(|stream| stream.unclaimed.start == step.addresses.end) {
+            stream.unclaimed = step.addresses.start..step.addresses.start;
+        }
+        self.finish_step(step);
+    }
+
     pub fn finish_step(&mut self, step: &Step) {
         self.active_steps.retain(|other| other != step);
     }

@@ -17,9 +17,15 @@ impl Region {
     /// no fault for such a page, and reads zeros instead of what its handler would have supplied.
     pub fn may_prefill(&self, address: usize) -> bool {
         let Chunk { counts, has_seen_discard, .. } = self.get_chunk(address);
+        let used_count = counts.charged + counts.evicted + counts.filled + counts.spilled;
         // The kernel too can fill the holes of a chunk that is eligible for a huge page and has been touched.
-        let is_touched = counts.charged + counts.evicted + counts.filled + counts.spilled > 0;
-        !has_seen_discard && (!self.memory.preserves_holes || self.memory.uses_huge_pages() && is_touched)
+        let may_be_huge = self.memory.uses_huge_pages() && used_count > 0;
+        if *has_seen_discard {
+            // It does so at once if the chunk has only been read.
+            may_be_huge && used_count == counts.zero_mapped
+        } else {
+            may_be_huge || !self.memory.preserves_holes
+        }
     }
 }
 

@@ -41,8 +41,13 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
             let is_speculable =
                 |state: PageState| !state.is_charged() && !matches!(state, PageState::Spilled(_));
             let pages = pager.list_pages(&step.addresses, is_speculable);
+            let has_absent_pages = !pages.is_empty();
             let plan =
                 pager.plan_speculation(pages, if step.is_write { Access::Write } else { Access::Read });
+            if has_absent_pages && plan.pages.is_empty() {
+                // These holes may be mapped only after the guest has touched their chunk.
+                pager.readahead.suspend_stream(&step);
+            }
             shared.unlock(pager);
             // A page that fails is left for its fault to report.
             restore_pages(shared, &mut loader, &mut yielder, plan, |_, _| ());

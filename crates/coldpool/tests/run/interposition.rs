@@ -90,6 +90,16 @@ fn a_small_change_succeeds_on_an_overcommitted_host_without_the_service() -> Res
 }
 
 #[test]
+fn reading_untouched_or_discarded_huge_pages_needs_few_faults() -> Result<()> {
+    let pool = Pool::start(256 * MIB)?;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all(
+        "set_size 64; map_private; hugepage 0 64; dontneed 0 32; mergeable 0 64; dontneed 32 32",
+    )?;
+    program.execute_all("read_with_readahead 0 32; read_with_readahead 32 32; verify_zeros 0 64")
+}
+
+#[test]
 fn a_helper_that_cannot_load_the_library_prints_no_error() -> Result<()> {
     let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
     program.execute_all(&format!("run_helper 0; run_helper {}", libc::CLOSE_RANGE_CLOEXEC))?;

@@ -16,6 +16,7 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -58,6 +59,21 @@ static int verify_in_child(char *start, size_t length) {
     if (pid < 0 || waitpid(pid, &status, 0) != pid) return -1;
     errno = WIFSIGNALED(status) ? EFAULT : EBADMSG;
     return status == 0 ? 0 : -1;
+}
+
+/* Reads one byte per page, and fails if more than half of the pages made the thread wait for a fault. Each wait is
+ * followed by a pause, so that readahead keeps up on a busy machine too. */
+static int read_with_readahead(volatile char *start, size_t length) {
+    size_t wait_count = 0;
+    for (size_t offset = 0; offset < length; offset += 4096) {
+        struct rusage before, after;
+        getrusage(RUSAGE_THREAD, &before);
+        (void)start[offset];
+        getrusage(RUSAGE_THREAD, &after);
+        if (after.ru_nvcsw > before.ru_nvcsw) wait_count++, usleep(1000);
+    }
+    errno = ETIME;
+    return wait_count <= length / 4096 / 2 ? 0 : -1;
 }
 
 static int move_memory(size_t new_length) {
@@ -129,6 +145,7 @@ static int execute_command(char *line) {
     COMMAND("verify", verify_range(start, length, 0));
     COMMAND("verify_zeros", verify_range(start, length, 1));
     COMMAND("verify_in_child", verify_in_child(start, length));
+    COMMAND("read_with_readahead", read_with_readahead(start, length));
     COMMAND("mergeable", madvise(start, length, MADV_MERGEABLE));
     COMMAND("mergeable_unaligned", madvise(start + 1, length, MADV_MERGEABLE));
     COMMAND("unmergeable", madvise(start, length, MADV_UNMERGEABLE));
