@@ -87,6 +87,11 @@ pub fn restore_range_until(
     split_aligned(addresses, MAX_PLAN_PAGES * PAGE_SIZE).try_for_each(|step| restore.restore_step(&step))
 }
 
+/// A release beyond the allowance can restore more than the whole allowance.
+fn may_restore(pager: &mut Pager, bytes: usize) -> bool {
+    pager.exempt_bytes > 0 || pager.has_allowance_for(bytes)
+}
+
 /// An explicit restore in progress.
 struct RangeRestore<'a> {
     shared: &'a Shared,
@@ -114,7 +119,7 @@ impl<'a> RangeRestore<'a> {
 
     fn wait_for_room(&mut self, deadline: Instant) -> Result<(), Error> {
         let bytes = self.awaited_bytes;
-        while bytes > 0 && !self.shared.run_step(&mut self.yielder, |pager| pager.has_allowance_for(bytes)) {
+        while bytes > 0 && !self.shared.run_step(&mut self.yielder, |pager| may_restore(pager, bytes)) {
             if Instant::now() >= deadline || !self.shared.is_connected() {
                 return Err(Error::NoRoom(bytes));
             }
@@ -177,7 +182,7 @@ impl<'a> RangeRestore<'a> {
                 .filter(|address| pager.table.get_state(*address).is_some_and(needs_loading))
                 .collect();
             let bytes = pages.len() * PAGE_SIZE;
-            if bytes > 0 && !pager.has_allowance_for(bytes) {
+            if bytes > 0 && !may_restore(pager, bytes) {
                 return Err(Error::NoRoom(bytes));
             }
             let received_bytes = bytes.min(self.awaited_bytes);
