@@ -33,7 +33,7 @@ const GROWTH_STEPS_PER_PERIOD: u32 = 48;
 /// A chunk whose resident pages form more runs than this is too expensive to stage without pacing.
 const MAX_COARSE_RUNS: usize = 8;
 /// A huge page stays whole unless it has this many cold pages at its edges. Runs of 2 MiB lose 1.6% by it.
-const MIN_EDGE_PAGES_TO_SPLIT: usize = CHUNK_PAGES / 8;
+pub const MIN_EDGE_PAGES_TO_SPLIT: usize = CHUNK_PAGES / 8;
 /// A huge page stays whole unless it has this many scattered cold pages.
 const MIN_SCATTERED_PAGES_TO_SPLIT: usize = CHUNK_PAGES / 2;
 /// Fewer cold pages than this start no sweep: they may be the margin that an earlier probe left.

@@ -7,6 +7,13 @@
 //!                            |               +--> Filled, Spilled|                   |
 //!                            +------------- Install -------------+-------------------+
 //! ```
+//!
+//! A stored page that may only be read comes back as `Kept`, and leaves again without a request:
+//!
+//! ```text
+//!                   Keep         Stage               Revert
+//! Evicted, Filled -------> Kept -------> StagedKept --------> Evicted, Filled
+//! ```
 
 use coldpool_segment::{MAX_SEGMENT_PAGES, PageIndex};
 
@@ -33,6 +40,23 @@ pub struct SpillLocation {
     pub generation: u32,
 }
 
+/// The content that a page had when it came back. The guest may have written the page since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum StoredCopy {
+    Segment { location: SegmentLocation, checksum: u32 },
+    Pattern([u8; 4]),
+}
+
+/// What the guest is about to do with a page.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Access {
+    #[default]
+    Read,
+    Write,
+    /// KVM resolves an asynchronous page fault as a write, even if the guest only reads.
+    ReadOrWrite,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum PageState {
     /// Absent; reads as zeros.
@@ -46,6 +70,10 @@ pub enum PageState {
     },
     /// Moved to the staging area; still in RAM.
     Staged,
+    /// Like `Resident`, with a stored copy.
+    Kept(StoredCopy),
+    /// Like `Staged`, with a stored copy.
+    StagedKept(StoredCopy),
     /// Staged, and copied into a request.
     Publishing(Ticket),
     /// Held by a segment. `checksum` is the client's own, keyed checksum of the content.
@@ -69,6 +97,12 @@ pub enum PageState {
 pub enum Transition {
     /// The content that [`PageState::plan_fault`] prescribes was mapped into the region.
     Install,
+    /// Like `Install`, for an access that may be a read.
+    Keep,
+    /// The staged content equals the stored copy, byte for byte.
+    Revert,
+    /// The stored copy is stale, damaged or not worth its memory.
+    Forget,
     /// The shared zero page was mapped into the region, or found there.
     MapZeros,
     /// The page was moved to the staging area, and is still the shared zero page.
@@ -89,7 +123,7 @@ pub enum Transition {
     },
     /// The staged content repeats this pattern.
     Fill([u8; 4]),
-    /// An explicit restore passed a page of zeros, which needs no RAM.
+    /// An explicit restore passed the page. It needs no stored copy, and zeros need no RAM.
     Restore,
     /// The staged content was written to the spill file.
     Spill(SpillLocation),
@@ -124,29 +158,43 @@ impl PageState {
     pub fn apply(self, transition: Transition) -> Option<Self> {
         use PageState::*;
         Some(match (self, transition) {
-            (Poisoned, Transition::Install) => return None,
-            (_, Transition::Install) => Resident,
+            (Poisoned, Transition::Install | Transition::Keep) => return None,
+            (StagedKept(copy), Transition::Install) => Kept(copy),
+            (Evicted { location, checksum }, Transition::Keep) => {
+                Kept(StoredCopy::Segment { location, checksum })
+            }
+            (Filled(pattern), Transition::Keep) => Kept(StoredCopy::Pattern(pattern)),
+            (_, Transition::Install | Transition::Keep) => Resident,
+            (Kept(copy), Transition::Stage) => StagedKept(copy),
+            (StagedKept(StoredCopy::Segment { location, checksum }), Transition::Revert) => {
+                Evicted { location, checksum }
+            }
+            (StagedKept(StoredCopy::Pattern(pattern)), Transition::Revert) => Filled(pattern),
+            (Kept(_), Transition::Forget | Transition::Restore) => Resident,
+            (StagedKept(_), Transition::Forget) => Staged,
             (Filled([0, 0, 0, 0]), Transition::MapZeros) => ZeroMapped { was_filled: true },
-            (Unpopulated | Zeroed | Resident | Discarding, Transition::MapZeros) => {
+            (Unpopulated | Zeroed | Resident | Kept(_) | Discarding, Transition::MapZeros) => {
                 ZeroMapped { was_filled: false }
             }
             (ZeroMapped { was_filled: true }, Transition::UnmapZeros) => Filled([0; 4]),
             (ZeroMapped { was_filled: false }, Transition::UnmapZeros) => Zeroed,
-            (Resident | ZeroMapped { .. } | Discarding, Transition::FindAbsent) => Unpopulated,
+            (Resident | Kept(_) | ZeroMapped { .. } | Discarding, Transition::FindAbsent) => Unpopulated,
             (Resident | ZeroMapped { .. }, Transition::Stage) => Staged,
-            (Staged, Transition::Publish(ticket)) => Publishing(ticket),
+            (Staged | StagedKept(_), Transition::Publish(ticket)) => Publishing(ticket),
             (Publishing(current), Transition::Abort(ticket)) if current == ticket => Staged,
             (Publishing(current), Transition::Commit { ticket, location, checksum }) if current == ticket => {
                 Evicted { location, checksum }
             }
-            (Staged | Publishing(_), Transition::Fill(pattern)) => Filled(pattern),
+            (Staged | StagedKept(_) | Publishing(_), Transition::Fill(pattern)) => Filled(pattern),
             (Filled([0, 0, 0, 0]), Transition::Restore) => Zeroed,
             (ZeroMapped { .. }, Transition::Restore) => ZeroMapped { was_filled: false },
             (Staged | Publishing(_), Transition::Spill(location)) => Spilled(location),
-            (Evicted { location, checksum }, Transition::Relocate { from, to }) if location == from => {
-                Evicted { location: to, checksum }
+            (_, Transition::Relocate { from, to }) if self.get_segment_location() == Some(from) => {
+                let mut state = self;
+                *state.get_segment_location_mut()? = to;
+                state
             }
-            (Resident | ZeroMapped { .. } | Discarding, Transition::Discard) => Discarding,
+            (Resident | Kept(_) | ZeroMapped { .. } | Discarding, Transition::Discard) => Discarding,
             (_, Transition::Discard) => Unpopulated,
             (_, Transition::Poison) => Poisoned,
             _ => return None,
@@ -158,9 +206,10 @@ impl PageState {
             Self::Unpopulated
             | Self::Zeroed
             | Self::Resident
+            | Self::Kept(_)
             | Self::ZeroMapped { .. }
             | Self::Discarding => FaultAction::InstallZeros,
-            Self::Staged | Self::Publishing(_) => FaultAction::Unstage,
+            Self::Staged | Self::StagedKept(_) | Self::Publishing(_) => FaultAction::Unstage,
             Self::Evicted { location, checksum } => FaultAction::Decode { location, checksum },
             Self::Filled(pattern) => FaultAction::InstallPattern(pattern),
             Self::Spilled(location) => FaultAction::ReadSpill(location),
@@ -174,12 +223,32 @@ impl PageState {
 
     /// The page occupies the staging area.
     pub fn is_staged(self) -> bool {
-        matches!(self, Self::Staged | Self::Publishing(_))
+        matches!(self, Self::Staged | Self::StagedKept(_) | Self::Publishing(_))
+    }
+
+    /// The page is staged, and in no batch.
+    pub fn is_probed(self) -> bool {
+        matches!(self, Self::Staged | Self::StagedKept(_))
+    }
+
+    /// The page of a segment that this state keeps alive.
+    pub fn get_segment_location(mut self) -> Option<SegmentLocation> {
+        self.get_segment_location_mut().copied()
+    }
+
+    fn get_segment_location_mut(&mut self) -> Option<&mut SegmentLocation> {
+        match self {
+            Self::Evicted { location, .. }
+            | Self::Kept(StoredCopy::Segment { location, .. })
+            | Self::StagedKept(StoredCopy::Segment { location, .. }) => Some(location),
+            _ => None,
+        }
     }
 
     /// The page counts against the allowance.
     pub fn is_charged(self) -> bool {
-        self.is_staged() || matches!(self, Self::Resident | Self::ZeroMapped { .. } | Self::Discarding)
+        self.is_staged()
+            || matches!(self, Self::Resident | Self::Kept(_) | Self::ZeroMapped { .. } | Self::Discarding)
     }
 
     pub fn is_zero_mapped(self) -> bool {
@@ -206,15 +275,21 @@ const PAGE_INDEX_BITS: u32 = MAX_SEGMENT_PAGES.ilog2();
 /// the untouched part of a page table needs no memory.
 impl PageState {
     pub fn pack(self) -> u64 {
+        let pack_copy = |tag: u64, copy| match copy {
+            StoredCopy::Segment { location, checksum } => {
+                (tag, u32::from(location.slot.0) << PAGE_INDEX_BITS | location.page.0, checksum)
+            }
+            StoredCopy::Pattern(pattern) => (tag + 1, 0, u32::from_ne_bytes(pattern)),
+        };
         let (tag, middle, low): (u64, u32, u32) = match self {
             Self::Unpopulated => (0, 0, 0),
             Self::Resident => (1, 0, 0),
             Self::Staged => (2, 0, 0),
             Self::Publishing(ticket) => return 3 << 60 | ticket.0,
-            Self::Evicted { location, checksum } => {
-                (4, u32::from(location.slot.0) << PAGE_INDEX_BITS | location.page.0, checksum)
-            }
-            Self::Filled(pattern) => (5, 0, u32::from_ne_bytes(pattern)),
+            Self::Evicted { location, checksum } => pack_copy(4, StoredCopy::Segment { location, checksum }),
+            Self::Filled(pattern) => pack_copy(4, StoredCopy::Pattern(pattern)),
+            Self::Kept(copy) => pack_copy(12, copy),
+            Self::StagedKept(copy) => pack_copy(14, copy),
             Self::Spilled(location) => (6, location.slot, location.generation),
             Self::Discarding => (7, 0, 0),
             Self::Zeroed => (8, 0, 0),
@@ -228,21 +303,23 @@ impl PageState {
     pub fn unpack(bits: u64) -> Self {
         let payload = bits & (u64::MAX >> 4);
         let (middle, low) = ((payload >> 32) as u32, payload as u32);
+        let slot = SegmentSlot((middle >> PAGE_INDEX_BITS) as u8);
+        let location = SegmentLocation { slot, page: PageIndex(middle % (1 << PAGE_INDEX_BITS)) };
         match bits >> 60 {
             0 => Self::Unpopulated,
             1 => Self::Resident,
             2 => Self::Staged,
             3 => Self::Publishing(Ticket(payload)),
-            4 => {
-                let slot = SegmentSlot((middle >> PAGE_INDEX_BITS) as u8);
-                let page = PageIndex(middle % (1 << PAGE_INDEX_BITS));
-                Self::Evicted { location: SegmentLocation { slot, page }, checksum: low }
-            }
+            4 => Self::Evicted { location, checksum: low },
             5 => Self::Filled(low.to_ne_bytes()),
             6 => Self::Spilled(SpillLocation { slot: middle, generation: low }),
             7 => Self::Discarding,
             8 => Self::Zeroed,
             10 => Self::ZeroMapped { was_filled: low != 0 },
+            12 => Self::Kept(StoredCopy::Segment { location, checksum: low }),
+            13 => Self::Kept(StoredCopy::Pattern(low.to_ne_bytes())),
+            14 => Self::StagedKept(StoredCopy::Segment { location, checksum: low }),
+            15 => Self::StagedKept(StoredCopy::Pattern(low.to_ne_bytes())),
             _ => Self::Poisoned,
         }
     }
@@ -264,6 +341,10 @@ mod tests {
             PageState::Resident,
             PageState::ZeroMapped { was_filled: true },
             PageState::Staged,
+            PageState::Kept(StoredCopy::Segment { location, checksum: u32::MAX }),
+            PageState::Kept(StoredCopy::Pattern([0xff, 0, 1, 0x80])),
+            PageState::StagedKept(StoredCopy::Segment { location, checksum: u32::MAX }),
+            PageState::StagedKept(StoredCopy::Pattern([0xff, 0, 1, 0x80])),
             PageState::Publishing(Ticket(u64::MAX >> 4)),
             PageState::Evicted { location, checksum: u32::MAX },
             PageState::Filled([0xff, 0, 1, 0x80]),

@@ -5,16 +5,19 @@ use std::time::Instant;
 use coldpool_linux::mapping::MappedArray;
 use coldpool_segment::PAGE_SIZE;
 
-use crate::addresses::{Addresses, CHUNK_SIZE, intersect, iterate_pages};
+use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, intersect, iterate_pages, split_aligned};
 use crate::error::{Context, Error};
 use crate::guest_memory::GuestMemory;
 use crate::idle_policy::ChunkProbe;
 use crate::page_state::PageState;
+use crate::readahead::PassHistory;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PageCounts {
     pub charged: usize,
     pub staged: usize,
+    /// Charged pages with a stored copy.
+    pub kept: usize,
     pub zero_mapped: usize,
     pub discarding: usize,
     pub evicted: usize,
@@ -28,6 +31,8 @@ impl PageCounts {
         let add = |count: &mut usize| *count = count.strict_add_signed(delta);
         match state {
             PageState::Staged | PageState::Publishing(_) => add(&mut self.staged),
+            PageState::StagedKept(_) => [&mut self.staged, &mut self.kept].into_iter().for_each(add),
+            PageState::Kept(_) => add(&mut self.kept),
             PageState::ZeroMapped { .. } => add(&mut self.zero_mapped),
             PageState::Discarding => add(&mut self.discarding),
             PageState::Evicted { .. } => add(&mut self.evicted),
@@ -48,6 +53,11 @@ pub struct Chunk {
     pub is_staged_huge: bool,
     /// A discard covered the chunk, so `MADV_FREE` may have marked a page that was mapped after its event.
     pub has_seen_discard: bool,
+    /// When a page last came back with its stored copy.
+    pub keep_time: Instant,
+    /// Counts the returns from the staging area.
+    pub return_count: u64,
+    pub passes: PassHistory,
     pub probe: ChunkProbe,
 }
 
@@ -69,6 +79,9 @@ impl Region {
             counts: PageCounts::default(),
             is_staged_huge: false,
             has_seen_discard: false,
+            keep_time: now,
+            return_count: 0,
+            passes: PassHistory::default(),
             probe: ChunkProbe::new(now),
         };
         Ok(Self { memory, restore_count: 0, entries, chunks: (0..chunk_count).map(create_chunk).collect() })
@@ -120,6 +133,14 @@ impl Region {
     pub fn get_chunk_range(&self, address: usize) -> Addresses {
         let start = address - address % CHUNK_SIZE;
         intersect(&(start..start + CHUNK_SIZE), &self.get_addresses())
+    }
+
+    /// Whether every page of `addresses` is charged. Most calls end at the first page.
+    pub fn is_charged(&self, addresses: &Addresses) -> bool {
+        split_aligned(addresses, CHUNK_SIZE).all(|part| {
+            self.get_chunk(part.start).counts.charged == CHUNK_PAGES
+                || self.iterate_states(&part).all(|(_, state)| state.is_charged())
+        })
     }
 
     /// Whether the first touch of `address` should map a huge page, as it would without the client.

@@ -1,9 +1,12 @@
-//! Detects sequential faults and decides which pages to map ahead of them. No I/O.
+//! Detects sequential faults, and decides which pages to map ahead of them and to evict behind them. No I/O.
 //! `journal/readahead.md` has the measurements behind the constants.
+
+use std::time::{Duration, Instant};
 
 use coldpool_segment::PAGE_SIZE;
 
 use crate::addresses::{Addresses, CHUNK_SIZE, intersect, split_aligned};
+use crate::page_state::Access;
 
 /// Consecutive faults after which an access pattern counts as sequential.
 const MIN_SEQUENCE_LENGTH: usize = 4;
@@ -11,24 +14,64 @@ const MIN_SEQUENCE_LENGTH: usize = 4;
 const MAX_WINDOW: usize = 8 << 20;
 /// Fresh huge pages are not brought in, only charged, and a guest consumes them twenty times as fast.
 const MAX_HUGE_WINDOW: usize = 64 << 20;
-/// A worker's buffer, decoder and stack.
-pub const WORKER_BYTES: usize = 1 << 20;
 pub const STEP_SIZE: usize = 128 * PAGE_SIZE;
-const MAX_WORKER_COUNT: usize = 8;
+/// The step right in front of the guest, which waits for it.
+const MIN_STEP_SIZE: usize = 16 * PAGE_SIZE;
+/// Twice the threads of a large VM, so that its scattered faults do not displace their streams.
+const STREAM_COUNT: usize = 64;
+/// A reader that has covered this fraction of the stored pages, and [`MAX_WINDOW`], is making a pass over the guest.
+const PASS_DIVISOR: usize = 32;
+
+/// The passes over one chunk. Memory that is read in order again and again is hot, and evicting it would thrash.
+#[derive(Clone, Default)]
+pub struct PassHistory {
+    /// The latest part that a pass left behind, and when.
+    latest: Option<(usize, Instant)>,
+    repetition_count: usize,
+}
+
+impl PassHistory {
+    /// Records that a pass has left `part` behind, and returns whether to evict it. A save and a migration can
+    /// follow each other, so only the third pass at intervals below `reuse_period` stays.
+    pub fn record_pass(&mut self, part: &Addresses, now: Instant, reuse_period: Duration) -> bool {
+        self.repetition_count = match self.latest.replace((part.end, now)) {
+            Some((end, time)) if now < time + reuse_period => {
+                self.repetition_count + usize::from(part.start < end)
+            }
+            _ => 0,
+        };
+        self.repetition_count < 2
+    }
+}
+
+/// What readahead needs to know of the region in which a fault lies.
+pub struct RegionView<F> {
+    pub addresses: Addresses,
+    /// The guest's pages that have a stored copy, in all regions.
+    pub stored_bytes: usize,
+    /// Whether no page of a range would fault.
+    pub is_resident: F,
+}
 
 #[derive(Clone, Default)]
 struct Stream {
-    /// Address of the stream's first fault.
-    start: usize,
-    /// A fault in this range continues the stream.
-    expected: Addresses,
-    /// Pages that no worker has claimed yet.
+    /// The address of the latest fault.
+    position: usize,
+    /// Pages that no worker has claimed yet. A fault up to its end continues the stream.
     unclaimed: Addresses,
+    /// Pages behind the guest that no worker has evicted yet.
+    passed: Addresses,
+    /// How far the stream has advanced, without the resident pages that it skipped.
+    consumed_bytes: usize,
     fault_count: usize,
-    /// The latest fault was a write.
-    is_write: bool,
+    /// Of the latest fault.
+    access: Access,
     /// The stream is running through fresh huge pages.
     is_huge: bool,
+    /// How much may await eviction before the reader is slowed down.
+    max_backlog_bytes: usize,
+    was_throttled: bool,
+    first_use: u64,
     last_use: u64,
 }
 
@@ -42,21 +85,31 @@ impl Stream {
         }
         is_unservable
     }
+
+    fn get_passed_part(&self) -> Option<Addresses> {
+        // A short part waits for more, since each costs a check of the descriptors.
+        split_aligned(&self.passed, 2 * STEP_SIZE).next().filter(|part| part.end < self.passed.end)
+    }
 }
 
-/// Pages that one worker is about to map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StepKind {
+    Restore(Access),
+    /// The step consists of fresh huge chunks, which the guest is about to write.
+    Bypass,
+    /// A read-only pass has left these pages behind.
+    EvictClean,
+}
+
+/// The work of one readahead worker.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Step {
     pub addresses: Addresses,
-    /// The guest is writing, so the shared zero page would only cost it a second fault.
-    pub is_write: bool,
-    /// The step consists of fresh huge chunks.
-    pub is_huge: bool,
+    pub kind: StepKind,
 }
 
-#[derive(Default)]
 pub struct Readahead {
-    streams: [Stream; 8],
+    streams: Vec<Stream>,
     clock: u64,
     /// Steps in progress, except those that a fault has waited for in vain.
     active_steps: Vec<Step>,
@@ -66,76 +119,156 @@ pub struct Readahead {
 impl Readahead {
     /// Without `can_bypass`, fresh huge chunks are left to their faults.
     pub fn new(can_bypass: bool) -> Self {
-        Self { can_bypass, ..Self::default() }
+        Self { streams: Vec::new(), clock: 0, active_steps: Vec::new(), can_bypass }
     }
 
-    /// Records a fault in `region`. `mapped` starts at its address and has the pages that need no readahead.
-    pub fn record_fault(&mut self, mapped: &Addresses, is_write: bool, region: &Addresses) {
+    /// Records a fault. `mapped` starts at its address and has the pages that need no readahead.
+    pub fn record_fault(
+        &mut self,
+        mapped: &Addresses,
+        access: Access,
+        region: &RegionView<impl Fn(Addresses) -> bool>,
+    ) {
         self.clock += 1;
         let (address, last_use) = (mapped.start, self.clock);
-        let Some(stream) = self.streams.iter_mut().find(|stream| stream.expected.contains(&address)) else {
-            let oldest =
-                self.streams.iter_mut().min_by_key(|stream| stream.last_use).expect("there are streams");
-            let expected = address + PAGE_SIZE..mapped.end + PAGE_SIZE;
-            *oldest = Stream {
-                start: address,
-                expected,
-                unclaimed: 0..0,
+        let sequential_count = self.streams.iter().filter(|stream| self.is_sequential(stream)).count();
+        let Some(index) = self.find_stream(address, region) else {
+            let (unclaimed, passed) = (mapped.end..mapped.end, address..address);
+            return self.add_stream(Stream {
+                position: address,
+                unclaimed,
+                passed,
                 fault_count: 1,
-                is_write,
-                is_huge: false,
+                access,
+                first_use: last_use,
                 last_use,
-            };
-            return;
+                ..Stream::default()
+            });
         };
-        (stream.fault_count, stream.is_write, stream.last_use) = (stream.fault_count + 1, is_write, last_use);
-        stream.is_huge = is_write && (stream.is_huge || mapped.len() > PAGE_SIZE);
+        let is_alone = self.is_alone(index);
+        let stream = &mut self.streams[index];
+        if stream.position == address {
+            return;
+        }
+        stream.consumed_bytes += address.min(stream.unclaimed.end) - stream.position;
+        (stream.position, stream.access, stream.last_use) = (address, access, last_use);
+        stream.fault_count += 1;
+        stream.is_huge = access != Access::Read && (stream.is_huge || mapped.len() > PAGE_SIZE);
         if stream.end_if_unservable(self.can_bypass) {
             return;
         }
-        // A window is no larger than what the stream has consumed, which bounds the waste at one half.
+        // A pass holds three windows at most: ahead, behind, and the one that is being evicted.
+        let pass_bytes = (region.stored_bytes / PASS_DIVISOR).max(MAX_WINDOW);
+        let max_window = match access {
+            _ if stream.is_huge => MAX_HUGE_WINDOW,
+            Access::Read => MAX_WINDOW.min(pass_bytes / 2),
+            _ => MAX_WINDOW,
+        };
+        // A window is no larger than what the stream has consumed, which bounds the waste at one half. Two full
+        // ones keep all workers busy.
+        let shared_window = (2 * max_window / sequential_count.max(2)).next_multiple_of(STEP_SIZE);
         let window = if stream.fault_count < MIN_SEQUENCE_LENGTH {
             0
         } else {
-            (address - stream.start).min(if stream.is_huge { MAX_HUGE_WINDOW } else { MAX_WINDOW })
+            stream.consumed_bytes.min(shared_window)
         };
         let end = (mapped.end + window).max(stream.unclaimed.end);
-        stream.unclaimed = intersect(&(stream.unclaimed.start.max(mapped.end)..end), region);
-        stream.expected = address + PAGE_SIZE..end + PAGE_SIZE;
+        let start = stream.unclaimed.start.max(mapped.end).min(region.addresses.end);
+        stream.unclaimed = intersect(&(start..end), &region.addresses);
+        if access != Access::Read || stream.consumed_bytes >= pass_bytes && !is_alone {
+            stream.passed = address..address;
+        } else if stream.consumed_bytes >= pass_bytes {
+            stream.max_backlog_bytes = pass_bytes;
+            // The threads that send or write the pages may trail the one that faults.
+            stream.passed.end = (address - window / 2).max(stream.passed.end);
+        }
     }
 
-    pub fn get_unclaimed_bytes(&self) -> usize {
-        self.streams.iter().map(|stream| stream.unclaimed.len()).sum()
+    /// Returns the longest stream below `address`, or else the nearest, if only resident pages lie between.
+    fn find_stream(&self, address: usize, region: &RegionView<impl Fn(Addresses) -> bool>) -> Option<usize> {
+        let streams = self.streams.iter().enumerate().filter(|(_, stream)| {
+            stream.fault_count > 0 && (region.addresses.start..=address).contains(&stream.position)
+        });
+        let get_gap = |stream: &Stream| stream.unclaimed.end.min(address)..address;
+        let longest = streams.clone().max_by_key(|(_, stream)| stream.consumed_bytes);
+        let nearest = streams.max_by_key(|(_, stream)| (get_gap(stream).start, stream.consumed_bytes));
+        let (index, _) =
+            longest.into_iter().chain(nearest).find(|(_, stream)| (region.is_resident)(get_gap(stream)))?;
+        Some(index)
     }
 
-    /// The number of workers that the unclaimed pages can keep busy.
+    /// A VMM goes over guest RAM in one sequence. Several of a similar length at once are the guest's own work.
+    fn is_alone(&self, index: usize) -> bool {
+        let stream = &self.streams[index];
+        let concurrent = self
+            .streams
+            .iter()
+            .filter(|other| other.last_use >= stream.first_use && self.is_sequential(other));
+        2 * concurrent.map(|other| other.consumed_bytes).sum::<usize>() < 3 * stream.consumed_bytes
+    }
+
+    /// A stream whose faults have stopped no longer shares the window.
+    fn is_sequential(&self, stream: &Stream) -> bool {
+        stream.fault_count >= MIN_SEQUENCE_LENGTH && self.clock - stream.last_use < 4 * STREAM_COUNT as u64
+    }
+
+    /// Replaces the oldest stream, and a sequential one only if there is no other.
+    fn add_stream(&mut self, stream: Stream) {
+        let indexes = (0..self.streams.len()).filter(|_| self.streams.len() == STREAM_COUNT);
+        match indexes
+            .min_by_key(|index| (self.is_sequential(&self.streams[*index]), self.streams[*index].last_use))
+        {
+            Some(index) => self.streams[index] = stream,
+            None => self.streams.push(stream),
+        }
+    }
+
+    /// The number of workers that the unclaimed steps can keep busy.
     pub fn count_useful_workers(&self) -> usize {
-        // Fresh huge chunks are claimed all at once.
-        let is_huge = self.streams.iter().any(|stream| stream.is_huge && !stream.unclaimed.is_empty());
-        self.get_unclaimed_bytes().div_ceil(STEP_SIZE).min(if is_huge { 1 } else { MAX_WORKER_COUNT })
+        let count_steps = |stream: &Stream| match stream.unclaimed.len() {
+            // Fresh huge chunks are claimed all at once.
+            1.. if stream.is_huge => 1,
+            bytes => {
+                bytes.div_ceil(STEP_SIZE)
+                    + stream.get_passed_part().map_or(0, |_| stream.passed.len().div_ceil(2 * STEP_SIZE))
+            }
+        };
+        self.streams.iter().map(count_steps).sum()
     }
 
-    /// Claims the next pages. If the guest is writing, those are the chunks that satisfy `is_fresh_huge_chunk`.
-    /// [`Self::finish_step`] must follow.
+    /// Claims the next step. Evicting comes first, so that it paces a pass. [`Self::finish_step`] must follow.
     pub fn claim_step(&mut self, is_fresh_huge_chunk: impl Fn(usize) -> bool) -> Option<Step> {
+        for stream in &mut self.streams {
+            if let Some(addresses) = stream.get_passed_part() {
+                stream.passed.start = addresses.end;
+                return Some(
+                    self.active_steps.push_mut(Step { addresses, kind: StepKind::EvictClean }).clone(),
+                );
+            }
+        }
         let streams = self.streams.iter_mut().filter(|stream| !stream.unclaimed.is_empty());
-        let stream = streams.max_by_key(|stream| stream.unclaimed.len())?;
+        let stream = streams.min_by_key(|stream| stream.unclaimed.start - stream.position)?;
         let parts = split_aligned(&stream.unclaimed, CHUNK_SIZE);
         let last_fresh_part =
-            parts.take_while(|part| stream.is_write && is_fresh_huge_chunk(part.start)).last();
+            parts.take_while(|part| stream.access != Access::Read && is_fresh_huge_chunk(part.start)).last();
         stream.is_huge = last_fresh_part.is_some();
         if stream.end_if_unservable(self.can_bypass) {
             return self.claim_step(is_fresh_huge_chunk);
         }
         let start = stream.unclaimed.start;
-        let (start, end) = match last_fresh_part {
+        let step = match last_fresh_part {
             // A huge page is mapped whole, even past the window.
-            Some(part) => (start - start % CHUNK_SIZE, part.end.next_multiple_of(CHUNK_SIZE)),
-            None => (start, (start + 1).next_multiple_of(STEP_SIZE).min(stream.unclaimed.end)),
+            Some(part) => Step {
+                addresses: start - start % CHUNK_SIZE..part.end.next_multiple_of(CHUNK_SIZE),
+                kind: StepKind::Bypass,
+            },
+            None => {
+                let size = (start - stream.position).next_power_of_two().clamp(MIN_STEP_SIZE, STEP_SIZE);
+                let end = (start + 1).next_multiple_of(size).min(stream.unclaimed.end);
+                Step { addresses: start..end, kind: StepKind::Restore(stream.access) }
+            }
         };
-        stream.unclaimed = end..end.max(stream.unclaimed.end);
-        stream.expected.end = stream.expected.end.max(end + PAGE_SIZE);
-        let step = Step { addresses: start..end, is_write: stream.is_write, is_huge: stream.is_huge };
+        stream.unclaimed = step.addresses.end..step.addresses.end.max(stream.unclaimed.end);
         self.active_steps.push(step.clone());
         Some(step)
     }
@@ -154,7 +287,23 @@ impl Readahead {
 
     /// Whether a worker is about to map `address`.
     pub fn is_worth_awaiting(&self, address: usize) -> bool {
-        self.active_steps.iter().any(|step| step.addresses.contains(&address))
+        self.active_steps
+            .iter()
+            .any(|step| step.kind != StepKind::EvictClean && step.addresses.contains(&address))
+    }
+
+    /// Whether the fault at `address` should wait once, because its pass outruns the eviction behind it.
+    pub fn throttle_pass(&mut self, address: usize) -> bool {
+        let evictions = self.active_steps.iter().filter(|step| step.kind == StepKind::EvictClean);
+        let active_bytes: usize = evictions.map(|step| step.addresses.len()).sum();
+        let is_backlogged = |stream: &&mut Stream| {
+            (stream.position..=stream.unclaimed.end).contains(&address)
+                && (1..=active_bytes + stream.passed.len()).contains(&stream.max_backlog_bytes)
+        };
+        self.streams.iter_mut().find(is_backlogged).is_some_and(|stream| {
+            stream.was_throttled = !stream.was_throttled;
+            stream.was_throttled
+        })
     }
 
     /// Lets no further fault wait for the step that contains `address`: its worker has lost its core.
@@ -163,35 +312,80 @@ impl Readahead {
     }
 
     pub fn cancel(&mut self) {
-        self.streams = Default::default();
+        self.streams.clear();
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::iter;
+
     use super::*;
 
-    const REGION: Addresses = 0..1 << 30;
+    fn record_fault(readahead: &mut Readahead, mapped: Addresses, access: Access, resident: &Addresses) {
+        let is_resident = |gap: Addresses| gap.is_empty() || intersect(&gap, resident) == gap;
+        readahead.record_fault(
+            &mapped,
+            access,
+            &RegionView { addresses: 0..1 << 30, stored_bytes: 0, is_resident },
+        );
+    }
 
     fn record_pages(page_numbers: impl IntoIterator<Item = usize>) -> Readahead {
-        let mut readahead = Readahead::default();
+        let mut readahead = Readahead::new(false);
         for address in page_numbers.into_iter().map(|number| number * PAGE_SIZE) {
-            readahead.record_fault(&(address..address + PAGE_SIZE), false, &REGION);
+            record_fault(&mut readahead, address..address + PAGE_SIZE, Access::Read, &(0..0));
         }
         readahead
     }
 
+    fn claim_steps(readahead: &mut Readahead) -> Vec<Step> {
+        iter::from_fn(|| readahead.claim_step(|_| false)).collect()
+    }
+
     #[test]
     fn strided_and_short_sequences_start_no_readahead() {
-        assert_eq!(record_pages((0..1000).step_by(2)).get_unclaimed_bytes(), 0);
-        assert_eq!(record_pages([7, 8, 9, 500, 501, 502]).get_unclaimed_bytes(), 0);
+        assert_eq!(record_pages((0..1000).step_by(2)).count_useful_workers(), 0);
+        assert_eq!(record_pages([7, 8, 9, 500, 501, 502]).count_useful_workers(), 0);
     }
 
     #[test]
     fn window_is_no_larger_than_the_sequence_so_far() {
-        let mut readahead = record_pages(100..110);
-        assert_eq!(readahead.claim_step(|_| false).unwrap().addresses, 110 * PAGE_SIZE..119 * PAGE_SIZE);
-        assert_eq!(readahead.claim_step(|_| false), None);
+        let steps = claim_steps(&mut record_pages(100..110));
+        let addresses: Vec<_> = steps.into_iter().map(|step| step.addresses).collect();
+        assert_eq!(addresses, [110 * PAGE_SIZE..112 * PAGE_SIZE, 112 * PAGE_SIZE..119 * PAGE_SIZE]);
+    }
+
+    #[test]
+    fn each_of_many_interleaved_readers_gets_a_window() {
+        let mut readahead =
+            record_pages((0..8).flat_map(|offset| (0..32).map(move |reader| reader * 4096 + offset)));
+        assert_eq!(claim_steps(&mut readahead).len(), 32);
+    }
+
+    #[test]
+    fn stream_continues_behind_resident_pages() {
+        let (mut readahead, resident) = (record_pages(0..3), 3 * PAGE_SIZE..5000 * PAGE_SIZE);
+        record_fault(&mut readahead, resident.end..resident.end + PAGE_SIZE, Access::Read, &resident);
+        assert_eq!(claim_steps(&mut readahead)[0].addresses, 5001 * PAGE_SIZE..5004 * PAGE_SIZE);
+    }
+
+    #[test]
+    fn only_a_long_run_of_reads_is_evicted_behind_the_reader() {
+        for (access, bytes, is_pass) in [
+            (Access::Read, MAX_WINDOW, false),
+            (Access::Read, 2 * MAX_WINDOW, true),
+            (Access::ReadOrWrite, 2 * MAX_WINDOW, false),
+            (Access::Write, 2 * MAX_WINDOW, false),
+        ] {
+            let mut readahead = Readahead::new(false);
+            split_aligned(&(0..bytes), PAGE_SIZE)
+                .for_each(|page| record_fault(&mut readahead, page, access, &(0..0)));
+            let mut steps = claim_steps(&mut readahead);
+            steps.retain(|step| step.kind == StepKind::EvictClean);
+            assert_eq!(steps.first().map(|step| step.addresses.start), is_pass.then_some(0));
+            assert!(steps.iter().all(|step| step.addresses.end + STEP_SIZE < bytes));
+        }
     }
 
     #[test]
@@ -199,7 +393,7 @@ mod tests {
         for can_bypass in [false, true] {
             let mut readahead = Readahead::new(can_bypass);
             for chunk in split_aligned(&(0..8 * CHUNK_SIZE), CHUNK_SIZE) {
-                readahead.record_fault(&chunk, true, &REGION);
+                record_fault(&mut readahead, chunk, Access::Write, &(0..0));
             }
             assert_eq!(readahead.count_useful_workers(), usize::from(can_bypass));
         }
@@ -209,9 +403,9 @@ mod tests {
     fn window_that_reaches_a_fresh_huge_chunk_stops_there_without_a_bypass() {
         let mut readahead = Readahead::new(false);
         for page in split_aligned(&(0..CHUNK_SIZE - PAGE_SIZE), PAGE_SIZE) {
-            readahead.record_fault(&page, true, &REGION);
+            record_fault(&mut readahead, page, Access::Write, &(0..0));
         }
-        let steps = std::iter::from_fn(|| readahead.claim_step(|address| address >= CHUNK_SIZE));
+        let steps = iter::from_fn(|| readahead.claim_step(|address| address >= CHUNK_SIZE));
         assert_eq!(steps.map(|step| step.addresses.end).collect::<Vec<_>>(), [CHUNK_SIZE]);
     }
 

@@ -10,7 +10,7 @@ use coldpool_segment::{
 };
 
 use crate::descriptor_limit::renumber_descriptor;
-use crate::page_state::SegmentSlot;
+use crate::page_state::{PageState, SegmentSlot};
 
 #[derive(Debug, thiserror::Error)]
 pub enum SegmentError {
@@ -88,6 +88,8 @@ impl ChecksumKey {
 struct Entry {
     segment: Arc<ValidatedSegment>,
     reference_count: usize,
+    /// The references of pages that are in RAM too.
+    kept_count: usize,
     /// References dropped since the last report.
     dropped_count: usize,
     is_suspect: bool,
@@ -120,6 +122,7 @@ impl SegmentTable {
         let entry = Some(Entry {
             segment: Arc::new(segment),
             reference_count: 0,
+            kept_count: 0,
             dropped_count: 0,
             is_suspect: false,
         });
@@ -150,7 +153,7 @@ impl SegmentTable {
         let usages = self.entries.iter().flatten().map(|entry| SegmentUsage {
             id: entry.segment.get_id(),
             size: entry.segment.get_file().get_size(),
-            live_bytes: entry.reference_count * PAGE_SIZE,
+            live_bytes: (entry.reference_count - entry.kept_count) * PAGE_SIZE,
         });
         usages
             .filter(|usage| !kept_ids.contains(&usage.id))
@@ -174,14 +177,20 @@ impl SegmentTable {
         self.entries.iter().flatten().map(|entry| &entry.segment)
     }
 
-    pub fn add_reference(&mut self, slot: SegmentSlot) {
-        self.get_entry_mut(slot).reference_count += 1;
-    }
-
-    pub fn drop_reference(&mut self, slot: SegmentSlot) {
-        let entry = self.get_entry_mut(slot);
-        entry.reference_count -= 1;
-        entry.dropped_count += 1;
+    /// Records that a page has changed from `old_state` to `new_state`.
+    pub fn update_references(&mut self, old_state: PageState, new_state: PageState) {
+        let new_location = new_state.get_segment_location();
+        if let Some(location) = new_location {
+            let entry = self.get_entry_mut(location.slot);
+            entry.reference_count += 1;
+            entry.kept_count += usize::from(new_state.is_charged());
+        }
+        if let Some(location) = old_state.get_segment_location() {
+            let entry = self.get_entry_mut(location.slot);
+            entry.reference_count -= 1;
+            entry.kept_count -= usize::from(old_state.is_charged());
+            entry.dropped_count += usize::from(new_location != Some(location));
+        }
     }
 
     pub fn mark_suspect(&mut self, slot: SegmentSlot) {

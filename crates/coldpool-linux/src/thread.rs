@@ -118,6 +118,12 @@ impl DescriptorKeeper {
     }
 }
 
+/// Whether `thread_id` names a thread of this process.
+pub fn is_own_thread(thread_id: usize) -> bool {
+    // SAFETY: signal 0 only checks that the thread exists.
+    unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), thread_id, 0) == 0 }
+}
+
 /// Asks the scheduler to run the calling thread promptly after each wake-up: a short time slice
 /// (Linux 6.12) and, where permitted, nice -20. A refusal costs only latency.
 pub fn request_low_latency() {

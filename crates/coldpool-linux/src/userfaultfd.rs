@@ -52,8 +52,8 @@ pub enum OpenError {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
-    /// A thread waits for the page at `address`.
-    Fault { address: usize, is_write: bool },
+    /// A thread waits for the page at `address`. It can be a kernel thread, whose `thread_id` may be 0.
+    Fault { address: usize, is_write: bool, thread_id: usize },
     /// `MADV_DONTNEED` or `MADV_FREE` on an address range. The kernel drops the pages after the read.
     Remove(Range<usize>),
 }
@@ -66,7 +66,7 @@ pub struct Userfaultfd(OwnedFd);
 impl Userfaultfd {
     /// Opens a non-blocking userfaultfd that reports faults and discards.
     pub fn open_with_events(scope: FaultScope) -> Result<Self, OpenError> {
-        Self::open(scope, kernel::UFFD_FEATURE_EVENT_REMOVE)
+        Self::open(scope, kernel::UFFD_FEATURE_EVENT_REMOVE | kernel::UFFD_FEATURE_THREAD_ID)
     }
 
     /// Opens a userfaultfd that only serves as the destination of moves. It reports nothing, and an
@@ -214,10 +214,11 @@ impl Userfaultfd {
             Err(Errno::AGAIN | Errno::INTR) => 0,
             result => result?,
         };
-        for &[code, first, second, _] in &messages[..length / size_of::<kernel::uffd_msg>()] {
+        for &[code, first, second, third] in &messages[..length / size_of::<kernel::uffd_msg>()] {
             events.push(match u32::from(code.to_ne_bytes()[0]) {
                 kernel::UFFD_EVENT_PAGEFAULT => Event::Fault {
                     address: second,
+                    thread_id: third,
                     is_write: first & kernel::UFFD_PAGEFAULT_FLAG_WRITE as usize != 0,
                 },
                 kernel::UFFD_EVENT_REMOVE => Event::Remove(first..second),

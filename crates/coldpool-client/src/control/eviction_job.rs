@@ -5,11 +5,13 @@ use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::thread::Yielder;
+use coldpool_protocol::EvictionMode;
 use coldpool_segment::PAGE_SIZE;
 
-use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned, subtract_pages};
+use crate::addresses::{Addresses, CHUNK_SIZE, intersect, split_aligned, subtract_pages};
 use crate::page_state::PageState;
 use crate::pager::Pager;
+use crate::restorer::{Candidates, evict_clean_pages};
 use crate::shared::Shared;
 
 /// The delay before each retry of the huge pages that did not split. A split fails while a kernel thread holds
@@ -52,6 +54,8 @@ pub struct EvictionJob {
     pub origin: JobOrigin,
     /// Each range lies in one region.
     ranges: VecDeque<Addresses>,
+    /// This many of the first `ranges` have yet to be searched for clean pages.
+    unsearched_count: usize,
     /// Parts of huge pages that did not split, and for the operator pinned pages too. They are in no batch and not
     /// in `ranges`, so none is counted twice.
     busy_parts: Vec<Addresses>,
@@ -67,6 +71,7 @@ impl EvictionJob {
     pub fn new(origin: JobOrigin, ranges: Vec<Addresses>) -> Self {
         Self {
             origin,
+            unsearched_count: ranges.len(),
             ranges: ranges.into(),
             busy_parts: Vec::new(),
             busy_retry_count: 0,
@@ -81,6 +86,40 @@ impl EvictionJob {
             JobOrigin::Caller { deadline, .. } => deadline,
             _ => None,
         }
+    }
+
+    /// Evicts the clean pages of one chunk, which need no credit. Returns false once no chunk is left; the other
+    /// pages are then in their original order.
+    pub fn evict_clean_chunk(&mut self, shared: &Shared) -> bool {
+        while self.unsearched_count > 0
+            && let Some(range) = self.ranges.pop_front()
+        {
+            let is_enabled = *shared.eviction_mode.lock() != EvictionMode::Off;
+            let pager = shared.pager.lock();
+            let is_evictable = is_enabled
+                && pager.count_evictable_pages() > 0
+                && pager.table.get_region(range.start).is_some_and(|region| region.restore_count == 0);
+            let chunk = pager.find_kept_chunk(range.clone()).filter(|_| is_evictable);
+            drop(pager);
+            let Some(part) = chunk.map(|chunk| intersect(&chunk, &range)) else {
+                self.unsearched_count -= 1;
+                self.ranges.push_back(range);
+                continue;
+            };
+            let candidates =
+                if self.origin.takes_staged_only() { Candidates::Staged } else { Candidates::All };
+            let evicted_pages = evict_clean_pages(shared, None, &part, candidates);
+            self.evicted_count += evicted_pages.len();
+            self.ranges.extend(subtract_pages(&(range.start..part.end), &evicted_pages));
+            if part.end < range.end {
+                self.ranges.push_front(part.end..range.end);
+            } else {
+                self.unsearched_count -= 1;
+            }
+            return true;
+        }
+        self.unsearched_count = 0;
+        false
     }
 
     /// Drops leading chunks without a candidate page, and returns an upper bound of the pages that remain.
@@ -178,7 +217,7 @@ impl EvictionJob {
         let region = pager.table.get_region(part.start).filter(|region| region.restore_count == 0);
         let states = region.map(|region| region.iterate_states(part)).into_iter().flatten();
         states
-            .filter(move |(_, state)| *state == PageState::Staged || takes_resident && state.can_stage())
+            .filter(move |(_, state)| state.is_probed() || takes_resident && state.can_stage())
             .map(|(address, _)| address)
     }
 }

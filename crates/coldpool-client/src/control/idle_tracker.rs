@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use coldpool_linux::mapping::collapse_huge_pages;
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::PAGE_SIZE;
 use rustix::time::{ClockId, clock_gettime};
@@ -15,6 +14,7 @@ use crate::idle_policy::{
 use crate::page_state::PageState;
 use crate::page_table::Region;
 use crate::pager::Pager;
+use crate::restorer::restore_huge_page;
 use crate::shared::Shared;
 
 /// Bounds how long a fault waits for the lock, whatever the size of the guest.
@@ -102,7 +102,7 @@ impl IdleTracker {
             let action = shared
                 .run_step(&mut yielder, |pager| self.advance_chunk(pager, chunk, can_publish, &mut cold));
             if action == Some(ProbeAction::UnstageAndCollapse) {
-                let _ = collapse_huge_pages(chunk.clone());
+                restore_huge_page(shared, chunk);
             }
         }
         // A busy guest is slow until it has faulted on the pages that were just staged.
@@ -140,7 +140,11 @@ impl IdleTracker {
         if can_publish && probe.is_queued() {
             probe.finish_publication(now, self.threshold);
         }
+        let was_probing = !probe.is_waiting();
         let action = probe.advance(now, self.threshold, &RegionChunk { region, addresses }, &mut self.budget);
+        // A probe that ends without cold pages has proved the chunk hot, however it lost its huge page.
+        let action =
+            action.or((was_probing && probe.is_waiting()).then_some(ProbeAction::UnstageAndCollapse));
         let chunk = region.get_chunk_mut(addresses.start);
         if let Some(deadline) = probe.get_publication_deadline(self.threshold) {
             cold.chunks.push(addresses.clone());

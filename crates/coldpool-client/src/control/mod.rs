@@ -3,6 +3,7 @@
 
 mod admission;
 mod batch;
+mod clean_pages;
 mod connection;
 mod eviction_job;
 mod idle_tracker;
@@ -26,6 +27,7 @@ use coldpool_protocol::{EvictionMode, MAX_MESSAGE_SIZE, VmName};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use self::admission::Admission;
+use self::clean_pages::CleanPageClock;
 use self::eviction_job::{EvictionJob, JobOrigin};
 use self::idle_tracker::IdleTracker;
 use self::pressure::PressureRelief;
@@ -84,6 +86,7 @@ pub struct ControlThread {
     admission: Option<Admission>,
     spill_supply: SpillSupply,
     idle_tracker: Option<IdleTracker>,
+    clean_page_clock: CleanPageClock,
     pressure_relief: PressureRelief,
     publisher: Publisher,
     relocator: Relocator,
@@ -108,6 +111,7 @@ impl ControlThread {
             admission: None,
             spill_supply: SpillSupply::new(supervisor),
             idle_tracker: None,
+            clean_page_clock: CleanPageClock::default(),
             pressure_relief: PressureRelief::default(),
             publisher: Publisher::default(),
             relocator: Relocator::default(),
@@ -128,6 +132,8 @@ impl ControlThread {
             }
             self.session.maintain_connection(&self.shared);
             self.spill_supply.check_spill_space(&self.shared, self.session.get_established_connection());
+            self.clean_page_clock
+                .advance(&self.shared, self.idle_tracker.as_ref().map(IdleTracker::get_threshold));
             self.advance_reclaim();
             self.advance_admission();
             self.advance_idle_tracker();
@@ -307,6 +313,7 @@ impl ControlThread {
             self.spill_supply.get_next_deadline(),
             self.admission.as_ref().and_then(Admission::get_deadline),
             self.idle_tracker.as_ref().map(IdleTracker::get_next_deadline),
+            self.clean_page_clock.get_next_deadline(),
             self.segment_releaser.get_next_deadline(),
             self.pressure_relief.get_next_deadline(),
             self.publisher.get_next_deadline(),

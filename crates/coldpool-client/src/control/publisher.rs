@@ -169,6 +169,10 @@ impl Publisher {
         while !self.is_awaiting_answer()
             && let Some(job) = self.jobs.front_mut()
         {
+            if job.evict_clean_chunk(shared) {
+                self.retry_time.get_or_insert(now);
+                break;
+            }
             let page_count = job.skip_to_candidates(shared);
             if page_count == 0 {
                 match (job.requeue_busy_parts(), job.describe_busy_parts()) {

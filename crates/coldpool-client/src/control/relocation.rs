@@ -1,12 +1,14 @@
 //! The client's side of compaction: reports live references and switches them to new segments.
 
+use std::time::Instant;
+
 use coldpool_linux::thread::Yielder;
 use coldpool_protocol::{MAX_RELOCATION_MOVES, PageReference};
 use coldpool_segment::{PAGE_SIZE, PageIndex, PageReader, SegmentId};
 
 use super::batch::resolve_segments;
 use crate::addresses::{CHUNK_SIZE, split_aligned};
-use crate::page_state::{PageState, SegmentLocation, SegmentSlot, Transition};
+use crate::page_state::{SegmentLocation, SegmentSlot, Transition};
 use crate::pager::Pager;
 use crate::shared::Shared;
 
@@ -17,6 +19,9 @@ const SCAN_STEP_SIZE: usize = 8 * CHUNK_SIZE;
 const PAGES_PER_PENDING_MOVE: usize = 32;
 
 /// Returns, for each of `ids`, the bitmap of its referenced pages.
+///
+/// A kept page gives up its reference here. It may have been written, and copying it would only cost time and
+/// memory. During a read-only pass it is about to leave RAM again, and stays live.
 pub fn collect_live_pages(shared: &Shared, ids: &[SegmentId]) -> Vec<Vec<u8>> {
     let mut bitmap_indexes = [None; 256];
     for (index, segment) in resolve_segments(shared, ids).into_iter().enumerate() {
@@ -24,9 +29,12 @@ pub fn collect_live_pages(shared: &Shared, ids: &[SegmentId]) -> Vec<Vec<u8>> {
             bitmap_indexes[usize::from(slot.0)] = Some(index);
         }
     }
-    let mut bitmaps = vec![Vec::new(); ids.len()];
+    let (mut bitmaps, now) = (vec![Vec::new(); ids.len()], Instant::now());
     let find_bitmap = |slot: SegmentSlot| bitmap_indexes[usize::from(slot.0)];
-    visit_evicted_pages(shared, find_bitmap, |_, _, location, index| {
+    visit_evicted_pages(shared, find_bitmap, |pager, address, location, index| {
+        if !pager.is_in_pass(now) && pager.apply(address, Transition::Forget) {
+            return;
+        }
         let (bitmap, page) = (&mut bitmaps[index], location.page.to_usize());
         bitmap.resize(bitmap.len().max(page / 8 + 1), 0);
         bitmap[page / 8] |= 1 << (page % 8);
@@ -137,13 +145,13 @@ fn visit_evicted_pages<T>(
         shared.run_step(&mut yielder, |pager| {
             for chunk in split_aligned(&step, CHUNK_SIZE) {
                 let region = pager.table.get_region(chunk.start);
-                if let Some(region) = region.filter(|region| region.get_chunk(chunk.start).counts.evicted > 0)
-                {
-                    pages.extend(region.iterate_states(&chunk).filter_map(|(address, state)| match state {
-                        PageState::Evicted { location, .. } => {
-                            Some((address, location, select(location.slot)?))
-                        }
-                        _ => None,
+                if let Some(region) = region.filter(|region| {
+                    let counts = region.get_chunk(chunk.start).counts;
+                    counts.evicted + counts.kept > 0
+                }) {
+                    pages.extend(region.iterate_states(&chunk).filter_map(|(address, state)| {
+                        let location = state.get_segment_location()?;
+                        Some((address, location, select(location.slot)?))
                     }));
                 }
                 pages.drain(..).for_each(|(address, location, value)| visit(pager, address, location, value));

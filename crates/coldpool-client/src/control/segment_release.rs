@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::{PAGE_SIZE, SegmentId};
 
-use crate::page_state::{PageState, SegmentSlot};
-use crate::pager::{Access, Pager};
+use crate::page_state::{Access, PageState, SegmentSlot, Transition};
+use crate::pager::Pager;
 use crate::restorer::{Loader, restore_pages};
 use crate::shared::Shared;
 
@@ -69,7 +69,7 @@ fn begin_release(shared: &Shared, kept_ids: &[SegmentId]) -> Option<Release> {
     let mut pager = shared.pager.lock();
     pager.get_footprint().owned_segment_bytes?;
     let is_due = pager.take_segment_release_request();
-    let is_short = pager.get_compression_shortfall() > 0;
+    let is_short = pager.get_compression_shortfall() > 0 && !pager.needs_clean_eviction();
     let segment = pager.segments.find_sparsest(kept_ids).filter(|_| is_due || is_short)?;
     let is_garbage =
         segment.live_bytes < segment.size && (is_due || segment.live_bytes <= pager.get_free_bytes());
@@ -110,16 +110,24 @@ impl Release {
     }
 
     /// Lists up to `page_count` of the segment's pages in the next chunk. Returns `None` at the end of a pass.
-    fn list_next_pages(&mut self, pager: &Pager, slot: SegmentSlot, page_count: usize) -> Option<Vec<usize>> {
-        let Some((chunk, _)) =
-            pager.iterate_chunks(self.cursor..usize::MAX).find(|(_, chunk)| chunk.counts.evicted > 0)
+    fn list_next_pages(
+        &mut self,
+        pager: &mut Pager,
+        slot: SegmentSlot,
+        page_count: usize,
+    ) -> Option<Vec<usize>> {
+        let Some((chunk, _)) = pager
+            .iterate_chunks(self.cursor..usize::MAX)
+            .find(|(_, chunk)| chunk.counts.evicted + chunk.counts.kept > 0)
         else {
             self.cursor = 0;
             return None;
         };
         let is_in_segment =
-            |state| matches!(state, PageState::Evicted { location, .. } if location.slot == slot);
+            |state: PageState| state.get_segment_location().is_some_and(|location| location.slot == slot);
         let mut pages = pager.list_pages(&(chunk.start.max(self.cursor)..chunk.end), is_in_segment);
+        // A kept page is in RAM already.
+        pages.retain(|address| !pager.apply(*address, Transition::Forget));
         self.cursor = pages.get(page_count).copied().unwrap_or(chunk.end);
         pages.truncate(page_count);
         Some(pages)

@@ -113,6 +113,7 @@ impl Pager {
     pub fn signal_pressure(&mut self) {
         self.has_wake_request |= !std::mem::replace(&mut self.has_unreported_pressure, true);
         self.pressure_time = Some(Instant::now());
+        self.has_wake_request |= self.needs_clean_eviction();
         self.mark_changed();
     }
 

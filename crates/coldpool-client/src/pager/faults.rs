@@ -3,15 +3,18 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use coldpool_linux::thread::is_own_thread;
 use coldpool_linux::userfaultfd::Event;
 use coldpool_segment::{PAGE_SIZE, Page};
 
 use super::Pager;
 use super::failures::KernelBusy;
-use super::restoring::{Access, InstallError, RestoreError, RestorePlan};
+use super::restoring::{InstallError, RestoreError, RestorePlan};
 use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range};
 use crate::guest_memory::ZeroedChunk;
-use crate::page_state::{FaultAction, PageState};
+use crate::page_state::{Access, FaultAction, PageState, Transition};
+use crate::readahead::RegionView;
+use crate::workers::WorkerKind;
 
 /// How soon a fault is repeated after the kernel could not take its page.
 const RETRY_INTERVAL: Duration = Duration::from_micros(20);
@@ -124,8 +127,12 @@ impl Pager {
                     self.faults.discard_end_time =
                         self.faults.discard_end_time.max(Some(event_time + duration));
                 }
-                Event::Fault { address, is_write } => {
-                    let access = if is_write { Access::Write } else { Access::Read };
+                Event::Fault { address, is_write, thread_id } => {
+                    let access = match is_write {
+                        false => Access::Read,
+                        true if is_own_thread(thread_id) => Access::Write,
+                        true => Access::ReadOrWrite,
+                    };
                     let fault =
                         Fault { address, access, event_time, may_map_huge_page: true, may_block: false };
                     self.faults.pending.push_back(fault);
@@ -186,7 +193,20 @@ impl Pager {
                 }
                 return None;
             }
+            FaultAction::InstallZeros if fault.access == Access::Read && self.map_zero_chunk(address) => {
+                let chunk = self.get_region_mut(address).get_chunk_range(address);
+                self.record_absent_fault(&(address..chunk.end), fault.access);
+                return None;
+            }
             _ => {}
+        }
+        if fault.access == Access::Read
+            && !fault.may_block
+            && self.count_workers(WorkerKind::Readahead) > 0
+            && self.readahead.throttle_pass(address)
+        {
+            self.faults.deferred.push((address, fault.event_time + MAX_STEP_WAIT));
+            return None;
         }
         // A worker that is decoding the page wakes the guest itself. Racing it page by page would slow both.
         if !state.is_charged() && !fault.may_block && self.readahead.is_worth_awaiting(address) {
@@ -207,7 +227,7 @@ impl Pager {
     fn plan_fault_work(&mut self, fault: Fault, state: PageState) -> Option<(Addresses, FaultWork)> {
         let address = fault.address;
         // As without the client, reading untouched memory allocates none.
-        if fault.access == Access::Write
+        if fault.access != Access::Read
             && fault.may_map_huge_page
             && state == PageState::Unpopulated
             && self.table.is_fresh_huge_chunk(address)
@@ -223,8 +243,14 @@ impl Pager {
     }
 
     fn record_absent_fault(&mut self, mapped: &Addresses, access: Access) {
-        let region = self.get_region_mut(mapped.start).get_addresses();
-        self.readahead.record_fault(mapped, access == Access::Write, &region);
+        let (region, counts) =
+            (self.table.get_region(mapped.start).expect("the page is registered"), self.table.get_counts());
+        let view = RegionView {
+            addresses: region.get_addresses(),
+            stored_bytes: (counts.evicted + counts.kept) * PAGE_SIZE,
+            is_resident: |addresses| region.is_charged(&addresses),
+        };
+        self.readahead.record_fault(mapped, access, &view);
     }
 
     /// Maps what the worker has loaded into `contents` or allocated in `zeros`.
@@ -276,6 +302,8 @@ impl Pager {
         }
         let chunk = region.get_chunk_range(address);
         let addresses = region.get_chunk_mut(address).probe.record_touch(&chunk, address, Instant::now());
+        // The page has proved hot. Its neighbours only return with it.
+        self.apply(address, Transition::Forget);
         let result = self.unstage_range(&addresses);
         self.get_region_mut(address).get_chunk_mut(address).probe.record_handling(event_time.elapsed());
         Ok(result?)

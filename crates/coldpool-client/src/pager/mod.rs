@@ -3,6 +3,7 @@
 
 mod accounting;
 mod bypass;
+mod clean_pages;
 mod failures;
 mod faults;
 mod huge_pages;
@@ -17,7 +18,7 @@ mod victims;
 mod worker_counts;
 mod zero_pages;
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use coldpool_linux::direct_io::DescriptorDirectory;
 use coldpool_linux::kernel::bugs::DISCARD_DURING_MAPPING_SPLIT;
@@ -27,7 +28,7 @@ use coldpool_protocol::ClientStatistics;
 use self::faults::FaultQueue;
 pub use self::faults::{FaultOutcome, FaultTask, FaultWork};
 pub use self::huge_pages::allocate_huge_page;
-pub use self::restoring::{Access, InstallError, RestoreError, RestorePlan};
+pub use self::restoring::{InstallError, RestoreError, RestorePlan};
 use self::room::RoomWaiters;
 use self::spilling::SpillState;
 pub use self::spilling::{SpillBatch, SpillTask, UNSPILL_BATCH_PAGES};
@@ -69,6 +70,10 @@ pub struct Pager {
     room_waiters: RoomWaiters,
     victim_clock: VictimClock,
     zero_pages: ZeroPageQueue,
+    /// Memory that is read again within this time is not cold.
+    pub reuse_period: Duration,
+    /// When a read-only pass last left pages behind.
+    pass_time: Option<Instant>,
     workers: WorkerCounts,
     /// The allowance of the pages that are being loaded.
     reserved_bytes: usize,
@@ -104,6 +109,8 @@ impl Pager {
             victim_clock: VictimClock::default(),
             zero_pages: ZeroPageQueue::default(),
             faults: FaultQueue::default(),
+            reuse_period: Duration::ZERO,
+            pass_time: None,
             workers: WorkerCounts::new(),
             reserved_bytes: 0,
             bypassed_chunks: None,
@@ -133,7 +140,8 @@ impl Pager {
         else {
             return false;
         };
-        if old_state.is_stored() || new_state.is_stored() {
+        let has_reference = |state: PageState| state.is_stored() || state.get_segment_location().is_some();
+        if has_reference(old_state) || has_reference(new_state) {
             iterate_pages(run).for_each(|address| self.update_references(address, old_state, new_state));
         }
         self.mark_changed();
@@ -141,15 +149,11 @@ impl Pager {
     }
 
     fn update_references(&mut self, address: usize, old_state: PageState, new_state: PageState) {
-        if let PageState::Evicted { location, .. } = new_state {
-            self.segments.add_reference(location.slot);
+        self.segments.update_references(old_state, new_state);
+        if let (PageState::Spilled(location), Some(spill_file)) = (old_state, &mut self.spill_file) {
+            spill_file.free_slot(location);
         }
-        match (old_state, &mut self.spill_file) {
-            (PageState::Evicted { location, .. }, _) => self.segments.drop_reference(location.slot),
-            (PageState::Spilled(location), Some(spill_file)) => spill_file.free_slot(location),
-            _ => {}
-        }
-        if old_state.is_stored() && new_state == PageState::Resident {
+        if old_state.is_stored() && matches!(new_state, PageState::Resident | PageState::Kept(_)) {
             self.get_region_mut(address).get_chunk_mut(address).probe.record_refault();
         }
     }

@@ -2,27 +2,21 @@
 //! outside, and map it if its state has not changed meanwhile.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use coldpool_segment::{PAGE_SIZE, Page};
 use rustix::io::Errno;
 
 use super::Pager;
 use crate::addresses::Addresses;
-use crate::page_state::{FaultAction, PageState, Transition};
+use crate::page_state::{Access, FaultAction, PageState, StoredCopy, Transition};
 use crate::restorer::{LoadError, PlannedPage, Source};
 
-/// Why the guest needs the pages of a plan.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Access {
-    Read,
-    /// The shared zero page would only cost a second fault.
-    Write,
-}
-
 /// Pages in ascending order, with the allowance for them.
-#[must_use = "only `Pager::finish_restore` returns the reserved allowance"]
+#[must_use = "the allowance stays reserved until the plan is finished or cancelled"]
 pub struct RestorePlan {
     pub pages: Vec<PlannedPage>,
+    access: Access,
     reserved_bytes: usize,
     is_speculative: bool,
 }
@@ -75,7 +69,7 @@ impl Pager {
             addresses.into_iter().filter_map(|address| self.plan_page(address, access)).collect();
         let reserved_bytes = pages.iter().filter(|page| !page.state.is_charged()).count() * PAGE_SIZE;
         self.reserved_bytes += reserved_bytes;
-        RestorePlan { pages, reserved_bytes, is_speculative: false }
+        RestorePlan { pages, access, reserved_bytes, is_speculative: false }
     }
 
     /// Like [`Self::plan_restore`], for pages that no thread has asked for.
@@ -102,8 +96,7 @@ impl Pager {
             FaultAction::InstallZeros => Source::Pattern([0; 4]),
             FaultAction::InstallPattern(pattern) => Source::Pattern(pattern),
             FaultAction::Decode { location, checksum } => {
-                let segment = self.segments.get_segment(location.slot).clone();
-                Source::Segment { segment, page: location.page, checksum }
+                self.get_copy_source(StoredCopy::Segment { location, checksum })
             }
             FaultAction::ReadSpill(location) => {
                 Source::Spill(self.spill_file.as_ref()?.plan_read(address, location))
@@ -111,6 +104,20 @@ impl Pager {
             FaultAction::Unstage | FaultAction::Poison => return None,
         };
         Some(PlannedPage { address, state, source, error: None })
+    }
+
+    pub(super) fn get_copy_source(&self, copy: StoredCopy) -> Source {
+        match copy {
+            StoredCopy::Pattern(pattern) => Source::Pattern(pattern),
+            StoredCopy::Segment { location, checksum } => {
+                let segment = self.segments.get_segment(location.slot).clone();
+                Source::Segment { segment, page: location.page, checksum }
+            }
+        }
+    }
+
+    pub fn cancel_restore(&mut self, plan: RestorePlan) {
+        self.reserved_bytes -= plan.reserved_bytes;
     }
 
     /// Maps the loaded `contents` of the pages whose state is still the planned one, and wakes their waiters.
@@ -135,7 +142,7 @@ impl Pager {
                 let result = if is_shared_zeros {
                     self.install_zero_pages(address, run.len())
                 } else {
-                    self.install_contents(address, &mut contents[index..][..run.len()])
+                    self.install_contents(address, &mut contents[index..][..run.len()], plan.access)
                 };
                 let byte_count = result.unwrap_or_else(|error| {
                     failures.push((address, error.into()));
@@ -148,17 +155,21 @@ impl Pager {
     }
 
     /// Equal states imply equal content: a spill location is never used twice, and a segment never changes.
-    fn is_current(&self, page: &PlannedPage) -> bool {
+    pub(super) fn is_current(&self, page: &PlannedPage) -> bool {
         self.table.get_state(page.address) == Some(page.state)
-            && match (page.state.plan_fault(), &page.source) {
-                (FaultAction::Decode { location, .. }, Source::Segment { segment, .. }) => {
+            && match (page.state.get_segment_location(), &page.source) {
+                (Some(location), Source::Segment { segment, .. }) => {
                     Arc::ptr_eq(segment, self.segments.get_segment(location.slot))
                 }
                 _ => true,
             }
     }
 
-    fn install_zero_pages(&mut self, address: usize, page_count: usize) -> Result<usize, InstallError> {
+    pub(super) fn install_zero_pages(
+        &mut self,
+        address: usize,
+        page_count: usize,
+    ) -> Result<usize, InstallError> {
         let memory = &self.get_region_mut(address).memory;
         let byte_count = memory.install_zero_pages(&(address..address + page_count * PAGE_SIZE))?;
         self.limit_zero_pages(byte_count);
@@ -166,9 +177,21 @@ impl Pager {
         Ok(byte_count)
     }
 
-    fn install_contents(&mut self, address: usize, contents: &mut [Page]) -> Result<usize, InstallError> {
+    fn install_contents(
+        &mut self,
+        address: usize,
+        contents: &mut [Page],
+        access: Access,
+    ) -> Result<usize, InstallError> {
         let byte_count = self.get_region_mut(address).memory.transfer_pages(address, contents)?;
-        self.apply_to_range(&(address..address + byte_count), Transition::Install);
+        let run = address..address + byte_count;
+        self.apply_to_range(
+            &run,
+            if access == Access::Write { Transition::Install } else { Transition::Keep },
+        );
+        if access != Access::Write {
+            self.get_region_mut(address).get_chunk_mut(address).keep_time = Instant::now();
+        }
         Ok(byte_count)
     }
 

@@ -8,10 +8,10 @@ use coldpool_protocol::SpillPolicy;
 use coldpool_protocol::footprint::{PUBLICATION_MARGIN, SPILL_BATCH_PAGES};
 use coldpool_segment::{PAGE_SIZE, Page, find_fill_pattern};
 
-use super::{Access, Pager, RestorePlan};
+use super::{Pager, RestorePlan};
 use crate::addresses::{Addresses, get_page_range, iterate_pages};
 use crate::allowance::SpillStatus;
-use crate::page_state::{PageState, Ticket, Transition};
+use crate::page_state::{Access, PageState, Ticket, Transition};
 use crate::page_table::Chunk;
 use crate::shared::UNPINNED_IO_MESSAGE;
 use crate::spill_file::{SpillFile, SpillWriter};
@@ -169,6 +169,7 @@ impl Pager {
         let is_due = service_deadline.is_some_and(|time| time <= now || is_in_period || !is_connected);
         let is_ahead = is_in_period && self.is_under_pressure() && self.get_free_bytes() < SPILL_AHEAD_BYTES;
         (is_due && self.has_shortage() || is_ahead || self.exceeds_allowance())
+            && !self.needs_clean_eviction()
             && self.count_free_slots() > 0
             && victim_retry_time.is_none_or(|time| time <= now)
     }

@@ -109,7 +109,7 @@ impl Pager {
         }
         let mut remaining = if is_huge { chunk.clone() } else { addresses.clone() };
         let mut has_moved_pages = false;
-        while let Some(run) = self.table.find_run(&remaining, |state| state == PageState::Staged) {
+        while let Some(run) = self.table.find_run(&remaining, PageState::is_probed) {
             remaining.start = self.unstage_run(&run)?;
             has_moved_pages = true;
         }
@@ -132,15 +132,19 @@ impl Pager {
     pub(super) fn unstage_run(&mut self, run: &Addresses) -> Result<usize, Errno> {
         let byte_count = match self.get_region_mut(run.start).memory.unstage_pages(run) {
             // A copy would lose what a transfer is still writing to the original page.
-            Err(Errno::AGAIN) if !matches!(self.descriptors.find_unpinned_direct_io(), Ok(None)) => {
-                Err(Errno::AGAIN)
-            }
+            Err(Errno::AGAIN) if self.has_unpinned_direct_io() => Err(Errno::AGAIN),
             // A pending discard or a changed protection stops a move, but not a copy.
             result => result.or_else(|_| self.get_region_mut(run.start).memory.unstage_pages_by_copy(run)),
         }?;
+        self.get_region_mut(run.start).get_chunk_mut(run.start).return_count += 1;
         let end = run.start + byte_count;
         self.apply_to_range(&(run.start..end), Transition::Install);
         Ok(end)
+    }
+
+    /// Lists the descriptors under the lock, so it is for rare cases.
+    pub fn has_unpinned_direct_io(&mut self) -> bool {
+        !matches!(self.descriptors.find_unpinned_direct_io(), Ok(None))
     }
 
     /// Lets the staged pages of a chunk return or be freed one by one. Returns false if they remain a huge page.

@@ -3,10 +3,10 @@
 use coldpool_segment::PAGE_SIZE;
 use parking_lot::MutexGuard;
 
-use super::Access;
 use crate::addresses::{CHUNK_PAGES, CHUNK_SIZE, get_page_range, iterate_pages, split_aligned};
-use crate::page_state::{PageState, Transition};
+use crate::page_state::{Access, PageState, Transition};
 use crate::page_table::Region;
+use crate::readahead::RegionView;
 use crate::restorer::Loader;
 use crate::test_support::{add_spill_file, create_shared, fill_page, touch_page};
 
@@ -50,9 +50,17 @@ fn readahead_stream_ends_with_its_region() {
     let mut pager = shared.pager.lock();
     let region = mapping.get_addresses();
     for page in split_aligned(&region, PAGE_SIZE).take(16) {
-        pager.readahead.record_fault(&page, true, &region);
+        pager.readahead.record_fault(
+            &page,
+            Access::Write,
+            &RegionView {
+                addresses: region.clone(),
+                stored_bytes: 0,
+                is_resident: |gap: std::ops::Range<usize>| gap.is_empty(),
+            },
+        );
     }
-    assert!(pager.readahead.get_unclaimed_bytes() > 0);
+    assert!(pager.readahead.count_useful_workers() > 0);
     pager.remove_region(&region).unwrap();
     assert_eq!(pager.readahead.claim_step(|_| false), None);
 }

@@ -15,6 +15,7 @@ use crate::page_table::{Chunk, Region};
 
 /// The clock keeps one of this many pages staged. More would give hot pages longer to return, at more faults.
 const CANDIDATE_DIVISOR: usize = 4;
+pub const PROTECTED_FAULT_COUNT: usize = 32;
 
 pub struct ColdChunk {
     pub addresses: Addresses,
@@ -29,7 +30,7 @@ pub struct VictimClock {
     candidates: Vec<(Instant, usize)>,
     /// One instruction can need many pages at once, so the clock never stages these. Otherwise a guest with few
     /// unpinned pages could fault forever.
-    recent_faults: [usize; 32],
+    recent_faults: [usize; PROTECTED_FAULT_COUNT],
     fault_count: usize,
 }
 
@@ -40,7 +41,7 @@ impl VictimClock {
     }
 
     /// The longest prefix of `run` without a protected page.
-    fn trim_run(&self, run: &Addresses) -> Addresses {
+    pub fn trim_run(&self, run: &Addresses) -> Addresses {
         run.start
             ..self.recent_faults.into_iter().filter(|address| run.contains(address)).min().unwrap_or(run.end)
     }

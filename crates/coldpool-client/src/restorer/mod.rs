@@ -1,5 +1,7 @@
 //! Restores pages in bulk: for readahead, and for the calls that bring a range back into RAM.
 
+mod clean_pages;
+mod huge_pages;
 mod plan;
 
 use std::thread;
@@ -8,11 +10,13 @@ use std::time::{Duration, Instant};
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::PAGE_SIZE;
 
+pub use self::clean_pages::{Candidates, evict_clean_pages};
+pub use self::huge_pages::restore_huge_page;
 pub use self::plan::{LoadError, Loader, MAX_PLAN_PAGES, PlannedPage, Source};
 use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned};
 use crate::error::{Context, Error};
-use crate::page_state::{PageState, Transition};
-use crate::pager::{Access, InstallError, Pager, RestoreError, RestorePlan};
+use crate::page_state::{Access, PageState, Transition};
+use crate::pager::{InstallError, Pager, RestoreError, RestorePlan};
 use crate::shared::Shared;
 
 /// How long an explicit restore waits for a larger allowance.

@@ -13,7 +13,6 @@ use coldpool_linux::thread::ObservedThread;
 
 pub use self::fault::FaultPoller;
 use self::fault::FaultWorker;
-use crate::readahead::WORKER_BYTES;
 use crate::restorer::{Loader, MAX_PLAN_PAGES};
 use crate::shared::Shared;
 use crate::supervisor::SupervisorRequest;
@@ -39,7 +38,7 @@ impl WorkerKind {
         match self {
             Self::Fault => 320 << 10,
             Self::Disk => 64 << 10,
-            Self::Readahead => WORKER_BYTES,
+            Self::Readahead => 1 << 20,
         }
     }
 

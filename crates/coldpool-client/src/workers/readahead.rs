@@ -1,13 +1,15 @@
 //! The workers that restore pages before the guest asks for them.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use coldpool_linux::thread::Yielder;
+use coldpool_protocol::EvictionMode;
 
 use super::WorkerKind;
 use crate::page_state::PageState;
-use crate::pager::{Access, Pager};
-use crate::restorer::{Loader, restore_pages};
+use crate::pager::Pager;
+use crate::readahead::StepKind;
+use crate::restorer::{Candidates, Loader, evict_clean_pages, restore_pages};
 use crate::shared::Shared;
 
 /// Short, because a bypass stays charged until its worker exits.
@@ -19,7 +21,7 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
     loop {
         let mut pager = shared.pager.lock();
         finished_step.iter().for_each(|step| pager.readahead.finish_step(step));
-        if pager.readahead.get_unclaimed_bytes() == 0 {
+        if pager.readahead.count_useful_workers() == 0 {
             shared.readahead_condition.wait_for(&mut pager, IDLE_TIMEOUT);
         }
         let Pager { readahead, table, .. } = &mut *pager;
@@ -28,22 +30,23 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
             pager.release_worker(WorkerKind::Readahead);
             return shared.unlock(pager);
         };
-        // Speculation must not take the room that faults need.
-        if !pager.has_spare_room(2 * step.addresses.len()) {
-            pager.readahead.cancel();
+        if step.kind == StepKind::EvictClean {
+            let is_cold = pager.record_pass(&step.addresses, Instant::now());
             shared.unlock(pager);
-        } else if step.is_huge {
-            pager.begin_bypass(&step.addresses);
+            if is_cold && *shared.eviction_mode.lock() != EvictionMode::Off {
+                evict_clean_pages(shared, Some(&mut loader), &step.addresses, Candidates::All);
+            }
+        } else if !pager.has_spare_room(2 * step.addresses.len()) {
+            // Speculation must not take the room that faults need.
             shared.unlock(pager);
-        } else {
+        } else if let StepKind::Restore(access) = step.kind {
             // A worker that stays busy must not leave earlier chunks charged.
             pager.end_bypass();
             let is_speculable =
                 |state: PageState| !state.is_charged() && !matches!(state, PageState::Spilled(_));
             let pages = pager.list_pages(&step.addresses, is_speculable);
             let has_absent_pages = !pages.is_empty();
-            let plan =
-                pager.plan_speculation(pages, if step.is_write { Access::Write } else { Access::Read });
+            let plan = pager.plan_speculation(pages, access);
             if has_absent_pages && plan.pages.is_empty() {
                 // These holes may be mapped only after the guest has touched their chunk.
                 pager.readahead.suspend_stream(&step);
@@ -51,6 +54,9 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
             shared.unlock(pager);
             // A page that fails is left for its fault to report.
             restore_pages(shared, &mut loader, &mut yielder, plan, |_, _| ());
+        } else {
+            pager.begin_bypass(&step.addresses);
+            shared.unlock(pager);
         }
         finished_step = Some(step);
     }

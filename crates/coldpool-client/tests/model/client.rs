@@ -15,10 +15,18 @@ use crate::page_state::{
 const MAX_BATCH_COUNT: usize = 2;
 const MAX_SLOT_COUNT: usize = 3;
 const MAX_HELD_FAULTS: u8 = 2;
+const MAX_WORKER_COUNT: usize = 2;
+/// No state names it once its write is finished, so one ticket serves every write.
+const SPILL_TICKET: Ticket = Ticket(MAX_BATCH_COUNT as u64);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum ClientStep {
     ReadFault,
+    /// Resolves a fault at once, drops it as a duplicate, or plans its restore.
+    BeginFault {
+        worker: usize,
+    },
+    /// `BeginFault` and `FinishTask` in one step.
     ResolveFault,
     /// The kernel answers `EAGAIN`.
     FailFault,
@@ -33,8 +41,14 @@ pub enum ClientStep {
     MapZeros,
     Unstage,
     Fill,
-    RestoreZeros,
-    Spill,
+    Restore,
+    /// Copies the staged page for the spill thread, which writes it without the lock.
+    BeginSpill,
+    FinishSpill {
+        is_written: bool,
+    },
+    /// Drops the stored copy of a kept page.
+    Forget,
     Publish {
         batch: usize,
     },
@@ -57,9 +71,23 @@ pub enum ClientStep {
     },
     Relocate,
     ReleaseSegments,
-    /// Readahead or an explicit restore decodes the page without the lock.
-    PlanRestore,
-    FinishRestore,
+    /// Readahead or an explicit restore loads the page without the lock.
+    PlanRestore {
+        worker: usize,
+    },
+    /// A worker loads the stored copy of a staged page without the lock.
+    PlanComparison {
+        worker: usize,
+    },
+    /// The spill slot was reused before the worker read it.
+    FailStaleLoad {
+        worker: usize,
+    },
+    /// With `keeps_copy`, the access may be a read.
+    FinishTask {
+        worker: usize,
+        keeps_copy: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -67,6 +95,22 @@ struct Batch {
     ticket: Ticket,
     request: Content,
     validated_slot: Option<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum TaskKind {
+    Fault,
+    Readahead,
+    Comparison,
+}
+
+/// The work of one worker outside the lock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Task {
+    kind: TaskKind,
+    state: PageState,
+    /// `None` if the load failed.
+    content: Option<Content>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -79,7 +123,8 @@ pub struct Client {
     spilled_content: Option<Content>,
     batches: [Option<Batch>; MAX_BATCH_COUNT],
     relocation: Option<(u8, u8)>,
-    planned_restore: Option<(PageState, Content)>,
+    tasks: [Option<Task>; MAX_WORKER_COUNT],
+    spill_in_flight: Option<Content>,
     has_unapplied_discard: bool,
 }
 
@@ -96,9 +141,18 @@ impl Client {
         spilled_content: None,
         batches: [None; MAX_BATCH_COUNT],
         relocation: None,
-        planned_restore: None,
+        tasks: [None; MAX_WORKER_COUNT],
+        spill_in_flight: None,
         has_unapplied_discard: false,
     };
+
+    pub fn count_fault_tasks(&self) -> usize {
+        self.tasks.iter().flatten().filter(|task| task.kind == TaskKind::Fault).count()
+    }
+
+    pub fn has_stale_spill(&self) -> bool {
+        self.spill_in_flight.is_some() && self.state != PageState::Publishing(SPILL_TICKET)
+    }
 }
 
 pub struct Executor<'a> {
@@ -117,9 +171,14 @@ impl Executor<'_> {
                 self.kernel.read_waiter_count += 1;
                 self.client.held_fault_count += 1;
             }
-            ClientStep::ResolveFault => {
+            ClientStep::BeginFault { worker } => {
                 self.client.held_fault_count = self.client.held_fault_count.checked_sub(1)?;
-                self.resolve_fault();
+                self.begin_fault(worker)?;
+            }
+            ClientStep::ResolveFault => {
+                let worker = MAX_WORKER_COUNT - 1;
+                self.execute(ClientStep::BeginFault { worker })?;
+                self.execute(ClientStep::FinishTask { worker, keeps_copy: false });
             }
             ClientStep::FailFault if self.has_mistake(Mistake::DropFaultOnRetry) => {
                 self.client.held_fault_count = self.client.held_fault_count.checked_sub(1)?;
@@ -149,7 +208,7 @@ impl Executor<'_> {
                 self.kernel.staging = Some(Frame { is_reclaimable, ..frame });
             }
             ClientStep::MapZeros => {
-                (self.load_frame()?.content == Content::Zeros).then_some(())?;
+                (self.load_frame(self.client.state)?.content == Content::Zeros).then_some(())?;
                 self.kernel.fill_entry(Entry::Mapped(Frame::new(Content::Zeros))).then_some(())?;
                 self.apply(Transition::MapZeros)?;
             }
@@ -160,17 +219,22 @@ impl Executor<'_> {
                 self.apply(Transition::UnmapZeros)?;
             }
             ClientStep::Unstage => {
-                (self.client.state == PageState::Staged).then_some(())?;
-                self.install_frame(self.kernel.staging?);
+                self.client.state.is_probed().then_some(())?;
+                self.install_frame(self.kernel.staging?, Transition::Install);
             }
             ClientStep::Fill => {
                 self.apply(Transition::Fill(self.kernel.staging?.content.find_fill_pattern()?))?
             }
-            ClientStep::RestoreZeros => self.apply(Transition::Restore)?,
-            ClientStep::Spill => {
-                self.client.spilled_content = Some(self.kernel.staging?.content);
-                self.apply(Transition::Spill(SpillLocation { slot: 0, generation: 0 }))?;
+            ClientStep::Restore => self.apply(Transition::Restore)?,
+            ClientStep::Forget => self.apply(Transition::Forget)?,
+            ClientStep::BeginSpill => {
+                self.client.spill_in_flight.replace(self.kernel.staging?.content).is_none().then_some(())?;
+                if let PageState::Publishing(ticket) = self.client.state {
+                    self.apply(Transition::Abort(ticket))?;
+                }
+                self.apply(Transition::Publish(SPILL_TICKET))?;
             }
+            ClientStep::FinishSpill { is_written } => self.finish_spill(is_written)?,
             ClientStep::Publish { batch } => {
                 // A batch index stands for its ticket: no state names it once the batch is finished.
                 let ticket = Ticket(batch as u64);
@@ -205,18 +269,22 @@ impl Executor<'_> {
                 let _ = self.apply(Transition::Relocate { from: get_location(from), to: get_location(to) });
             }
             ClientStep::ReleaseSegments => self.release_segments()?,
-            ClientStep::PlanRestore => {
-                let state = self.client.state;
-                (!state.is_charged() && !matches!(state, PageState::Spilled(_))).then_some(())?;
-                self.client.planned_restore = Some((state, self.load_frame()?.content));
+            ClientStep::PlanRestore { worker } => {
+                (!self.client.state.is_charged() && self.client.state != PageState::Poisoned).then_some(())?;
+                self.plan_task(worker, TaskKind::Readahead, self.client.state)?;
             }
-            ClientStep::FinishRestore => {
-                let (state, content) = self.client.planned_restore.take()?;
-                if (state == self.client.state || self.has_mistake(Mistake::InstallWithoutRecheck))
-                    && self.kernel.fill_entry(Entry::Mapped(Frame::new(content)))
-                {
-                    self.apply(Transition::Install)?;
-                }
+            ClientStep::PlanComparison { worker } => {
+                self.plan_task(worker, TaskKind::Comparison, self.client.state.apply(Transition::Revert)?)?;
+            }
+            ClientStep::FailStaleLoad { worker } => {
+                let task = self.client.tasks[worker].as_mut()?;
+                (matches!(task.state, PageState::Spilled(_)) && task.state != self.client.state)
+                    .then_some(())?;
+                task.content = None;
+            }
+            ClientStep::FinishTask { worker, keeps_copy } => {
+                let task = self.client.tasks[worker].take()?;
+                self.finish_task(task, if keeps_copy { Transition::Keep } else { Transition::Install });
             }
         }
         Some(())
@@ -244,8 +312,8 @@ impl Executor<'_> {
     }
 
     /// The frame that the real `plan_fault` prescribes, unless it cannot be restored.
-    fn load_frame(&self) -> Option<Frame> {
-        let content = match self.client.state.plan_fault() {
+    fn load_frame(&self, state: PageState) -> Option<Frame> {
+        let content = match state.plan_fault() {
             FaultAction::InstallZeros => Content::Zeros,
             FaultAction::InstallPattern(pattern) => Content::from_fill_pattern(pattern),
             FaultAction::Unstage => return self.kernel.staging,
@@ -257,22 +325,84 @@ impl Executor<'_> {
         Some(Frame::new(content))
     }
 
-    fn resolve_fault(&mut self) {
-        if let Some(frame) = self.load_frame() {
-            self.install_frame(frame);
-        } else {
-            self.apply(Transition::Poison);
-            self.kernel.fill_entry(Entry::PoisonMarker);
+    fn begin_fault(&mut self, worker: usize) -> Option<()> {
+        let state = self.client.state;
+        let is_duplicate = |task: &Task| task.kind == TaskKind::Fault && task.state == state;
+        match state.plan_fault() {
+            _ if self.client.tasks.iter().flatten().any(is_duplicate) => {}
+            FaultAction::Unstage | FaultAction::Poison => {
+                match self.load_frame(state) {
+                    Some(frame) => self.install_frame(frame, Transition::Install),
+                    None => self.poison_page(),
+                }
+                self.kernel.wake_waiters();
+            }
+            _ => self.plan_task(worker, TaskKind::Fault, state)?,
         }
-        self.kernel.wake_waiters();
+        Some(())
     }
 
-    fn install_frame(&mut self, frame: Frame) {
+    /// The task loads the content of `source`.
+    fn plan_task(&mut self, worker: usize, kind: TaskKind, source: PageState) -> Option<()> {
+        let task = Task {
+            kind,
+            state: self.client.state,
+            content: self.load_frame(source).map(|frame| frame.content),
+        };
+        self.client.tasks[worker].replace(task).is_none().then_some(())
+    }
+
+    fn finish_task(&mut self, task: Task, transition: Transition) {
+        let is_current = task.state == self.client.state;
+        match (task.kind, task.content) {
+            (TaskKind::Comparison, _) if is_current => {
+                let is_clean = task.content == self.kernel.staging.map(|frame| frame.content)
+                    || self.has_mistake(Mistake::RevertWithoutComparing);
+                self.apply(if is_clean { Transition::Revert } else { Transition::Forget });
+            }
+            (TaskKind::Comparison, _) => {}
+            (_, Some(content)) if is_current || self.has_mistake(Mistake::InstallWithoutRecheck) => {
+                self.install_frame(Frame::new(content), transition);
+            }
+            (TaskKind::Fault, None) if is_current || self.has_mistake(Mistake::PoisonStaleLoad) => {
+                self.poison_page()
+            }
+            _ => {}
+        }
+        if task.kind == TaskKind::Fault && (is_current || !self.has_mistake(Mistake::ForgetWaiterOfStalePlan))
+        {
+            self.kernel.wake_waiters();
+        }
+    }
+
+    fn poison_page(&mut self) {
+        self.apply(Transition::Poison);
+        self.kernel.fill_entry(Entry::PoisonMarker);
+    }
+
+    fn install_frame(&mut self, frame: Frame, transition: Transition) {
         if self.kernel.fill_entry(Entry::Mapped(frame)) {
-            self.apply(Transition::Install);
+            self.apply(transition);
         } else {
             self.client.has_aborted |= self.client.state.is_stored() || self.client.state.is_staged();
         }
+    }
+
+    fn finish_spill(&mut self, is_written: bool) -> Option<()> {
+        let has_ticket = !self.client.has_stale_spill() || self.has_mistake(Mistake::SpillWithoutTicket);
+        let content = self.client.spill_in_flight.take()?;
+        // A real generation never repeats. Here it only differs from those that a task still names.
+        let is_unused = |location: &SpillLocation| {
+            self.has_mistake(Mistake::ReuseSpillLocation)
+                || self.client.tasks.iter().flatten().all(|task| task.state != PageState::Spilled(*location))
+        };
+        let location = (0..).map(|generation| SpillLocation { slot: 0, generation }).find(is_unused)?;
+        if is_written && has_ticket && self.apply(Transition::Spill(location)).is_some() {
+            self.client.spilled_content = Some(content);
+        } else {
+            self.apply(Transition::Abort(SPILL_TICKET));
+        }
+        Some(())
     }
 
     /// The control thread closes unreferenced segments, but never between a validation and its commit.
@@ -280,7 +410,8 @@ impl Executor<'_> {
         let is_validating = self.client.batches.iter().flatten().any(|batch| batch.validated_slot.is_some());
         (!is_validating && self.client.relocation.is_none()).then_some(())?;
         for (slot, segment) in (0..).zip(&mut self.client.segments) {
-            let is_referenced = matches!(self.client.state, PageState::Evicted { location, .. } if location == get_location(slot));
+            let is_referenced = self.client.state.get_segment_location() == Some(get_location(slot))
+                && (self.client.state.is_stored() || self.mistake != Some(Mistake::ReleaseKeptSegment));
             segment.take_if(|_| !is_referenced);
         }
         Some(())

@@ -20,16 +20,42 @@ use crate::system::{PageModel, Scope};
 
 const BASE: Scope = Scope {
     thread_count: 1,
+    worker_count: 1,
+    has_atomic_faults: false,
     batch_count: 1,
     slot_count: 1,
     has_discards: false,
     has_readahead: false,
     has_corruption: false,
+    has_zero_pages: false,
+    has_spilling: false,
+    has_kept_pages: false,
 };
 const FAULTS_AND_DISCARDS: Scope =
     Scope { thread_count: 2, has_discards: true, has_readahead: true, has_corruption: true, ..BASE };
-const OVERLAPPING_BATCHES: Scope = Scope { batch_count: 2, slot_count: 2, has_discards: true, ..BASE };
-const COMPACTION: Scope = Scope { slot_count: 3, has_readahead: true, ..BASE };
+const ZERO_PAGES: Scope = Scope {
+    batch_count: 0,
+    slot_count: 0,
+    has_zero_pages: true,
+    has_discards: true,
+    has_readahead: true,
+    ..BASE
+};
+const OVERLAPPING_BATCHES: Scope =
+    Scope { batch_count: 2, slot_count: 2, has_discards: true, has_atomic_faults: true, ..BASE };
+const COMPACTION: Scope = Scope { slot_count: 3, has_readahead: true, has_atomic_faults: true, ..BASE };
+const KEPT_COMPACTION: Scope = Scope { slot_count: 2, has_kept_pages: true, ..BASE };
+const PARALLEL_FAULTS: Scope = Scope { thread_count: 2, worker_count: 2, has_readahead: true, ..BASE };
+const PARALLEL_SPILLING: Scope = Scope {
+    batch_count: 0,
+    slot_count: 0,
+    has_spilling: true,
+    has_discards: true,
+    has_readahead: false,
+    ..PARALLEL_FAULTS
+};
+const SPILLING_DURING_A_BATCH: Scope = Scope { has_spilling: true, has_atomic_faults: true, ..BASE };
+const KEPT_PAGES: Scope = Scope { has_kept_pages: true, has_discards: true, has_corruption: true, ..BASE };
 
 fn run_checker(scope: Scope, mistake: Option<Mistake>) -> impl Checker<PageModel> {
     let thread_count = available_parallelism().map_or(1, usize::from).min(8);
@@ -45,7 +71,19 @@ fn assert_properties(scope: Scope) {
 
 #[test]
 fn no_interleaving_violates_a_property() {
-    [FAULTS_AND_DISCARDS, OVERLAPPING_BATCHES, COMPACTION].into_iter().for_each(assert_properties);
+    [
+        FAULTS_AND_DISCARDS,
+        OVERLAPPING_BATCHES,
+        COMPACTION,
+        PARALLEL_FAULTS,
+        PARALLEL_SPILLING,
+        SPILLING_DURING_A_BATCH,
+        KEPT_PAGES,
+        KEPT_COMPACTION,
+        ZERO_PAGES,
+    ]
+    .into_iter()
+    .for_each(assert_properties);
 }
 
 #[test]
@@ -60,6 +98,12 @@ fn every_seeded_mistake_violates_its_property() {
         let scope = match mistake {
             Mistake::IgnoreTicket => OVERLAPPING_BATCHES,
             Mistake::RelocateAnyLocation => COMPACTION,
+            Mistake::ForgetWaiterOfStalePlan => PARALLEL_FAULTS,
+            Mistake::PoisonStaleLoad | Mistake::ReuseSpillLocation | Mistake::SpillWithoutTicket => {
+                PARALLEL_SPILLING
+            }
+            Mistake::RevertWithoutComparing | Mistake::ReleaseKeptSegment => KEPT_PAGES,
+            Mistake::UnmapCopiedZeroPage => ZERO_PAGES,
             _ => FAULTS_AND_DISCARDS,
         };
         let path = run_checker(scope, Some(mistake)).discovery(property);

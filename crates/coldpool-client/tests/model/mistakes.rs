@@ -20,11 +20,17 @@ pub enum Mistake {
     DropFaultOnRetry,
     StageReclaimableFrame,
     UnmapCopiedZeroPage,
+    ForgetWaiterOfStalePlan,
+    PoisonStaleLoad,
+    ReuseSpillLocation,
+    SpillWithoutTicket,
+    RevertWithoutComparing,
+    ReleaseKeptSegment,
 }
 
 impl Mistake {
     /// Each mistake with the property that it violates first.
-    pub const ALL: [(Self, &str); 13] = [
+    pub const ALL: [(Self, &str); 19] = [
         (Self::IgnoreTicket, ACCESS_IS_CORRECT),
         (Self::CommitStagedPage, ACCESS_IS_CORRECT),
         (Self::StageDiscardingPage, ACCESS_IS_CORRECT),
@@ -38,6 +44,12 @@ impl Mistake {
         (Self::DropFaultOnRetry, NO_WAITER_IS_FORGOTTEN),
         (Self::StageReclaimableFrame, STAGING_AGREES),
         (Self::UnmapCopiedZeroPage, ACCESS_IS_CORRECT),
+        (Self::ForgetWaiterOfStalePlan, NO_WAITER_IS_FORGOTTEN),
+        (Self::PoisonStaleLoad, ACCESS_IS_CORRECT),
+        (Self::ReuseSpillLocation, ACCESS_IS_CORRECT),
+        (Self::SpillWithoutTicket, ACCESS_IS_CORRECT),
+        (Self::RevertWithoutComparing, ACCESS_IS_CORRECT),
+        (Self::ReleaseKeptSegment, ACCESS_IS_CORRECT),
     ];
 
     /// Returns the wrong successor of `state`, if this mistake changes that transition.

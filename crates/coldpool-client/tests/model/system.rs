@@ -63,11 +63,17 @@ impl System {
 #[derive(Clone, Copy, Debug)]
 pub struct Scope {
     pub thread_count: u8,
+    pub worker_count: usize,
+    /// A fault's load takes no time, which keeps the explorations of other features small.
+    pub has_atomic_faults: bool,
     pub batch_count: usize,
     pub slot_count: u8,
     pub has_discards: bool,
     pub has_readahead: bool,
     pub has_corruption: bool,
+    pub has_zero_pages: bool,
+    pub has_spilling: bool,
+    pub has_kept_pages: bool,
 }
 
 pub struct PageModel {
@@ -98,25 +104,31 @@ impl Model for PageModel {
         if has_discards {
             steps.extend([Advice::DontNeed, Advice::Free].map(Step::BeginDiscard));
         }
-        steps.extend(has_readahead.then_some(Step::Client(PlanRestore)));
-        steps.extend(
-            [ReadFault, ResolveFault, FailFault, ReadDiscard, ApplyDiscard, ConfirmAbsence].map(Step::Client),
-        );
-        steps.extend(
-            [
-                Stage,
-                MapZeros,
-                UnmapZeros,
-                Unstage,
-                Fill,
-                RestoreZeros,
-                Spill,
-                Relocate,
-                ReleaseSegments,
-                FinishRestore,
-            ]
-            .map(Step::Client),
-        );
+        let Scope { worker_count, has_spilling, has_kept_pages, .. } = self.scope;
+        let mut client_steps =
+            vec![ReadFault, FailFault, ReadDiscard, ApplyDiscard, ConfirmAbsence, Relocate];
+        client_steps.extend([Stage, Unstage, Fill, Restore, Forget, ReleaseSegments]);
+        if self.scope.has_zero_pages {
+            client_steps.extend([MapZeros, UnmapZeros]);
+        }
+        if has_spilling {
+            client_steps.extend([
+                BeginSpill,
+                FinishSpill { is_written: true },
+                FinishSpill { is_written: false },
+            ]);
+        }
+        for worker in 0..worker_count {
+            client_steps.push(if self.scope.has_atomic_faults {
+                ResolveFault
+            } else {
+                BeginFault { worker }
+            });
+            client_steps.extend([PlanComparison { worker }, FailStaleLoad { worker }]);
+            client_steps.extend([false, has_kept_pages].map(|keeps_copy| FinishTask { worker, keeps_copy }));
+            client_steps.extend(has_readahead.then_some(PlanRestore { worker }));
+        }
+        steps.extend(client_steps.into_iter().map(Step::Client));
         for batch in 0..batch_count {
             steps.extend([Publish { batch }, FinishBatch { batch }].map(Step::Client));
         }
@@ -164,22 +176,33 @@ impl Model for PageModel {
                 !system.kernel.uses_memory() || system.client.state.is_charged()
             }),
             Check::always(NO_WAITER_IS_FORGOTTEN, |_, system| {
-                system.kernel.read_waiter_count == 0 || system.client.held_fault_count > 0
+                system.kernel.read_waiter_count == 0
+                    || system.client.held_fault_count > 0
+                    || system.client.count_fault_tasks() > 0
             }),
             Check::always(STAGING_AGREES, |_, system| {
                 system.kernel.staging.is_some() == system.client.state.is_staged()
             }),
             Check::always("the client never aborts", |_, system| !system.client.has_aborted),
             // These guard against a model in which the interesting steps are never enabled.
-            Check::sometimes("a page is evicted", |_, system| {
-                matches!(system.client.state, PageState::Evicted { .. })
+            Check::sometimes("a page is evicted", |model, system| {
+                model.scope.batch_count == 0 || matches!(system.client.state, PageState::Evicted { .. })
             }),
             Check::sometimes("a page is filled", |_, system| {
                 matches!(system.client.state, PageState::Filled(_))
             }),
             Check::sometimes("a zero page is restored", |_, system| system.client.state == PageState::Zeroed),
-            Check::sometimes("a page is spilled", |_, system| {
-                matches!(system.client.state, PageState::Spilled(_))
+            Check::sometimes("a page is spilled", |model, system| {
+                !model.scope.has_spilling || matches!(system.client.state, PageState::Spilled(_))
+            }),
+            Check::sometimes("a page returns while it is written to the disk", |model, system| {
+                !model.scope.has_spilling || system.client.has_stale_spill()
+            }),
+            Check::sometimes("a kept page is staged", |model, system| {
+                !model.scope.has_kept_pages || matches!(system.client.state, PageState::StagedKept(_))
+            }),
+            Check::sometimes("every worker resolves a fault", |model, system| {
+                model.scope.has_atomic_faults || system.client.count_fault_tasks() == model.scope.worker_count
             }),
             Check::sometimes("corruption poisons a page", |model, system| {
                 !model.scope.has_corruption || system.kernel.entry == Entry::PoisonMarker

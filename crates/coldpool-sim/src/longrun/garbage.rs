@@ -51,11 +51,12 @@ pub struct GarbageReport {
     pub storm_seconds: f64,
 }
 
-/// Reads nine tenths of each VM's evicted pages, chosen at random.
+/// Writes nine tenths of each VM's evicted pages, chosen at random. A read would keep their copies alive.
 fn refault_most_pages(host: &mut Host) -> Result<()> {
     let fill_reports = host.fill_reports.clone();
     host.run_workloads(|vm_index, vm| Workload {
         max_access_count: Some(fill_reports[vm_index].non_zero_page_count * 9 / 10),
+        write_fraction: 1.0,
         seed: vm_index as u64,
         ..Workload::new(vm.get_all_pages(), AccessPattern::AbsentPages)
     })
@@ -132,7 +133,7 @@ pub enum PauseMoment {
     BeforeSurvey,
     /// The holder's pages are copied, and it does not switch to the copies.
     AfterSurvey,
-    /// Between the survey and the pause, the holder reads most of its pages, whose copies are then dead.
+    /// Between the survey and the pause, the holder restores most of its pages, whose copies are then dead.
     AfterRefault,
 }
 
@@ -169,7 +170,7 @@ pub fn measure_paused_holder(
     thread::sleep(SURVEY_DELAY);
     if moment == PauseMoment::AfterRefault {
         let pages = 0..host.fleet[0].get_page_count() * 9 / 10;
-        host.fleet[0].execute::<usize>(&Command::Verify { pages })?;
+        host.fleet[0].execute::<()>(&Command::Restore { pages })?;
     }
     host.fleet[0].pause()?;
     host.fleet[neighbour_index].resume()?;

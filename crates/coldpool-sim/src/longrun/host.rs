@@ -132,6 +132,7 @@ impl Host {
 
     /// Empties the pool, evicts every page into it in one pass, and returns the size of its segments.
     pub fn measure_fresh_pool(&mut self) -> Result<f64> {
+        self.fleet.execute_all::<()>(|_, vm| Command::Restore { pages: vm.get_all_pages() })?;
         self.fleet.verify_all()?;
         self.service.wait_for_status(OPERATION_TIMEOUT, |status| status.usage.object_bytes == 0)?;
         self.fleet.evict_all(OPERATION_TIMEOUT)?;

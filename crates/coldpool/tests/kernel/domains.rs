@@ -146,7 +146,7 @@ fn recreated_domain_does_not_take_back_the_old_clients() -> Result<()> {
     let socket_path = service.get_socket_path(DOMAIN);
     let mut old_vm = spawn_evicted_vm(&socket_path, 1, PAGE_COUNT)?;
     let old_segments = measure_segments(&old_vm)?;
-    old_vm.execute::<usize>(&Command::Verify { pages: 0..64 })?;
+    old_vm.execute::<()>(&Command::Rewrite { pages: 0..64, class: coldpool_sim::PageClass::Private })?;
     service.spec.domains = vec![OTHER_DOMAIN.into()];
     service.restart()?;
     service.spec.domains.push(DOMAIN.into());

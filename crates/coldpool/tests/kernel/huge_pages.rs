@@ -256,3 +256,30 @@ fn kernel_before_6_17_gets_huge_pages_without_a_bypass() {
         Ok(())
     });
 }
+
+#[test]
+fn hot_memory_regains_its_huge_pages_despite_pages_of_zeros() {
+    run_isolated(|| {
+        let (_service, vm) = start_vm()?;
+        for chunk_start in vm.get_region().step_by(HUGE_PAGE_SIZE) {
+            write_memory(chunk_start + 100 * PAGE_SIZE, &[0; PAGE_SIZE]);
+        }
+        let expected = read_memory(vm.get_region());
+        vm.evict_all()?;
+        let touch_pages = || {
+            vm.get_region().step_by(PAGE_SIZE).for_each(|address| drop(read_memory(address..address + 8)));
+            Ok(())
+        };
+        vm.client.set_idle_threshold(Some(std::time::Duration::from_secs(1)))?;
+        run_with_background_loops(&[&touch_pages], || {
+            // A chunk that is being probed is not mapped, so each is looked for until it is found.
+            vm.get_region().step_by(HUGE_PAGE_SIZE).try_for_each(|start| {
+                coldpool_sim::wait_until(TIMEOUT, "a huge page", || {
+                    Ok(count_pages_of_huge_folios(start..start + HUGE_PAGE_SIZE)? == SUBPAGE_COUNT)
+                })
+            })
+        })?;
+        assert!(read_memory(vm.get_region()) == expected);
+        Ok(())
+    });
+}

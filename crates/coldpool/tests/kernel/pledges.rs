@@ -40,7 +40,7 @@ fn pledges_use_the_reserve_of_the_minimum_allowance_and_never_its_floor() {
         })?;
         assert!(allowance_bytes < needs.minimum_bytes, "{allowance_bytes}, {needs:?}");
         drop(service);
-        vm.verify_all()?;
+        vm.rewrite_pages(vm.get_all_pages())?;
         assert!(vm.client.get_statistics().spilled_bytes > 0);
         Ok(vm.client.discard_region(vm.get_region())?)
     });
