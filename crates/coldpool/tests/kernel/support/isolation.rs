@@ -13,6 +13,7 @@ use super::TIMEOUT;
 const ARGUMENT_VARIABLE: &str = "COLDPOOL_TEST_ARGUMENT";
 /// Proves that the child ran the body: a test filter that matches nothing also exits with 0.
 const SUCCESS_CODE: i32 = 77;
+const PROGRESS_MARK: &str = "\u{b7}";
 
 pub struct Outcome {
     status: ExitStatus,
@@ -56,6 +57,12 @@ pub fn run_if_child(body: impl FnOnce(&str) -> Result<()>) {
     process::exit(SUCCESS_CODE);
 }
 
+/// Restarts the timeout of an isolated test, which then bounds one step and not the sum of many on a slow machine.
+/// Call it only a bounded number of times.
+pub fn report_progress() {
+    eprint!("{PROGRESS_MARK}");
+}
+
 /// Runs the current test again in a child process, and waits for it.
 pub fn spawn_child(argument: &str) -> Outcome {
     let wait_for_outcome = || -> Result<Outcome> {
@@ -69,8 +76,14 @@ pub fn spawn_child(argument: &str) -> Outcome {
         let test_name = thread::current().name().context("the test thread has no name")?.to_owned();
         let mut child =
             launcher.spawn_process([&test_name, "--exact", "--nocapture", "--quiet"], Stdio::null())?;
-        wait_until(2 * TIMEOUT, "the test process", || Ok(child.poll_exit()?.is_some()))
+        while child.poll_exit()?.is_none() {
+            let step_count = child.read_log().matches(PROGRESS_MARK).count();
+            wait_until(2 * TIMEOUT, "the test process", || {
+                Ok(child.poll_exit()?.is_some()
+                    || child.read_log().matches(PROGRESS_MARK).count() > step_count)
+            })
             .with_context(|| child.read_log())?;
+        }
         Ok(Outcome { status: child.wait_for_exit()?, log: child.read_log() })
     };
     wait_for_outcome().unwrap()

@@ -127,6 +127,9 @@ impl LocalVm {
             (0..).take_while(is_unfinished).try_for_each(|round| {
                 // A pause of varying length meets each phase of an eviction.
                 thread::sleep(Duration::from_micros(round as u64 % 16 * 100));
+                if round < round_count {
+                    super::report_progress();
+                }
                 run_round(round)
             })
         })
