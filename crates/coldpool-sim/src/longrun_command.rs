@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use coldpool_sim::longrun::{self, GarbageCause, PauseMoment, Scale};
+use coldpool_sim::longrun::{self, GarbageCause, PauseMoment, PressureSpec, Scale};
 use coldpool_sim::{Launcher, load_dump_specs};
 use serde::Serialize;
 
@@ -33,6 +33,19 @@ enum Scenario {
     FullBudget {
         #[arg(long, value_name = "DIR")]
         spill_dir: PathBuf,
+    },
+    /// Idle eviction of isolated VMs that fill a budget without spill space, and their wake-up without the service
+    FullHost {
+        /// The guests' total size as a fraction of the budget
+        #[arg(long, default_value_t = 0.92)]
+        fill: f64,
+    },
+    /// Spilling, garbage and reservations of isolated VMs with moving hot sets on an overcommitted host
+    Pressure {
+        #[arg(long, value_name = "DIR")]
+        spill_dir: PathBuf,
+        #[command(flatten)]
+        spec: PressureSpec,
     },
     /// Descriptors while the VMs evict their pages in steps
     Trickle {
@@ -92,6 +105,10 @@ pub fn execute(arguments: &Arguments) -> Result<()> {
         }
         Scenario::FullBudget { spill_dir } => {
             print_json(&longrun::measure_full_budget(launcher, scale, &spill_dir.canonicalize()?)?)
+        }
+        Scenario::FullHost { fill } => print_json(&longrun::measure_full_host(launcher, scale, *fill)?),
+        Scenario::Pressure { spill_dir, spec } => {
+            print_json(&longrun::measure_pressure(launcher, scale, *spec, &spill_dir.canonicalize()?)?)
         }
         Scenario::Trickle { step_pages, descriptor_limit } => {
             print_json(&longrun::measure_trickle(launcher, scale, step_pages.get(), *descriptor_limit)?)

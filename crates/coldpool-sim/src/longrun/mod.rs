@@ -6,6 +6,7 @@ mod churn;
 mod descriptors;
 mod garbage;
 mod host;
+mod pressure;
 mod soak;
 
 pub use churn::{ChurnRound, run_churn};
@@ -15,6 +16,7 @@ pub use garbage::{
     measure_garbage, measure_paused_holder,
 };
 pub use host::Scale;
+pub use pressure::{FullHostReport, PressureReport, PressureSpec, measure_full_host, measure_pressure};
 pub use soak::{SoakSample, draw_soak_charts, run_soak};
 
 const MIB: f64 = 1024.0 * 1024.0;

@@ -29,7 +29,7 @@ fn open_direct(path: &Path) -> Result<File> {
     Ok(OpenOptions::new().read(true).custom_flags(libc::O_DIRECT).open(path)?)
 }
 
-fn register_buffer(ring: &IoUring, addresses: Range<usize>) -> Result<()> {
+pub fn register_buffer(ring: &IoUring, addresses: Range<usize>) -> Result<()> {
     let buffer = libc::iovec { iov_base: addresses.start as _, iov_len: addresses.len() };
     // SAFETY: the buffer is guest memory, which stays mapped.
     Ok(unsafe { ring.submitter().register_buffers(&[buffer]) }?)

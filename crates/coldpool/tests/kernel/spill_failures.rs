@@ -161,6 +161,75 @@ fn hung_disk_blocks_neither_grants_nor_faults_and_counts_again_when_it_answers()
     })
 }
 
+/// Nothing is on the disk, and the budget has room for the VM that grows, but the idle ones hold that room.
+fn check_host_survives(damage_disk: fn(&DiskRoot) -> Result<()>) -> Result<()> {
+    let disk = LoopDisk::create("ext4")?;
+    let spill_directory = disk.root.get_spill_directory();
+    let config = format!(
+        "budget = \"{}B\"\nspill_dir = {spill_directory:?}\nspill_free_floor = \"0B\"\n[[domain]]\nname = \"{DOMAIN}\"\n",
+        6 * VM_BYTES
+    );
+    let service = ServiceProcess::start(&create_launcher(), ServiceSpec::from_config(&config))?;
+    let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(1, 3 * PAGE_COUNT))?;
+    vm.attach(service.get_socket_path(DOMAIN))?;
+    let mut idle_vms = start_idle_vms(&service)?;
+    let mut run_guests = || {
+        damage_disk(&disk.root)?;
+        vm.send_command(&Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Random })?;
+        vm.receive_reply::<()>(TIMEOUT / 2)?;
+        service.get_status()?;
+        vm.verify_all()?;
+        let rewrite = Command::Rewrite { pages: 0..1024, class: PageClass::Random };
+        idle_vms.iter_mut().try_for_each(|vm| vm.execute::<()>(&rewrite))?;
+        let mut second_service =
+            ServiceProcess::start(&create_launcher(), ServiceSpec::from_config(&config))?;
+        let result = second_service.wait_for_status(TIMEOUT / 2, |status| status.spill_error.is_some());
+        let _ = disk.root.thaw();
+        result.map(drop)
+    };
+    let result = run_guests();
+    let _ = disk.root.thaw();
+    result
+}
+
+#[test]
+fn failed_disk_harms_no_vm_without_pages_on_it_and_a_service_still_starts() -> Result<()> {
+    check_host_survives(DiskRoot::shut_down)
+}
+
+#[test]
+fn hung_disk_harms_no_vm_without_pages_on_it_and_a_service_still_starts() -> Result<()> {
+    check_host_survives(DiskRoot::freeze)
+}
+
+#[test]
+fn evict_command_fails_and_names_the_cause_if_pages_stay() {
+    run_isolated(|| {
+        let (service, vm) = LocalVm::start(64)?;
+        let run_evict = || {
+            let mut command = process::Command::new(env!("CARGO_BIN_EXE_coldpool"));
+            let output = command
+                .args(["evict", "test", "--runtime-dir"])
+                .arg(service.get_runtime_directory())
+                .output()?;
+            anyhow::Ok((output.status.success(), String::from_utf8(output.stderr)?))
+        };
+        let device = open_unpinned_device()?;
+        let (is_success, text) = run_evict()?;
+        assert!(!is_success && text.contains("direct I/O"), "{text}");
+        drop(device);
+
+        let ring = io_uring::IoUring::new(1)?;
+        crate::pinned_pages::register_buffer(&ring, vm.guest.get_addresses(10..13))?;
+        let (is_success, text) = run_evict()?;
+        assert!(!is_success && text.contains("12288 bytes, which are pinned"), "{text}");
+        assert_eq!(count_populated_pages(vm.get_region())?, 3);
+        ring.submitter().unregister_buffers()?;
+        assert_eq!(run_evict()?, (true, String::new()));
+        vm.verify_all()
+    });
+}
+
 #[test]
 fn idle_vm_reports_its_lower_minimum_once_a_full_disk_has_space_again() -> Result<()> {
     run_with_disk(|disk| {

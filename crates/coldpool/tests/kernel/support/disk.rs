@@ -18,7 +18,7 @@ use rustix::thread::UnshareFlags;
 
 use super::{MIB, TIMEOUT};
 
-const DISK_BYTES: u64 = 512 << 20;
+const DISK_BYTES: u64 = 1 << 30;
 const FIFREEZE: libc::c_ulong = 0xc004_5877;
 const FITHAW: libc::c_ulong = 0xc004_5878;
 const FS_IOC_SHUTDOWN: libc::c_ulong = 0x8004_587d;

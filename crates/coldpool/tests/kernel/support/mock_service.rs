@@ -4,14 +4,17 @@ use std::fs::File;
 use std::io::Write;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::thread;
+use std::thread::{self, JoinHandle};
 
 use anyhow::Result;
 use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_linux::socket::PacketListener;
-use coldpool_protocol::{ClientId, ClientMessage, EvictionMode, PageReference, Report, ServiceMessage};
+use coldpool_protocol::{
+    Capabilities, ClientId, ClientMessage, EvictionMode, PageReference, Report, ServiceMessage,
+};
 use coldpool_segment::{DomainId, Effort, EncodingSet, PAGE_SIZE, Page, PageIndex, SegmentId};
 use rustix::event::PollFlags;
+use tempfile::TempDir;
 
 use super::segment::{DOMAIN_ID, assemble_segment, encode_blocks};
 use super::{LocalVm, MIB, Peer, create_filled_guest, create_options, create_vm_spec, wait_for_socket};
@@ -64,6 +67,33 @@ pub fn evict_with(vm: &LocalVm, pages: Range<usize>, answer: impl FnOnce() -> Re
 
 pub struct MockService {
     pub peer: Peer<ClientMessage>,
+    listener: PacketListener,
+    _directory: TempDir,
+}
+
+/// Accepts a connection, and answers its `Hello` with `response`.
+fn accept_client(
+    listener: &PacketListener,
+    response: &ServiceMessage,
+    spill_file: Option<File>,
+) -> Result<Peer<ClientMessage>> {
+    wait_for_socket(listener, PollFlags::IN)?;
+    let mut peer = Peer::new(listener.accept()?);
+    peer.receive_until(|message, _| matches!(message, ClientMessage::Hello { .. }).then_some(()))?;
+    let files = [create_memfd("record")?].into_iter().chain(spill_file);
+    peer.send_with_descriptors(response, files.map(Into::into).collect())?;
+    peer.send_message(&ServiceMessage::SetEvictionMode(EvictionMode::On))?;
+    Ok(peer)
+}
+
+fn create_welcome(has_spill_file: bool) -> ServiceMessage {
+    let spill_floor_bytes = has_spill_file.then_some(0);
+    ServiceMessage::Welcome {
+        client_id: ClientId(1),
+        domain_id: DOMAIN_ID,
+        spill_floor_bytes,
+        is_spill_thin: false,
+    }
 }
 
 impl MockService {
@@ -85,27 +115,41 @@ impl MockService {
         spill_file: Option<File>,
         admit_region: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<(Self, LocalVm)> {
+        let (mut service, registration) =
+            Self::start_handshake(guest, &create_welcome(spill_file.is_some()), spill_file)?;
+        admit_region(&mut service)?;
+        Ok((service, registration.join().unwrap()?))
+    }
+
+    /// Starts a filled VM that owns its segments. The returned thread waits for its admission.
+    pub fn start_isolated(page_count: usize) -> Result<(Self, JoinHandle<Result<LocalVm>>)> {
+        let response = ServiceMessage::HandshakeResponse {
+            client_id: ClientId(1),
+            domain_id: DOMAIN_ID,
+            capabilities: Capabilities::ALL,
+            is_isolated: true,
+            spill_policy: None,
+        };
+        Self::start_handshake(create_filled_guest(&create_vm_spec(1, page_count))?, &response, None)
+    }
+
+    fn start_handshake(
+        guest: coldpool_sim::Guest,
+        response: &ServiceMessage,
+        spill_file: Option<File>,
+    ) -> Result<(Self, JoinHandle<Result<LocalVm>>)> {
         let directory = tempfile::tempdir()?;
         let socket_path = directory.path().join("pool.sock");
         let listener = PacketListener::bind(&socket_path)?;
-        thread::scope(|scope| {
-            let vm = scope.spawn(|| LocalVm::attach(create_options(&socket_path), guest).unwrap());
-            wait_for_socket(&listener, PollFlags::IN)?;
-            let mut peer = Peer::new(listener.accept()?);
-            peer.receive_until(|message, _| matches!(message, ClientMessage::Hello { .. }).then_some(()))?;
-            let welcome = ServiceMessage::Welcome {
-                client_id: ClientId(1),
-                domain_id: DOMAIN_ID,
-                spill_floor_bytes: spill_file.as_ref().map(|_| 0),
-                is_spill_thin: false,
-            };
-            let files = [create_memfd("record")?].into_iter().chain(spill_file);
-            peer.send_with_descriptors(&welcome, files.map(Into::into).collect())?;
-            peer.send_message(&ServiceMessage::SetEvictionMode(EvictionMode::On))?;
-            let mut service = Self { peer };
-            admit_region(&mut service)?;
-            Ok((service, vm.join().unwrap()))
-        })
+        let registration = thread::spawn(move || LocalVm::attach(create_options(&socket_path), guest));
+        let peer = accept_client(&listener, response, spill_file)?;
+        Ok((Self { peer, listener, _directory: directory }, registration))
+    }
+
+    /// Closes the connection, and answers the next one as release 0.1.0 does.
+    pub fn reconnect_without_capabilities(self) -> Result<Self> {
+        drop(self.peer);
+        Ok(Self { peer: accept_client(&self.listener, &create_welcome(false), None)?, ..self })
     }
 
     pub fn admit_region(&mut self) -> Result<()> {
@@ -117,6 +161,10 @@ impl MockService {
     /// Returns the report that answers the reclaim.
     pub fn reclaim_allowance(&mut self, bytes: usize, may_spill: bool) -> Result<Report> {
         self.peer.send_message(&ServiceMessage::Reclaim { bytes, may_spill })?;
+        self.receive_reclaim_answer()
+    }
+
+    pub fn receive_reclaim_answer(&self) -> Result<Report> {
         self.peer.receive_until(|message, _| match message {
             ClientMessage::Report(report) if report.answers_reclaim => Some(*report),
             _ => None,

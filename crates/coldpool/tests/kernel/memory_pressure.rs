@@ -1,0 +1,104 @@
+//! The order in which a VM at its allowance finds room: compression first, and the disk for the coldest pages.
+
+use std::thread;
+
+use coldpool_protocol::{ClientMessage, EvictionMode, ServiceMessage};
+use coldpool_testbed::{ServiceProcess, ServiceSpec, wait_until};
+
+use crate::support::*;
+
+const PAGE_COUNT: usize = 16384;
+const VM_BYTES: usize = PAGE_COUNT * PAGE_SIZE;
+
+fn start_vm_with_spill_file() -> Result<(MockService, LocalVm)> {
+    let spill_file = tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR"))?;
+    MockService::start_with_admission(PAGE_COUNT, Some(spill_file), MockService::admit_region)
+}
+
+/// Asks for all unused allowance, so that the next reclaim takes memory that is in use.
+fn reclaim_unused_allowance(service: &mut MockService) -> Result<()> {
+    service.reclaim_allowance(1024 * MIB, false).map(drop)
+}
+
+#[test]
+fn reclaim_by_compression_frees_memory_and_never_spills() {
+    run_isolated(|| {
+        let (mut service, vm) = start_vm_with_spill_file()?;
+        reclaim_unused_allowance(&mut service)?;
+        service.peer.send_message(&ServiceMessage::ReclaimByCompression { bytes: 8 * MIB })?;
+        let report = loop {
+            let message = service.peer.receive_until(|message, _| Some(message))?;
+            match message {
+                ClientMessage::RequestCredit { page_count } => {
+                    service.peer.send_message(&ServiceMessage::Credit { page_count, needs_pledge: false })?;
+                    let pages = service.receive_publication()?.pages;
+                    service.publish_pages(&pages)?;
+                }
+                ClientMessage::Report(report) if report.answers_reclaim => break report,
+                _ => {}
+            }
+        };
+        assert_eq!((report.returned_bytes, report.statistics.spilled_bytes), (8 * MIB, 0));
+
+        service.peer.send_message(&ServiceMessage::SetEvictionMode(EvictionMode::Off))?;
+        reclaim_unused_allowance(&mut service)?;
+        service.peer.send_message(&ServiceMessage::ReclaimByCompression { bytes: 8 * MIB })?;
+        assert_eq!(service.receive_reclaim_answer()?.statistics.spilled_bytes, 0);
+        Ok(vm.client.discard_region(vm.get_region())?)
+    });
+}
+
+#[test]
+fn hot_pages_stay_in_ram_while_cold_ones_are_spilled() {
+    const HOT_STRIDE: usize = 16;
+    run_isolated(|| {
+        let (mut service, vm) = start_vm_with_spill_file()?;
+        service.peer.send_message(&ServiceMessage::SetEvictionMode(EvictionMode::Off))?;
+        reclaim_unused_allowance(&mut service)?;
+        let touch_hot_pages =
+            || (0..PAGE_COUNT).step_by(HOT_STRIDE).try_for_each(|index| vm.verify_pages(index..index + 1));
+        let mut reclaim_in_steps = |step_count| {
+            (0..step_count)
+                .try_for_each(|_| service.reclaim_allowance(MIB, true).and_then(|_| touch_hot_pages()))
+        };
+        // The first victims were staged just before they were needed.
+        reclaim_in_steps(4)?;
+        let initial = vm.client.get_statistics();
+        reclaim_in_steps(32)?;
+        let statistics = vm.client.get_statistics();
+        assert!(statistics.spilled_bytes - initial.spilled_bytes >= 31 * MIB, "{statistics:?}");
+        assert_eq!(statistics.refault_count, initial.refault_count);
+        Ok(vm.client.discard_region(vm.get_region())?)
+    });
+}
+
+#[test]
+fn spilled_pages_return_to_the_pool_when_there_is_room() {
+    run_isolated(|| {
+        let spill_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+        let spec = ServiceSpec {
+            spill_directory: Some(spill_directory.path().into()),
+            ..ServiceSpec::new(VM_BYTES * 3 / 2, &[""; 0])
+        };
+        let mut service = ServiceProcess::start(&create_launcher(), spec)?;
+        let attach_vm = |seed| {
+            let guest = coldpool_testbed::Guest::new(&create_vm_spec(seed, PAGE_COUNT))?;
+            LocalVm::attach(create_options(&service.get_socket_path("default")), guest)
+        };
+        let vms = [attach_vm(1)?, attach_vm(2)?];
+        service.kill();
+        thread::scope(|scope| {
+            vms.iter().for_each(|vm| drop(scope.spawn(|| vm.rewrite_pages(vm.get_all_pages()).unwrap())))
+        });
+        let [vm, other_vm] = vms;
+        let spilled_bytes = vm.client.get_statistics().spilled_bytes;
+        assert!(spilled_bytes > VM_BYTES / 8);
+        other_vm.client.discard_region(other_vm.get_region())?;
+        service.restart()?;
+        wait_until(TIMEOUT, "the return of spilled pages", || {
+            let statistics = vm.client.get_statistics();
+            Ok(statistics.spilled_bytes == 0 && statistics.evicted_bytes >= spilled_bytes)
+        })?;
+        vm.verify_all()
+    });
+}
