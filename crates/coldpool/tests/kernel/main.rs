@@ -5,6 +5,7 @@
 mod admission;
 mod bad_messages;
 mod balloon;
+mod clean_pages;
 mod compatibility;
 mod concurrent_faults;
 mod corruption;
