@@ -1,7 +1,7 @@
 //! Guest threads and system calls that access pages while they are evicted and restored.
 
-use std::sync::Barrier;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Barrier, RwLock};
 use std::thread;
 
 use coldpool_linux::memfd::create_memfd;
@@ -39,13 +39,15 @@ fn late_duplicate_faults_never_undo_an_increment() {
         // SAFETY: the page stays mapped, is aligned, and is accessed only atomically.
         let counter = unsafe { AtomicU64::from_ptr(vm.get_region().start as *mut u64) };
         let expected = AtomicU64::new(counter.load(Ordering::Relaxed));
-        let last_thread = AtomicUsize::new(0);
+        let (last_thread, increment_lock) = (AtomicUsize::new(0), RwLock::new(()));
         // SAFETY: the handler does nothing.
         unsafe { libc::signal(libc::SIGUSR1, ignore_signal as *const () as usize) };
         let increment = || {
+            let guard = increment_lock.read().unwrap();
             last_thread.store(rustix::thread::gettid().as_raw_pid().try_into()?, Ordering::Relaxed);
             counter.fetch_add(1, Ordering::Relaxed);
             expected.fetch_add(1, Ordering::Relaxed);
+            drop(guard);
             // Pauses of varying length let some evictions finish and cancel others.
             thread::sleep(std::time::Duration::from_micros(expected.load(Ordering::Relaxed) % 4 * 1000));
             Ok(())
@@ -63,7 +65,10 @@ fn late_duplicate_faults_never_undo_an_increment() {
             Ok(())
         };
         run_with_background_loops(&[&increment, &increment, &increment, &interrupt], || {
-            while vm.client.get_statistics().refault_count < 100 {
+            while vm.client.get_statistics().refault_count < 200 {
+                // On a slow machine the increments cancel every racing eviction, so one in four excludes them.
+                (0..3).try_for_each(|_| vm.evict_pages(0..1).map(drop))?;
+                let _guard = increment_lock.write().unwrap();
                 vm.evict_pages(0..1)?;
             }
             Ok(())
