@@ -16,10 +16,15 @@ fn create_environment() -> Environment {
     Environment {
         launcher: Launcher::new(env!("CARGO_BIN_EXE_coldpool")),
         disk_directory: env!("CARGO_TARGET_TMPDIR").into(),
+        isolates_vms: false,
     }
 }
 
-fn run_short_round(has_spill_directory: bool) {
+fn create_isolating_environment() -> Environment {
+    Environment { isolates_vms: true, ..create_environment() }
+}
+
+fn run_short_round(environment: &Environment, has_spill_directory: bool) {
     let spec = RoundSpec {
         seed: 1,
         vm_count: 6,
@@ -30,17 +35,41 @@ fn run_short_round(has_spill_directory: bool) {
         mean_action_interval: Duration::from_millis(100),
         vm_pages_per_second: 10_000,
     };
-    println!("{:#?}", faults::run_round(&create_environment(), spec).unwrap());
+    println!("{:#?}", faults::run_round(environment, spec).unwrap());
 }
 
 #[test]
 fn random_failures_on_an_overcommitted_host_violate_no_promise() {
-    run_short_round(true);
+    run_short_round(&create_environment(), true);
 }
 
 #[test]
 fn random_failures_on_a_full_host_without_spilling_violate_no_promise() {
-    run_short_round(false);
+    run_short_round(&create_environment(), false);
+}
+
+#[test]
+fn random_failures_of_isolated_vms_on_an_overcommitted_host_violate_no_promise() {
+    run_short_round(&create_isolating_environment(), true);
+}
+
+#[test]
+fn random_failures_of_isolated_vms_on_a_full_host_violate_no_promise() {
+    run_short_round(&create_isolating_environment(), false);
+}
+
+#[test]
+fn restart_with_a_paused_isolated_vm_does_not_overgrant() {
+    for damage in [LedgerDamage::None, LedgerDamage::Deleted] {
+        faults::run_ledger_recovery(&create_isolating_environment(), damage).unwrap();
+    }
+}
+
+#[test]
+fn vms_reconnect_and_are_all_compacted_after_a_restart() {
+    for environment in [create_environment(), create_isolating_environment()] {
+        faults::run_restart(&environment, 50, MIB).unwrap();
+    }
 }
 
 #[test]

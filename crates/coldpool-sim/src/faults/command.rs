@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::{
     Environment, LedgerDamage, RoundSpec, StormSpec, run_crash_points, run_deduplication_recovery,
-    run_ledger_recovery, run_overcommit, run_reference_race, run_round, run_storm,
+    run_ledger_recovery, run_overcommit, run_reference_race, run_restart, run_round, run_storm,
 };
 use crate::Launcher;
 
@@ -21,6 +21,9 @@ pub struct FaultsCommand {
     /// Directory on disk for spill files
     #[arg(long, global = true, default_value = ".")]
     disk_directory: PathBuf,
+    /// Isolate every VM, as the default domain does, instead of sharing pages within two domains
+    #[arg(long, global = true)]
+    isolated: bool,
     #[command(subcommand)]
     scenario: Scenario,
 }
@@ -59,6 +62,13 @@ enum Scenario {
         #[arg(long, default_value_t = 8)]
         job_count: usize,
     },
+    /// Restart the service under thousands of VMs, which must all reconnect within 2 s
+    Restart {
+        #[arg(long, default_value_t = 3000)]
+        vm_count: usize,
+        #[arg(long, default_value_t = 1)]
+        vm_size_mib: usize,
+    },
     /// Restart with paused VMs and an intact, lost or stale ledger
     Recovery {
         #[arg(long, default_value_t = 300)]
@@ -91,8 +101,11 @@ struct RoundArguments {
 
 impl FaultsCommand {
     pub fn execute(&self) -> Result<()> {
-        let environment =
-            &Environment { launcher: Launcher::find_sibling()?, disk_directory: self.disk_directory.clone() };
+        let environment = &Environment {
+            launcher: Launcher::find_sibling()?,
+            disk_directory: self.disk_directory.clone(),
+            isolates_vms: self.isolated,
+        };
         let report = match self.scenario {
             Scenario::Round(ref arguments) => run_two_rounds(environment, arguments)?,
             Scenario::Storm { vm_count, vm_size_mib, ref parent_cgroup } => {
@@ -111,6 +124,14 @@ impl FaultsCommand {
             }
             Scenario::CrashPoints { job_count } => {
                 json!(run_crash_points(environment, usize::MAX, job_count)?)
+            }
+            Scenario::Restart { vm_count, vm_size_mib } => {
+                let report = run_restart(environment, vm_count, vm_size_mib << 20)?;
+                ensure!(
+                    report.reconnect_seconds <= MAX_RESUME_SECONDS,
+                    "the VMs reconnected too late: {report:?}"
+                );
+                json!(report)
             }
             Scenario::Recovery { vm_count } => run_recoveries(environment, vm_count)?,
         };
@@ -151,6 +172,9 @@ fn run_two_rounds(environment: &Environment, arguments: &RoundArguments) -> Resu
 fn run_recoveries(environment: &Environment, vm_count: usize) -> Result<Value> {
     let run_recovery = |damage| {
         let memory = run_ledger_recovery(environment, damage)?;
+        if environment.isolates_vms {
+            return Ok(json!({ "ledger_damage": damage, "memory": memory }));
+        }
         let deduplication = run_deduplication_recovery(environment, vm_count, 1024, damage)?;
         ensure!(
             deduplication.resume_seconds <= MAX_RESUME_SECONDS,

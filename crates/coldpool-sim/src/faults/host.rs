@@ -26,6 +26,14 @@ pub struct Environment {
     pub launcher: Launcher,
     /// A directory on disk, in which each host makes its spill directory.
     pub disk_directory: PathBuf,
+    /// All VMs join the default domain, which isolates them, instead of [`DOMAINS`].
+    pub isolates_vms: bool,
+}
+
+impl Environment {
+    pub fn create_service_spec(&self, budget_bytes: usize) -> ServiceSpec {
+        ServiceSpec::new(budget_bytes, if self.isolates_vms { &[] } else { &DOMAINS[..] })
+    }
 }
 
 pub struct Host {
@@ -48,7 +56,7 @@ impl Host {
             .then(|| TempDir::with_prefix_in("coldpool-spill-", parent))
             .transpose()
             .with_context(|| format!("cannot create a spill directory in {}", parent.display()))?;
-        let mut spec = ServiceSpec::new(budget_bytes, &DOMAINS);
+        let mut spec = environment.create_service_spec(budget_bytes);
         spec.spill_directory = spill_directory.as_ref().map(|directory| directory.path().into());
         let service = ServiceProcess::start(&environment.launcher, spec)?;
         Ok(Self {
@@ -64,13 +72,17 @@ impl Host {
     }
 
     pub fn get_socket_path(&self, domain_index: usize) -> PathBuf {
-        self.service.get_socket_path(DOMAINS[domain_index])
+        self.service
+            .get_socket_path(self.service.spec.domains.get(domain_index).map_or("default", String::as_str))
     }
 
     /// Starts VMs that the monitor counts in `domain_index`, without attaching them.
     pub fn spawn_vms(&self, specs: impl IntoIterator<Item = VmSpec>, domain_index: usize) -> Result<Fleet> {
         let fleet = Fleet::spawn(&self.launcher, specs)?;
-        fleet.iter().try_for_each(|vm| self.monitor.watch_vm(vm.get_pid(), domain_index))?;
+        // An isolated VM is a domain of its own.
+        let get_index =
+            |pid: u32| if self.service.spec.domains.is_empty() { pid as usize } else { domain_index };
+        fleet.get_pids().into_iter().try_for_each(|pid| self.monitor.watch_vm(pid, get_index(pid)))?;
         Ok(fleet)
     }
 

@@ -13,6 +13,7 @@ mod overcommit;
 mod recorded_vm;
 mod recovery;
 mod reference_race;
+mod restart;
 mod round;
 mod storm;
 
@@ -23,5 +24,6 @@ pub use host::{Environment, HANG_TIMEOUT, Host, check_reported_stop, create_vm_s
 pub use overcommit::run_overcommit;
 pub use recovery::{run_deduplication_recovery, run_ledger_recovery};
 pub use reference_race::run_reference_race;
+pub use restart::run_restart;
 pub use round::{RoundSpec, run_round};
 pub use storm::{StormSpec, run_storm};

@@ -64,14 +64,14 @@ pub struct RoundReport {
 }
 
 impl RoundReport {
-    fn find_unexercised_mechanism(&self, spec: &RoundSpec) -> Option<&'static str> {
+    fn find_unexercised_mechanism(&self, spec: &RoundSpec, isolates_vms: bool) -> Option<&'static str> {
         let mechanisms = [
             ("refaults during an outage", self.outage_refault_count > 0),
             ("idle tracking", self.history.probe_fault_count > 0),
             ("failed validation", self.history.rejected_delivery_count > 0),
             ("spilling", self.history.max_vm_spilled_bytes > 0 || !spec.has_spill_directory),
             ("compaction", self.compacted_bytes > 0),
-            ("shared segments", self.memory.shared_segment_count > 0),
+            ("shared segments", self.memory.shared_segment_count > 0 || isolates_vms),
         ];
         mechanisms.into_iter().find_map(|(name, is_exercised)| (!is_exercised).then_some(name))
     }
@@ -179,7 +179,12 @@ impl Round {
             if self.report.failure_count >= self.spec.failure_count
                 && self.report.history.checked_read_count >= self.spec.read_count
             {
-                let Some(mechanism) = self.report.find_unexercised_mechanism(&self.spec) else { break };
+                let Some(mechanism) = self
+                    .report
+                    .find_unexercised_mechanism(&self.spec, self.host.service.spec.domains.is_empty())
+                else {
+                    break;
+                };
                 let deadline = *completion_time.get_or_insert_with(get_monotonic_time) + HANG_TIMEOUT;
                 ensure!(get_monotonic_time() < deadline, "the round never exercised {mechanism}");
             }

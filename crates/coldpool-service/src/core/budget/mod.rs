@@ -423,7 +423,8 @@ impl Budget {
             pool: &self.host,
             balance: self.limits.budget_bytes.cast_signed() - self.get_committed_bytes().cast_signed(),
             borrowed_bytes: self.get_reserve_use().saturating_sub(self.limits.reserve_bytes),
-            unverified_bytes: self.unknown_client_bytes + self.host.get_total(Total::Unpooled),
+            unknown_bytes: self.unknown_client_bytes,
+            unverified_bytes: self.host.get_total(Total::Unpooled),
             can_spill: self.limits.can_spill,
         }
     }
@@ -437,6 +438,7 @@ impl Budget {
             balance: (*quota_bytes)?.min(self.limits.budget_bytes).cast_signed()
                 - committed_bytes.cast_signed(),
             borrowed_bytes: 0,
+            unknown_bytes: 0,
             unverified_bytes: 0,
             can_spill: self.limits.can_spill,
         })
@@ -470,11 +472,12 @@ impl Budget {
 
     /// Memory that may be charged as `Working`: the unused reserve, and half of the free budget.
     pub fn get_working_room(&self) -> usize {
-        let Outlook { balance, unverified_bytes, .. } = self.get_host_outlook();
+        let Outlook { balance, unknown_bytes, unverified_bytes, .. } = self.get_host_outlook();
         // A small deficit is a loan that a client has yet to repay. Withholding the reserve cannot end a
         // larger one, but the work that it pays for can.
-        let overdraft_bytes = Some(0_usize.saturating_add_signed(-balance).saturating_sub(unverified_bytes))
-            .filter(|bytes| *bytes <= self.limits.reserve_bytes);
+        let overdraft_bytes =
+            Some(0_usize.saturating_add_signed(-balance).saturating_sub(unknown_bytes + unverified_bytes))
+                .filter(|bytes| *bytes <= self.limits.reserve_bytes);
         self.limits.reserve_bytes.saturating_sub(self.get_reserve_use() + overdraft_bytes.unwrap_or(0))
             + balance.max(0).cast_unsigned() / 2
     }

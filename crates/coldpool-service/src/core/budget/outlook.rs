@@ -19,7 +19,9 @@ pub struct Outlook<'a> {
     pub balance: isize,
     /// Compaction's memory beyond its reserve.
     pub borrowed_bytes: usize,
-    /// Unknown clients and unpooled memory. They are estimates and claims, so they take only headroom.
+    /// An estimate for clients whose allowances were within the budget, so it only prevents grants.
+    pub unknown_bytes: usize,
+    /// Unpooled memory. It is a claim, so it takes only headroom.
     pub unverified_bytes: usize,
     pub can_spill: bool,
 }
@@ -89,7 +91,10 @@ impl Outlook<'_> {
 
     pub fn plan_reclaim(&self) -> Option<(ClientKey, ReclaimKind, usize)> {
         let free_bytes = self.get_projected_balance() + self.pool.get_total(Total::Reclaiming).cast_signed();
-        let verified_bytes = free_bytes + self.unverified_bytes.cast_signed();
+        if self.unknown_bytes > 0 && free_bytes < 0 && free_bytes + self.unknown_bytes.cast_signed() >= 0 {
+            return None;
+        }
+        let verified_bytes = free_bytes + (self.unknown_bytes + self.unverified_bytes).cast_signed();
         let imminent_bytes = self.get_deficit(Level::Imminent) + self.get_watermark_bytes();
         [ReclaimKind::Unused, ReclaimKind::Uncovered, ReclaimKind::Compression, ReclaimKind::Spilling]
             .into_iter()
