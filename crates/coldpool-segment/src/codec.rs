@@ -24,7 +24,7 @@ use zstd::zstd_safe::{CCtx, CParameter, find_frame_compressed_size};
 
 pub(crate) use self::decompressor::Decompressor;
 use self::matcher::BaseMatcher;
-pub(crate) use self::references::{BlockLayout, Reference, combine_words, split_base_ids};
+pub(crate) use self::references::{BlockLayout, Reference, apply_delta, split_base_ids};
 use crate::{Base, MAX_BASES, MAX_BLOCK_PAGES, PAGE_SIZE, Page};
 
 /// Stored representation of a block. The values are part of the segment format.
@@ -38,7 +38,7 @@ pub enum Encoding {
     /// One zstd frame with the main stream, then one with the hex stream unless that is empty.
     /// `codec/filtered.rs` specifies the streams.
     Filtered = 2,
-    /// References to pages of bases, then a block of another encoding with the other pages and the differences.
+    /// References to pages of bases, then a block of another encoding with the other pages and the deltas.
     /// `codec/references.rs` specifies it.
     BaseRelative = 3,
 }

@@ -8,7 +8,7 @@ use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::memfd::{SealedFile, SealedMapping};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::codec::{BlockLayout, Reference, combine_words, map_buffer};
+use crate::codec::{BlockLayout, Reference, apply_delta, map_buffer};
 use crate::{
     Base, BaseError, BaseId, BaseLocation, BlockDecoder, BlockEntry, DecodeError, DomainId, Encoding,
     FormatError, Header, MAX_BLOCK_PAGES, PAGE_SIZE, Page, PageIndex, SegmentId,
@@ -131,7 +131,7 @@ struct CachedBlock {
 pub struct PageReader {
     decoder: BlockDecoder,
     encoded: MappedArray<u8>,
-    /// The stored bytes of a base page, then the page.
+    /// The stored bytes of a base page or the result of a delta, then the base page.
     base_buffers: MappedArray<u8>,
     cached_block: Option<CachedBlock>,
 }
@@ -182,8 +182,8 @@ impl PageReader {
         if reference == Reference::None {
             return Ok(inner_page);
         }
-        combine_words(page, inner_page, u64::wrapping_add);
-        Ok(page)
+        apply_delta(page, inner_page, buffer).ok_or(ReadError::BlockEntry(block.key.1))?;
+        Ok(buffer)
     }
 
     /// Like [`Self::read_page`], but decodes nothing. It verifies the checksums of the block and of any base page.

@@ -8,6 +8,8 @@
 //! difference zero, code 255 is the next unused difference, and any other code `n` is the `n`-th
 //! difference. A word is its prediction plus its difference, modulo 2^64.
 
+use std::slice;
+
 use crate::{PAGE_SIZE, Page};
 
 const WORD_COUNT: usize = PAGE_SIZE / 8;
@@ -30,6 +32,10 @@ pub enum Predictor {
     EarlierWord { stride: u8 },
 }
 
+impl Predictor {
+    pub const PREVIOUS_PAGE: Self = Self::EarlierPage { distance: 1 };
+}
+
 /// Returns the best predictor for `page`, if it leaves clearly fewer distinct words than there are in
 /// `alternative`, the bytes that would be stored otherwise.
 pub fn choose_predictor(page: &Page, earlier_pages: &[Page], alternative: &Page) -> Option<Predictor> {
@@ -46,11 +52,13 @@ pub fn choose_predictor(page: &Page, earlier_pages: &[Page], alternative: &Page)
     best_predictor
 }
 
-/// Whether `differences` has clearly fewer distinct words than `page`.
-pub fn is_simpler(differences: &Page, page: &Page) -> bool {
-    let difference_count = count_distinct(&read_words(differences), WORD_COUNT);
+/// Whether the record of `page` against `base_page` has clearly fewer distinct words than `page`.
+pub fn is_similar(page: &Page, base_page: &Page) -> bool {
+    let words = read_words(page);
+    let differences = compute_differences(&words, slice::from_ref(base_page), Predictor::PREVIOUS_PAGE);
+    let difference_count = count_distinct(&differences, MAX_DIFFERENCES + 1);
     let limit = difference_count * 100 / MAX_DISTINCT_PERCENT;
-    count_distinct(&read_words(page), limit + 1) > limit
+    difference_count <= MAX_DIFFERENCES && count_distinct(&words, limit + 1) > limit
 }
 
 /// Finds the page with the most equal words, where equality of the page offset bits, which
@@ -77,7 +85,7 @@ fn find_stride(words: &Words) -> Option<Predictor> {
     Some(Predictor::EarlierWord { stride })
 }
 
-/// Appends the record of `page`. `predictor` must come from [`choose_predictor`].
+/// Appends the record of `page`. `predictor` must come from [`choose_predictor`], or satisfy [`is_similar`].
 pub fn encode_page(page: &Page, earlier_pages: &[Page], predictor: Predictor, stream: &mut Vec<u8>) {
     let mut table = WordTable::new();
     let differences = compute_differences(&read_words(page), earlier_pages, predictor);

@@ -1,8 +1,10 @@
 //! Finds the base page that a guest's page equals or resembles.
 
+use std::slice;
 use std::sync::Arc;
 
-use super::references::{Reference, combine_words};
+use super::delta::Predictor;
+use super::references::Reference;
 use super::{Decompressor, delta};
 use crate::base::Features;
 use crate::{Base, BaseLocation, Fingerprint, PAGE_SIZE, Page};
@@ -11,11 +13,17 @@ pub struct BaseMatcher {
     bases: Vec<Arc<Base>>,
     decompressor: Decompressor,
     buffer: Box<Page>,
+    record: Vec<u8>,
 }
 
 impl BaseMatcher {
     pub fn new(bases: &[Arc<Base>]) -> Self {
-        Self { bases: bases.to_vec(), decompressor: Decompressor::new(), buffer: Box::new([0; PAGE_SIZE]) }
+        Self {
+            bases: bases.to_vec(),
+            decompressor: Decompressor::new(),
+            buffer: Box::new([0; PAGE_SIZE]),
+            record: Vec::new(),
+        }
     }
 
     /// Returns the reference of `page`, and unless that is `Equal`, writes its page of the inner block to `inner_page`.
@@ -42,13 +50,19 @@ impl BaseMatcher {
         Some(BaseLocation { base: self.bases[0].get_id(), page })
     }
 
-    fn find_delta(&mut self, page: &Page, differences: &mut Page) -> Option<BaseLocation> {
+    fn find_delta(&mut self, page: &Page, inner_page: &mut Page) -> Option<BaseLocation> {
         let features = Features::compute(page);
         let candidates =
             self.bases.iter().rev().filter_map(|base| Some((base, base.find_similar_page(&features)?)));
         let (base, (_, index)) = candidates.max_by_key(|(_, (feature_count, _))| *feature_count)?;
-        base.read_page(index, &mut self.decompressor, &mut self.buffer, differences).ok()?;
-        combine_words(differences, page, |base_word, word| word.wrapping_sub(base_word));
-        delta::is_simpler(differences, page).then_some(BaseLocation { base: base.get_id(), page: index })
+        base.read_page(index, &mut self.decompressor, &mut self.buffer, inner_page).ok()?;
+        if !delta::is_similar(page, inner_page) {
+            return None;
+        }
+        self.record.clear();
+        delta::encode_page(page, slice::from_ref(inner_page), Predictor::PREVIOUS_PAGE, &mut self.record);
+        self.record.resize(PAGE_SIZE, 0);
+        inner_page.copy_from_slice(&self.record);
+        Some(BaseLocation { base: base.get_id(), page: index })
     }
 }

@@ -10,13 +10,14 @@
 //! |---|---|
 //! | 0 | the next page of the inner block |
 //! | `2n + 1` | the page of base `n` |
-//! | `2n + 2` | the page of base `n` plus the next page of the inner block, per 64-bit word and modulo 2^64 |
+//! | `2n + 2` | a [`delta`] record against the page of base `n`. The record, padded with zeros, is the next page of the inner block. |
 //!
 //! A block names its bases by their content, so equal blocks decode to equal pages in any segment.
 
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::Encoding;
+use super::delta::{self, Predictor};
 use crate::{BaseId, BaseLocation, MAX_BLOCK_PAGES, Page, PageIndex};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -103,9 +104,7 @@ impl BlockLayout {
     }
 }
 
-/// Replaces each 64-bit word of `page` by `combine(that word, the word of other_page)`.
-pub fn combine_words(page: &mut Page, other_page: &Page, combine: impl Fn(u64, u64) -> u64) {
-    for (word, other_word) in page.as_chunks_mut().0.iter_mut().zip(other_page.as_chunks().0) {
-        *word = combine(u64::from_le_bytes(*word), u64::from_le_bytes(*other_word)).to_le_bytes();
-    }
+/// Decodes the delta record in `inner_page` into `page`. Returns `None` if it is malformed.
+pub fn apply_delta(base_page: &Page, inner_page: &Page, page: &mut Page) -> Option<()> {
+    delta::decode_page(&mut &inner_page[..], std::slice::from_ref(base_page), Predictor::PREVIOUS_PAGE, page)
 }

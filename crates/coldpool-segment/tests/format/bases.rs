@@ -152,7 +152,7 @@ prop_assert!(is_equal || first_page != second_page || !is_in_base);
 #[test]
 fn an_equal_page_costs_a_reference_and_a_relocated_page_a_small_delta() {
     let mut encoder = BlockEncoder::with_bases(Effort::Fast, EncodingSet::SUPPORTED, &make_bases());
-    for (guest, max_length) in [(0, 2 + 2 * 8 + 8 * 4), (1, 1200)] {
+    for (guest, max_length) in [(0, 2 + 2 * 8 + 8 * 4), (1, 300)] {
         let pages: Vec<Page> = (2..10).map(|seed| make_page(seed, guest)).collect();
         let (encoding, bytes) = encoder.encode_block(&pages);
         assert!(encoding == Encoding::BaseRelative && bytes.len() <= max_length, "{} bytes", bytes.len());
