@@ -103,8 +103,8 @@ impl Effort {
         use CParameter::{CompressionLevel, HashLog, MinMatch};
         match self {
             Self::Fast => [CompressionLevel(1), MinMatch(6), HashLog(13)],
-            // Level 16 stores 4% less and takes ten times as long.
-            Self::Dense => [CompressionLevel(8), MinMatch(4), HashLog(16)],
+            // Level 8 stores 0.6% less and takes an eighth longer; level 16, 5% less and ten times as long.
+            Self::Dense => [CompressionLevel(6), MinMatch(4), HashLog(16)],
         }
     }
 }

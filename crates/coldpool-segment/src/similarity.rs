@@ -20,7 +20,7 @@ use crate::Effort;
 
 /// Weight of the edge between adjacent pages, in units of complexity. A sequential restore decodes a block
 /// once for each run of its pages, so a lower weight gains compression and slows that restore.
-const ADJACENCY_WEIGHT: u32 = 1000;
+const ADJACENCY_WEIGHT: u32 = 700;
 
 /// Added to a page's complexity in edge weights, so that families of nearly empty pages can form too.
 const BASE_COMPLEXITY: u32 = 200;

@@ -16,8 +16,10 @@ const WORD_COUNT: usize = PAGE_SIZE / 8;
 const NEW_DIFFERENCE: u8 = 255;
 const MAX_DIFFERENCES: usize = NEW_DIFFERENCE as usize - 1;
 
-/// The longest stride that the encoder tries: 64 bytes, the size of Linux's `struct page`.
-const MAX_STRIDE: u8 = 8;
+/// The longest stride that the encoder tries: 256 bytes, which covers most objects of slabs and heaps.
+const MAX_STRIDE: u8 = 32;
+/// Fewer progressions than this occur by chance.
+const MIN_PROGRESSION_COUNT: u32 = 4;
 
 /// A record is used if its distinct differences are fewer than this share of the page's distinct words.
 const MAX_DISTINCT_PERCENT: usize = 70;
@@ -77,12 +79,18 @@ fn find_similar_page(page: &Page, earlier_pages: &[Page]) -> Option<Predictor> {
 
 /// Finds the stride at which the most words continue a non-constant arithmetic progression.
 fn find_stride(words: &Words) -> Option<Predictor> {
-    let count_progressions = |stride: usize| {
-        let triples = words.iter().zip(&words[stride..]).zip(&words[2 * stride..]);
-        triples.filter(|&((a, b), c)| (a != b) & (b.wrapping_sub(*a) == c.wrapping_sub(*b))).count()
+    #[expect(
+        clippy::cast_possible_truncation,
+        reason = "SSE2 compares only 32 bits, and the low half varies most"
+    )]
+    let halves = words.map(|word| word as u32);
+    let count_progressions = |stride: usize| -> u32 {
+        let triples = halves.iter().zip(&halves[stride..]).zip(&halves[2 * stride..]);
+        triples.map(|((a, b), c)| u32::from((a != b) & (b.wrapping_sub(*a) == c.wrapping_sub(*b)))).sum()
     };
-    let stride = (1..=MAX_STRIDE).rev().max_by_key(|&stride| count_progressions(stride.into()))?;
-    Some(Predictor::EarlierWord { stride })
+    let counts = (1..=MAX_STRIDE).rev().map(|stride| (count_progressions(stride.into()), stride));
+    let (count, stride) = counts.max_by_key(|(count, _)| *count)?;
+    (count >= MIN_PROGRESSION_COUNT).then_some(Predictor::EarlierWord { stride })
 }
 
 /// Appends the record of `page`. `predictor` must come from [`choose_predictor`], or satisfy [`is_similar`].
