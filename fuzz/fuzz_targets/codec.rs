@@ -14,7 +14,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let block: Vec<u8> = streams.flat_map(|stream| zstd::bulk::compress(stream, -10).unwrap()).collect();
         let _ = decoder.load_block(Encoding::Filtered, &block, page_count);
         for index in 0..page_count {
-            let _ = decoder.decode_page(&block, index);
+            let _ = decoder.decode_page(index);
         }
     } else {
         let mut pages = vec![[0; PAGE_SIZE]; page_count];
@@ -29,7 +29,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         decoder.load_block(encoding, block, page_count).unwrap();
         for (index, page) in pages.iter().enumerate() {
             assert!(
-                decoder.decode_page(block, index).unwrap() == Some(page),
+                decoder.decode_page(index).unwrap() == Some(page),
                 "{encoding:?} at {effort:?} changed page {index}"
             );
         }

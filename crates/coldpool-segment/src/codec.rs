@@ -4,7 +4,6 @@
 //! reversible filters that run before zstd. `journal/block-encoding.md` has the gain of each.
 
 mod calls;
-mod decoder;
 #[allow(unsafe_code)]
 mod decompressor;
 mod delta;
@@ -16,14 +15,13 @@ mod references;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use coldpool_linux::mapping::MappedArray;
 use serde::{Deserialize, Serialize};
-use zstd::zstd_safe::zstd_sys::ZSTD_EndDirective::{ZSTD_e_end, ZSTD_e_flush};
-use zstd::zstd_safe::{CCtx, CParameter, InBuffer, OutBuffer, ResetDirective};
+use zstd::zstd_safe::{CCtx, CParameter, find_frame_compressed_size};
 
-pub use self::decoder::{BlockDecoder, DecodeError};
 pub(crate) use self::decompressor::Decompressor;
 use self::matcher::BaseMatcher;
 pub(crate) use self::references::{BlockLayout, Reference, apply_delta, split_base_ids};
@@ -98,14 +96,6 @@ impl Effort {
         match self {
             Self::Fast => 512 << 10,
             Self::Dense => 2 << 20,
-        }
-    }
-
-    /// A fault stops decompressing at the first flush after its page. Each flush costs new entropy tables.
-    fn get_flush_bytes(self) -> usize {
-        match self {
-            Self::Fast => usize::MAX,
-            Self::Dense => 4 * PAGE_SIZE,
         }
     }
 
@@ -190,7 +180,7 @@ impl InnerEncoder {
 
     fn encode_block<'a>(&'a mut self, pages: &'a [Page]) -> (Encoding, &'a [u8]) {
         let input = pages.as_flattened();
-        let (encoding, [main_stream, hex_stream]) = if self.allowed_encodings.contains(Encoding::Filtered)
+        let (encoding, streams) = if self.allowed_encodings.contains(Encoding::Filtered)
             && self.streams.encode_pages(pages, self.effort)
         {
             (Encoding::Filtered, [&self.streams.main[..], &self.streams.hex[..]])
@@ -199,69 +189,103 @@ impl InnerEncoder {
         };
         self.output.resize(input.len().max(self.output.len()), 0);
         let output = &mut self.output[..input.len()];
-        let get_page_end = |index: usize| match encoding {
-            Encoding::Filtered => self.streams.record_ends[index],
-            _ => (index + 1) * PAGE_SIZE,
-        };
-        let flush_bytes = self.effort.get_flush_bytes();
-        let length = compress_frame(
-            &mut self.context,
-            main_stream,
-            (0..pages.len()).map(get_page_end),
-            flush_bytes,
-            output,
-        )
-        .and_then(|length| {
-            Some(
-                length
-                    + compress_frame(
-                        &mut self.context,
-                        hex_stream,
-                        [hex_stream.len()],
-                        flush_bytes,
-                        &mut output[length..],
-                    )?,
-            )
+        // zstd fails when its frames do not fit in `output`.
+        let length = streams.into_iter().filter(|stream| !stream.is_empty()).try_fold(0, |length, stream| {
+            self.context.compress2(&mut output[length..], stream).map(|frame_length| length + frame_length)
         });
         match length {
-            Some(length) if length < input.len() => (encoding, &output[..length]),
+            Ok(length) if length < input.len() => (encoding, &output[..length]),
             _ => (Encoding::Raw, input),
         }
     }
 }
 
-/// Writes a frame unless `stream` is empty, and returns its length if it fits in `output`.
-///
-/// The frame's zstd blocks end at some of `page_ends`, about every `flush_bytes`. The last of them ends `stream`.
-fn compress_frame(
-    context: &mut CCtx,
-    stream: &[u8],
-    page_ends: impl IntoIterator<Item = usize>,
-    flush_bytes: usize,
-    output: &mut [u8],
-) -> Option<usize> {
-    if stream.len() <= flush_bytes {
-        return if stream.is_empty() { Some(0) } else { context.compress2(output, stream).ok() };
-    }
-    context.reset(ResetDirective::SessionOnly).ok()?;
-    context.set_pledged_src_size(Some(stream.len() as u64)).ok()?;
-    let (mut output, mut start) = (OutBuffer::around(output), 0);
-    for end in page_ends {
-        let is_last = end == stream.len();
-        if is_last || end - start >= flush_bytes && stream.len() - end >= flush_bytes / 2 {
-            let mut input = InBuffer::around(&stream[start..end]);
-            let directive = if is_last { ZSTD_e_end } else { ZSTD_e_flush };
-            let unwritten_bytes = context.compress_stream2(&mut output, &mut input, directive).ok()?;
-            if unwritten_bytes > 0 || input.pos() < end - start {
-                return None;
-            }
-            start = end;
-        }
-    }
-    Some(output.pos())
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the {encoding:?} block does not decode to {page_count} pages")]
+pub struct DecodeError {
+    encoding: Encoding,
+    page_count: usize,
 }
 
 /// Maps a buffer for guest bytes. Like any failed allocation, a failure ends the process.
 pub(crate) fn map_buffer(length: usize) -> MappedArray<u8> {
     MappedArray::new(length).expect("the address space has room for a decoder's buffer")
+}
+
+/// Decodes untrusted blocks that need no base, without allocating.
+/// Filters are undone only up to the page that is asked for.
+pub struct BlockDecoder {
+    pub(crate) context: Decompressor,
+    /// Holds the main stream, then the hex stream, of a filtered block.
+    streams: MappedArray<u8>,
+    pages: MappedArray<u8>,
+    page_count: usize,
+    /// This many of `pages` are valid.
+    decoded_count: usize,
+    /// The parts of the two streams that hold the other pages.
+    stream_ranges: [Range<usize>; 2],
+}
+
+impl Default for BlockDecoder {
+    fn default() -> Self {
+        Self {
+            context: Decompressor::new(),
+            streams: map_buffer(MAX_BLOCK_PAGES * filtered::MAX_RECORD_SIZE),
+            pages: map_buffer(MAX_BLOCK_PAGES * PAGE_SIZE),
+            page_count: 0,
+            decoded_count: 0,
+            stream_ranges: [0..0, 0..0],
+        }
+    }
+}
+
+impl BlockDecoder {
+    /// Replaces the current block by `input`, the encoding of `page_count` pages. After an error there is none.
+    pub fn load_block(
+        &mut self,
+        encoding: Encoding,
+        input: &[u8],
+        page_count: usize,
+    ) -> Result<(), DecodeError> {
+        let error = DecodeError { encoding, page_count };
+        self.page_count = 0;
+        if page_count > MAX_BLOCK_PAGES {
+            return Err(error);
+        }
+        let output = &mut self.pages[..page_count * PAGE_SIZE];
+        match encoding {
+            Encoding::Raw if input.len() == output.len() => output.copy_from_slice(input),
+            Encoding::Zstd if self.context.decompress(output, input) == Some(output.len()) => {}
+            Encoding::Filtered => {
+                self.stream_ranges = self.decompress_streams(input, page_count).ok_or(error)?
+            }
+            _ => return Err(error),
+        }
+        self.page_count = page_count;
+        self.decoded_count = if encoding == Encoding::Filtered { 0 } else { page_count };
+        Ok(())
+    }
+
+    /// Returns page `index` of the current block, if the block has that many.
+    pub fn decode_page(&mut self, index: usize) -> Result<Option<&Page>, DecodeError> {
+        let pages = &mut self.pages.as_chunks_mut().0[..self.page_count];
+        if (self.decoded_count..self.page_count).contains(&index) {
+            let mut streams = self.stream_ranges.clone().map(|range| &self.streams[range]);
+            filtered::decode_pages(&mut streams, pages, self.decoded_count..index + 1)
+                .ok_or(DecodeError { encoding: Encoding::Filtered, page_count: self.page_count })?;
+            for (range, stream) in self.stream_ranges.iter_mut().zip(streams) {
+                range.start = range.end - stream.len();
+            }
+            self.decoded_count = index + 1;
+        }
+        Ok(pages.get(index))
+    }
+
+    fn decompress_streams(&mut self, input: &[u8], page_count: usize) -> Option<[Range<usize>; 2]> {
+        let buffer = &mut self.streams[..page_count * filtered::MAX_RECORD_SIZE];
+        let (main_frame, hex_frame) = input.split_at_checked(find_frame_compressed_size(input).ok()?)?;
+        let main_length = self.context.decompress(buffer, main_frame)?;
+        let hex_length = self.context.decompress(&mut buffer[main_length..], hex_frame)?;
+        Some([0..main_length, main_length..main_length + hex_length])
+    }
 }

@@ -162,25 +162,23 @@ impl PageReader {
             unreachable!("two pages were mapped")
         };
         if let Some(location) = reference.get_location() {
-            get_base(source, location)?.read_page(
-                location.page,
-                &mut self.decoder.decompressor,
-                buffer,
-                page,
-            )?;
+            get_base(source, location)?.read_page(location.page, &mut self.decoder.context, buffer, page)?;
         }
         if !reference.has_inner_page() {
             return Ok(page);
         }
-        let inner_block = &self.encoded[block.layout.inner_offset..block.length];
         if !block.is_loaded {
+            let BlockLayout { inner_encoding, inner_offset, .. } = block.layout;
             let inner_count = block.layout.count_inner_pages(block.page_count);
-            self.decoder.load_block(block.layout.inner_encoding, inner_block, inner_count)?;
+            self.decoder.load_block(
+                inner_encoding,
+                &self.encoded[inner_offset..block.length],
+                inner_count,
+            )?;
             block.is_loaded = true;
         }
         let inner_index = block.layout.count_inner_pages(index_in_block);
-        let inner_page =
-            self.decoder.decode_page(inner_block, inner_index)?.ok_or(ReadError::MissingPage(index))?;
+        let inner_page = self.decoder.decode_page(inner_index)?.ok_or(ReadError::MissingPage(index))?;
         if reference == Reference::None {
             return Ok(inner_page);
         }

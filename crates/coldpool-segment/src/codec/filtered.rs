@@ -35,22 +35,19 @@ const MIN_CALL_COUNT: usize = 8;
 pub struct Streams {
     pub main: Vec<u8>,
     pub hex: Vec<u8>,
-    /// The offset in `main` after each record.
-    pub record_ends: Vec<usize>,
 }
 
 impl Streams {
     /// Reserves room for `page_count` records, and for one more page because packing may be undone.
     pub fn new(page_count: usize) -> Self {
         let main = Vec::with_capacity((page_count + 1) * MAX_RECORD_SIZE);
-        Self { main, hex: Vec::with_capacity(page_count * PAGE_SIZE / 2), record_ends: Vec::new() }
+        Self { main, hex: Vec::with_capacity(page_count * PAGE_SIZE / 2) }
     }
 
     /// Replaces the streams with the records of `pages`. Returns false if no filter applied to any page.
     pub fn encode_pages(&mut self, pages: &[Page], effort: Effort) -> bool {
         self.main.clear();
         self.hex.clear();
-        self.record_ends.clear();
         let mut is_filtered = false;
         for (page_index, page) in pages.iter().enumerate() {
             let tag_offset = self.main.len();
@@ -61,7 +58,6 @@ impl Streams {
                 Effort::Dense => self.append_filtered_page(page, &pages[..page_index]),
             };
             self.main[tag_offset] = tag;
-            self.record_ends.push(self.main.len());
             is_filtered |= tag != PLAIN;
         }
         is_filtered

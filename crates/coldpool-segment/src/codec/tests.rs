@@ -23,13 +23,11 @@ fn encode_and_verify(encoder: &mut BlockEncoder, pages: &[Page]) -> (Encoding, V
 fn decode_block(encoding: Encoding, bytes: &[u8], page_count: usize) -> Result<Vec<Page>, DecodeError> {
     let mut decoder = BlockDecoder::default();
     decoder.load_block(encoding, bytes, page_count)?;
-    decode_all_pages(&mut decoder, bytes)
+    decode_all_pages(&mut decoder)
 }
 
-fn decode_all_pages(decoder: &mut BlockDecoder, bytes: &[u8]) -> Result<Vec<Page>, DecodeError> {
-    (0..)
-        .map_while(|index| decoder.decode_page(bytes, index).map(Option::<&Page>::copied).transpose())
-        .collect()
+fn decode_all_pages(decoder: &mut BlockDecoder) -> Result<Vec<Page>, DecodeError> {
+    (0..).map_while(|index| decoder.decode_page(index).map(Option::<&Page>::copied).transpose()).collect()
 }
 
 fn decode_streams(main: &[u8], hex: &[u8], page_count: usize) -> Option<Vec<Page>> {
@@ -110,16 +108,16 @@ proptest! {
                 for claimed_encoding in [Encoding::Raw, Encoding::Zstd, Encoding::Filtered] {
             // Either result is valid: the block checksum detects the changes that still decode.
                         let is_loaded = decoder.load_block(claimed_encoding, &corrupt_bytes, pages.len()).is_ok();
-            let result = decode_all_pages(&mut decoder, &corrupt_bytes);
+            let result = decode_all_pages(&mut decoder);
             prop_assert!(is_loaded || result?.is_empty());
         }
         decoder.load_block(encoding, bytes, pages.len())?;
-        prop_assert!(decode_all_pages(&mut decoder, bytes)? == pages);
+        prop_assert!(decode_all_pages(&mut decoder)? == pages);
     }
 
     #[test]
     fn pages_of_successive_blocks_decode_in_any_order(
-        blocks in vec((generate_block(16), vec(0..17usize, 1..12)), 2),
+        blocks in vec((generate_block(8), vec(0..9usize, 1..12)), 2),
     ) {
         let mut encoder = BlockEncoder::new(Effort::Dense, EncodingSet::SUPPORTED);
         let mut decoder = BlockDecoder::default();
@@ -127,7 +125,7 @@ proptest! {
             let (encoding, bytes) = encoder.encode_block(&pages);
             decoder.load_block(encoding, bytes, pages.len())?;
             for index in indexes {
-                prop_assert!(decoder.decode_page(bytes, index)? == pages.get(index), "page {index} differs");
+                prop_assert!(decoder.decode_page(index)? == pages.get(index), "page {index} differs");
             }
         }
     }
@@ -171,20 +169,6 @@ fn each_filter_shrinks_its_kind_of_page() {
             filtered_size < plain_size * 95 / 100,
             "tag {first_tag}: {filtered_size} of {plain_size} bytes"
         );
-    }
-}
-
-#[test]
-fn a_page_of_a_dense_block_decodes_without_the_end_of_the_block() {
-    let pages: Vec<Page> = (0..16).map(make_code_page).collect();
-    for allowed in [EncodingSet::REQUIRED, EncodingSet::SUPPORTED] {
-        let (encoding, mut bytes) = encode_and_verify(&mut BlockEncoder::new(Effort::Dense, allowed), &pages);
-        let mut decoder = BlockDecoder::default();
-        decoder.load_block(encoding, &bytes, pages.len()).unwrap();
-        let length = bytes.len();
-        bytes[length / 2..].fill(0xff);
-        assert!(decoder.decode_page(&bytes, 3).unwrap() == Some(&pages[3]));
-        assert!(decoder.decode_page(&bytes, 15).is_err());
     }
 }
 
