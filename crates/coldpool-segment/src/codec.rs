@@ -128,7 +128,7 @@ impl BlockEncoder {
         let uses_bases = allowed_encodings.contains(Encoding::BaseRelative) && !bases.is_empty();
         Self {
             inner_encoder: InnerEncoder::new(effort, allowed_encodings),
-            matcher: uses_bases.then(|| BaseMatcher::new(bases, effort)),
+            matcher: uses_bases.then(|| BaseMatcher::new(bases)),
             inner_pages: Vec::new(),
             output: Vec::new(),
         }

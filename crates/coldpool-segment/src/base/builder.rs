@@ -20,7 +20,7 @@ pub struct EncodedBasePage {
 }
 
 /// The slow part of building a base. Each thread needs its own.
-pub struct BasePageEncoder(CCtx<'static>, String);
+pub struct BasePageEncoder(CCtx<'static>);
 
 impl Default for BasePageEncoder {
     fn default() -> Self {
@@ -28,16 +28,7 @@ impl Default for BasePageEncoder {
         context
             .set_parameter(CParameter::CompressionLevel(COMPRESSION_LEVEL))
             .expect("the level is in range");
-        // `raw`, `lz4`, a zstd level, or a zstd level and `-literals` for uncompressed literals.
-        let codec = std::env::var("COLDPOOL_BASE_CODEC").unwrap_or_default();
-        if let Ok(level) = codec.trim_end_matches("-literals").parse() {
-            context.set_parameter(CParameter::CompressionLevel(level)).expect("the level is in range");
-        }
-        if codec.ends_with("-literals") {
-            let parameter = CParameter::LiteralCompressionMode(zstd::zstd_safe::ParamSwitch::Disable);
-            context.set_parameter(parameter).expect("the mode is valid");
-        }
-        Self(context, codec)
+        Self(context)
     }
 }
 
@@ -45,15 +36,8 @@ impl BasePageEncoder {
     pub fn encode_page(&mut self, page: &Page) -> EncodedBasePage {
         let mut buffer = [0; PAGE_SIZE - 1];
         // zstd fails when its frame does not fit in `buffer`.
-        let bytes = match self.1.as_str() {
-            "raw" => page.to_vec(),
-            "lz4" => Some(lz4_flex::compress(page))
-                .filter(|bytes| bytes.len() < PAGE_SIZE)
-                .unwrap_or(page.to_vec()),
-            _ => {
-                self.0.compress2(&mut buffer[..], page).map_or(&page[..], |length| &buffer[..length]).to_vec()
-            }
-        };
+        let bytes =
+            self.0.compress2(&mut buffer[..], page).map_or(&page[..], |length| &buffer[..length]).to_vec();
         EncodedBasePage { fingerprint: Fingerprint::compute(page), features: Features::compute(page), bytes }
     }
 }

@@ -169,8 +169,6 @@ impl<S: SegmentSource + ?Sized> Base<S> {
         let bytes = self.read_encoded_page(index, buffer)?;
         if bytes.len() == PAGE_SIZE {
             page.copy_from_slice(bytes);
-        } else if !bytes.starts_with(b"\x28\xb5\x2f\xfd") {
-            lz4_flex::decompress_into(bytes, page).map_err(io::Error::other)?;
         } else if decompressor.decompress(page, bytes) != Some(PAGE_SIZE) {
             return Err(BaseError::Page { id: self.get_id(), page: index });
         }

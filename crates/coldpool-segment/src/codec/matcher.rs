@@ -12,17 +12,14 @@ use crate::{Base, BaseLocation, Fingerprint, PAGE_SIZE, Page};
 pub struct BaseMatcher {
     bases: Vec<Arc<Base>>,
     decompressor: Decompressor,
-    finds_deltas: bool,
     buffer: Box<Page>,
     record: Vec<u8>,
 }
 
 impl BaseMatcher {
-    pub fn new(bases: &[Arc<Base>], effort: super::Effort) -> Self {
+    pub fn new(bases: &[Arc<Base>]) -> Self {
         Self {
             bases: bases.to_vec(),
-            finds_deltas: effort == super::Effort::Dense
-                || std::env::var_os("COLDPOOL_DELTAS_AT_SETTLING").is_none(),
             decompressor: Decompressor::new(),
             buffer: Box::new([0; PAGE_SIZE]),
             record: Vec::new(),
@@ -54,9 +51,6 @@ impl BaseMatcher {
     }
 
     fn find_delta(&mut self, page: &Page, inner_page: &mut Page) -> Option<BaseLocation> {
-        if !self.finds_deltas {
-            return None;
-        }
         let features = Features::compute(page);
         let candidates =
             self.bases.iter().rev().filter_map(|base| Some((base, base.find_similar_page(&features)?)));
