@@ -224,7 +224,7 @@ impl AllowanceController {
     }
 
     /// The size of a segment that leaves the guest its resident floor, since segments cannot be spilled.
-    pub fn get_affordable_segment_bytes(&self, footprint: &Footprint) -> usize {
+    pub fn get_max_segment_reservation(&self, footprint: &Footprint) -> usize {
         let limit_bytes = get_segment_limit(footprint.region_bytes);
         if self.bytes >= footprint.get_demand_bytes() {
             return limit_bytes;
@@ -240,7 +240,7 @@ impl AllowanceController {
             largest_segment_bytes: footprint.largest_segment_bytes.max(bytes),
             ..*footprint
         };
-        bytes <= self.get_affordable_segment_bytes(footprint)
+        bytes <= self.get_max_segment_reservation(footprint)
             && next.get_used_bytes() <= footprint.get_used_bytes().max(self.bytes + PUBLICATION_MARGIN / 2)
             && next.get_segment_headroom() >= 0
     }

@@ -228,7 +228,7 @@ impl Client {
 
     /// Whether a fault waits because the allowance is used up.
     pub fn is_waiting_for_memory(&self) -> bool {
-        self.check_process().is_ok() && self.shared.pager.lock().get_room_wait_start().is_some()
+        self.check_process().is_ok() && self.shared.pager.lock().get_memory_wait_start().is_some()
     }
 
     /// Call it for a new descriptor, before any transfer. If that descriptor does direct I/O without pinning

@@ -22,7 +22,7 @@ pub struct DescriptorShortage {
     free_count: usize,
 }
 
-/// Makes room for all segments and as many free descriptors, so that [`check_free_descriptors`] passes.
+/// Raises the limit for all segments and as many free descriptors, so that [`check_free_descriptors`] passes.
 pub fn raise_descriptor_limit() {
     let limit = getrlimit(Resource::Nofile);
     let raise =

@@ -41,8 +41,8 @@ pub enum Error {
     RegionLimit,
     #[error("neither the budget nor spill space covers {bytes} more bytes: {cause}")]
     Uncovered { bytes: usize, cause: io::Error },
-    #[error("the budget has no room to restore {0} bytes")]
-    NoRoom(usize),
+    #[error("the budget has no capacity to restore {0} bytes")]
+    OutOfMemory(usize),
     #[error("the page at {0:#x} cannot be restored")]
     Unrestorable(usize),
     #[error("the registration was cancelled")]
@@ -54,7 +54,7 @@ pub enum Error {
 }
 
 impl Error {
-    /// Whether a registration failed because the budget, a quota or the spill disk has no room.
+    /// Whether a registration failed because the budget, a quota or the spill disk has no capacity.
     pub fn is_lack_of_room(&self) -> bool {
         matches!(self, Self::Uncovered { .. })
             || matches!(self, Self::Refused(refusal) if refusal.reason.is_lack_of_room())
@@ -83,7 +83,7 @@ impl Error {
             }
             Self::Overlap(_) => Errno::EXIST,
             Self::RegionLimit => Errno::TOOBIG,
-            Self::Uncovered { .. } | Self::NoRoom(_) => Errno::NOMEM,
+            Self::Uncovered { .. } | Self::OutOfMemory(_) => Errno::NOMEM,
             Self::Unrestorable(_) => Errno::IO,
             Self::Cancelled => Errno::CANCELED,
             Self::Forked => Errno::CHILD,

@@ -268,7 +268,7 @@ impl ChunkProbe {
         if let Some(measurement) = &mut self.measurement {
             // The faults of this tick's probes would distort an unfinished measurement, so it starts again.
             return match std::mem::take(measurement).get_rate() {
-                Some(touch_rate) => self.split_if_affordable(now, threshold, touch_rate, budget),
+                Some(touch_rate) => self.split_if_within_limit(now, threshold, touch_rate, budget),
                 None => (chunk.get_staged_count() > 0).then_some(ProbeAction::Unstage),
             };
         }
@@ -297,7 +297,7 @@ impl ChunkProbe {
                 // Around a single hot run, a coarse probe finds the cold pages with far fewer faults.
                 let scattered_count = if chunk.iterate_resident_runs().count() == 1 { 0 } else { cold_count };
                 if self.touch_count > 0 || is_fragmented {
-                    budget.settle(page_count, charged_faults, self.touch_count, scattered_count);
+                    budget.record_fine_probe(page_count, charged_faults, self.touch_count, scattered_count);
                 } else {
                     // A run that has turned entirely cold says nothing about chunks that need fine probes.
                     budget.refund_faults(charged_faults as f64);
@@ -376,7 +376,7 @@ impl ChunkProbe {
         if now < self.phase_time {
             return None;
         }
-        if !budget.can_afford_coarse_probe() {
+        if !budget.can_start_coarse_probe() {
             self.deferral_count += 1;
             return None;
         }
@@ -418,7 +418,7 @@ impl ChunkProbe {
         }
     }
 
-    fn split_if_affordable(
+    fn split_if_within_limit(
         &mut self,
         now: Instant,
         threshold: Duration,

@@ -1,4 +1,4 @@
-//! The thread that reserves and writes the spill file, and empties it when there is room. It holds no lock during a call, so a disk that hangs
+//! The thread that reserves and writes the spill file, and empties it when memory is available. It holds no lock during a call, so a disk that hangs
 //! blocks neither the control thread nor a fault that a grant can serve.
 
 use std::fs::File;

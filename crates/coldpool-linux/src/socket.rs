@@ -14,7 +14,7 @@ use rustix::net::{
 /// Limit on the descriptors of one message.
 pub const MAX_PACKET_DESCRIPTORS: usize = 32;
 
-/// The kernel's limit on the descriptors of one packet. It closes those that a receiver has no room for in
+/// The kernel's limit on the descriptors of one packet. It closes those that a receiver cannot fit in
 /// the receiving thread, which that can block.
 const SCM_MAX_FD: usize = 253;
 const CONTROL_SIZE: usize = rustix::cmsg_space!(ScmRights(SCM_MAX_FD));

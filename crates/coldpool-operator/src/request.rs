@@ -30,7 +30,7 @@ pub enum OperatorRequest {
         pid: u32,
         policy: VmPolicy,
     },
-    /// Collects garbage and settles every segment now. `compaction.requested_bytes` falls to zero.
+    /// Collects garbage and recompresses every segment now. `compaction.requested_bytes` falls to zero.
     Compact,
     /// Overrides the configured mode until the host restarts; `None` removes the override.
     SetEvictionMode(Option<EvictionMode>),

@@ -16,7 +16,7 @@ use crate::print_warning;
 use crate::range_filter::ADVISED_FILTER;
 use crate::restriction::Restriction;
 
-/// What a release does about pages for which the service grants no room in time. They count as unpooled
+/// What a release does about pages for which the service grants no memory in time. They count as unpooled
 /// memory afterwards in either case.
 #[derive(Clone, Copy)]
 pub enum Shortage {
@@ -26,7 +26,7 @@ pub enum Shortage {
     Overdraw,
 }
 
-/// The largest ROM or video RAM. A VM at its allowance has no room even for one page.
+/// The largest ROM or video RAM. A VM at its allowance has no memory even for one page.
 const SMALL_RELEASE_BYTES: usize = 16 << 20;
 
 /// Advice that changes a mapping without a need to release it.

@@ -21,7 +21,7 @@ pub struct Verdict {
     /// The attempt covered the range up to this address. The mappings above it differ.
     pub end: usize,
     pub state: State,
-    /// The service, in the mode `on`, has no room for the range.
+    /// The service, in the mode `on`, has no capacity for the range.
     pub is_lack_of_room: bool,
 }
 

@@ -27,7 +27,7 @@ struct ProcessState {
     registration_thread: Option<Thread>,
     is_awaiting_service: bool,
     has_seen_advice: bool,
-    /// Advising threads. Each is notified of a refusal for lack of room, and is disconnected once nothing is due.
+    /// Advising threads. Each is notified of a refusal for lack of capacity, and is disconnected once nothing is due.
     waiters: Vec<Sender<()>>,
 }
 
@@ -74,7 +74,7 @@ pub fn update_attachment<T>(update: impl FnOnce(&mut Attachment) -> T) -> T {
     result
 }
 
-/// Handles `MADV_MERGEABLE`. Ends the process if its first advice is refused for lack of room.
+/// Handles `MADV_MERGEABLE`. Ends the process if its first advice is refused for lack of capacity.
 pub fn advise_range(addresses: &Range<usize>) {
     let start = Instant::now();
     let mut state = lock_for_writing();
@@ -95,7 +95,7 @@ pub fn advise_range(addresses: &Range<usize>) {
                 "the VM does not fit and cannot start; with --allow-unpooled it would run outside the pool"
             ));
             // SAFETY: the call ends the process. Exit handlers would run in the middle of the program's own call.
-            unsafe { libc::_exit(launch::NO_ROOM_EXIT_STATUS) }
+            unsafe { libc::_exit(launch::OUT_OF_CAPACITY_EXIT_STATUS) }
         }
         Err(RecvTimeoutError::Timeout) if is_first => {
             print_warning(format_args!(

@@ -35,7 +35,7 @@ pub fn get_segment_limit(region_bytes: usize) -> usize {
 }
 
 /// A number of pages whose largest segment, plus `extra_page_bytes` per page, fits in `bytes`.
-pub fn count_payable_pages(bytes: usize, extra_page_bytes: usize) -> usize {
+pub fn count_reservable_pages(bytes: usize, extra_page_bytes: usize) -> usize {
     // Covers a page's entries in the segment's tables. The size is also rounded up to a page.
     const TABLE_BYTES: usize = 32;
     const {
@@ -81,8 +81,8 @@ impl Footprint {
     /// The size of the largest request. An owned segment counts as a buffer until it arrives.
     pub fn get_request_limit(&self) -> usize {
         let page_count = match self.owned_segment_bytes {
-            Some(_) => count_payable_pages(self.get_buffer_limit(), PAGE_SIZE)
-                .min(count_payable_pages(get_segment_limit(self.region_bytes), 0)),
+            Some(_) => count_reservable_pages(self.get_buffer_limit(), PAGE_SIZE)
+                .min(count_reservable_pages(get_segment_limit(self.region_bytes), 0)),
             None => self.get_buffer_limit() / PAGE_SIZE,
         };
         page_count.min(MAX_BATCH_PAGES) * PAGE_SIZE
@@ -177,7 +177,7 @@ mod tests {
     }
 
     #[test]
-    fn full_spill_file_leaves_room_for_every_other_page() {
+    fn full_spill_file_leaves_allowance_for_every_other_page() {
         let empty = Footprint::new(3 << 30, false);
         let allowance_bytes = 100 << 20;
         let spilled_bytes = empty.get_required_spill_bytes(allowance_bytes);

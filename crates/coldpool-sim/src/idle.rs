@@ -50,7 +50,7 @@ impl TrackedGuest {
             SyntheticContent { mix: ContentMix::only(PageClass::Private), ..SyntheticContent::new(1) };
         let spec = VmSpec::new("guest", size_bytes, ContentSource::Synthetic(content));
         let specs = vec![VmSpec { uses_huge_pages, ..spec }];
-        let service_spec = ServiceSpec::new(Testbed::compute_ample_budget(&specs), &["tenant"]);
+        let service_spec = ServiceSpec::new(Testbed::compute_unconstrained_budget(&specs), &["tenant"]);
         let mut testbed = Testbed::start(launcher, service_spec, specs)?;
         testbed.fleet.fill_all()?;
         testbed.attach_all()?;

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
-use coldpool_sim::longrun::{self, GarbageCause, PauseMoment, PressureSpec, Scale};
+use coldpool_sim::longrun::{self, GarbageCause, PausePoint, PressureSpec, Scale};
 use coldpool_sim::{Launcher, load_dump_specs};
 use serde::Serialize;
 
@@ -18,7 +18,7 @@ enum Scenario {
         /// Run one VM per raw RAM dump (*.ram) of this directory, instead of synthetic VMs
         #[arg(long, value_name = "DIR")]
         dumps: Option<PathBuf>,
-        /// Settle the pool before the garbage appears
+        /// Recompress the pool before the garbage appears
         #[arg(long)]
         settle: bool,
     },
@@ -28,7 +28,7 @@ enum Scenario {
         rounds: usize,
     },
     /// What compaction copies while a holder of its segments is paused
-    PausedHolder { moment: PauseMoment },
+    PausedHolder { moment: PausePoint },
     /// Compaction while the guests need twice the budget
     FullBudget {
         #[arg(long, value_name = "DIR")]

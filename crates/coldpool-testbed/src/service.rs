@@ -184,7 +184,7 @@ impl ServiceProcess {
         })
     }
 
-    /// Collects garbage, settles every segment, and waits for both.
+    /// Collects garbage, recompresses every segment, and waits for both.
     pub fn compact(&mut self, timeout: Duration) -> Result<HostStatus> {
         self.send_request(&OperatorRequest::Compact)?;
         self.wait_for_status(timeout, |status| {

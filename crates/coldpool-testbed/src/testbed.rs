@@ -30,7 +30,7 @@ impl Testbed {
     }
 
     /// Returns a budget that admits `vm_specs` without spilling, even if none of their pages compress.
-    pub fn compute_ample_budget(vm_specs: &[VmSpec]) -> usize {
+    pub fn compute_unconstrained_budget(vm_specs: &[VmSpec]) -> usize {
         vm_specs.iter().map(|spec| spec.size_bytes / 4 * 9 + (8 << 20)).sum::<usize>() + (512 << 20)
     }
 

@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::Duration;
 
-use coldpool_sim::longrun::{self, GarbageCause, PauseMoment, Scale};
+use coldpool_sim::longrun::{self, GarbageCause, PausePoint, Scale};
 use coldpool_sim::{
     ContentMix, ContentSource, Launcher, PageClass, ServiceSpec, SyntheticContent, Testbed, VmSpec,
 };
@@ -35,11 +35,11 @@ fn memory_returns_after_most_vms_exit() {
 
 /// The synthetic pages of one VM are larger in dense blocks.
 #[test]
-fn settling_never_enlarges_the_pool() {
+fn recompression_never_enlarges_the_pool() {
     let vm_specs = Scale { vm_count: 1, vm_bytes: 64 << 20 }.create_vm_specs();
     let report = longrun::measure_garbage(&create_launcher(), vm_specs, GarbageCause::Refault, true).unwrap();
-    assert!(report.settled_mib.unwrap() <= report.compacted_mib, "{report:?}");
-    assert!(report.fresh_settled_mib.unwrap() <= report.fresh_mib, "{report:?}");
+    assert!(report.recompressed_mib.unwrap() <= report.compacted_mib, "{report:?}");
+    assert!(report.fresh_recompressed_mib.unwrap() <= report.fresh_mib, "{report:?}");
 }
 
 #[test]
@@ -51,27 +51,26 @@ fn pool_stays_near_its_fresh_size_under_churn() {
     longrun::run_churn(&create_launcher(), SCALE, 6, check_round).unwrap();
 }
 
-fn check_live_pages_are_copied_once(moment: PauseMoment) {
+fn check_live_pages_are_copied_once(moment: PausePoint) {
     let report = longrun::measure_paused_holder(&create_launcher(), SCALE, moment).unwrap();
     assert!(report.rewritten_mib <= MAX_SIZE_RATIO * report.fresh_mib, "{report:?}");
     assert!(report.compacted_mib <= MAX_SIZE_RATIO * report.fresh_mib, "{report:?}");
 }
 
 #[test]
-fn holder_paused_before_the_survey_causes_no_repeated_copy() {
-    check_live_pages_are_copied_once(PauseMoment::BeforeSurvey);
+fn holder_paused_before_the_liveness_query_causes_no_repeated_copy() {
+    check_live_pages_are_copied_once(PausePoint::BeforeQuery);
 }
 
 #[test]
-fn holder_paused_after_the_survey_causes_no_repeated_copy() {
-    check_live_pages_are_copied_once(PauseMoment::AfterSurvey);
+fn holder_paused_after_the_liveness_query_causes_no_repeated_copy() {
+    check_live_pages_are_copied_once(PausePoint::AfterQuery);
 }
 
 #[test]
 fn pages_that_die_while_they_are_copied_are_collected() {
     let scale = Scale { vm_count: 2, vm_bytes: 16 << 20 };
-    let report =
-        longrun::measure_paused_holder(&create_launcher(), scale, PauseMoment::AfterRefault).unwrap();
+    let report = longrun::measure_paused_holder(&create_launcher(), scale, PausePoint::AfterRefault).unwrap();
     assert!(report.compacted_mib <= MAX_SIZE_RATIO * report.fresh_mib, "{report:?}");
 }
 
@@ -80,13 +79,17 @@ fn memory_returns_at_a_full_budget() {
     let spill_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let scale = Scale { vm_count: 4, vm_bytes: 64 << 20 };
     let report = longrun::measure_full_budget(&create_launcher(), scale, spill_directory.path()).unwrap();
-    let ample_report =
+    let unconstrained_report =
         longrun::measure_garbage(&create_launcher(), scale.create_vm_specs(), GarbageCause::Refault, false)
             .unwrap();
     // Pressure makes the VMs evict refaulted pages again, so sizes are compared per evicted byte.
-    let fresh_mib = ample_report.fresh_mib * report.live_guest_mib / ample_report.live_guest_mib;
-    assert!(report.live_guest_mib > 2.0 * ample_report.live_guest_mib, "the budget did not bind: {report:?}");
-    assert!(report.compacted_mib <= MAX_SIZE_RATIO * fresh_mib, "{report:?}, {ample_report:?}");
+    let fresh_mib =
+        unconstrained_report.fresh_mib * report.live_guest_mib / unconstrained_report.live_guest_mib;
+    assert!(
+        report.live_guest_mib > 2.0 * unconstrained_report.live_guest_mib,
+        "the budget did not bind: {report:?}"
+    );
+    assert!(report.compacted_mib <= MAX_SIZE_RATIO * fresh_mib, "{report:?}, {unconstrained_report:?}");
 }
 
 #[test]
@@ -133,5 +136,5 @@ fn vm_that_shares_with_hundreds_of_others_holds_few_descriptors() {
     let scale = Scale { vm_count: 300, vm_bytes: 10 << 20 };
     let report = longrun::measure_sharing(&create_launcher(), scale).unwrap();
     assert!(report.peak_vm_descriptor_count <= MAX_VM_DESCRIPTORS, "{report:?}");
-    assert!(report.settled_mib <= MAX_SIZE_RATIO * report.initial_mib, "{report:?}");
+    assert!(report.recompressed_mib <= MAX_SIZE_RATIO * report.initial_mib, "{report:?}");
 }

@@ -127,7 +127,7 @@ impl Client {
         let _serialized = self.lock_region(&addresses)?;
         let _guard = RestoreGuard::new(&self.shared, addresses.start);
         match self.release_region(&addresses, limits.grant_deadline) {
-            Err(Error::NoRoom(missing_bytes)) if missing_bytes <= limits.max_overdraft_bytes => {
+            Err(Error::OutOfMemory(missing_bytes)) if missing_bytes <= limits.max_overdraft_bytes => {
                 self.shared.pager.lock().exempt_bytes = addresses.len();
                 let result = self.release_region(&addresses, Instant::now());
                 self.shared.pager.lock().exempt_bytes = 0;
@@ -157,7 +157,7 @@ impl Client {
             drop(pager);
             std::thread::sleep(RETRY_INTERVAL);
         }
-        Err(Error::NoRoom(addresses.len()))
+        Err(Error::OutOfMemory(addresses.len()))
     }
 
     /// Drops the content of a region and stops managing it.

@@ -138,7 +138,7 @@ impl Batch {
             .sum();
         let (mut reader, mut yielder) = (PageReader::default(), Yielder::default());
         let mut decoded_pages =
-            MappedArray::<Page>::new(COMPARE_STEP_PAGES).expect("the address space has room for a buffer");
+            MappedArray::<Page>::new(COMPARE_STEP_PAGES).expect("a buffer fits in the address space");
         for step in order.chunks(COMPARE_STEP_PAGES) {
             let mut proofs = [None; COMPARE_STEP_PAGES];
             for ((index, decoded), proof) in step.iter().zip(&mut *decoded_pages).zip(&mut proofs) {

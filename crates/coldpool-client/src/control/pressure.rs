@@ -51,11 +51,11 @@ impl PressureRelief {
         let restored_pages = std::mem::take(&mut pager.spill.restored_pages);
         let (shortfall_bytes, is_reclaim) =
             (pager.get_compression_shortfall(), pager.has_reclaim_shortfall());
-        // A shared segment is paid with allowance. At the minimum, that buys one batch and no lasting room.
+        // A shared segment is paid with allowance. At the minimum, that buys one batch and no lasting memory.
         let footprint = pager.get_footprint();
         let may_publish = may_publish
             && (footprint.owned_segment_bytes.is_some()
-                || pager.allowance.get_affordable_segment_bytes(&footprint) > MIN_SEGMENT_RESERVATION);
+                || pager.allowance.get_max_segment_reservation(&footprint) > MIN_SEGMENT_RESERVATION);
         drop(pager);
         if shortfall_bytes == 0 {
             self.shortfall_start_time = None;

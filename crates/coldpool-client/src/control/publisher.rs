@@ -255,9 +255,7 @@ impl Publisher {
     ) {
         match self.spend_credit(shared, connection, credit_pages, needs_reservation) {
             Ok(()) => {}
-            Err(CreditError::NoMemory) => {
-                self.retry_later("the allowance has no room for a request".to_owned())
-            }
+            Err(CreditError::NoMemory) => self.retry_later("a request exceeds the allowance".to_owned()),
             Err(CreditError::Blocked) => self.finish_front_job(self.eviction_blocker.clone()),
         }
     }

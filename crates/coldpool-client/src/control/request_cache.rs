@@ -5,7 +5,7 @@
 use std::io;
 
 use coldpool_linux::shared_buffer::SharedBuffer;
-use coldpool_protocol::footprint::{PUBLICATION_MARGIN, count_payable_pages};
+use coldpool_protocol::footprint::{PUBLICATION_MARGIN, count_reservable_pages};
 use coldpool_segment::{PAGE_SIZE, get_max_segment_size};
 use parking_lot::MutexGuard;
 
@@ -35,9 +35,9 @@ impl RequestCache {
         let footprint = pager.get_footprint();
         let get_owned_bytes =
             |page_count| footprint.owned_segment_bytes.map_or(0, |_| get_max_segment_size(page_count));
-        let room_bytes =
-            pager.get_buffer_room(0).min(pager.allowance.get_affordable_segment_bytes(&footprint));
-        let can_reuse = !needs_reservation && get_owned_bytes(credit_pages) <= room_bytes;
+        let available_bytes =
+            pager.get_available_buffer_bytes(0).min(pager.allowance.get_max_segment_reservation(&footprint));
+        let can_reuse = !needs_reservation && get_owned_bytes(credit_pages) <= available_bytes;
         let spare_buffer =
             self.spare_buffer.take_if(|buffer| can_reuse && buffer.len() / PAGE_SIZE >= credit_pages);
         let mut page_count = credit_pages;
@@ -99,24 +99,26 @@ impl RequestCache {
     }
 }
 
-/// The number of pages, up to `credit_pages`, for which a new request and its segment have room.
+/// The number of pages, up to `credit_pages`, for which a new request and its segment fit the allowance.
 ///
 /// Both come out of the client's own allowance, so a paused client ties up no shared memory. Half of the
-/// publication margin is enough to start; each commit then makes room for a larger batch.
+/// publication margin is enough to start; each commit then frees memory for a larger batch.
 fn count_request_pages(pager: &Pager, credit_pages: usize, needs_reservation: bool) -> usize {
-    let (footprint, room_bytes) = (pager.get_footprint(), pager.get_buffer_room(PUBLICATION_MARGIN / 2));
-    let page_count = credit_pages.min(room_bytes / PAGE_SIZE);
+    let (footprint, available_bytes) =
+        (pager.get_footprint(), pager.get_available_buffer_bytes(PUBLICATION_MARGIN / 2));
+    let page_count = credit_pages.min(available_bytes / PAGE_SIZE);
     if footprint.owned_segment_bytes.is_some() {
-        let segment_pages = count_payable_pages(pager.allowance.get_affordable_segment_bytes(&footprint), 0);
-        return page_count.min(segment_pages).min(count_payable_pages(room_bytes, PAGE_SIZE));
+        let segment_pages =
+            count_reservable_pages(pager.allowance.get_max_segment_reservation(&footprint), 0);
+        return page_count.min(segment_pages).min(count_reservable_pages(available_bytes, PAGE_SIZE));
     }
     if !needs_reservation {
         return page_count;
     }
     let free_bytes =
         (pager.allowance.get_bytes() + PUBLICATION_MARGIN / 2).saturating_sub(footprint.get_used_bytes());
-    let page_count = page_count.min(count_payable_pages(free_bytes, PAGE_SIZE));
-    match count_payable_pages(pager.allowance.get_segment_reservation_limit(&footprint), 0) {
+    let page_count = page_count.min(count_reservable_pages(free_bytes, PAGE_SIZE));
+    match count_reservable_pages(pager.allowance.get_segment_reservation_limit(&footprint), 0) {
         // A client that can reserve nothing publishes without a reservation, and the service decides.
         0 => page_count,
         payable_count => page_count.min(payable_count),

@@ -1,7 +1,7 @@
 //! Frees an owned segment without the service, by restoring the pages that it still holds.
 //!
 //! A segment that is larger than those pages wastes memory. While there is none, a VM's pages and segments
-//! together are no larger than the VM, so its allowance needs room for only one more segment.
+//! together are no larger than the VM, so its allowance needs memory for only one more segment.
 
 use std::time::{Duration, Instant};
 
@@ -17,7 +17,7 @@ use crate::shared::Shared;
 const STEP_PAGES: usize = 32;
 /// The control thread serves its other work between two turns.
 const TURN_DURATION: Duration = Duration::from_millis(2);
-/// How soon a step is repeated that found no room or a busy kernel.
+/// How soon a step is repeated that found no memory or a busy kernel.
 const RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 struct Release {
@@ -93,7 +93,7 @@ impl Release {
             };
             if page_count == 0 {
                 // A fault that waits for this segment makes the client spill.
-                return Err(if pager.get_room_wait_start().is_some() { Step::Retry } else { Step::Finish });
+                return Err(if pager.get_memory_wait_start().is_some() { Step::Retry } else { Step::Finish });
             }
             let pages = self.list_next_pages(pager, slot, page_count).ok_or(Step::Retry)?;
             Ok(pager.plan_restore(pages, Access::Write))

@@ -115,10 +115,10 @@ impl ProbeBudget {
         let has_rate_risen = rate_fraction > 2.0 * self.burst_rate_fraction;
         if has_rate_risen || self.next_burst_time.is_none_or(|time| now >= time) {
             let unused_faults = self.available_faults + std::mem::take(&mut self.refunded_faults);
-            let affordable_rate = self.get_remaining_loss() / self.fine_cost.get_seconds_per_fault();
-            let fault_rate = (FINE_FAULT_RATE * rate_fraction).min(affordable_rate);
+            let max_fault_rate = self.get_remaining_loss() / self.fine_cost.get_seconds_per_fault();
+            let fault_rate = (FINE_FAULT_RATE * rate_fraction).min(max_fault_rate);
             let max_unused_faults =
-                MAX_UNUSED_FAULTS.min(interval.as_secs_f64() * (affordable_rate - fault_rate));
+                MAX_UNUSED_FAULTS.min(interval.as_secs_f64() * (max_fault_rate - fault_rate));
             self.available_faults =
                 unused_faults.min(max_unused_faults) + interval.as_secs_f64() * fault_rate;
             (self.next_burst_time, self.burst_rate_fraction) = (Some(now + interval), rate_fraction);
@@ -130,7 +130,7 @@ impl ProbeBudget {
     }
 
     /// Fine probes take all that remains, so only half of their loss can hold back a coarse probe.
-    pub(super) fn can_afford_coarse_probe(&self) -> bool {
+    pub(super) fn can_start_coarse_probe(&self) -> bool {
         self.get_remaining_loss() > self.fine_cost.get_loss() / 2.0
     }
 
@@ -159,7 +159,7 @@ impl ProbeBudget {
         })
     }
 
-    pub(super) fn settle(
+    pub(super) fn record_fine_probe(
         &mut self,
         page_count: usize,
         charged_faults: usize,

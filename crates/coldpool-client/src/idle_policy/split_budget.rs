@@ -54,12 +54,12 @@ impl SplitBudget {
     pub fn try_charge(&mut self, rate: TouchRate) -> Option<f64> {
         let fraction = if self.is_guest_busy() { BUSY_SPLIT_RATE_FRACTION } else { SPLIT_RATE_FRACTION };
         let max_rate = (self.max_touch_rate - self.touch_rate - self.unassigned_touch_rate) * fraction;
-        let is_affordable = rate.per_second <= max_rate.max(0.0);
-        self.refusal_ratio += (f64::from(!is_affordable) - self.refusal_ratio) / 32.0;
+        let is_within_limit = rate.per_second <= max_rate.max(0.0);
+        self.refusal_ratio += (f64::from(!is_within_limit) - self.refusal_ratio) / 32.0;
         if rate.per_second - rate.resolution <= max_rate {
             self.unassigned_touch_rate += rate.per_second;
         }
-        let charged_rate = is_affordable.then(|| std::mem::take(&mut self.unassigned_touch_rate))?;
+        let charged_rate = is_within_limit.then(|| std::mem::take(&mut self.unassigned_touch_rate))?;
         self.touch_rate += charged_rate;
         Some(charged_rate)
     }

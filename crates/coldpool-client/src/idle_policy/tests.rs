@@ -224,7 +224,12 @@ fn fine_probes_slow_down_while_they_find_nothing_and_recover() {
     let mut now = Instant::now();
     let mut measure_burst = |cold_count| {
         (0..32).for_each(|_| {
-            budget.settle(CHUNK_PAGES, CHUNK_PAGES - cold_count, CHUNK_PAGES - cold_count, cold_count)
+            budget.record_fine_probe(
+                CHUNK_PAGES,
+                CHUNK_PAGES - cold_count,
+                CHUNK_PAGES - cold_count,
+                cold_count,
+            )
         });
         budget.available_faults = 0.0;
         now += 2 * THRESHOLD;

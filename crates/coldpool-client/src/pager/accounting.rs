@@ -26,7 +26,7 @@ impl Pager {
         }
     }
 
-    /// Counts the room that restores are waiting for as in use.
+    /// Counts the memory that restores are waiting for as in use.
     pub fn get_needs(&self) -> MemoryNeeds {
         let needs = self.allowance.get_needs(&self.get_footprint());
         let used_bytes = (needs.used_bytes + self.awaited_bytes).min(needs.demand_bytes);
@@ -42,10 +42,10 @@ impl Pager {
         }
     }
 
-    /// The time for which the guest has waited for stored pages and for room.
+    /// The time for which the guest has waited for stored pages and for memory.
     pub fn get_stall_duration(&self) -> Duration {
         Duration::from_micros(self.counters.refault_latency.total_microseconds)
-            + self.get_room_wait_duration()
+            + self.get_memory_wait_duration()
     }
 
     pub fn get_statistics(&self) -> ClientStatistics {
@@ -62,7 +62,7 @@ impl Pager {
     }
 
     /// Whether `bytes` more fit without asking the service for more. Speculation needs that.
-    pub fn has_spare_room(&mut self, bytes: usize) -> bool {
+    pub fn has_spare_bytes(&mut self, bytes: usize) -> bool {
         self.is_below_pressure_threshold(bytes) && self.has_segment_headroom(bytes)
     }
 
@@ -77,12 +77,12 @@ impl Pager {
     }
 
     /// Whether `bytes` more of guest pages fit now. A shortage is reported to the service.
-    pub fn has_room(&mut self, bytes: usize) -> bool {
+    pub fn has_available_bytes(&mut self, bytes: usize) -> bool {
         // Both have effects.
         self.has_allowance_for(bytes) & self.has_segment_headroom(bytes)
     }
 
-    /// Like [`Self::has_room`], once sparse segments are freed.
+    /// Like [`Self::has_available_bytes`], once sparse segments are freed.
     pub fn has_allowance_for(&mut self, bytes: usize) -> bool {
         if !self.is_below_pressure_threshold(bytes) {
             self.signal_pressure();
@@ -92,7 +92,7 @@ impl Pager {
     }
 
     /// Buffer memory that may be allocated now, if `borrowed_bytes` of the publication margin are used too.
-    pub fn get_buffer_room(&self, borrowed_bytes: usize) -> usize {
+    pub fn get_available_buffer_bytes(&self, borrowed_bytes: usize) -> usize {
         let footprint = self.get_footprint();
         let free_bytes =
             (self.allowance.get_bytes() + borrowed_bytes).saturating_sub(footprint.get_used_bytes());
@@ -119,7 +119,7 @@ impl Pager {
 
     pub fn is_under_pressure(&self) -> bool {
         self.pressure_time.is_some_and(|time| time.elapsed() < PRESSURE_DURATION)
-            || self.get_room_wait_start().is_some()
+            || self.get_memory_wait_start().is_some()
     }
 
     pub fn mark_changed(&mut self) {

@@ -79,7 +79,7 @@ impl Pager {
         self.pass_time.is_some_and(|time| now < time + self.reuse_period)
     }
 
-    /// Whether memory is short, or about to be, and kept pages could make room. The most recent faults never do.
+    /// Whether memory is short, or about to be, and kept pages could free memory. The most recent faults never do.
     pub fn needs_clean_eviction(&self) -> bool {
         self.table.get_counts().kept > PROTECTED_FAULT_COUNT
             && !self.allowance.has_unpinned_io()

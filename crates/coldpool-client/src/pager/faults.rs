@@ -223,7 +223,7 @@ impl Pager {
         Some(FaultTask { fault, claim, work })
     }
 
-    /// Returns the work with the pages that it will map, or `None` if the fault waits for room.
+    /// Returns the work with the pages that it will map, or `None` if the fault waits for memory.
     fn plan_fault_work(&mut self, fault: Fault, state: PageState) -> Option<(Addresses, FaultWork)> {
         let address = fault.address;
         // As without the client, reading untouched memory allocates none.
@@ -231,13 +231,13 @@ impl Pager {
             && fault.may_map_huge_page
             && state == PageState::Unpopulated
             && self.table.is_fresh_huge_chunk(address)
-            && self.has_room(CHUNK_SIZE)
+            && self.has_available_bytes(CHUNK_SIZE)
         {
             self.reserved_bytes += CHUNK_SIZE;
             let chunk = self.get_region_mut(address).get_chunk_range(address);
             return Some((chunk, FaultWork::AllocateChunk));
         }
-        (state.is_charged() || self.make_room_for_page(address)).then(|| {
+        (state.is_charged() || self.request_page_memory(address)).then(|| {
             (get_page_range(address), FaultWork::Restore(self.plan_restore([address], fault.access)))
         })
     }

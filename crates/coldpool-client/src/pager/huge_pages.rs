@@ -22,7 +22,7 @@ pub fn allocate_huge_page(zeros: &mut Option<ZeroedChunk>, address: usize) {
 impl Pager {
     /// Serves the first read of a fresh huge chunk as the kernel's huge zero page would. Returns whether it did.
     pub(super) fn map_zero_chunk(&mut self, address: usize) -> bool {
-        if !self.table.is_fresh_huge_chunk(address) || !self.has_spare_room(2 * CHUNK_SIZE) {
+        if !self.table.is_fresh_huge_chunk(address) || !self.has_spare_bytes(2 * CHUNK_SIZE) {
             return false;
         }
         let region = self.get_region_mut(address);
@@ -44,8 +44,9 @@ impl Pager {
             && CHUNK_PAGES - (counts.charged - counts.zero_mapped) < MIN_EDGE_PAGES_TO_SPLIT
             && !region.memory.is_huge(chunk.start);
         let absent_pages = is_eligible.then(|| self.list_pages(chunk, |state| !state.is_charged()))?;
-        let has_room = absent_pages.is_empty() || self.has_spare_room(absent_pages.len() * PAGE_SIZE);
-        has_room.then(|| self.plan_speculation(absent_pages, Access::ReadOrWrite))
+        let has_available_bytes =
+            absent_pages.is_empty() || self.has_spare_bytes(absent_pages.len() * PAGE_SIZE);
+        has_available_bytes.then(|| self.plan_speculation(absent_pages, Access::ReadOrWrite))
     }
 
     /// A split maps the shared zero page wherever the huge page had zeros, and a collapse refuses that page in a

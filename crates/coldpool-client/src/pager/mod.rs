@@ -7,9 +7,9 @@ mod clean_pages;
 mod failures;
 mod faults;
 mod huge_pages;
+mod memory_limit;
 mod regions;
 mod restoring;
-mod room;
 mod spilling;
 mod staging;
 #[cfg(test)]
@@ -28,8 +28,8 @@ use coldpool_protocol::ClientStatistics;
 use self::faults::FaultQueue;
 pub use self::faults::{FaultOutcome, FaultTask, FaultWork};
 pub use self::huge_pages::allocate_huge_page;
+use self::memory_limit::MemoryWaiters;
 pub use self::restoring::{InstallError, RestoreError, RestorePlan};
-use self::room::RoomWaiters;
 use self::spilling::SpillState;
 pub use self::spilling::{SpillBatch, SpillTask, UNSPILL_BATCH_PAGES};
 use self::victims::VictimClock;
@@ -67,7 +67,7 @@ pub struct Pager {
     has_unreported_changes: bool,
     has_unreported_pressure: bool,
     has_wake_request: bool,
-    room_waiters: RoomWaiters,
+    memory_waiters: MemoryWaiters,
     victim_clock: VictimClock,
     zero_pages: ZeroPageQueue,
     /// Memory that is read again within this time is not cold.
@@ -105,7 +105,7 @@ impl Pager {
             has_unreported_changes: false,
             has_unreported_pressure: false,
             has_wake_request: false,
-            room_waiters: RoomWaiters::default(),
+            memory_waiters: MemoryWaiters::default(),
             victim_clock: VictimClock::default(),
             zero_pages: ZeroPageQueue::default(),
             faults: FaultQueue::default(),

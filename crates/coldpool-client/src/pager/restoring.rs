@@ -55,7 +55,7 @@ pub enum RestoreError {
     #[error(transparent)]
     Install(#[from] InstallError),
     #[error("the allowance of {allowance_bytes} bytes is used up, the service grants no more, and {cause}")]
-    NoRoom { allowance_bytes: usize, cause: String },
+    OutOfMemory { allowance_bytes: usize, cause: String },
 }
 
 impl Pager {

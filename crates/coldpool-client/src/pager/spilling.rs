@@ -20,7 +20,7 @@ use crate::spill_file::{SpillFile, SpillWriter};
 const SERVICE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A shortage that comes this soon after a write does not wait for the service again, and no page returns sooner.
 const SPILL_PERIOD: Duration = Duration::from_secs(1);
-/// While the client spills, it keeps this much room ahead of the faults.
+/// While the client spills, it keeps this much memory ahead of the faults.
 const SPILL_AHEAD_BYTES: usize = 2 * SPILL_BATCH_PAGES * PAGE_SIZE;
 pub const UNSPILL_BATCH_PAGES: usize = 64;
 /// How soon the search is repeated after no page could be spilled, as when all are pinned.
@@ -41,7 +41,7 @@ pub enum SpillTask {
     /// Bring the reservation to its target.
     Resize,
     WriteBatch,
-    /// Bring spilled pages back, because there is room again.
+    /// Bring spilled pages back, because memory is available again.
     ReadBatch,
 }
 
@@ -124,7 +124,7 @@ impl Pager {
         }
     }
 
-    /// Pages return only while they leave the room that compression would otherwise have to make.
+    /// Pages return only while they leave the memory that compression would otherwise have to free.
     fn should_unspill(&self, now: Instant) -> bool {
         let bytes = UNSPILL_BATCH_PAGES * PAGE_SIZE;
         self.table.get_counts().spilled > 0
@@ -149,7 +149,7 @@ impl Pager {
         let mut pages = self.list_pages(&(start..chunk.end), |state| matches!(state, PageState::Spilled(_)));
         self.spill.read_cursor = pages.get(UNSPILL_BATCH_PAGES).copied().unwrap_or(chunk.end);
         pages.truncate(UNSPILL_BATCH_PAGES);
-        self.has_room(pages.len() * PAGE_SIZE).then(|| self.plan_restore(pages, Access::Write))
+        self.has_available_bytes(pages.len() * PAGE_SIZE).then(|| self.plan_restore(pages, Access::Write))
     }
 
     /// Maps the pages of `plan`, and queues them for the pool. One that cannot be read stays where it is, and

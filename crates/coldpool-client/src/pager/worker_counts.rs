@@ -58,8 +58,8 @@ impl Pager {
         bytes == 0
             || !self.faults.may_be_discarding(now)
                 && self.workers.charged_bytes + bytes <= self.get_footprint().get_readahead_limit()
-                && bytes <= self.get_buffer_room(0)
-                && (kind != WorkerKind::Readahead || self.has_spare_room(2 * bytes))
+                && bytes <= self.get_available_buffer_bytes(0)
+                && (kind != WorkerKind::Readahead || self.has_spare_bytes(2 * bytes))
     }
 
     pub fn release_worker(&mut self, kind: WorkerKind) {

@@ -86,7 +86,7 @@ pub fn restore_range_until(
 ) -> Result<(), Error> {
     let _guard = RestoreGuard::new(shared, addresses.start);
     let mut restore = RangeRestore::begin(shared, addresses)?;
-    restore.wait_for_room(grant_deadline)?;
+    restore.wait_for_memory(grant_deadline)?;
     restore.restore_spilled_pages(addresses)?;
     split_aligned(addresses, MAX_PLAN_PAGES * PAGE_SIZE).try_for_each(|step| restore.restore_step(&step))
 }
@@ -121,11 +121,11 @@ impl<'a> RangeRestore<'a> {
         Ok(Self { shared, loader, yielder, awaited_bytes })
     }
 
-    fn wait_for_room(&mut self, deadline: Instant) -> Result<(), Error> {
+    fn wait_for_memory(&mut self, deadline: Instant) -> Result<(), Error> {
         let bytes = self.awaited_bytes;
         while bytes > 0 && !self.shared.run_step(&mut self.yielder, |pager| may_restore(pager, bytes)) {
             if Instant::now() >= deadline || !self.shared.is_connected() {
-                return Err(Error::NoRoom(bytes));
+                return Err(Error::OutOfMemory(bytes));
             }
             thread::sleep(Duration::from_millis(5));
         }
@@ -177,7 +177,7 @@ impl<'a> RangeRestore<'a> {
         let lacks_headroom = |pager: &mut Pager| !pager.has_segment_headroom(MAX_PLAN_PAGES * PAGE_SIZE);
         while self.awaited_bytes > 0 && self.shared.run_step(&mut self.yielder, lacks_headroom) {
             if Instant::now() >= headroom_deadline {
-                return Err(Error::NoRoom(self.awaited_bytes));
+                return Err(Error::OutOfMemory(self.awaited_bytes));
             }
             thread::sleep(Duration::from_millis(1));
         }
@@ -187,7 +187,7 @@ impl<'a> RangeRestore<'a> {
                 .collect();
             let bytes = pages.len() * PAGE_SIZE;
             if bytes > 0 && !may_restore(pager, bytes) {
-                return Err(Error::NoRoom(bytes));
+                return Err(Error::OutOfMemory(bytes));
             }
             let received_bytes = bytes.min(self.awaited_bytes);
             self.awaited_bytes -= received_bytes;

@@ -36,8 +36,8 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
             if is_cold && *shared.eviction_mode.lock() != EvictionMode::Off {
                 evict_clean_pages(shared, Some(&mut loader), &step.addresses, Candidates::All);
             }
-        } else if !pager.has_spare_room(2 * step.addresses.len()) {
-            // Speculation must not take the room that faults need.
+        } else if !pager.has_spare_bytes(2 * step.addresses.len()) {
+            // Speculation must not take the memory that faults need.
             shared.unlock(pager);
         } else if let StepKind::Restore(access) = step.kind {
             // A worker that stays busy must not leave earlier chunks charged.

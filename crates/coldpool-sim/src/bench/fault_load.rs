@@ -1,4 +1,4 @@
-//! An open-loop fault load on settled pages, and the same load on a handler that decodes nothing.
+//! An open-loop fault load on recompressed pages, and the same load on a handler that decodes nothing.
 
 use std::thread;
 use std::time::{Duration, SystemTime};
@@ -44,7 +44,7 @@ pub struct FaultLoad {
 }
 
 impl FaultLoad {
-    /// Fills, evicts and settles the VMs in the first domain of the service.
+    /// Fills, evicts and recompresses the VMs in the first domain of the service.
     pub fn prepare(
         environment: &Environment,
         service_spec: ServiceSpec,

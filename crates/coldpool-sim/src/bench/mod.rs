@@ -40,7 +40,7 @@ const GIB: f64 = 1024.0 * MIB;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Row {
-    /// Net memory ratio, first pass and settled, of isolated VMs and of one domain
+    /// Net memory ratio, first pass and recompressed, of isolated VMs and of one domain
     Ratio,
     /// Eviction throughput by core count
     Storm,
@@ -117,7 +117,7 @@ impl Environment<'_> {
 
 fn create_service_spec(vm_specs: &[VmSpec], domain_count: usize) -> ServiceSpec {
     let domains: Vec<_> = (0..domain_count).map(|index| format!("domain-{index}")).collect();
-    ServiceSpec::new(Testbed::compute_ample_budget(vm_specs), &domains)
+    ServiceSpec::new(Testbed::compute_unconstrained_budget(vm_specs), &domains)
 }
 
 fn convert_to_bytes(page_count: usize) -> f64 {

@@ -138,7 +138,7 @@ fn measure_zram(environment: &Environment, uses_ksm: bool) -> Result<(Measuremen
     Ok((measurement, zram_usage.payload_bytes))
 }
 
-/// The times of the settled stage include the first pass.
+/// The times of the recompressed stage include the first pass.
 fn measure_coldpool(environment: &Environment, sharing: Sharing) -> Result<Vec<Measurement>> {
     let mut testbed = environment.start_corpus_testbed(sharing)?;
     let fill_reports = testbed.fleet.fill_each()?;

@@ -1,4 +1,4 @@
-//! Net host memory for the evicted corpus, after the first pass and once settled.
+//! Net host memory for the evicted corpus, after the first pass and once recompressed.
 
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,7 @@ use super::{Environment, GIB, MIB, OPERATION_TIMEOUT, convert_to_bytes};
 #[derive(Clone, Copy, PartialEq)]
 pub enum Stage {
     FirstPass,
-    Settled,
+    Recompressed,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -24,12 +24,12 @@ pub struct StageTimes {
 }
 
 impl Stage {
-    pub const ALL: [Self; 2] = [Self::FirstPass, Self::Settled];
+    pub const ALL: [Self; 2] = [Self::FirstPass, Self::Recompressed];
 
     pub fn get_name(self) -> &'static str {
         match self {
             Self::FirstPass => "first pass",
-            Self::Settled => "settled",
+            Self::Recompressed => "settled",
         }
     }
 
@@ -41,7 +41,7 @@ impl Stage {
                 testbed.fleet.evict_all(OPERATION_TIMEOUT)?;
                 ensure!(start.elapsed() < OPERATION_TIMEOUT, "eviction timed out");
             }
-            Self::Settled => drop(testbed.service.compact(OPERATION_TIMEOUT)?),
+            Self::Recompressed => drop(testbed.service.compact(OPERATION_TIMEOUT)?),
         }
         Ok(StageTimes { wall_time: start.elapsed(), cpu_time: testbed.get_cpu_time()? - start_cpu_time })
     }

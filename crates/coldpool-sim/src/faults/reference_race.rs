@@ -120,8 +120,8 @@ fn run_steps(
 ) -> Result<()> {
     let count_steps = |kinds: &[Step]| steps.iter().filter(|step| kinds.contains(step)).count();
     let kill_count = count_steps(&[Step::Kill, Step::KillWhilePublishing]);
-    let mut newcomers = start_filled_vms(host, kill_count + count_steps(&[Step::Exit]))?;
-    let mut waiting_newcomers = newcomers.iter_mut();
+    let mut new_holders = start_filled_vms(host, kill_count + count_steps(&[Step::Exit]))?;
+    let mut waiting_new_holders = new_holders.iter_mut();
     for (vm, step) in holders.iter_mut().zip(steps) {
         let commands: &[Command] = match step {
             Step::Hold | Step::Kill => &[],
@@ -137,11 +137,11 @@ fn run_steps(
         }
         if !matches!(step, Step::Hold | Step::Republish) {
             thread::sleep(successor_delay);
-            waiting_newcomers.next().expect("each VM that leaves has a successor").send_command(&EVICT)?;
+            waiting_new_holders.next().expect("each VM that leaves has a successor").send_command(&EVICT)?;
         }
     }
-    newcomers.iter_mut().try_for_each(receive_eviction)?;
-    report.publication_count += newcomers.len() + count_steps(&[Step::Republish]);
+    new_holders.iter_mut().try_for_each(receive_eviction)?;
+    report.publication_count += new_holders.len() + count_steps(&[Step::Republish]);
     for (vm, step) in holders.iter_mut().zip(steps) {
         if matches!(step, Step::Republish | Step::Exit) {
             vm.receive_reply::<usize>(HANG_TIMEOUT)?;
@@ -156,7 +156,7 @@ fn run_steps(
             Step::Kill | Step::KillWhilePublishing => {}
         }
         host.monitor.forget_vm(vm.get_pid());
-        *vm = newcomers.pop().expect("each VM that leaves has a successor");
+        *vm = new_holders.pop().expect("each VM that leaves has a successor");
     }
     report.release_count += count_steps(&[Step::Republish, Step::Exit, Step::KillWhilePublishing]);
     report.exit_count += count_steps(&[Step::Exit]);

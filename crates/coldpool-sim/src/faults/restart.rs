@@ -26,7 +26,7 @@ pub fn run_restart(
     vm_size_bytes: usize,
 ) -> Result<RestartReport> {
     let vm_specs: Vec<_> = (0..vm_count).map(|index| create_vm_spec(index, vm_size_bytes)).collect();
-    let service_spec = environment.create_service_spec(Testbed::compute_ample_budget(&vm_specs));
+    let service_spec = environment.create_service_spec(Testbed::compute_unconstrained_budget(&vm_specs));
     let mut testbed = Testbed::start(&environment.launcher, service_spec, vm_specs)?;
     let start = Instant::now();
     testbed.attach_all()?;

@@ -115,8 +115,8 @@ pub struct SharingReport {
     /// After it has evicted.
     pub segment_mib: f64,
     /// After the operator's `compact`.
-    pub settled_mib: f64,
-    pub settled_vm_descriptor_count: usize,
+    pub recompressed_mib: f64,
+    pub recompressed_vm_descriptor_count: usize,
 }
 
 /// Each of `scale.vm_count` VMs evicts its own part of one image. Then one more VM evicts the whole image.
@@ -154,8 +154,8 @@ pub fn measure_sharing(launcher: &Launcher, scale: Scale) -> Result<SharingRepor
         peak_vm_descriptor_count,
         initial_mib,
         segment_mib,
-        settled_mib: measure_segment_mib()?,
-        settled_vm_descriptor_count: count_descriptors(&large_pid)?,
+        recompressed_mib: measure_segment_mib()?,
+        recompressed_vm_descriptor_count: count_descriptors(&large_pid)?,
     };
     large_vm.verify_all()?;
     fleet.execute_all::<usize>(|vm_index, _| Command::Verify { pages: get_part(vm_index) })?;

@@ -14,8 +14,8 @@ use crate::{
     measure_peak,
 };
 
-/// Lets running VMs answer a survey, and is well below the survey's timeout.
-const SURVEY_DELAY: Duration = Duration::from_millis(500);
+/// Lets running VMs answer a liveness query, and is well below the liveness query's timeout.
+const QUERY_DELAY: Duration = Duration::from_millis(500);
 /// Covers the service's timeouts for a silent holder and several retries after them.
 const PAUSE_DURATION: Duration = Duration::from_secs(10);
 
@@ -33,11 +33,11 @@ pub struct GarbageReport {
     pub compacted_mib: f64,
     /// The segments of an empty pool into which the same live pages were evicted.
     pub fresh_mib: f64,
-    /// Of a pool that was settled at first: the compacted and the fresh pool, once both are settled.
+    /// Of a pool that was recompressed at first: the compacted and the fresh pool, once both are recompressed.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub settled_mib: Option<f64>,
+    pub recompressed_mib: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub fresh_settled_mib: Option<f64>,
+    pub fresh_recompressed_mib: Option<f64>,
     pub rewritten_mib: f64,
     /// Guest memory that is still evicted, without zero pages.
     pub live_guest_mib: f64,
@@ -87,19 +87,19 @@ pub fn measure_garbage(
     launcher: &Launcher,
     vm_specs: Vec<VmSpec>,
     cause: GarbageCause,
-    should_settle: bool,
+    should_recompress: bool,
 ) -> Result<GarbageReport> {
     let (vm_count, service_spec) = (vm_specs.len(), create_service_spec(&vm_specs));
     let mut host = Host::start(launcher, vm_specs, service_spec)?;
-    let settle_pool = |host: &mut Host| {
-        should_settle
+    let recompress_pool = |host: &mut Host| {
+        should_recompress
             .then(|| host.service.compact(OPERATION_TIMEOUT).and_then(|_| host.measure_segment_mib()))
             .transpose()
     };
     let start = Instant::now();
     host.fleet.evict_all(OPERATION_TIMEOUT)?;
     let storm_seconds = start.elapsed().as_secs_f64();
-    settle_pool(&mut host)?;
+    recompress_pool(&mut host)?;
     host.wait_for_compaction()?;
     let (initial_mib, initial_rewritten_mib) = (host.measure_segment_mib()?, host.get_rewritten_mib()?);
     let round_count = host.service.get_status()?.compaction.finished_round_count;
@@ -122,18 +122,18 @@ pub fn measure_garbage(
         compacted_mib: host.measure_segment_mib()?,
         rewritten_mib: host.get_rewritten_mib()? - initial_rewritten_mib,
         live_guest_mib: get_live_guest_mib(&host)?,
-        settled_mib: settle_pool(&mut host)?,
+        recompressed_mib: recompress_pool(&mut host)?,
         fresh_mib: measure_fresh_pool_of_evicted_pages(&mut host)?,
-        fresh_settled_mib: settle_pool(&mut host)?,
+        fresh_recompressed_mib: recompress_pool(&mut host)?,
     })
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum PauseMoment {
-    BeforeSurvey,
+pub enum PausePoint {
+    BeforeQuery,
     /// The holder's pages are copied, and it does not switch to the copies.
-    AfterSurvey,
-    /// Between the survey and the pause, the holder restores most of its pages, whose copies are then dead.
+    AfterQuery,
+    /// Between the liveness query and the pause, the holder restores most of its pages, whose copies are then dead.
     AfterRefault,
 }
 
@@ -153,22 +153,22 @@ pub struct PausedHolderReport {
 pub fn measure_paused_holder(
     launcher: &Launcher,
     scale: Scale,
-    moment: PauseMoment,
+    moment: PausePoint,
 ) -> Result<PausedHolderReport> {
     let mut host = Host::start_evicted(launcher, scale, scale.create_service_spec())?;
     let (initial_mib, initial_rewritten_mib) = (host.measure_segment_mib()?, host.get_rewritten_mib()?);
     let round_count = host.service.get_status()?.compaction.finished_round_count;
     host.service.pause()?;
     refault_most_pages(&mut host)?;
-    if moment == PauseMoment::BeforeSurvey {
+    if moment == PausePoint::BeforeQuery {
         host.fleet[0].pause()?;
     }
-    // The last VM with the same image holds the survey open until the first one is paused.
+    // The last VM with the same image holds the liveness query open until the first one is paused.
     let neighbour_index = (scale.vm_count - 1) / scale.get_image_count() * scale.get_image_count();
     host.fleet[neighbour_index].pause()?;
     resume_compaction(&mut host, round_count)?;
-    thread::sleep(SURVEY_DELAY);
-    if moment == PauseMoment::AfterRefault {
+    thread::sleep(QUERY_DELAY);
+    if moment == PausePoint::AfterRefault {
         let pages = 0..host.fleet[0].get_page_count() * 9 / 10;
         host.fleet[0].execute::<()>(&Command::Restore { pages })?;
     }

@@ -13,9 +13,9 @@ use crate::{
 pub(super) const DOMAIN: &str = "longrun";
 /// Far above the expected time of any step; it only turns a hang into an error.
 pub(super) const OPERATION_TIMEOUT: Duration = Duration::from_secs(240);
-/// Longer than the service's maintenance interval and a survey's timeout.
+/// Longer than the service's maintenance interval and a liveness query's timeout.
 const QUIET_PERIOD: Duration = Duration::from_secs(2);
-/// The service spaces the surveys of a segment by this much per holder.
+/// The service spaces the liveness queries of a segment by this much per holder.
 const QUIET_PERIOD_PER_VM: Duration = Duration::from_millis(10);
 const VMS_PER_IMAGE: usize = 25;
 
@@ -48,7 +48,7 @@ impl Scale {
 
 /// A service whose budget never binds.
 pub(super) fn create_service_spec(vm_specs: &[VmSpec]) -> ServiceSpec {
-    ServiceSpec::new(Testbed::compute_ample_budget(vm_specs), &[DOMAIN])
+    ServiceSpec::new(Testbed::compute_unconstrained_budget(vm_specs), &[DOMAIN])
 }
 
 pub(super) struct Host {

@@ -12,7 +12,7 @@ mod soak;
 pub use churn::{ChurnRound, run_churn};
 pub use descriptors::{SharingReport, TrickleReport, measure_sharing, measure_trickle};
 pub use garbage::{
-    FullBudgetReport, GarbageCause, GarbageReport, PauseMoment, PausedHolderReport, measure_full_budget,
+    FullBudgetReport, GarbageCause, GarbageReport, PausePoint, PausedHolderReport, measure_full_budget,
     measure_garbage, measure_paused_holder,
 };
 pub use host::Scale;

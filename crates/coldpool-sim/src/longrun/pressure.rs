@@ -176,7 +176,7 @@ pub struct PressureReport {
     pub unspill_end_seconds: f64,
 }
 
-/// Runs moving hot sets on an overcommitted host, wakes all pages without the service, and then makes room.
+/// Runs moving hot sets on an overcommitted host, wakes all pages without the service, and then frees memory.
 pub fn measure_pressure(
     launcher: &Launcher,
     scale: Scale,

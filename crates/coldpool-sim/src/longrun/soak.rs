@@ -12,7 +12,7 @@ use super::{MIB, Scale};
 use crate::plot::draw_line_chart;
 use crate::{AccessPattern, Command, Launcher, VmHandle, Workload, WorkloadReport};
 
-// Both times are shortened, so that a run covers many cycles of eviction and settling.
+// Both times are shortened, so that a run covers many cycles of eviction and recompression.
 const IDLE_THRESHOLD: Duration = Duration::from_secs(10);
 const SETTLE_AFTER: &str = "--settle-after=60s";
 /// Each VM is replaced this many times during a run.

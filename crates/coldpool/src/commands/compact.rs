@@ -1,4 +1,4 @@
-//! `coldpool compact`: collects garbage and settles every segment now.
+//! `coldpool compact`: collects garbage and recompresses every segment now.
 
 use std::io::{self, Write};
 
@@ -25,7 +25,7 @@ pub fn execute(Arguments { options }: Arguments) -> anyhow::Result<()> {
     writeln!(io::stdout(), "stored {size_before} before, {} now", format_bytes(status.usage.object_bytes))?;
     anyhow::ensure!(
         status.compaction.skipped_bytes == 0,
-        "{} were not compacted: a VM that holds them is paused or disconnected, or the budget has no room",
+        "{} were not compacted: a VM that holds them is paused or disconnected, or the budget has no capacity",
         format_bytes(status.compaction.skipped_bytes)
     );
     Ok(())

@@ -85,7 +85,7 @@ fn run_demo(mut specs: Vec<VmSpec>) -> Result<()> {
         spec.uses_user_mode_faults = uses_user_mode_faults;
     }
     println!("\n1. Starting a service and {} stand-in VMs in one trust domain", specs.len());
-    let service_spec = ServiceSpec::new(Testbed::compute_ample_budget(&specs), &["demo"]);
+    let service_spec = ServiceSpec::new(Testbed::compute_unconstrained_budget(&specs), &["demo"]);
     let mut testbed = Testbed::start(&Launcher::new(env::current_exe()?), service_spec, specs)?;
     println!("   Runtime directory: {}", testbed.service.get_runtime_directory().display());
     let fill_report = testbed.fleet.fill_all()?;

@@ -35,7 +35,7 @@ const MIN_LIBRARY_DESCRIPTOR: i32 = 100;
 ///
 /// Pools the memory that the program advises MADV_MERGEABLE, as QEMU does for guest RAM. The program must
 /// be dynamically linked. It replaces this process, and starts even if the service is down or hung.
-/// If the service has no room for the first guest RAM, the program ends with exit status 75. Other memory that
+/// If the service has no capacity for the first guest RAM, the program ends with exit status 75. Other memory that
 /// cannot be pooled is charged to the budget, and `coldpool status` gives the reason.
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -48,7 +48,7 @@ pub struct Arguments {
     /// Evict pages that were neither read nor written for this long; 0s evicts only on request
     #[arg(long, value_name = "DURATION", default_value = "120s", value_parser = parse_duration)]
     idle_threshold: Duration,
-    /// Run outside the pool, and beyond the budget, if the service has no room for the VM
+    /// Run outside the pool, and beyond the budget, if the service has no capacity for the VM
     #[arg(long)]
     allow_unpooled: bool,
     /// The program and its arguments

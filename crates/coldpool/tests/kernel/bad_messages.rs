@@ -103,10 +103,10 @@ fn client_that_lacks_a_required_encoding_is_refused() -> Result<()> {
 }
 
 #[test]
-fn silent_and_malformed_operator_connections_do_not_block_status() -> Result<()> {
+fn idle_and_malformed_operator_connections_do_not_block_status() -> Result<()> {
     let mut host = Host::start()?;
     let connect = || UnixStream::connect(get_operator_socket_path(host.service.get_runtime_directory()));
-    let _silent = connect()?;
+    let _idle = connect()?;
     let mut malformed = connect()?;
     malformed.write_all(b"{\"compact")?;
     malformed.shutdown(std::net::Shutdown::Write)?;

@@ -131,7 +131,7 @@ fn system_calls_read_and_write_evicted_pages() {
 }
 
 #[test]
-fn readahead_leaves_room_for_publication_in_a_small_vm() {
+fn readahead_leaves_allowance_for_publication_in_a_small_vm() {
     run_isolated(|| {
         let (_service, vm) = LocalVm::start(4096)?;
         let run_readahead = || {

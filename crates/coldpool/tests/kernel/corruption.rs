@@ -121,7 +121,7 @@ fn terminating_failure_action_kills_the_process() {
 }
 
 #[test]
-fn service_hears_of_an_unrestorable_page_before_it_stops_the_vm() -> Result<()> {
+fn service_is_notified_of_an_unrestorable_page_before_it_stops_the_vm() -> Result<()> {
     run_if_child(|argument| {
         let (signal, socket_path) = argument.split_once(' ').unwrap();
         let mut options = create_options(Path::new(socket_path));

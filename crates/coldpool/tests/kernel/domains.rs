@@ -31,13 +31,13 @@ fn identical_vms_share_segments_within_a_domain_and_none_across_domains() -> Res
     let spawn_vm = |domain| spawn_evicted_vm(&service.get_socket_path(domain), 1, PAGE_COUNT);
     let mut vms = [spawn_vm(DOMAIN)?, spawn_vm(DOMAIN)?, spawn_vm(OTHER_DOMAIN)?];
     let assert_separation = || {
-        let [first, second, outsider] = vms.each_ref().map(|vm| measure_segments(vm).unwrap());
+        let [first, second, non_member] = vms.each_ref().map(|vm| measure_segments(vm).unwrap());
         assert!(
-            !first.is_empty() && first == second && first.is_disjoint(&outsider),
-            "{first:?} {second:?} {outsider:?}"
+            !first.is_empty() && first == second && first.is_disjoint(&non_member),
+            "{first:?} {second:?} {non_member:?}"
         );
         let [inside_bytes, outside_bytes] =
-            [first, outsider].map(|segments| segments.iter().map(|(_, size)| size).sum::<u64>());
+            [first, non_member].map(|segments| segments.iter().map(|(_, size)| size).sum::<u64>());
         assert!(
             outside_bytes.abs_diff(inside_bytes) < inside_bytes / 20,
             "{inside_bytes} and {outside_bytes} bytes"
@@ -75,15 +75,15 @@ fn claiming_the_state_of_another_domain_yields_none_of_its_segments() -> Result<
     let mut member = MockClient::connect(&service.get_socket_path(DOMAIN))?;
     let delivery = member.publish_bytes(&bytes)?;
     let other_socket_path = service.get_socket_path(OTHER_DOMAIN);
-    let outsider = MockClient::connect(&other_socket_path)?;
+    let non_member = MockClient::connect(&other_socket_path)?;
     let segments = vec![HeldSegment { id: delivery.segments[0], size: delivery.files[0].get_size() }];
     let claim_state = |client_id, domain_id| {
         let state = PreviousState { client_id, domain_id, allowance_bytes: 0, segments: segments.clone() };
         MockClient::connect_with(&other_socket_path, &create_hello(EncodingSet::SUPPORTED, Some(state)))
     };
     assert!(claim_state(member.client_id, member.domain_id).is_err_and(|error| error.is::<Refusal>()));
-    for client_id in [member.client_id, outsider.client_id] {
-        if let Ok(mut claimant) = claim_state(client_id, outsider.domain_id) {
+    for client_id in [member.client_id, non_member.client_id] {
+        if let Ok(mut claimant) = claim_state(client_id, non_member.domain_id) {
             assert!(!claimant.publish_bytes(&bytes)?.segments.contains(&delivery.segments[0]));
         }
     }
@@ -105,7 +105,7 @@ fn connect_as(socket_path: &Path, uid: u32, gid: u32) -> Result<MockClient> {
 #[test]
 fn only_permitted_users_join_even_if_the_file_permissions_are_opened() {
     const MEMBER: u32 = 61_001;
-    const STRANGER: u32 = 61_002;
+    const NON_MEMBER: u32 = 61_002;
     run_isolated(|| {
         let directory = tempfile::tempdir_in("/dev/shm")?;
         fs::set_permissions(&directory, Permissions::from_mode(0o755))?;
@@ -119,13 +119,13 @@ fn only_permitted_users_join_even_if_the_file_permissions_are_opened() {
             [&closed, &open].map(|domain| get_domain_socket_path(directory.path(), &domain.name));
         spawn_service_thread(Config::new(directory.path(), 1024 * MIB, vec![closed, open]))?;
 
-        connect_as(&open_path, MEMBER, STRANGER)?;
-        connect_as(&open_path, STRANGER, MEMBER)?;
-        assert!(connect_as(&open_path, STRANGER, STRANGER).is_err());
+        connect_as(&open_path, MEMBER, NON_MEMBER)?;
+        connect_as(&open_path, NON_MEMBER, MEMBER)?;
+        assert!(connect_as(&open_path, NON_MEMBER, NON_MEMBER).is_err());
         let error = connect_as(&closed_path, MEMBER, MEMBER).err().unwrap();
         assert_eq!(error.downcast::<std::io::Error>()?.kind(), std::io::ErrorKind::PermissionDenied);
 
-        for (socket_path, id) in [(&closed_path, MEMBER), (&open_path, STRANGER)] {
+        for (socket_path, id) in [(&closed_path, MEMBER), (&open_path, NON_MEMBER)] {
             socket_path
                 .ancestors()
                 .take(3)

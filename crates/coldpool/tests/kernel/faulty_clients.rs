@@ -41,18 +41,18 @@ fn start_unprivileged_service(uid: u32, descriptor_limit: usize) -> Result<Servi
 }
 
 /// Sends without waiting or reading. The service may close the connection at any time.
-fn send_blindly(client: &MockClient, message: &ClientMessage, descriptors: &[OwnedFd]) -> bool {
+fn send_without_reading(client: &MockClient, message: &ClientMessage, descriptors: &[OwnedFd]) -> bool {
     client.peer.get_socket().send_packet(&encode_message(message), descriptors).is_ok()
 }
 
 /// Publishes one page and leaves the answers unread. Returns false once the service has closed its end.
-fn publish_blindly(host: &Host, client: &MockClient, seed: usize) -> Result<bool> {
+fn publish_without_reading(host: &Host, client: &MockClient, seed: usize) -> Result<bool> {
     let socket = client.peer.get_socket();
     let send_and_await_answer = |message, descriptors: &[OwnedFd]| -> Result<bool> {
         let unread_bytes = ioctl_fionread(socket)?;
         let is_closed =
             || poll(&mut [PollFd::new(socket, PollFlags::RDHUP)], Some(&Default::default())) == Ok(1);
-        send_blindly(client, message, descriptors);
+        send_without_reading(client, message, descriptors);
         wait_until(TIMEOUT, "an answer", || Ok(is_closed() || ioctl_fionread(socket)? > unread_bytes))?;
         // The status comes after every packet of that answer.
         host.service.get_status()?;
@@ -66,7 +66,7 @@ fn publish_blindly(host: &Host, client: &MockClient, seed: usize) -> Result<bool
 #[test]
 fn clients_that_stall_at_each_step_of_publication_block_nobody() -> Result<()> {
     let mut host = Host::start()?;
-    let _silent_peer = connect_peer(&host.socket_path)?;
+    let _idle_peer = connect_peer(&host.socket_path)?;
     let mut clients = Vec::new();
     // Together they would hold several times the working reserve.
     for index in 0..12 {
@@ -92,7 +92,7 @@ fn client_that_never_reads_cannot_use_up_the_descriptors_in_flight() -> Result<(
     let mut host = Host::with_service(start_unprivileged_service(61_003, 128)?)?;
     let client = MockClient::connect(&host.socket_path)?;
     let mut publication_count = 0;
-    while publish_blindly(&host, &client, publication_count)? {
+    while publish_without_reading(&host, &client, publication_count)? {
         publication_count += 1;
     }
     assert!(publication_count > 1);
@@ -137,13 +137,13 @@ fn flood_of_messages_and_descriptors_blocks_nobody_and_leaks_nothing() -> Result
     let flood = || {
         for message in [ClientMessage::Report(Box::default()), ClientMessage::Segments] {
             let client = MockClient::connect(&socket_path)?;
-            (0..1000).for_each(|_| _ = send_blindly(&client, &message, &descriptors));
+            (0..1000).for_each(|_| _ = send_without_reading(&client, &message, &descriptors));
         }
         let client = MockClient::connect(&socket_path)?;
         for _ in 0..1000 {
-            send_blindly(&client, &ClientMessage::Report(Box::default()), &[]);
-            send_blindly(&client, &ClientMessage::Admit { needs: create_needs(MIB) }, &[]);
-            send_blindly(&client, &ClientMessage::SuspectSegment { segment: SegmentId(1) }, &[]);
+            send_without_reading(&client, &ClientMessage::Report(Box::default()), &[]);
+            send_without_reading(&client, &ClientMessage::Admit { needs: create_needs(MIB) }, &[]);
+            send_without_reading(&client, &ClientMessage::SuspectSegment { segment: SegmentId(1) }, &[]);
         }
         Ok(())
     };
@@ -239,7 +239,7 @@ fn client_that_rewrites_its_request_during_the_encoding_misleads_no_other_vm() -
 }
 
 #[test]
-fn extreme_figures_neither_crash_the_service_nor_free_the_budget() -> Result<()> {
+fn extreme_values_neither_crash_the_service_nor_free_the_budget() -> Result<()> {
     let mut host = Host::start()?;
     let _address_space = map_address_space()?;
     for value in [usize::MAX, usize::MAX / 2, 0] {
@@ -278,10 +278,10 @@ fn extreme_figures_neither_crash_the_service_nor_free_the_budget() -> Result<()>
             client.peer.send_message(&message)?;
             clients.push(client);
         }
-        let mut pledging_client = MockClient::connect(&host.socket_path)?;
-        pledging_client.request_credit(1)?;
-        pledging_client.send_request(create_sealed_file(&generate_bytes(1, PAGE_SIZE))?, value)?;
-        let _ = pledging_client.receive_delivery();
+        let mut reserving_client = MockClient::connect(&host.socket_path)?;
+        reserving_client.request_credit(1)?;
+        reserving_client.send_request(create_sealed_file(&generate_bytes(1, PAGE_SIZE))?, value)?;
+        let _ = reserving_client.receive_delivery();
         host.check_bystanders()?;
     }
     host.check_recovery()
@@ -322,7 +322,7 @@ fn client_that_answers_each_reclaim_with_one_byte_cannot_block_an_admission() ->
 }
 
 #[test]
-fn paused_vm_that_could_use_the_whole_budget_leaves_room_for_a_new_one() -> Result<()> {
+fn paused_vm_that_could_use_the_whole_budget_leaves_capacity_for_a_new_one() -> Result<()> {
     let (mut service, _spill_directory) = start_spilling_service(128 * MIB)?;
     let mut paused_vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(1, 256 * MIB / PAGE_SIZE))?;
     paused_vm.attach(service.get_socket_path(DOMAIN))?;
@@ -403,7 +403,7 @@ fn invented_memory_use_is_confined_to_the_quota() {
 
 /// As after the loss of the ledger, for a client that knows the socket under another path.
 #[test]
-fn client_that_ran_before_the_service_is_believed_once() {
+fn client_that_ran_before_the_service_keeps_its_allowance_once() {
     run_isolated(|| {
         let (_other_service, _vm) = LocalVm::start(1)?;
         let (service, _address_space) = (start_service()?, map_address_space()?);
@@ -470,7 +470,7 @@ fn client_that_abandons_its_requests_cannot_fill_the_queue_of_the_workers() -> R
 }
 
 #[test]
-fn client_that_hoards_segments_cannot_stop_another_domain() -> Result<()> {
+fn client_that_never_releases_segments_cannot_stop_another_domain() -> Result<()> {
     let mut host = Host::with_service(start_unprivileged_service(61_007, 256)?)?;
     let mut client = MockClient::connect(&host.socket_path)?;
     let error = (0..).find_map(|seed| client.publish_bytes(&generate_bytes(seed, PAGE_SIZE)).err()).unwrap();

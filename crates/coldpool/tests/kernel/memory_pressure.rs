@@ -1,4 +1,4 @@
-//! The order in which a VM at its allowance finds room: compression first, and the disk for the coldest pages.
+//! The order in which a VM at its allowance finds memory: compression first, and the disk for the coldest pages.
 
 use std::thread;
 
@@ -73,7 +73,7 @@ fn hot_pages_stay_in_ram_while_cold_ones_are_spilled() {
 }
 
 #[test]
-fn spilled_pages_return_to_the_pool_when_there_is_room() {
+fn spilled_pages_return_to_the_pool_when_memory_is_available() {
     run_isolated(|| {
         let spill_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
         let spec = ServiceSpec {

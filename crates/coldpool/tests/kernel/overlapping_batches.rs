@@ -47,7 +47,7 @@ fn mismatch_is_retried_without_deduplication_despite_a_batch_behind_it() {
 }
 
 #[test]
-fn survey_right_after_an_answer_finds_the_delivered_pages_live() {
+fn liveness_query_right_after_an_answer_finds_the_delivered_pages_live() {
     run_isolated(|| {
         let (mut service, vm) = MockService::start(PAGE_COUNT)?;
         let evicted_count = evict_with(&vm, 0..PAGE_COUNT, || {

@@ -65,7 +65,7 @@ fn waking_vm_stays_within_its_allowance_while_the_service_hangs_in_a_delivery() 
 }
 
 #[test]
-fn unregistering_needs_no_service_and_no_room_for_all_segments() {
+fn unregistering_needs_no_service_and_no_allowance_for_all_segments() {
     run_isolated(|| {
         let (mut service, vm, _) = start_isolated_vm()?;
         evict_all_with(&mut service, &vm)?;

@@ -12,7 +12,7 @@ use crate::support::*;
 
 const PAGE_COUNT: usize = 8192;
 
-/// Returns a VM with room for all of its pages, those that it has spilled, and a gate on its spill file.
+/// Returns a VM with memory for all of its pages, those that it has spilled, and a gate on its spill file.
 fn start_vm_with_hanging_disk() -> Result<(MockService, LocalVm, Vec<usize>, ReadGate)> {
     let spill_file: File = tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR"))?;
     let inode_number = spill_file.metadata()?.ino();

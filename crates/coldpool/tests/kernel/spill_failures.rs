@@ -161,7 +161,7 @@ fn hung_disk_blocks_neither_grants_nor_faults_and_counts_again_when_it_answers()
     })
 }
 
-/// Nothing is on the disk, and the budget has room for the VM that grows, but the idle ones hold that room.
+/// Nothing is on the disk, and the budget has capacity for the VM that grows, but the idle ones hold that allowance.
 fn check_host_survives(damage_disk: fn(&DiskRoot) -> Result<()>) -> Result<()> {
     let disk = LoopDisk::create("ext4")?;
     let spill_directory = disk.root.get_spill_directory();

@@ -33,7 +33,7 @@ fn start_spilled_vm() -> Result<(MockService, LocalVm, File)> {
     Ok((service, vm, spill_file))
 }
 
-/// Gives the VM room for all of its pages. Without a service, they stay on the disk until they are needed.
+/// Gives the VM memory for all of its pages. Without a service, they stay on the disk until they are needed.
 fn grant_and_disconnect(mut service: MockService, vm: &LocalVm) -> Result<()> {
     service.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB })?;
     service.peer.send_message(&ServiceMessage::Command(VmCommand::Resume))?;
@@ -85,7 +85,7 @@ fn reclaims_and_restores_finish_under_constant_writes_and_lose_none() {
                 .try_for_each(|index| vm.rewrite_pages(index..index + 1))
         };
         let restore_pages = || match vm.client.restore_range(vm.get_region()) {
-            Err(Error::NoRoom(_)) => Ok(()),
+            Err(Error::OutOfMemory(_)) => Ok(()),
             result => Ok(result?),
         };
         run_with_background_loops(&[&rewrite_pages, &restore_pages], || {

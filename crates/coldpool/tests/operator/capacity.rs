@@ -15,7 +15,7 @@ const PACKAGED_FLOOR: &str = "spill_free_floor = \"10%\"";
 /// Makes a test independent of how full the machine's disk is.
 const NO_FLOOR: (&str, &str) = (PACKAGED_FLOOR, "spill_free_floor = 0");
 
-fn get_figure(service: &ServiceProcess, name: &str) -> usize {
+fn get_capacity_field(service: &ServiceProcess, name: &str) -> usize {
     let capacity = run_against(service, &["capacity", "--json"]).parse_json();
     capacity[name].as_u64().unwrap_or_else(|| panic!("{capacity} lacks {name}")).try_into().unwrap()
 }
@@ -46,10 +46,14 @@ fn attach_as_predicted(service: &mut ServiceProcess, size_bytes: usize) -> Resul
 fn fill_to_the_exact_limit(service: &mut ServiceProcess) -> Result<usize> {
     let mut vms = [start_vm(service, "default", "resident")?, start_vm(service, "default", "evicted")?];
     evict_vm(service, &vms[1]);
-    let admissible_bytes = get_figure(service, "admissible_bytes");
+    let admissible_bytes = get_capacity_field(service, "admissible_bytes");
 
     assert!(attach_as_predicted(service, admissible_bytes + PAGE_SIZE)?.is_none());
-    assert_eq!(get_figure(service, "admissible_bytes"), admissible_bytes, "the refusal changed the capacity");
+    assert_eq!(
+        get_capacity_field(service, "admissible_bytes"),
+        admissible_bytes,
+        "the refusal changed the capacity"
+    );
     let _largest_vm =
         attach_as_predicted(service, admissible_bytes)?.expect("the admissible size was refused");
 
@@ -96,11 +100,14 @@ fn available_bytes_follows_the_memory_that_guests_use() -> Result<()> {
     let (mut service, _spill_directory) = start_packaged_service(&[SMALL_BUDGET, NO_FLOOR])?;
     let mut vm = spawn_vm("vm", 256 * MIB)?;
     vm.attach(service.get_socket_path("default"))?;
-    assert!(get_figure(&service, "available_bytes") > BUDGET_BYTES * 7 / 8, "untouched memory takes no RAM");
+    assert!(
+        get_capacity_field(&service, "available_bytes") > BUDGET_BYTES * 7 / 8,
+        "untouched memory takes no RAM"
+    );
 
     let filled_bytes = vm.fill()?.written_page_count * PAGE_SIZE;
     service.wait_for_status(TIMEOUT, |status| status.usage.statistics.resident_bytes >= filled_bytes)?;
-    assert!(get_figure(&service, "available_bytes") < BUDGET_BYTES - filled_bytes);
+    assert!(get_capacity_field(&service, "available_bytes") < BUDGET_BYTES - filled_bytes);
 
     evict_vm(&service, &vm);
     service.wait_for_status(TIMEOUT, |status| status.available_bytes > BUDGET_BYTES - filled_bytes).map(drop)

@@ -91,7 +91,7 @@ fn a_file_sets_every_key_whatever_its_line_endings() {
 }
 
 #[test]
-fn a_mistake_in_the_file_is_named() {
+fn an_error_in_the_file_is_named() {
     let domain = "[[domain]]\nname = 'a'";
     for (text, expected) in [
         (format!("budgte = '8G'\n{domain}"), "unknown field `budgte`"),

@@ -80,8 +80,8 @@ fn the_estimate_matches_what_the_service_stores() -> Result<()> {
     }
     let first_pass_bytes = service.get_status()?.compaction.published_bytes;
     assert_near(&report["one_domain"]["first_pass"]["stored_bytes"], first_pass_bytes, 0.05);
-    let settled_bytes = service.compact(crate::support::TIMEOUT)?.usage.object_bytes;
-    assert_near(&report["one_domain"]["settled"]["stored_bytes"], settled_bytes, 0.05);
+    let recompressed_bytes = service.compact(crate::support::TIMEOUT)?.usage.object_bytes;
+    assert_near(&report["one_domain"]["settled"]["stored_bytes"], recompressed_bytes, 0.05);
     Ok(())
 }
 

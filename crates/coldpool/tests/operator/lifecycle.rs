@@ -72,7 +72,7 @@ fn a_failed_reload_keeps_the_old_configuration() -> Result<()> {
 }
 
 #[test]
-fn a_mode_override_outlasts_a_reload_and_a_restart() -> Result<()> {
+fn a_mode_override_survives_a_reload_and_a_restart() -> Result<()> {
     let mut service = start_configured_service(&Launcher::new(PROGRAM))?;
     assert_eq!(run_against(&service, &["mode", "off"]).assert_success(), "off\n");
     service.reload_config("budget = '2G'\nmode = 'observe'\ndomain = [{name = 'a'}]")?;

@@ -74,7 +74,7 @@ fn metrics_agree_with_the_status_and_escape_repeated_vm_names() -> Result<()> {
 }
 
 #[test]
-fn three_hundred_vms_need_under_3000_series_and_every_figure_is_available_on_request() -> Result<()> {
+fn three_hundred_vms_need_under_3000_series_and_every_metric_is_available_on_request() -> Result<()> {
     let mut service = start_service(&[ENDPOINT_OPTION])?;
     let empty_series_count = scrape_metrics(&service)?.len();
     let _vms = [start_vm(&service, "a", "first")?, start_vm(&service, "a", "second")?];
@@ -92,22 +92,22 @@ fn three_hundred_vms_need_under_3000_series_and_every_figure_is_available_on_req
     service.spec.extra_arguments.push("--metrics-detailed".into());
     service.restart()?;
     let samples = scrape_metrics(&service)?;
-    let list_figures = |prefix: &str| -> BTreeSet<_> {
+    let list_metrics = |prefix: &str| -> BTreeSet<_> {
         samples.keys().filter_map(|series| series.strip_prefix(prefix)?.split('{').next()).collect()
     };
-    let (domain_figures, vm_figures) = (list_figures("coldpool_domain_"), list_figures("coldpool_vm_"));
-    let mut missing_figures = domain_figures.difference(&vm_figures);
+    let (domain_metrics, vm_metrics) = (list_metrics("coldpool_domain_"), list_metrics("coldpool_vm_"));
+    let mut missing_metrics = domain_metrics.difference(&vm_metrics);
     let is_domain_only = |name: &&str| {
         ["refault_latency", "refusals", "admissible"].iter().any(|prefix| name.starts_with(prefix))
     };
-    assert_eq!(missing_figures.find(|name| !is_domain_only(name)), None);
+    assert_eq!(missing_metrics.find(|name| !is_domain_only(name)), None);
     Ok(())
 }
 
 #[test]
-fn a_silent_or_malformed_request_does_not_stop_the_endpoint() -> Result<()> {
+fn an_unsent_or_malformed_request_does_not_stop_the_endpoint() -> Result<()> {
     let service = start_service(&[ENDPOINT_OPTION])?;
-    let _silent_stream = connect_to_endpoint(&service)?;
+    let _idle_stream = connect_to_endpoint(&service)?;
     connect_to_endpoint(&service)?.write_all(b"\0\xff not HTTP\r\n\r\n")?;
     connect_to_endpoint(&service)?.write_all(format!("GET /{}", "a".repeat(20_000)).as_bytes())?;
     assert!(send_http_request(&service, "/other")?.starts_with("HTTP/1.1 404"));

@@ -50,7 +50,7 @@ impl Drop for Terminal {
 }
 
 #[test]
-fn top_shows_the_fault_rate_and_outlasts_a_restart_of_the_service() -> Result<()> {
+fn top_shows_the_fault_rate_and_survives_a_restart_of_the_service() -> Result<()> {
     let mut service = start_service(&[])?;
     let mut vm = start_vm(&service, "a", "guest-1")?;
     evict_vm(&service, &vm);

@@ -53,7 +53,7 @@ fn a_vhost_device_other_than_vdpa_leaves_the_memory_evicted() -> Result<()> {
 }
 
 #[test]
-fn without_room_a_device_cannot_be_set_up_but_a_dma_mapping_succeeds() -> Result<()> {
+fn without_memory_a_device_cannot_be_set_up_but_a_dma_mapping_succeeds() -> Result<()> {
     let (mut pool, mut program) = Program::spawn_overcommitted()?;
     pool.service.kill();
     program.execute_all("open_device; emulate_device")?;

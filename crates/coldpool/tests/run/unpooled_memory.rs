@@ -30,7 +30,7 @@ fn hugetlb_memory_is_refused_by_name_and_charged() -> Result<()> {
 }
 
 #[test]
-fn a_vm_that_the_budget_refuses_attaches_once_there_is_room() -> Result<()> {
+fn a_vm_that_the_budget_refuses_attaches_once_memory_is_available() -> Result<()> {
     let mut pool = Pool::start(256 * MIB)?;
     pool.allows_unpooled = true;
     let mut programs = Vec::new();
@@ -47,7 +47,7 @@ fn a_vm_that_the_budget_refuses_attaches_once_there_is_room() -> Result<()> {
     };
     pool.wait_for_unpooled_reason(&refused_name, "budget")?;
     pool.wait_for_mebibytes(&refused_name, 0, 16)?;
-    // One VM's room must suffice: the retry is not charged for the memory twice.
+    // One VM's allowance must suffice: the retry is not charged for the memory twice.
     programs.remove(0);
     pool.wait_for_mebibytes(&refused_name, 16, 0)?;
     programs.last_mut().unwrap().execute_all("verify 0 16")

@@ -86,7 +86,7 @@ fn accept_client(
     Ok(peer)
 }
 
-fn create_welcome(has_spill_file: bool) -> ServiceMessage {
+fn create_legacy_response(has_spill_file: bool) -> ServiceMessage {
     let spill_floor_bytes = has_spill_file.then_some(0);
     ServiceMessage::Welcome {
         client_id: ClientId(1),
@@ -116,7 +116,7 @@ impl MockService {
         admit_region: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<(Self, LocalVm)> {
         let (mut service, registration) =
-            Self::start_handshake(guest, &create_welcome(spill_file.is_some()), spill_file)?;
+            Self::start_handshake(guest, &create_legacy_response(spill_file.is_some()), spill_file)?;
         admit_region(&mut service)?;
         Ok((service, registration.join().unwrap()?))
     }
@@ -149,7 +149,7 @@ impl MockService {
     /// Closes the connection, and answers the next one as release 0.1.0 does.
     pub fn reconnect_without_capabilities(self) -> Result<Self> {
         drop(self.peer);
-        Ok(Self { peer: accept_client(&self.listener, &create_welcome(false), None)?, ..self })
+        Ok(Self { peer: accept_client(&self.listener, &create_legacy_response(false), None)?, ..self })
     }
 
     pub fn admit_region(&mut self) -> Result<()> {
@@ -179,10 +179,10 @@ impl MockService {
 
     /// Grants a credit and returns the pages that the client publishes with it. They are staged now.
     pub fn receive_request(&mut self) -> Result<Vec<Page>> {
-        Ok(self.receive_request_and_pledge(false)?.0)
+        Ok(self.receive_request_and_reservation(false)?.0)
     }
 
-    pub fn receive_request_and_pledge(&mut self, needs_pledge: bool) -> Result<(Vec<Page>, usize)> {
+    pub fn receive_request_and_reservation(&mut self, needs_pledge: bool) -> Result<(Vec<Page>, usize)> {
         self.grant_credit(needs_pledge)?;
         self.receive_publication().map(|publication| (publication.pages, publication.pledged_bytes))
     }

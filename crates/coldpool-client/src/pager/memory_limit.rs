@@ -1,4 +1,4 @@
-//! What happens at the allowance. A fault that has no room waits, without the lock, until a grant, compression
+//! What happens at the allowance. A fault that has no memory waits, without the lock, until a grant, compression
 //! or spilling makes some.
 
 use std::time::{Duration, Instant};
@@ -12,12 +12,12 @@ use crate::page_state::PageState;
 use crate::restorer::MAX_PLAN_PAGES;
 
 /// A fault that cannot spill fails after this time without a grant. A service restarts much sooner, so either
-/// the budget has no room or the service stays down, and a guest that stops is better than one that hangs.
+/// the budget has no capacity or the service stays down, and a guest that stops is better than one that hangs.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// The faults that wait for room.
+/// The faults that wait for memory.
 #[derive(Default)]
-pub struct RoomWaiters {
+pub struct MemoryWaiters {
     pages: Vec<usize>,
     /// Set while `pages` is not empty.
     start_time: Option<Instant>,
@@ -29,24 +29,24 @@ pub struct RoomWaiters {
 }
 
 impl Pager {
-    /// Returns whether the page at `address` may be mapped. If not, its fault is woken once there is room.
-    pub(super) fn make_room_for_page(&mut self, address: usize) -> bool {
-        let has_room = self.has_room(PAGE_SIZE);
-        if !has_room && !self.room_waiters.pages.contains(&address) {
+    /// Returns whether the page at `address` may be mapped. If not, its fault is woken once memory is available.
+    pub(super) fn request_page_memory(&mut self, address: usize) -> bool {
+        let has_available_bytes = self.has_available_bytes(PAGE_SIZE);
+        if !has_available_bytes && !self.memory_waiters.pages.contains(&address) {
             let now = Instant::now();
-            self.room_waiters.pages.push(address);
-            self.room_waiters.start_time.get_or_insert(now);
+            self.memory_waiters.pages.push(address);
+            self.memory_waiters.start_time.get_or_insert(now);
             self.has_wake_request = true;
             self.spill.begin_shortage(now);
         }
-        has_room
+        has_available_bytes
     }
 
     /// Whether `bytes` more fit before an owned segment must be freed. The control thread is asked to free one
     /// ahead of need.
     pub fn has_segment_headroom(&mut self, bytes: usize) -> bool {
         if self.is_segment_release_due() {
-            self.has_wake_request |= !std::mem::replace(&mut self.room_waiters.has_release_request, true);
+            self.has_wake_request |= !std::mem::replace(&mut self.memory_waiters.has_release_request, true);
         }
         self.get_footprint().get_segment_headroom() >= bytes.cast_signed()
     }
@@ -61,13 +61,13 @@ impl Pager {
     /// Whether the headroom is too small for the next restore.
     pub fn is_awaiting_segment_release(&self) -> bool {
         let headroom_bytes = self.get_footprint().get_segment_headroom();
-        self.room_waiters.start_time.is_some() && headroom_bytes < PAGE_SIZE.cast_signed()
+        self.memory_waiters.start_time.is_some() && headroom_bytes < PAGE_SIZE.cast_signed()
             || self.awaited_bytes > 0 && headroom_bytes < (MAX_PLAN_PAGES * PAGE_SIZE).cast_signed()
     }
 
     /// Returns whether a segment should be freed now.
     pub fn take_segment_release_request(&mut self) -> bool {
-        self.room_waiters.has_release_request = false;
+        self.memory_waiters.has_release_request = false;
         self.is_segment_release_due()
     }
 
@@ -83,54 +83,54 @@ impl Pager {
         self.allowance.get_bytes().saturating_sub(self.get_footprint().get_used_bytes())
     }
 
-    /// When the faults that wait for room began to wait.
-    pub fn get_room_wait_start(&self) -> Option<Instant> {
-        self.room_waiters.start_time
+    /// When the faults that wait for memory began to wait.
+    pub fn get_memory_wait_start(&self) -> Option<Instant> {
+        self.memory_waiters.start_time
     }
 
-    /// The total time for which at least one fault has waited for room.
-    pub fn get_room_wait_duration(&self) -> Duration {
-        self.room_waiters.past_wait_duration
-            + self.get_room_wait_start().map_or(Duration::ZERO, |time| time.elapsed())
+    /// The total time for which at least one fault has waited for memory.
+    pub fn get_memory_wait_duration(&self) -> Duration {
+        self.memory_waiters.past_wait_duration
+            + self.get_memory_wait_start().map_or(Duration::ZERO, |time| time.elapsed())
     }
 
-    /// Returns the pages whose faults must be woken, because there is room now or because they have failed.
+    /// Returns the pages whose faults must be woken, because memory is available now or because they have failed.
     pub fn take_ready_waiters(&mut self) -> Vec<usize> {
-        if self.room_waiters.pages.is_empty() {
+        if self.memory_waiters.pages.is_empty() {
             return Vec::new();
         }
         if self.is_allowance_used_up() {
-            if self.room_waiters.blocked_duration < GRANT_TIMEOUT {
+            if self.memory_waiters.blocked_duration < GRANT_TIMEOUT {
                 return Vec::new();
             }
             self.fail_waiting_pages();
         } else if self.get_footprint().get_segment_headroom() < PAGE_SIZE.cast_signed() {
             return Vec::new();
         }
-        self.room_waiters.blocked_duration = Duration::ZERO;
-        self.room_waiters.past_wait_duration = self.get_room_wait_duration();
-        self.room_waiters.start_time = None;
+        self.memory_waiters.blocked_duration = Duration::ZERO;
+        self.memory_waiters.past_wait_duration = self.get_memory_wait_duration();
+        self.memory_waiters.start_time = None;
         self.update_shortage();
-        std::mem::take(&mut self.room_waiters.pages)
+        std::mem::take(&mut self.memory_waiters.pages)
     }
 
-    /// Whether faults wait for room that only the service can give.
+    /// Whether faults wait for memory that only the service can give.
     pub fn is_blocked(&self) -> bool {
-        self.room_waiters.start_time.is_some() && self.is_allowance_used_up() && !self.can_spill()
+        self.memory_waiters.start_time.is_some() && self.is_allowance_used_up() && !self.can_spill()
     }
 
     /// Counts `duration` towards the timeout of blocked faults. The caller leaves out time in which the
     /// process was paused. A disk that hangs may still answer, so that time does not count either.
     pub fn record_blocked_time(&mut self, duration: Duration) {
         if self.is_blocked() && self.spill.call_start_time.is_none() {
-            self.room_waiters.blocked_duration += duration;
+            self.memory_waiters.blocked_duration += duration;
         }
     }
 
     fn fail_waiting_pages(&mut self) {
         let (allowance_bytes, cause) = (self.allowance.get_bytes(), self.describe_missing_spill_space());
-        let error = RestoreError::NoRoom { allowance_bytes, cause };
-        for address in self.room_waiters.pages.clone() {
+        let error = RestoreError::OutOfMemory { allowance_bytes, cause };
+        for address in self.memory_waiters.pages.clone() {
             if self
                 .table
                 .get_state(address)
@@ -144,7 +144,7 @@ impl Pager {
 
     /// Whether a fault or a reclaim waits for pages to leave RAM, to the disk if need be.
     pub fn has_shortage(&self) -> bool {
-        self.room_waiters.start_time.is_some() && self.is_allowance_used_up()
+        self.memory_waiters.start_time.is_some() && self.is_allowance_used_up()
             || self.allowance.get_reclaim_kind() == Some(ReclaimKind::InUse) && self.has_reclaim_shortfall()
     }
 
@@ -191,7 +191,7 @@ impl Pager {
 
     /// Lowers the allowance for the reclaim in progress, if any, after a step that freed `freed_bytes`.
     ///
-    /// While more pages must leave RAM, the client keeps room to publish them. The reclaim takes at least half
+    /// While more pages must leave RAM, the client keeps memory to publish them. The reclaim takes at least half
     /// of each step all the same, or a busy guest would refill what the step has freed.
     pub fn advance_reclaim(&mut self, freed_bytes: usize) {
         if let Some(kind) = self.allowance.get_reclaim_kind() {

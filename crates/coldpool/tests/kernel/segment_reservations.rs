@@ -7,11 +7,11 @@ use coldpool_segment::get_max_segment_size;
 
 use crate::support::*;
 
-/// The part of `minimum_bytes` that a client may pledge.
-const PLEDGE_RESERVE: usize = 512 << 10;
+/// The part of `minimum_bytes` that a client may reserve for segments.
+const RESERVABLE_BYTES: usize = 512 << 10;
 
 #[test]
-fn pledges_use_the_reserve_of_the_minimum_allowance_and_never_its_floor() {
+fn segment_reservations_use_part_of_the_minimum_allowance_and_never_its_floor() {
     run_isolated(|| {
         let spill_file = tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR"))?;
         let mut needs = MemoryNeeds::default();
@@ -26,11 +26,11 @@ fn pledges_use_the_reserve_of_the_minimum_allowance_and_never_its_floor() {
         let mut allowance_bytes = needs.demand_bytes;
         thread::scope(|scope| {
             scope.spawn(|| vm.evict_pages(vm.get_all_pages()).unwrap());
-            while let (pages, pledged_bytes @ 1..) = service.receive_request_and_pledge(true)? {
+            while let (pages, pledged_bytes @ 1..) = service.receive_request_and_reservation(true)? {
                 assert!(pledged_bytes >= get_max_segment_size(pages.len()));
                 allowance_bytes -= pledged_bytes;
                 assert!(
-                    allowance_bytes >= needs.minimum_bytes - PLEDGE_RESERVE,
+                    allowance_bytes >= needs.minimum_bytes - RESERVABLE_BYTES,
                     "{allowance_bytes}, {needs:?}"
                 );
                 service.publish_pages(&pages)?;
