@@ -284,7 +284,7 @@ impl AllowanceController {
     }
 
     /// The size that the spill file should have: what the allowance requires after the changes in progress.
-    /// It keeps an excess of up to an eighth, so that small grants cost no system call.
+    /// It keeps an excess of up to 1/32, so that small grants cost no system call.
     pub fn get_spill_target(&self, footprint: &Footprint) -> usize {
         let is_admitted = self.pending_region.is_some_and(|region| region.is_admitted);
         let covered = if is_admitted { self.add_pending_region(footprint) } else { *footprint };
@@ -296,7 +296,7 @@ impl AllowanceController {
         let reserved_bytes = self.reserved_spill_bytes;
         if required_bytes > reserved_bytes {
             required_bytes.min(self.get_spill_limit()).max(reserved_bytes)
-        } else if reserved_bytes - required_bytes > required_bytes / 8
+        } else if reserved_bytes - required_bytes > required_bytes / 32
             && self.expected_segment_bytes == 0
             && self.spill_status != SpillStatus::Failed
         {

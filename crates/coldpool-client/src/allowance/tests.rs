@@ -80,14 +80,14 @@ fn reclaim_of_used_memory_continues_until_pages_have_left_ram() {
 }
 
 #[test]
-fn reservation_follows_grants_within_an_eighth() {
+fn reservation_follows_grants_closely() {
     let mut controller = create_full_size_controller();
     run_reclaim(&mut controller, 800 * MIB, ReclaimKind::Unused);
     for _ in 0..800 {
         controller.add_grant(MIB);
         controller.set_reserved_spill_bytes(controller.get_spill_target(&FOOTPRINT));
         let required_bytes = FOOTPRINT.get_required_spill_bytes(controller.get_bytes());
-        assert!((required_bytes..=required_bytes * 9 / 8).contains(&controller.get_reserved_spill_bytes()));
+        assert!((required_bytes..=required_bytes * 33 / 32).contains(&controller.get_reserved_spill_bytes()));
     }
     assert_eq!(controller.get_reserved_spill_bytes(), 0);
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use coldpool_protocol::ClientStatistics;
+use coldpool_protocol::footprint::Footprint;
 use coldpool_segment::PAGE_SIZE;
 use serde::Serialize;
 
@@ -162,8 +163,10 @@ pub struct PressureReport {
     /// The pool per evicted byte under the load, relative to a fresh pool.
     pub mean_pool_ratio: f64,
     pub max_pool_ratio: f64,
-    /// Disk reservations under the load, relative to what the guests' size exceeds their allowances by.
+    /// Disk reservations under the load, relative to what the VMs' demand exceeds their allowances by.
     pub max_reservation_ratio: f64,
+    /// The same without the clients' overhead in the demand, which matters for small VMs.
+    pub max_guest_reservation_ratio: f64,
     pub peak_ratio: f64,
     /// Of the accesses to hot sets.
     pub refault_fraction: f64,
@@ -227,6 +230,7 @@ fn run_hot_sets(
 ) -> Result<()> {
     let page_count = host.fleet[0].get_page_count();
     let hot_count = divide_bytes(page_count * PAGE_SIZE, 1.0 / report.hot_fraction) / PAGE_SIZE;
+    let demand_bytes = host.fleet.len() * Footprint::new(page_count * PAGE_SIZE, true).get_demand_bytes();
     let harmonic_number: f64 = (1..=host.fleet.len()).map(|rank| 1.0 / rank as f64).sum();
     host.fleet.execute_all::<()>(|_, _| Command::SetIdleThreshold(Some(LONG_IDLE_THRESHOLD)))?;
     let (mut pool_ratios, mut workload_reports, mut refault_count) = (Vec::new(), Vec::new(), 0);
@@ -239,9 +243,11 @@ fn run_hot_sets(
             let usage = service.get_status()?.usage;
             let ClientStatistics { region_bytes, evicted_bytes, spilled_bytes, spill_reserved_bytes, .. } =
                 usage.statistics;
-            let reservation_ratio =
-                spill_reserved_bytes as f64 / (region_bytes - usage.allowance_bytes) as f64;
-            report.max_reservation_ratio = report.max_reservation_ratio.max(reservation_ratio);
+            let get_ratio =
+                |bytes: usize| spill_reserved_bytes as f64 / (bytes - usage.allowance_bytes) as f64;
+            report.max_reservation_ratio = report.max_reservation_ratio.max(get_ratio(demand_bytes));
+            report.max_guest_reservation_ratio =
+                report.max_guest_reservation_ratio.max(get_ratio(region_bytes));
             report.max_spilled_ratio =
                 report.max_spilled_ratio.max(spilled_bytes as f64 / MIB / report.budget_mib);
             pool_ratios.push(usage.object_bytes as f64 / evicted_bytes as f64 / fresh_ratio);
