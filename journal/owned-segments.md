@@ -28,4 +28,4 @@ The buffer limit fell from 1/16 of the VM to 1/32, so that a request and its seg
 
 ## Result
 
-[Memory pressure](../docs/memory-pressure.md#measurements) has the figures. Three guests of 300 MiB under a budget of 1 GiB, the case above, now evict 890 of 900 MiB.
+[Memory pressure](../docs/memory-pressure.md) has the figures. Three guests of 300 MiB under a budget of 1 GiB, the case above, now evict 890 of 900 MiB.
