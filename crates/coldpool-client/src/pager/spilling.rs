@@ -266,6 +266,7 @@ impl Pager {
 
     /// Copies the pages of `batch` into `writer`. Those that repeat one word need no disk.
     pub fn copy_spill_batch(&mut self, batch: &SpillBatch, writer: &mut SpillWriter) {
+        let mut filled_pages = Vec::new();
         for &address in &batch.addresses {
             let (Some(region), Some(spill_file)) = (self.table.get_region(address), &mut self.spill_file)
             else {
@@ -274,10 +275,17 @@ impl Pager {
             if region.get_state(address) == PageState::Publishing(batch.ticket) {
                 let page = &region.memory.get_staged_pages(&get_page_range(address))[0];
                 match find_fill_pattern(page) {
-                    Some(pattern) => drop(self.apply(address, Transition::Fill(pattern))),
+                    Some(pattern) => {
+                        self.apply(address, Transition::Fill(pattern));
+                        filled_pages.push(address);
+                    }
                     None => writer.add_page(spill_file, address, page),
                 }
             }
+        }
+        // During the write, such a page can be restored and staged again.
+        if let Some(addresses) = get_bounds(&filled_pages) {
+            self.free_unused_staging(&addresses);
         }
     }
 

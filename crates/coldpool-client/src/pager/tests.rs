@@ -8,6 +8,7 @@ use crate::page_state::{Access, PageState, Transition};
 use crate::page_table::Region;
 use crate::readahead::RegionView;
 use crate::restorer::Loader;
+use crate::spill_file::SpillWriter;
 use crate::test_support::{add_spill_file, create_shared, fill_page, touch_page};
 
 #[test]
@@ -42,6 +43,25 @@ fn page_that_was_spilled_again_during_its_load_is_not_mapped() {
     assert!(pager.finish_restore(plan, loader.get_pages()).is_empty());
     assert_eq!(pager.list_pages(&region, PageState::is_charged), [pages[2]]);
     assert_eq!(pager.get_footprint().charged_bytes, PAGE_SIZE);
+}
+
+#[test]
+fn filled_page_of_a_spill_batch_leaves_the_staging_area_before_the_write() {
+    let (shared, mapping) = create_shared(1);
+    drop(add_spill_file(&shared));
+    let (mut pager, region) = (shared.pager.lock(), mapping.get_addresses());
+    let pages = [region.start, region.start + PAGE_SIZE];
+    pager.get_region_mut(pages[0]).memory.install_pages(pages[0], &[[7; PAGE_SIZE]]).unwrap();
+    pager.apply(pages[0], Transition::Install);
+    fill_page(&mut pager, pages[1]);
+    pager.stage_range(&region);
+    let batch = pager.select_spill_batch().unwrap();
+    pager.copy_spill_batch(&batch, &mut SpillWriter::new().unwrap());
+
+    // The lock is free during the write, so the guest can restore the page and a probe can stage it again.
+    assert_eq!(pager.table.get_state(pages[0]), Some(PageState::Filled([7; 4])));
+    let occupied_staging = pager.get_region_mut(pages[0]).memory.find_occupied_staging(&region);
+    assert_eq!(occupied_staging, Some(get_page_range(pages[1])));
 }
 
 #[test]

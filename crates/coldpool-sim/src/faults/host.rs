@@ -1,5 +1,6 @@
 //! A service with a monitor, to which scenarios add VMs.
 
+use std::fs;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -147,4 +148,15 @@ pub fn check_reported_stop(vm: &mut VmHandle) -> Result<()> {
         vm.get_spec().name
     );
     Ok(())
+}
+
+/// Lists the threads of a process that hangs, with their scheduler statistics, system calls and kernel stacks.
+pub fn describe_threads(pid: u32) -> String {
+    let describe_thread = |entry: fs::DirEntry| {
+        let read_file = |name| fs::read_to_string(entry.path().join(name)).unwrap_or_default();
+        let fields =
+            ["comm", "schedstat", "syscall"].map(|name| format!("{name}: {}", read_file(name).trim()));
+        format!("{}\n{}", fields.join("; "), read_file("stack"))
+    };
+    fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().map(describe_thread).collect()
 }

@@ -16,7 +16,9 @@ use rand_distr::Exp1;
 use serde::Serialize;
 
 use super::damage::{LedgerDamage, LedgerSnapshot, SpillDamage, damage_spill_file};
-use super::host::{DOMAINS, Environment, HANG_TIMEOUT, Host, check_reported_stop, create_vm_spec};
+use super::host::{
+    DOMAINS, Environment, HANG_TIMEOUT, Host, check_reported_stop, create_vm_spec, describe_threads,
+};
 use super::monitor::MemoryReport;
 use super::recorded_vm::{HistoryTotals, RecordedVm};
 use crate::history::get_monotonic_time;
@@ -114,6 +116,10 @@ impl Slot {
             self.has_damaged_spill_file || !log.contains(UNRESTORABLE_MESSAGE),
             "P4 is violated: VM {} was not damaged, but lost a page: {log}",
             self.vm.handle.get_spec().name
+        );
+        ensure!(
+            !log.contains("leftover staging pages"),
+            "the page table and the staging area disagreed: {log}"
         );
         Ok(())
     }
@@ -336,16 +342,17 @@ impl Round {
             stalled_thread = None;
             self.check_host()?;
             stalled_thread = self.slots.iter().filter(|slot| !slot.is_paused).find_map(|slot| {
-                Some((
-                    slot.vm.find_stalled_thread(outage.start_time)?,
-                    slot.vm.handle.get_spec().name.clone(),
-                ))
+                let handle = &slot.vm.handle;
+                let thread_index = slot.vm.find_stalled_thread(outage.start_time)?;
+                Some((thread_index, handle.get_spec().name.clone(), handle.get_pid()))
             });
             Ok(stalled_thread.is_none())
         });
-        if let Some((thread_index, vm_name)) = stalled_thread {
-            return result
-                .context(format!("P2 is violated: thread {thread_index} of VM {vm_name} is blocked"));
+        if let Some((thread_index, vm_name, pid)) = stalled_thread {
+            let threads = describe_threads(pid);
+            return result.context(format!(
+                "P2 is violated: thread {thread_index} of VM {vm_name} is blocked\n{threads}"
+            ));
         }
         self.report.outage_refault_count += self.totals.lock().refault_count - outage.initial_refault_count;
         result
