@@ -1,12 +1,14 @@
 //! The segments that the client holds. An open descriptor is the pin that keeps a segment alive.
 
+use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use coldpool_linux::memfd::{SealError, SealedFile};
 use coldpool_protocol::MAX_HELD_SEGMENTS;
 use coldpool_segment::{
-    DomainId, EncodedPage, Header, PAGE_SIZE, Page, PageIndex, PageReader, ReadError, SegmentId, read_header,
+    Base, BaseError, BaseId, DomainId, EncodedPage, Header, PAGE_SIZE, Page, PageIndex, PageReader,
+    ReadError, SegmentId, SegmentSource, read_base_ids, read_header,
 };
 
 use crate::descriptor_limit::renumber_descriptor;
@@ -18,6 +20,8 @@ pub enum SegmentError {
     Seal(#[from] SealError),
     #[error(transparent)]
     Read(#[from] ReadError),
+    #[error(transparent)]
+    Base(#[from] BaseError),
     #[error("the decoded page fails the client's checksum")]
     Checksum,
 }
@@ -26,14 +30,33 @@ pub enum SegmentError {
 pub struct ValidatedSegment {
     file: SealedFile,
     header: Header,
+    /// Every base that its blocks refer to, so that none can be closed before the segment.
+    bases: Vec<Arc<Base>>,
+}
+
+impl SegmentSource for ValidatedSegment {
+    fn read_bytes(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_bytes(offset, buffer)
+    }
+
+    fn find_base(&self, id: BaseId) -> Option<&Base> {
+        self.bases.iter().map(Arc::as_ref).find(|base| base.get_id() == id)
+    }
 }
 
 impl ValidatedSegment {
-    pub fn validate(descriptor: OwnedFd, domain_id: DomainId) -> Result<Self, SegmentError> {
+    pub fn validate(
+        descriptor: OwnedFd,
+        domain_id: DomainId,
+        find_base: impl Fn(BaseId) -> Option<Arc<Base>>,
+    ) -> Result<Self, SegmentError> {
         let file = SealedFile::verify(renumber_descriptor(descriptor))?;
         let header =
             read_header(file.get_file(), file.get_size(), SegmentId(file.get_inode_number()), domain_id)?;
-        Ok(Self { file, header })
+        let ids = read_base_ids(&file, &header).map_err(ReadError::Io)?.into_iter();
+        let bases =
+            ids.map(|id| find_base(id).ok_or(ReadError::MissingBase(id))).collect::<Result<_, _>>()?;
+        Ok(Self { file, header, bases })
     }
 
     pub fn get_id(&self) -> SegmentId {
@@ -50,7 +73,7 @@ impl ValidatedSegment {
     }
 
     pub fn read_page<'a>(&self, reader: &'a mut PageReader, index: PageIndex) -> Result<&'a Page, ReadError> {
-        reader.read_page(self.file.get_file(), &self.header, index)
+        reader.read_page(self, &self.header, index)
     }
 
     pub fn read_encoded_page<'a>(
@@ -58,7 +81,7 @@ impl ValidatedSegment {
         reader: &'a mut PageReader,
         index: PageIndex,
     ) -> Result<EncodedPage<'a>, ReadError> {
-        reader.read_encoded_page(self.file.get_file(), &self.header, index)
+        reader.read_encoded_page(self, &self.header, index)
     }
 
     /// Reads an evicted page and checks it against the checksum that was recorded at its commit.

@@ -30,11 +30,36 @@ pub struct HostStatus {
     pub unknown_client_bytes: usize,
     /// The service has restarted and is still waiting for clients or their segments.
     pub is_recovering: bool,
+    /// Memory of the public bases, retired ones included.
+    pub base_bytes: usize,
+    pub bases: Vec<BaseStatus>,
     pub compaction: CompactionStatus,
-    /// Sums over the host. `used_bytes` includes `service_bytes`.
+    /// Sums over the host. `used_bytes` includes `service_bytes` and `base_bytes`.
     #[serde(flatten)]
     pub usage: Usage,
     pub domains: Vec<DomainStatus>,
+}
+
+/// A configured base, or a copy in RAM that only VMs keep.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BaseStatus {
+    pub path: Option<String>,
+    pub id: Option<String>,
+    pub page_count: usize,
+    pub size_bytes: usize,
+    pub state: BaseState,
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BaseState {
+    Loading,
+    Loaded,
+    /// The file is unusable or does not fit into the budget.
+    Skipped,
+    /// No new page refers to it, but a VM still holds it.
+    Retired,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -81,6 +81,8 @@ pub enum ClientMessage {
     ExtendedReport(Box<Report>, Box<ReportExtension>),
     /// Asks for a first spill file, or for one that replaces a failed one. Answered by `SpillFile`.
     RequestSpillFile,
+    /// Follows a `HandshakeResponse` if the client has ever been sent a `Base`. Carries all that it holds.
+    Bases,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -170,6 +172,13 @@ pub enum ServiceMessage {
     /// Like `Reclaim`, and takes what compressing the coldest pages frees, which may be nothing. It never spills.
     ReclaimByCompression {
         bytes: usize,
+    },
+    /// Describes the copy of a public base with inode number `id`. Carries the locked ledger record of the client's
+    /// bases, then the copy if the following `Segments` need it. The client closes a retired copy once no segment
+    /// needs it, and names it in a `Release`. Sent only to a client that announces the base-relative encoding.
+    Base {
+        id: SegmentId,
+        is_retired: bool,
     },
 }
 

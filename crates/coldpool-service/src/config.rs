@@ -1,6 +1,6 @@
 //! The service's configuration, and the limits that follow from it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use coldpool_linux::spill_directory::{SpillDirectoryError, create_spill_file};
 use coldpool_protocol::{DomainName, EvictionMode};
+use coldpool_segment::{Base, BaseError, MAX_BASES};
 
 /// A worker's page buffer, fast encoder, decoder and stack.
 const WORKER_BYTES: usize = 3 << 19;
@@ -25,6 +26,10 @@ pub enum ConfigError {
     DuplicateDomain(DomainName),
     #[error("{0} domains exceed the limit of {MAX_DOMAINS}")]
     DomainCount(usize),
+    #[error("{0} bases exceed the limit of {MAX_BASES}")]
+    BaseCount(usize),
+    #[error("cannot use base {}: {cause}", path.display())]
+    BaseUnusable { path: PathBuf, cause: BaseError },
     #[error("cannot use spill directory {}: {cause}", path.display())]
     SpillUnusable { path: PathBuf, cause: SpillDirectoryError },
 }
@@ -42,6 +47,8 @@ pub struct Config {
     /// Age at which a segment is encoded again, densely. The default assumes memory that stays cold for hours.
     pub settle_after: Duration,
     pub eviction_mode: EvictionMode,
+    /// The public bases of every domain without a list of its own.
+    pub bases: Vec<PathBuf>,
 }
 
 impl Config {
@@ -58,6 +65,7 @@ impl Config {
             encoder_thread_count: std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN),
             settle_after: Duration::from_secs(300),
             eviction_mode: EvictionMode::On,
+            bases: Vec::new(),
         }
     }
 
@@ -73,7 +81,22 @@ impl Config {
         if let Some(domain) = self.domains.iter().find(|domain| !names.insert(&domain.name)) {
             return Err(ConfigError::DuplicateDomain(domain.name.clone()));
         }
-        Ok(())
+        match self.list_base_paths().len() {
+            ..=MAX_BASES => Ok(()),
+            count => Err(ConfigError::BaseCount(count)),
+        }
+    }
+
+    pub(crate) fn list_base_paths(&self) -> BTreeSet<&PathBuf> {
+        self.domains.iter().flat_map(|domain| domain.bases.iter().flatten()).chain(&self.bases).collect()
+    }
+
+    /// Reads every base whole, and compares it with its digest.
+    pub fn check_bases(&self) -> Result<(), ConfigError> {
+        self.list_base_paths().into_iter().try_for_each(|path| {
+            let result = Base::open_file(path).and_then(|base| base.verify_digest());
+            result.map_err(|cause| ConfigError::BaseUnusable { path: path.clone(), cause })
+        })
     }
 
     /// The part of the budget that no client gets, so that compression runs when the rest is full.
@@ -107,6 +130,8 @@ pub struct DomainConfig {
     pub quota_bytes: Option<usize>,
     /// Makes each VM that attaches a trust domain of its own. A VM keeps what it had when it attached.
     pub isolate_vms: bool,
+    /// Replaces [`Config::bases`] for this domain.
+    pub bases: Option<Vec<PathBuf>>,
 }
 
 impl DomainConfig {
@@ -117,6 +142,7 @@ impl DomainConfig {
             allowed_gids: Vec::new(),
             quota_bytes: None,
             isolate_vms: false,
+            bases: None,
         }
     }
 

@@ -53,6 +53,10 @@ pub struct Settings {
     #[arg(long)]
     #[serde(default)]
     spill_thin: bool,
+    /// Public base that every VM may read, from `coldpool base build`; repeat the option for several
+    #[arg(long = "base", value_name = "FILE")]
+    #[serde(default)]
+    bases: Vec<PathBuf>,
     /// Number of threads that compress pages, which caps the CPU use of the service
     #[arg(long, value_name = "COUNT")]
     #[serde(default, deserialize_with = "deserialize_count")]
@@ -84,6 +88,7 @@ struct DomainSettings {
     #[serde(default, deserialize_with = "deserialize_amount")]
     quota: Option<Amount>,
     isolate_vms: Option<bool>,
+    bases: Option<Vec<PathBuf>>,
 }
 
 /// A TOML value that operators write with or without quotes.
@@ -102,10 +107,13 @@ impl Settings {
         // A no-break space, pasted from a web page, would look like a valid one in the line that the error quotes.
         let settings: Self = toml::from_str(&text)
             .map_err(|error| anyhow!(error.to_string().replace('\u{a0}', "<no-break space>")))?;
-        for (key, directory) in [("runtime_dir", &settings.runtime_dir), ("spill_dir", &settings.spill_dir)] {
-            if let Some(directory) = directory {
-                ensure!(directory.is_absolute(), "{key} must be an absolute path, not {directory:?}");
-            }
+        let directories = [("runtime_dir", &settings.runtime_dir), ("spill_dir", &settings.spill_dir)];
+        let domain_bases = settings.domains.iter().flatten().flat_map(|domain| domain.bases.iter().flatten());
+        let bases = settings.bases.iter().chain(domain_bases).map(|path| ("each of bases", path));
+        for (key, path) in
+            directories.into_iter().filter_map(|(key, path)| Some((key, path.as_ref()?))).chain(bases)
+        {
+            ensure!(path.is_absolute(), "{key} must be an absolute path, not {path:?}");
         }
         Ok(settings)
     }
@@ -132,14 +140,16 @@ impl Settings {
             budget_bytes,
             domains.collect::<Result<_, _>>()?,
         );
-        defaults.validate()?;
-        Ok(Config {
+        let config = Config {
+            bases: self.bases.iter().map(std::path::absolute).collect::<Result<_, _>>()?,
             spill: self.resolve_spill_config()?,
             encoder_thread_count: self.encoder_threads.unwrap_or(defaults.encoder_thread_count),
             settle_after: self.settle_after.unwrap_or(defaults.settle_after),
             eviction_mode: self.mode.unwrap_or(defaults.eviction_mode),
             ..defaults
-        })
+        };
+        config.validate()?;
+        Ok(config)
     }
 
     pub fn get_metrics_settings(&self) -> Option<MetricsSettings> {
@@ -188,6 +198,7 @@ impl DomainSettings {
             allowed_gids: resolve_accounts("group", &self.groups, find_gid)?,
             quota_bytes: self.quota.map(|quota| quota.resolve_bytes(budget_bytes)),
             isolate_vms: self.isolate_vms.unwrap_or(false),
+            bases: self.bases.clone(),
         })
     }
 }
@@ -204,6 +215,8 @@ impl Scalar {
 
 /// Shows how the settings were understood, under their keys and with sizes in bytes.
 pub fn describe_config(config: &Config, metrics: Option<MetricsSettings>) -> serde_json::Value {
+    let describe_paths =
+        |paths: &[PathBuf]| json!(paths.iter().map(|path| path.to_string_lossy()).collect::<Vec<_>>());
     let describe_domain = |domain: &DomainConfig| {
         json!({
             "name": domain.name,
@@ -211,6 +224,7 @@ pub fn describe_config(config: &Config, metrics: Option<MetricsSettings>) -> ser
             "groups": domain.allowed_gids,
             "quota": domain.quota_bytes,
             "isolate_vms": domain.isolate_vms,
+            "bases": domain.bases.as_deref().map(describe_paths),
         })
     };
     let spill = config.spill.as_ref();
@@ -222,6 +236,7 @@ pub fn describe_config(config: &Config, metrics: Option<MetricsSettings>) -> ser
         "spill_free_floor": spill.and_then(|spill| spill.get_free_floor_bytes().ok()),
         "max_overcommit": spill.and_then(|spill| spill.max_overcommit),
         "spill_thin": spill.map(|spill| spill.is_thin),
+        "bases": describe_paths(&config.bases),
         "encoder_threads": config.encoder_thread_count,
         "settle_after": humantime::format_duration(config.settle_after).to_string(),
         "mode": config.eviction_mode,
@@ -249,6 +264,7 @@ fn parse_domain(name: &str) -> Result<DomainSettings, NameError> {
         groups: Vec::new(),
         quota: None,
         isolate_vms: None,
+        bases: None,
     })
 }
 

@@ -98,6 +98,21 @@ impl ControlThread {
                 connection.delivered_segments.get_or_insert_default();
                 descriptors.into_iter().for_each(|descriptor| self.accept_segment(descriptor));
             }
+            ServiceMessage::Base { id, is_retired } => {
+                let mut descriptors = descriptors.into_iter();
+                let (record, file) = (descriptors.next(), descriptors.next());
+                if file.is_some() {
+                    connection.delivered_segments.get_or_insert_default();
+                }
+                let result = self.session.bases.update_base(id, is_retired, record, file);
+                if !result
+                    .inspect_err(|error| print_error(format_args!("refused a base: {error}")))
+                    .unwrap_or(false)
+                {
+                    self.session.send(&ClientMessage::Release { segments: vec![id] });
+                }
+                self.release_segments(&[]);
+            }
             ServiceMessage::Published { segments, references } => {
                 connection.delivered_segments = None;
                 self.relocator.apply_moves(&shared);
@@ -254,10 +269,11 @@ impl ControlThread {
         if let Err(error) = check_free_descriptors(&self.shared.descriptors.lock(), segment_count / 2) {
             return print_error(format_args!("refused a segment: {error}"));
         }
-        let segment = match ValidatedSegment::validate(descriptor, domain_id) {
-            Ok(segment) => segment,
-            Err(error) => return print_error(format_args!("refused a segment: {error}")),
-        };
+        let segment =
+            match ValidatedSegment::validate(descriptor, domain_id, |id| self.session.bases.find_base(id)) {
+                Ok(segment) => segment,
+                Err(error) => return print_error(format_args!("refused a segment: {error}")),
+            };
         let (id, size) = (segment.get_id(), segment.get_file().get_size());
         let mut pager = self.shared.pager.lock();
         if pager.segments.is_owned

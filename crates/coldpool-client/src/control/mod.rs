@@ -2,6 +2,7 @@
 //! It never waits for the service or for the disk.
 
 mod admission;
+mod base_table;
 mod batch;
 mod clean_pages;
 mod connection;

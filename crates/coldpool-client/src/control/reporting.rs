@@ -135,7 +135,11 @@ impl ControlThread {
             pager.mark_changed();
         }
         drop(pager);
-        let segments: Vec<_> = unreferenced.into_iter().map(|segment| segment.get_id()).collect();
+        let mut segments: Vec<_> = unreferenced.into_iter().map(|segment| segment.get_id()).collect();
+        // A delivery brings its bases before the segments that need them.
+        if delivered_ids.is_none() {
+            segments.extend(self.session.bases.close_unused_bases());
+        }
         if !segments.is_empty() {
             self.session.send(&ClientMessage::Release { segments });
         }

@@ -9,6 +9,7 @@ use coldpool_protocol::{
 };
 use coldpool_segment::{DomainId, EncodingSet, SegmentId};
 
+use super::base_table::BaseTable;
 use super::connection::Connection;
 use crate::endpoint::Endpoint;
 use crate::error::Error;
@@ -36,6 +37,7 @@ pub struct Session {
     endpoint: Endpoint,
     vm_name: VmName,
     membership: Option<Membership>,
+    pub bases: BaseTable,
     /// Present from `Hello` on; see [`Self::get_established_connection`].
     pub connection: Option<Connection>,
     next_attempt_time: Instant,
@@ -46,7 +48,15 @@ pub struct Session {
 impl Session {
     pub fn new(endpoint: Endpoint, vm_name: VmName) -> Self {
         let next_attempt_time = Instant::now();
-        Self { endpoint, vm_name, membership: None, connection: None, next_attempt_time, waiters: Vec::new() }
+        Self {
+            endpoint,
+            vm_name,
+            membership: None,
+            bases: BaseTable::default(),
+            connection: None,
+            next_attempt_time,
+            waiters: Vec::new(),
+        }
     }
 
     pub fn get_domain_id(&self) -> Option<DomainId> {
@@ -143,6 +153,11 @@ impl Session {
         let was_isolated = self.membership.as_ref().is_some_and(|membership| membership.is_isolated);
         (connection.is_established, connection.capabilities) = (true, capabilities.intersect(CAPABILITIES));
         connection.lacks_isolation = was_isolated && !membership.is_isolated;
+        if capabilities.contains(Capabilities::EXTENDED_CONTROL)
+            && let Some(descriptors) = self.bases.duplicate_descriptors()
+        {
+            connection.send_with_descriptors(&ClientMessage::Bases, descriptors);
+        }
         membership.is_isolated |= was_isolated;
         self.membership = Some(membership);
         true

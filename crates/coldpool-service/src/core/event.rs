@@ -1,13 +1,14 @@
 //! What the core is told, and what it asks for. It names sockets and files by keys, and never holds one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use coldpool_protocol::{
     ClientId, ClientMessage, DomainName, HeldSegment, Refusal, RoundId, ServiceMessage, SpillPolicy, VmName,
 };
-use coldpool_segment::{DomainId, Effort, EncodingSet, Fingerprint, PageIndex, SegmentId};
+use coldpool_segment::{BaseId, DomainId, Effort, EncodingSet, Fingerprint, PageIndex, SegmentId};
 use serde::{Deserialize, Serialize};
 
 use super::Setup;
@@ -78,6 +79,15 @@ pub enum Event {
     /// The last descriptor of a segment that the service has closed is gone, in any process.
     SegmentDeleted(SegmentKey),
     SegmentCorrupt(SegmentKey),
+    /// Answers [`Action::LoadBase`] with the inode number of the new copy.
+    BaseLoaded {
+        info: BaseInfo,
+        result: Result<SegmentId, String>,
+    },
+    BaseVerified {
+        id: SegmentId,
+        is_intact: bool,
+    },
     /// Answers [`Action::Rewrite`], and returns its sources with their targets and verdicts.
     Rewritten {
         round: RoundId,
@@ -98,6 +108,8 @@ pub enum Evidence {
         files: Vec<(SegmentKey, SegmentInfo)>,
         has_lost_descriptors: bool,
     },
+    /// The files of a `Bases` message that have the header of a base.
+    Bases(Vec<(SegmentId, BaseInfo)>),
 }
 
 /// The runtime executes actions in order, and all of them before it passes the next event.
@@ -145,6 +157,7 @@ pub enum Action {
         segment: SegmentKey,
         identity: DomainId,
         encodings: EncodingSet,
+        bases: Vec<SegmentId>,
         first_block_index: usize,
         pages: Vec<usize>,
     },
@@ -154,6 +167,21 @@ pub enum Action {
     VerifySegment(SegmentKey),
     Rewrite(Box<Rewrite>),
     CancelRewrite(RoundId),
+    LoadBase {
+        path: PathBuf,
+        info: BaseInfo,
+    },
+    /// Keeps a file of the present event open, and compares it with its digest.
+    VerifyBase(SegmentId),
+    /// Raises `SegmentDeleted` with `key` once the kernel has freed the copy.
+    CloseBase {
+        id: SegmentId,
+        key: SegmentKey,
+    },
+    LogSkippedBase {
+        path: PathBuf,
+        error: String,
+    },
     /// A line of the log about a VM of `domain`.
     Log {
         domain: DomainName,
@@ -175,6 +203,18 @@ pub enum Attachment {
     /// The file that was last created for the connection.
     SpillFile,
     Segment(SegmentKey),
+    Base(SegmentId),
+}
+
+pub type BaseDigest = [u8; 32];
+
+/// What the header of a base says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BaseInfo {
+    pub id: BaseId,
+    pub digest: BaseDigest,
+    pub size: usize,
+    pub page_count: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -237,6 +277,7 @@ pub struct SegmentInfo {
     pub encodings: EncodingSet,
     pub is_settled: bool,
     pub fingerprints: Fingerprints,
+    pub base_ids: Vec<BaseId>,
 }
 
 /// Copies the live pages of those `sources` that are worth it into new segments.
@@ -247,6 +288,10 @@ pub struct Rewrite {
     pub identity: DomainId,
     pub effort: Effort,
     pub encodings: EncodingSet,
+    /// The copies that the outputs may refer to.
+    pub bases: Vec<SegmentId>,
+    /// A source must be replaced even if that takes more memory.
+    pub may_grow: bool,
     /// Output `n` has this key plus `n`.
     pub first_key: SegmentKey,
     pub max_output_count: usize,

@@ -11,6 +11,7 @@ use coldpool_protocol::{
 };
 use coldpool_segment::{DomainId, EncodingSet, MAX_SEGMENT_PAGES, PAGE_SIZE, get_max_segment_size};
 
+use super::bases::{get_base_record_id, is_base_record};
 use super::deadlines::Deadlines;
 use super::registry::{Phase, derive_identity};
 use super::{
@@ -61,6 +62,8 @@ impl Membership {
         let unknown = processes.values().filter(|process| process.unknown_client_count > 0);
         let unknown_client_bytes = unknown.map(|process| process.charged_bytes).sum();
         let mut membership = Self { earlier_processes: processes, unknown_client_bytes, ..Self::default() };
+        let (base_records, records): (Vec<_>, Vec<_>) =
+            records.into_iter().partition(|(_, record)| is_base_record(record));
         for (id, record) in records {
             let shared_identity = Some(record.domain_id).filter(|identity| *identity != derive_identity(id));
             let domain = shared_identity
@@ -81,6 +84,11 @@ impl Membership {
             membership.identify_clients(record.pid, 1, context);
             membership.polls.set(Poll::Client(key), POLL_INTERVAL);
         }
+        for (id, record) in base_records {
+            let client = context.registry.find_client(get_base_record_id(id));
+            client.into_iter().for_each(|client| context.bases.recover_record(client, &record));
+        }
+        context.budget.set_base_bytes(context.bases.get_total_bytes());
         for (pid, _) in
             membership.earlier_processes.iter().filter(|(_, process)| process.unknown_client_count > 0)
         {
@@ -360,6 +368,7 @@ impl Membership {
             return;
         };
         context.store.set_holdings(key, client.scope, &[], context.now, &mut context.budget);
+        context.bases.remove_client(key);
         context.log_client_event(key, "a VM left");
         context.budget.close_account(key);
         context.registry.remove_client(key);

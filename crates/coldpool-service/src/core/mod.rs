@@ -3,6 +3,7 @@
 //!
 //! Each module keeps its state private. This one dispatches events to them, and orders what they ask for.
 
+mod bases;
 pub mod budget;
 mod compaction;
 mod deadlines;
@@ -16,14 +17,17 @@ mod store;
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use coldpool_protocol::{
     Capabilities, ClientId, ClientMessage, EvictionMode, MAX_HELD_SEGMENTS, MAX_REASON_LENGTH, Refusal,
     RefusalReason, Report, ReportExtension, ServiceMessage, SpillPolicy,
 };
-use coldpool_segment::DomainId;
+use coldpool_segment::{DomainId, SegmentId};
 
+use self::bases::Bases;
+pub use self::bases::get_base_record_id;
 use self::budget::{Budget, Limits, Usage};
 use self::compaction::Compaction;
 pub use self::compaction::{Score, Tolerance};
@@ -56,6 +60,8 @@ pub struct Setup {
     /// `None` without a spill directory.
     pub spill_status: Option<Result<SpillDiskStatus, String>>,
     pub descriptor_limit: usize,
+    /// The header of each configured base.
+    pub bases: BTreeMap<PathBuf, Result<BaseInfo, String>>,
 }
 
 /// What the runtime directory and `/proc` hold of an earlier service.
@@ -74,12 +80,39 @@ struct Context {
     registry: Registry,
     budget: Budget,
     store: Store,
+    bases: Bases,
     outbox: Outbox,
 }
 
 impl Context {
     fn get_eviction_mode(&self) -> EvictionMode {
         self.mode_override.unwrap_or(self.config.eviction_mode)
+    }
+
+    /// The copies of the bases with which the pages of `domain` are encoded.
+    fn list_bases(&self, domain: DomainId) -> Vec<SegmentId> {
+        let paths = self.registry.get_domains()[&domain].config.bases.as_ref();
+        self.bases.list_current_copies(paths.unwrap_or(&self.config.bases))
+    }
+
+    /// Sends the client those of `keys` that it lacks, after the bases that they need. Returns their identifiers.
+    fn deliver_segments(
+        &mut self,
+        client: ClientKey,
+        keys: &[SegmentKey],
+    ) -> Result<Vec<SegmentId>, Refusal> {
+        let Self { registry, store, bases, outbox, .. } = self;
+        let new_keys = store.check_delivery(client, keys)?;
+        let base_ids =
+            new_keys.iter().filter_map(|key| store.get_segment(*key)).flat_map(|segment| &segment.base_ids);
+        let base_ids: Vec<_> = base_ids.copied().collect();
+        bases.deliver_bases(client, base_ids.iter().copied(), registry, outbox);
+        let ids = store.deliver_segments(client, keys, &new_keys, outbox);
+        base_ids
+            .into_iter()
+            .filter(|id| bases.is_retired(*id))
+            .for_each(|id| store.mark_obsolete_segments(client, id));
+        Ok(ids)
     }
 
     fn log(&mut self, domain: DomainId, text: impl Display) {
@@ -124,6 +157,7 @@ impl Core {
             registry: Registry::default(),
             budget: Budget::default(),
             store: Store::new(index_seed),
+            bases: Bases::default(),
             outbox: Outbox::default(),
         };
         let mut core = Self {
@@ -175,13 +209,19 @@ impl Core {
             context.store.index_recovered_segments(context.config.get_worker_count(), &mut context.budget);
         }
         let is_indexing = is_running && context.store.has_unindexed_segments();
-        let is_examining = self.compaction.advance(is_running && !is_indexing, context);
+        let Context { registry, budget, store, bases, outbox, .. } = context;
+        bases.advance(is_running, registry, store, budget, outbox);
+        let may_compact = is_running && !is_indexing && !bases.is_loading() && !bases.can_load(budget);
+        let is_examining = self.compaction.advance(may_compact, context);
         self.publication.advance(is_running, context);
         context.store.release_segments(&mut context.budget, &mut context.outbox);
         let is_rebalancing =
             is_running && context.budget.rebalance(now, MAX_STEPS_PER_TURN, &mut context.outbox);
-        self.has_unfinished_work =
-            is_indexing || is_examining || is_rebalancing || context.store.has_changed_scopes();
+        self.has_unfinished_work = is_indexing
+            || is_examining
+            || is_rebalancing
+            || context.store.has_changed_scopes()
+            || is_running && context.bases.can_load(&context.budget);
         self.take_actions()
     }
 
@@ -232,7 +272,12 @@ impl Core {
                 self.publication.finish_segment(segment, result.map(Some), context)
             }
             Event::SegmentClosed(segment) => context.store.finish_closing(segment, &mut context.budget),
-            Event::SegmentDeleted(segment) => context.store.record_deletion(segment, &mut context.budget),
+            Event::SegmentDeleted(key) => {
+                context.store.record_deletion(key, &mut context.budget);
+                context.bases.record_deletion(key);
+            }
+            Event::BaseLoaded { info, result } => context.bases.finish_loading(info, result),
+            Event::BaseVerified { id, is_intact } => context.bases.finish_verification(id, is_intact),
             Event::SegmentCorrupt(segment) => context.store.mark_corrupt(segment, &mut context.budget),
             Event::Rewritten { round, sources, outputs } => {
                 self.compaction.finish_rewrite(round, sources, outputs, context)
@@ -263,6 +308,17 @@ impl Core {
         Ok(self.take_actions())
     }
 
+    /// Fails unless the `bases` that are not loaded yet fit into a budget of `budget_bytes`.
+    pub fn check_base_room(
+        &self,
+        bases: impl Iterator<Item = BaseInfo>,
+        budget_bytes: usize,
+    ) -> Result<(), String> {
+        let Context { config, budget, .. } = &self.context;
+        let room_bytes = (budget.get_surplus_bytes() + budget_bytes).saturating_sub(config.budget_bytes);
+        bases::check_room(self.context.bases.count_missing_bytes(bases), room_bytes)
+    }
+
     /// Has every segment recompressed, and its garbage collected, as soon as the recovery allows.
     pub fn request_compaction(&mut self) {
         self.compaction.request_all();
@@ -289,7 +345,10 @@ impl Core {
         self.membership.is_recovering() || self.context.store.has_unindexed_segments()
     }
 
-    fn apply_setup(&mut self, Setup { config, identities, spill_status, descriptor_limit }: Setup) {
+    fn apply_setup(&mut self, Setup { config, identities, spill_status, descriptor_limit, bases }: Setup) {
+        // Each base can have a retired copy beside its current one.
+        let descriptor_limit = descriptor_limit.saturating_sub(2 * bases.len());
+        self.context.bases.configure(bases);
         let Context { registry, budget, .. } = &mut self.context;
         let max_overcommit = config.spill.as_ref().and_then(|spill| spill.max_overcommit);
         budget.set_limits(Limits {
@@ -358,8 +417,10 @@ impl Core {
             .registry
             .get_session(client)
             .is_some_and(|session| session.capabilities != Capabilities::NONE);
-        let is_extension =
-            matches!(message, ClientMessage::ExtendedReport(..) | ClientMessage::RequestSpillFile);
+        let is_extension = matches!(
+            message,
+            ClientMessage::ExtendedReport(..) | ClientMessage::RequestSpillFile | ClientMessage::Bases
+        );
         check_protocol(
             is_extended || !is_extension,
             "the message needs a capability that was not negotiated",
@@ -395,7 +456,10 @@ impl Core {
             ClientMessage::ReturnCredit => self.publication.return_credit(client, context),
             ClientMessage::Release { segments } => {
                 let held_count = context.store.count_holdings(client);
-                segments.into_iter().for_each(|id| context.store.remove_holder(client, id));
+                for id in segments {
+                    context.store.remove_holder(client, id);
+                    context.bases.remove_holder(client, id, &context.registry, &mut context.outbox);
+                }
                 let is_recorded = !context.registry.get_client(client).scope.is_owned;
                 context.outbox.changed_records.extend(
                     (is_recorded && context.store.count_holdings(client) < held_count).then_some(client),
@@ -413,6 +477,14 @@ impl Core {
                 )? {
                     self.membership.extend_recovery(context.now);
                 }
+            }
+            ClientMessage::Bases => {
+                let (Evidence::Bases(files), Context { registry, store, bases, outbox, .. }) =
+                    (evidence, context)
+                else {
+                    return Ok(());
+                };
+                bases.set_holdings(client, files, registry, store, outbox);
             }
             ClientMessage::LivePages { round, segment, bitmap } => {
                 self.compaction.record_live_pages(client, round, segment, bitmap, context)

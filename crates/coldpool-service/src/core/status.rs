@@ -24,7 +24,7 @@ impl StatusBuilder {
     /// Adds the VMs to the sums of their domains, and those to the host's.
     pub fn finish(self) -> HostStatus {
         let mut status = self.status;
-        status.usage.used_bytes = status.service_bytes;
+        status.usage.used_bytes = status.service_bytes + status.base_bytes;
         for domain in &mut status.domains {
             // The domain's `object_bytes` replace the VMs' shares, which are rounded and leave out unheld segments.
             for VmStatus { usage, .. } in &domain.vms {
@@ -102,6 +102,8 @@ impl Core {
             working_reserve_bytes: context.config.get_working_reserve_bytes(),
             unknown_client_bytes: budget.get_unknown_client_bytes(),
             is_recovering: self.is_recovering(),
+            base_bytes: context.bases.get_total_bytes(),
+            bases: context.bases.build_status(),
             compaction: CompactionStatus {
                 published_bytes: self.publication.get_published_bytes(),
                 ..self.compaction.get_status()

@@ -10,9 +10,12 @@ use coldpool_linux::thread::spawn_critical_thread;
 use coldpool_protocol::{RefusalReason, ServiceMessage};
 
 use super::Service;
+use super::bases::log_skipped_base;
 use super::processes::{is_process_running, measure_process};
-use super::rewrite::run_rewrite;
-use crate::core::{Action, Attachment, ConnectionKey, Event, Rewrite, RewriteError, SegmentKey};
+use super::rewrite::{RewriteBases, run_rewrite};
+use crate::core::{
+    Action, Attachment, ConnectionKey, Event, Rewrite, RewriteError, SegmentKey, get_base_record_id,
+};
 
 impl Service {
     /// Passes `event` to the core, and executes all that follows from it.
@@ -59,7 +62,7 @@ impl Service {
             }
             Action::CheckClient { client, id, pid } => {
                 if !self.ledger.is_locked(id).unwrap_or_else(|| is_process_running(pid)) {
-                    self.ledger.remove_record(id);
+                    [id, get_base_record_id(id)].into_iter().for_each(|id| self.ledger.remove_record(id));
                     return Some(Event::ClientExited(client));
                 }
             }
@@ -72,12 +75,12 @@ impl Service {
             Action::CheckSpillDisk { connection, should_create } => {
                 self.check_spill_disk(connection, should_create)
             }
-            Action::Encode { segment, identity, encodings, first_block_index, pages } => {
+            Action::Encode { segment, identity, encodings, bases, first_block_index, pages } => {
                 let request = self.request.take().expect("only a valid request is encoded");
                 self.segments.encode_request(
                     segment,
                     identity,
-                    encodings,
+                    (encodings, self.bases.list_mappings(&bases)),
                     first_block_index,
                     request,
                     &pages,
@@ -90,15 +93,21 @@ impl Service {
                 });
             }
             Action::CloseSegment(segment) => {
-                let unwatched_key = self.segments.close_segment(segment).unwrap_or_else(|error| {
-                    self.log.warn_once(format!(
-                        "cannot watch released segments, so they count as freed: {error}"
-                    ));
-                    Some(segment)
-                });
-                return unwatched_key.map(Event::SegmentDeleted);
+                let result = self.segments.close_segment(segment);
+                return self.report_unwatched_file(segment, result);
             }
-            Action::VerifySegment(segment) => self.segments.verify_segment(segment),
+            Action::VerifySegment(segment) => {
+                self.segments.verify_segment(segment, self.bases.list_all_mappings())
+            }
+            Action::LoadBase { path, info } => self.bases.load_base(path, info),
+            Action::VerifyBase(id) => self.bases.verify_copy(id),
+            Action::CloseBase { id, key } => {
+                let result = self.bases.close_copy(id, |file| self.segments.watch_deletion(file, key));
+                return self.report_unwatched_file(key, result);
+            }
+            Action::LogSkippedBase { path, error } => {
+                self.log.thread.submit(move || log_skipped_base(&path, &error))
+            }
             Action::Rewrite(rewrite) => return self.begin_rewrite(*rewrite),
             Action::CancelRewrite(round) => self.cancellations.get(&round)?.store(true, Ordering::Relaxed),
             Action::Log { domain, text } => self.log.write_vm_line(domain, text),
@@ -109,6 +118,19 @@ impl Service {
             }
         }
         None
+    }
+
+    /// `result` is that of watching the file of `key` for its deletion.
+    fn report_unwatched_file(
+        &mut self,
+        key: SegmentKey,
+        result: io::Result<Option<SegmentKey>>,
+    ) -> Option<Event> {
+        let unwatched_key = result.unwrap_or_else(|error| {
+            self.log.warn_once(format!("cannot watch released segments, so they count as freed: {error}"));
+            Some(key)
+        });
+        unwatched_key.map(Event::SegmentDeleted)
     }
 
     /// The client reconnects and states what it has, which makes both sides agree again.
@@ -130,6 +152,7 @@ impl Service {
             Attachment::Segment(segment) => {
                 self.segments.get_file(segment).ok_or(io::ErrorKind::NotFound)?.file.reopen()
             }
+            Attachment::Base(id) => self.bases.get_file(id).ok_or(io::ErrorKind::NotFound)?.reopen(),
             Attachment::SpillFile => {
                 let connection = self.sockets.get_connection(key).ok_or(io::ErrorKind::NotConnected)?;
                 let duplicate =
@@ -180,9 +203,13 @@ impl Service {
         let (workers, mailbox, (sender, receiver)) =
             (self.segments.encoders.clone(), self.handle.0.clone(), mpsc::channel());
         let cancellation = is_cancelled.clone();
+        let bases = RewriteBases {
+            for_reading: self.bases.list_all_mappings(),
+            for_encoding: self.bases.list_mappings(&rewrite.bases),
+        };
         let spawned = spawn_critical_thread("coldpool-round", move || {
             let Ok(rewrite) = receiver.recv() else { return };
-            let (sources, outputs) = run_rewrite(rewrite, files, &workers, is_cancelled);
+            let (sources, outputs) = run_rewrite(rewrite, files, bases, &workers, is_cancelled);
             mailbox.post(move |service| {
                 service.cancellations.remove(&round);
                 let insert_file = |(file, key)| service.segments.insert_file(SegmentKey(key), file);

@@ -35,8 +35,15 @@ impl ServiceHandle {
 
     /// Applies `config` without disturbing any VM. After an error the previous one stays in force.
     pub fn reconfigure(&self, config: Config) -> Result<(), String> {
+        config.check_bases().map_err(|error| error.to_string())?;
         let checked = CheckedConfig::new(config).map_err(|error| error.to_string())?;
-        self.call(|service| service.apply_config(checked).map_err(|error| error.to_string()))
+        self.call(|service| {
+            let result = service
+                .core
+                .check_base_room(checked.bases.values().flatten().copied(), checked.config.budget_bytes);
+            result.map_err(|error| format!("cannot add the bases: {error}"))?;
+            service.apply_config(checked).map_err(|error| error.to_string())
+        })
     }
 
     /// Makes [`Service::run`] return. Clients keep their pages and reconnect to the next service.

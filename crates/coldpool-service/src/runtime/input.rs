@@ -93,6 +93,7 @@ impl Service {
                 Ok((message, evidence)) => Event::Message { connection: key, message, evidence },
                 Err(refusal) => Event::Disconnected { connection: key, refusal },
             });
+            self.bases.drop_offered_copies();
             packet.descriptors.extend(self.request.take().map(Into::into));
             let count = packet.descriptors.len();
             self.sockets.close_in_background(domain, packet.descriptors, count);
@@ -109,7 +110,7 @@ impl Service {
         let Some(connection) = self.sockets.get_connection(key) else { return Ok(Evidence::None) };
         let max_descriptor_count = match message {
             ClientMessage::Publish { .. } => 1,
-            ClientMessage::Segments => MAX_PACKET_DESCRIPTORS,
+            ClientMessage::Segments | ClientMessage::Bases => MAX_PACKET_DESCRIPTORS,
             _ => 0,
         };
         check_protocol(
@@ -158,6 +159,7 @@ impl Service {
                 }
                 Evidence::Segments { files, has_lost_descriptors: packet.has_lost_descriptors }
             }
+            ClientMessage::Bases => Evidence::Bases(self.bases.offer_copies(&packet.descriptors)),
             _ => Evidence::None,
         })
     }

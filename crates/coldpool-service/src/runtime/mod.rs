@@ -4,6 +4,7 @@
 //! reader of the log runs on another thread.
 
 mod actions;
+mod bases;
 mod directory;
 mod handle;
 mod input;
@@ -18,11 +19,12 @@ mod sockets;
 mod spill;
 mod workers;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixListener;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
@@ -37,6 +39,7 @@ use rustix::buffer::spare_capacity;
 use rustix::event::{Timespec, epoll};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
 
+use self::bases::{BaseFiles, inspect_bases, log_skipped_base};
 use self::directory::RuntimeDirectory;
 pub use self::directory::StartError;
 pub use self::handle::ServiceHandle;
@@ -48,7 +51,7 @@ use self::sockets::Sockets;
 use self::spill::SpillDirectory;
 use self::workers::{Callback, Mailbox, Workers};
 use crate::Config;
-use crate::core::{Core, Event, Inheritance, Setup, SpillDiskStatus};
+use crate::core::{BaseInfo, Core, Event, Inheritance, Setup, SpillDiskStatus};
 
 /// The service stays below this many descriptors, whatever its limit allows.
 const MAX_DESCRIPTORS: usize = 19_900;
@@ -74,6 +77,7 @@ struct CheckedConfig {
     config: Config,
     spill_directory: Option<SpillDirectory>,
     spill_status: Option<Result<SpillDiskStatus, String>>,
+    bases: BTreeMap<PathBuf, Result<BaseInfo, String>>,
 }
 
 impl CheckedConfig {
@@ -84,14 +88,24 @@ impl CheckedConfig {
         if let Some(Err(error)) = &spill_status {
             tracing::warn!("admitting no more guest memory than the budget: {error}");
         }
-        Ok(Self { config, spill_directory, spill_status })
+        let bases = inspect_bases(&config);
+        for (path, error) in bases.iter().filter_map(|(path, result)| Some((path, result.as_ref().err()?))) {
+            log_skipped_base(path, error);
+        }
+        Ok(Self { config, spill_directory, spill_status, bases })
     }
 
     fn build_setup(self, identities: Vec<DomainId>) -> (Setup, Option<SpillDirectory>) {
         let limit = getrlimit(Resource::Nofile).current.and_then(|limit| usize::try_from(limit).ok());
         let descriptor_limit = limit.unwrap_or(usize::MAX).min(MAX_DESCRIPTORS);
         (
-            Setup { config: self.config, identities, spill_status: self.spill_status, descriptor_limit },
+            Setup {
+                config: self.config,
+                identities,
+                spill_status: self.spill_status,
+                descriptor_limit,
+                bases: self.bases,
+            },
             self.spill_directory,
         )
     }
@@ -105,6 +119,7 @@ pub struct Service {
     markers: Markers,
     sockets: Sockets,
     segments: Segments,
+    bases: BaseFiles,
     spill_directory: Option<SpillDirectory>,
     spill_closer: Workers,
     log: Log,
@@ -150,6 +165,8 @@ impl Service {
                 "waiting for the clients of an earlier service"
             );
         }
+        let bases = BaseFiles::new(mailbox.clone());
+        bases.workers.set_max_thread_count(checked.config.get_worker_count());
         let (setup, spill_directory) = checked.build_setup(identities);
         Ok(Self {
             core: Core::new(setup, inheritance, generate_random()?),
@@ -159,6 +176,7 @@ impl Service {
             markers,
             sockets,
             segments,
+            bases,
             spill_directory,
             spill_closer: Workers::new("coldpool-close"),
             log,
@@ -201,7 +219,7 @@ impl Service {
             if self.start_time.elapsed() >= retry_time {
                 retry_time = self.start_time.elapsed() + RETRY_INTERVAL;
                 self.sockets.list_stalled_connections().into_iter().for_each(|key| self.advance_output(key));
-                [&self.segments.encoders, &self.segments.closers, &self.spill_closer]
+                [&self.segments.encoders, &self.segments.closers, &self.bases.workers, &self.spill_closer]
                     .into_iter()
                     .for_each(Workers::spawn_if_needed);
                 if self.segments.encoders.get_thread_count() == 0 && std::mem::take(&mut needs_trim) {

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use coldpool_linux::memfd::{SealedFile, SealedMapping};
 use coldpool_linux::shared_buffer::get_fixed_size;
 use coldpool_segment::{
-    BlockEntry, DomainId, Fingerprint, Header, Page, PageIndex, PageReader, ReadError, SegmentId,
-    SegmentSource, read_header,
+    Base, BaseId, BlockEntry, DomainId, Fingerprint, Header, Page, PageIndex, PageReader, ReadError,
+    SegmentId, SegmentSource, read_base_ids, read_header,
 };
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
@@ -18,6 +18,7 @@ use crate::core::{SegmentInfo, iterate_pages};
 pub struct SegmentFile {
     pub file: SealedFile,
     pub header: Header,
+    pub base_ids: Vec<BaseId>,
     /// It exceeds the size if the file has huge pages.
     allocated_bytes: usize,
     /// The index compares against these, so fingerprints exist once in RAM.
@@ -30,17 +31,55 @@ impl AsRef<[Fingerprint]> for SegmentFile {
     }
 }
 
+/// A segment together with the bases that may be needed to read it.
+pub struct SegmentView<'a> {
+    pub segment: &'a SegmentFile,
+    pub bases: &'a [Arc<Base>],
+}
+
+impl SegmentSource for SegmentView<'_> {
+    fn read_bytes(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
+        self.segment.file.read_bytes(offset, buffer)
+    }
+
+    fn find_base(&self, id: BaseId) -> Option<&Base> {
+        self.bases.iter().map(Arc::as_ref).find(|base| base.get_id() == id)
+    }
+}
+
+impl SegmentView<'_> {
+    pub fn read_page<'a>(&self, reader: &'a mut PageReader, index: PageIndex) -> Result<&'a Page, ReadError> {
+        reader.read_page(self, &self.segment.header, index)
+    }
+
+    /// Whether every page decodes to its fingerprint, as far as the bases are there.
+    pub fn is_intact(&self) -> bool {
+        let mut reader = PageReader::default();
+        self.segment.iterate_pages().all(|(index, fingerprint)| match self.read_page(&mut reader, index) {
+            Ok(page) => Fingerprint::compute(page) == fingerprint,
+            Err(error) => matches!(error, ReadError::MissingBase(_)),
+        })
+    }
+}
+
+/// Returns the RAM that `file` occupies. A file that another user made could change its mode, and mapping a sparse
+/// one would allocate, so both are refused.
+pub fn measure_own_file(file: &SealedFile) -> io::Result<usize> {
+    let metadata = file.get_file().metadata()?;
+    let allocated_bytes = usize::try_from(metadata.blocks() * 512).map_err(io::Error::other)?;
+    if metadata.uid() != rustix::process::geteuid().as_raw() || allocated_bytes < file.get_size() {
+        return Err(io::Error::other("the file is sparse or belongs to another user"));
+    }
+    Ok(allocated_bytes)
+}
+
 impl SegmentFile {
     pub fn open(file: SealedFile, identity: DomainId) -> io::Result<Self> {
         let id = SegmentId(file.get_inode_number());
         let header = read_header(file.get_file(), file.get_size(), id, identity).map_err(io::Error::other)?;
-        let metadata = file.get_file().metadata()?;
-        let allocated_bytes = usize::try_from(metadata.blocks() * 512).map_err(io::Error::other)?;
-        // A file that another user made could change its mode, and mapping a sparse one would allocate.
-        if metadata.uid() != rustix::process::geteuid().as_raw() || allocated_bytes < file.get_size() {
-            return Err(io::Error::other("the file is sparse or belongs to another user"));
-        }
+        let allocated_bytes = measure_own_file(&file)?;
         Ok(Self {
+            base_ids: read_base_ids(&file, &header)?,
             fingerprints: file.map_tail(header.get_fingerprint_range().start)?,
             file,
             header,
@@ -62,6 +101,7 @@ impl SegmentFile {
             encodings: self.header.get_encodings(),
             is_settled: self.header.is_settled(),
             fingerprints: self.clone(),
+            base_ids: self.base_ids.clone(),
         }
     }
 
@@ -70,21 +110,9 @@ impl SegmentFile {
         iterate_pages(self.as_ref())
     }
 
-    pub fn read_page<'a>(&self, reader: &'a mut PageReader, index: PageIndex) -> Result<&'a Page, ReadError> {
-        reader.read_page(self.file.get_file(), &self.header, index)
-    }
-
     pub fn read_block_table(&self) -> io::Result<Vec<BlockEntry>> {
         let mut entries = vec![BlockEntry::new_zeroed(); self.header.get_block_count()];
         self.file.get_file().read_bytes(self.header.get_entry_offset(0), entries.as_mut_bytes())?;
         Ok(entries)
-    }
-
-    /// Whether every page decodes to its fingerprint.
-    pub fn is_intact(&self) -> bool {
-        let mut reader = PageReader::default();
-        self.iterate_pages().all(|(index, fingerprint)| {
-            self.read_page(&mut reader, index).is_ok_and(|page| Fingerprint::compute(page) == fingerprint)
-        })
     }
 }

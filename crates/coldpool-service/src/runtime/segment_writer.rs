@@ -4,18 +4,19 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::{
-    BlockEncoder, BlockEntry, DomainId, Effort, Encoding, EncodingSet, Fingerprint, HEADER_SIZE, Page,
+    Base, BlockEncoder, BlockEntry, DomainId, Effort, Encoding, EncodingSet, Fingerprint, HEADER_SIZE, Page,
     PageIndex, PageReader, SegmentId, SegmentTables,
 };
 use parking_lot::Mutex;
 use zerocopy::IntoBytes;
 
-use super::segment_file::SegmentFile;
+use super::segment_file::{SegmentFile, SegmentView};
 
 /// Limit on the pages that a worker holds at once.
 pub const GROUP_PAGES: usize = 64;
@@ -30,9 +31,9 @@ pub struct Group {
 }
 
 impl Group {
-    pub fn new(effort: Effort, encodings: EncodingSet) -> Self {
+    pub fn new(effort: Effort, encodings: EncodingSet, bases: &[Arc<Base>]) -> Self {
         Self {
-            encoder: BlockEncoder::new(effort, encodings),
+            encoder: BlockEncoder::with_bases(effort, encodings, bases),
             bytes: Vec::new(),
             blocks: Vec::new(),
             yielder: Yielder::default(),
@@ -51,18 +52,17 @@ impl Group {
         self.yielder.yield_if_due();
     }
 
-    /// Appends the block of `file` that starts with `first_page`, without decoding it.
+    /// Appends the block of `view` that starts with `first_page`, without decoding it.
     pub fn copy_block(
         &mut self,
-        file: &SegmentFile,
+        view: &SegmentView<'_>,
         first_page: PageIndex,
         reader: &mut PageReader,
     ) -> io::Result<()> {
-        let page = reader
-            .read_encoded_page(file.file.get_file(), &file.header, first_page)
-            .map_err(io::Error::other)?;
+        let page =
+            reader.read_encoded_page(view, &view.segment.header, first_page).map_err(io::Error::other)?;
         let (start, fingerprints) =
-            (self.bytes.len(), &file.as_ref()[first_page.to_usize()..][..page.block_page_count]);
+            (self.bytes.len(), &view.segment.as_ref()[first_page.to_usize()..][..page.block_page_count]);
         self.bytes.extend_from_slice(page.block_bytes);
         self.blocks.push((page.encoding, start..self.bytes.len(), fingerprints.to_vec()));
         self.yielder.yield_if_due();
@@ -88,9 +88,11 @@ impl SegmentWriter {
         let offset = self.end_offset.fetch_add(group.bytes.len(), Ordering::Relaxed);
         self.file.write_all_at(&group.bytes, offset as u64)?;
         for (index, (encoding, range, fingerprints)) in group.blocks.drain(..).enumerate() {
-            let entry =
-                BlockEntry::new(offset + range.start, encoding, fingerprints.len(), &group.bytes[range]);
-            self.tables.lock().set_block(first_block_index + index, entry, &fingerprints);
+            let bytes = &group.bytes[range.clone()];
+            let entry = BlockEntry::new(offset + range.start, encoding, fingerprints.len(), bytes);
+            let mut tables = self.tables.lock();
+            tables.set_block(first_block_index + index, entry, &fingerprints);
+            tables.add_bases(encoding, bytes);
         }
         group.bytes.clear();
         Ok(())

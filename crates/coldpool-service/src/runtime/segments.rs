@@ -9,10 +9,11 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use coldpool_segment::{DomainId, Effort, EncodingSet, PAGE_SIZE, Page};
+use coldpool_linux::memfd::SealedFile;
+use coldpool_segment::{Base, DomainId, Effort, EncodingSet, PAGE_SIZE, Page};
 use rustix::fs::inotify;
 
-use super::segment_file::SegmentFile;
+use super::segment_file::{SegmentFile, SegmentView};
 use super::segment_writer::{GROUP_PAGES, Group, SegmentWriter};
 use super::workers::{Mailbox, Workers};
 use crate::core::{Event, SegmentInfo, SegmentKey};
@@ -64,7 +65,7 @@ impl Segments {
         &mut self,
         key: SegmentKey,
         identity: DomainId,
-        encodings: EncodingSet,
+        (encodings, bases): (EncodingSet, Vec<Arc<Base>>),
         first_block_index: usize,
         request: File,
         pages: &[usize],
@@ -84,8 +85,10 @@ impl Segments {
                 (writer.clone(), request.clone(), remaining_count.clone(), self.mailbox.clone());
             let block_index =
                 first_block_index + task_index * TASK_PAGES / Effort::Fast.get_pages_per_block();
+            let bases = bases.clone();
             self.encoders.submit(move |buffer| {
-                let result = encode_pages(&writer, encodings, block_index, &request, &pages, buffer);
+                let group = Group::new(Effort::Fast, encodings, &bases);
+                let result = encode_pages(&writer, group, block_index, &request, &pages, buffer);
                 drop((writer, request));
                 if let Err(error) = result {
                     mailbox.post(move |service| drop(service.segments.writers.insert(key, Err(error))));
@@ -106,8 +109,7 @@ impl Segments {
     /// Returns the segment whose deletion will not be reported, if any, and why.
     pub fn close_segment(&mut self, key: SegmentKey) -> Result<Option<SegmentKey>, io::Error> {
         let Some(file) = self.files.remove(&key) else { return Ok(None) };
-        let watch =
-            inotify::add_watch(&self.inotify, file.file.get_proc_path(), inotify::WatchFlags::DELETE_SELF);
+        let result = self.watch_deletion(&file.file, key);
         let mailbox = self.mailbox.clone();
         self.closers.submit(move |_| {
             drop(file);
@@ -116,8 +118,15 @@ impl Segments {
                 service.dispatch(Event::SegmentClosed(key));
             });
         });
+        result
+    }
+
+    /// Has the deletion of `file` reported under `key`. Returns the key that this replaces, if any.
+    pub fn watch_deletion(&mut self, file: &SealedFile, key: SegmentKey) -> io::Result<Option<SegmentKey>> {
+        let watch =
+            inotify::add_watch(&self.inotify, file.get_proc_path(), inotify::WatchFlags::DELETE_SELF)?;
         // A file that came back under another key and left again is charged only under that one.
-        Ok(self.watches.insert(watch?, key).filter(|earlier_key| *earlier_key != key))
+        Ok(self.watches.insert(watch, key).filter(|earlier_key| *earlier_key != key))
     }
 
     pub fn take_deleted_segments(&mut self) -> Vec<SegmentKey> {
@@ -142,10 +151,10 @@ impl Segments {
         keys
     }
 
-    pub fn verify_segment(&self, key: SegmentKey) {
+    pub fn verify_segment(&self, key: SegmentKey, bases: Vec<Arc<Base>>) {
         let (Some(file), mailbox) = (self.files.get(&key).cloned(), self.mailbox.clone()) else { return };
         self.encoders.submit(move |_| {
-            if !file.is_intact() {
+            if !(SegmentView { segment: &file, bases: &bases }).is_intact() {
                 tracing::error!(segment = %file.header.get_id(), "a segment is corrupt and is no longer handed out");
                 mailbox.post_event(Event::SegmentCorrupt(key));
             }
@@ -156,14 +165,13 @@ impl Segments {
 /// Encodes the pages with the ascending `indexes` of `request`. Its client may be rewriting it, so they are copied.
 fn encode_pages(
     writer: &SegmentWriter,
-    encodings: EncodingSet,
+    mut group: Group,
     first_block_index: usize,
     request: &File,
     indexes: &[usize],
     buffer: &mut [Page],
 ) -> io::Result<()> {
-    let (mut group, pages_per_block) =
-        (Group::new(Effort::Fast, encodings), Effort::Fast.get_pages_per_block());
+    let pages_per_block = Effort::Fast.get_pages_per_block();
     for (group_index, indexes) in indexes.chunks(GROUP_PAGES).enumerate() {
         let mut unread = &mut *buffer;
         for run in indexes.chunk_by(|first, second| first + 1 == *second) {

@@ -38,6 +38,7 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     let metrics_settings = settings.get_metrics_settings();
     if arguments.check {
         config.spill.as_ref().map(SpillConfig::check_directory).transpose()?;
+        config.check_bases()?;
         return Ok(writeln!(io::stdout(), "{:#}", describe_config(&config, metrics_settings))?);
     }
     tracing_subscriber::fmt()

@@ -1,7 +1,7 @@
 //! Owns every count of bytes and descriptors, as running totals, and moves allowances between clients.
 //!
 //! ```text
-//! allowances + unpooled memory + segments + reservations + service memory + working reserve <= budget
+//! allowances + unpooled memory + segments + bases + reservations + service memory + working reserve <= budget
 //! ```
 //!
 //! Other modules hold a [`Charge`] for what they use. Only this module changes an allowance.
@@ -106,6 +106,7 @@ pub struct Budget {
     /// Disk space that all spill files together may take.
     spill_capacity_bytes: usize,
     unknown_client_bytes: usize,
+    base_bytes: usize,
     host: Pool,
     domains: BTreeMap<DomainId, Domain>,
     /// The domains with a quota in which something has changed since the last rebalancing.
@@ -145,6 +146,10 @@ impl Budget {
 
     pub fn set_unknown_client_bytes(&mut self, bytes: usize) {
         self.unknown_client_bytes = bytes;
+    }
+
+    pub fn set_base_bytes(&mut self, bytes: usize) {
+        self.base_bytes = bytes;
     }
 
     pub fn charge(&mut self, domain: DomainId, resource: Resource, amount: usize) -> Charge {
@@ -459,10 +464,20 @@ impl Budget {
     pub fn get_committed_bytes(&self) -> usize {
         self.host.get_committed_bytes()
             + self.unknown_client_bytes
+            + self.base_bytes
             + self.get_service_bytes()
             + self.limits.worker_bytes
             + self.host.get_charge(Resource::Working)
             + self.limits.reserve_bytes.saturating_sub(self.get_reserve_use())
+    }
+
+    pub fn is_within_limit(&self) -> bool {
+        self.get_committed_bytes() <= self.limits.budget_bytes
+    }
+
+    /// Memory that the clients can give up without compressing or spilling.
+    pub fn get_surplus_bytes(&self) -> usize {
+        self.get_host_outlook().get_capacity().saturating_sub(self.host.get_total(Total::Occupied))
     }
 
     /// RAM that VMs can still take before any of them spills.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use coldpool_operator::CompactionStatus;
 use coldpool_protocol::RoundId;
 use coldpool_protocol::footprint::get_segment_limit;
-use coldpool_segment::{Effort, SegmentId};
+use coldpool_segment::{Effort, SegmentId, get_max_segment_size};
 
 use self::round::{Outcome, Plan, Round, get_fixed_bytes, get_source_bytes};
 pub use self::score::{Score, Tolerance};
@@ -334,12 +334,15 @@ fn plan_round(
         let segment = context.store.get_segment(candidate.key).expect("the segment was just selected");
         let bytes = get_source_bytes(segment, candidate);
         // The garbage is an upper bound, so at least half of each source is assumed to be live.
-        let live_bytes = candidate.score.get_copied_bytes().max(segment.size / 2);
+        // Without its base, a page can take many times what it took.
+        let size =
+            if segment.is_obsolete { get_max_segment_size(candidate.page_count) } else { segment.size };
+        let live_bytes = candidate.score.get_copied_bytes().max(size / 2);
         let output_bytes = if source_bytes == 0 { 0 } else { (copied_bytes + live_bytes) / 4 * 5 };
         let fits = planning_bytes + bytes + output_bytes < room_bytes;
         if fits {
             (planning_bytes, copied_bytes, source_bytes) =
-                (planning_bytes + bytes, copied_bytes + live_bytes, source_bytes + segment.size);
+                (planning_bytes + bytes, copied_bytes + live_bytes, source_bytes + size);
         }
         fits
     };

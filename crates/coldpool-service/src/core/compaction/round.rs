@@ -310,7 +310,10 @@ impl Round {
         if sources.is_empty() {
             return self.begin_closing(context);
         }
+        let bases = context.list_bases(self.plan.scope.domain);
         let Context { store, registry, budget, .. } = context;
+        let is_obsolete = |key| store.get_segment(key).is_some_and(|segment| segment.is_obsolete);
+        let may_grow = sources.iter().any(|source| is_obsolete(source.key));
         let holders: BTreeSet<_> = sources.iter().flat_map(|source| source.bitmaps.keys().copied()).collect();
         let sessions = holders.iter().filter_map(|holder| registry.get_session(*holder));
         let encodings = sessions
@@ -324,6 +327,7 @@ impl Round {
             let mut verdicts = HashMap::new();
             let can_take = |key| {
                 !self.pinned_keys.contains(&key)
+                    && !is_obsolete(key)
                     && source
                         .bitmaps
                         .keys()
@@ -354,6 +358,8 @@ impl Round {
             identity: self.plan.scope.identity,
             effort,
             encodings,
+            bases,
+            may_grow,
             first_key: self.first_output_key,
             max_output_count,
             max_output_bytes,
@@ -492,7 +498,7 @@ impl Round {
 
 /// Sends the holder its next moves out of `source`, or advances `cursor` to the next source.
 fn send_next_moves(source: &RewriteSource, holder: ClientKey, cursor: &mut Cursor, context: &mut Context) {
-    let Context { store, registry, budget, outbox, .. } = context;
+    let Context { store, registry, budget, .. } = context;
     let Some(source_id) = store
         .get_segment(source.key)
         .filter(|segment| segment.holders.contains(&holder))
@@ -525,9 +531,9 @@ fn send_next_moves(source: &RewriteSource, holder: ClientKey, cursor: &mut Curso
     *cursor = Cursor { source_index, page_index: next_page.unwrap_or(0), is_waiting };
     let (keys, references) = build_references(moves.iter().map(|(_, target)| *target));
     if !moves.is_empty()
-        && let Ok(segments) = store.deliver_segments(holder, &keys, outbox)
+        && let Ok(segments) = context.deliver_segments(holder, &keys)
     {
         let moves = moves.into_iter().map(|(page, _)| page).zip(references).collect();
-        outbox.send(holder, ServiceMessage::Relocate { source: source_id, segments, moves });
+        context.outbox.send(holder, ServiceMessage::Relocate { source: source_id, segments, moves });
     }
 }

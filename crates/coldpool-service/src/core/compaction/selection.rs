@@ -74,6 +74,7 @@ pub fn choose_effort(segment: &Segment, history: &History, is_due: bool) -> Effo
 pub fn compute_bonus(segment: &Segment, effort: Effort, reason: Reason) -> usize {
     let gains_density = effort == Effort::Dense && !segment.content.is_some_and(|content| content.is_settled);
     match reason {
+        _ if segment.is_obsolete => segment.size,
         Reason::Garbage => 0,
         Reason::Descriptor => segment.size,
         Reason::Age | Reason::Request if gains_density => segment.size,

@@ -166,10 +166,13 @@ impl Publication {
         if !pages.is_empty() {
             segment.encoding_count += 1;
             let (segment, identity) = (segment.key, scope.identity);
+            // The retry after a mismatch depends on nothing but its own request.
+            let bases = if request.may_deduplicate { context.list_bases(scope.domain) } else { Vec::new() };
             context.outbox.push_action(Action::Encode {
                 segment,
                 identity,
                 encodings,
+                bases,
                 first_block_index,
                 pages,
             });
@@ -345,8 +348,7 @@ impl Publication {
         if !is_awaited {
             return;
         }
-        match result.and_then(|()| context.store.deliver_segments(client, &job.segments, &mut context.outbox))
-        {
+        match result.and_then(|()| context.deliver_segments(client, &job.segments)) {
             Ok(segments) => {
                 self.credits.record_delivery(client, scope, context);
                 context.outbox.send(client, ServiceMessage::Published { segments, references });

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
 use coldpool_protocol::{HeldSegment, MAX_HELD_SEGMENTS, Refusal, RefusalReason, ServiceMessage};
-use coldpool_segment::{EncodingSet, Fingerprint, PAGE_SIZE, SegmentId};
+use coldpool_segment::{BaseId, EncodingSet, Fingerprint, PAGE_SIZE, SegmentId};
 
 use self::fetching::Fetch;
 use self::index::Index;
@@ -70,6 +70,10 @@ pub struct Segment {
     /// Some of its pages are indexed in another segment.
     pub has_duplicates: bool,
     pub is_corrupt: bool,
+    /// The bases that its blocks refer to, once its content is known.
+    pub base_ids: Vec<BaseId>,
+    /// It may keep a retired base alive.
+    pub is_obsolete: bool,
     file: Option<OpenFile>,
     /// The runtime will report the file's deletion.
     is_watched: bool,
@@ -235,6 +239,8 @@ impl Store {
             garbage_bytes: usize::MAX,
             has_duplicates: false,
             is_corrupt: false,
+            base_ids: Vec::new(),
+            is_obsolete: false,
             file: None,
             is_watched: false,
             inquiry_time: None,
@@ -269,10 +275,11 @@ impl Store {
     }
 
     fn open_file(&mut self, key: SegmentKey, info: SegmentInfo, budget: &mut Budget) {
-        let SegmentInfo { size, encodings, is_settled, fingerprints, .. } = info;
+        let SegmentInfo { size, encodings, is_settled, fingerprints, base_ids, .. } = info;
         let segment = self.segments.get_mut(&key).expect("the segment is declared");
         let (scope, page_count) = (segment.scope, iterate_pages((*fingerprints).as_ref()).count());
         segment.recharge(scope, size, budget);
+        segment.base_ids = base_ids;
         segment.content =
             Some(Content { page_count, index_count: (*fingerprints).as_ref().len(), encodings, is_settled });
         if !scope.is_private() {
@@ -401,13 +408,17 @@ impl Store {
         }
     }
 
-    /// Makes the client a holder of `keys`, sends it those that it lacks, and returns their identifiers.
-    pub fn deliver_segments(
-        &mut self,
-        client: ClientKey,
-        keys: &[SegmentKey],
-        outbox: &mut Outbox,
-    ) -> Result<Vec<SegmentId>, Refusal> {
+    /// Has compaction replace the client's segments that may refer to `base`.
+    pub fn mark_obsolete_segments(&mut self, client: ClientKey, base: BaseId) {
+        for key in self.holdings.get(&client).into_iter().flat_map(BTreeMap::values) {
+            let segment = self.segments.get_mut(key).expect("a held segment exists");
+            segment.is_obsolete |= segment.content.is_none() || segment.base_ids.contains(&base);
+            self.changed_scopes.insert(segment.scope.key);
+        }
+    }
+
+    /// Returns those of `keys` that the client lacks, if it can be sent them.
+    pub fn check_delivery(&self, client: ClientKey, keys: &[SegmentKey]) -> Result<Vec<SegmentKey>, Refusal> {
         let new_keys: Vec<_> = keys.iter().copied().filter(|key| !self.is_holder(client, *key)).collect();
         if self.count_holdings(client) + new_keys.len() > MAX_HELD_SEGMENTS {
             return Err(RefusalReason::Descriptors.with_detail("the client cannot take more segments now"));
@@ -415,13 +426,24 @@ impl Store {
         if !new_keys.iter().all(|key| self.get_segment(*key).is_some_and(Segment::is_usable)) {
             return Err(RefusalReason::Internal.with_detail("a segment of the answer is lost or corrupt"));
         }
+        Ok(new_keys)
+    }
+
+    /// Sends the `new_keys` from [`Self::check_delivery`], and returns the identifiers of all `keys`.
+    pub fn deliver_segments(
+        &mut self,
+        client: ClientKey,
+        keys: &[SegmentKey],
+        new_keys: &[SegmentKey],
+        outbox: &mut Outbox,
+    ) -> Vec<SegmentId> {
         for packet in new_keys.chunks(MAX_PACKET_DESCRIPTORS) {
             packet.iter().for_each(|key| self.add_holder(client, *key));
             outbox.changed_records.extend((!self.segments[&packet[0]].scope.is_owned).then_some(client));
             let attachments = packet.iter().copied().map(Attachment::Segment).collect();
             outbox.outputs.push(Output::Message(client, ServiceMessage::Segments, attachments));
         }
-        Ok(keys.iter().map(|key| self.segments[key].id).collect())
+        keys.iter().map(|key| self.segments[key].id).collect()
     }
 
     pub fn pin_segment(&mut self, key: SegmentKey) {

@@ -9,13 +9,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::{
-    BlockEntry, Effort, Fingerprint, HEADER_SIZE, MAX_SEGMENT_PAGES, PAGE_SIZE, Page, PageIndex, PageReader,
-    Sketch,
+    Base, BlockEntry, Effort, Fingerprint, HEADER_SIZE, MAX_SEGMENT_PAGES, PAGE_SIZE, Page, PageIndex,
+    PageReader, Sketch,
 };
 use parking_lot::Mutex;
 
 use self::layout::{Layout, LivePage, SourcePage, add_owner, get_single_owner, is_source_block, plan_layout};
-use super::segment_file::SegmentFile;
+use super::segment_file::{SegmentFile, SegmentView};
 use super::segment_writer::{GROUP_PAGES, Group, SegmentWriter};
 use super::workers::Workers;
 use crate::core::{Location, Rewrite, RewriteError, RewriteSource, Score, SegmentKey};
@@ -23,11 +23,17 @@ use crate::core::{Location, Rewrite, RewriteError, RewriteSource, Score, Segment
 /// The pages of one task. Publications wait for the workers meanwhile.
 const TASK_PAGES: usize = 1024;
 
+pub struct RewriteBases {
+    pub for_reading: Vec<Arc<Base>>,
+    pub for_encoding: Vec<Arc<Base>>,
+}
+
 /// What the tasks of a round share.
 struct Job {
     /// Without its sources.
     rewrite: Rewrite,
     files: Vec<Arc<SegmentFile>>,
+    bases: RewriteBases,
     is_cancelled: Arc<AtomicBool>,
     outputs: Mutex<Outputs>,
 }
@@ -49,11 +55,12 @@ struct Output {
 pub fn run_rewrite(
     mut rewrite: Rewrite,
     files: Vec<Arc<SegmentFile>>,
+    bases: RewriteBases,
     workers: &Workers,
     is_cancelled: Arc<AtomicBool>,
 ) -> (Vec<RewriteSource>, Result<Vec<SegmentFile>, RewriteError>) {
     let sources = std::mem::take(&mut rewrite.sources);
-    let job = Arc::new(Job { rewrite, files, is_cancelled, outputs: Mutex::default() });
+    let job = Arc::new(Job { rewrite, files, bases, is_cancelled, outputs: Mutex::default() });
     let shared = job.clone();
     let assess =
         move |(index, source), _: &mut [Page]| Ok(assess_source(source, index, &shared.files[index]));
@@ -85,6 +92,7 @@ pub fn run_rewrite(
         // Dense blocks have fewer pages where they would be slow to decode, so some content grows.
         Ok(files)
             if job.rewrite.effort == Effort::Dense
+                && !job.rewrite.may_grow
                 && files.iter().map(get_bytes).sum::<usize>() > source_bytes =>
         {
             Err(RewriteError::NoSizeGain)
@@ -137,7 +145,7 @@ fn copy_pages(
     let compute_sketches = move |locations: Vec<SourcePage>, _: &mut [Page]| {
         let mut sketches = vec![Sketch::default(); locations.len()];
         shared.visit_pages(&locations, &mut PageReader::default(), |index, page| {
-            sketches[index] = Sketch::compute(page)
+            sketches[index] = Sketch::compute_with_bases(page, &shared.bases.for_encoding)
         })?;
         Ok(sketches)
     };
@@ -173,6 +181,10 @@ fn copy_pages(
 }
 
 impl Job {
+    fn get_source(&self, index: u32) -> SegmentView<'_> {
+        SegmentView { segment: &self.files[index as usize], bases: &self.bases.for_reading }
+    }
+
     /// Reads `locations` in source order, which decodes each block once, and passes each page to `visit`.
     fn visit_pages(
         &self,
@@ -188,23 +200,22 @@ impl Job {
         let mut yielder = Yielder::default();
         for index in order {
             let SourcePage { source_index, page } = locations[index];
-            visit(
-                index,
-                self.files[source_index as usize].read_page(reader, page).map_err(io::Error::other)?,
-            );
+            visit(index, self.get_source(source_index).read_page(reader, page).map_err(io::Error::other)?);
             yielder.yield_if_due();
         }
         Ok(())
     }
 
     /// The file of `block`, if that is a whole block of it that is valid in the outputs as it is.
-    fn find_whole_block(&self, block: &[SourcePage]) -> Option<&SegmentFile> {
+    fn find_whole_block(&self, block: &[SourcePage]) -> Option<SegmentView<'_>> {
         let (file, Rewrite { effort, encodings, .. }) =
             (&self.files[block[0].source_index as usize], &self.rewrite);
         let is_valid = file.header.is_settled() == (*effort == Effort::Dense)
             && file.header.get_pages_per_block() == effort.get_pages_per_block()
-            && encodings.contains_all(file.header.get_encodings());
-        (is_valid && is_source_block(block, effort.get_pages_per_block())).then_some(file)
+            && encodings.contains_all(file.header.get_encodings())
+            && file.base_ids.iter().all(|id| self.bases.for_encoding.iter().any(|base| base.get_id() == *id));
+        (is_valid && is_source_block(block, effort.get_pages_per_block()))
+            .then(|| self.get_source(block[0].source_index))
     }
 
     /// Returns the new location of each page.
@@ -215,8 +226,10 @@ impl Job {
         buffer: &mut [Page],
     ) -> io::Result<Vec<(SourcePage, Location)>> {
         let pages_per_block = self.rewrite.effort.get_pages_per_block();
-        let (mut group, mut reader) =
-            (Group::new(self.rewrite.effort, self.rewrite.encodings), PageReader::default());
+        let (mut group, mut reader) = (
+            Group::new(self.rewrite.effort, self.rewrite.encodings, &self.bases.for_encoding),
+            PageReader::default(),
+        );
         let mut targets = Vec::new();
         for blocks in blocks.chunks(GROUP_PAGES / pages_per_block) {
             let locations: Vec<_> = blocks
@@ -229,7 +242,7 @@ impl Job {
             let mut pages = &*buffer;
             for block in blocks {
                 match self.find_whole_block(block) {
-                    Some(file) => group.copy_block(file, block[0].page, &mut reader)?,
+                    Some(source) => group.copy_block(&source, block[0].page, &mut reader)?,
                     None => {
                         group.encode_block(pages.split_off(..block.len()).expect("the buffer holds a group"))
                     }
