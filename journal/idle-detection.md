@@ -11,7 +11,7 @@ whether it faults. The targets, for a 2.5 GiB guest that is 60% cold at a thresh
 Staging every page once per threshold would cost 262,144 faults per 120 s. At the 43 µs of an early probe that is 9%, and at the
 200 µs measured later 44%. It was never built.
 
-The layouts and commands are in [the manual](../docs/idle-tracking.md). "Simulated" figures come from the policy's unit tests,
+The layouts and commands are [below](#its-results). "Simulated" figures come from the policy's unit tests,
 with one rule removed at a time.
 
 ## Policies
@@ -275,6 +275,117 @@ scattered pages instead of 59% to 89%, and lost 1.1% to 1.3% instead of 1.0% to 
   19,000 faults in one threshold, and 37,000 in huge pages. The simulation gave 17,920 and 38,400, and 1,536 and 2,560 once those results were ignored.
 - **"So it shows nothing."** Chunks of more than eight runs get only fine probes. Ignoring their results kept a sparse idle guest at the lowest rate, for 50 thresholds instead of 5 (simulated). They count again.
 - **"The limit makes it unnecessary to postpone fine probes beside a cold edge."** Without that rule the first 3 T cost 0.3 points more (simulated, 80 µs).
+
+## The chosen policy
+
+| Probe | Finds | A touch returns | Pace |
+|---|---|---|---|
+| Coarse | Cold chunks, and cold edges: the first and last 16 resident pages | All but the edges | Once per threshold |
+| Growing edge | The part of a cold run that lies in the chunk | The edge, from 8 pages before the touch inward | 64 more pages every 1/32 of the threshold, until it is touched |
+| Fine | Scattered cold pages | One page | One burst per threshold: 80 faults/s per VM on average, or 10 while it finds nothing |
+
+These paces are upper bounds: the limit on the guest's loss comes first.
+
+- **Loss limit.** Probes and split huge pages together may cost a VM an estimated 1.25% of one thread's time, averaged over three thresholds. The client counts 2.5 times
+  its own handling time for each fault, and 0.3 µs for each touch of a split page; the [measured loss](#throughput-lost) is up to 1.7%. At the limit, coarse probes wait in turn, and fine probes get only what the
+  others leave. A VM that uses less than one core makes up for delays, so its limit is divided by the square of its share of a core.
+- **Samples.** Chunks that proved hot are probed in turn, at least 256 per threshold and each at least once in 16 thresholds.
+  When one has turned cold, all are probed. A chunk with under 32 pages in RAM is probed only once in 16 thresholds.
+- **Huge pages.** A hot huge page is split to probe its edges when the VM's first cold memory is found, when it is in a small
+  sample, and when that sample has a cold edge. It is collapsed again unless 64 pages at its edges, or 256 scattered pages, are cold.
+- **Busy huge pages stay whole.** A split slows every later access, so the tracker first stages the page whole a few times and
+  measures its touch rate. The split pages of one VM may total 25,000 touches/s, and one page may take 1/128 of what remains:
+  at most 195/s. If most pages are refused, that falls to a quarter, and only the sample is measured.
+- **Short thresholds.** Below 120 s, the loss limit and the touch rates rise in inverse proportion. Under 24 s no touch rate is measured.
+- **Scans.** If an eighth of a chunk's evicted pages return within eight idle periods, the eviction was early. The second
+  early eviction raises the chunk's idle period to 4 thresholds, and later ones to 16 and 32. A late return lowers it.
+
+Only fine probes visit a chunk whose resident pages form more than eight runs. In a chunk whose first probe found a cold edge, they wait 4 thresholds more.
+
+## Its results
+
+A 2.5 GiB guest that only reads, at the 120 s threshold, on Linux 7.3 in Firecracker VMs with 4 or 8 AMD EPYC vCPUs on shared
+hosts, whose speeds differ by up to a factor of 2. Whether a page is in RAM comes from the kernel's page map; staged pages count as in RAM. The layouts are 60% cold:
+`aligned` in whole huge pages, `unaligned` in runs of exactly 2 MiB at every offset, and `scattered` page by page.
+For the second column of figures, add `--huge-pages`.
+
+### Cold pages evicted
+
+The guest reads each hot page once in 15 s, in random order unless `--order` says otherwise. For faster guests, see the next section.
+
+| `coldpool-sim idle ...` | Measured | 4 KiB pages | Huge pages |
+|---|---|---|---|
+| `aligned` | After 2 thresholds | 100% | 100% |
+| `unaligned` | After 2 thresholds | 98.0% | 97.1% |
+| `unaligned --order ascending` | After 2 thresholds | 97.7% | 97.7% |
+| `unaligned --all-hot-for 3 --periods 6` | 2 thresholds after the pages turn cold | 97.9% | 97.9% |
+| `aligned --move-after 3 --periods 6` | 2 thresholds after the working set moves | 100% | 100% |
+| `unaligned --move-after 3 --periods 6` | 3 thresholds after it moves | 99.0% | 99.0% |
+| `scattered --periods 30`, three runs | After one hour (95% after 56 to 58 minutes) | 100% | 99.8% to 99.9% |
+| `aligned --scan-every 12 --periods 28` | 2 thresholds after each scan of all memory | 100% | |
+| `aligned --scan-every 3 --periods 18` | Scans that met evicted pages | 2 of 6 | |
+
+No hot page was evicted in any run.
+
+### Throughput lost
+
+`coldpool-sim idle LAYOUT --throughput` runs two guests side by side, each with one thread that reads without pauses, and
+exchanges their cores four times a second. Both run untracked for three thresholds, then one is tracked for `--periods`, three by default. The loss
+includes the effects of eviction. The target is 2%. Each cell gives the range of the runs, on different machines, and then the share of the cold pages
+that was evicted by the end. Rows have three runs or more, except those of an hour. Noise is about 0.3 points.
+
+| Layout | 4 KiB pages | Evicted | Huge pages | Evicted |
+|---|---|---|---|---|
+| `all-hot` | 0.5% to 1.1% | | -0.1% to 0.5% | |
+| `aligned` | 0.3% to 0.5% | 100% | -0.3% to 0.3% | 100% |
+| `unaligned` | 0.3% to 0.7% | 98% | 0.3% to 0.6% | **1% to 2%** |
+| `unaligned --order ascending` | 0.1% to 0.3% | 98% | 0.5% to 1.3% | 98% |
+| `scattered --periods 6` | 0.7% to 0.8% | 11% to 16% | 0.0% to 0.5% | **0%** |
+| `scattered --periods 30` | 0.8% | 99% | | |
+
+**A busy guest keeps the cold part of a huge page that it uses.** It reads about 600,000 pages/s here, and evicting its unaligned
+runs would cost it 10% in TLB misses. Huge pages that are entirely cold still leave RAM, so only the two ends of a long run stay.
+
+A burst of fine probes is noticeable: in its slowest 250 ms, the guest of `scattered --periods 6` ran at 27% to 31% of the other's speed, and that of the hour at 6%.
+The client's threads used about 1% of a core over that run, eviction included.
+
+`--compute-steps` adds computation before each read, which is the worst case. The faults are then too far apart to keep the fault thread awake,
+and huge pages are touched rarely enough to be split. Such a guest reaches the loss limit, and keeps more of its cold pages instead.
+
+| Layout | Steps | Pages/s | 4 KiB pages | Evicted | Huge pages | Evicted |
+|---|---|---|---|---|---|---|
+| `scattered --periods 6` | 25000 | 26,000 | 1.1% to 1.2% | 1% to 7% | 1.0% to 1.1% | 8% to 15% |
+| `scattered --periods 30` | 25000 | 25,000 | 1.1%, 1.3% | 56%, 80% | 1.3%, 1.3% | 43%, 50% |
+| `scattered --periods 30` | 40000 | 16,000 | | | 1.1% | 54% |
+| `unaligned` | 25000 | 26,000 | 0.4% to 0.6% | 98% | 1.0% to 1.3% | 87% to 93% |
+| `unaligned`, 24 runs | 14000 | 45,000 | | | 0.6% to 1.5% | 42% to 71%; 2% on an overloaded host |
+| `unaligned`, 24 runs | 8000 | 73,000 | | | 0.7% to 1.7% | 28% to 43% |
+| `unaligned` | 2500 | 190,000 | | | 0.3% to 0.8% | 9% to 11% |
+| `unaligned --order ascending` | 25000 | 26,000 | 0.7% to 1.5% | 84% to 98% | 1.0% to 1.7% | 98% |
+
+In `unaligned`, the loss includes finding and evicting up to 1.5 GiB within the three thresholds.
+
+### Idle VM
+
+`coldpool-sim idle all-cold --periods 6`, in percent of one core, for the VM's whole process. The target is 0.1%. The first threshold
+includes the move of every page to the staging area, which any eviction needs once. With `--observe` nothing is evicted, which leaves the cost of tracking alone.
+
+| Guest | First threshold | Eviction | Each later threshold | The same with `--observe` | Mean of the first three with `--observe` |
+|---|---|---|---|---|---|
+| 2.5 GiB, three runs | **0.10 to 0.13** | 6 to 7 core-seconds | 0.01 to 0.03 | 0.03 to 0.04 | 0.06 to 0.07 |
+| 2.5 GiB, `--huge-pages`, three runs | 0.05 to 0.07 | 6 to 7 core-seconds | 0.01 to 0.03 | 0.03 to 0.05 | 0.04 to 0.05 |
+| 25 GiB, `--size-mib 25600 --huge-pages` | **0.4** | 89 core-seconds | 0.03 to 0.08 | **0.2** | **0.2** |
+
+A real guest is never entirely idle. Two Debian guests of [the corpus](../docs/benchmarks.md), with 2.5 GiB each, ran for an hour under `coldpool run` and
+QEMU without KVM. They kept 8 and 15 MiB in RAM after 40 minutes. In the last 20 minutes the client's threads used 0.06% and 0.07% of a core on average, and 0.04%
+to 0.12% per threshold, refaults and evictions included. In the first half hour, while most scattered pages left, they used 0.1% to 2.6%.
+
+## Judging the simulation
+
+The simulated guest first computed its loss with the policy's own estimates of a fault and a TLB miss, and the tests compared the
+result with the policy's own limits. Any value of those constants passed. The guest now pays the worst costs that real guests measured
+(3.3 times the handling time where the policy assumes 2.5, and 0.3 µs), and the tests assert the manual's promises on what the guest can observe.
+The simulated losses above predate this, and use 2.5.
 
 ## Not built
 

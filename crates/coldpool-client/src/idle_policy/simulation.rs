@@ -8,8 +8,6 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
 
-use super::fault_cost::BLOCKED_TIME_FACTOR;
-use super::split_budget::TLB_MISS_SECONDS;
 use super::*;
 use crate::addresses::{CHUNK_SIZE, iterate_pages};
 
@@ -18,6 +16,12 @@ pub const TICKS_PER_PERIOD: usize = 32;
 /// Reads per second of each hot page, as in the benchmark's detection and throughput runs.
 pub const PACED_READ_RATE: f64 = 1.0 / 15.0;
 pub const BUSY_READ_RATE: f64 = 2.4;
+// The guest's costs are the worst that real guests measured on themselves (`journal/idle-detection.md`). They must not
+// follow the policy's estimates, or a wrong estimate would go unnoticed.
+/// The time for which a fault blocks the guest, as a multiple of its handling time.
+const MEASURED_BLOCKING_RATIO: f64 = 3.3;
+/// The additional time of a read in a split huge page.
+const MEASURED_SPLIT_READ_SECONDS: f64 = 0.3e-6;
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {
@@ -34,6 +38,8 @@ pub struct Pages {
     read_order: Vec<usize>,
     /// The index of the tick after which each page was last read.
     read_ticks: [usize; CHUNK_PAGES],
+    /// How often all resident pages were staged without a split.
+    pub coarse_probe_count: usize,
 }
 
 impl Pages {
@@ -88,7 +94,7 @@ impl ChunkView for Pages {
 
 pub struct Guest {
     pub chunks: Vec<(ChunkProbe, Pages)>,
-    pub budget: ProbeBudget,
+    budget: ProbeBudget,
     uses_huge_pages: bool,
     now: Instant,
     tick_index: usize,
@@ -114,7 +120,14 @@ impl Guest {
             let addresses = index * CHUNK_SIZE..(index + 1) * CHUNK_SIZE;
             (
                 ChunkProbe::new(now),
-                Pages { addresses, states: [State::Resident; _], is_huge, read_order, read_ticks: [0; _] },
+                Pages {
+                    addresses,
+                    states: [State::Resident; _],
+                    is_huge,
+                    read_order,
+                    read_ticks: [0; _],
+                    coarse_probe_count: 0,
+                },
             )
         };
         let chunks = (1..=chunk_count).map(create_chunk).collect();
@@ -201,7 +214,10 @@ impl Guest {
         chunks.sort_unstable_by_key(|(probe, pages)| probe.get_order_key(pages.get_index()));
         for (probe, pages) in chunks {
             match probe.advance(self.now, THRESHOLD, pages, &mut self.budget) {
-                Some(ProbeAction::Stage) => pages.replace_all(State::Resident, State::Staged),
+                Some(ProbeAction::Stage) => {
+                    pages.coarse_probe_count += 1;
+                    pages.replace_all(State::Resident, State::Staged);
+                }
                 Some(action @ (ProbeAction::StageAndSplit | ProbeAction::StageAround(_))) => {
                     pages.replace_all(State::Resident, State::Staged);
                     if let ProbeAction::StageAround(gap) = action {
@@ -249,10 +265,11 @@ impl Guest {
         }
     }
 
-    /// Reads per second that reach chunks which are not huge pages.
-    pub fn compute_split_read_rate(&self, is_hot: impl Fn(usize) -> bool) -> f64 {
+    /// The fraction of its time that the guest loses to reads of chunks that are not huge pages.
+    pub fn compute_split_loss(&self, is_hot: impl Fn(usize) -> bool) -> f64 {
         let split_chunks = self.chunks.iter().filter(|(_, pages)| !pages.is_huge);
-        self.read_rate * split_chunks.map(|(_, pages)| pages.count_hot_pages(&is_hot)).sum::<usize>() as f64
+        let hot_count: usize = split_chunks.map(|(_, pages)| pages.count_hot_pages(&is_hot)).sum();
+        hot_count as f64 * self.read_rate * MEASURED_SPLIT_READ_SECONDS
     }
 
     #[expect(clippy::cast_possible_truncation, reason = "the result is a small positive number")]
@@ -281,11 +298,11 @@ impl Guest {
         let mut tlb_loss = 0.0;
         for _ in 0..tick_count / 8 {
             self.run_ticks(8, &is_hot);
-            tlb_loss += self.compute_split_read_rate(&is_hot) * TLB_MISS_SECONDS * 8.0 / tick_count as f64;
+            tlb_loss += self.compute_split_loss(&is_hot) * 8.0 / tick_count as f64;
         }
         let fault_count = (self.probe_fault_count - first_fault_count) as f64;
         let fault_loss =
-            fault_count * BLOCKED_TIME_FACTOR * self.handling_duration.div_duration_f64(THRESHOLD);
+            fault_count * MEASURED_BLOCKING_RATIO * self.handling_duration.div_duration_f64(THRESHOLD);
         fault_loss / period_count as f64 + if self.uses_huge_pages { tlb_loss } else { 0.0 }
     }
 

@@ -1,11 +1,20 @@
 //! What the policy finds in a simulated guest, when, and at what cost.
+//!
+//! The criteria are the promises of `docs/idle-tracking.md`, and what the guest can observe. No test reads a constant
+//! of the policy.
 
-use super::budget::{EDGE_SWEEP_PERIODS, FINE_FAULT_RATE, MAX_LOSS, MAX_SAMPLE_INTERVAL, MIN_RATE_FRACTION};
+use std::time::Duration;
+
 use super::simulation::{BUSY_READ_RATE, Guest, PACED_READ_RATE, THRESHOLD, TICKS_PER_PERIOD};
-use super::split_budget::MAX_SPLIT_TOUCH_RATE;
-use super::*;
+use crate::addresses::CHUNK_PAGES;
 
-const FULL_BURST_FAULTS: f64 = FINE_FAULT_RATE * THRESHOLD.as_secs_f64();
+/// The fraction of its time that a busy guest thread may lose.
+const PROMISED_MAX_LOSS: f64 = 0.02;
+/// A run that turns cold is probed within this many thresholds.
+const PROMISED_SAMPLE_PERIODS: usize = 16;
+/// Faults per threshold in the search for scattered pages, while it finds some and while it finds none.
+const PROMISED_SEARCH_FAULTS: f64 = 80.0 * THRESHOLD.as_secs_f64();
+const PROMISED_EMPTY_SEARCH_FAULTS: f64 = 10.0 * THRESHOLD.as_secs_f64();
 /// The handling time of a fault on a heavily loaded host.
 const SLOW_HANDLING_DURATION: Duration = Duration::from_micros(240);
 
@@ -22,6 +31,7 @@ fn is_hot_scattered(index: usize) -> bool {
 fn no_page_is_evicted_before_it_was_idle_for_the_threshold() {
     let mut guest = Guest::new(1, false);
     guest.run_periods(1, |_| false);
+    assert_eq!(guest.compute_evicted_cold_fraction(|_| false), 0.0);
     assert_eq!(guest.chunks[0].0.get_publication_deadline(THRESHOLD), None);
     guest.run_periods(1, |_| false);
     assert_eq!(guest.compute_evicted_cold_fraction(|_| false), 1.0);
@@ -109,14 +119,14 @@ fn a_working_set_that_moves_into_evicted_pages_is_followed_within_three_threshol
 }
 
 #[test]
-fn edges_that_are_touched_late_cause_at_most_one_sweep_per_interval() {
+fn edges_that_are_touched_late_split_a_huge_page_at_most_every_third_threshold() {
     let mut guest = Guest::new(32, true).disable_fine_probes();
-    let period_count = 8 * EDGE_SWEEP_PERIODS as usize;
+    let period_count: usize = 32;
     for _ in 0..period_count * 2 {
         guest.run_ticks(TICKS_PER_PERIOD / 2, |index| index % CHUNK_PAGES >= 32);
         guest.read_pages(|_| true);
     }
-    let max_split_count = 1 + 8 + period_count / MAX_SAMPLE_INTERVAL;
+    let max_split_count = period_count.div_ceil(3);
     assert!((32 * 4..=32 * max_split_count).contains(&guest.split_count), "{}", guest.split_count);
     assert_eq!(guest.refault_count, 0);
 }
@@ -134,7 +144,7 @@ fn a_chunk_that_keeps_only_a_few_hot_pages_is_probed_once_per_sample_interval() 
     let mut guest = Guest::new(64, false).disable_fine_probes();
     guest.run_periods(3, is_hot);
     guest.probe_fault_count = 0;
-    guest.run_periods(MAX_SAMPLE_INTERVAL, is_hot);
+    guest.run_periods(PROMISED_SAMPLE_PERIODS, is_hot);
     assert!((32..=64).contains(&guest.probe_fault_count), "{}", guest.probe_fault_count);
 }
 
@@ -151,7 +161,7 @@ fn a_large_hot_guest_is_probed_by_sample() {
 #[test]
 fn a_hot_huge_page_is_split_once_per_sample_interval_and_collapsed_again() {
     let mut guest = Guest::new(64, true).disable_fine_probes();
-    guest.run_periods(MAX_SAMPLE_INTERVAL, |_| true);
+    guest.run_periods(PROMISED_SAMPLE_PERIODS, |_| true);
     assert_eq!((guest.split_count, guest.count_huge_pages()), (64, 64));
 }
 
@@ -194,7 +204,7 @@ fn a_run_that_grows_from_evicted_pages_is_followed() {
 }
 
 #[test]
-fn scattered_pages_of_2560_mib_are_evicted_in_an_hour_at_the_fine_fault_rate() {
+fn scattered_pages_of_2560_mib_are_evicted_in_an_hour_at_the_promised_fault_rate() {
     for is_huge in [false, true] {
         let mut guest = Guest::new(1280, is_huge);
         guest.run_periods(30, is_hot_scattered);
@@ -202,7 +212,7 @@ fn scattered_pages_of_2560_mib_are_evicted_in_an_hour_at_the_fine_fault_rate() {
         let min_fraction = if is_huge { 0.99 } else { 1.0 };
         assert!(guest.compute_evicted_cold_fraction(is_hot_scattered) >= min_fraction, "is_huge: {is_huge}");
         // The count includes the faults of coarse probes.
-        assert!((guest.probe_fault_count as f64) < 1.03 * FINE_FAULT_RATE * 3600.0);
+        assert!((guest.probe_fault_count as f64) < 1.03 * 30.0 * PROMISED_SEARCH_FAULTS);
         assert_eq!(guest.refault_count, 0);
     }
 }
@@ -220,24 +230,31 @@ fn cold_edges_that_are_found_again_and_again_do_not_hold_back_fine_probes() {
 
 #[test]
 fn fine_probes_slow_down_while_they_find_nothing_and_recover() {
-    let mut budget = ProbeBudget::default();
-    let mut now = Instant::now();
-    let mut measure_burst = |cold_count| {
-        (0..32).for_each(|_| {
-            budget.record_fine_probe(
-                CHUNK_PAGES,
-                CHUNK_PAGES - cold_count,
-                CHUNK_PAGES - cold_count,
-                cold_count,
-            )
-        });
-        budget.available_faults = 0.0;
-        now += 2 * THRESHOLD;
-        budget.begin_tick(now, Duration::ZERO, THRESHOLD, 1, 0.0);
-        budget.available_faults
+    let measure_faults_per_period = |guest: &mut Guest, is_hot: fn(usize) -> bool| {
+        guest.run_periods(4, is_hot);
+        guest.probe_fault_count = 0;
+        guest.run_periods(8, is_hot);
+        guest.probe_fault_count as f64 / 8.0
     };
-    assert_eq!(measure_burst(0), FULL_BURST_FAULTS * MIN_RATE_FRACTION);
-    assert_eq!(measure_burst(CHUNK_PAGES / 10), FULL_BURST_FAULTS);
+    let coarse_faults =
+        measure_faults_per_period(&mut Guest::new(1280, false).disable_fine_probes(), |_| true);
+    let mut guest = Guest::new(1280, false);
+    let ratio =
+        (measure_faults_per_period(&mut guest, |_| true) - coarse_faults) / PROMISED_EMPTY_SEARCH_FAULTS;
+    assert!((0.9..1.1).contains(&ratio), "{ratio}");
+    let ratio = measure_faults_per_period(&mut guest, is_hot_scattered) / PROMISED_SEARCH_FAULTS;
+    assert!((0.9..1.1).contains(&ratio), "{ratio}");
+}
+
+#[test]
+fn a_single_chunk_that_turns_cold_in_a_large_hot_guest_is_found_by_its_sample() {
+    for cold_chunk_index in [1000, 1016] {
+        let is_hot = |index| index / CHUNK_PAGES != cold_chunk_index;
+        let mut guest = Guest::new(8192, false).disable_fine_probes().with_read_rate(1.0 / 60.0);
+        guest.run_periods(2, |_| true);
+        guest.run_periods(PROMISED_SAMPLE_PERIODS + 2, is_hot);
+        assert_eq!(guest.compute_evicted_cold_fraction(is_hot), 1.0, "chunk {cold_chunk_index}");
+    }
 }
 
 #[test]
@@ -252,18 +269,18 @@ fn the_faults_of_fine_probes_come_in_bursts_at_the_fine_fault_rate() {
     }
     fault_counts.sort_unstable();
     let burst_fault_count: usize = fault_counts.iter().rev().take(9).sum();
-    let ratio = burst_fault_count as f64 / (9.0 * FULL_BURST_FAULTS);
+    let ratio = burst_fault_count as f64 / (9.0 * PROMISED_SEARCH_FAULTS);
     assert!((0.95..1.05).contains(&ratio), "{fault_counts:?}");
 }
 
 #[test]
-fn fine_probes_of_a_busy_guest_use_what_remains_of_the_loss_limit() {
+fn fine_probes_of_a_busy_guest_use_most_of_the_promised_loss_and_no_more() {
     for (is_huge, utilization) in [(false, 1.0), (false, 3.0), (true, 1.0)] {
         let mut guest = Guest::new(512, is_huge).with_read_rate(0.25);
         (guest.handling_duration, guest.utilization) = (SLOW_HANDLING_DURATION, utilization);
         guest.run_periods(3, is_hot_scattered);
-        let ratio = guest.measure_loss(6, is_hot_scattered) / MAX_LOSS;
-        assert!((0.85..1.15).contains(&ratio), "{ratio} at utilization {utilization}, is_huge: {is_huge}");
+        let ratio = guest.measure_loss(6, is_hot_scattered) / PROMISED_MAX_LOSS;
+        assert!((0.7..0.95).contains(&ratio), "{ratio} at utilization {utilization}, is_huge: {is_huge}");
     }
 }
 
@@ -280,18 +297,18 @@ fn slow_faults_do_not_delay_the_probes_of_a_guest_that_is_mostly_idle() {
     let first_fraction = guest.compute_evicted_cold_fraction(is_hot_scattered);
     guest.run_periods(6, is_hot_scattered);
     let probed_fraction = guest.compute_evicted_cold_fraction(is_hot_scattered) - first_fraction;
-    let ratio = probed_fraction * 0.4 * guest.get_page_count() as f64 / (6.0 * FULL_BURST_FAULTS);
+    let ratio = probed_fraction * 0.4 * guest.get_page_count() as f64 / (6.0 * PROMISED_SEARCH_FAULTS);
     assert!((0.85..1.15).contains(&ratio), "{ratio}");
 }
 
 #[test]
-fn slow_faults_delay_the_search_for_runs_and_keep_a_busy_guest_near_the_loss_limit() {
+fn slow_faults_delay_the_search_for_runs_and_keep_a_busy_guest_within_the_promised_loss() {
     for (read_rate, min_fraction) in [(PACED_READ_RATE, 0.95), (0.125, 0.7), (0.25, 0.35)] {
         let mut guest = Guest::new(1280, true).with_read_rate(read_rate);
         guest.handling_duration = SLOW_HANDLING_DURATION;
         for _ in 0..3 {
             let loss = guest.measure_loss(3, is_hot_unaligned);
-            assert!(loss < 0.016, "{loss} at read_rate {read_rate}");
+            assert!(loss < PROMISED_MAX_LOSS, "{loss} at read_rate {read_rate}");
         }
         let fraction = guest.compute_evicted_cold_fraction(is_hot_unaligned);
         assert!(fraction >= min_fraction, "{fraction} at read_rate {read_rate}");
@@ -304,8 +321,8 @@ fn every_chunk_gets_its_turn_when_the_sample_exceeds_the_loss_limit() {
     guest.handling_duration = SLOW_HANDLING_DURATION * 4;
     guest.run_periods(32, |_| true);
     // Without the limit, each chunk would be probed about 31 times.
-    for (probe, _) in &guest.chunks {
-        assert!((20..=27).contains(&probe.period_count), "{}", probe.period_count);
+    for (_, pages) in &guest.chunks {
+        assert!((20..=27).contains(&pages.coarse_probe_count), "{}", pages.coarse_probe_count);
     }
 }
 
@@ -339,17 +356,17 @@ fn fine_probes_slow_down_as_split_huge_pages_reach_their_limit() {
     guest.run_periods(14, is_hot_scattered);
     guest.probe_fault_count = 0;
     guest.run_periods(2, is_hot_scattered);
-    assert!((guest.probe_fault_count as f64) < FULL_BURST_FAULTS, "{}", guest.probe_fault_count);
+    assert!((guest.probe_fault_count as f64) < PROMISED_SEARCH_FAULTS, "{}", guest.probe_fault_count);
 }
 
 #[test]
-fn the_true_touch_rate_of_split_huge_pages_stays_within_its_limit_at_any_read_rate() {
+fn split_huge_pages_cost_at_most_three_eighths_of_the_promised_loss_at_any_read_rate() {
     for is_hot in [is_hot_unaligned, is_hot_scattered] {
         for read_rate in [0.125, 0.25, 0.5, 1.0, BUSY_READ_RATE] {
             let mut guest = Guest::new(1280, true).with_read_rate(read_rate);
             guest.run_periods(16, is_hot);
-            let split_read_rate = guest.compute_split_read_rate(is_hot);
-            assert!(split_read_rate <= MAX_SPLIT_TOUCH_RATE, "{split_read_rate} at read_rate {read_rate}");
+            let loss = guest.compute_split_loss(is_hot);
+            assert!(loss <= PROMISED_MAX_LOSS * 3.0 / 8.0, "{loss} at read_rate {read_rate}");
         }
     }
 }
@@ -371,7 +388,7 @@ fn a_busy_guest_is_measured_by_sample_and_not_by_sweeps() {
     let mut guest = Guest::new(1280, true).disable_fine_probes().with_read_rate(BUSY_READ_RATE);
     guest.run_periods(2, is_hot_unaligned);
     let mut measurement_count = 0;
-    for _ in 0..MAX_SAMPLE_INTERVAL * TICKS_PER_PERIOD {
+    for _ in 0..PROMISED_SAMPLE_PERIODS * TICKS_PER_PERIOD {
         guest.tick();
         measurement_count += guest.chunks.iter().filter(|(probe, _)| probe.is_measuring()).count();
         guest.measure_touch_rates(is_hot_unaligned);
@@ -382,19 +399,12 @@ fn a_busy_guest_is_measured_by_sample_and_not_by_sweeps() {
 
 #[test]
 fn unaligned_runs_in_huge_pages_do_not_raise_the_rate_of_fine_probes() {
-    let mut guest = Guest::new(1280, true);
-    for _ in 0..3 * TICKS_PER_PERIOD {
-        guest.run_ticks(1, is_hot_unaligned);
-        let fine_page_count: usize = guest
-            .chunks
-            .iter()
-            .map(|(probe, _)| match probe.phase {
-                Phase::Fine { page_count, .. } => page_count,
-                _ => 0,
-            })
-            .sum();
-        assert!((fine_page_count as f64) < FULL_BURST_FAULTS, "{fine_page_count}");
-    }
+    let [coarse_count, total_count] = [Guest::new(1280, true).disable_fine_probes(), Guest::new(1280, true)]
+        .map(|mut guest| {
+            guest.run_periods(3, is_hot_unaligned);
+            guest.probe_fault_count as f64
+        });
+    assert!(total_count - coarse_count < 3.0 * PROMISED_EMPTY_SEARCH_FAULTS, "{total_count}, {coarse_count}");
 }
 
 #[test]
@@ -435,9 +445,9 @@ fn a_frequent_scan_stops_eviction_after_a_few_rounds() {
 fn a_large_busy_guest_that_slows_down_is_swept_again() {
     let mut guest = Guest::new(1280, true).with_read_rate(BUSY_READ_RATE);
     guest.run_periods(3, is_hot_unaligned);
-    assert!(guest.budget.splits.is_guest_busy());
+    assert!(guest.compute_evicted_cold_fraction(is_hot_unaligned) < 0.1);
     guest.read_rate = PACED_READ_RATE;
-    guest.run_periods(EDGE_SWEEP_PERIODS as usize + 3, is_hot_unaligned);
+    guest.run_periods(7, is_hot_unaligned);
     let fraction = guest.compute_evicted_cold_fraction(is_hot_unaligned);
     assert!(fraction >= 0.95, "{fraction}");
 }
