@@ -40,7 +40,9 @@ pub struct TrackedGuest {
     pub testbed: Testbed,
     /// Applies to the next call of [`Self::read_hot_pages`].
     pub read_order: ReadOrder,
-    layout: PageLayout,
+    /// The pages that a sample counts as hot.
+    pub layout: PageLayout,
+    max_read_delay: Duration,
 }
 
 impl TrackedGuest {
@@ -54,7 +56,12 @@ impl TrackedGuest {
         let mut testbed = Testbed::start(launcher, service_spec, specs)?;
         testbed.fleet.fill_all()?;
         testbed.attach_all()?;
-        Ok(Self { testbed, read_order: ReadOrder::Random, layout: PageLayout::ALL_COLD })
+        Ok(Self {
+            testbed,
+            read_order: ReadOrder::Random,
+            layout: PageLayout::ALL_COLD,
+            max_read_delay: Duration::ZERO,
+        })
     }
 
     pub fn get_vm(&mut self) -> &mut VmHandle {
@@ -81,14 +88,16 @@ impl TrackedGuest {
         self.get_vm().execute(&Command::StartWorkload(workload))
     }
 
-    fn stop_workload(&mut self) -> Result<WorkloadReport> {
-        self.get_vm().execute(&Command::FinishWorkloads)
+    fn stop_workload(&mut self) -> Result<()> {
+        let report: WorkloadReport = self.get_vm().execute(&Command::FinishWorkloads)?;
+        self.max_read_delay = self.max_read_delay.max(report.arrival_latency.get_maximum());
+        Ok(())
     }
 
-    /// Stops the workload and checks every page.
-    pub fn finish(mut self) -> Result<()> {
+    /// Stops the workload and checks every page. Returns how far a paced read fell behind its schedule at most.
+    pub fn finish(mut self) -> Result<Duration> {
         self.stop_workload()?;
-        self.get_vm().verify_all().map(drop)
+        self.get_vm().verify_all().map(|_| self.max_read_delay)
     }
 
     /// A page is in RAM if the kernel maps it in the region or at the same offset of the staging area.

@@ -124,7 +124,7 @@ fn measure_detection(arguments: &Arguments) -> Result<()> {
             guest.get_vm().verify_all()?;
         }
     }
-    guest.finish()
+    guest.finish().map(drop)
 }
 
 /// A guest whose one workload thread reads without pauses.
@@ -243,7 +243,7 @@ fn measure_throughput(arguments: &Arguments) -> Result<()> {
             sample.statistics.probe_fault_count,
             sample.evicted_cold_percent,
         );
-        guests.into_iter().try_for_each(|busy| busy.guest.finish())?;
+        guests.into_iter().try_for_each(|busy| busy.guest.finish().map(drop))?;
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! Memory and CPU time of a set of processes, as the kernel counts them in `/proc`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -148,6 +148,15 @@ pub fn list_memfds(process: &Process) -> ProcResult<Vec<OpenMemfd>> {
         Some(OpenMemfd { path: entry.path(), inode: metadata.ino(), allocated_bytes })
     };
     Ok(fs::read_dir(format!("/proc/{}/fd", process.pid))?.flatten().filter_map(inspect_descriptor).collect())
+}
+
+/// Returns the inode numbers of the segments that process `pid` has open.
+pub fn list_segment_inodes(pid: u32) -> Result<BTreeSet<u64>> {
+    let is_segment = |memfd: &OpenMemfd| {
+        fs::read_link(&memfd.path).is_ok_and(|target| target.to_string_lossy().contains("coldpool-segment"))
+    };
+    let memfds = list_memfds(&Process::new(pid.cast_signed())?)?;
+    Ok(memfds.into_iter().filter(is_segment).map(|memfd| memfd.inode).collect())
 }
 
 #[cfg(test)]

@@ -1,16 +1,18 @@
 //! Compaction returns memory and descriptors. These are the `coldpool-sim longrun` scenarios at a small scale.
 
-use std::thread;
 use std::time::Duration;
 
+use coldpool_sim::host_memory::list_segment_inodes;
 use coldpool_sim::longrun::{self, GarbageCause, PausePoint, Scale};
 use coldpool_sim::{
-    ContentMix, ContentSource, Launcher, PageClass, ServiceSpec, SyntheticContent, Testbed, VmSpec,
+    Command, ContentMix, ContentSource, Launcher, PageClass, ServiceSpec, SyntheticContent, Testbed,
+    VmHandle, VmSpec,
 };
 
 const SCALE: Scale = Scale { vm_count: 10, vm_bytes: 8 << 20 };
 /// The pool may be this many times larger than a fresh one with the same live pages.
 const MAX_SIZE_RATIO: f64 = 1.25;
+const TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_VM_DESCRIPTORS: usize = 256;
 
 fn create_launcher() -> Launcher {
@@ -102,21 +104,35 @@ fn vm_that_evicts_a_few_pages_at_a_time_holds_few_descriptors() {
     assert!(report.rewritten_mib <= 3.0 * report.fresh_mib, "{report:?}");
 }
 
-/// With two or more cores, this budget limits a segment to 2.5 MiB. A VM with over 168 segments is crowded.
+/// With two or more cores, this budget limits a segment to 2.5 MiB. Over 168 segments put a VM near its descriptor
+/// limit.
 #[test]
 fn full_segments_of_one_vm_are_not_merged() -> anyhow::Result<()> {
     let content = SyntheticContent { mix: ContentMix::only(PageClass::Random), ..SyntheticContent::new(1) };
     let vm_spec = VmSpec::new("vm", 440 << 20, ContentSource::Synthetic(content));
-    let service_spec = ServiceSpec::new(1 << 30, &["only"]);
+    let service_spec = ServiceSpec::new(1 << 30, &["tenant", "control"]);
     let mut testbed = Testbed::start(&create_launcher(), service_spec, vec![vm_spec])?;
     let page_count = testbed.fleet.fill_all()?.written_page_count;
     testbed.attach_all()?;
-    assert_eq!(testbed.fleet.evict_all(Duration::from_secs(60))?, page_count);
-    // Rounds start every 200 ms.
-    thread::sleep(Duration::from_millis(500));
-    let status = testbed.service.get_status()?;
-    assert!(status.domains[0].segment_count > 168, "{status:?}");
-    assert_eq!((status.compaction.active_round_count, status.compaction.finished_round_count), (0, 0));
+    assert_eq!(testbed.fleet.evict_all(TIMEOUT)?, page_count);
+    let first_segments = list_segment_inodes(testbed.fleet[0].get_pid())?;
+    assert!(first_segments.len() > 168, "{first_segments:?}");
+    assert_eq!(testbed.service.get_status()?.compaction.finished_round_count, 0);
+
+    // Collected garbage in another domain proves that the service has since chosen what to compact.
+    let control_spec = VmSpec::new("control", 2 << 20, ContentSource::Synthetic(content));
+    let mut control_vm = VmHandle::spawn(&create_launcher(), &control_spec)?;
+    control_vm.fill()?;
+    control_vm.attach(testbed.service.get_socket_path("control"))?;
+    control_vm.evict_all(TIMEOUT)?;
+    for start in control_vm.get_all_pages().step_by(16) {
+        control_vm.execute::<()>(&Command::Discard { pages: start..start + 12 })?;
+    }
+    let status = testbed.service.wait_for_status(TIMEOUT, |status| {
+        status.compaction.rewritten_bytes > 0 && status.compaction.active_round_count == 0
+    })?;
+    assert!(status.compaction.rewritten_bytes <= 2 * control_spec.size_bytes, "{status:?}");
+    assert_eq!(list_segment_inodes(testbed.fleet[0].get_pid())?, first_segments);
     testbed.fleet.verify_all().map(drop)
 }
 

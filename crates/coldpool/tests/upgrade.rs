@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use coldpool_sim::host_memory::list_segment_inodes;
 use coldpool_sim::{
     Command, ContentMix, ContentSource, Launcher, PageClass, ServiceProcess, ServiceSpec, SyntheticContent,
     VmHandle, VmSpec,
@@ -51,15 +52,6 @@ fn replace_service(service: &mut ServiceProcess, launcher: &Launcher, vm_count: 
     service.wait_for_recovery(vm_count, TIMEOUT).map(drop)
 }
 
-fn list_segments(pid: u32) -> Result<BTreeSet<u64>> {
-    let is_segment = |entry: &std::fs::DirEntry| {
-        std::fs::read_link(entry.path())
-            .is_ok_and(|target| target.to_string_lossy().contains("coldpool-segment"))
-    };
-    let entries = std::fs::read_dir(format!("/proc/{pid}/fd"))?.flatten().filter(is_segment);
-    Ok(entries.filter_map(|entry| Some(std::fs::metadata(entry.path()).ok()?.ino())).collect())
-}
-
 /// Reads every page back and evicts it again.
 fn assert_compresses(vm: &mut VmHandle) -> Result<()> {
     vm.verify_all()?;
@@ -82,7 +74,7 @@ fn vms_of_the_release_keep_compressing_and_sharing_through_an_upgrade_and_a_roll
         replace_service(&mut service, launcher, vms.len())?;
         service.compact(TIMEOUT)?;
         vms.iter_mut().try_for_each(assert_compresses)?;
-        assert!(!list_segments(vms[0].get_pid())?.is_disjoint(&list_segments(vms[1].get_pid())?));
+        assert!(!list_segment_inodes(vms[0].get_pid())?.is_disjoint(&list_segment_inodes(vms[1].get_pid())?));
     }
     vms.iter_mut().try_for_each(|vm| vm.verify_all().map(drop))
 }
@@ -98,7 +90,7 @@ fn rollback_merges_no_isolated_vms_and_they_compress_again_after_the_next_upgrad
         .into_iter()
         .collect::<Result<Vec<_>>>()?;
     let assert_separation = |vms: &[VmHandle]| {
-        let segments = vms.iter().map(|vm| list_segments(vm.get_pid())).collect::<Result<Vec<_>>>()?;
+        let segments = vms.iter().map(|vm| list_segment_inodes(vm.get_pid())).collect::<Result<Vec<_>>>()?;
         let distinct: BTreeSet<_> = segments.iter().flatten().collect();
         assert!(segments.iter().all(|inodes| !inodes.is_empty()), "{segments:?}");
         assert_eq!(distinct.len(), segments.iter().map(BTreeSet::len).sum::<usize>(), "{segments:?}");
@@ -113,7 +105,7 @@ fn rollback_merges_no_isolated_vms_and_they_compress_again_after_the_next_upgrad
         assert_eq!(vm.evict_all(Duration::from_secs(1)).unwrap_or(0), 0);
     }
     let segments = assert_separation(&vms)?;
-    let service_segments = list_segments(service.get_pid().context("the service runs")?)?;
+    let service_segments = list_segment_inodes(service.get_pid().context("the service runs")?)?;
     assert!(
         segments[..2].iter().all(|inodes| inodes.is_disjoint(&service_segments)),
         "a client offered its segments"

@@ -5,7 +5,6 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::thread;
-use std::time::Duration;
 
 use coldpool_protocol::paths::get_domain_socket_path;
 use coldpool_protocol::{ClientStatistics, HeldSegment, PreviousState, Refusal, RefusalReason};
@@ -154,7 +153,7 @@ fn recreated_domain_does_not_take_back_the_old_clients() -> Result<()> {
 
     let mut new_vm = spawn_evicted_vm(&socket_path, 1, PAGE_COUNT)?;
     assert!(measure_segments(&new_vm)?.is_disjoint(&old_segments));
-    assert_eq!(old_vm.evict_all(Duration::from_secs(1)).unwrap_or(0), 0);
+    assert_eq!(old_vm.evict_all(TIMEOUT)?, 0);
     // Compaction may have replaced the old VM's segment, but never with one of the new domain.
     let (new_segments, current_segments) = (measure_segments(&new_vm)?, list_segments(old_vm.get_pid())?);
     let is_new = |inode: u64| new_segments.iter().any(|(new_inode, _)| *new_inode == inode);

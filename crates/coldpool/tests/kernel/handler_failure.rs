@@ -1,10 +1,9 @@
 //! Without its userfaultfd or its handler, a VM must stop with a message: no zeros and no hang.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::thread;
-use std::time::Duration;
 
 use coldpool_linux::userfaultfd::Userfaultfd;
 use coldpool_linux::waker::Waker;
@@ -103,6 +102,12 @@ fn supervisor_killed_by_a_sandbox_aborts() {
     assert!(outcome.assert_stopped_by(libc::SIGABRT).contains("was killed"));
 }
 
+/// Whether the file `file_name` in `/proc` starts with `prefix` for a thread of this process.
+fn has_thread_with(file_name: &str, prefix: &str) -> Result<bool> {
+    let mut paths = fs::read_dir("/proc/self/task")?.flatten().map(|task| task.path().join(file_name));
+    Ok(paths.any(|path| fs::read_to_string(path).is_ok_and(|text| text.starts_with(prefix))))
+}
+
 /// A full pipe on standard error holds the abort back, so that only the kernel decides what the guest sees.
 #[test]
 fn guest_stays_blocked_between_the_close_and_the_abort() {
@@ -113,11 +118,15 @@ fn guest_stays_blocked_between_the_close_and_the_abort() {
         rustix::stdio::dup2_stderr(&pipe_writer)?;
         close_userfaultfds()?;
         let guest_thread = thread::spawn(move || (read_memory(vm.get_region()), std::mem::forget(vm)));
-        thread::sleep(Duration::from_millis(300));
+        let blocked_write = format!("{} {:#x} ", libc::SYS_write, libc::STDERR_FILENO);
+        let result = coldpool_sim::wait_until(TIMEOUT, "a blocked abort and a blocked fault", || {
+            anyhow::ensure!(!guest_thread.is_finished(), "the guest read a page that nobody restored");
+            Ok(has_thread_with("syscall", &blocked_write)? && has_thread_with("wchan", "handle_userfault")?)
+        });
         // The pipe must stay open, and a panic could not print.
         std::mem::forget(pipe_reader);
-        if guest_thread.is_finished() {
-            println!("the guest read a page that nobody restored");
+        if let Err(error) = result {
+            println!("{error:#}");
             std::process::exit(1);
         }
         Ok(())

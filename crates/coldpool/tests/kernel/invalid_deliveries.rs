@@ -179,14 +179,16 @@ fn refusal_and_disconnection_return_the_staged_pages() {
             0
         );
         assert_eq!(count_populated_pages(vm.get_region())?, PAGE_COUNT);
-        thread::scope(|scope| {
-            let eviction =
-                scope.spawn(|| vm.client.evict_range(vm.get_region(), std::time::Duration::from_secs(2)));
+        let evicted_count = evict_with(&vm, 0..PAGE_COUNT, || {
             service.receive_request()?;
             service.peer.get_socket().send_packet(b"\x01\x00\xff malformed", &[])?;
-            assert_eq!(eviction.join().unwrap()?, 0);
-            anyhow::Ok(())
+            while service.peer.receive_message()?.is_some() {}
+            let mut service = service.reconnect_without_capabilities()?;
+            assert_eq!(count_populated_pages(vm.get_region())?, PAGE_COUNT);
+            service.receive_request()?;
+            service.peer.send_message(&refusal)
         })?;
+        assert_eq!(evicted_count, 0);
         assert_eq!(count_populated_pages(vm.get_region())?, PAGE_COUNT);
         vm.verify_all()
     });

@@ -194,7 +194,9 @@ fn eviction_and_probing_stop_while_vhost_scsi_is_open() {
         assert_eq!(vm.evict_pages(0..64)?, 0);
         vm.client.set_idle_threshold(Some(IDLE_THRESHOLD))?;
         for _ in 0..40 {
+            // A probe is then due, and the control thread starts due probes before it answers an eviction.
             std::thread::sleep(IDLE_THRESHOLD / 4);
+            assert_eq!(vm.evict_pages(0..1)?, 0);
             assert_eq!(count_populated_pages(vm.get_region())?, 64);
         }
         drop(device);

@@ -49,7 +49,8 @@ fn metrics_agree_with_the_status_and_escape_repeated_vm_names() -> Result<()> {
     let mut vms = [start_vm(&service, "a", name)?, start_vm(&service, "a", name)?];
     vms.iter().for_each(|vm| evict_vm(&service, vm));
     let evicted_bytes = service.get_status()?.usage.statistics.evicted_bytes / 2;
-    vms[1].verify_all()?;
+    let (pages, class) = (vms[1].get_all_pages(), coldpool_sim::PageClass::Private);
+    vms[1].execute::<()>(&coldpool_sim::Command::Rewrite { pages, class })?;
     let status =
         service.wait_for_status(TIMEOUT, |status| status.usage.statistics.evicted_bytes == evicted_bytes)?;
 

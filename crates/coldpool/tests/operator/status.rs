@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use bytesize::ByteSize;
+use coldpool_sim::{Command, PageClass};
 
 use crate::support::{MIB, TIMEOUT, evict_vm, run_against, start_service, start_vm};
 
@@ -27,13 +28,15 @@ fn the_json_has_the_fixed_integer_fields() -> Result<()> {
 }
 
 #[test]
-fn the_table_shows_the_figures_of_the_model() -> Result<()> {
+fn the_table_shows_the_values_of_the_model() -> Result<()> {
     let mut service = start_service(&[])?;
     let (evicted_vm, mut active_vm) =
         (start_vm(&service, "a", "idle vm")?, start_vm(&service, "b", "active")?);
     evict_vm(&service, &evicted_vm);
     evict_vm(&service, &active_vm);
-    active_vm.verify_all()?;
+    // Pages that are only read keep their stored copies, and pages of zeros count as evicted again.
+    active_vm
+        .execute::<()>(&Command::Rewrite { pages: active_vm.get_all_pages(), class: PageClass::Private })?;
     let status = service.wait_for_status(TIMEOUT, |status| {
         let usage = &status.domains[1].usage;
         usage.statistics.evicted_bytes == 0 && usage.object_bytes == 0

@@ -1,12 +1,13 @@
 //! What a VM gets from a service that has no memory, or does not answer.
 
 use std::fs;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use coldpool_operator::OperatorRequest;
 use coldpool_protocol::EvictionMode;
 use rustix::io::Errno;
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use crate::pool::{MIB, Pool};
 use crate::program::{ADVISE, Program, VM_NAME};
@@ -48,51 +49,42 @@ fn later_ram_that_does_not_fit_runs_unpooled() -> Result<()> {
     pool.wait_for_mebibytes(VM_NAME, 16, 128).map(drop)
 }
 
-/// Fails if `command` waits as long as `limit`. The fastest of several tries counts, since a wait for the service
-/// slows all of them, and a busy machine only some.
-fn check_wait(limit: Duration, mut measure_command: impl FnMut() -> Result<Duration>) -> Result<()> {
-    let mut durations = Vec::new();
-    while durations.last().is_none_or(|duration| *duration >= limit) {
-        assert!(durations.len() < 5, "the call took {durations:?}; the limit is {limit:?}");
-        durations.push(measure_command()?);
-    }
-    Ok(())
-}
-
-fn measure_command(program: &mut Program, command: &str) -> Result<Duration> {
-    let start = Instant::now();
-    program.execute(command).map(|_| start.elapsed())
+/// Confines this thread and the processes that it starts to one core, for [`Program::measure_wait`].
+fn pin_to_current_core() -> Result<()> {
+    let mut cores = CpuSet::new();
+    cores.set(sched_getcpu());
+    Ok(sched_setaffinity(None, &cores)?)
 }
 
 #[test]
 fn the_first_advice_waits_less_than_2_s_for_a_hung_service() -> Result<()> {
+    pin_to_current_core()?;
     let mut pool = Pool::start(256 * MIB)?;
     pool.service.pause()?;
-    check_wait(Duration::from_secs(2), || {
-        let mut program = Program::spawn(&pool, VM_NAME, &[])?;
-        program.execute_all("map_private")?;
-        measure_command(&mut program, "mergeable 0 16")
-    })
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all("map_private")?;
+    let wait_duration = program.measure_wait("mergeable 0 16", Duration::from_secs(2))?;
+    assert!(!wait_duration.is_zero(), "the samples missed the wait");
+    Ok(())
 }
 
 #[test]
 fn later_calls_wait_less_than_100_ms_for_a_hung_service() -> Result<()> {
+    const LIMIT: Duration = Duration::from_millis(100);
+    pin_to_current_core()?;
     let (mut pool, mut program) = Program::spawn_overcommitted()?;
     pool.service.pause()?;
-    let limit = Duration::from_millis(100);
     // This call needs a grant.
-    check_wait(limit, || measure_command(&mut program, "mprotect 0 128 1"))?;
+    program.measure_wait("mprotect 0 128 1", LIMIT)?;
     // QEMU's calls for a hotplug. All but the first find a registration in progress.
     for command in
         ["mergeable 0 1", "hugepage 0 1", "dontfork 0 1", "dontneed 0 1", "mprotect 0 1 1", "munmap 0 1"]
     {
-        check_wait(limit, || {
-            program.execute_all("set_size 1; map_private")?;
-            if !command.starts_with("mergeable") {
-                program.execute_all("mergeable 0 1")?;
-            }
-            measure_command(&mut program, command)
-        })?;
+        program.execute_all("set_size 1; map_private")?;
+        if !command.starts_with("mergeable") {
+            program.measure_wait("mergeable 0 1", LIMIT)?;
+        }
+        program.measure_wait(command, LIMIT)?;
     }
     pool.service.resume()?;
     pool.wait_for_vm(VM_NAME, |vm| vm.usage.statistics.region_bytes >= 132 * MIB).map(drop)

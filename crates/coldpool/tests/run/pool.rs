@@ -132,7 +132,19 @@ impl LineChannel {
 
     /// Sends `request`, and returns what follows `marker` in the next line that contains it.
     pub fn exchange_lines(&mut self, request: &str, marker: &str) -> Result<String> {
-        self.0.get_ref().write_all(format!("{request}\n").as_bytes())?;
+        self.send_request(request)?;
+        self.receive_answer(request, marker)
+    }
+
+    pub fn send_request(&self, request: &str) -> Result<()> {
+        Ok(self.0.get_ref().write_all(format!("{request}\n").as_bytes())?)
+    }
+
+    pub fn has_answer(&self) -> Result<bool> {
+        Ok(rustix::io::ioctl_fionread(self.0.get_ref())? > 0)
+    }
+
+    pub fn receive_answer(&mut self, request: &str, marker: &str) -> Result<String> {
         let mut skipped_lines = Vec::new();
         for line in (&mut self.0).lines() {
             let line = line.with_context(|| format!("no answer to {request:?} after {skipped_lines:?}"))?;

@@ -1,14 +1,16 @@
 //! Drives `program.c` under `coldpool run`.
 
-use std::fs;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
+use std::time::{Duration, Instant};
+use std::{fs, mem, thread};
 
 use anyhow::{Context, Result, ensure};
 use coldpool_sim::{ChildProcess, measure_memory};
+use procfs::process::Process;
 
-use crate::pool::{LineChannel, MIB, Pool};
+use crate::pool::{LineChannel, MIB, Pool, TIMEOUT};
 
 pub const VM_NAME: &str = "program";
 pub const ADVISE: &str = "map_private; mergeable 0 16";
@@ -64,6 +66,32 @@ impl Program {
             .exchange_lines(command, "errno=")
             .with_context(|| self.process.read_log())?
             .parse()?)
+    }
+
+    /// Executes `command`, and returns for how long the program slept in it. Fails once that reaches `limit`.
+    ///
+    /// Time in which one of its threads runs, or waits for a core or a disk, depends on the machine and does not
+    /// count. The caller must share its only core with the program, so that a stall of that core stops both.
+    pub fn measure_wait(&mut self, command: &str, limit: Duration) -> Result<Duration> {
+        const SAMPLE_INTERVAL: Duration = Duration::from_micros(500);
+        let process = Process::new(self.process.get_pid().cast_signed())?;
+        let (mut wait_duration, mut sample_time) = (Duration::ZERO, Instant::now());
+        let deadline = sample_time + TIMEOUT;
+        self.channel.send_request(command)?;
+        loop {
+            thread::sleep(SAMPLE_INTERVAL);
+            let is_sleeping = process.tasks()?.flat_map(|task| task?.stat()).all(|stat| stat.state == 'S');
+            if self.channel.has_answer()? {
+                return self.channel.receive_answer(command, "errno=").map(|_| wait_duration);
+            }
+            let interval = mem::replace(&mut sample_time, Instant::now()).elapsed();
+            if is_sleeping {
+                // A late sample says nothing about the time by which it is late.
+                wait_duration += interval.min(4 * SAMPLE_INTERVAL);
+            }
+            ensure!(wait_duration < limit, "{command:?} waits for at least {limit:?}");
+            ensure!(sample_time < deadline, "no answer to {command:?}: {}", self.process.read_log());
+        }
     }
 
     /// Executes commands that are separated by semicolons and must all succeed.

@@ -1,10 +1,10 @@
 //! Programs that start without the service, lose their path to it, or all go idle at once.
 
-use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::fs;
 
 use anyhow::Result;
-use coldpool_sim::{ServiceSpec, get_cpu_time};
+use coldpool_sim::{ServiceSpec, get_cpu_time, measure_peak};
+use procfs::process::Process;
 
 use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};
 use crate::program::{Program, VM_NAME};
@@ -61,7 +61,7 @@ fn kept_directory_descriptors_do_not_lead_out_of_a_chroot() -> Result<()> {
 }
 
 #[test]
-fn twenty_clones_stay_under_the_cpu_cap_and_one_opts_out() -> Result<()> {
+fn twenty_clones_share_one_encoder_thread_and_one_opts_out() -> Result<()> {
     let mut spec = ServiceSpec::new(2048 * MIB, &["test"]);
     spec.extra_arguments.push("--encoder-threads=1".into());
     let mut pool = Pool::start_with(PROGRAM_PATH.as_ref(), spec)?;
@@ -73,18 +73,25 @@ fn twenty_clones_stay_under_the_cpu_cap_and_one_opts_out() -> Result<()> {
         programs[index].execute_all(&format!("set_seed {index}; map_private"))?;
     }
     programs[0].execute_all("mergeable 0 16; unmergeable 0 16")?;
-    programs[1..].iter_mut().try_for_each(|program| program.execute_all("mergeable 0 16"))?;
 
-    let service_pids = [pool.service.get_pid().unwrap()];
-    let deadline = Instant::now() + TIMEOUT;
-    while pool.service.get_status()?.usage.statistics.evicted_bytes < 19 * 16 * MIB {
-        let (start, start_cpu_time) = (Instant::now(), get_cpu_time(&service_pids)?);
-        thread::sleep(Duration::from_millis(250));
-        let core_count = (get_cpu_time(&service_pids)? - start_cpu_time).div_duration_f64(start.elapsed());
-        // One encoder, the thread that serves the sockets, and the granularity of the clock.
-        assert!(core_count < 1.5, "the service used {core_count:.2} cores");
-        assert!(start < deadline, "the clones were not evicted");
-    }
+    let service = Process::new(pool.service.get_pid().unwrap().cast_signed())?;
+    let count_encoders = || {
+        Ok(service
+            .tasks()?
+            .flat_map(|task| task?.stat())
+            .filter(|stat| stat.comm == "coldpool-encode")
+            .count())
+    };
+    let (_, encoder_count) = measure_peak(count_encoders, || {
+        programs[1..].iter_mut().try_for_each(|program| program.execute_all("mergeable 0 16"))?;
+        pool.service.wait_for_status(TIMEOUT, |status| status.usage.statistics.evicted_bytes == 19 * 16 * MIB)
+    })?;
+    assert_eq!(encoder_count, 1);
+    // The option would cap nothing if the event loop did the work.
+    let event_loop_nanoseconds = service.task_main_thread()?.schedstat()?.sum_exec_runtime;
+    let share =
+        event_loop_nanoseconds as f64 / get_cpu_time(&[service.pid.cast_unsigned()])?.as_nanos() as f64;
+    assert!(share < 1.0 / 3.0, "the event loop used {share:.2} of the service's CPU time");
     assert_eq!(pool.wait_for_mebibytes("clone-0", 0, 16)?.usage.statistics.evicted_bytes, 0);
     programs.iter_mut().try_for_each(|program| program.execute_all("verify 0 16"))
 }
