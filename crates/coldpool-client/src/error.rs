@@ -55,9 +55,9 @@ pub enum Error {
 
 impl Error {
     /// Whether a registration failed because the budget, a quota or the spill disk has no capacity.
-    pub fn is_lack_of_room(&self) -> bool {
+    pub fn is_out_of_capacity(&self) -> bool {
         matches!(self, Self::Uncovered { .. })
-            || matches!(self, Self::Refused(refusal) if refusal.reason.is_lack_of_room())
+            || matches!(self, Self::Refused(refusal) if refusal.reason.is_out_of_capacity())
     }
 
     /// The positive errno that the C API reports for this error.

@@ -102,7 +102,7 @@ impl ValidatedSegment {
 pub struct ChecksumKey(pub u64);
 
 impl ChecksumKey {
-    #[expect(clippy::cast_possible_truncation, reason = "a page table entry has room for 32 bits")]
+    #[expect(clippy::cast_possible_truncation, reason = "a page table entry holds 32 bits")]
     pub fn compute_checksum(self, page: &Page) -> u32 {
         twox_hash::XxHash3_64::oneshot_with_seed(self.0, page) as u32
     }

@@ -14,7 +14,7 @@ pub struct HostStatus {
     pub eviction_mode: EvictionMode,
     pub budget_bytes: usize,
     /// Allowances, segments, service memory and reserves: what the budget is checked against. Unused budget is
-    /// granted in advance, so this is not a measure of room.
+    /// granted in advance, so this is not a measure of available memory.
     pub committed_bytes: usize,
     /// The largest VM that some domain would admit now.
     pub admissible_bytes: usize,

@@ -22,7 +22,7 @@ pub struct Verdict {
     pub end: usize,
     pub state: State,
     /// The service, in the mode `on`, has no capacity for the range.
-    pub is_lack_of_room: bool,
+    pub is_out_of_capacity: bool,
 }
 
 /// The client and its descriptors, opened at the first advice: after QEMU has daemonized, and before it
@@ -64,7 +64,7 @@ impl Connection {
 
     /// Waits for the service. Whoever changes the mappings at `addresses` meanwhile sets `cancellation` first.
     pub fn register_range(&self, addresses: Range<usize>, cancellation: &Cancellation) -> Verdict {
-        let create_verdict = |end, state| Verdict { end, state, is_lack_of_room: false };
+        let create_verdict = |end, state| Verdict { end, state, is_out_of_capacity: false };
         if let Some(reason) = self.denial_reason.clone() {
             return create_verdict(addresses.end, State::Unsupported { reason });
         }
@@ -88,7 +88,7 @@ impl Connection {
         }
         // SAFETY: the program offered the range, and the interposers release it before its mapping changes.
         let result = unsafe { self.client.register_region_unless_cancelled(addresses, cancellation) };
-        let is_lack_of_room = result.as_ref().is_err_and(Error::is_lack_of_room)
+        let is_out_of_capacity = result.as_ref().is_err_and(Error::is_out_of_capacity)
             && self.client.get_eviction_mode() == EvictionMode::On;
         let state = match result {
             Ok(()) => State::Pooled,
@@ -98,7 +98,7 @@ impl Connection {
                 _ => State::new_retry(REFUSED_RETRY_DELAY, error),
             },
         };
-        Verdict { end, state, is_lack_of_room }
+        Verdict { end, state, is_out_of_capacity }
     }
 
     /// Only the first call waits, since waiting makes the client skip its delay between connection attempts.

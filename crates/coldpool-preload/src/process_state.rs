@@ -134,10 +134,10 @@ fn run_registration_loop() {
             let verdict = registration
                 .connection
                 .register_range(registration.addresses.clone(), &registration.cancellation);
-            let is_lack_of_room = verdict.is_lack_of_room;
+            let is_out_of_capacity = verdict.is_out_of_capacity;
             state = lock_for_writing();
             state.attachment.finish_registration(&registration, verdict);
-            if is_lack_of_room {
+            if is_out_of_capacity {
                 state.waiters.iter().for_each(|waiter| _ = waiter.send(()));
             }
             continue;

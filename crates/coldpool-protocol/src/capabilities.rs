@@ -2,7 +2,7 @@
 //! sends an extension's messages only if both have its capability.
 //!
 //! The client announces its capabilities in the upper half of `Hello.encodings`, which release 0.1.0 ignores.
-//! A service with capabilities answers with `HandshakeResponse`, and release 0.1.0 with `Welcome`.
+//! A service with capabilities answers with `HandshakeResponse`, and release 0.1.0 with `LegacyHandshakeResponse`.
 
 use coldpool_segment::EncodingSet;
 use serde::{Deserialize, Serialize};

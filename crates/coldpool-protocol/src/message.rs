@@ -1,6 +1,6 @@
 //! Messages on a domain's socket. Variants and fields are encoded by position: append, never reorder.
 //!
-//! Allowances change by increments (`Grant`, `returned_bytes`, `pledged_bytes`), which commute, so the
+//! Allowances change by increments (`Grant`, `returned_bytes`, `segment_reservation_bytes`), which commute, so the
 //! two sides agree however their messages cross. The service adds before it sends and the client
 //! subtracts before it sends, so the service's figure is never the lower one.
 
@@ -31,7 +31,7 @@ pub struct RoundId(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ClientMessage {
-    /// First message of a connection. Answered by `HandshakeResponse`, `Welcome` or `Refused`.
+    /// First message of a connection. Answered by `HandshakeResponse`, `LegacyHandshakeResponse` or `Refused`.
     Hello {
         vm_name: VmName,
         /// Includes the client's [`Capabilities`].
@@ -39,7 +39,7 @@ pub enum ClientMessage {
         previous_state: Option<PreviousState>,
     },
     Report(Box<Report>),
-    /// Asks for room for a new region; `needs` includes it. Answered by `Admitted` or `AdmissionRefused`.
+    /// Asks for memory for a new region; `needs` includes it. Answered by `Admitted` or `AdmissionRefused`.
     Admit {
         needs: MemoryNeeds,
     },
@@ -51,7 +51,7 @@ pub enum ClientMessage {
     /// that the client leaves unchanged until the answer: `Published` or `Refused`.
     Publish {
         fingerprints: Vec<Fingerprint>,
-        pledged_bytes: usize,
+        segment_reservation_bytes: usize,
         may_deduplicate: bool,
     },
     /// The batch is committed or abandoned.
@@ -62,7 +62,7 @@ pub enum ClientMessage {
     },
     /// Answers `FetchSegments`. Carries the descriptors that the client still holds.
     Segments,
-    /// Answers `Survey`, once per segment. Bit `n % 8` of byte `n / 8` is set if page `n` is referenced.
+    /// Answers `LivenessQuery`, once per segment. Bit `n % 8` of byte `n / 8` is set if page `n` is referenced.
     LivePages {
         round: RoundId,
         segment: SegmentId,
@@ -89,7 +89,7 @@ pub enum ClientMessage {
 pub enum ServiceMessage {
     /// The handshake response without capabilities. Carries the locked ledger record, then a spill file if
     /// `spill_floor_bytes` is set.
-    Welcome {
+    LegacyHandshakeResponse {
         client_id: ClientId,
         domain_id: DomainId,
         /// Disk space that reservations must leave free.
@@ -112,11 +112,11 @@ pub enum ServiceMessage {
     },
     Admitted,
     AdmissionRefused(Refusal),
-    /// Permits one `Publish` of up to `page_count` pages. With `needs_pledge`, the client must give up
+    /// Permits one `Publish` of up to `page_count` pages. With `needs_segment_reservation`, the client must give up
     /// enough allowance to pay for the segment.
     Credit {
         page_count: usize,
-        needs_pledge: bool,
+        needs_segment_reservation: bool,
     },
     /// Carries segments that the following `Published` or `Relocate` messages refer to.
     Segments,
@@ -130,7 +130,7 @@ pub enum ServiceMessage {
         segments: Vec<SegmentId>,
     },
     /// Asks which pages of these segments the client references.
-    Survey {
+    LivenessQuery {
         round: RoundId,
         segments: Vec<SegmentId>,
     },
@@ -146,7 +146,7 @@ pub enum ServiceMessage {
     },
     /// An operator's command. Answered by a `Report` once it is finished.
     Command(VmCommand),
-    /// Replaces `Welcome` with [`Capabilities::EXTENDED_CONTROL`]. Carries the locked ledger record.
+    /// Replaces `LegacyHandshakeResponse` with [`Capabilities::EXTENDED_CONTROL`]. Carries the locked ledger record.
     HandshakeResponse {
         client_id: ClientId,
         /// The identity in the headers of the client's segments.
@@ -154,7 +154,7 @@ pub enum ServiceMessage {
         /// Those that both sides have.
         capabilities: Capabilities,
         /// No other client shares its segments. It never changes from true to false, and such a client must
-        /// publish and send no segment on a connection that began with `Welcome`.
+        /// publish and send no segment on a connection that began with `LegacyHandshakeResponse`.
         is_isolated: bool,
         /// `None` if the service has no spill directory.
         spill_policy: Option<SpillPolicy>,
@@ -302,9 +302,9 @@ pub struct Refusal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RefusalReason {
-    /// The host has no room: in its budget, under its overcommit limit or on its spill disk.
+    /// The host has no capacity: in its budget, under its overcommit limit or on its spill disk.
     Budget,
-    /// The domain's quota has no room.
+    /// The domain's quota has no capacity.
     Quota,
     /// The client or the service is at its descriptor limit.
     Descriptors,
@@ -332,8 +332,8 @@ impl RefusalReason {
         Self::Internal,
     ];
 
-    /// Whether the VM does not fit: the budget, the overcommit limit, the spill disk or a quota has no room.
-    pub fn is_lack_of_room(self) -> bool {
+    /// Whether the VM does not fit: the budget, the overcommit limit, the spill disk or a quota has no capacity.
+    pub fn is_out_of_capacity(self) -> bool {
         matches!(self, Self::Budget | Self::Quota)
     }
 

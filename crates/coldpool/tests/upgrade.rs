@@ -1,7 +1,6 @@
 //! Running VMs outlive an upgrade and a rollback of the service. The tests need a build of release 0.1.0.
 
 use std::collections::BTreeSet;
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 

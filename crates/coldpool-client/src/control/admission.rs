@@ -75,7 +75,8 @@ impl Admission {
         let mut pager = shared.pager.lock();
         if let Some(refusal) = self.refusal.take() {
             let cause = self.cover_error.take().or_else(|| {
-                let is_caused_by_io = refusal.reason.is_lack_of_room() && pager.allowance.has_unpinned_io();
+                let is_caused_by_io =
+                    refusal.reason.is_out_of_capacity() && pager.allowance.has_unpinned_io();
                 is_caused_by_io.then(|| self.build_cover_error(&pager))
             });
             return Some(Err(cause.unwrap_or(refusal.into())));

@@ -53,7 +53,7 @@ impl ControlThread {
             return self.handle_first_message(message, descriptors);
         };
         match message {
-            ServiceMessage::Welcome { .. } | ServiceMessage::HandshakeResponse { .. } => {
+            ServiceMessage::LegacyHandshakeResponse { .. } | ServiceMessage::HandshakeResponse { .. } => {
                 self.close_connection()
             }
             ServiceMessage::Refused(refusal) => self.publisher.handle_refusal(&shared, refusal),
@@ -91,8 +91,8 @@ impl ControlThread {
             ServiceMessage::ReclaimUncovered { bytes } => self.begin_reclaim(bytes, ReclaimKind::Uncovered),
             ServiceMessage::Admitted => self.handle_verdict(Ok(())),
             ServiceMessage::AdmissionRefused(refusal) => self.handle_verdict(Err(refusal)),
-            ServiceMessage::Credit { page_count, needs_pledge } => {
-                self.publisher.handle_credit(&shared, connection, page_count, needs_pledge);
+            ServiceMessage::Credit { page_count, needs_segment_reservation } => {
+                self.publisher.handle_credit(&shared, connection, page_count, needs_segment_reservation);
             }
             ServiceMessage::Segments => {
                 connection.delivered_segments.get_or_insert_default();
@@ -132,7 +132,7 @@ impl ControlThread {
                     files.map(OwnedFd::from).take(MAX_PACKET_DESCRIPTORS).collect(),
                 );
             }
-            ServiceMessage::Survey { round, mut segments } => {
+            ServiceMessage::LivenessQuery { round, mut segments } => {
                 segments.truncate(MAX_HELD_SEGMENTS);
                 for (segment, bitmap) in
                     segments.iter().zip(relocation::collect_live_pages(&shared, &segments))
@@ -197,7 +197,7 @@ impl ControlThread {
         let _ = poll(&mut [PollFd::new(&connection.channel, PollFlags::IN)], Some(&EARLY_CREDIT_TIMEOUT));
         let mut input = connection.channel.receive(buffer).transpose();
         if let Some(Ok(Received {
-            message: ServiceMessage::Credit { page_count, needs_pledge: false },
+            message: ServiceMessage::Credit { page_count, needs_segment_reservation: false },
             ..
         })) = input
         {
@@ -221,7 +221,12 @@ impl ControlThread {
                 is_isolated,
                 spill_policy,
             } => (client_id, domain_id, capabilities, is_isolated, spill_policy),
-            ServiceMessage::Welcome { client_id, domain_id, spill_floor_bytes, is_spill_thin: is_thin } => {
+            ServiceMessage::LegacyHandshakeResponse {
+                client_id,
+                domain_id,
+                spill_floor_bytes,
+                is_spill_thin: is_thin,
+            } => {
                 let spill_policy =
                     spill_floor_bytes.map(|free_floor_bytes| SpillPolicy { free_floor_bytes, is_thin });
                 (client_id, domain_id, Capabilities::NONE, false, spill_policy)
@@ -278,7 +283,7 @@ impl ControlThread {
         let mut pager = self.shared.pager.lock();
         if pager.segments.is_owned
             && (pager.segments.find_slot(id).is_some()
-                || !self.publisher.request_cache.claim_segment_room(&mut pager, size))
+                || !self.publisher.request_cache.claim_segment_bytes(&mut pager, size))
         {
             return;
         }

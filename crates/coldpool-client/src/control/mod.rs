@@ -31,7 +31,7 @@ use self::admission::Admission;
 use self::clean_pages::CleanPageClock;
 use self::eviction_job::{EvictionJob, JobOrigin};
 use self::idle_tracker::IdleTracker;
-use self::pressure::PressureRelief;
+use self::pressure::PressureReclaim;
 use self::publisher::Publisher;
 use self::relocation::Relocator;
 use self::reporting::Reporter;
@@ -88,7 +88,7 @@ pub struct ControlThread {
     spill_supply: SpillSupply,
     idle_tracker: Option<IdleTracker>,
     clean_page_clock: CleanPageClock,
-    pressure_relief: PressureRelief,
+    pressure_reclaim: PressureReclaim,
     publisher: Publisher,
     relocator: Relocator,
     segment_releaser: SegmentReleaser,
@@ -113,7 +113,7 @@ impl ControlThread {
             spill_supply: SpillSupply::new(supervisor),
             idle_tracker: None,
             clean_page_clock: CleanPageClock::default(),
-            pressure_relief: PressureRelief::default(),
+            pressure_reclaim: PressureReclaim::default(),
             publisher: Publisher::default(),
             relocator: Relocator::default(),
             segment_releaser: SegmentReleaser::default(),
@@ -139,7 +139,7 @@ impl ControlThread {
             self.advance_admission();
             self.advance_idle_tracker();
             self.advance_segment_release();
-            self.advance_pressure_relief();
+            self.advance_pressure_reclaim();
             self.advance_publisher();
             self.report_if_due();
             self.spill_supply.wake_spill_thread(&self.shared);
@@ -261,12 +261,12 @@ impl ControlThread {
         }
     }
 
-    fn advance_pressure_relief(&mut self) {
+    fn advance_pressure_reclaim(&mut self) {
         let may_publish = self.shared.is_connected()
             && !self.session.lacks_isolation()
             && !self.settings.is_drained
             && *self.shared.eviction_mode.lock() == EvictionMode::On;
-        self.pressure_relief.advance(&self.shared, &mut self.publisher, may_publish);
+        self.pressure_reclaim.advance(&self.shared, &mut self.publisher, may_publish);
     }
 
     fn advance_publisher(&mut self) {
@@ -283,7 +283,7 @@ impl ControlThread {
                 }
                 JobOrigin::Operator => self.finish_command(job.error),
                 JobOrigin::Pressure => {
-                    self.pressure_relief
+                    self.pressure_reclaim
                         .record_result(&self.shared, job.evicted_count > 0 && job.error.is_none());
                 }
                 // A shortage may have waited for the job.
@@ -316,7 +316,7 @@ impl ControlThread {
             self.idle_tracker.as_ref().map(IdleTracker::get_next_deadline),
             self.clean_page_clock.get_next_deadline(),
             self.segment_releaser.get_next_deadline(),
-            self.pressure_relief.get_next_deadline(),
+            self.pressure_reclaim.get_next_deadline(),
             self.publisher.get_next_deadline(),
             self.get_report_deadline(),
         ];

@@ -24,7 +24,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 const CHUNKS_PER_TURN: usize = 32;
 
 #[derive(Default)]
-pub struct PressureRelief {
+pub struct PressureReclaim {
     /// Since when memory has been short without interruption.
     shortfall_start_time: Option<Instant>,
     /// Until then the service is known to have no memory to grant.
@@ -34,7 +34,7 @@ pub struct PressureRelief {
     next_deadline: Option<Instant>,
 }
 
-impl PressureRelief {
+impl PressureReclaim {
     pub fn get_next_deadline(&self) -> Option<Instant> {
         self.next_deadline
     }

@@ -278,8 +278,9 @@ impl Publisher {
                     let is_reserved =
                         needs_reservation && pager.allowance.reserve_segment(&footprint, segment_bytes);
                     drop(pager);
-                    let pledged_bytes = if is_reserved { segment_bytes } else { 0 };
-                    let message = ClientMessage::Publish { fingerprints, pledged_bytes, may_deduplicate };
+                    let segment_reservation_bytes = if is_reserved { segment_bytes } else { 0 };
+                    let message =
+                        ClientMessage::Publish { fingerprints, segment_reservation_bytes, may_deduplicate };
                     connection.send_with_descriptors(&message, vec![descriptor]);
                     self.exchange = Exchange::AwaitingAnswer { batch: Some(sent), request };
                     return Ok(());

@@ -155,7 +155,7 @@ impl ControlThread {
     }
 }
 
-/// Returns `None` unless faults wait for room that only the service can give.
+/// Returns `None` unless faults wait for memory that only the service can give.
 fn describe_block(pager: &Pager) -> Option<String> {
     let describe = || {
         format!("the guest waits for the service to grant memory: {}", pager.describe_missing_spill_space())

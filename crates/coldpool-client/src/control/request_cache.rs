@@ -66,7 +66,7 @@ impl RequestCache {
     }
 
     /// Charges an owned segment of `bytes` that has arrived, if it fits. The caller then adds it to the table.
-    pub fn claim_segment_room(&mut self, pager: &mut Pager, bytes: usize) -> bool {
+    pub fn claim_segment_bytes(&mut self, pager: &mut Pager, bytes: usize) -> bool {
         let fits =
             pager.allowance.can_own_segment(&pager.get_footprint(), bytes, self.reserved_segment_bytes);
         let used_bytes = if fits { bytes.min(self.reserved_segment_bytes) } else { 0 };

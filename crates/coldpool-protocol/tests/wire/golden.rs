@@ -62,7 +62,7 @@ pub fn list_client_messages() -> Vec<ClientMessage> {
         RequestCredit { page_count: 4096 },
         Publish {
             fingerprints: vec![coldpool_segment::Fingerprint::compute(&[7; coldpool_segment::PAGE_SIZE])],
-            pledged_bytes: 65_536,
+            segment_reservation_bytes: 65_536,
             may_deduplicate: true,
         },
         ReturnCredit,
@@ -77,7 +77,7 @@ pub fn list_client_messages() -> Vec<ClientMessage> {
 pub fn list_service_messages() -> Vec<ServiceMessage> {
     use ServiceMessage::*;
     let mut messages = vec![
-        Welcome {
+        LegacyHandshakeResponse {
             client_id: CLIENT_ID,
             domain_id: DOMAIN_ID,
             spill_floor_bytes: Some(1 << 30),
@@ -87,11 +87,11 @@ pub fn list_service_messages() -> Vec<ServiceMessage> {
         Reclaim { bytes: 2 << 20, may_spill: true },
         Admitted,
         AdmissionRefused(RefusalReason::Budget.with_detail("full")),
-        Credit { page_count: 512, needs_pledge: true },
+        Credit { page_count: 512, needs_segment_reservation: true },
         Segments,
         Published { segments: vec![SegmentId(5), SEGMENT], references: vec![REFERENCE] },
         FetchSegments { segments: vec![SEGMENT] },
-        Survey { round: ROUND, segments: vec![SEGMENT] },
+        LivenessQuery { round: ROUND, segments: vec![SEGMENT] },
         Relocate {
             source: SegmentId(4),
             segments: vec![SegmentId(5), SEGMENT],

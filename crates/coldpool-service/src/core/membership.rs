@@ -244,7 +244,7 @@ impl Membership {
                 spill_policy.map(|policy| policy.free_floor_bytes),
                 spill_policy.is_some_and(|policy| policy.is_thin),
             );
-            ServiceMessage::Welcome { client_id, domain_id, spill_floor_bytes, is_spill_thin }
+            ServiceMessage::LegacyHandshakeResponse { client_id, domain_id, spill_floor_bytes, is_spill_thin }
         };
         outbox.changed_records.insert(key);
         outbox.outputs.push(Output::Message(key, response, attachments));

@@ -444,11 +444,7 @@ impl Core {
             ClientMessage::RequestCredit { page_count } => {
                 self.publication.request_credit(client, page_count, context)?
             }
-            ClientMessage::Publish {
-                fingerprints,
-                pledged_bytes: segment_reservation_bytes,
-                may_deduplicate,
-            } => {
+            ClientMessage::Publish { fingerprints, segment_reservation_bytes, may_deduplicate } => {
                 let is_lost = !matches!(evidence, Evidence::Request);
                 let request = Request { fingerprints, segment_reservation_bytes, may_deduplicate, is_lost };
                 self.publication.publish(client, request, context)?;

@@ -77,13 +77,15 @@ fn follow_compaction(client: &mut MockClient) -> Result<Vec<SealedFile>> {
             client.peer.receive_until(|message, descriptors| Some((message, descriptors)))?;
         files.extend(descriptors.into_iter().map(|descriptor| SealedFile::verify(descriptor).unwrap()));
         match message {
-            ServiceMessage::Survey { round, segments } => segments.into_iter().try_for_each(|segment| {
-                client.peer.send_message(&ClientMessage::LivePages {
-                    round,
-                    segment,
-                    bitmap: vec![0xff; PAGE_COUNT / 8],
-                })
-            })?,
+            ServiceMessage::LivenessQuery { round, segments } => {
+                segments.into_iter().try_for_each(|segment| {
+                    client.peer.send_message(&ClientMessage::LivePages {
+                        round,
+                        segment,
+                        bitmap: vec![0xff; PAGE_COUNT / 8],
+                    })
+                })?
+            }
             ServiceMessage::EndRelocation { round } => {
                 return client
                     .peer

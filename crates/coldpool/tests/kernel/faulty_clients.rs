@@ -203,8 +203,9 @@ fn descriptors_whose_close_blocks_cannot_stop_another_domain() {
         host.check_domain(OTHER_DOMAIN)?;
         assert_eq!(ioctl_fionread(waiting_peer.get_socket())?, 0);
         drop(listener);
-        waiting_peer
-            .receive_until(|message, _| matches!(message, ServiceMessage::Welcome { .. }).then_some(()))?;
+        waiting_peer.receive_until(|message, _| {
+            matches!(message, ServiceMessage::LegacyHandshakeResponse { .. }).then_some(())
+        })?;
         drop(waiting_peer);
         host.check_recovery()
     });
@@ -518,7 +519,7 @@ fn holder_that_locks_and_lies_about_a_shared_segment_cannot_take_it_from_others(
 
     host.service.send_request(&OperatorRequest::Compact)?;
     let round = client.peer.receive_until(|message, _| match message {
-        ServiceMessage::Survey { round, .. } => Some(round),
+        ServiceMessage::LivenessQuery { round, .. } => Some(round),
         _ => None,
     })?;
     client.peer.send_message(&ClientMessage::LivePages { round, segment, bitmap: vec![0xff; 20_000] })?;

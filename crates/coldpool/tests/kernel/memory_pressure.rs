@@ -30,7 +30,10 @@ fn reclaim_by_compression_frees_memory_and_never_spills() {
             let message = service.peer.receive_until(|message, _| Some(message))?;
             match message {
                 ClientMessage::RequestCredit { page_count } => {
-                    service.peer.send_message(&ServiceMessage::Credit { page_count, needs_pledge: false })?;
+                    service.peer.send_message(&ServiceMessage::Credit {
+                        page_count,
+                        needs_segment_reservation: false,
+                    })?;
                     let pages = service.receive_publication()?.pages;
                     service.publish_pages(&pages)?;
                 }

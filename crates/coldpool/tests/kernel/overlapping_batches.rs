@@ -7,7 +7,8 @@ use crate::support::*;
 
 const BATCH_PAGES: usize = 8;
 const PAGE_COUNT: usize = 4 * BATCH_PAGES;
-const CREDIT: ServiceMessage = ServiceMessage::Credit { page_count: BATCH_PAGES, needs_pledge: false };
+const CREDIT: ServiceMessage =
+    ServiceMessage::Credit { page_count: BATCH_PAGES, needs_segment_reservation: false };
 
 fn receive_batch(service: &mut MockService) -> Result<Publication> {
     let is_request = |message| matches!(message, ClientMessage::RequestCredit { .. });
@@ -53,7 +54,7 @@ fn liveness_query_right_after_an_answer_finds_the_delivered_pages_live() {
         let evicted_count = evict_with(&vm, 0..PAGE_COUNT, || {
             let pages = receive_batch(&mut service)?.pages;
             let segments = vec![service.publish_pages(&pages)?];
-            service.peer.send_message(&ServiceMessage::Survey { round: RoundId(1), segments })?;
+            service.peer.send_message(&ServiceMessage::LivenessQuery { round: RoundId(1), segments })?;
             let mut has_request = false;
             let bitmap = service.peer.receive_until(|message, _| {
                 has_request |= matches!(message, ClientMessage::RequestCredit { .. });

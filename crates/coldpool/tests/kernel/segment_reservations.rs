@@ -26,9 +26,11 @@ fn segment_reservations_use_part_of_the_minimum_allowance_and_never_its_floor() 
         let mut allowance_bytes = needs.demand_bytes;
         thread::scope(|scope| {
             scope.spawn(|| vm.evict_pages(vm.get_all_pages()).unwrap());
-            while let (pages, pledged_bytes @ 1..) = service.receive_request_and_reservation(true)? {
-                assert!(pledged_bytes >= get_max_segment_size(pages.len()));
-                allowance_bytes -= pledged_bytes;
+            while let (pages, segment_reservation_bytes @ 1..) =
+                service.receive_request_and_reservation(true)?
+            {
+                assert!(segment_reservation_bytes >= get_max_segment_size(pages.len()));
+                allowance_bytes -= segment_reservation_bytes;
                 assert!(
                     allowance_bytes >= needs.minimum_bytes - RESERVABLE_BYTES,
                     "{allowance_bytes}, {needs:?}"

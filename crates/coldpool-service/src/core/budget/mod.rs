@@ -272,7 +272,10 @@ impl Budget {
 
     /// Takes `bytes` of the client's allowance for a segment. The caller charges at least that as `Reserved`.
     pub fn begin_segment_reservation(&mut self, client: ClientKey, bytes: usize) -> Result<(), Refusal> {
-        check_protocol(bytes <= self.get_allowance_bytes(client), "pledged_bytes exceeds the allowance")?;
+        check_protocol(
+            bytes <= self.get_allowance_bytes(client),
+            "segment_reservation_bytes exceeds the allowance",
+        )?;
         self.update_account(client, |account| {
             account.allowance_bytes -= bytes;
             account.segment_reservation_bytes += bytes;

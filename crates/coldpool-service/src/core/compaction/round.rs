@@ -128,7 +128,7 @@ impl Round {
         }
         let phase = Phase::Querying(queries.iter().map(|(holder, ids)| (*holder, ids.len())).collect());
         queries.into_iter().for_each(|(holder, segments)| {
-            outbox.send(holder, ServiceMessage::Survey { round: id, segments })
+            outbox.send(holder, ServiceMessage::LivenessQuery { round: id, segments })
         });
         let build_source = |key: &SegmentKey| RewriteSource {
             key: *key,

@@ -194,8 +194,8 @@ impl Credits {
         let (resource, room_bytes) = get_segment_room(scope, &context.budget);
         let share_bytes = if scope.is_owned { room_bytes } else { room_bytes / (busy_domains.len() + 2) };
         let is_short = share_bytes < get_max_segment_size(page_count);
-        let needs_pledge = is_short && !scope.is_owned && context.config.spill.is_some();
-        if is_short && !needs_pledge {
+        let needs_segment_reservation = is_short && !scope.is_owned && context.config.spill.is_some();
+        if is_short && !needs_segment_reservation {
             page_count = page_count.min((share_bytes / 2 / PAGE_SIZE).max(MIN_CREDIT_PAGES));
         }
         let is_affordable = get_max_segment_size(page_count) <= room_bytes;
@@ -203,11 +203,11 @@ impl Credits {
         if scope.is_owned && is_short && (busy_domains.contains(&scope.domain) || !is_affordable) {
             return None;
         }
-        let charge = (is_affordable && !needs_pledge)
+        let charge = (is_affordable && !needs_segment_reservation)
             .then(|| context.budget.charge(scope.domain, resource, get_max_segment_size(page_count)));
         self.credits.insert(client, Credit::Granted { page_count });
         self.leases.insert(client, Lease { scope, start_time: context.now, charge });
-        context.outbox.send(client, ServiceMessage::Credit { page_count, needs_pledge });
+        context.outbox.send(client, ServiceMessage::Credit { page_count, needs_segment_reservation });
         Some(true)
     }
 }

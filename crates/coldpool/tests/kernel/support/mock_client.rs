@@ -35,9 +35,9 @@ pub fn create_hello(encodings: EncodingSet, previous_state: Option<PreviousState
     ClientMessage::Hello { vm_name: "mock".parse().unwrap(), encodings, previous_state }
 }
 
-pub fn create_publish(bytes: &[u8], pledged_bytes: usize) -> ClientMessage {
+pub fn create_publish(bytes: &[u8], segment_reservation_bytes: usize) -> ClientMessage {
     let fingerprints = bytes.as_chunks().0.iter().map(Fingerprint::compute).collect();
-    ClientMessage::Publish { fingerprints, pledged_bytes, may_deduplicate: true }
+    ClientMessage::Publish { fingerprints, segment_reservation_bytes, may_deduplicate: true }
 }
 
 pub fn create_needs(bytes: usize) -> MemoryNeeds {
@@ -63,7 +63,7 @@ impl MockClient {
         // A service that refuses the uid may close the connection before it reads anything.
         let _ = peer.send_message(hello);
         match peer.receive_until(|message, descriptors| Some((message, descriptors)))? {
-            (ServiceMessage::Welcome { client_id, domain_id, .. }, _ledger_record) => {
+            (ServiceMessage::LegacyHandshakeResponse { client_id, domain_id, .. }, _ledger_record) => {
                 Ok(Self { peer, client_id, domain_id, _ledger_record })
             }
             (ServiceMessage::Refused(refusal), _) => Err(refusal.into()),
@@ -90,10 +90,10 @@ impl MockClient {
         })?
     }
 
-    pub fn send_request(&mut self, request: OwnedFd, pledged_bytes: usize) -> Result<()> {
+    pub fn send_request(&mut self, request: OwnedFd, segment_reservation_bytes: usize) -> Result<()> {
         let mut bytes = vec![0; usize::try_from(rustix::fs::fstat(&request)?.st_size)?];
         rustix::io::pread(&request, &mut bytes[..], 0)?;
-        let message = create_publish(&bytes, pledged_bytes);
+        let message = create_publish(&bytes, segment_reservation_bytes);
         self.peer.send_with_descriptors(&message, vec![request])
     }
 

@@ -52,7 +52,7 @@ pub fn create_references(pages: Range<usize>) -> Vec<PageReference> {
 
 pub struct Publication {
     pub pages: Vec<Page>,
-    pub pledged_bytes: usize,
+    pub segment_reservation_bytes: usize,
     pub may_deduplicate: bool,
 }
 
@@ -88,7 +88,7 @@ fn accept_client(
 
 fn create_legacy_response(has_spill_file: bool) -> ServiceMessage {
     let spill_floor_bytes = has_spill_file.then_some(0);
-    ServiceMessage::Welcome {
+    ServiceMessage::LegacyHandshakeResponse {
         client_id: ClientId(1),
         domain_id: DOMAIN_ID,
         spill_floor_bytes,
@@ -182,36 +182,42 @@ impl MockService {
         Ok(self.receive_request_and_reservation(false)?.0)
     }
 
-    pub fn receive_request_and_reservation(&mut self, needs_pledge: bool) -> Result<(Vec<Page>, usize)> {
-        self.grant_credit(needs_pledge)?;
-        self.receive_publication().map(|publication| (publication.pages, publication.pledged_bytes))
+    pub fn receive_request_and_reservation(
+        &mut self,
+        needs_segment_reservation: bool,
+    ) -> Result<(Vec<Page>, usize)> {
+        self.grant_credit(needs_segment_reservation)?;
+        self.receive_publication()
+            .map(|publication| (publication.pages, publication.segment_reservation_bytes))
     }
 
     /// Waits for a credit request, and grants all of its pages.
-    pub fn grant_credit(&mut self, needs_pledge: bool) -> Result<()> {
+    pub fn grant_credit(&mut self, needs_segment_reservation: bool) -> Result<()> {
         let page_count = self.peer.receive_until(|message, _| match message {
             ClientMessage::RequestCredit { page_count } => Some(page_count),
             _ => None,
         })?;
-        self.peer.send_message(&ServiceMessage::Credit { page_count, needs_pledge })
+        self.peer.send_message(&ServiceMessage::Credit { page_count, needs_segment_reservation })
     }
 
     /// Waits for the client to spend a credit.
     pub fn receive_publication(&mut self) -> Result<Publication> {
-        let (request, page_count, pledged_bytes, may_deduplicate) =
+        let (request, page_count, segment_reservation_bytes, may_deduplicate) =
             self.peer.receive_until(|message, mut descriptors| match message {
-                ClientMessage::Publish { fingerprints, pledged_bytes, may_deduplicate } => Some((
-                    File::from(descriptors.remove(0)),
-                    fingerprints.len(),
-                    pledged_bytes,
-                    may_deduplicate,
-                )),
+                ClientMessage::Publish { fingerprints, segment_reservation_bytes, may_deduplicate } => {
+                    Some((
+                        File::from(descriptors.remove(0)),
+                        fingerprints.len(),
+                        segment_reservation_bytes,
+                        may_deduplicate,
+                    ))
+                }
                 _ => None,
             })?;
         assert!(request.write_all_at(&[1], 0).is_err(), "the service can write to the request");
         let mut bytes = vec![0; page_count * PAGE_SIZE];
         request.read_exact_at(&mut bytes, 0)?;
-        Ok(Publication { pages: bytes.as_chunks().0.to_vec(), pledged_bytes, may_deduplicate })
+        Ok(Publication { pages: bytes.as_chunks().0.to_vec(), segment_reservation_bytes, may_deduplicate })
     }
 
     pub fn send_segment(&mut self, draft: SegmentDraft) -> Result<SegmentId> {
