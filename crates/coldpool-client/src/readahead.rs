@@ -276,7 +276,9 @@ impl Readahead {
     /// Gives back the step that was claimed last. Its stream continues there after its next fault.
     pub fn suspend_stream(&mut self, step: &Step) {
         for stream in self.streams.iter_mut().filter(|stream| stream.unclaimed.start == step.addresses.end) {
-            stream.unclaimed = step.addresses.start..step.addresses.start;
+            // The latest fault of a stream can lie inside the step.
+            let start = step.addresses.start.max(stream.position);
+            stream.unclaimed = start..start;
         }
         self.finish_step(step);
     }
@@ -341,6 +343,16 @@ mod tests {
 
     fn claim_steps(readahead: &mut Readahead) -> Vec<Step> {
         iter::from_fn(|| readahead.claim_step(|_| false)).collect()
+    }
+
+    #[test]
+    fn suspended_step_does_not_move_another_stream_behind_its_fault() {
+        let mut readahead = record_pages([30]);
+        let addresses = 16 * PAGE_SIZE..31 * PAGE_SIZE;
+        readahead
+            .suspend_stream(&Step { addresses: addresses.clone(), kind: StepKind::Restore(Access::Read) });
+        record_fault(&mut readahead, 31 * PAGE_SIZE..32 * PAGE_SIZE, Access::Read, &addresses);
+        assert!(readahead.streams[0].consumed_bytes <= PAGE_SIZE);
     }
 
     #[test]
