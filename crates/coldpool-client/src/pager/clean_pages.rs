@@ -50,6 +50,10 @@ impl Pager {
     pub fn finish_comparison(&mut self, comparison: Comparison, copies: &[Page]) -> Vec<usize> {
         let mut evicted_pages = Vec::new();
         for (page, copy) in comparison.pages.iter().zip(copies) {
+            // Only a shortage overrides the VM's resident minimum.
+            if self.count_evictable_pages() == 0 && !self.needs_clean_eviction() {
+                break;
+            }
             if !self.is_current(page) {
                 continue;
             }

@@ -79,10 +79,11 @@ fn a_file_sets_every_key_whatever_its_line_endings() {
         "runtime_dir": "/run/other", "budget": 8_u64 << 30, "mode": "observe", "encoder_threads": 3,
         "settle_after": "1m 30s", "metrics_address": "127.0.0.1:9847",
         "spill_dir": spill_path, "spill_free_floor": 1 << 20, "spill_thin": true,
-        "max_overcommit": 1.5, "metrics_detailed": true,
+        "max_overcommit": 1.5, "metrics_detailed": true, "bases": [],
         "domain": [
-            {"name": "a", "users": [0, 1001, 1002], "groups": [0, 36], "quota": 2_u64 << 30, "isolate_vms": false},
-            {"name": "b", "users": [], "groups": [], "quota": null, "isolate_vms": true},
+            {"name": "a", "users": [0, 1001, 1002], "groups": [0, 36], "quota": 2_u64 << 30, "isolate_vms": false,
+                "bases": null},
+            {"name": "b", "users": [], "groups": [], "quota": null, "isolate_vms": true, "bases": null},
         ],
     });
     for variant in [text.replace('\n', "\r\n"), format!("\u{feff}{text}"), text] {
@@ -126,8 +127,7 @@ fn an_error_in_the_file_is_named() {
 
 #[test]
 fn without_a_declared_domain_the_default_one_isolates_its_vms() {
-    let expected =
-        json!([{"name": "default", "users": [], "groups": [], "quota": null, "isolate_vms": true}]);
+    let expected = json!([{"name": "default", "users": [], "groups": [], "quota": null, "isolate_vms": true, "bases": null}]);
     let from_option = run_coldpool(["serve", "--check", "--budget=1G"]);
     for outcome in [from_option, check_file("budget = '1G'"), check_file("budget = '1G'\ndomain = []")] {
         assert_eq!(outcome.parse_json()["domain"], expected);

@@ -6,7 +6,7 @@ use anyhow::Result;
 use coldpool_protocol::VmPolicy;
 use coldpool_sim::{ServiceProcess, VmHandle, wait_until};
 
-use crate::support::{MIB, TIMEOUT, find_vm, run_against, start_service, start_vm};
+use crate::support::{MIB, TIMEOUT, evict_vm, find_vm, run_against, start_service, start_vm};
 
 const MIN_RESIDENT_BYTES: usize = 8 * MIB;
 
@@ -50,6 +50,18 @@ fn a_threshold_and_a_minimum_apply_and_survive_a_restart_without_the_ledger() ->
 
     run_against(&service, &["set", "vm", "--min-resident=0"]).assert_success();
     service.wait_for_status(TIMEOUT, |status| status.usage.statistics.resident_bytes == 0)?;
+    vm.verify_all().map(drop)
+}
+
+#[test]
+fn pages_that_were_only_read_are_evicted_down_to_the_minimum_and_no_further() -> Result<()> {
+    let service = start_service(&[])?;
+    let mut vm = start_vm(&service, "a", "vm")?;
+    evict_vm(&service, &vm);
+    vm.verify_all()?;
+    run_against(&service, &["set", "vm", "--min-resident=8MiB"]).assert_success();
+    evict_vm(&service, &vm);
+    assert_eq!(service.get_status()?.usage.statistics.resident_bytes, MIN_RESIDENT_BYTES);
     vm.verify_all().map(drop)
 }
 
