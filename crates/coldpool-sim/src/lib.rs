@@ -1,5 +1,6 @@
 //! The fault harness and the long-running scenarios, on top of `coldpool-testbed`, which this crate re-exports.
 
+mod cgroup;
 pub mod faults;
 pub mod idle;
 pub mod longrun;

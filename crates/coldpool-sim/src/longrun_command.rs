@@ -2,13 +2,15 @@
 
 use std::fs;
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use coldpool_sim::longrun::{self, GarbageCause, PausePoint, PressureSpec, Scale};
-use coldpool_sim::{Launcher, load_dump_specs};
+use coldpool_sim::longrun::{self, GarbageCause, PausePoint, PressureSpec, Scale, SpikeSpec};
+use coldpool_sim::{Launcher, VmSpec, load_dump_specs};
 use serde::Serialize;
+
+use crate::bench::corpus::extend_with_slices;
 
 #[derive(clap::Subcommand)]
 enum Scenario {
@@ -46,6 +48,24 @@ enum Scenario {
         spill_dir: PathBuf,
         #[command(flatten)]
         spec: PressureSpec,
+    },
+    /// Fault latency of isolated VMs on an overcommitted host, in a spike of accesses to cold pages
+    Spike {
+        /// Fill the VMs with slices of the raw RAM dumps (*.ram) of this directory
+        #[arg(long, value_name = "DIR")]
+        dumps: Option<PathBuf>,
+        #[command(flatten)]
+        spec: SpikeSpec,
+    },
+    /// Latency of faults on pooled pages while other faults of the VM wait for a slow disk
+    SlowDisk {
+        #[arg(long, value_name = "DIR")]
+        spill_dir: PathBuf,
+        /// A cgroup whose children have the I/O controller
+        #[arg(long, value_name = "DIR", default_value = "/sys/fs/cgroup")]
+        parent_cgroup: PathBuf,
+        #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u16).range(2..=1600))]
+        iops: u16,
     },
     /// Descriptors while the VMs evict their pages in steps
     Trickle {
@@ -88,6 +108,12 @@ fn print_json(figures: &impl Serialize) -> Result<()> {
     Ok(())
 }
 
+fn load_slice_specs(dump_directory: &Path, scale: Scale) -> Result<Vec<VmSpec>> {
+    let dump_specs = load_dump_specs(dump_directory)?;
+    let mut specs = extend_with_slices(&dump_specs, dump_specs.len() + scale.vm_count, scale.vm_bytes)?;
+    Ok(specs.split_off(dump_specs.len()))
+}
+
 pub fn execute(arguments: &Arguments) -> Result<()> {
     let launcher =
         &arguments.coldpool.as_ref().map_or_else(Launcher::find_sibling, |path| Ok(Launcher::new(path)))?;
@@ -110,6 +136,17 @@ pub fn execute(arguments: &Arguments) -> Result<()> {
         Scenario::Pressure { spill_dir, spec } => {
             print_json(&longrun::measure_pressure(launcher, scale, *spec, &spill_dir.canonicalize()?)?)
         }
+        Scenario::Spike { dumps, spec } => {
+            let vm_specs =
+                dumps.as_deref().map(|directory| load_slice_specs(directory, scale)).transpose()?;
+            print_json(&longrun::measure_spike(launcher, scale, vm_specs, spec)?)
+        }
+        Scenario::SlowDisk { spill_dir, parent_cgroup, iops } => print_json(&longrun::measure_slow_disk(
+            launcher,
+            &spill_dir.canonicalize()?,
+            parent_cgroup,
+            (*iops).into(),
+        )?),
         Scenario::Trickle { step_pages, descriptor_limit } => {
             print_json(&longrun::measure_trickle(launcher, scale, step_pages.get(), *descriptor_limit)?)
         }

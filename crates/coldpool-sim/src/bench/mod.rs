@@ -1,6 +1,6 @@
 //! `coldpool-sim bench`: runs the selected benchmarks and writes their results.
 
-mod corpus;
+pub mod corpus;
 pub mod docs;
 mod fault_load;
 mod first_touch;

@@ -2,7 +2,6 @@
 //!
 //! Each `run_*` function fails with the first violation. Tests run them small, and [`FaultsCommand`] at any size.
 
-mod cgroup;
 mod checker;
 mod command;
 mod crash_points;

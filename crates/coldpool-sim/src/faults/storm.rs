@@ -8,9 +8,9 @@ use anyhow::{Result, ensure};
 use coldpool_protocol::RefusalReason;
 use serde::Serialize;
 
-use super::cgroup::{CgroupReport, MemoryCgroup};
 use super::host::{Environment, HANG_TIMEOUT, Host, create_vm_spec};
 use super::monitor::MemoryReport;
+use crate::cgroup::{Cgroup, CgroupReport};
 use crate::{Command, PAGE_SIZE, VmSpec};
 
 const BUDGET_HEADROOM_PERCENT: usize = 2;
@@ -39,7 +39,7 @@ pub struct StormReport {
 }
 
 pub fn run_storm(environment: &Environment, spec: &StormSpec) -> Result<StormReport> {
-    let cgroup = spec.parent_cgroup.as_deref().map(MemoryCgroup::create).transpose()?;
+    let cgroup = spec.parent_cgroup.as_deref().map(Cgroup::create_without_swap).transpose()?;
     let offered_bytes = spec.vm_count * spec.vm_size_bytes;
     let mut host = Host::start(environment, offered_bytes * 2, true)?;
     let specs = (0..spec.vm_count)
@@ -68,7 +68,7 @@ pub fn run_storm(environment: &Environment, spec: &StormSpec) -> Result<StormRep
         offered_bytes >= MIN_RESERVE_MULTIPLE * working_reserve_bytes,
         "{offered_bytes} bytes are less than {MIN_RESERVE_MULTIPLE} times the reserve of {working_reserve_bytes}"
     );
-    cgroup.iter().try_for_each(|cgroup| cgroup.set_limit(budget_bytes))?;
+    cgroup.iter().try_for_each(|cgroup| cgroup.set_memory_limit(budget_bytes))?;
 
     let start = Instant::now();
     let page_counts: Vec<usize> =
@@ -101,6 +101,6 @@ pub fn run_storm(environment: &Environment, spec: &StormSpec) -> Result<StormRep
         drain_seconds,
         refusals: usage.refusals,
         memory: host.monitor.get_report()?,
-        cgroup: cgroup.as_ref().map(MemoryCgroup::get_report).transpose()?,
+        cgroup: cgroup.as_ref().map(Cgroup::get_report).transpose()?,
     })
 }

@@ -12,72 +12,20 @@ use serde::Serialize;
 
 use super::MIB;
 use super::host::{OPERATION_TIMEOUT, Scale};
+use super::isolated_host::{
+    DEFAULT_IDLE_THRESHOLD, IsolatedHost, create_service_spec, create_vm_specs, divide_bytes,
+};
 use crate::{
-    AccessPattern, Command, ContentMix, ContentSource, Fleet, Launcher, MemoryUsage, PageClass,
-    ServiceProcess, ServiceSpec, SyntheticContent, VmSpec, Workload, WorkloadReport, measure_memory,
-    measure_peak, wait_until,
+    AccessPattern, Command, Launcher, PageClass, ServiceProcess, Workload, WorkloadReport, wait_until,
 };
 
-/// The domain of a service that declares none. It isolates its VMs.
-const DOMAIN: &str = "default";
-/// The default of `coldpool run`. Under it, only pressure evicts a page within a run.
-const LONG_IDLE_THRESHOLD: Duration = Duration::from_secs(120);
 const SHORT_IDLE_THRESHOLD: Duration = Duration::from_secs(1);
 /// A hot set moves by this fraction of its size in each period.
 const HOT_SET_STEP_DIVISOR: usize = 4;
 const PERIOD: Duration = Duration::from_secs(10);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
-/// A service and its attached VMs, whose pages all need a segment.
-struct IsolatedHost {
-    fleet: Fleet,
-    service: ServiceProcess,
-    budget_bytes: usize,
-    /// The VM processes before they attached.
-    baseline: MemoryUsage,
-}
-
 impl IsolatedHost {
-    fn start(
-        launcher: &Launcher,
-        scale: Scale,
-        budget_bytes: usize,
-        spill_directory: Option<&Path>,
-    ) -> Result<Self> {
-        let spec = ServiceSpec {
-            spill_directory: spill_directory.map(Path::to_owned),
-            ..ServiceSpec::new(budget_bytes, &[""; 0])
-        };
-        let service = ServiceProcess::start(launcher, spec)?;
-        let create_spec = |seed: usize| {
-            let mix = ContentMix { zero: 0, ..ContentMix::default() };
-            let content = SyntheticContent { mix, ..SyntheticContent::new(seed as u64) };
-            VmSpec::new(format!("vm-{seed}"), scale.vm_bytes, ContentSource::Synthetic(content))
-        };
-        let mut fleet = Fleet::spawn(launcher, (0..scale.vm_count).map(create_spec))?;
-        let baseline = measure_memory(&fleet.get_pids())?;
-        fleet.attach_all(|_| service.get_socket_path(DOMAIN))?;
-        Ok(Self { fleet, service, budget_bytes, baseline })
-    }
-
-    fn sum_statistics(&mut self) -> Result<ClientStatistics> {
-        let mut total = ClientStatistics::default();
-        self.fleet
-            .execute_all(|_, _| Command::GetStatistics)?
-            .iter()
-            .for_each(|statistics| total.merge(statistics));
-        Ok(total)
-    }
-
-    /// Runs `operation`, and also returns the peak memory of the service and the VMs as a fraction of the budget.
-    fn measure_peak<T>(&mut self, operation: impl FnOnce(&mut Self) -> Result<T>) -> Result<(T, f64)> {
-        let pids: Vec<_> = self.fleet.get_pids().into_iter().chain(self.service.get_pid()).collect();
-        let (baseline, budget_bytes) = (self.baseline, self.budget_bytes);
-        let take_sample = || Ok(measure_memory(&pids)?.subtract(&baseline).get_total_bytes());
-        let (result, peak_bytes) = measure_peak(take_sample, || operation(self))?;
-        Ok((result, peak_bytes as f64 / budget_bytes as f64))
-    }
-
     /// The pool's size per evicted byte.
     fn measure_pool_ratio(&self) -> Result<f64> {
         let usage = self.service.get_status()?.usage;
@@ -119,7 +67,8 @@ pub struct FullHostReport {
 /// Fills `fill_fraction` of a budget without spill space with idle guests, and then wakes them all.
 pub fn measure_full_host(launcher: &Launcher, scale: Scale, fill_fraction: f64) -> Result<FullHostReport> {
     let guest_bytes = scale.vm_count * scale.vm_bytes;
-    let mut host = IsolatedHost::start(launcher, scale, divide_bytes(guest_bytes, fill_fraction), None)?;
+    let service_spec = create_service_spec(divide_bytes(guest_bytes, fill_fraction), None);
+    let mut host = IsolatedHost::start(launcher, service_spec, create_vm_specs(scale))?;
     host.fleet.fill_all()?;
     let (evicted_bytes, eviction_peak_ratio) = host.measure_peak(|host| {
         host.fleet.execute_all::<()>(|_, _| Command::SetIdleThreshold(Some(SHORT_IDLE_THRESHOLD)))?;
@@ -187,17 +136,9 @@ pub fn measure_pressure(
     spill_directory: &Path,
 ) -> Result<PressureReport> {
     let budget_bytes = divide_bytes(scale.vm_count * scale.vm_bytes, spec.overcommit);
-    let mut host = IsolatedHost::start(launcher, scale, budget_bytes, Some(spill_directory))?;
-    // The guests boot a few at a time, and go cold.
-    for vms in host.fleet.chunks_mut(scale.vm_count.div_ceil(10)) {
-        thread::scope(|scope| {
-            let boots: Vec<_> = vms
-                .iter_mut()
-                .map(|vm| scope.spawn(|| vm.fill().and_then(|_| vm.evict_all(OPERATION_TIMEOUT))))
-                .collect();
-            boots.into_iter().try_for_each(|boot| boot.join().expect("a boot does not panic").map(drop))
-        })?;
-    }
+    let service_spec = create_service_spec(budget_bytes, Some(spill_directory));
+    let mut host = IsolatedHost::start(launcher, service_spec, create_vm_specs(scale))?;
+    host.boot_guests(0)?;
     let fresh_ratio = host.measure_pool_ratio()?;
     let hot_fraction = (spec.load / spec.overcommit - fresh_ratio) / (1.0 - fresh_ratio);
     let mut report =
@@ -232,7 +173,7 @@ fn run_hot_sets(
     let hot_count = divide_bytes(page_count * PAGE_SIZE, 1.0 / report.hot_fraction) / PAGE_SIZE;
     let demand_bytes = host.fleet.len() * Footprint::new(page_count * PAGE_SIZE, true).get_demand_bytes();
     let harmonic_number: f64 = (1..=host.fleet.len()).map(|rank| 1.0 / rank as f64).sum();
-    host.fleet.execute_all::<()>(|_, _| Command::SetIdleThreshold(Some(LONG_IDLE_THRESHOLD)))?;
+    host.fleet.execute_all::<()>(|_, _| Command::SetIdleThreshold(Some(DEFAULT_IDLE_THRESHOLD)))?;
     let (mut pool_ratios, mut workload_reports, mut refault_count) = (Vec::new(), Vec::new(), 0);
     for period in 0..spec.periods {
         // The hot sets move back and forth.
@@ -288,9 +229,4 @@ fn run_hot_sets(
     report.mean_pool_ratio = pool_ratios.iter().sum::<f64>() / pool_ratios.len() as f64;
     report.max_pool_ratio = pool_ratios.into_iter().fold(0.0, f64::max);
     Ok(())
-}
-
-#[expect(clippy::cast_possible_truncation, clippy::cast_sign_loss, reason = "the result is a size")]
-fn divide_bytes(bytes: usize, divisor: f64) -> usize {
-    (bytes as f64 / divisor) as usize
 }

@@ -1,10 +1,12 @@
-//! A temporary memory cgroup of version 1 or 2, in which the kernel itself enforces the budget.
+//! A temporary cgroup of version 1 or 2, in which the kernel enforces the budget or slows a disk.
 
 use std::ffi::OsString;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use rustix::fs::{major, minor};
 use serde::Serialize;
 
 #[derive(Debug, Serialize)]
@@ -16,13 +18,18 @@ pub struct CgroupReport {
 }
 
 /// Must outlive its processes: only an empty cgroup can be removed.
-pub struct MemoryCgroup(PathBuf);
+pub struct Cgroup(PathBuf);
 
-impl MemoryCgroup {
+impl Cgroup {
     pub fn create(parent: &Path) -> Result<Self> {
         let path = parent.join(format!("coldpool-sim-{}", std::process::id()));
         fs::create_dir(&path).with_context(|| format!("cannot create cgroup {}", path.display()))?;
-        let cgroup = Self(path);
+        Ok(Self(path))
+    }
+
+    /// The children of `parent` must have the memory controller.
+    pub fn create_without_swap(parent: &Path) -> Result<Self> {
+        let cgroup = Self::create(parent)?;
         cgroup.write_file(if cgroup.is_version_1() { "memory.swappiness" } else { "memory.swap.max" }, 0)?;
         Ok(cgroup)
     }
@@ -57,8 +64,22 @@ impl MemoryCgroup {
         ]
     }
 
-    pub fn set_limit(&self, bytes: usize) -> Result<()> {
+    pub fn set_memory_limit(&self, bytes: usize) -> Result<()> {
         self.write_file(if self.is_version_1() { "memory.limit_in_bytes" } else { "memory.max" }, bytes)
+    }
+
+    /// Limits the reads and the writes of the disk that holds `directory`. It needs the I/O controller.
+    pub fn set_iops_limit(&self, directory: &Path, iops: usize) -> Result<()> {
+        let number = directory.metadata()?.dev();
+        let path = PathBuf::from(format!("/sys/dev/block/{}:{}", major(number), minor(number)));
+        let device =
+            fs::read_to_string(path.join(if path.join("partition").exists() { "../dev" } else { "dev" }))?;
+        let device = device.trim();
+        if self.0.join("io.max").exists() {
+            return self.write_file("io.max", format!("{device} riops={iops} wiops={iops}"));
+        }
+        self.write_file("blkio.throttle.read_iops_device", format!("{device} {iops}"))?;
+        self.write_file("blkio.throttle.write_iops_device", format!("{device} {iops}"))
     }
 
     /// Fails if the cgroup ran out of memory.
@@ -82,7 +103,7 @@ impl MemoryCgroup {
     }
 }
 
-impl Drop for MemoryCgroup {
+impl Drop for Cgroup {
     fn drop(&mut self) {
         let _ = fs::remove_dir(&self.0);
     }
