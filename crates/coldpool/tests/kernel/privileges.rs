@@ -82,6 +82,7 @@ fn client_evicts_more_batches_than_it_has_descriptors() {
         setrlimit(Resource::Nofile, Rlimit { current: Some(1024), maximum: Some(1024) })?;
         for start in (0..2 * BATCH_COUNT).step_by(2) {
             assert_eq!(vm.evict_pages(start..start + 2)?, 2, "pages from {start}");
+            report_progress();
         }
         assert!(fs::read_dir("/proc/self/fd")?.count() <= 256 + 16);
         vm.verify_all()

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use coldpool_sim::{Command, PageClass, ServiceProcess, VmHandle};
 
 use super::{DOMAIN, OTHER_DOMAIN, TIMEOUT, spawn_evicted_vm, start_service};
@@ -24,8 +24,10 @@ impl Host {
     }
 
     pub fn with_service(service: ServiceProcess) -> Result<Self> {
-        let spawn_vm =
-            |domain| spawn_evicted_vm(&service.get_socket_path(domain), BYSTANDER_SEED, BYSTANDER_PAGE_COUNT);
+        let spawn_vm = |domain| {
+            spawn_evicted_vm(&service.get_socket_path(domain), BYSTANDER_SEED, BYSTANDER_PAGE_COUNT)
+                .with_context(|| service.read_log())
+        };
         let bystanders = [spawn_vm(DOMAIN)?, spawn_vm(OTHER_DOMAIN)?];
         Ok(Self { socket_path: service.get_socket_path(DOMAIN), service, bystanders })
     }
@@ -40,7 +42,8 @@ impl Host {
             "{domain}: {evicted_count} pages\n{}",
             self.service.read_log()
         );
-        spawn_evicted_vm(&self.service.get_socket_path(domain), BYSTANDER_SEED, BYSTANDER_PAGE_COUNT)?
+        spawn_evicted_vm(&self.service.get_socket_path(domain), BYSTANDER_SEED, BYSTANDER_PAGE_COUNT)
+            .with_context(|| self.service.read_log())?
             .verify_all()
             .map(drop)
     }

@@ -1,0 +1,59 @@
+# KVM guests in an emulated host
+
+## Problem
+
+No available machine has VMX or SVM, so no guest had booted under KVM. QEMU's TCG emulates SVM with nested paging, and a
+Debian 13 host inside it can load `kvm_amd`. But guests there crashed or hung with and without coldpool. A check that
+retries hides failures of the product, so the causes had to go.
+
+## The emulator's races
+
+| Race | Needs | Evidence |
+|---|---|---|
+| A CPU runs a stale `int3` after the kernel has patched its own code | A thread for each CPU | Toggling `kernel.sched_schedstats` under load on 3 CPUs crashed 6 of 6 hosts, one of them during its boot. With one thread for all CPUs, two hosts survived 893 and 1,105 toggles |
+| `cpu_clear_ignne` rewrites `hflags2` of CPU 0, which holds SVM state, from any CPU without a lock | A thread for each CPU | Read in QEMU's source |
+| `VMRUN` delivers an injected interrupt and leaves `exception_index` set. A kick that brings no interrupt delivers it again, even with interrupts disabled | Several CPUs; with one thread, each CPU's interrupt kicks all of them | 8 of 8 boots of an unpooled or not yet evicted guest hung, with QEMU 7.2 and 10.0 as the emulator. The stack of one had the timer interrupt waiting for the timekeeping lock with interrupts disabled. The cause is read in the source |
+
+The first guess was that `thread=single` is enough. It removes the first two races and makes the third certain. A newer QEMU and
+pinning the guest to one CPU changed nothing.
+
+**One emulated CPU** removes the cause of all three: nothing runs beside it, and every kick comes with an interrupt. By the source, a kick that
+lands between two adjacent loads of the CPU loop could still repeat an interrupt; no run has shown that. `no_timer_check` and `tsc=reliable`
+turn off the boot checks that compare timers. The cost is that the two vCPUs and the client's threads interleave by preemption and never run at
+the same instant.
+
+## Making postcopy fail
+
+The check had to fail with `ff33910`, which registers a region again while QEMU discards pages, and so fills the new holes.
+
+| Scenario | Runs that found the defect |
+|---|---|
+| Switch to postcopy after the first pass, by polling | None: in 3 of 3 runs precopy completed first |
+| A relay meters the stream, so the second pass always has scattered dirty pages | 0 of 2 |
+| The relay also spreads the discard commands over seconds | 0 of 8. A trace showed a window of about 4 ms, in which one CPU does not switch threads |
+| The same without huge pages, with and without `SCHED_FIFO` for QEMU | 1 of 8 |
+| The whole destination process is swapped out first | 0 of 6. QEMU slowed down so much that the registration ended before the first discard |
+| Only its guest RAM is swapped out, and each piece of the stream waits until the last was read | 1 of 2 |
+
+The client's thread now waits for the disk inside the window, and QEMU runs meanwhile.
+
+The program of `23525fb` passed 20 runs in a row, five at a time on a loaded machine, in 198 to 241 s each.
+
+An earlier order of the steps found another defect: an `evict` that the service's death interrupted was counted as the answer to the next one.
+
+## The kernel tests
+
+They run no guest, so only the first race applies.
+
+| Emulator | `discards_that_race_eviction_and_restoration...`, on a loaded machine |
+|---|---|
+| One thread | Over 120 s |
+| One thread with `-icount shift=0`, so that clocks count instructions | Over 130 s. No timeout depends on the machine's speed, but every spinning thread costs its whole time slice |
+| A thread for each CPU | 43 s |
+
+Threads won: they are faster, and only they run the tests' races in parallel. The host boots and loads its modules on one CPU, which is when
+it patches most of its code. A crash with `int3` remains possible, so this command is not in CI.
+
+Two kinds of test depended on speed. `late_duplicate_faults_never_undo_an_increment` needed an eviction to finish within 3 ms; now every fourth
+eviction excludes the increments. Races with eviction had one timeout for hundreds of rounds; now each round has it. The tests of `huge_pages` run outside
+forced reclaim, which split their huge pages before they began.
