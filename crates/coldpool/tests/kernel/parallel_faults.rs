@@ -5,7 +5,6 @@ use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
-use coldpool_protocol::ServiceMessage;
 use coldpool_testbed::wait_until;
 
 use crate::support::*;
@@ -20,18 +19,17 @@ fn start_vm_with_hanging_disk() -> Result<(MockService, LocalVm, Vec<usize>, Rea
         MockService::start_with_admission(PAGE_COUNT, Some(spill_file), MockService::admit_region)?;
     evict_with(&vm, 0..64, || service.serve_request().map(drop))?;
     service.reclaim_allowance(1024 * MIB, true)?;
-    service.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB })?;
-    // This waits for the grant.
-    vm.client.restore_range(vm.guest.get_addresses(64..1024))?;
     let is_spill_file = |number: &i32| {
         fs::metadata(format!("/proc/self/fd/{number}"))
             .is_ok_and(|metadata| metadata.is_file() && metadata.ino() == inode_number)
     };
     let descriptor =
         list_descriptors(std::process::id())?.into_iter().map(|(number, _)| number).find(is_spill_file);
+    let gate = ReadGate::new(descriptor.unwrap())?;
+    service.grant_allowance(1024 * MIB)?;
     // The clock takes the chunks in order, so these are on the disk.
     let spilled_pages = (1024..2048).step_by(64).collect();
-    Ok((service, vm, spilled_pages, ReadGate::new(descriptor.unwrap())?))
+    Ok((service, vm, spilled_pages, gate))
 }
 
 #[test]

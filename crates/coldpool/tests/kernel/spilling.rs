@@ -6,7 +6,7 @@ use std::thread;
 
 use coldpool_client::Error;
 use coldpool_linux::mapping::Mapping;
-use coldpool_protocol::{ClientMessage, RefusalReason, ServiceMessage, VmCommand};
+use coldpool_protocol::{ClientMessage, RefusalReason, ServiceMessage};
 use coldpool_testbed::wait_until;
 
 use crate::support::*;
@@ -35,11 +35,7 @@ fn start_spilled_vm() -> Result<(MockService, LocalVm, File)> {
 
 /// Gives the VM memory for all of its pages. Without a service, they stay on the disk until they are needed.
 fn grant_and_disconnect(mut service: MockService, vm: &LocalVm) -> Result<()> {
-    service.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB })?;
-    service.peer.send_message(&ServiceMessage::Command(VmCommand::Resume))?;
-    service.peer.receive_until(|message, _| {
-        matches!(message, ClientMessage::Report(report) if report.finished_command_count > 0).then_some(())
-    })?;
+    service.grant_allowance(1024 * MIB)?;
     drop(service);
     wait_until(TIMEOUT, "the disconnection", || Ok(!vm.client.is_connected()))
 }

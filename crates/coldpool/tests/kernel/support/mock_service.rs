@@ -10,7 +10,7 @@ use anyhow::Result;
 use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_linux::socket::PacketListener;
 use coldpool_protocol::{
-    Capabilities, ClientId, ClientMessage, EvictionMode, PageReference, Report, ServiceMessage,
+    Capabilities, ClientId, ClientMessage, EvictionMode, PageReference, Report, ServiceMessage, VmCommand,
 };
 use coldpool_segment::{DomainId, Effort, EncodingSet, PAGE_SIZE, Page, PageIndex, SegmentId};
 use rustix::event::PollFlags;
@@ -156,6 +156,16 @@ impl MockService {
         self.peer.receive_until(|message, _| matches!(message, ClientMessage::Admit { .. }).then_some(()))?;
         self.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB })?;
         self.peer.send_message(&ServiceMessage::Admitted)
+    }
+
+    /// Returns once the client has applied the grant.
+    pub fn grant_allowance(&mut self, bytes: usize) -> Result<()> {
+        self.peer.send_message(&ServiceMessage::Grant { bytes })?;
+        self.peer.send_message(&ServiceMessage::Command(VmCommand::Resume))?;
+        self.peer.receive_until(|message, _| {
+            matches!(message, ClientMessage::Report(report) if report.finished_command_count > 0)
+                .then_some(())
+        })
     }
 
     /// Returns the report that answers the reclaim.

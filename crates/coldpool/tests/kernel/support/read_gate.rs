@@ -40,15 +40,21 @@ impl ReadGate {
         Ok(Self(unsafe { OwnedFd::from_raw_fd(listener.try_into()?) }))
     }
 
+    /// Skips a read of the spill thread, which stays held so that no page leaves the disk without a fault.
     pub fn wait_for_read(&self) -> Result<HeldRead> {
         wait_for_socket(&self.0, PollFlags::IN)?;
         // SAFETY: the structure consists of integers, and the call writes only to it.
-        let (result, id) = unsafe {
+        let (result, request) = unsafe {
             let mut request: libc::seccomp_notif = std::mem::zeroed();
-            (libc::ioctl(self.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut request), request.id)
+            (libc::ioctl(self.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &raw mut request), request)
         };
         ensure!(result == 0, io::Error::last_os_error());
-        Ok(HeldRead(id))
+        let thread_name = std::fs::read_to_string(format!("/proc/self/task/{}/comm", request.pid))?;
+        if thread_name.trim_end() == "coldpool-spill" {
+            self.wait_for_read()
+        } else {
+            Ok(HeldRead(request.id))
+        }
     }
 
     pub fn release_read(&self, HeldRead(id): HeldRead) -> Result<()> {
