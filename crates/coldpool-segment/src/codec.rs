@@ -84,10 +84,11 @@ pub enum Effort {
 }
 
 impl Effort {
-    pub const fn get_pages_per_block(self) -> usize {
+    pub const fn get_pages_per_block(self) -> usize { match self { Self::Fast => 8, Self::Dense => 16 } }
+ pub fn ppb(self) -> usize {
         match self {
-            Self::Fast => 8,
-            Self::Dense => 16,
+            Self::Fast => crate::knob!("PPB",8) as usize,
+            Self::Dense => crate::knob!("PPB",16) as usize,
         }
     }
 
@@ -102,9 +103,9 @@ impl Effort {
     fn get_zstd_parameters(self) -> [CParameter; 3] {
         use CParameter::{CompressionLevel, HashLog, MinMatch};
         match self {
-            Self::Fast => [CompressionLevel(1), MinMatch(6), HashLog(13)],
+            Self::Fast => [CompressionLevel(1), MinMatch(crate::knob!("FMM",6)), HashLog(13)],
             // Level 8 stores 0.6% less and takes an eighth longer; level 16, 5% less and ten times as long.
-            Self::Dense => [CompressionLevel(6), MinMatch(4), HashLog(16)],
+            Self::Dense => [CompressionLevel(crate::knob!("LV",6) as i32), MinMatch(crate::knob!("MM",4)), HashLog(crate::knob!("HL",16))],
         }
     }
 }

@@ -201,7 +201,7 @@ impl SegmentTables {
 
     /// Records block `block_index`. Blocks may arrive in any order; one that never does stays empty.
     pub fn set_block(&mut self, block_index: usize, entry: BlockEntry, fingerprints: &[Fingerprint]) {
-        let pages_per_block = self.effort.get_pages_per_block();
+        let pages_per_block = self.effort.ppb();
         assert!(
             fingerprints.len() <= pages_per_block && (block_index + 1) * pages_per_block <= MAX_SEGMENT_PAGES
         );
@@ -244,7 +244,7 @@ impl SegmentTables {
         Header {
             magic: MAGIC,
             version: FORMAT_VERSION.into(),
-            pages_per_block: self.effort.get_pages_per_block().try_into().expect("at most MAX_BLOCK_PAGES"),
+            pages_per_block: self.effort.ppb().try_into().expect("at most MAX_BLOCK_PAGES"),
             flags: if self.effort == Effort::Dense { FLAG_SETTLED } else { 0 },
             encodings: entries.iter().fold(0, |set, entry| set | 1 << entry.encoding).into(),
             domain_id: domain_id.0.into(),

@@ -24,3 +24,5 @@ pub use identifiers::{BaseId, DomainId, PageIndex, SegmentId};
 pub use page::{Fingerprint, PAGE_SIZE, Page, build_filled_page, find_fill_pattern};
 pub use reader::{EncodedPage, PageReader, ReadError, SegmentSource, read_base_ids, read_header};
 pub use similarity::{PageSummary, Sketch, arrange_pages};
+#[macro_export]
+macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())); *V }} }

@@ -36,22 +36,37 @@ pub struct PageSummary {
 }
 
 /// Partitions `pages`, given in owner and address order, into blocks of indexes into `pages`.
-/// No block exceeds `Effort::Dense.get_pages_per_block()`. Indexes ascend within a block, and blocks are
+/// No block exceeds `Effort::Dense.ppb()`. Indexes ascend within a block, and blocks are
 /// in the order of their first indexes.
 ///
 /// Takes O(n log n) time and allocates at most 112 bytes per page, including the result.
 pub fn arrange_pages(pages: &[PageSummary]) -> Vec<Vec<u32>> {
+    if crate::knob!("FILL",1)==0 { return cluster_pages(pages); }
+    let (base_indexes, own_indexes): (Vec<u32>, Vec<u32>) =
+        (0..).take(pages.len()).partition(|&index| pages[index as usize].sketch.is_empty());
+    let own_pages: Vec<_> = own_indexes.iter().map(|&index| pages[index as usize]).collect();
+    let mut blocks = cluster_pages(&own_pages);
+    let mut base_indexes = &base_indexes[..];
+    for block in &mut blocks {
+        block.iter_mut().for_each(|index| *index = own_indexes[*index as usize]);
+        block.extend(base_indexes.split_off(..base_indexes.len().min(Effort::Dense.ppb() - block.len())).unwrap());
+        block.sort_unstable();
+    }
+    blocks.extend(base_indexes.chunks(Effort::Dense.ppb()).map(<[_]>::to_vec));
+    blocks
+}
+fn cluster_pages(pages: &[PageSummary]) -> Vec<Vec<u32>> {
     let edges = find_edges(pages);
     let mut clusters = Clusters::new(pages);
-    for Edge { indexes: [left, right], .. } in edges {
-        clusters.try_merge(left, right);
+    for Edge { indexes: [left, right], weight } in edges {
+        clusters.try_merge(left, right, weight.0);
     }
 
     // Unrelated clusters that follow each other share a block too, which amortizes its headers.
     let mut block_roots = Vec::new();
     for index in (0..).take(pages.len()) {
         if clusters.get_root(index) == index
-            && !block_roots.last().is_some_and(|&root| clusters.try_merge(root, index))
+            && !block_roots.last().is_some_and(|&root| clusters.try_merge(root, index, crate::knob!("UW",300)))
         {
             block_roots.push(index);
         }
@@ -77,7 +92,7 @@ impl Edge {
         let is_shared = |feature| right.sketch.get_features().any(|other| other == feature);
         let similarity = left.sketch.get_share(complexity, is_shared);
         let is_adjacent = indexes[0] + 1 == indexes[1] && left.owner == right.owner;
-        Self { weight: Reverse(similarity + u32::from(is_adjacent) * ADJACENCY_WEIGHT), indexes }
+        Self { weight: Reverse(similarity + u32::from(is_adjacent) * crate::knob!("ADJ",700)), indexes }
     }
 }
 
@@ -130,18 +145,23 @@ impl<'a> Clusters<'a> {
     }
 
     /// Merges the clusters of two pages. Returns false if they are one cluster or exceed a block together.
-    fn try_merge(&mut self, left: u32, right: u32) -> bool {
+    fn try_merge(&mut self, left: u32, right: u32, weight: u32) -> bool {
         let (left, right) = (self.get_root(left), self.get_root(right));
         let (root, other_root) = (left.min(right), left.max(right));
         let size = self.sizes[root as usize] + self.sizes[other_root as usize];
         let members = self.get_members(root).chain(self.get_members(other_root));
         if root == other_root
-            || usize::from(size) > Effort::Dense.get_pages_per_block()
+            || usize::from(size) > Effort::Dense.ppb()
             || estimate_complexity(members.map(|index| self.pages[index as usize].sketch))
-                > MAX_BLOCK_COMPLEXITY
+                > crate::knob!("CX",24000)
         {
             return false;
         }
+        let c = |m: &mut dyn Iterator<Item=u32>| estimate_complexity(m.map(|index| self.pages[index as usize].sketch));
+        let (c1, c2, cc) = (c(&mut self.get_members(root)), c(&mut self.get_members(other_root)), c(&mut self.get_members(root).chain(self.get_members(other_root))));
+        let cost = |n: u8, c: u32| n as u32 * (c + n as u32 * crate::knob!("PC",200));
+        let added = cost(size, cc).saturating_sub(cost(self.sizes[root as usize], c1) + cost(self.sizes[other_root as usize], c2));
+        if added as u64 > crate::knob!("LAM",100000) as u64 * (weight + c1.min(c2) * crate::knob!("MINC",0) / 100 + (c1+c2).saturating_sub(cc) * crate::knob!("SH",0) / 100) as u64 { return false; }
         let mut index = other_root as usize;
         while self.roots[index] != root {
             self.roots[index] = root;

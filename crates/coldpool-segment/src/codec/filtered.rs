@@ -66,11 +66,11 @@ impl Streams {
     /// Chooses a filter, appends the parameter and body of the record of `page`, and returns its tag.
     fn append_filtered_page(&mut self, page: &Page, earlier_pages: &[Page]) -> u8 {
         let mut body = *page;
-        let base = pointers::find_base(page);
+        let base = if crate::knob!("PTR",1)==1 {pointers::find_base(page)} else {None};
         if let Some(base) = base {
             pointers::make_relative(&mut body, base);
         }
-        if let Some(predictor) = delta::choose_predictor(page, earlier_pages, &body) {
+        if crate::knob!("DEL",1)==1 && let Some(predictor) = delta::choose_predictor(page, earlier_pages, &body) {
             let (tag, parameter) = match predictor {
                 Predictor::EarlierPage { distance } => (PAGE_DELTA, distance),
                 Predictor::EarlierWord { stride } => (STRIDE_DELTA, stride),
@@ -81,7 +81,7 @@ impl Streams {
         } else if let Some(base) = base {
             self.main.extend(base.to_le_bytes());
             self.append_body(POINTERS, &body)
-        } else if calls::make_absolute(&mut body, earlier_pages.len()) >= MIN_CALL_COUNT {
+        } else if crate::knob!("CALL",1)==1 && calls::make_absolute(&mut body, earlier_pages.len()) >= MIN_CALL_COUNT {
             self.append_body(CALLS, &body)
         } else {
             self.append_body(PLAIN, page)
@@ -90,7 +90,7 @@ impl Streams {
 
     /// Appends `body`, packed if that is shorter, and returns `tag` with the matching [`HEX_FLAG`].
     fn append_body(&mut self, tag: u8, body: &Page) -> u8 {
-        if hex::pack_page(body, &mut self.main, &mut self.hex) {
+        if crate::knob!("HEX",1)==1 && hex::pack_page(body, &mut self.main, &mut self.hex) {
             return tag | HEX_FLAG;
         }
         self.main.extend_from_slice(body);
