@@ -200,7 +200,7 @@ impl GuestMemory {
 
     /// Gives the part from `address` on, and its staging area, to a new owner.
     pub fn split_off(&mut self, address: usize) -> Self {
-        let staging = self.staging.split_off(self.translate(&get_page_range(address)).start);
+        let staging = self.staging.split_off(self.translate_to_staging(&get_page_range(address)).start);
         Self {
             addresses: address..std::mem::replace(&mut self.addresses.end, address),
             properties: self.properties,
@@ -255,7 +255,10 @@ impl GuestMemory {
     }
 
     pub fn list_staged_zero_pages(&self, addresses: &Addresses) -> Vec<Addresses> {
-        self.list_zero_pages(&self.translate(addresses)).iter().map(|run| self.translate_back(run)).collect()
+        self.list_zero_pages(&self.translate_to_staging(addresses))
+            .iter()
+            .map(|run| self.translate_to_region(run))
+            .collect()
     }
 
     /// Whether every page of `addresses` is known to be mapped or swapped.
@@ -297,15 +300,16 @@ impl GuestMemory {
     }
 
     pub fn split_staged_huge_page(&self, address: usize) -> bool {
-        self.split_huge_page(self.translate(&get_page_range(address)).start)
+        self.split_huge_page(self.translate_to_staging(&get_page_range(address)).start)
     }
 
     /// Returns the first run of `addresses` that occupies the staging area, as guest addresses.
     pub fn find_occupied_staging(&self, addresses: &Addresses) -> Option<Addresses> {
         let mut first_run = None;
-        let _ =
-            self.visit_populated_pages(&self.translate(addresses), |run| _ = first_run.get_or_insert(run));
-        first_run.map(|run| self.translate_back(&run))
+        let _ = self.visit_populated_pages(&self.translate_to_staging(addresses), |run| {
+            _ = first_run.get_or_insert(run)
+        });
+        first_run.map(|run| self.translate_to_region(&run))
     }
 
     pub fn stage_pages(&mut self, addresses: &Addresses) -> Progress {
@@ -314,7 +318,7 @@ impl GuestMemory {
         if policy != *self.staging_policy && policy.apply_to(self.staging.get_addresses()).is_ok() {
             *self.staging_policy = policy;
         }
-        let destination = self.translate(addresses).start;
+        let destination = self.translate_to_staging(addresses).start;
         // Some kernels map a wrong frame when they move the huge zero page whole. Moving one page splits it.
         let is_huge_zero_page = addresses.len() == CHUNK_SIZE
             && self.may_be_mapped_as(addresses.start, |run| run.is_huge && run.is_zero_page);
@@ -347,11 +351,11 @@ impl GuestMemory {
     pub fn dirty_staged_pages(&self, addresses: &Addresses) -> Vec<usize> {
         // SAFETY: populating does not change the content of memory, and fails at a missing staged page.
         let dirty_pages = |staged: Addresses| unsafe { advise(staged, Advice::LinuxPopulateWrite) }.is_ok();
-        if dirty_pages(self.translate(addresses)) {
+        if dirty_pages(self.translate_to_staging(addresses)) {
             return Vec::new();
         }
         let is_dropped = |address: &usize| {
-            let (staged, mut is_populated) = (self.translate(&get_page_range(*address)), false);
+            let (staged, mut is_populated) = (self.translate_to_staging(&get_page_range(*address)), false);
             !dirty_pages(staged.clone())
                 && self.visit_populated_pages(&staged, |_| is_populated = true).is_ok()
                 && !is_populated
@@ -361,7 +365,7 @@ impl GuestMemory {
 
     /// Returns staged pages to the region, and wakes their waiters.
     pub fn unstage_pages(&mut self, addresses: &Addresses) -> Progress {
-        let staged = self.translate(addresses);
+        let staged = self.translate_to_staging(addresses);
         // SAFETY: `&mut self` excludes the references that `get_staged_pages` returns.
         unsafe {
             self.handles.guest_faults.move_pages_checked(addresses.start, staged, &self.handles.pagemap)
@@ -377,7 +381,7 @@ impl GuestMemory {
 
     /// Every page of `addresses` must be staged; reading any other raises `SIGBUS`.
     pub fn get_staged_pages(&self, addresses: &Addresses) -> &[Page] {
-        let staged = self.translate(addresses);
+        let staged = self.translate_to_staging(addresses);
         // SAFETY: the range lies in the staging area, which no guest thread or device can reach. Pages leave
         // it only through `&mut self`, and a move into it never replaces a page.
         unsafe { slice::from_raw_parts(staged.start as *const Page, staged.len() / PAGE_SIZE) }
@@ -385,7 +389,7 @@ impl GuestMemory {
 
     pub fn free_staged_pages(&mut self, addresses: &Addresses) {
         // SAFETY: `&mut self` excludes the references that `get_staged_pages` returns.
-        if let Err(error) = unsafe { advise(self.translate(addresses), Advice::LinuxDontNeed) } {
+        if let Err(error) = unsafe { advise(self.translate_to_staging(addresses), Advice::LinuxDontNeed) } {
             abort_process(format_args!("cannot free the staged pages of {addresses:#x?}: {error}"));
         }
     }
@@ -463,13 +467,13 @@ impl GuestMemory {
         })
     }
 
-    fn translate(&self, addresses: &Addresses) -> Addresses {
+    fn translate_to_staging(&self, addresses: &Addresses) -> Addresses {
         assert!(self.addresses.start <= addresses.start && addresses.end <= self.addresses.end);
         let start = self.staging.get_addresses().start + (addresses.start - self.addresses.start);
         start..start + addresses.len()
     }
 
-    fn translate_back(&self, staged: &Addresses) -> Addresses {
+    fn translate_to_region(&self, staged: &Addresses) -> Addresses {
         let start = self.addresses.start + (staged.start - self.staging.get_addresses().start);
         start..start + staged.len()
     }

@@ -111,7 +111,7 @@ pub struct Step {
 pub struct Readahead {
     streams: Vec<Stream>,
     clock: u64,
-    /// Steps in progress, except those that a fault has waited for in vain.
+    /// Steps in progress, except those for which a fault's wait has timed out.
     active_steps: Vec<Step>,
     can_bypass: bool,
 }

@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use rustix::mm::{MsyncFlags, msync};
 
 use crate::advised_ranges::{AdvisedRange, AdvisedRanges, State, are_overlapping};
-use crate::connection::{Connection, REFUSED_RETRY_DELAY, Verdict};
+use crate::connection::{Connection, REFUSED_RETRY_DELAY, RegistrationOutcome};
 use crate::print_warning;
 use crate::range_filter::ADVISED_FILTER;
 use crate::restriction::Restriction;
@@ -266,17 +266,17 @@ impl Attachment {
         None
     }
 
-    /// Ignores the verdict on a cancelled registration, whose canceller has set the state.
-    pub fn finish_registration(&mut self, registration: &Registration, verdict: Verdict) {
+    /// Ignores the outcome on a cancelled registration, whose canceller has set the state.
+    pub fn finish_registration(&mut self, registration: &Registration, outcome: RegistrationOutcome) {
         let expected_state = State::Registering(registration.cancellation.clone());
         let Some(index) = self.ranges.0.iter().position(|range| range.state == expected_state) else {
             return;
         };
-        if verdict.end < registration.addresses.end {
+        if outcome.end < registration.addresses.end {
             self.ranges.0[index].state = State::new_due();
-            self.ranges.split_range(index, verdict.end);
+            self.ranges.split_range(index, outcome.end);
         }
-        self.set_state(index, verdict.state);
+        self.set_state(index, outcome.state);
         let has_refusal = self.ranges.0.iter().any(|range| range.state.get_reason().is_some());
         self.has_printed_reason &= has_refusal;
     }

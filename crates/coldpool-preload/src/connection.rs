@@ -17,7 +17,7 @@ const DISCONNECTED_RETRY_DELAY: Duration = Duration::from_millis(250);
 pub const REFUSED_RETRY_DELAY: Duration = Duration::from_secs(10);
 
 /// The result of an attempt to register a range.
-pub struct Verdict {
+pub struct RegistrationOutcome {
     /// The attempt covered the range up to this address. The mappings above it differ.
     pub end: usize,
     pub state: State,
@@ -63,28 +63,32 @@ impl Connection {
     }
 
     /// Waits for the service. Whoever changes the mappings at `addresses` meanwhile sets `cancellation` first.
-    pub fn register_range(&self, addresses: Range<usize>, cancellation: &Cancellation) -> Verdict {
-        let create_verdict = |end, state| Verdict { end, state, is_out_of_capacity: false };
+    pub fn register_range(
+        &self,
+        addresses: Range<usize>,
+        cancellation: &Cancellation,
+    ) -> RegistrationOutcome {
+        let create_outcome = |end, state| RegistrationOutcome { end, state, is_out_of_capacity: false };
         if let Some(reason) = self.denial_reason.clone() {
-            return create_verdict(addresses.end, State::Unsupported { reason });
+            return create_outcome(addresses.end, State::Unsupported { reason });
         }
         if let Err(error) = self.check_service() {
-            return create_verdict(addresses.end, State::new_retry(DISCONNECTED_RETRY_DELAY, error));
+            return create_outcome(addresses.end, State::new_retry(DISCONNECTED_RETRY_DELAY, error));
         }
         let inspection = self.lock_memory_map().inspect_prefix(addresses.clone());
         let end = match inspection {
             Ok((end, Ok(_))) => end,
             Ok((end, Err(cause))) => {
-                return create_verdict(end, State::Unsupported { reason: cause.to_string() });
+                return create_outcome(end, State::Unsupported { reason: cause.to_string() });
             }
             Err(error) => {
                 let reason = format!("cannot read the memory map: {error}");
-                return create_verdict(addresses.end, State::new_retry(REFUSED_RETRY_DELAY, reason));
+                return create_outcome(addresses.end, State::new_retry(REFUSED_RETRY_DELAY, reason));
             }
         };
         if end < addresses.end {
             // A canceller looks for a region that equals the whole range.
-            return create_verdict(end, State::new_due());
+            return create_outcome(end, State::new_due());
         }
         // SAFETY: the program offered the range, and the interposers release it before its mapping changes.
         let result = unsafe { self.client.register_region_unless_cancelled(addresses, cancellation) };
@@ -98,7 +102,7 @@ impl Connection {
                 _ => State::new_retry(REFUSED_RETRY_DELAY, error),
             },
         };
-        Verdict { end, state, is_out_of_capacity }
+        RegistrationOutcome { end, state, is_out_of_capacity }
     }
 
     /// Only the first call waits, since waiting makes the client skip its delay between connection attempts.

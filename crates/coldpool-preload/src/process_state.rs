@@ -83,7 +83,7 @@ pub fn advise_range(addresses: &Range<usize>) {
     let is_due =
         state.attachment.ranges.get_next_due_time().is_some_and(|due_time| due_time <= Instant::now());
     let (sender, refusals) = mpsc::channel();
-    // QEMU advises a dozen ROMs, which would each wait for a hung service in vain.
+    // QEMU advises a dozen ROMs, which would each time out on a hung service.
     let waiter = (is_due && !state.is_awaiting_service).then_some(sender);
     state.waiters.extend(waiter);
     state.finish_update();
@@ -131,12 +131,12 @@ fn run_registration_loop() {
         state.is_awaiting_service = registration.is_some();
         if let Some(registration) = registration {
             drop(state);
-            let verdict = registration
+            let outcome = registration
                 .connection
                 .register_range(registration.addresses.clone(), &registration.cancellation);
-            let is_out_of_capacity = verdict.is_out_of_capacity;
+            let is_out_of_capacity = outcome.is_out_of_capacity;
             state = lock_for_writing();
-            state.attachment.finish_registration(&registration, verdict);
+            state.attachment.finish_registration(&registration, outcome);
             if is_out_of_capacity {
                 state.waiters.iter().for_each(|waiter| _ = waiter.send(()));
             }

@@ -21,8 +21,8 @@ enum Scenario {
         #[arg(long, value_name = "DIR")]
         dumps: Option<PathBuf>,
         /// Recompress the pool before the garbage appears
-        #[arg(long)]
-        settle: bool,
+        #[arg(long = "settle")]
+        should_recompress: bool,
     },
     /// Pool memory and write amplification over rounds of Zipf accesses and VM replacements
     Churn {
@@ -30,7 +30,7 @@ enum Scenario {
         rounds: usize,
     },
     /// What compaction copies while a holder of its segments is paused
-    PausedHolder { moment: PausePoint },
+    PausedHolder { pause_point: PausePoint },
     /// Compaction while the guests need twice the budget
     FullBudget {
         #[arg(long, value_name = "DIR")]
@@ -119,15 +119,15 @@ pub fn execute(arguments: &Arguments) -> Result<()> {
         &arguments.coldpool.as_ref().map_or_else(Launcher::find_sibling, |path| Ok(Launcher::new(path)))?;
     let scale = Scale { vm_count: arguments.vms, vm_bytes: arguments.vm_mib << 20 };
     match &arguments.scenario {
-        Scenario::Garbage { cause, dumps, settle } => {
+        Scenario::Garbage { cause, dumps, should_recompress } => {
             let vm_specs = dumps.as_deref().map_or_else(|| Ok(scale.create_vm_specs()), load_dump_specs)?;
-            print_json(&longrun::measure_garbage(launcher, vm_specs, *cause, *settle)?)
+            print_json(&longrun::measure_garbage(launcher, vm_specs, *cause, *should_recompress)?)
         }
         Scenario::Churn { rounds } => {
             longrun::run_churn(launcher, scale, *rounds, |round| print_json(&round))
         }
-        Scenario::PausedHolder { moment } => {
-            print_json(&longrun::measure_paused_holder(launcher, scale, *moment)?)
+        Scenario::PausedHolder { pause_point } => {
+            print_json(&longrun::measure_paused_holder(launcher, scale, *pause_point)?)
         }
         Scenario::FullBudget { spill_dir } => {
             print_json(&longrun::measure_full_budget(launcher, scale, &spill_dir.canonicalize()?)?)

@@ -41,7 +41,7 @@ impl PageState {
         Self { class: PageClass::ALL.get((word >> 1 & 7) as usize).copied(), version: word >> 4 }
     }
 
-    fn advance(self, class: Option<PageClass>) -> Self {
+    fn get_next_version(self, class: Option<PageClass>) -> Self {
         Self { class, version: self.version + 1 }
     }
 }
@@ -209,7 +209,7 @@ impl Guest {
     pub fn write_page(&self, page_index: usize, class: PageClass) -> Result<PageState, VmError> {
         let (mut page, mut previous_page) = (ZERO_PAGE, ZERO_PAGE);
         let previous_state = self.lock_page(page_index);
-        let state = previous_state.advance(Some(class));
+        let state = previous_state.get_next_version(Some(class));
         self.synthetic_content.generate_page(page_index, class, state.version, &mut page);
         self.memory.replace_page(page_index, &page, &mut previous_page);
         self.unlock_page(page_index, state);
@@ -227,7 +227,7 @@ impl Guest {
             }
             None => Some(self.synthetic_content.get_class(page_index)),
         };
-        let state = self.lock_page(page_index).advance(class);
+        let state = self.lock_page(page_index).get_next_version(class);
         if let Some(class) = class {
             self.synthetic_content.generate_page(page_index, class, state.version, &mut page);
         }
@@ -241,7 +241,7 @@ impl Guest {
         let states: Vec<_> = pages.clone().map(|page_index| self.lock_page(page_index)).collect();
         let result = self.memory.discard_pages(pages.clone());
         for (page_index, state) in pages.zip(states) {
-            self.unlock_page(page_index, state.advance(Some(PageClass::Zero)));
+            self.unlock_page(page_index, state.get_next_version(Some(PageClass::Zero)));
         }
         Ok(result?)
     }

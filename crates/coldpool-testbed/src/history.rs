@@ -1,6 +1,6 @@
 //! The record that a VM streams to the harness: what it wrote, discarded and read, and when.
 //!
-//! A VM only reports. It does not know what a read should return, so it cannot excuse a wrong one.
+//! A VM only reports. It does not know what a read should return, so it cannot hide a wrong result.
 
 use std::io::{BufRead, Write};
 use std::ops::Range;

@@ -53,8 +53,8 @@ fn pool_stays_near_its_fresh_size_under_churn() {
     longrun::run_churn(&create_launcher(), SCALE, 6, check_round).unwrap();
 }
 
-fn check_live_pages_are_copied_once(moment: PausePoint) {
-    let report = longrun::measure_paused_holder(&create_launcher(), SCALE, moment).unwrap();
+fn check_live_pages_are_copied_once(pause_point: PausePoint) {
+    let report = longrun::measure_paused_holder(&create_launcher(), SCALE, pause_point).unwrap();
     assert!(report.rewritten_mib <= MAX_SIZE_RATIO * report.fresh_mib, "{report:?}");
     assert!(report.compacted_mib <= MAX_SIZE_RATIO * report.fresh_mib, "{report:?}");
 }

@@ -130,7 +130,7 @@ impl Admission {
         }
     }
 
-    /// Calls `send_report` before the caller hears the result, so that a status query sees its effect.
+    /// Calls `send_report` before the caller receives the result, so that a status query sees its effect.
     pub fn finish(self, shared: &Shared, result: Result<(), Error>, send_report: impl FnOnce()) {
         shared.pager.lock().allowance.end_admission();
         drop(self.region);

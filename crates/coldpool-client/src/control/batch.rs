@@ -80,7 +80,7 @@ impl Batch {
     }
 
     /// Copies the staged pages of `parts`, each within one chunk, into `request`, and returns their fingerprints.
-    pub fn prepare(
+    pub fn fill_request(
         &mut self,
         shared: &Shared,
         parts: &[Addresses],

@@ -13,7 +13,7 @@ pub struct Connection {
     pub capabilities: Capabilities,
     /// See [`super::session::Session::lacks_isolation`].
     pub lacks_isolation: bool,
-    /// The service has a spill directory, and owes the client no file.
+    /// The service has a spill directory, and no request for a file is outstanding.
     pub may_request_spill_file: bool,
     pub is_awaiting_spill_file: bool,
     /// From the first message of a delivery to its last, the segments that it has brought.

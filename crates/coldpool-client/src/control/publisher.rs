@@ -325,7 +325,7 @@ impl Publisher {
         let parts = job.stage_pages(shared, page_count);
         let mut batch = Batch::new(self.next_ticket);
         let result = batch
-            .prepare(shared, &parts, request)
+            .fill_request(shared, &parts, request)
             .and_then(|fingerprints| Ok((fingerprints, request.duplicate_descriptor()?)));
         self.next_ticket += batch.get_page_count() as u64;
         job.evicted_count += batch.evicted_pages.len();

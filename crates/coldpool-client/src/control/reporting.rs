@@ -1,4 +1,4 @@
-//! Tells the service what the client uses and holds, and does the housekeeping that precedes it.
+//! Tells the service what the client uses and holds, and does the cleanup that precedes it.
 
 use std::time::{Duration, Instant};
 

@@ -47,7 +47,7 @@ impl SplitBudget {
         self.refusal_ratio > 0.5 && self.is_guest_large
     }
 
-    /// Charges the split of a huge page, if it is affordable, and returns the touches per second that it charged.
+    /// Charges the split of a huge page, if it is within the limit, and returns the touches per second that it charged.
     ///
     /// Measurements that are low by chance are the ones that pass. For Poisson counts, the sum is unbiased if it
     /// also includes those that fail by one touch (Robbins' estimator).

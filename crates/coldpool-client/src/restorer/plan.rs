@@ -14,7 +14,7 @@ use crate::spill_file::{SpillError, SpillRead};
 
 /// Limit on the pages of one plan.
 pub const MAX_PLAN_PAGES: usize = STEP_SIZE / PAGE_SIZE;
-/// Reading this many slots in vain costs about as much as another request.
+/// Reading this many unneeded slots costs about as much as another request.
 const MAX_SLOT_DISTANCE: usize = 16;
 
 #[derive(Debug, thiserror::Error)]

@@ -7,10 +7,10 @@ use coldpool_segment::PageIndex;
 
 use crate::guest::Content;
 use crate::kernel::{Discard, Entry, Frame, Kernel};
-use crate::mistakes::Mistake;
 use crate::page_state::{
     FaultAction, PageState, SegmentLocation, SegmentSlot, SpillLocation, Ticket, Transition,
 };
+use crate::seeded_bugs::SeededBug;
 
 const MAX_BATCH_COUNT: usize = 2;
 const MAX_SLOT_COUNT: usize = 3;
@@ -31,7 +31,7 @@ pub enum ClientStep {
     /// The kernel answers `EAGAIN`.
     FailFault,
     ReadDiscard,
-    /// The state change of `ReadDiscard`, if a mistake separates the two.
+    /// The state change of `ReadDiscard`, if a bug separates the two.
     ApplyDiscard,
     ConfirmAbsence,
     Stage,
@@ -158,7 +158,7 @@ impl Client {
 pub struct Executor<'a> {
     pub client: &'a mut Client,
     pub kernel: &'a mut Kernel,
-    pub mistake: Option<Mistake>,
+    pub bug: Option<SeededBug>,
 }
 
 impl Executor<'_> {
@@ -180,7 +180,7 @@ impl Executor<'_> {
                 self.execute(ClientStep::BeginFault { worker })?;
                 self.execute(ClientStep::FinishTask { worker, keeps_copy: false });
             }
-            ClientStep::FailFault if self.has_mistake(Mistake::DropFaultOnRetry) => {
+            ClientStep::FailFault if self.has_bug(SeededBug::DropFaultOnRetry) => {
                 self.client.held_fault_count = self.client.held_fault_count.checked_sub(1)?;
             }
             ClientStep::FailFault => {}
@@ -188,7 +188,7 @@ impl Executor<'_> {
                 let Discard::Unread(advice) = self.kernel.discard else { return None };
                 self.kernel.discard = Discard::Released(advice);
                 self.client.has_unapplied_discard = true;
-                if !self.has_mistake(Mistake::ReadDiscardWithoutLock) {
+                if !self.has_bug(SeededBug::ReadDiscardWithoutLock) {
                     self.execute(ClientStep::ApplyDiscard)?;
                 }
             }
@@ -204,7 +204,7 @@ impl Executor<'_> {
                 let Entry::Mapped(frame) = std::mem::take(&mut self.kernel.entry) else { return None };
                 self.apply(Transition::Stage)?;
                 // The client dirties the page after the move.
-                let is_reclaimable = frame.is_reclaimable && self.has_mistake(Mistake::StageReclaimableFrame);
+                let is_reclaimable = frame.is_reclaimable && self.has_bug(SeededBug::StageReclaimableFrame);
                 self.kernel.staging = Some(Frame { is_reclaimable, ..frame });
             }
             ClientStep::MapZeros => {
@@ -214,7 +214,7 @@ impl Executor<'_> {
             }
             ClientStep::UnmapZeros => {
                 let Entry::Mapped(frame) = std::mem::take(&mut self.kernel.entry) else { return None };
-                (frame.content == Content::Zeros || self.has_mistake(Mistake::UnmapCopiedZeroPage))
+                (frame.content == Content::Zeros || self.has_bug(SeededBug::UnmapCopiedZeroPage))
                     .then_some(())?;
                 self.apply(Transition::UnmapZeros)?;
             }
@@ -290,14 +290,14 @@ impl Executor<'_> {
         Some(())
     }
 
-    fn has_mistake(&self, mistake: Mistake) -> bool {
-        self.mistake == Some(mistake)
+    fn has_bug(&self, bug: SeededBug) -> bool {
+        self.bug == Some(bug)
     }
 
     /// Runs the real transition, and frees what the old state occupied.
     fn apply(&mut self, transition: Transition) -> Option<()> {
         let old_state = self.client.state;
-        let wrong_state = self.mistake.and_then(|mistake| mistake.override_transition(old_state, transition));
+        let wrong_state = self.bug.and_then(|bug| bug.override_transition(old_state, transition));
         let new_state = wrong_state.or(old_state.apply(transition))?;
         self.client.state = PageState::unpack(new_state.pack());
         self.kernel.staging.take_if(|_| old_state.is_staged() && !new_state.is_staged());
@@ -306,9 +306,7 @@ impl Executor<'_> {
     }
 
     fn is_equal(&self, slot: u8, expected: Content) -> Option<bool> {
-        Some(
-            self.client.segments[usize::from(slot)]? == expected || self.has_mistake(Mistake::SkipValidation),
-        )
+        Some(self.client.segments[usize::from(slot)]? == expected || self.has_bug(SeededBug::SkipValidation))
     }
 
     /// The frame that the real `plan_fault` prescribes, unless it cannot be restored.
@@ -318,7 +316,7 @@ impl Executor<'_> {
             FaultAction::InstallPattern(pattern) => Content::from_fill_pattern(pattern),
             FaultAction::Unstage => return self.kernel.staging,
             FaultAction::Decode { location, checksum } => self.client.segments[usize::from(location.slot.0)]
-                .filter(|content| *content as u32 == checksum || self.has_mistake(Mistake::SkipChecksum))?,
+                .filter(|content| *content as u32 == checksum || self.has_bug(SeededBug::SkipChecksum))?,
             FaultAction::ReadSpill(_) => self.client.spilled_content?,
             FaultAction::Poison => return None,
         };
@@ -357,20 +355,19 @@ impl Executor<'_> {
         match (task.kind, task.content) {
             (TaskKind::Comparison, _) if is_current => {
                 let is_clean = task.content == self.kernel.staging.map(|frame| frame.content)
-                    || self.has_mistake(Mistake::RevertWithoutComparing);
+                    || self.has_bug(SeededBug::RevertWithoutComparing);
                 self.apply(if is_clean { Transition::Revert } else { Transition::Forget });
             }
             (TaskKind::Comparison, _) => {}
-            (_, Some(content)) if is_current || self.has_mistake(Mistake::InstallWithoutRecheck) => {
+            (_, Some(content)) if is_current || self.has_bug(SeededBug::InstallWithoutRecheck) => {
                 self.install_frame(Frame::new(content), transition);
             }
-            (TaskKind::Fault, None) if is_current || self.has_mistake(Mistake::PoisonStaleLoad) => {
+            (TaskKind::Fault, None) if is_current || self.has_bug(SeededBug::PoisonStaleLoad) => {
                 self.poison_page()
             }
             _ => {}
         }
-        if task.kind == TaskKind::Fault && (is_current || !self.has_mistake(Mistake::ForgetWaiterOfStalePlan))
-        {
+        if task.kind == TaskKind::Fault && (is_current || !self.has_bug(SeededBug::ForgetWaiterOfStalePlan)) {
             self.kernel.wake_waiters();
         }
     }
@@ -389,11 +386,11 @@ impl Executor<'_> {
     }
 
     fn finish_spill(&mut self, is_written: bool) -> Option<()> {
-        let has_ticket = !self.client.has_stale_spill() || self.has_mistake(Mistake::SpillWithoutTicket);
+        let has_ticket = !self.client.has_stale_spill() || self.has_bug(SeededBug::SpillWithoutTicket);
         let content = self.client.spill_in_flight.take()?;
         // A real generation never repeats. Here it only differs from those that a task still names.
         let is_unused = |location: &SpillLocation| {
-            self.has_mistake(Mistake::ReuseSpillLocation)
+            self.has_bug(SeededBug::ReuseSpillLocation)
                 || self.client.tasks.iter().flatten().all(|task| task.state != PageState::Spilled(*location))
         };
         let location = (0..).map(|generation| SpillLocation { slot: 0, generation }).find(is_unused)?;
@@ -411,7 +408,7 @@ impl Executor<'_> {
         (!is_validating && self.client.relocation.is_none()).then_some(())?;
         for (slot, segment) in (0..).zip(&mut self.client.segments) {
             let is_referenced = self.client.state.get_segment_location() == Some(get_location(slot))
-                && (self.client.state.is_stored() || self.mistake != Some(Mistake::ReleaseKeptSegment));
+                && (self.client.state.is_stored() || self.bug != Some(SeededBug::ReleaseKeptSegment));
             segment.take_if(|_| !is_referenced);
         }
         Some(())

@@ -5,17 +5,17 @@
 mod client;
 mod guest;
 mod kernel;
-mod mistakes;
 #[path = "../../src/page_state.rs"]
 #[allow(dead_code, reason = "the client uses the rest")]
 mod page_state;
+mod seeded_bugs;
 mod system;
 
 use std::thread::available_parallelism;
 
 use stateright::{Checker, HasDiscoveries, Model};
 
-use crate::mistakes::Mistake;
+use crate::seeded_bugs::SeededBug;
 use crate::system::{PageModel, Scope};
 
 const BASE: Scope = Scope {
@@ -57,9 +57,9 @@ const PARALLEL_SPILLING: Scope = Scope {
 const SPILLING_DURING_A_BATCH: Scope = Scope { has_spilling: true, has_atomic_faults: true, ..BASE };
 const KEPT_PAGES: Scope = Scope { has_kept_pages: true, has_discards: true, has_corruption: true, ..BASE };
 
-fn run_checker(scope: Scope, mistake: Option<Mistake>) -> impl Checker<PageModel> {
+fn run_checker(scope: Scope, bug: Option<SeededBug>) -> impl Checker<PageModel> {
     let thread_count = available_parallelism().map_or(1, usize::from).min(8);
-    let builder = PageModel { scope, mistake }.checker().threads(thread_count);
+    let builder = PageModel { scope, bug }.checker().threads(thread_count);
     builder.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()
 }
 
@@ -93,21 +93,21 @@ fn no_interleaving_of_all_features_violates_a_property() {
 }
 
 #[test]
-fn every_seeded_mistake_violates_its_property() {
-    for (mistake, property) in Mistake::ALL {
-        let scope = match mistake {
-            Mistake::IgnoreTicket => OVERLAPPING_BATCHES,
-            Mistake::RelocateAnyLocation => COMPACTION,
-            Mistake::ForgetWaiterOfStalePlan => PARALLEL_FAULTS,
-            Mistake::PoisonStaleLoad | Mistake::ReuseSpillLocation | Mistake::SpillWithoutTicket => {
+fn every_seeded_bug_violates_its_property() {
+    for (bug, property) in SeededBug::ALL {
+        let scope = match bug {
+            SeededBug::IgnoreTicket => OVERLAPPING_BATCHES,
+            SeededBug::RelocateAnyLocation => COMPACTION,
+            SeededBug::ForgetWaiterOfStalePlan => PARALLEL_FAULTS,
+            SeededBug::PoisonStaleLoad | SeededBug::ReuseSpillLocation | SeededBug::SpillWithoutTicket => {
                 PARALLEL_SPILLING
             }
-            Mistake::RevertWithoutComparing | Mistake::ReleaseKeptSegment => KEPT_PAGES,
-            Mistake::UnmapCopiedZeroPage => ZERO_PAGES,
+            SeededBug::RevertWithoutComparing | SeededBug::ReleaseKeptSegment => KEPT_PAGES,
+            SeededBug::UnmapCopiedZeroPage => ZERO_PAGES,
             _ => FAULTS_AND_DISCARDS,
         };
-        let path = run_checker(scope, Some(mistake)).discovery(property);
-        let path = path.unwrap_or_else(|| panic!("{mistake:?} does not violate {property:?}"));
-        println!("{mistake:?}: {:?}", path.into_actions());
+        let path = run_checker(scope, Some(bug)).discovery(property);
+        let path = path.unwrap_or_else(|| panic!("{bug:?} does not violate {property:?}"));
+        println!("{bug:?}: {:?}", path.into_actions());
     }
 }

@@ -5,8 +5,8 @@ use stateright::{Model, Property};
 use crate::client::{Client, ClientStep, Executor};
 use crate::guest::{Content, Expectation};
 use crate::kernel::{Advice, Discard, Entry, Frame, Kernel};
-use crate::mistakes::Mistake;
 use crate::page_state::PageState;
+use crate::seeded_bugs::SeededBug;
 
 pub const ACCESS_IS_CORRECT: &str = "an access sees the last write, and SIGBUS only after corruption";
 pub const MEMORY_IS_CHARGED: &str = "a page in RAM is charged";
@@ -78,7 +78,7 @@ pub struct Scope {
 
 pub struct PageModel {
     pub scope: Scope,
-    pub mistake: Option<Mistake>,
+    pub bug: Option<SeededBug>,
 }
 
 impl Model for PageModel {
@@ -163,7 +163,7 @@ impl Model for PageModel {
                 let content = client.segments[usize::from(slot)].as_mut()?;
                 *content = SEGMENT_CONTENTS.into_iter().find(|other| other != content)?;
             }
-            Step::Client(step) => Executor { client, kernel, mistake: self.mistake }.execute(step)?,
+            Step::Client(step) => Executor { client, kernel, bug: self.bug }.execute(step)?,
         }
         (system != *previous).then_some(system)
     }

@@ -1,7 +1,7 @@
 //! The calls that give memory to another userfaultfd, to a device or to a nested guest.
 //!
 //! VFIO, vDPA, VDUSE and AF_XDP pin pages without being able to wait for a userfaultfd, and get `EFAULT` at a page
-//! that is not mapped. `journal/pinned-memory.md` has the survey.
+//! that is not mapped. `journal/pinned-memory.md` lists the interfaces.
 
 use std::ffi::{c_int, c_ulong, c_void};
 use std::ops::Range;

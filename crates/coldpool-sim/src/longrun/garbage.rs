@@ -16,7 +16,7 @@ use crate::{
 
 /// Lets running VMs answer a liveness query, and is well below the liveness query's timeout.
 const QUERY_DELAY: Duration = Duration::from_millis(500);
-/// Covers the service's timeouts for a silent holder and several retries after them.
+/// Covers the service's timeouts for an unresponsive holder and several retries after them.
 const PAUSE_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -153,14 +153,14 @@ pub struct PausedHolderReport {
 pub fn measure_paused_holder(
     launcher: &Launcher,
     scale: Scale,
-    moment: PausePoint,
+    pause_point: PausePoint,
 ) -> Result<PausedHolderReport> {
     let mut host = Host::start_evicted(launcher, scale, scale.create_service_spec())?;
     let (initial_mib, initial_rewritten_mib) = (host.measure_segment_mib()?, host.get_rewritten_mib()?);
     let round_count = host.service.get_status()?.compaction.finished_round_count;
     host.service.pause()?;
     refault_most_pages(&mut host)?;
-    if moment == PausePoint::BeforeQuery {
+    if pause_point == PausePoint::BeforeQuery {
         host.fleet[0].pause()?;
     }
     // The last VM with the same image holds the liveness query open until the first one is paused.
@@ -168,7 +168,7 @@ pub fn measure_paused_holder(
     host.fleet[neighbour_index].pause()?;
     resume_compaction(&mut host, round_count)?;
     thread::sleep(QUERY_DELAY);
-    if moment == PausePoint::AfterRefault {
+    if pause_point == PausePoint::AfterRefault {
         let pages = 0..host.fleet[0].get_page_count() * 9 / 10;
         host.fleet[0].execute::<()>(&Command::Restore { pages })?;
     }

@@ -14,9 +14,9 @@ pub(super) const DOMAIN: &str = "longrun";
 /// Far above the expected time of any step; it only turns a hang into an error.
 pub(super) const OPERATION_TIMEOUT: Duration = Duration::from_secs(240);
 /// Longer than the service's maintenance interval and a liveness query's timeout.
-const QUIET_PERIOD: Duration = Duration::from_secs(2);
+const STABILITY_PERIOD: Duration = Duration::from_secs(2);
 /// The service spaces the liveness queries of a segment by this much per holder.
-const QUIET_PERIOD_PER_VM: Duration = Duration::from_millis(10);
+const STABILITY_PERIOD_PER_VM: Duration = Duration::from_millis(10);
 const VMS_PER_IMAGE: usize = 25;
 
 #[derive(Clone, Copy, Debug)]
@@ -109,14 +109,14 @@ impl Host {
 
     /// Waits until no segment has been written or freed for a while, and returns when that last happened.
     pub fn wait_for_compaction(&mut self) -> Result<Instant> {
-        let quiet_period = QUIET_PERIOD + QUIET_PERIOD_PER_VM * u32::try_from(self.fleet.len())?;
+        let stability_period = STABILITY_PERIOD + STABILITY_PERIOD_PER_VM * u32::try_from(self.fleet.len())?;
         let (mut change_time, mut previous_state) = (Instant::now(), None);
         self.service.wait_for_status(OPERATION_TIMEOUT, |status| {
             let state = Some((status.compaction.rewritten_bytes, status.usage.object_bytes));
             if std::mem::replace(&mut previous_state, state) != state {
                 change_time = Instant::now();
             }
-            status.compaction.active_round_count == 0 && change_time.elapsed() > quiet_period
+            status.compaction.active_round_count == 0 && change_time.elapsed() > stability_period
         })?;
         Ok(change_time)
     }

@@ -1,4 +1,4 @@
-//! What a VM gets from a service that has no memory, or does not answer.
+//! What a VM gets from a service that has no capacity, or does not answer.
 
 use std::fs;
 use std::time::Duration;

@@ -4,7 +4,7 @@ use crate::page_state::{PageState, Transition};
 use crate::system::{ACCESS_IS_CORRECT, MEMORY_IS_CHARGED, NO_WAITER_IS_FORGOTTEN, STAGING_AGREES};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Mistake {
+pub enum SeededBug {
     // In the transitions.
     IgnoreTicket,
     CommitStagedPage,
@@ -28,8 +28,8 @@ pub enum Mistake {
     ReleaseKeptSegment,
 }
 
-impl Mistake {
-    /// Each mistake with the property that it violates first.
+impl SeededBug {
+    /// Each bug with the property that it violates first.
     pub const ALL: [(Self, &str); 19] = [
         (Self::IgnoreTicket, ACCESS_IS_CORRECT),
         (Self::CommitStagedPage, ACCESS_IS_CORRECT),
@@ -52,7 +52,7 @@ impl Mistake {
         (Self::ReleaseKeptSegment, ACCESS_IS_CORRECT),
     ];
 
-    /// Returns the wrong successor of `state`, if this mistake changes that transition.
+    /// Returns the wrong successor of `state`, if this bug changes that transition.
     pub fn override_transition(self, state: PageState, transition: Transition) -> Option<PageState> {
         use PageState::*;
         match (self, state, transition) {
