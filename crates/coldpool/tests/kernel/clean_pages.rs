@@ -26,9 +26,7 @@ fn evict_without_service(vm: &LocalVm, expected_count: usize) -> Result<()> {
 #[test]
 fn pages_that_were_only_read_leave_again_without_the_service() {
     for_each_page_size(|spec: VmSpec| {
-        let service = start_service()?;
-        let vm =
-            LocalVm::attach(create_options(&service.get_socket_path(DOMAIN)), create_filled_guest(&spec)?)?;
+        let (service, vm) = LocalVm::start_with_guest(create_filled_guest(&spec)?)?;
         vm.evict_all()?;
         drop(service);
         for _ in 0..2 {
@@ -104,9 +102,7 @@ fn compaction_copies_no_page_that_is_in_ram() {
 fn vm_at_its_allowance_drops_clean_pages_before_it_spills() {
     const PAGE_COUNT: usize = 8192;
     run_isolated(|| {
-        let spill_file = tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR"))?;
-        let (mut service, vm) =
-            MockService::start_with_admission(PAGE_COUNT, Some(spill_file), MockService::admit_region)?;
+        let (mut service, vm, _) = MockService::start_with_spill_file(PAGE_COUNT)?;
         for start in (0..PAGE_COUNT).step_by(256) {
             evict_with(&vm, start..start + 256, || service.serve_request().map(drop))?;
         }

@@ -10,11 +10,6 @@ use crate::support::*;
 const PAGE_COUNT: usize = 16384;
 const VM_BYTES: usize = PAGE_COUNT * PAGE_SIZE;
 
-fn start_vm_with_spill_file() -> Result<(MockService, LocalVm)> {
-    let spill_file = tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR"))?;
-    MockService::start_with_admission(PAGE_COUNT, Some(spill_file), MockService::admit_region)
-}
-
 /// Asks for all unused allowance, so that the next reclaim takes memory that is in use.
 fn reclaim_unused_allowance(service: &mut MockService) -> Result<()> {
     service.reclaim_allowance(1024 * MIB, false).map(drop)
@@ -23,7 +18,7 @@ fn reclaim_unused_allowance(service: &mut MockService) -> Result<()> {
 #[test]
 fn reclaim_by_compression_frees_memory_and_never_spills() {
     run_isolated(|| {
-        let (mut service, vm) = start_vm_with_spill_file()?;
+        let (mut service, vm, _) = MockService::start_with_spill_file(PAGE_COUNT)?;
         reclaim_unused_allowance(&mut service)?;
         service.peer.send_message(&ServiceMessage::ReclaimByCompression { bytes: 8 * MIB })?;
         let report = loop {
@@ -55,7 +50,7 @@ fn reclaim_by_compression_frees_memory_and_never_spills() {
 fn hot_pages_stay_in_ram_while_cold_ones_are_spilled() {
     const HOT_STRIDE: usize = 16;
     run_isolated(|| {
-        let (mut service, vm) = start_vm_with_spill_file()?;
+        let (mut service, vm, _) = MockService::start_with_spill_file(PAGE_COUNT)?;
         service.peer.send_message(&ServiceMessage::SetEvictionMode(EvictionMode::Off))?;
         reclaim_unused_allowance(&mut service)?;
         let touch_hot_pages =

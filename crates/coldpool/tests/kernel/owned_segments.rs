@@ -14,10 +14,7 @@ const VM_BYTES: usize = PAGE_COUNT * PAGE_SIZE;
 /// Returns a filled VM whose allowance is its full size, and the bytes of that.
 fn start_isolated_vm() -> Result<(MockService, LocalVm, usize)> {
     let (mut service, registration) = MockService::start_isolated(PAGE_COUNT)?;
-    let needs = service.peer.receive_until(|message, _| match message {
-        ClientMessage::Admit { needs } => Some(needs),
-        _ => None,
-    })?;
+    let needs = service.receive_admission_request()?;
     service.peer.send_message(&ServiceMessage::Grant { bytes: needs.demand_bytes })?;
     service.peer.send_message(&ServiceMessage::Admitted)?;
     Ok((service, registration.join().unwrap()?, needs.demand_bytes))

@@ -1,6 +1,6 @@
 //! Faults of one VM that are in progress at the same time.
 
-use std::fs::{self, File};
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
@@ -13,10 +13,9 @@ const PAGE_COUNT: usize = 8192;
 
 /// Returns a VM with memory for all of its pages, those that it has spilled, and a gate on its spill file.
 fn start_vm_with_hanging_disk() -> Result<(MockService, LocalVm, Vec<usize>, ReadGate)> {
-    let spill_file: File = tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let (mut service, vm, spill_file) = MockService::start_with_spill_file(PAGE_COUNT)?;
     let inode_number = spill_file.metadata()?.ino();
-    let (mut service, vm) =
-        MockService::start_with_admission(PAGE_COUNT, Some(spill_file), MockService::admit_region)?;
+    drop(spill_file);
     evict_with(&vm, 0..64, || service.serve_request().map(drop))?;
     service.reclaim_allowance(1024 * MIB, true)?;
     let is_spill_file = |number: &i32| {

@@ -2,7 +2,7 @@
 
 use std::thread;
 
-use coldpool_protocol::{ClientMessage, MemoryNeeds, Refusal, RefusalReason, ServiceMessage};
+use coldpool_protocol::{MemoryNeeds, Refusal, RefusalReason, ServiceMessage};
 use coldpool_segment::get_max_segment_size;
 
 use crate::support::*;
@@ -16,10 +16,7 @@ fn segment_reservations_use_part_of_the_minimum_allowance_and_never_its_floor() 
         let spill_file = tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR"))?;
         let mut needs = MemoryNeeds::default();
         let (mut service, vm) = MockService::start_with_admission(8192, Some(spill_file), |service| {
-            needs = service.peer.receive_until(|message, _| match message {
-                ClientMessage::Admit { needs } => Some(needs),
-                _ => None,
-            })?;
+            needs = service.receive_admission_request()?;
             service.peer.send_message(&ServiceMessage::Grant { bytes: needs.demand_bytes })?;
             service.peer.send_message(&ServiceMessage::Admitted)
         })?;

@@ -13,19 +13,9 @@ use crate::support::*;
 
 const PAGE_COUNT: usize = 8192;
 
-fn start_vm_with_spill_file() -> Result<(MockService, LocalVm, File)> {
-    let spill_file = tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR"))?;
-    let (service, vm) = MockService::start_with_admission(
-        PAGE_COUNT,
-        Some(spill_file.try_clone()?),
-        MockService::admit_region,
-    )?;
-    Ok((service, vm, spill_file))
-}
-
 /// Returns a VM at its minimum allowance, and its spill file, in which its pages are out of order.
 fn start_spilled_vm() -> Result<(MockService, LocalVm, File)> {
-    let (mut service, vm, spill_file) = start_vm_with_spill_file()?;
+    let (mut service, vm, spill_file) = MockService::start_with_spill_file(PAGE_COUNT)?;
     let report = service.reclaim_allowance(1024 * MIB, true)?;
     assert_eq!(report.returned_bytes, 1024 * MIB - report.needs.minimum_bytes);
     (0..PAGE_COUNT).try_for_each(|index| vm.guest.verify_page(index * 1021 % PAGE_COUNT).map(drop))?;
@@ -99,7 +89,7 @@ fn reclaims_and_restores_finish_under_constant_writes_and_lose_none() {
 #[test]
 fn reclaim_in_progress_leaves_the_allowance_that_an_admission_counts_on() {
     run_isolated(|| {
-        let (mut service, vm, _) = start_vm_with_spill_file()?;
+        let (mut service, vm, _) = MockService::start_with_spill_file(PAGE_COUNT)?;
         // Its minimum exceeds the size of the first region.
         let mapping = Mapping::new(8192 * MIB)?;
         service.peer.send_message(&ServiceMessage::Reclaim { bytes: 1024 * MIB, may_spill: true })?;

@@ -10,7 +10,8 @@ use anyhow::Result;
 use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_linux::socket::PacketListener;
 use coldpool_protocol::{
-    Capabilities, ClientId, ClientMessage, EvictionMode, PageReference, Report, ServiceMessage, VmCommand,
+    Capabilities, ClientId, ClientMessage, EvictionMode, MemoryNeeds, PageReference, Report, ServiceMessage,
+    VmCommand,
 };
 use coldpool_segment::{DomainId, Effort, EncodingSet, PAGE_SIZE, Page, PageIndex, SegmentId};
 use rustix::event::PollFlags;
@@ -102,6 +103,14 @@ impl MockService {
         Self::start_with_admission(page_count, None, Self::admit_region)
     }
 
+    /// Like [`Self::start`], and also returns the spill file that the VM got.
+    pub fn start_with_spill_file(page_count: usize) -> Result<(Self, LocalVm, File)> {
+        let spill_file = tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR"))?;
+        let (service, vm) =
+            Self::start_with_admission(page_count, Some(spill_file.try_clone()?), Self::admit_region)?;
+        Ok((service, vm, spill_file))
+    }
+
     pub fn start_with_admission(
         page_count: usize,
         spill_file: Option<File>,
@@ -152,8 +161,15 @@ impl MockService {
         Ok(Self { peer: accept_client(&self.listener, &create_legacy_response(false), None)?, ..self })
     }
 
+    pub fn receive_admission_request(&self) -> Result<MemoryNeeds> {
+        self.peer.receive_until(|message, _| match message {
+            ClientMessage::Admit { needs } => Some(needs),
+            _ => None,
+        })
+    }
+
     pub fn admit_region(&mut self) -> Result<()> {
-        self.peer.receive_until(|message, _| matches!(message, ClientMessage::Admit { .. }).then_some(()))?;
+        self.receive_admission_request()?;
         self.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB })?;
         self.peer.send_message(&ServiceMessage::Admitted)
     }
