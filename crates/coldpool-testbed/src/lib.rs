@@ -2,6 +2,7 @@
 //!
 //! `coldpool demo` links this crate. Benchmarks and the fault harness belong in `coldpool-sim`.
 
+mod base;
 mod content;
 mod fleet;
 mod guest;
@@ -18,6 +19,7 @@ mod vm;
 mod wait;
 mod workload;
 
+pub use base::build_base;
 pub use coldpool_segment::PAGE_SIZE;
 pub use content::{ContentMix, ContentSource, PageClass, SyntheticContent, load_dump_specs};
 pub use fleet::Fleet;

@@ -6,7 +6,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
-use coldpool_operator::{HostStatus, OperatorRequest};
+use coldpool_operator::{BaseState, HostStatus, OperatorRequest};
 use coldpool_protocol::paths::get_domain_socket_path;
 use procfs::{Current, Meminfo};
 use tempfile::TempDir;
@@ -38,6 +38,10 @@ impl ServiceSpec {
 
     pub fn from_config(text: &str) -> Self {
         Self { config_text: Some(text.to_owned()), ..Self::new(0, &[""; 0]) }
+    }
+
+    pub fn add_bases(&mut self, paths: &[PathBuf]) {
+        self.extra_arguments.extend(paths.iter().map(|path| format!("--base={}", path.display())));
     }
 
     /// Also writes the configuration file, if there is one.
@@ -175,6 +179,17 @@ impl ServiceProcess {
             bail!("{error}; last status: {summary:?}");
         }
         last_status
+    }
+
+    /// Waits until no base is loading, and fails if one was skipped.
+    pub fn wait_for_bases(&mut self) -> Result<()> {
+        let status = self.wait_for_status(START_TIMEOUT, |status| {
+            status.bases.iter().all(|base| base.state != BaseState::Loading)
+        })?;
+        match status.bases.into_iter().find_map(|base| base.path.zip(base.error)) {
+            Some((path, error)) => bail!("{path}: {error}"),
+            None => Ok(()),
+        }
     }
 
     /// Waits until `client_count` clients have reconnected and their segments are indexed.

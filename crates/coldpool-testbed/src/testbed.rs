@@ -23,7 +23,8 @@ pub struct Testbed {
 impl Testbed {
     /// Starts the service and empty VMs that are not attached yet.
     pub fn start(launcher: &Launcher, service_spec: ServiceSpec, vm_specs: Vec<VmSpec>) -> Result<Self> {
-        let service = ServiceProcess::start(launcher, service_spec)?;
+        let mut service = ServiceProcess::start(launcher, service_spec)?;
+        service.wait_for_bases()?;
         let fleet = Fleet::spawn(launcher, vm_specs)?;
         let baseline = measure_memory(&fleet.get_pids())?;
         Ok(Self { fleet, service, baseline })

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::time::Duration;
 
-use coldpool_operator::{DomainStatus, HostStatus, Usage, VmStatus};
+use coldpool_operator::{BaseState, DomainStatus, HostStatus, Usage, VmStatus};
 use coldpool_protocol::{ClientStatistics, DomainName, EvictionMode, LatencyHistogram, VmName};
 
 use crate::text_table::{Column, format_bytes, format_table};
@@ -233,10 +233,17 @@ fn shorten_name(name: &str) -> String {
 
 fn list_host_notes(host: &HostStatus) -> Vec<Option<String>> {
     let unknown_size = format_bytes(host.unknown_client_bytes);
-    vec![
+    let mut notes = vec![
+        (host.base_bytes > 0).then(|| format!("{} in bases", format_bytes(host.base_bytes))),
         (host.unknown_client_bytes > 0).then(|| format!("{unknown_size} charged for unknown clients")),
         host.spill_error.as_ref().map(|error| format!("CANNOT SPILL: {error}")),
-    ]
+    ];
+    notes.extend(host.bases.iter().filter(|base| base.state != BaseState::Loaded).map(|base| {
+        let name = base.path.as_ref().or(base.id.as_ref())?;
+        let cause = base.error.as_ref().map(|error| format!(": {error}")).unwrap_or_default();
+        Some(format!("base {name} {}{cause}", get_variant_name(base.state)))
+    }));
+    notes
 }
 
 fn list_domain_notes(domain: &DomainStatus) -> Vec<Option<String>> {

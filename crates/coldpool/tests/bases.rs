@@ -228,6 +228,10 @@ fn unusable_base_fails_a_reload_and_is_skipped_by_a_start() -> Result<()> {
             "{:?}",
             status.bases
         );
+        let mut command = std::process::Command::new(PROGRAM_PATH);
+        let output =
+            command.args(["status", "--runtime-dir"]).arg(service.get_runtime_directory()).output()?;
+        assert!(String::from_utf8(output.stdout)?.contains(&format!("base {} skipped: ", path.display())));
     }
     Ok(())
 }

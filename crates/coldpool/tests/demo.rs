@@ -55,11 +55,25 @@ fn without_arguments_it_pools_synthetic_memory_and_cleans_up() {
 #[test]
 fn identical_dumps_are_shared_before_and_after_the_restart() {
     let dumps = create_dumps();
-    let output = run_successfully(Command::new(PROGRAM).args(["demo", "--dumps"]).arg(dumps.path()));
+    let output =
+        run_successfully(Command::new(PROGRAM).args(["demo", "--shared", "--dumps"]).arg(dumps.path()));
     assert!(output.contains("hold 128.0 MiB in non-zero pages"), "{output}");
     assert_eq!(find_values(&output, "Checked all"), ["65536", "65536"]);
     // The data is incompressible, so only sharing can give a ratio above 1.
     assert_both_ratios_exceed(&output, 2.0);
+}
+
+#[test]
+fn identical_dumps_of_isolated_vms_are_shared_only_through_a_base() {
+    let dumps = create_dumps();
+    let run_program =
+        |arguments: &[&str]| run_successfully(Command::new(PROGRAM).current_dir(&dumps).args(arguments));
+    let output = run_program(&["demo", "--dumps", "."]);
+    assert!(find_values(&output, "Ratio:")[0].parse::<f64>().unwrap() <= 1.0, "{output}");
+    fs::create_dir(dumps.path().join("public")).unwrap();
+    fs::hard_link(dumps.path().join("0.ram"), dumps.path().join("public/image")).unwrap();
+    run_program(&["base", "build", "--output", "image.base", "public"]);
+    assert_both_ratios_exceed(&run_program(&["demo", "--dumps", ".", "--base", "image.base"]), 2.0);
 }
 
 #[test]
@@ -73,7 +87,7 @@ fn an_unprivileged_user_is_told_about_user_mode_faults() {
     if geteuid().is_root() {
         command.uid(NOBODY_UID).gid(NOBODY_UID);
     }
-    let output = run_successfully(command.args(["demo", "--dumps"]).arg(dumps.path()));
+    let output = run_successfully(command.args(["demo", "--shared", "--dumps"]).arg(dumps.path()));
     assert_both_ratios_exceed(&output, 2.0);
     if geteuid().is_root() {
         let is_device_open =

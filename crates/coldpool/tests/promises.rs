@@ -24,18 +24,39 @@ fn create_isolating_environment() -> Environment {
     Environment { isolates_vms: true, ..create_environment() }
 }
 
-fn run_short_round(environment: &Environment, has_spill_directory: bool) {
-    let spec = RoundSpec {
+fn create_round_spec(has_spill_directory: bool) -> RoundSpec {
+    RoundSpec {
         seed: 1,
         vm_count: 6,
         vm_size_bytes: 24 * MIB,
         has_spill_directory,
+        has_base: false,
         failure_count: 30,
         read_count: 200_000,
         mean_action_interval: Duration::from_millis(100),
         vm_pages_per_second: 10_000,
-    };
-    println!("{:#?}", faults::run_round(environment, spec).unwrap());
+    }
+}
+
+fn run_short_round(environment: &Environment, has_spill_directory: bool) {
+    println!("{:#?}", faults::run_round(environment, create_round_spec(has_spill_directory)).unwrap());
+}
+
+#[test]
+fn random_failures_and_changes_of_a_base_violate_no_promise_to_isolated_vms() {
+    let spec = RoundSpec { has_base: true, ..create_round_spec(true) };
+    println!("{:#?}", faults::run_round(&create_isolating_environment(), spec).unwrap());
+}
+
+#[test]
+fn random_failures_and_changes_of_a_base_violate_no_promise_to_sharing_vms() {
+    let spec = RoundSpec { has_base: true, ..create_round_spec(false) };
+    println!("{:#?}", faults::run_round(&create_environment(), spec).unwrap());
+}
+
+#[test]
+fn restart_adopts_twelve_bases() {
+    faults::run_restart(&create_isolating_environment(), 24, MIB, &[2 * MIB; 12]).unwrap();
 }
 
 #[test]
@@ -68,7 +89,7 @@ fn restart_with_a_paused_isolated_vm_does_not_overgrant() {
 #[test]
 fn vms_reconnect_and_are_all_compacted_after_a_restart() {
     for environment in [create_environment(), create_isolating_environment()] {
-        faults::run_restart(&environment, 50, MIB).unwrap();
+        faults::run_restart(&environment, 50, MIB, &[]).unwrap();
     }
 }
 

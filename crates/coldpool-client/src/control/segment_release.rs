@@ -9,7 +9,7 @@ use coldpool_linux::thread::Yielder;
 use coldpool_segment::{PAGE_SIZE, SegmentId};
 
 use crate::page_state::{Access, PageState, SegmentSlot, Transition};
-use crate::pager::Pager;
+use crate::pager::{Pager, RestoreError};
 use crate::restorer::{Loader, restore_pages};
 use crate::shared::Shared;
 
@@ -103,8 +103,13 @@ impl Release {
             Err(step) => return step,
         };
         restore_pages(shared, &mut self.loader, yielder, plan, |pager, failures| {
-            // The next pass takes the pages for which the kernel is busy.
-            failures.iter().for_each(|(address, error)| drop(pager.handle_restore_error(*address, error)));
+            for (address, error) in failures.iter() {
+                match error {
+                    RestoreError::Load(_) => pager.fail_page(*address, error),
+                    // The next pass takes the pages for which the kernel is busy.
+                    _ => drop(pager.handle_restore_error(*address, error)),
+                }
+            }
         });
         Step::Continue
     }

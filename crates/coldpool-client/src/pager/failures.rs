@@ -35,7 +35,11 @@ impl Pager {
                 abort_process(format_args!("cannot restore or poison the page at {address:#x}: {error}"))
             }
             _ => {
-                self.fail_page(address, state, error);
+                if self.counters.poisoned_page_count == 0 {
+                    self.failure_report_deadline = Some(Instant::now() + FAILURE_REPORT_TIMEOUT);
+                    self.has_wake_request = true;
+                }
+                self.fail_page(address, error);
                 self.poison_page(address)
             }
         }
@@ -53,12 +57,10 @@ impl Pager {
         }
     }
 
-    fn fail_page(&mut self, address: usize, state: PageState, error: &RestoreError) {
+    /// Records that the page is lost. The VM runs on until it accesses the page.
+    pub fn fail_page(&mut self, address: usize, error: &RestoreError) {
         print_error(format_args!("cannot restore the page at {address:#x}: {error}"));
-        if self.counters.poisoned_page_count == 0 {
-            self.failure_report_deadline = Some(Instant::now() + FAILURE_REPORT_TIMEOUT);
-            self.has_wake_request = true;
-        }
+        let state = self.get_region_mut(address).get_state(address);
         if let (PageState::Evicted { location, .. }, RestoreError::Load(LoadError::Segment(_))) =
             (state, error)
         {

@@ -14,6 +14,7 @@ use super::{
 use crate::Launcher;
 
 const MAX_RESUME_SECONDS: f64 = 2.0;
+const MAX_BASE_SECONDS: f64 = 5.0;
 
 /// Check the promises while the service and VMs are killed, paused and restarted
 #[derive(clap::Args)]
@@ -68,6 +69,12 @@ enum Scenario {
         vm_count: usize,
         #[arg(long, default_value_t = 1)]
         vm_size_mib: usize,
+        /// Divide the VMs among this many images with a public base each, which must be usable again within 5 s
+        #[arg(long, default_value_t = 0)]
+        base_count: usize,
+        /// The distinct pages of each base
+        #[arg(long, default_value_t = 1024)]
+        base_size_mib: usize,
     },
     /// Restart with paused VMs and an intact, lost or stale ledger
     Recovery {
@@ -80,6 +87,9 @@ enum Scenario {
 struct RoundArguments {
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Serve a public base, and replace, remove and damage its file
+    #[arg(long)]
+    base: bool,
     /// VMs on each host
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(4..))]
     vm_count: u16,
@@ -125,8 +135,13 @@ impl FaultsCommand {
             Scenario::CrashPoints { job_count } => {
                 json!(run_crash_points(environment, usize::MAX, job_count)?)
             }
-            Scenario::Restart { vm_count, vm_size_mib } => {
-                let report = run_restart(environment, vm_count, vm_size_mib << 20)?;
+            Scenario::Restart { vm_count, vm_size_mib, base_count, base_size_mib } => {
+                let base_sizes = vec![base_size_mib << 20; base_count];
+                let report = run_restart(environment, vm_count, vm_size_mib << 20, &base_sizes)?;
+                ensure!(
+                    report.base_seconds <= report.reconnect_seconds + MAX_BASE_SECONDS || base_count == 0,
+                    "the bases were usable too late: {report:?}"
+                );
                 ensure!(
                     report.reconnect_seconds <= MAX_RESUME_SECONDS,
                     "the VMs reconnected too late: {report:?}"
@@ -147,6 +162,7 @@ fn run_two_rounds(environment: &Environment, arguments: &RoundArguments) -> Resu
             vm_count: arguments.vm_count.into(),
             vm_size_bytes: arguments.vm_size_mib << 20,
             has_spill_directory,
+            has_base: arguments.base,
             failure_count: arguments.failure_count.div_ceil(2),
             read_count: arguments.read_count.div_ceil(2),
             mean_action_interval: arguments.action_interval,

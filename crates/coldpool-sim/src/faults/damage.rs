@@ -1,4 +1,4 @@
-//! Damage to the files of a host: the ledger, and a VM's spill file.
+//! Damage to the files of a host: the ledger, a VM's spill file and a public base.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -9,8 +9,10 @@ use anyhow::{Context, Result};
 use procfs::process::{FDTarget, Process};
 use rustix::fs::FallocateFlags;
 use serde::Serialize;
+use tempfile::TempDir;
 
-use crate::ServiceProcess;
+use super::Environment;
+use crate::{PAGE_SIZE, ServiceProcess, build_base};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub enum LedgerDamage {
@@ -95,4 +97,56 @@ pub fn damage_spill_file(pid: u32, spill_directory: &Path, damage: SpillDamage) 
     }
     .with_context(|| format!("cannot damage the spill file of process {pid}"))?;
     Ok(true)
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum BaseChange {
+    /// Added, or replaced by the other version.
+    Replaced,
+    Removed,
+    Corrupted,
+    Truncated,
+}
+
+/// The configured base of a host, with two versions that each cover three quarters of the VMs' image.
+pub struct BaseFile {
+    directory: TempDir,
+    /// The first is the one that was installed last.
+    pub versions: [Vec<u8>; 2],
+}
+
+impl BaseFile {
+    pub fn build(environment: &Environment, vm_size_bytes: usize) -> Result<Self> {
+        let directory = TempDir::with_prefix_in("coldpool-base-", &environment.disk_directory)?;
+        let mut file = Self { directory, versions: Default::default() };
+        let (page_count, path) = (vm_size_bytes / PAGE_SIZE, file.get_path());
+        for (index, pages) in [(1, page_count / 4..page_count), (0, 0..page_count / 4 * 3)] {
+            build_base(&environment.launcher, 0, pages, &path)?;
+            file.versions[index] = fs::read(&path)?;
+        }
+        Ok(file)
+    }
+
+    pub fn get_path(&self) -> PathBuf {
+        self.directory.path().join("image.base")
+    }
+
+    /// Writes in place, so a service that is loading the base can see any mixture of old and new bytes.
+    pub fn apply_change(&mut self, change: BaseChange) -> io::Result<()> {
+        let (path, middle) = (self.get_path(), self.versions[0].len() / 2);
+        match change {
+            BaseChange::Replaced => {
+                self.versions.reverse();
+                fs::write(path, &self.versions[0])
+            }
+            BaseChange::Removed if path.exists() => fs::remove_file(path),
+            BaseChange::Removed => Ok(()),
+            BaseChange::Corrupted => {
+                let mut bytes = self.versions[0].clone();
+                bytes[middle] ^= 1;
+                fs::write(path, bytes)
+            }
+            BaseChange::Truncated => fs::write(path, &self.versions[0][..middle]),
+        }
+    }
 }

@@ -1,11 +1,15 @@
 //! Samples `/proc` in the background, and checks the budget (P5) and the separation of domains (P3).
+//! Only a complete copy of one of the operator's bases may be held in two domains, and no VM may map it.
 //!
 //! A pass over the processes is not atomic: memory that moves from one VM to another during it can count
 //! twice. So the budget is checked against what two consecutive passes both saw, process by process and
 //! memfd by memfd. Resident set sizes are used because they need no page table walk, which would take
 //! long and could count a page before and after `UFFDIO_MOVE`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
@@ -14,10 +18,12 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::ServiceProcess;
-use crate::host_memory::{convert_size, list_memfds, visit_processes};
+use crate::host_memory::{OpenMemfd, convert_size, list_memfds, visit_processes};
+use crate::{PAGE_SIZE, ServiceProcess};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(2);
+/// Reading the mappings takes the `mmap_lock`, which the VM needs too.
+const SAMPLES_PER_MAPPING_CHECK: u64 = 64;
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct MemoryReport {
@@ -29,6 +35,8 @@ pub struct MemoryReport {
     pub sample_count: u64,
     /// Segments that were seen in more than one VM.
     pub shared_segment_count: usize,
+    /// Copies of bases that were seen in more than one VM.
+    pub shared_base_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -62,6 +70,8 @@ struct FirstHolder {
 struct Sampler {
     previous_pass: HashMap<Allocation, usize>,
     first_holders: HashMap<u64, FirstHolder>,
+    base_contents: Vec<Vec<u8>>,
+    base_inodes: HashSet<u64>,
     report: MemoryReport,
     violation: Option<String>,
 }
@@ -102,6 +112,10 @@ impl Monitor {
         if report.budget_bytes != budget_bytes {
             *report = MemoryReport { budget_bytes, ..MemoryReport::default() };
         }
+    }
+
+    pub fn declare_bases(&self, contents: &[Vec<u8>]) {
+        self.0.sampler.lock().base_contents = contents.to_vec();
     }
 
     /// Starts to count a VM that has no client yet.
@@ -145,7 +159,7 @@ impl SharedState {
 impl Sampler {
     fn check_processes(&mut self, processes: &WatchedProcesses) -> Result<()> {
         let pids: Vec<u32> = processes.vms.keys().copied().chain(processes.service_pid).collect();
-        let (mut pass, mut holdings) = (HashMap::new(), Vec::new());
+        let (mut pass, mut holdings, mut mapping_pid) = (HashMap::new(), Vec::new(), None);
         visit_processes(&pids, |process| {
             let pid = process.pid.cast_unsigned();
             let vm = processes.vms.get(&pid);
@@ -156,14 +170,42 @@ impl Sampler {
             );
             for memfd in list_memfds(process)? {
                 pass.insert(Allocation::Memfd(memfd.inode), memfd.allocated_bytes);
-                holdings.extend(vm.map(|vm| (memfd.inode, pid, vm.domain_index)));
+                if let Some(vm) = vm
+                    && self.identify_base(&memfd).is_ok()
+                {
+                    holdings.push((memfd.inode, pid, vm.domain_index));
+                }
+            }
+            if vm.is_some()
+                && self.report.sample_count.is_multiple_of(SAMPLES_PER_MAPPING_CHECK)
+                && process.maps().is_ok_and(|maps| {
+                    maps.iter().any(|map| map.dev.0 == 0 && self.base_inodes.contains(&map.inode))
+                })
+            {
+                mapping_pid = Some(pid);
             }
             Ok(())
         })?;
+        ensure!(mapping_pid.is_none(), "P3 is violated: process {mapping_pid:?} maps a base");
         self.check_budget(pass).context("P5 is violated")?;
         holdings.into_iter().try_for_each(|(inode, pid, domain_index)| {
             self.check_holder(inode, pid, domain_index).context("P3 is violated")
         })
+    }
+
+    /// Adds a new `memfd` to `base_inodes` if it equals a base. Fails if its descriptor has been closed meanwhile.
+    fn identify_base(&mut self, memfd: &OpenMemfd) -> io::Result<()> {
+        let has_size = |content: &Vec<u8>| content.len().next_multiple_of(PAGE_SIZE) == memfd.allocated_bytes;
+        if self.first_holders.contains_key(&memfd.inode) || !self.base_contents.iter().any(has_size) {
+            return Ok(());
+        }
+        let (mut file, mut content) = (File::open(&memfd.path)?, Vec::new());
+        if file.metadata()?.ino() != memfd.inode {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        file.read_to_end(&mut content)?;
+        self.base_inodes.extend(self.base_contents.contains(&content).then_some(memfd.inode));
+        Ok(())
     }
 
     fn check_budget(&mut self, pass: HashMap<Allocation, usize>) -> Result<()> {
@@ -192,15 +234,17 @@ impl Sampler {
     fn check_holder(&mut self, inode: u64, pid: u32, domain_index: usize) -> Result<()> {
         let first =
             self.first_holders.entry(inode).or_insert(FirstHolder { pid, domain_index, is_shared: false });
+        let is_base = self.base_inodes.contains(&inode);
         ensure!(
-            first.domain_index == domain_index,
+            first.domain_index == domain_index || is_base,
             "memfd {inode} was held by process {} of domain {} and by process {pid} of domain {domain_index}",
             first.pid,
             first.domain_index
         );
         if first.pid != pid && !first.is_shared {
             first.is_shared = true;
-            self.report.shared_segment_count += 1;
+            self.report.shared_segment_count += usize::from(!is_base);
+            self.report.shared_base_count += usize::from(is_base);
         }
         Ok(())
     }

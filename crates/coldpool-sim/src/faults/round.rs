@@ -15,7 +15,7 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
 use serde::Serialize;
 
-use super::damage::{LedgerDamage, LedgerSnapshot, SpillDamage, damage_spill_file};
+use super::damage::{BaseChange, BaseFile, LedgerDamage, LedgerSnapshot, SpillDamage, damage_spill_file};
 use super::host::{
     DOMAINS, Environment, HANG_TIMEOUT, Host, check_reported_stop, create_vm_spec, describe_threads,
 };
@@ -36,6 +36,8 @@ pub struct RoundSpec {
     pub vm_size_bytes: usize,
     /// With a spill directory the budget is below the VMs' total size; without one it is just above.
     pub has_spill_directory: bool,
+    /// The host has a public base, which is replaced, removed and damaged during the round.
+    pub has_base: bool,
     /// The round lasts until it has reached both counts and exercised every mechanism.
     pub failure_count: usize,
     pub read_count: usize,
@@ -46,7 +48,9 @@ pub struct RoundSpec {
 impl RoundSpec {
     fn get_budget_bytes(&self) -> usize {
         let vm_share_bytes = self.vm_size_bytes / 4 * if self.has_spill_directory { 3 } else { 5 };
-        (16 << 20) + self.vm_count * ((2 << 20) + vm_share_bytes)
+        // A base takes a quarter of a VM, and its replacement needs the same again.
+        let base_bytes = usize::from(self.has_base) * self.vm_size_bytes / 2;
+        (16 << 20) + base_bytes + self.vm_count * ((2 << 20) + vm_share_bytes)
     }
 }
 
@@ -74,6 +78,7 @@ impl RoundReport {
             ("spilling", self.history.max_vm_spilled_bytes > 0 || !spec.has_spill_directory),
             ("compaction", self.compacted_bytes > 0),
             ("shared segments", self.memory.shared_segment_count > 0 || isolates_vms),
+            ("a replaced base", self.memory.shared_base_count > 1 || !spec.has_base),
         ];
         mechanisms.into_iter().find_map(|(name, is_exercised)| (!is_exercised).then_some(name))
     }
@@ -89,6 +94,7 @@ enum Action {
     PauseVm,
     ResumeVm,
     DamageSpillFile(SpillDamage),
+    ChangeBase(BaseChange),
     RequestCompaction,
     SnapshotLedger,
 }
@@ -128,6 +134,7 @@ impl Slot {
 struct Round {
     spec: RoundSpec,
     host: Host,
+    base_file: Option<BaseFile>,
     slots: Vec<Slot>,
     /// Counts the VMs started in each slot, which gives each its own seed.
     start_counts: Vec<u64>,
@@ -142,9 +149,17 @@ struct Round {
 
 /// Fails with the first violation of a promise, and the actions that preceded it.
 pub fn run_round(environment: &Environment, spec: RoundSpec) -> Result<RoundReport> {
+    let mut host = Host::start(environment, spec.get_budget_bytes(), spec.has_spill_directory)?;
+    let base_file = spec.has_base.then(|| BaseFile::build(environment, spec.vm_size_bytes)).transpose()?;
+    if let Some(file) = &base_file {
+        host.monitor.declare_bases(&file.versions);
+        host.service.spec.add_bases(&[file.get_path()]);
+        host.restart_service()?;
+    }
     let mut round = Round {
         spec,
-        host: Host::start(environment, spec.get_budget_bytes(), spec.has_spill_directory)?,
+        host,
+        base_file,
         slots: Vec::new(),
         start_counts: vec![0; spec.vm_count],
         outage: None,
@@ -222,7 +237,7 @@ impl Round {
             };
         }
         let is_alive = self.host.service.get_pid().is_some();
-        match generator.random_range(0..40) {
+        match generator.random_range(0..if self.spec.has_base { 49 } else { 40 }) {
             _ if self.slots[slot_index].is_paused && generator.random_bool(0.9) => Action::ResumeVm,
             0..4 if is_alive => Action::KillService(LedgerDamage::None),
             choice @ 4..8 if is_alive => Action::KillService(LedgerDamage::ALL[choice - 4]),
@@ -232,6 +247,10 @@ impl Round {
             26 if self.spec.has_spill_directory => Action::DamageSpillFile(SpillDamage::Zeroed),
             27 if self.spec.has_spill_directory => Action::DamageSpillFile(SpillDamage::Truncated),
             28..37 if self.outage.is_none() => Action::RequestCompaction,
+            40..46 => Action::ChangeBase(BaseChange::Replaced),
+            46 => Action::ChangeBase(BaseChange::Removed),
+            47 => Action::ChangeBase(BaseChange::Corrupted),
+            48 => Action::ChangeBase(BaseChange::Truncated),
             _ => Action::SnapshotLedger,
         }
     }
@@ -261,6 +280,13 @@ impl Round {
                 let directory = self.host.get_spill_directory().expect("the host has a spill directory");
                 is_failure = damage_spill_file(slot.vm.handle.get_pid(), directory, damage)?;
                 slot.has_damaged_spill_file |= is_failure;
+            }
+            Action::ChangeBase(change) => {
+                self.base_file.as_mut().expect("the host has a base").apply_change(change)?;
+                // A service that does not answer yet may not handle the signal yet.
+                if self.outage.is_none() && self.host.service.get_status().is_ok() {
+                    self.host.service.get_process().send_signal(rustix::process::Signal::HUP)?;
+                }
             }
             _ => is_failure = false,
         }

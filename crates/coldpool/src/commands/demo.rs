@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use coldpool_linux::userfaultfd::{FaultScope, OpenError, Userfaultfd};
 use coldpool_testbed::{
     ContentSource, Launcher, MemoryUsage, PAGE_SIZE, ServiceSpec, SyntheticContent, Testbed, VmSpec,
-    get_allocated_bytes, load_dump_specs, run_interruptibly,
+    build_base, get_allocated_bytes, load_dump_specs, run_interruptibly,
 };
 
 use crate::progress::start_progress_bar;
@@ -24,20 +24,26 @@ pub struct Arguments {
     /// Fill one VM from each raw RAM dump (*.ram) in this directory instead of using synthetic pages
     #[arg(long, value_name = "DIR")]
     dumps: Option<PathBuf>,
+    /// Use this public base; repeatable. Synthetic VMs get a base of their image by default
+    #[arg(long = "base", value_name = "FILE")]
+    bases: Vec<PathBuf>,
+    /// Let the VMs share pages in one trust domain instead of isolating them
+    #[arg(long)]
+    shared: bool,
 }
 
 pub fn execute(arguments: Arguments) -> Result<()> {
-    run_interruptibly(|| run_demo(choose_vm_specs(arguments)?))
+    run_interruptibly(|| run_demo(choose_vm_specs(&arguments)?, arguments))
 }
 
 /// Fits the guests into half of the available memory.
-fn choose_vm_specs(arguments: Arguments) -> Result<Vec<VmSpec>> {
+fn choose_vm_specs(arguments: &Arguments) -> Result<Vec<VmSpec>> {
     let mut system = sysinfo::System::new();
     system.refresh_memory();
     let cgroup_bytes = system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
     let limit_bytes = usize::try_from(system.available_memory().min(cgroup_bytes) / 2)?;
-    let Some(directory) = arguments.dumps else {
-        println!("Guest memory is synthetic. For real guests, see tools/build-guest-corpus and --dumps.");
+    let Some(directory) = &arguments.dumps else {
+        println!("Guest memory is synthetic. For real guests, see tools/mixed-corpus/build and --dumps.");
         let size_bytes = (limit_bytes / SYNTHETIC_VM_COUNT).min(MAX_SYNTHETIC_VM_BYTES);
         let specs = (0..SYNTHETIC_VM_COUNT as u64).map(|seed| {
             VmSpec::new(
@@ -48,7 +54,7 @@ fn choose_vm_specs(arguments: Arguments) -> Result<Vec<VmSpec>> {
         });
         return Ok(specs.collect());
     };
-    let mut specs = load_dump_specs(&directory)?;
+    let mut specs = load_dump_specs(directory)?;
     let dump_count = specs.len();
     let mut total_bytes = 0;
     for (index, spec) in specs.iter().enumerate() {
@@ -79,14 +85,31 @@ fn needs_user_mode_faults() -> Result<bool> {
     }
 }
 
-fn run_demo(mut specs: Vec<VmSpec>) -> Result<()> {
+fn run_demo(mut specs: Vec<VmSpec>, mut arguments: Arguments) -> Result<()> {
     let uses_user_mode_faults = needs_user_mode_faults()?;
     for spec in &mut specs {
         spec.uses_user_mode_faults = uses_user_mode_faults;
     }
-    println!("\n1. Starting a service and {} stand-in VMs in one trust domain", specs.len());
-    let service_spec = ServiceSpec::new(Testbed::compute_unconstrained_budget(&specs), &["demo"]);
-    let mut testbed = Testbed::start(&Launcher::new(env::current_exe()?), service_spec, specs)?;
+    let (domains, description) = if arguments.shared {
+        (&["demo"][..], "in one trust domain")
+    } else {
+        (&[][..], "that are isolated")
+    };
+    println!("\n1. Starting a service and {} stand-in VMs {description}", specs.len());
+    let launcher = Launcher::new(env::current_exe()?);
+    let base_directory = tempfile::tempdir()?;
+    if arguments.dumps.is_none() && arguments.bases.is_empty() {
+        arguments.bases.push(base_directory.path().join("image.base"));
+        build_base(&launcher, 0, 0..specs[0].size_bytes / PAGE_SIZE, &arguments.bases[0])?;
+    }
+    let base_bytes: usize =
+        arguments.bases.iter().map(|path| get_allocated_bytes(path)).sum::<Result<_, _>>()?;
+    let budget_bytes = Testbed::compute_unconstrained_budget(&specs) + base_bytes;
+    let mut service_spec = ServiceSpec::new(budget_bytes, domains);
+    service_spec.add_bases(&arguments.bases);
+    let mut testbed = Testbed::start(&launcher, service_spec, specs)?;
+    let base_size = format_bytes(testbed.service.get_status()?.base_bytes);
+    println!("   Public bases take {base_size}, which the figures below include.");
     println!("   Runtime directory: {}", testbed.service.get_runtime_directory().display());
     let fill_report = testbed.fleet.fill_all()?;
     let non_zero_bytes = fill_report.non_zero_page_count * PAGE_SIZE;
@@ -108,14 +131,6 @@ fn run_demo(mut specs: Vec<VmSpec>) -> Result<()> {
     testbed.service.wait_for_recovery(vm_count, Duration::from_secs(60))?;
     println!("   All {vm_count} VMs reconnected by themselves.");
     evict_guests(&mut testbed, page_count, non_zero_bytes)?;
-    let usage = testbed.measure_memory()?;
-    let unshared_bytes = testbed.fleet.get_pids().into_iter().try_fold(0, |total, pid| {
-        coldpool_testbed::measure_memory(&[pid]).map(|usage| total + usage.memfd_bytes)
-    })?;
-    println!(
-        "   Sharing resumed: each segment is held by {:.1} VMs on average.",
-        unshared_bytes as f64 / usage.memfd_bytes as f64
-    );
     verify_guests(&mut testbed).map(drop)
 }
 
@@ -171,7 +186,7 @@ fn verify_guests(testbed: &mut Testbed) -> Result<usize> {
 fn print_memory(usage: &MemoryUsage) {
     println!(
         "   Host memory as the kernel counts it: {}\n     \
-         anonymous {}, segments {}, page tables {}, kernel objects about {}",
+         anonymous {}, segments and bases {}, page tables {}, kernel objects about {}",
         format_bytes(usage.get_total_bytes()),
         format_bytes(usage.anonymous_bytes),
         format_bytes(usage.memfd_bytes),

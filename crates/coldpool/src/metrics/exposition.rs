@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use coldpool_operator::{HostStatus, Usage, VmStatus};
+use coldpool_operator::{BaseState, HostStatus, Usage, VmStatus};
 use coldpool_protocol::{EvictionMode, LatencyHistogram, RefusalReason};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
@@ -54,6 +54,8 @@ const HOST_METRICS: &[Definition<HostStatus>] = &[
     ("spill_failed", Gauge, "1 while no spill file can be created.", |host| host.spill_error.is_some().into()),
     ("committed_bytes", Gauge, "Allowances, segments, service memory and reserves; near the budget at any load.", |host| host.committed_bytes as f64),
     ("service_bytes", Gauge, "Memory of the service apart from segments.", |host| host.service_bytes as f64),
+    ("base_bytes", Gauge, "Memory of the public bases, including retired ones.", |host| host.base_bytes as f64),
+    ("skipped_bases", Gauge, "Configured bases that could not be loaded.", |host| host.bases.iter().filter(|base| base.state == BaseState::Skipped).count() as f64),
     ("unknown_client_bytes", Gauge, "Charge for clients without a ledger record.", |host| host.unknown_client_bytes as f64),
     ("recovering", Gauge, "1 while a restarted service waits for its clients.", |host| host.is_recovering.into()),
     ("published_bytes", Counter, "Segment bytes written by eviction.", |host| host.compaction.published_bytes as f64),

@@ -1,4 +1,4 @@
-//! A segment that goes bad after its commit stops only the VM that reads the bad block.
+//! A segment or base that goes bad after its commit stops only the VM that reads the bad block.
 
 use std::fs;
 use std::os::fd::AsRawFd;
@@ -6,7 +6,7 @@ use std::path::Path;
 
 use coldpool_client::{ClientOptions, FailureAction};
 use coldpool_segment::HEADER_SIZE;
-use coldpool_sim::wait_until;
+use coldpool_sim::{Command, wait_until};
 
 use crate::support::*;
 
@@ -15,6 +15,10 @@ const PAGE_COUNT: usize = 64;
 /// Seals forbid changing a segment, so this replaces the process's own descriptor with a changed copy.
 fn replace_segment(change: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
     let [(number, _)] = list_segments(std::process::id())?[..] else { anyhow::bail!("expected one segment") };
+    replace_file(number, change)
+}
+
+fn replace_file(number: i32, change: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
     let mut bytes = fs::read(format!("/proc/self/fd/{number}"))?;
     change(&mut bytes);
     // SAFETY: the number stays open, and its owner only reads from it.
@@ -37,7 +41,8 @@ fn read_all_pages(vm: &LocalVm) -> Result<()> {
 #[track_caller]
 fn assert_first_page_is_reported(outcome: &Outcome, signal: i32, cause: &str) {
     let message = outcome.assert_stopped_by(signal);
-    let address = outcome.get_log().lines().find_map(|line| line.strip_prefix("region: ")).unwrap();
+    let address = outcome.get_log().lines().find_map(|line| line.strip_prefix("region: "));
+    let address = address.unwrap_or_else(|| panic!("the VM stopped early: {}", outcome.get_log()));
     assert!(message.contains(address) && message.contains(cause), "{message}");
 }
 
@@ -69,6 +74,45 @@ fn corrupt_block_stops_its_reader_and_no_other_holder_of_the_segment() -> Result
     assert_eq!(list_segments(later_vm.get_pid())?[0].1, segments[0].1);
     assert_eq!([other_vm.verify_all()?, later_vm.verify_all()?], [PAGE_COUNT; 2]);
     Ok(())
+}
+
+#[test]
+fn damaged_base_page_stops_only_its_reader_and_a_restart_does_not_adopt_that_copy() {
+    let outcome = observe_isolated(|| {
+        let (directory, mut service) = (tempfile::tempdir()?, start_service()?);
+        let (base_path, socket_path) = (directory.path().join("base"), service.get_socket_path(DOMAIN));
+        coldpool_sim::build_base(&service.launcher, 0, 0..PAGE_COUNT, &base_path)?;
+        service.spec.add_bases(std::slice::from_ref(&base_path));
+        service.restart()?;
+        service.wait_for_bases()?;
+        let vm = LocalVm::connect(&socket_path, PAGE_COUNT)?;
+        let share_page = |index| vm.guest.write_page(index, coldpool_sim::PageClass::Shared).map(drop);
+        vm.get_all_pages().try_for_each(share_page)?;
+        vm.evict_all()?;
+
+        let is_base = |number: &i32| {
+            fs::read_link(format!("/proc/self/fd/{number}"))
+                .is_ok_and(|name| name.to_string_lossy().contains("coldpool-base"))
+        };
+        let number = fs::read_dir("/proc/self/fd")?
+            .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+            .find(is_base);
+        let offset = size_of::<coldpool_segment::BaseHeader>() + 100;
+        replace_file(number.expect("the client holds the base"), |bytes| bytes[offset] ^= 1)?;
+        service.restart()?;
+        wait_until(TIMEOUT, "the verification", || {
+            Ok(service.read_log().contains("copy of a base is unusable"))
+        })?;
+        service.wait_for_bases()?;
+        let mut other_vm = spawn_evicted_vm(&service.get_socket_path(OTHER_DOMAIN), 1, PAGE_COUNT)?;
+        let rewrite = Command::Rewrite { pages: 0..PAGE_COUNT, class: coldpool_sim::PageClass::Shared };
+        other_vm.execute::<()>(&rewrite)?;
+        assert_eq!([other_vm.evict_all(TIMEOUT)?, other_vm.verify_all()?], [PAGE_COUNT; 2]);
+        vm.verify_pages(1..PAGE_COUNT)?;
+        drop((other_vm, service, directory));
+        read_all_pages(&vm)
+    });
+    assert_first_page_is_reported(&outcome, libc::SIGBUS, "is missing or damaged");
 }
 
 #[test]
@@ -115,6 +159,34 @@ fn terminating_failure_action_kills_the_process() {
         vm.evict_all()?;
         drop(service);
         corrupt_first_block()?;
+        read_all_pages(&vm)
+    });
+    assert_first_page_is_reported(&outcome, libc::SIGKILL, "checksum");
+}
+
+#[test]
+fn corrupt_block_that_a_segment_release_finds_stops_the_vm_only_at_its_access() {
+    let outcome = observe_isolated(|| {
+        let mut service = start_service()?;
+        service.spec.domains.clear();
+        service.restart()?;
+        let options = ClientOptions {
+            failure_action: FailureAction::TerminateProcess,
+            ..create_options(&service.get_socket_path("default"))
+        };
+        let page_count = 256 * PAGE_COUNT;
+        let vm = LocalVm::attach(options, create_filled_guest(&create_vm_spec(1, page_count))?)?;
+        let write_page = |index| vm.guest.write_page(index, coldpool_sim::PageClass::Random).map(drop);
+        vm.get_all_pages().try_for_each(write_page)?;
+        vm.evict_pages(0..PAGE_COUNT)?;
+        corrupt_first_block()?;
+        vm.evict_pages(PAGE_COUNT..page_count)?;
+        drop(service);
+        // Every segment gets some garbage, and the first one the most.
+        vm.guest.discard_pages(1..PAGE_COUNT)?;
+        (PAGE_COUNT..page_count).step_by(8).try_for_each(write_page)?;
+        wait_until(TIMEOUT, "a lost page", || Ok(vm.client.get_statistics().poisoned_page_count > 0))?;
+        vm.verify_pages(1..page_count)?;
         read_all_pages(&vm)
     });
     assert_first_page_is_reported(&outcome, libc::SIGKILL, "checksum");
