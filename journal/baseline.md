@@ -89,3 +89,34 @@ The peer evicted at 115 to 139 MiB per CPU-second on other days. Cells above 2 m
 At `3a7c6cc`, the worst gap was one VM with 1 GiB of random bytes, which took 6 s to evict, ten times as long as zeros. Other runs of the same
 program took 3.1 and 3.8 s. The cores were 84% idle: the VM had one batch in flight.
 [single-vm-eviction.md](single-vm-eviction.md) has the causes and what became of the gap.
+
+## The fault scenarios at `ff33910`
+
+`coldpool-sim faults SCENARIO` with its defaults, on a VM with 8 AMD EPYC cores, 32 GiB and Linux 7.3. The round, the crash points and the
+reference race shared its cores, as in `tools/check-promises`.
+
+| Scenario | Size | Result |
+|---|---|---|
+| `round` | 2 hosts of 12 VMs of 64 MiB | 1,516 failures and 1.001 × 10⁹ checked page reads in 718 s, with no violation. 48 VMs stopped on a damaged spill file, and no other. |
+| `storm` | 300 VMs of 80 MiB, 124 times the working reserve | Drained in 18 to 32 s in nine runs on five such VMs, with up to 26 refusals for `budget`. Peak 98.0% of the budget. |
+| `storm --parent-cgroup /sys/fs/cgroup/memory` | The same, under cgroup version 1 | Drained in 29 s. The cgroup peaked at 98.2% of the budget and never reached its limit. |
+| `overcommit` | 32 VMs of 256 MiB, budget 4 GiB | Rewritten in 21 s, with 5.7 GiB spilled. Peak 83% of the budget. |
+| `reference-race` | 2,000 holders of one segment | 10,902 publications, 5,452 kills and 2,714 exits. All 31 segments seen were freed and uncharged. |
+| `crash-points` | 159 system calls | 155 kills at a call, with no violation. The number of calls varies with timing: four runs made fewer, and were killed after their last. |
+| `recovery` | 300 VMs, 30 of them paused | Deduplication resumed after 1.18 to 1.33 s with each kind of ledger damage, on four such VMs. |
+
+## Six guests at `ff33910`
+
+From `tools/check-guests`. The six guests have 1 GiB each and an idle threshold of 10 s. A run takes 15 minutes on 14 AMD EPYC cores with Linux 7.3 and QEMU 7.2. In this
+one the older build was release 0.1.0. Swap the two commits to let newer clients meet the older service.
+
+| Stage | Host memory | Of which memfds |
+|---|---|---|
+| Booted, eviction off | 3,652 MiB | 9 MiB |
+| Idle for 60 s | 1,085 MiB | 614 MiB |
+| Service killed; every query repeated, with the same answers | 1,711 MiB | 468 MiB |
+| Upgraded, and idle again | 1,100 MiB | 503 MiB |
+| Killed again; same answers | 1,731 MiB | 538 MiB |
+| Rolled back, and idle again | 1,324 MiB | 505 MiB |
+
+After each replacement, all six guests held the 8,192 random pages, and the segments stored each of them once.
