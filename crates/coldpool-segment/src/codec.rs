@@ -84,11 +84,9 @@ pub enum Effort {
 }
 
 impl Effort {
+    /// `journal/block-size.md` has the ratio and decoding time of other sizes.
     pub const fn get_pages_per_block(self) -> usize {
-        match self {
-            Self::Fast => 8,
-            Self::Dense => 16,
-        }
+        8
     }
 
     /// Upper bound of the memory that a [`BlockEncoder`] allocates.
@@ -102,8 +100,8 @@ impl Effort {
     fn get_zstd_parameters(self) -> [CParameter; 3] {
         use CParameter::{CompressionLevel, HashLog, MinMatch};
         match self {
-            Self::Fast => [CompressionLevel(1), MinMatch(6), HashLog(13)],
-            // Level 8 stores 0.6% less and takes an eighth longer; level 16, 5% less and ten times as long.
+            Self::Fast => [CompressionLevel(1), MinMatch(5), HashLog(13)],
+            // Level 9 stores 0.8% less and takes 1.4 times as long; level 13, 1.8% less and 4 times as long.
             Self::Dense => [CompressionLevel(6), MinMatch(4), HashLog(16)],
         }
     }

@@ -123,8 +123,6 @@ struct CachedBlock {
     page_count: usize,
     length: usize,
     layout: BlockLayout,
-    /// The reader's decoder holds the inner block.
-    is_loaded: bool,
 }
 
 /// Decodes pages into buffers that are allocated once, and caches the most recent block.
@@ -134,6 +132,8 @@ pub struct PageReader {
     /// The stored bytes of a base page or the result of a delta, then the base page.
     base_buffers: MappedArray<u8>,
     cached_block: Option<CachedBlock>,
+    /// The key of the block whose inner block `decoder` holds. Reading a base's page leaves it there.
+    loaded_key: Option<(SegmentId, usize)>,
 }
 
 impl Default for PageReader {
@@ -143,6 +143,7 @@ impl Default for PageReader {
             encoded: map_buffer(MAX_BLOCK_PAGES * PAGE_SIZE),
             base_buffers: map_buffer(2 * PAGE_SIZE),
             cached_block: None,
+            loaded_key: None,
         }
     }
 }
@@ -167,7 +168,8 @@ impl PageReader {
         if !reference.has_inner_page() {
             return Ok(page);
         }
-        if !block.is_loaded {
+        if self.loaded_key != Some(block.key) {
+            self.loaded_key = None;
             let BlockLayout { inner_encoding, inner_offset, .. } = block.layout;
             let inner_count = block.layout.count_inner_pages(block.page_count);
             self.decoder.load_block(
@@ -175,7 +177,7 @@ impl PageReader {
                 &self.encoded[inner_offset..block.length],
                 inner_count,
             )?;
-            block.is_loaded = true;
+            self.loaded_key = Some(block.key);
         }
         let inner_index = block.layout.count_inner_pages(index_in_block);
         let inner_page = self.decoder.decode_page(inner_index)?.ok_or(ReadError::MissingPage(index))?;
@@ -243,8 +245,7 @@ fn fetch_block<'a>(
         }
         let layout =
             BlockLayout::parse(encoding, bytes, page_count).ok_or(ReadError::BlockEntry(block_index))?;
-        *cache =
-            Some(CachedBlock { key, encoding, page_count, length: range.len(), layout, is_loaded: false });
+        *cache = Some(CachedBlock { key, encoding, page_count, length: range.len(), layout });
     }
     let block = cache.as_mut().filter(|block| index_in_block < block.page_count);
     Ok((block.ok_or(ReadError::MissingPage(index))?, index_in_block))

@@ -1,20 +1,31 @@
 //! The sketch of a page: min-hashes of its content, and an estimate of its complexity.
 
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use crate::{Base, Fingerprint, Page};
 
-pub const FEATURE_COUNT: usize = 5;
+pub const FEATURE_COUNT: usize = 8;
 
 /// Length of the hashed byte strings. Shorter ones match by chance in text; longer ones miss short records.
 const STRING_LENGTH: usize = 32;
+
+const MULTIPLIERS: [u64; 2] = [0x9e37_79b9_7f4a_7c15, 0xd6e8_feb8_6659_fd93];
+const BYTE_HASHES: [u64; 256] = {
+    let (mut hashes, mut byte) = ([0; 256], 0);
+    while byte < hashes.len() {
+        hashes[byte] = hash_words([byte as u64; _], 0);
+        byte += 1;
+    }
+    hashes
+};
 
 /// Each feature word lends its low bits to the complexity.
 const COMPLEXITY_BITS_PER_WORD: usize = 2;
 const COMPLEXITY_MASK: u32 = (1 << COMPLEXITY_BITS_PER_WORD) - 1;
 const COMPLEXITY_UNIT: u32 = 4;
 
-/// A 20-byte description of a page's content, equal in part for similar pages.
+/// A 32-byte description of a page's content, equal in part for similar pages.
 ///
 /// Its features are the smallest hashes of two kinds of string:
 /// - aligned cells with their offset, and with pointers cut to their page offset, which match
@@ -38,23 +49,32 @@ impl Sketch {
     pub fn compute(page: &Page) -> Self {
         let mut smallest_hashes = [u64::MAX; FEATURE_COUNT];
         let mut insert_hash = |hash: u64| {
-            if hash < smallest_hashes[FEATURE_COUNT - 1] && !smallest_hashes.contains(&hash) {
-                smallest_hashes[FEATURE_COUNT - 1] = hash;
-                smallest_hashes.sort_unstable();
+            if hash < smallest_hashes[FEATURE_COUNT - 1] {
+                replace_largest_hash(&mut smallest_hashes, hash);
             }
         };
         hash_cells(page).flatten().for_each(&mut insert_hash);
-        for run in page.split(|&byte| byte == 0x00 || byte == 0xff) {
-            run.array_windows().for_each(|string| insert_hash(hash_words(read_words(string), 0)));
+        let (mut hash, mut run_length) = (0u64, 0);
+        for &byte in page {
+            // A gear hash: a byte's term is shifted out after `STRING_LENGTH` steps.
+            hash = (hash << (64 / STRING_LENGTH)).wrapping_add(BYTE_HASHES[usize::from(byte)]);
+            run_length = select_unpredictable(byte == 0x00 || byte == 0xff, 0, run_length + 1);
+            let mixed_hash = hash.wrapping_mul(MULTIPLIERS[0]);
+            insert_hash(select_unpredictable(run_length < STRING_LENGTH, u64::MAX, mixed_hash));
         }
 
         let complexity = count_new_quadgrams(page) / COMPLEXITY_UNIT;
         Self(std::array::from_fn(|index| {
-            // Small hashes have no entropy in their high bits.
-            let low_bits = u32::try_from(smallest_hashes[index] & 0xffff_ffff).unwrap_or_default();
-            let feature = if smallest_hashes[index] == u64::MAX { 0 } else { low_bits & !COMPLEXITY_MASK };
+            // Small hashes have no entropy in their high bits, and gear hashes little in their low bits.
+            let hash = (multiply_and_fold(smallest_hashes[index], 0) & 0xffff_ffff) as u32;
+            let feature = if smallest_hashes[index] == u64::MAX { 0 } else { hash & !COMPLEXITY_MASK };
             feature | complexity >> (index * COMPLEXITY_BITS_PER_WORD) & COMPLEXITY_MASK
         }))
+    }
+
+    /// Whether the page adds nothing to the time to decode its block.
+    pub(super) fn is_empty(&self) -> bool {
+        self.0 == [0; FEATURE_COUNT]
     }
 
     /// Returns up to [`FEATURE_COUNT`] features. A nearly empty page has fewer.
@@ -72,6 +92,15 @@ impl Sketch {
     pub(super) fn get_complexity(&self) -> u32 {
         let append_bits = |value: u32, word: &u32| value << COMPLEXITY_BITS_PER_WORD | word & COMPLEXITY_MASK;
         self.0.iter().rev().fold(0, append_bits) * COMPLEXITY_UNIT
+    }
+}
+
+/// `hashes` are ascending and distinct.
+#[cold]
+fn replace_largest_hash(hashes: &mut [u64; FEATURE_COUNT], hash: u64) {
+    if !hashes.contains(&hash) {
+        hashes[FEATURE_COUNT - 1] = hash;
+        hashes.sort_unstable();
     }
 }
 
@@ -96,13 +125,15 @@ fn mask_pointer(word: u64) -> u64 {
     if is_user_address || is_kernel_address { word & 0xfff } else { word }
 }
 
-/// Runs at every byte offset, where XXH3 would double the cost of a sketch.
-fn hash_words([a, b, c, d]: [u64; STRING_LENGTH / 8], seed: u64) -> u64 {
-    let multiply_and_fold = |left: u64, right: u64| {
-        let (low, high) = (left ^ 0x9e37_79b9_7f4a_7c15).carrying_mul(right ^ 0xd6e8_feb8_6659_fd93, 0);
-        low ^ high
-    };
+/// Twice as fast as XXH3 for this length.
+const fn hash_words([a, b, c, d]: [u64; STRING_LENGTH / 8], seed: u64) -> u64 {
     multiply_and_fold(multiply_and_fold(a, b) ^ seed, multiply_and_fold(c, d))
+}
+
+#[expect(clippy::cast_possible_truncation, reason = "the halves of the product are combined")]
+const fn multiply_and_fold(left: u64, right: u64) -> u64 {
+    let product = (left ^ MULTIPLIERS[0]) as u128 * (right ^ MULTIPLIERS[1]) as u128;
+    (product ^ product >> 64) as u64
 }
 
 /// Counts the 4-byte strings that a small cache of the preceding ones does not contain.
