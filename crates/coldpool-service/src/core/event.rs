@@ -243,8 +243,8 @@ pub struct EarlierProcess {
     pub client_count: usize,
     /// Those of this service's sockets that are not accounted for yet.
     pub unknown_client_count: usize,
-    /// An upper bound of their allowances.
-    pub charged_bytes: usize,
+    /// Their domain, and an upper bound of their allowances.
+    pub estimate: Option<(DomainId, usize)>,
 }
 
 /// What a restarted service must know about a client that may be paused.

@@ -12,6 +12,7 @@ use coldpool_protocol::{
 use coldpool_segment::{DomainId, EncodingSet, MAX_SEGMENT_PAGES, PAGE_SIZE, get_max_segment_size};
 
 use super::bases::{get_base_record_id, is_base_record};
+use super::budget::{Charge, Resource};
 use super::deadlines::Deadlines;
 use super::registry::{Phase, derive_identity};
 use super::{
@@ -45,7 +46,8 @@ enum Poll {
 #[derive(Default)]
 pub struct Membership {
     earlier_processes: BTreeMap<u32, EarlierProcess>,
-    unknown_client_bytes: usize,
+    /// The estimates for the processes whose clients are not accounted for yet.
+    estimates: BTreeMap<u32, Charge>,
     /// Until then, or until every known client is back, nothing is granted.
     recovery_deadline: Option<Time>,
     deferred_admissions: BTreeMap<ClientKey, MemoryNeeds>,
@@ -59,9 +61,15 @@ impl Membership {
         processes: BTreeMap<u32, EarlierProcess>,
         context: &mut Context,
     ) -> Self {
-        let unknown = processes.values().filter(|process| process.unknown_client_count > 0);
-        let unknown_client_bytes = unknown.map(|process| process.charged_bytes).sum();
-        let mut membership = Self { earlier_processes: processes, unknown_client_bytes, ..Self::default() };
+        let mut membership = Self { earlier_processes: processes, ..Self::default() };
+        for (pid, process) in &membership.earlier_processes {
+            if let Some((domain, bytes)) = process.estimate {
+                membership
+                    .estimates
+                    .insert(*pid, context.budget.charge(domain, Resource::UnknownClients, bytes));
+                membership.polls.set(Poll::Process(*pid), POLL_INTERVAL);
+            }
+        }
         let (base_records, records): (Vec<_>, Vec<_>) =
             records.into_iter().partition(|(_, record)| is_base_record(record));
         for (id, record) in records {
@@ -89,12 +97,7 @@ impl Membership {
             client.into_iter().for_each(|client| context.bases.recover_record(client, &record));
         }
         context.budget.set_base_bytes(context.bases.get_total_bytes());
-        for (pid, _) in
-            membership.earlier_processes.iter().filter(|(_, process)| process.unknown_client_count > 0)
-        {
-            membership.polls.set(Poll::Process(*pid), POLL_INTERVAL);
-        }
-        context.budget.set_unknown_client_bytes(membership.unknown_client_bytes);
+
         membership.recovery_deadline = Some(RECOVERY_TIMEOUT);
         membership.advance(context);
         membership
@@ -127,7 +130,7 @@ impl Membership {
                 Poll::UnpooledMemory(client) => Action::MeasureProcess { client, pid: get_pid(client) },
             });
         }
-        let is_complete = self.unknown_client_bytes == 0
+        let is_complete = self.estimates.is_empty()
             && !context.registry.has_unreported_clients()
             && !context.store.is_fetching();
         if self.recovery_deadline.take_if(|deadline| is_complete || *deadline <= context.now).is_some() {
@@ -139,15 +142,10 @@ impl Membership {
 
     /// Notes that `count` clients of process `pid` are accounted for, or have exited.
     pub fn identify_clients(&mut self, pid: u32, count: usize, context: &mut Context) {
-        let Some(process) =
-            self.earlier_processes.get_mut(&pid).filter(|process| process.unknown_client_count > 0)
-        else {
-            return;
-        };
+        let Some(process) = self.earlier_processes.get_mut(&pid) else { return };
         process.unknown_client_count = process.unknown_client_count.saturating_sub(count);
         if process.unknown_client_count == 0 {
-            self.unknown_client_bytes -= process.charged_bytes;
-            context.budget.set_unknown_client_bytes(self.unknown_client_bytes);
+            context.budget.release(self.estimates.remove(&pid));
             self.polls.remove(Poll::Process(pid));
         }
     }

@@ -153,7 +153,8 @@ impl Service {
         }
         let identities = open_domains(&checked.config, &runtime_directory, &mut sockets, &segments, &log)?;
         let ledger = Ledger::new(runtime_directory.create_ledger_directory()?);
-        let (markers, processes) = Markers::discover(runtime_directory.get_path(), &checked.config.domains);
+        let (markers, processes) =
+            Markers::discover(runtime_directory.get_path(), &checked.config.domains, &identities);
         let inheritance = Inheritance {
             records: ledger.load_records()?,
             processes,

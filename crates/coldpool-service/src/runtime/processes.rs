@@ -8,6 +8,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use coldpool_protocol::{MARKER_THREAD_PREFIX, get_marker_thread_name, paths};
+use coldpool_segment::DomainId;
 use procfs::process::{Process, Status};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
@@ -35,19 +36,20 @@ impl Markers {
     pub fn discover(
         runtime_directory: &Path,
         domains: &[DomainConfig],
+        identities: &[DomainId],
     ) -> (Self, BTreeMap<u32, EarlierProcess>) {
         let get_marker = |domain: &DomainConfig| {
             get_marker_thread_name(&paths::get_domain_socket_path(runtime_directory, &domain.name))
         };
         let domains: HashMap<_, _> =
-            domains.iter().map(|domain| (get_marker(domain) + "\n", domain)).collect();
+            domains.iter().zip(identities).map(|entry| (get_marker(entry.0) + "\n", entry)).collect();
         // The private writable mappings include each region twice, so they exceed the allowance.
         let estimate_charge = |pid: u32, (_, name): &Marker| {
-            let status = read_status(pid)?;
+            let (status, (domain, identity)) = (read_status(pid)?, domains[name]);
             // Any process can take the name, so only those that could have joined are believed.
             let is_allowed = is_privileged(status.euid)
-                || domains[name].allows_user(status.euid, &[&status.groups[..], &[status.egid]].concat());
-            is_allowed.then_some(convert_kibibytes(status.vmdata)?)
+                || domain.allows_user(status.euid, &[&status.groups[..], &[status.egid]].concat());
+            is_allowed.then_some((*identity, convert_kibibytes(status.vmdata)?))
         };
         let (mut own_markers, mut processes) = (Self::default(), BTreeMap::new());
         let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
@@ -55,8 +57,9 @@ impl Markers {
             let mut markers = list_markers(pid);
             let mut process = EarlierProcess { client_count: markers.len(), ..EarlierProcess::default() };
             markers.retain(|(_, name)| domains.contains_key(name));
-            if let Some(bytes) = markers.first().and_then(|marker| estimate_charge(pid, marker)) {
-                (process.unknown_client_count, process.charged_bytes) = (markers.len(), bytes);
+            process.estimate = markers.first().and_then(|marker| estimate_charge(pid, marker));
+            if process.estimate.is_some() {
+                process.unknown_client_count = markers.len();
                 own_markers.0.insert(pid, markers);
             }
             processes.extend((process.client_count > 0).then_some((pid, process)));

@@ -48,6 +48,8 @@ pub enum Resource {
     Working,
     /// Bytes that are charged as a segment or an allowance, but that the working reserve covers until a round ends.
     Borrowed,
+    /// Estimated bytes of the clients that have no ledger record, and have not reconnected.
+    UnknownClients,
     /// Bytes of the indexes.
     Index,
     SegmentCount,
@@ -105,7 +107,6 @@ pub struct Budget {
     limits: Limits,
     /// Disk space that all spill files together may take.
     spill_capacity_bytes: usize,
-    unknown_client_bytes: usize,
     base_bytes: usize,
     host: Pool,
     domains: BTreeMap<DomainId, Domain>,
@@ -142,10 +143,6 @@ impl Budget {
         let reserved_bytes = self.host.get_total(Total::SpillReserved);
         self.spill_capacity_bytes =
             unreserved_bytes.map_or(0, |bytes| reserved_bytes.saturating_add_signed(bytes));
-    }
-
-    pub fn set_unknown_client_bytes(&mut self, bytes: usize) {
-        self.unknown_client_bytes = bytes;
     }
 
     pub fn set_base_bytes(&mut self, bytes: usize) {
@@ -431,7 +428,7 @@ impl Budget {
             pool: &self.host,
             balance: self.limits.budget_bytes.cast_signed() - self.get_committed_bytes().cast_signed(),
             borrowed_bytes: self.get_reserve_use().saturating_sub(self.limits.reserve_bytes),
-            unknown_bytes: self.unknown_client_bytes,
+            unknown_bytes: self.get_unknown_client_bytes(),
             unverified_bytes: self.host.get_total(Total::Unpooled),
             can_spill: self.limits.can_spill,
         }
@@ -446,7 +443,7 @@ impl Budget {
             balance: (*quota_bytes)?.min(self.limits.budget_bytes).cast_signed()
                 - committed_bytes.cast_signed(),
             borrowed_bytes: 0,
-            unknown_bytes: 0,
+            unknown_bytes: pool.get_charge(Resource::UnknownClients),
             unverified_bytes: 0,
             can_spill: self.limits.can_spill,
         })
@@ -466,7 +463,6 @@ impl Budget {
 
     pub fn get_committed_bytes(&self) -> usize {
         self.host.get_committed_bytes()
-            + self.unknown_client_bytes
             + self.base_bytes
             + self.get_service_bytes()
             + self.limits.worker_bytes
@@ -511,9 +507,9 @@ impl Budget {
         get_room(self.get_host_outlook()).min(self.get_quota_outlook(domain).map_or(usize::MAX, get_room))
     }
 
-    /// `None` if the domain has no quota.
+    /// Includes what is set aside for unknown clients. `None` if the domain has no quota.
     pub fn get_quota_room(&self, domain: DomainId) -> Option<usize> {
-        self.get_quota_outlook(domain).map(|quota| quota.balance.max(0).cast_unsigned())
+        self.get_quota_outlook(domain).map(|quota| quota.unknown_bytes.saturating_add_signed(quota.balance))
     }
 
     /// Whether some VM has pages on disk or is about to, so that garbage is no longer worth keeping.
@@ -530,7 +526,7 @@ impl Budget {
     }
 
     pub fn get_unknown_client_bytes(&self) -> usize {
-        self.unknown_client_bytes
+        self.host.get_charge(Resource::UnknownClients)
     }
 
     pub fn get_domain_charge(&self, domain: DomainId, resource: Resource) -> usize {

@@ -171,6 +171,7 @@ impl Pool {
             + self.get_total(Total::Unpooled)
             + self.get_charge(Resource::Segments)
             + self.get_charge(Resource::Reserved)
+            + self.get_charge(Resource::UnknownClients)
     }
 
     /// The client that can best afford a reclaim of `kind`, and the number of clients that can afford one.
