@@ -110,6 +110,9 @@ pub struct VmStatus {
     pub is_drained: bool,
     /// An `evict` or `restore` command has not finished.
     pub is_command_pending: bool,
+    /// The commands that were sent on the present connection.
+    #[serde(default)]
+    pub command_count: u64,
     pub segment_count: usize,
     pub unpooled_reason: Option<String>,
     /// Why the service refused the VM's latest batch. The next delivery or command clears it.

@@ -1,6 +1,6 @@
 //! Finds the VM process that a command names, and sums the status of its clients.
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use coldpool_operator::{HostStatus, VmStatus};
 use coldpool_protocol::{ClientStatistics, VmPolicy};
 
@@ -33,7 +33,8 @@ pub fn select_vm<'a>(status: &'a HostStatus, selector: &str) -> anyhow::Result<&
 /// The sum over the clients of one process.
 #[derive(Default)]
 pub struct ProcessSummary {
-    pub is_command_pending: bool,
+    is_command_pending: bool,
+    command_count: u64,
     pub is_drained: bool,
     pub policy: VmPolicy,
     pub eviction_refusal: Option<String>,
@@ -43,6 +44,15 @@ pub struct ProcessSummary {
 }
 
 impl ProcessSummary {
+    /// Whether the last command of the `initial` summary is still running. Fails if its outcome is lost.
+    pub fn is_command_pending(&self, initial: &Self) -> anyhow::Result<bool> {
+        ensure!(
+            self.command_count >= initial.command_count,
+            "the VM reconnected before it finished; repeat the command"
+        );
+        Ok(self.is_command_pending)
+    }
+
     pub fn get_absent_bytes(&self) -> usize {
         self.statistics.evicted_bytes.saturating_add(self.statistics.spilled_bytes)
     }
@@ -53,6 +63,7 @@ pub fn summarize_process(status: &HostStatus, pid: u32) -> anyhow::Result<Proces
     for vm in list_vms(status).filter(|vm| vm.pid == pid && vm.is_connected) {
         let summary: &mut ProcessSummary = summary.get_or_insert_default();
         summary.is_command_pending |= vm.is_command_pending;
+        summary.command_count = summary.command_count.saturating_add(vm.command_count);
         summary.is_drained |= vm.is_drained;
         summary.eviction_refusal = summary.eviction_refusal.take().or(vm.eviction_refusal.clone());
         let command_error = vm.command_error.as_deref().map(remove_control_characters);

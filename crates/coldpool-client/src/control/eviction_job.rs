@@ -30,7 +30,9 @@ pub enum JobOrigin {
         reply: SyncSender<usize>,
     },
     /// The operator's `evict` command.
-    Operator,
+    Operator {
+        connection_index: u64,
+    },
     IdleTracker,
     /// Memory is short.
     Pressure,
@@ -154,7 +156,7 @@ impl EvictionJob {
                 if self.origin.takes_staged_only()
                     || pager.stage_range(&part) && pager.split_staged_chunk(part.start)
                 {
-                    if matches!(self.origin, JobOrigin::Operator) {
+                    if matches!(self.origin, JobOrigin::Operator { .. }) {
                         let find_run = |start| pager.table.find_run(&(start..part.end), PageState::can_stage);
                         self.busy_parts
                             .extend(std::iter::successors(find_run(part.start), |run| find_run(run.end)));
@@ -230,7 +232,8 @@ mod tests {
     #[test]
     fn requeued_parts_precede_the_queue_and_omit_evicted_pages() {
         let to_addresses = |pages: Addresses| pages.start * PAGE_SIZE..pages.end * PAGE_SIZE;
-        let mut job = EvictionJob::new(JobOrigin::Operator, vec![to_addresses(20..30)]);
+        let mut job =
+            EvictionJob::new(JobOrigin::Operator { connection_index: 0 }, vec![to_addresses(20..30)]);
         let evicted_pages = [9, 1, 4, 5, 12].map(|page| page * PAGE_SIZE).into();
         job.requeue(&[1..8, 8..10, 12..13].map(to_addresses), evicted_pages);
         assert_eq!(job.ranges, [2..4, 6..8, 8..9, 20..30].map(to_addresses));

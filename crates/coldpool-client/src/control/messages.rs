@@ -60,7 +60,7 @@ impl ControlThread {
             ServiceMessage::SetEvictionMode(mode) => *shared.eviction_mode.lock() = mode,
             ServiceMessage::SetPolicy(policy) => {
                 self.settings.apply_policy(&mut shared.pager.lock(), policy);
-                self.finish_command(None);
+                self.finish_command(self.connection_index, None);
             }
             ServiceMessage::SpillFile(answer) => {
                 // After a refusal, the service sends a file unrequested.
@@ -304,11 +304,14 @@ impl ControlThread {
     }
 
     fn handle_command(&mut self, command: VmCommand) {
+        let connection_index = self.connection_index;
         self.settings.is_drained = command == VmCommand::Restore;
         let regions = self.shared.pager.lock().table.get_region_ranges();
         match command {
-            VmCommand::Evict => self.publisher.add_job(EvictionJob::new(JobOrigin::Operator, regions)),
-            VmCommand::Resume => self.finish_command(None),
+            VmCommand::Evict => {
+                self.publisher.add_job(EvictionJob::new(JobOrigin::Operator { connection_index }, regions))
+            }
+            VmCommand::Resume => self.finish_command(connection_index, None),
             VmCommand::Restore => {
                 self.advance_publisher();
                 // A restore may wait for a grant, which only this thread can receive.
@@ -318,11 +321,11 @@ impl ControlThread {
                     if let Err(error) = &result {
                         print_error(format_args!("the restore command failed: {error}"));
                     }
-                    let _ = requests.send(Request::FinishRestore(result));
+                    let _ = requests.send(Request::FinishRestore { connection_index, result });
                     shared.control_waker.wake();
                 });
                 if let Err(error) = spawned {
-                    self.finish_command(Some(format!("cannot start a thread: {error}")));
+                    self.finish_command(connection_index, Some(format!("cannot start a thread: {error}")));
                 }
             }
         }

@@ -74,7 +74,10 @@ pub enum Request {
         reply: SyncSender<()>,
     },
     /// From the thread that carries out the operator's restore command.
-    FinishRestore(Result<(), Error>),
+    FinishRestore {
+        connection_index: u64,
+        result: Result<(), Error>,
+    },
     ShutDown,
 }
 
@@ -83,6 +86,8 @@ pub struct ControlThread {
     requests: Receiver<Request>,
     request_sender: Sender<Request>,
     session: Session,
+    /// The number of connections that have ended.
+    connection_index: u64,
     settings: EvictionSettings,
     admission: Option<Admission>,
     spill_supply: SpillSupply,
@@ -108,6 +113,7 @@ impl ControlThread {
             requests,
             request_sender,
             session: Session::new(endpoint, vm_name),
+            connection_index: 0,
             settings: EvictionSettings::default(),
             admission: None,
             spill_supply: SpillSupply::new(supervisor),
@@ -171,8 +177,8 @@ impl ControlThread {
                 self.send_report();
                 let _ = reply.send(());
             }
-            Request::FinishRestore(result) => {
-                self.finish_command(result.err().map(|error| error.to_string()))
+            Request::FinishRestore { connection_index, result } => {
+                self.finish_command(connection_index, result.err().map(|error| error.to_string()))
             }
             Request::ShutDown => {
                 self.shared.pager.lock().spill.is_shut_down = true;
@@ -186,6 +192,7 @@ impl ControlThread {
     fn close_connection(&mut self) {
         self.relocator.apply_moves(&self.shared);
         self.session.connection = None;
+        self.connection_index += 1;
         self.shared.set_connected(false);
         self.shared.pager.lock().allowance.finish_reclaim();
         self.publisher.end_exchange(&self.shared);
@@ -281,7 +288,7 @@ impl ControlThread {
                     self.send_report();
                     let _ = reply.send(job.evicted_count);
                 }
-                JobOrigin::Operator => self.finish_command(job.error),
+                JobOrigin::Operator { connection_index } => self.finish_command(connection_index, job.error),
                 JobOrigin::Pressure => {
                     self.pressure_reclaim
                         .record_result(&self.shared, job.evicted_count > 0 && job.error.is_none());
@@ -292,8 +299,11 @@ impl ControlThread {
         }
     }
 
-    fn finish_command(&mut self, error: Option<String>) {
-        if let Some(connection) = &mut self.session.connection {
+    /// The service counts commands per connection, so one from an earlier connection is not reported.
+    fn finish_command(&mut self, connection_index: u64, error: Option<String>) {
+        if let Some(connection) = &mut self.session.connection
+            && connection_index == self.connection_index
+        {
             connection.finished_command_count += 1;
             connection.command_error = error;
         }

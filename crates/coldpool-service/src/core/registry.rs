@@ -387,7 +387,9 @@ impl Registry {
 
     /// Notes what the status shows of a message that the client is sent.
     pub fn record_message(&mut self, key: ClientKey, message: &ServiceMessage) {
-        let Client { session: Some(session), refusals, .. } = self.get_client_mut(key) else { return };
+        let Client { session: Some(session), refusals, report, .. } = self.get_client_mut(key) else {
+            return;
+        };
         if let ServiceMessage::Refused(refusal) | ServiceMessage::AdmissionRefused(refusal) = message {
             *refusals.entry(refusal.reason).or_default() += 1;
         }
@@ -395,7 +397,9 @@ impl Registry {
             ServiceMessage::Refused(refusal) => session.publication_refusal = Some(refusal.clone()),
             ServiceMessage::Published { .. } => session.publication_refusal = None,
             ServiceMessage::Command(_) | ServiceMessage::SetPolicy(_) => {
-                session.sent_command_count += 1;
+                // The client of release 0.1.0 also counts a command of an earlier connection.
+                let finished_count = report.as_ref().map_or(0, |(report, _)| report.finished_command_count);
+                session.sent_command_count = session.sent_command_count.max(finished_count).saturating_add(1);
                 session.publication_refusal = None;
             }
             _ => {}

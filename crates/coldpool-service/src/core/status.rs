@@ -163,6 +163,7 @@ impl Core {
             is_drained: report.is_drained,
             is_command_pending: session
                 .is_some_and(|session| session.sent_command_count > report.finished_command_count),
+            command_count: session.map_or(0, |session| session.sent_command_count),
             segment_count: store.count_holdings(key),
             unpooled_reason: keep_text(&report.unpooled_reason),
             eviction_refusal: session

@@ -44,8 +44,9 @@ pub fn execute(Arguments { target, changes }: Arguments) -> anyhow::Result<()> {
     let status = target.options.service.get_status()?;
     let VmStatus { pid, name, .. } = select_vm(&status, &target.vm)?;
     let status = target.options.service.send_request(&OperatorRequest::SetVmPolicy { pid: *pid, policy })?;
+    let initial = summarize_process(&status, *pid)?;
     let status = target.options.wait_for_completion(&format!("changing {name}"), status, |status| {
-        Ok(summarize_process(status, *pid)?.is_command_pending.then_some(0))
+        Ok(summarize_process(status, *pid)?.is_command_pending(&initial)?.then_some(0))
     })?;
 
     let process = summarize_process(&status, *pid)?;

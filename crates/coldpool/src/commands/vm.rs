@@ -35,9 +35,10 @@ pub fn execute(command: VmCommand, Arguments { vm: selector, options }: Argument
         VmCommand::Resume => "resuming",
     };
     let status = options.service.send_request(&OperatorRequest::CommandVm { pid: *pid, command })?;
+    let initial = summarize_process(&status, *pid)?;
     let status = options.wait_for_completion(&format!("{action} {name}"), status, |status| {
         let process = summarize_process(status, *pid)?;
-        Ok(process.is_command_pending.then(|| match command {
+        Ok(process.is_command_pending(&initial)?.then(|| match command {
             VmCommand::Evict => process.statistics.resident_bytes,
             VmCommand::Restore => process.get_absent_bytes(),
             VmCommand::Resume => 0,

@@ -2,7 +2,7 @@
 
 use coldpool_linux::memfd::SealedFile;
 use coldpool_operator::OperatorRequest;
-use coldpool_protocol::{ClientMessage, ServiceMessage};
+use coldpool_protocol::{ClientMessage, ServiceMessage, VmCommand};
 use coldpool_segment::EncodingSet;
 use twox_hash::XxHash3_64;
 
@@ -95,4 +95,27 @@ fn follow_compaction(client: &mut MockClient) -> Result<Vec<SealedFile>> {
             _ => {}
         }
     }
+}
+
+#[test]
+fn command_of_an_earlier_connection_is_not_counted_on_the_next() -> Result<()> {
+    let (mut service, vm) = MockService::start(8)?;
+    service.peer.send_message(&ServiceMessage::Command(VmCommand::Evict))?;
+    service
+        .peer
+        .receive_until(|message, _| matches!(message, ClientMessage::RequestCredit { .. }).then_some(()))?;
+    let mut service = service.reconnect_without_capabilities()?;
+    service.serve_request()?;
+
+    // This command ends the earlier one, if that has not finished yet.
+    service.peer.send_message(&ServiceMessage::Command(VmCommand::Restore))?;
+    let report = service.peer.receive_until(|message, _| match message {
+        ClientMessage::Report(report) if report.finished_command_count > 0 => Some(report),
+        _ => None,
+    })?;
+    assert_eq!(
+        (report.finished_command_count, report.is_drained, report.statistics.evicted_bytes),
+        (1, true, 0)
+    );
+    Ok((0..8).try_for_each(|index| vm.guest.verify_page(index).map(drop))?)
 }
