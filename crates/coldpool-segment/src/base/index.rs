@@ -9,7 +9,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 use crate::similarity::hash_cells;
 use crate::{Fingerprint, Page, PageIndex};
 
-const FEATURE_COUNT: usize = 8;
+pub const FEATURE_COUNT: usize = 8;
 const SLOTS_PER_BUCKET: usize = 16;
 /// Mean number of keys per bucket. A full bucket takes no more features.
 const KEYS_PER_BUCKET: usize = 12;
@@ -44,8 +44,8 @@ impl Features {
 pub struct Bucket([U32; SLOTS_PER_BUCKET]);
 
 impl Bucket {
-    pub fn find_pages(self, key: u64) -> impl Iterator<Item = PageIndex> {
-        let slots = self.0.into_iter().map(U32::get).filter(move |slot| slot & 0xff == get_tag(key));
+    pub fn find_pages(&self, key: u64) -> impl Iterator<Item = PageIndex> {
+        let slots = self.0.iter().copied().map(U32::get).filter(move |slot| slot & 0xff == get_tag(key));
         slots.filter_map(|slot| (slot >> 8).checked_sub(1).map(PageIndex))
     }
 

@@ -16,6 +16,7 @@ pub use builder::{BaseBuilder, BasePageEncoder, EncodedBasePage};
 use coldpool_linux::memfd::{SealedFile, create_memfd};
 pub use format::{BASE_FORMAT_VERSION, BaseHeader, MAX_BASE_PAGES};
 use format::{PageEntry, compute_checksum};
+use index::Bucket;
 pub(crate) use index::Features;
 use ring::digest::{Context, SHA256};
 use zerocopy::IntoBytes;
@@ -134,13 +135,21 @@ impl<S: SegmentSource + ?Sized> Base<S> {
     }
 
     pub(crate) fn find_equal_page(&self, fingerprint: Fingerprint) -> Option<PageIndex> {
-        self.find_candidates(fingerprint.to_u64())
+        self.read_bucket(fingerprint.to_u64())
+            .find_pages(fingerprint.to_u64())
             .find(|page| self.read_entry(*page).is_some_and(|entry| entry.fingerprint == fingerprint))
     }
 
     /// Returns the page that has the most of `features`, with their number.
     pub(crate) fn find_similar_page(&self, features: &Features) -> Option<(usize, PageIndex)> {
-        index::select_candidate(features.iterate_keys().flat_map(|key| self.find_candidates(key)))
+        // All buckets are read before any is searched, so that their cache misses overlap.
+        let mut buckets = [Bucket::default(); index::FEATURE_COUNT];
+        for (bucket, key) in buckets.iter_mut().zip(features.iterate_keys()) {
+            *bucket = self.read_bucket(key);
+        }
+        index::select_candidate(
+            buckets.iter().zip(features.iterate_keys()).flat_map(|(bucket, key)| bucket.find_pages(key)),
+        )
     }
 
     /// Returns the stored bytes of page `index`, which match their checksum.
@@ -179,12 +188,12 @@ impl<S: SegmentSource + ?Sized> Base<S> {
         read_value(&self.source, self.header.get_entry_offset(index)?).ok()
     }
 
-    fn find_candidates(&self, key: u64) -> impl Iterator<Item = PageIndex> + use<S> {
-        let mut bucket = index::Bucket::default();
+    fn read_bucket(&self, key: u64) -> Bucket {
+        let mut bucket = Bucket::default();
         if let Some(offset) = self.header.get_bucket_offset(key) {
             // An unreadable bucket stays empty, which only loses matches.
             let _ = self.source.read_bytes(offset, bucket.as_mut_bytes());
         }
-        bucket.find_pages(key)
+        bucket
     }
 }
