@@ -141,7 +141,7 @@ impl Shared {
     /// that sleeps would stop all faults until that one runs, so the next running thread gets it.
     pub fn unlock_for_fault(&self, pager: MutexGuard<'_, Pager>) {
         let (has_disk_faults, step_count) =
-            (pager.faults.has_disk_faults(), pager.readahead.count_useful_workers());
+            (pager.faults.has_disk_faults(), pager.count_speculative_tasks());
         self.unlock_with(pager, drop);
         if has_disk_faults {
             self.disk_condition.notify_one();
