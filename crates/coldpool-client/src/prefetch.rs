@@ -100,3 +100,52 @@ impl Prefetcher {
         self.queued_windows.clear();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashMap;
+    use std::iter;
+
+    use coldpool_segment::PAGE_SIZE;
+
+    use super::*;
+    use crate::addresses::{CHUNK_PAGES, CHUNK_SIZE};
+
+    const BURST_INTERVAL: Duration = Duration::from_micros(100);
+
+    /// Each of `chunk_count` chunks in turn gets `cluster_size` faults in its first window.
+    fn record_clusters(chunk_count: usize, cluster_size: usize, interval: Duration) -> Prefetcher {
+        let (mut prefetcher, mut clusters, mut now) = (Prefetcher::default(), HashMap::new(), Instant::now());
+        for page_index in (0..chunk_count).flat_map(|index| (index * CHUNK_PAGES..).take(cluster_size)) {
+            now += interval;
+            let start = page_index / CHUNK_PAGES * CHUNK_SIZE;
+            let cluster = clusters.entry(start).or_insert(FaultCluster::new(now));
+            prefetcher.record_fault(page_index * PAGE_SIZE, &(start..start + CHUNK_SIZE), cluster, now);
+        }
+        prefetcher
+    }
+
+    #[test]
+    fn steady_traffic_short_bursts_and_sparse_faults_prefetch_nothing() {
+        assert_eq!(record_clusters(1000, 16, STALL_INTERVAL).claim_window(1), None);
+        assert_eq!(record_clusters(8, 16, BURST_INTERVAL).claim_window(1), None);
+        assert_eq!(record_clusters(1000, CLUSTER_FAULT_COUNT - 1, BURST_INTERVAL).claim_window(1), None);
+    }
+
+    #[test]
+    fn wake_up_prefetches_each_of_the_latest_windows_once_and_the_newest_first() {
+        let mut prefetcher = record_clusters(1000, 16, BURST_INTERVAL);
+        let windows: Vec<_> = iter::from_fn(|| prefetcher.claim_window(usize::MAX)).collect();
+        let starts = (0..1000).rev().take(MAX_QUEUED_WINDOWS).map(|index| index * CHUNK_SIZE);
+        assert_eq!(windows, starts.map(|start| start..start + WINDOW_SIZE).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn active_windows_stay_within_the_worker_limit() {
+        let mut prefetcher = record_clusters(1000, 16, BURST_INTERVAL);
+        let window = prefetcher.claim_window(1).unwrap();
+        assert_eq!((prefetcher.claim_window(1), prefetcher.count_useful_workers(1)), (None, 1));
+        prefetcher.finish_window(&window);
+        assert!(prefetcher.claim_window(1).is_some());
+    }
+}
