@@ -6,7 +6,7 @@
 #[expect(dead_code, reason = "this target builds no base")]
 mod support;
 
-use coldpool_segment::{BlockEncoder, Effort, EncodingSet, Page};
+use coldpool_segment::{BlockEncoder, CompressionProfile, EncodingSet, Page};
 use support::{
     DOMAIN_ID, SEGMENT_ID, assemble_segment, encode_blocks_with, open_base, read_segment_with_bases,
 };
@@ -24,12 +24,12 @@ libfuzzer_sys::fuzz_target!(|file: &[u8]| {
     for (result, expected) in read_segment_with_bases(SEGMENT, &bases).unwrap().into_iter().zip(&pages) {
         assert!(result.ok().is_none_or(|page| page == *expected), "a damaged base gave a wrong page");
     }
-    let encoder = BlockEncoder::with_bases(Effort::Fast, EncodingSet::SUPPORTED, &bases);
+    let encoder = BlockEncoder::with_bases(CompressionProfile::Fast, EncodingSet::SUPPORTED, &bases);
     let segment = assemble_segment(
         SEGMENT_ID,
         DOMAIN_ID,
-        Effort::Fast,
-        &encode_blocks_with(encoder, Effort::Fast, &pages),
+        CompressionProfile::Fast,
+        &encode_blocks_with(encoder, CompressionProfile::Fast, &pages),
     );
     let actual: Vec<Page> =
         read_segment_with_bases(&segment, &bases).unwrap().into_iter().flatten().collect();

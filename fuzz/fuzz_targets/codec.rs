@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use coldpool_segment::{BlockDecoder, BlockEncoder, Effort, Encoding, EncodingSet, PAGE_SIZE};
+use coldpool_segment::{BlockDecoder, BlockEncoder, CompressionProfile, Encoding, EncodingSet, PAGE_SIZE};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&[selector, hex_length], bytes)) = input.split_first_chunk() else { return };
@@ -23,14 +23,14 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             .iter_mut()
             .zip(bytes.iter().cycle())
             .for_each(|(byte, value)| *byte = *value);
-        let effort = if selector < 160 { Effort::Fast } else { Effort::Dense };
-        let mut encoder = BlockEncoder::new(effort, EncodingSet::SUPPORTED);
+        let profile = if selector < 160 { CompressionProfile::Fast } else { CompressionProfile::Dense };
+        let mut encoder = BlockEncoder::new(profile, EncodingSet::SUPPORTED);
         let (encoding, block) = encoder.encode_block(&pages);
         decoder.load_block(encoding, block, page_count).unwrap();
         for (index, page) in pages.iter().enumerate() {
             assert!(
                 decoder.decode_page(index).unwrap() == Some(page),
-                "{encoding:?} at {effort:?} changed page {index}"
+                "{encoding:?} at {profile:?} changed page {index}"
             );
         }
     }

@@ -8,7 +8,7 @@ mod support;
 
 use std::sync::Arc;
 
-use coldpool_segment::{Base, Effort, Fingerprint, HEADER_SIZE, Header};
+use coldpool_segment::{Base, CompressionProfile, Fingerprint, HEADER_SIZE, Header};
 use support::{
     DOMAIN_ID, SEGMENT_ID, StoredBlock, assemble_segment, list_encodings, open_base, read_segment_with_bases,
 };
@@ -28,7 +28,7 @@ fn extract_first_block(file: &[u8]) -> Option<(&[u8], usize)> {
     let (entry, _) =
         coldpool_segment::BlockEntry::read_from_prefix(file.get(header.get_entry_offset(0)..)?).ok()?;
     let bytes = file[HEADER_SIZE..].get(..entry.get_byte_range().len())?;
-    Some((bytes, entry.get_page_count().min(Effort::Dense.get_pages_per_block())))
+    Some((bytes, entry.get_page_count().min(CompressionProfile::Dense.get_pages_per_block())))
 }
 
 /// Stores the block twice under a valid checksum, which mutation alone would never produce.
@@ -40,7 +40,7 @@ fn check_block(bytes: &[u8], page_count: usize, bases: &[Arc<Base>]) {
             fingerprints: vec![Fingerprint::UNUSED; page_count],
         };
         let segment =
-            assemble_segment(SEGMENT_ID, DOMAIN_ID, Effort::Dense, &[create_block(), create_block()]);
+            assemble_segment(SEGMENT_ID, DOMAIN_ID, CompressionProfile::Dense, &[create_block(), create_block()]);
         let pages: Vec<_> =
             read_segment_with_bases(&segment, bases).unwrap().into_iter().map(Result::ok).collect();
         let (first, second) = pages.split_at(pages.len() / 2);

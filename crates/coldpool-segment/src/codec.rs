@@ -76,14 +76,14 @@ impl EncodingSet {
 
 /// Trade-off between encoding time and stored size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Effort {
+pub enum CompressionProfile {
     /// For publication, while the pages still occupy RAM.
     Fast,
     /// For pages that stayed cold.
     Dense,
 }
 
-impl Effort {
+impl CompressionProfile {
     /// `journal/block-size.md` has the ratio and decoding time of other sizes.
     pub const fn get_pages_per_block(self) -> usize {
         8
@@ -116,16 +116,20 @@ pub struct BlockEncoder {
 
 impl BlockEncoder {
     /// `allowed_encodings` must include [`EncodingSet::REQUIRED`].
-    pub fn new(effort: Effort, allowed_encodings: EncodingSet) -> Self {
-        Self::with_bases(effort, allowed_encodings, &[])
+    pub fn new(profile: CompressionProfile, allowed_encodings: EncodingSet) -> Self {
+        Self::with_bases(profile, allowed_encodings, &[])
     }
 
     /// The encoder refers to `bases`, at most [`MAX_BASES`], only if [`Encoding::BaseRelative`] is allowed.
-    pub fn with_bases(effort: Effort, allowed_encodings: EncodingSet, bases: &[Arc<Base>]) -> Self {
+    pub fn with_bases(
+        profile: CompressionProfile,
+        allowed_encodings: EncodingSet,
+        bases: &[Arc<Base>],
+    ) -> Self {
         assert!(allowed_encodings.contains_all(EncodingSet::REQUIRED) && bases.len() <= MAX_BASES);
         let uses_bases = allowed_encodings.contains(Encoding::BaseRelative) && !bases.is_empty();
         Self {
-            inner_encoder: InnerEncoder::new(effort, allowed_encodings),
+            inner_encoder: InnerEncoder::new(profile, allowed_encodings),
             matcher: uses_bases.then(|| BaseMatcher::new(bases)),
             inner_pages: Vec::new(),
             output: Vec::new(),
@@ -159,7 +163,7 @@ impl BlockEncoder {
 
 /// Produces the encodings that need no base.
 struct InnerEncoder {
-    effort: Effort,
+    profile: CompressionProfile,
     allowed_encodings: EncodingSet,
     context: CCtx<'static>,
     streams: filtered::Streams,
@@ -167,19 +171,19 @@ struct InnerEncoder {
 }
 
 impl InnerEncoder {
-    fn new(effort: Effort, allowed_encodings: EncodingSet) -> Self {
+    fn new(profile: CompressionProfile, allowed_encodings: EncodingSet) -> Self {
         let mut context = CCtx::create();
-        for parameter in effort.get_zstd_parameters() {
+        for parameter in profile.get_zstd_parameters() {
             context.set_parameter(parameter).expect("the zstd parameters are constants in their range");
         }
-        let streams = filtered::Streams::new(effort.get_pages_per_block());
-        Self { effort, allowed_encodings, context, streams, output: Vec::new() }
+        let streams = filtered::Streams::new(profile.get_pages_per_block());
+        Self { profile, allowed_encodings, context, streams, output: Vec::new() }
     }
 
     fn encode_block<'a>(&'a mut self, pages: &'a [Page]) -> (Encoding, &'a [u8]) {
         let input = pages.as_flattened();
         let (encoding, streams) = if self.allowed_encodings.contains(Encoding::Filtered)
-            && self.streams.encode_pages(pages, self.effort)
+            && self.streams.encode_pages(pages, self.profile)
         {
             (Encoding::Filtered, [&self.streams.main[..], &self.streams.hex[..]])
         } else {

@@ -15,7 +15,7 @@ use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 use crate::codec::split_base_ids;
-use crate::{BaseId, DomainId, Effort, Encoding, EncodingSet, Fingerprint, PAGE_SIZE, SegmentId};
+use crate::{BaseId, CompressionProfile, DomainId, Encoding, EncodingSet, Fingerprint, PAGE_SIZE, SegmentId};
 
 pub const FORMAT_VERSION: u16 = 1;
 pub const HEADER_SIZE: usize = size_of::<Header>();
@@ -24,7 +24,7 @@ pub const MAX_BLOCK_PAGES: usize = 32;
 pub const MAX_SEGMENT_PAGES: usize = 1 << 17;
 
 const MAGIC: [u8; 8] = *b"COLDPOOL";
-/// The blocks were encoded at [`Effort::Dense`]. Readers ignore flags that they do not know.
+/// The blocks were encoded at [`CompressionProfile::Dense`]. Readers ignore flags that they do not know.
 const FLAG_SETTLED: u8 = 1;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -187,7 +187,7 @@ impl BlockEntry {
 
 /// The block table and fingerprints of a segment under construction.
 pub struct SegmentTables {
-    effort: Effort,
+    profile: CompressionProfile,
     base_count: u8,
     /// The identities of `base_count` bases, then the block table.
     table: Vec<u8>,
@@ -195,13 +195,13 @@ pub struct SegmentTables {
 }
 
 impl SegmentTables {
-    pub fn new(effort: Effort) -> Self {
-        Self { effort, base_count: 0, table: Vec::new(), fingerprints: Vec::new() }
+    pub fn new(profile: CompressionProfile) -> Self {
+        Self { profile, base_count: 0, table: Vec::new(), fingerprints: Vec::new() }
     }
 
     /// Records block `block_index`. Blocks may arrive in any order; one that never does stays empty.
     pub fn set_block(&mut self, block_index: usize, entry: BlockEntry, fingerprints: &[Fingerprint]) {
-        let pages_per_block = self.effort.get_pages_per_block();
+        let pages_per_block = self.profile.get_pages_per_block();
         assert!(
             fingerprints.len() <= pages_per_block && (block_index + 1) * pages_per_block <= MAX_SEGMENT_PAGES
         );
@@ -244,8 +244,8 @@ impl SegmentTables {
         Header {
             magic: MAGIC,
             version: FORMAT_VERSION.into(),
-            pages_per_block: self.effort.get_pages_per_block().try_into().expect("at most MAX_BLOCK_PAGES"),
-            flags: if self.effort == Effort::Dense { FLAG_SETTLED } else { 0 },
+            pages_per_block: self.profile.get_pages_per_block().try_into().expect("at most MAX_BLOCK_PAGES"),
+            flags: if self.profile == CompressionProfile::Dense { FLAG_SETTLED } else { 0 },
             encodings: entries.iter().fold(0, |set, entry| set | 1 << entry.encoding).into(),
             domain_id: domain_id.0.into(),
             segment_id: id.0.into(),

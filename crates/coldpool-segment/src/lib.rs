@@ -15,7 +15,7 @@ pub use base::{
     BASE_FORMAT_VERSION, Base, BaseBuilder, BaseError, BaseHeader, BaseLocation, BasePageEncoder,
     EncodedBasePage, MAX_BASE_PAGES, MAX_BASES,
 };
-pub use codec::{BlockDecoder, BlockEncoder, DecodeError, Effort, Encoding, EncodingSet};
+pub use codec::{BlockDecoder, BlockEncoder, CompressionProfile, DecodeError, Encoding, EncodingSet};
 pub use format::{
     BlockEntry, FORMAT_VERSION, FormatError, HEADER_SIZE, Header, MAX_BLOCK_PAGES, MAX_SEGMENT_PAGES,
     SegmentTables, get_max_segment_size,

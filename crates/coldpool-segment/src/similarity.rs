@@ -1,4 +1,4 @@
-//! Chooses which pages share a block at [`Effort::Dense`].
+//! Chooses which pages share a block at [`CompressionProfile::Dense`].
 //!
 //! Pages are the vertices of a graph. An edge joins two pages that have a feature in common or are
 //! adjacent in one owner's memory, and its weight estimates the gain of storing them together. As in
@@ -17,7 +17,7 @@ use sketch::FEATURE_COUNT;
 pub use sketch::Sketch;
 pub(crate) use sketch::hash_cells;
 
-use crate::Effort;
+use crate::CompressionProfile;
 
 /// Weight of the edge between adjacent pages, in units of complexity. A sequential restore decodes a block
 /// once for each run of its pages, so a lower weight gains compression and slows that restore.
@@ -44,7 +44,7 @@ pub struct PageSummary {
 }
 
 /// Partitions `pages`, given in owner and address order, into blocks of indexes into `pages`.
-/// No block exceeds `Effort::Dense.get_pages_per_block()`. Indexes ascend within a block, and blocks are
+/// No block exceeds `CompressionProfile::Dense.get_pages_per_block()`. Indexes ascend within a block, and blocks are
 /// in the order of their first indexes.
 ///
 /// Takes O(n log n) time and allocates at most 96 bytes per page, including the result.
@@ -80,7 +80,7 @@ fn iterate_vertices(pages: &[PageSummary]) -> impl Iterator<Item = u32> {
 /// Gives the unused page indexes of short `blocks`, which take as much table space as used ones, to their owner's
 /// pages with an empty sketch. The rest of those pages get blocks of their own.
 fn add_empty_pages(pages: &[PageSummary], blocks: &mut Vec<Vec<u32>>) {
-    let pages_per_block = Effort::Dense.get_pages_per_block();
+    let pages_per_block = CompressionProfile::Dense.get_pages_per_block();
     let mut queues = BTreeMap::<u64, VecDeque<u32>>::new();
     for (index, page) in (0..).zip(pages).filter(|(_, page)| page.sketch.is_empty()) {
         queues.entry(page.owner).or_default().push_back(index);
@@ -212,7 +212,7 @@ impl<'a> Clusters<'a> {
         let (root, other_root) = (left.min(right), left.max(right));
         let parts = [root, other_root].map(|root| self.clusters[root as usize]);
         let page_count = parts[0].page_count + parts[1].page_count;
-        if root == other_root || page_count as usize > Effort::Dense.get_pages_per_block() {
+        if root == other_root || page_count as usize > CompressionProfile::Dense.get_pages_per_block() {
             return false;
         }
         let members = self.get_members(root).chain(self.get_members(other_root));

@@ -237,7 +237,7 @@ fn unusable_base_fails_a_reload_and_is_skipped_by_a_start() -> Result<()> {
 }
 
 #[test]
-fn added_base_takes_its_memory_from_allowances_and_settling_uses_it() -> Result<()> {
+fn added_base_takes_its_memory_from_allowances_and_recompression_uses_it() -> Result<()> {
     let image = Image::build(1)?;
     let mut service = start_service(&build_config("512MiB", &[], ""))?;
     let mut vm = image.start_vm(&service)?;

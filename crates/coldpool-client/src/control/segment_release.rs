@@ -1,7 +1,7 @@
 //! Frees an owned segment without the service, by restoring the pages that it still holds.
 //!
 //! A segment that is larger than those pages wastes memory. While there is none, a VM's pages and segments
-//! together are no larger than the VM, so its allowance needs memory for only one more segment.
+//! together are no larger than the VM, so its allowance must cover only one more segment.
 
 use std::time::{Duration, Instant};
 

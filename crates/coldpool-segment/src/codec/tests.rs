@@ -10,7 +10,7 @@ use super::*;
 use crate::PAGE_SIZE;
 use crate::test_pages::*;
 
-const EFFORTS: [Effort; 2] = [Effort::Fast, Effort::Dense];
+const PROFILES: [CompressionProfile; 2] = [CompressionProfile::Fast, CompressionProfile::Dense];
 
 /// Encodes `pages`, checks that they decode, and returns the block.
 fn encode_and_verify(encoder: &mut BlockEncoder, pages: &[Page]) -> (Encoding, Vec<u8>) {
@@ -75,10 +75,10 @@ proptest! {
     #[test]
     fn blocks_round_trip_in_an_allowed_encoding(
         blocks in vec(generate_block(MAX_BLOCK_PAGES), 2),
-        effort in select(&EFFORTS[..]),
+        profile in select(&PROFILES[..]),
         allowed in select(&[EncodingSet::REQUIRED, EncodingSet::SUPPORTED, EncodingSet(u32::MAX)][..]),
     ) {
-        let mut encoder = BlockEncoder::new(effort, allowed);
+        let mut encoder = BlockEncoder::new(profile, allowed);
         for pages in blocks {
             prop_assert!(allowed.contains(encode_and_verify(&mut encoder, &pages).0));
         }
@@ -86,7 +86,7 @@ proptest! {
 
     #[test]
     fn a_block_with_a_wrong_length_or_page_count_is_an_error(pages in generate_block(4), cut: Index) {
-        let mut encoder = BlockEncoder::new(Effort::Dense, EncodingSet::SUPPORTED);
+        let mut encoder = BlockEncoder::new(CompressionProfile::Dense, EncodingSet::SUPPORTED);
         let (encoding, bytes) = encode_and_verify(&mut encoder, &pages);
         prop_assert!(decode_block(encoding, &bytes[..cut.index(bytes.len())], pages.len()).is_err());
         prop_assert!(decode_block(encoding, &[&bytes[..], &[0]].concat(), pages.len()).is_err());
@@ -100,7 +100,7 @@ proptest! {
         pages in generate_block(4),
         changes in vec(any::<(Index, u8)>(), 1..4),
     ) {
-        let mut encoder = BlockEncoder::new(Effort::Dense, EncodingSet::SUPPORTED);
+        let mut encoder = BlockEncoder::new(CompressionProfile::Dense, EncodingSet::SUPPORTED);
         let (encoding, bytes) = encoder.encode_block(&pages);
         let mut corrupt_bytes = bytes.to_vec();
         changes.into_iter().for_each(|(index, value)| *index.get_mut(&mut corrupt_bytes) = value);
@@ -119,7 +119,7 @@ proptest! {
     fn pages_of_successive_blocks_decode_in_any_order(
         blocks in vec((generate_block(8), vec(0..9usize, 1..12)), 2),
     ) {
-        let mut encoder = BlockEncoder::new(Effort::Dense, EncodingSet::SUPPORTED);
+        let mut encoder = BlockEncoder::new(CompressionProfile::Dense, EncodingSet::SUPPORTED);
         let mut decoder = BlockDecoder::default();
         for (pages, indexes) in blocks {
             let (encoding, bytes) = encoder.encode_block(&pages);
@@ -138,7 +138,7 @@ proptest! {
         changes in vec((prop_oneof![0..8usize, any::<usize>()], prop_oneof![0..5u8, Just(MARKER), any::<u8>()]), 1..4),
     ) {
         let mut streams = Streams::new(pages.len());
-        streams.encode_pages(&pages, Effort::Dense);
+        streams.encode_pages(&pages, CompressionProfile::Dense);
         let length = streams.main.len();
         changes.into_iter().for_each(|(offset, value)| streams.main[offset % length] = value);
         let mut decoded = vec![[0x55; PAGE_SIZE]; pages.len()];
@@ -150,21 +150,21 @@ proptest! {
 #[test]
 fn each_filter_shrinks_its_kind_of_page() {
     type PageGenerator = fn(u64) -> Page;
-    let cases: [(u8, Effort, PageGenerator); 6] = [
-        (PLAIN | HEX_FLAG, Effort::Fast, |seed| make_record_page(seed, 0)),
-        (PLAIN | HEX_FLAG, Effort::Dense, |seed| make_record_page(seed, 0)),
-        (CALLS, Effort::Dense, make_code_page),
-        (POINTERS, Effort::Dense, make_linked_page),
-        (STRIDE_DELTA, Effort::Dense, make_array_page),
-        (PLAIN, Effort::Dense, |guest| make_relocated_page(0, guest)),
+    let cases: [(u8, CompressionProfile, PageGenerator); 6] = [
+        (PLAIN | HEX_FLAG, CompressionProfile::Fast, |seed| make_record_page(seed, 0)),
+        (PLAIN | HEX_FLAG, CompressionProfile::Dense, |seed| make_record_page(seed, 0)),
+        (CALLS, CompressionProfile::Dense, make_code_page),
+        (POINTERS, CompressionProfile::Dense, make_linked_page),
+        (STRIDE_DELTA, CompressionProfile::Dense, make_array_page),
+        (PLAIN, CompressionProfile::Dense, |guest| make_relocated_page(0, guest)),
     ];
-    for (first_tag, effort, make_page) in cases {
+    for (first_tag, profile, make_page) in cases {
         let pages: Vec<Page> = (0..8).map(make_page).collect();
         let mut streams = Streams::new(pages.len());
-        streams.encode_pages(&pages, effort);
+        streams.encode_pages(&pages, profile);
         assert_eq!(streams.main[0], first_tag);
         let [plain_size, filtered_size] = [EncodingSet::REQUIRED, EncodingSet::SUPPORTED]
-            .map(|allowed| encode_and_verify(&mut BlockEncoder::new(effort, allowed), &pages).1.len());
+            .map(|allowed| encode_and_verify(&mut BlockEncoder::new(profile, allowed), &pages).1.len());
         assert!(
             filtered_size < plain_size * 95 / 100,
             "tag {first_tag}: {filtered_size} of {plain_size} bytes"
@@ -175,8 +175,8 @@ fn each_filter_shrinks_its_kind_of_page() {
 #[test]
 fn incompressible_pages_are_stored_raw() {
     let pages: Vec<Page> = (0..8).map(make_random_page).collect();
-    for effort in EFFORTS {
-        let mut encoder = BlockEncoder::new(effort, EncodingSet::SUPPORTED);
+    for profile in PROFILES {
+        let mut encoder = BlockEncoder::new(profile, EncodingSet::SUPPORTED);
         assert_eq!(encode_and_verify(&mut encoder, &pages).0, Encoding::Raw);
         assert_eq!(encode_and_verify(&mut encoder, &[[1; PAGE_SIZE]]).0, Encoding::Zstd);
     }
@@ -184,7 +184,7 @@ fn incompressible_pages_are_stored_raw() {
 
 #[test]
 fn pages_round_trip_on_both_sides_of_the_difference_limit() {
-    let mut encoder = BlockEncoder::new(Effort::Dense, EncodingSet::SUPPORTED);
+    let mut encoder = BlockEncoder::new(CompressionProfile::Dense, EncodingSet::SUPPORTED);
     for difference_count in 250..260 {
         let make_word = |index| generate_word(0, index).wrapping_add(index % (difference_count + 1));
         let pages = [make_random_page(0), make_page(|index| make_word(index).to_le_bytes())];
@@ -195,9 +195,9 @@ fn pages_round_trip_on_both_sides_of_the_difference_limit() {
 
 #[test]
 fn encoders_stay_within_their_declared_memory() {
-    for effort in EFFORTS {
-        let mut encoder = BlockEncoder::new(effort, EncodingSet::SUPPORTED);
-        for page_count in 1..=effort.get_pages_per_block() {
+    for profile in PROFILES {
+        let mut encoder = BlockEncoder::new(profile, EncodingSet::SUPPORTED);
+        for page_count in 1..=profile.get_pages_per_block() {
             encoder.encode_block(&vec![make_record_page(0, 0); page_count]);
             encoder.encode_block(&vec![[b'a'; PAGE_SIZE]; page_count]);
             encoder.encode_block(&vec![[0; PAGE_SIZE]; page_count]);
@@ -205,7 +205,7 @@ fn encoders_stay_within_their_declared_memory() {
         let encoder = encoder.inner_encoder;
         let buffers = [&encoder.streams.main, &encoder.streams.hex, &encoder.output];
         let size = encoder.context.sizeof() + buffers.map(Vec::capacity).iter().sum::<usize>();
-        assert!(size <= effort.get_encoder_memory_bytes(), "{effort:?}: {size} bytes");
+        assert!(size <= profile.get_encoder_memory_bytes(), "{profile:?}: {size} bytes");
     }
 }
 

@@ -22,7 +22,7 @@ proptest! {
         let pages: Vec<PageSummary> = kinds.into_iter().map(summarize_kind).collect();
         let blocks = arrange_pages(&pages);
         prop_assert!(blocks.is_sorted() && blocks.iter().all(|block| block.is_sorted()));
-        prop_assert!(blocks.iter().all(|block| (1..=Effort::Dense.get_pages_per_block()).contains(&block.len())));
+        prop_assert!(blocks.iter().all(|block| (1..=CompressionProfile::Dense.get_pages_per_block()).contains(&block.len())));
         let mut indexes = blocks.concat();
         indexes.sort_unstable();
         prop_assert!(indexes.into_iter().eq((0..).take(pages.len())));

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use coldpool_segment::{
-    Base, BaseError, BlockEncoder, Effort, Encoding, EncodingSet, Fingerprint, PAGE_SIZE, Page, PageIndex,
-    PageReader, ReadError, get_max_segment_size, read_base_ids,
+    Base, BaseError, BlockEncoder, CompressionProfile, Encoding, EncodingSet, Fingerprint, PAGE_SIZE, Page,
+    PageIndex, PageReader, ReadError, get_max_segment_size, read_base_ids,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -45,9 +45,14 @@ fn generate_pages() -> impl Strategy<Value = Vec<Page>> {
         .prop_map(|parameters| parameters.into_iter().map(|(seed, guest)| make_page(seed, guest)).collect())
 }
 
-fn encode_segment(effort: Effort, encodings: EncodingSet, bases: &[Arc<Base>], pages: &[Page]) -> Vec<u8> {
-    let blocks = encode_blocks_with(BlockEncoder::with_bases(effort, encodings, bases), effort, pages);
-    assemble_segment(SEGMENT_ID, DOMAIN_ID, effort, &blocks)
+fn encode_segment(
+    profile: CompressionProfile,
+    encodings: EncodingSet,
+    bases: &[Arc<Base>],
+    pages: &[Page],
+) -> Vec<u8> {
+    let blocks = encode_blocks_with(BlockEncoder::with_bases(profile, encodings, bases), profile, pages);
+    assemble_segment(SEGMENT_ID, DOMAIN_ID, profile, &blocks)
 }
 
 fn read_all_pages(segment: &[u8], bases: &[Arc<Base>]) -> Vec<Page> {
@@ -59,12 +64,12 @@ proptest! {
 
     #[test]
     fn pages_read_back_in_any_order_with_the_listed_bases(
-        effort in select(&[Effort::Fast, Effort::Dense]),
+        profile in select(&[CompressionProfile::Fast, CompressionProfile::Dense]),
         pages in generate_pages(),
         order in vec(any::<Index>(), 1..60),
     ) {
         let bases = make_bases();
-        let bytes = encode_segment(effort, EncodingSet::SUPPORTED, &bases, &pages);
+        let bytes = encode_segment(profile, EncodingSet::SUPPORTED, &bases, &pages);
         prop_assert!(bytes.len() <= get_max_segment_size(pages.len()));
         let (segment, header) = PinnedSegment::open(&bytes, &bases)?;
         let mut reader = PageReader::default();
@@ -76,16 +81,16 @@ proptest! {
     #[test]
     fn a_client_without_the_encoding_needs_no_base(pages in generate_pages(), bits in 0..8u32) {
         let allowed = EncodingSet(bits | EncodingSet::REQUIRED.0);
-        let segment = encode_segment(Effort::Fast, allowed, &make_bases(), &pages);
-        prop_assert!(segment == encode_segment(Effort::Fast, allowed, &[], &pages));
+        let segment = encode_segment(CompressionProfile::Fast, allowed, &make_bases(), &pages);
+        prop_assert!(segment == encode_segment(CompressionProfile::Fast, allowed, &[], &pages));
         prop_assert!(read_all_pages(&segment, &[]) == pages);
     }
 
     #[test]
     fn equal_encoded_pages_decode_to_equal_pages(first in generate_pages(), second in generate_pages()) {
         let bases = make_bases();
-        let first_bytes = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &bases, &first);
-        let second_bytes = encode_segment(Effort::Dense, EncodingSet::SUPPORTED, &bases, &second);
+        let first_bytes = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &bases, &first);
+        let second_bytes = encode_segment(CompressionProfile::Dense, EncodingSet::SUPPORTED, &bases, &second);
         let (first_segment, first_header) = PinnedSegment::open(&first_bytes, &bases)?;
         let (second_segment, second_header) = PinnedSegment::open(&second_bytes, &bases)?;
         let (mut first_reader, mut second_reader) = (PageReader::default(), PageReader::default());
@@ -108,7 +113,7 @@ prop_assert!(is_equal || first_page != second_page || !is_in_base);
         let mut bytes = build_base(&make_base_pages(0));
         let base = open_base(&bytes)?;
         let table_offset = bytes.len() - base.get_header().get_table_bytes();
-        let segment = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &[base], &pages);
+        let segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &[base], &pages);
         for (index, is_in_tables, mask) in changes {
             let range = if is_in_tables { table_offset..bytes.len() } else { 64..table_offset };
             bytes[range.start + index.index(range.len())] ^= mask;
@@ -118,7 +123,7 @@ prop_assert!(is_equal || first_page != second_page || !is_in_base);
             let is_damaged = matches!(result, Err(ReadError::Base(BaseError::Page { .. })));
             prop_assert!(is_damaged || result? == *expected);
         }
-        let new_segment = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &bases, &pages);
+        let new_segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &bases, &pages);
         prop_assert!(read_all_pages(&new_segment, &bases) == pages);
     }
 
@@ -134,7 +139,7 @@ prop_assert!(is_equal || first_page != second_page || !is_in_base);
         if let Ok(base) = open_base(&bytes) {
             prop_assert!(matches!(base.verify_digest(), Err(BaseError::Digest)));
             let bases = [base];
-            let segment = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &bases, &pages);
+            let segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &bases, &pages);
             prop_assert!(read_all_pages(&segment, &bases) == pages);
         }
     }
@@ -151,7 +156,8 @@ prop_assert!(is_equal || first_page != second_page || !is_in_base);
 
 #[test]
 fn an_equal_page_costs_a_reference_and_a_relocated_page_a_small_delta() {
-    let mut encoder = BlockEncoder::with_bases(Effort::Fast, EncodingSet::SUPPORTED, &make_bases());
+    let mut encoder =
+        BlockEncoder::with_bases(CompressionProfile::Fast, EncodingSet::SUPPORTED, &make_bases());
     for (guest, max_length) in [(0, 2 + 2 * 8 + 8 * 4), (1, 300)] {
         let pages: Vec<Page> = (2..10).map(|seed| make_page(seed, guest)).collect();
         let (encoding, bytes) = encoder.encode_block(&pages);
@@ -163,7 +169,7 @@ fn an_equal_page_costs_a_reference_and_a_relocated_page_a_small_delta() {
 fn a_segment_lists_exactly_the_bases_that_it_needs() {
     let bases = make_bases();
     let pages = [make_page(PAGES_PER_BASE, 0), make_page(PAGES_PER_BASE, 1), make_page(100, 0)];
-    let bytes = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &bases, &pages);
+    let bytes = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &bases, &pages);
     let (segment, header) = PinnedSegment::open(&bytes, &bases[..1]).unwrap();
     assert_eq!(read_base_ids(&segment, &header).unwrap(), [bases[1].get_id()]);
 
@@ -180,7 +186,7 @@ fn header_errors_name_their_cause() {
     let mut bytes = build_base(&make_base_pages(0));
     bytes[8] = 2;
     assert!(matches!(open_base(&bytes), Err(BaseError::Version(2))));
-    let segment = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &[], &make_base_pages(0));
+    let segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &[], &make_base_pages(0));
     for other_file in [&segment[..], &[], b"text"] {
         assert!(matches!(open_base(other_file), Err(BaseError::Magic)));
     }

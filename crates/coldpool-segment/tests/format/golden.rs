@@ -8,7 +8,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use coldpool_segment::{
-    Base, BlockEncoder, Effort, Encoding, EncodingSet, Fingerprint, Header, PAGE_SIZE, Page, read_header,
+    Base, BlockEncoder, CompressionProfile, Encoding, EncodingSet, Fingerprint, Header, PAGE_SIZE, Page,
+    read_header,
 };
 use twox_hash::XxHash3_64;
 use zerocopy::IntoBytes;
@@ -21,7 +22,7 @@ use crate::support::{
 struct Fixture {
     name: &'static str,
     encoding: Encoding,
-    effort: Effort,
+    profile: CompressionProfile,
     content: Content,
     page_count: u64,
 }
@@ -39,28 +40,28 @@ const FIXTURES: &[Fixture] = &[
     Fixture {
         name: "v1-raw",
         encoding: Encoding::Raw,
-        effort: Effort::Fast,
+        profile: CompressionProfile::Fast,
         content: Content::Random,
         page_count: 1,
     },
     Fixture {
         name: "v1-zstd",
         encoding: Encoding::Zstd,
-        effort: Effort::Fast,
+        profile: CompressionProfile::Fast,
         content: Content::Records,
         page_count: 9,
     },
     Fixture {
         name: "v1-filtered",
         encoding: Encoding::Filtered,
-        effort: Effort::Dense,
+        profile: CompressionProfile::Dense,
         content: Content::Records,
         page_count: 17,
     },
     Fixture {
         name: "v1-base-relative",
         encoding: Encoding::BaseRelative,
-        effort: Effort::Fast,
+        profile: CompressionProfile::Fast,
         content: Content::Guest,
         page_count: 9,
     },
@@ -128,7 +129,7 @@ fn fixtures_decode_to_their_pages_and_fingerprints() {
     for fixture in FIXTURES {
         let (segment, expected) = (fs::read(fixture.get_path()).unwrap(), fixture.generate_pages());
         let header = fixture.check_encoding(&segment);
-        assert_eq!(header.is_settled(), fixture.effort == Effort::Dense, "{}", fixture.name);
+        assert_eq!(header.is_settled(), fixture.profile == CompressionProfile::Dense, "{}", fixture.name);
         let actual: Vec<Page> = read_segment_with_bases(&segment, &[open_base_fixture()])
             .unwrap()
             .into_iter()
@@ -150,7 +151,7 @@ fn the_base_fixture_is_intact_and_its_index_finds_equal_and_similar_pages() {
     let base = open_base_fixture();
     base.verify_digest().unwrap();
     assert!(generate_base_pages().iter().all(|page| base.contains(Fingerprint::compute(page))));
-    let mut encoder = BlockEncoder::with_bases(Effort::Fast, EncodingSet::SUPPORTED, &[base]);
+    let mut encoder = BlockEncoder::with_bases(CompressionProfile::Fast, EncodingSet::SUPPORTED, &[base]);
     let similar_pages = [generate_page(Content::Guest, 1)];
     let (encoding, bytes) = encoder.encode_block(&similar_pages);
     assert!(
@@ -175,9 +176,9 @@ fn write_missing_fixtures() {
     }
     for fixture in FIXTURES.iter().filter(|fixture| !fixture.get_path().exists()) {
         let allowed = EncodingSet(EncodingSet::REQUIRED.0 | 1 << fixture.encoding as u8);
-        let encoder = BlockEncoder::with_bases(fixture.effort, allowed, &[open_base_fixture()]);
-        let blocks = encode_blocks_with(encoder, fixture.effort, &fixture.generate_pages());
-        let segment = assemble_segment(SEGMENT_ID, DOMAIN_ID, fixture.effort, &blocks);
+        let encoder = BlockEncoder::with_bases(fixture.profile, allowed, &[open_base_fixture()]);
+        let blocks = encode_blocks_with(encoder, fixture.profile, &fixture.generate_pages());
+        let segment = assemble_segment(SEGMENT_ID, DOMAIN_ID, fixture.profile, &blocks);
         fixture.check_encoding(&segment);
         fs::write(fixture.get_path(), segment).unwrap();
     }

@@ -1,8 +1,8 @@
 //! Properties that hold for every segment, however it was damaged.
 
 use coldpool_segment::{
-    DomainId, Effort, EncodingSet, Fingerprint, FormatError, HEADER_SIZE, PAGE_SIZE, Page, PageIndex,
-    PageReader, ReadError, SegmentId, get_max_segment_size, read_header,
+    CompressionProfile, DomainId, EncodingSet, Fingerprint, FormatError, HEADER_SIZE, PAGE_SIZE, Page,
+    PageIndex, PageReader, ReadError, SegmentId, get_max_segment_size, read_header,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -12,8 +12,8 @@ use crate::support::{
     DOMAIN_ID, SEGMENT_ID, StoredBlock, assemble_segment, encode_blocks, list_encodings, read_segment,
 };
 
-pub fn encode_segment(effort: Effort, encodings: EncodingSet, pages: &[Page]) -> Vec<u8> {
-    assemble_segment(SEGMENT_ID, DOMAIN_ID, effort, &encode_blocks(effort, encodings, pages))
+pub fn encode_segment(profile: CompressionProfile, encodings: EncodingSet, pages: &[Page]) -> Vec<u8> {
+    assemble_segment(SEGMENT_ID, DOMAIN_ID, profile, &encode_blocks(profile, encodings, pages))
 }
 
 /// Pages that repeat a random prefix, so that they range from uniform to incompressible.
@@ -26,8 +26,8 @@ fn generate_pages() -> impl Strategy<Value = Vec<Page>> {
     vec(page.prop_map(Box::new), 1..40).prop_map(|pages| pages.into_iter().map(|page| *page).collect())
 }
 
-fn generate_effort() -> impl Strategy<Value = Effort> {
-    select(&[Effort::Fast, Effort::Dense])
+fn generate_profile() -> impl Strategy<Value = CompressionProfile> {
+    select(&[CompressionProfile::Fast, CompressionProfile::Dense])
 }
 
 proptest! {
@@ -35,11 +35,11 @@ proptest! {
 
     #[test]
     fn pages_read_back_in_any_order(
-        effort in generate_effort(),
+        profile in generate_profile(),
         pages in generate_pages(),
         order in vec(any::<Index>(), 1..60),
     ) {
-        let segment = encode_segment(effort, EncodingSet::SUPPORTED, &pages);
+        let segment = encode_segment(profile, EncodingSet::SUPPORTED, &pages);
         prop_assert!(segment.len() <= get_max_segment_size(pages.len()));
         let header = read_header(&segment[..], segment.len(), SEGMENT_ID, DOMAIN_ID)?;
         let mut reader = PageReader::default();
@@ -57,9 +57,9 @@ proptest! {
         pages in generate_pages(),
         indexes in vec((any::<Index>(), any::<Index>()), 1..60),
     ) {
-        let pages_per_block = Effort::Fast.get_pages_per_block();
+        let pages_per_block = CompressionProfile::Fast.get_pages_per_block();
         let pages = [&pages[..pages.len() / pages_per_block * pages_per_block], &pages].concat();
-        let segment = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &pages);
+        let segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &pages);
         let header = read_header(&segment[..], segment.len(), SEGMENT_ID, DOMAIN_ID)?;
         let (mut first_reader, mut second_reader) = (PageReader::default(), PageReader::default());
         let blocks: Vec<_> = pages.chunks(pages_per_block).collect();
@@ -78,20 +78,20 @@ proptest! {
     }
 
     #[test]
-    fn encoder_uses_only_allowed_encodings(effort in generate_effort(), pages in generate_pages(), bits: u32) {
+    fn encoder_uses_only_allowed_encodings(profile in generate_profile(), pages in generate_pages(), bits: u32) {
         let allowed = EncodingSet(bits | EncodingSet::REQUIRED.0).intersect(EncodingSet::SUPPORTED);
-        let segment = encode_segment(effort, allowed, &pages);
+        let segment = encode_segment(profile, allowed, &pages);
         let header = read_header(&segment[..], segment.len(), SEGMENT_ID, DOMAIN_ID)?;
         prop_assert!(allowed.contains_all(header.get_encodings()));
     }
 
     #[test]
     fn damage_after_validation_gives_an_error_or_the_original_page(
-        effort in generate_effort(),
+        profile in generate_profile(),
         pages in generate_pages(),
         changes in vec((any::<Index>(), any::<bool>(), 1..=u8::MAX), 1..4),
     ) {
-        let mut segment = encode_segment(effort, EncodingSet::SUPPORTED, &pages);
+        let mut segment = encode_segment(profile, EncodingSet::SUPPORTED, &pages);
         let header = read_header(&segment[..], segment.len(), SEGMENT_ID, DOMAIN_ID)?;
         let table = header.get_entry_offset(0)..header.get_fingerprint_range().start;
         for (index, is_in_table, mask) in changes {
@@ -105,7 +105,7 @@ proptest! {
 
     #[test]
     fn damaged_header_never_causes_a_panic(pages in generate_pages(), changes in vec((0..HEADER_SIZE, any::<u8>()), 1..4)) {
-        let mut segment = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &pages);
+        let mut segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &pages);
         for (offset, value) in changes {
             segment[offset] = value;
         }
@@ -117,7 +117,7 @@ proptest! {
 
     #[test]
     fn segment_of_another_length_is_rejected(pages in generate_pages(), length: Index) {
-        let mut segment = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &pages);
+        let mut segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &pages);
         let length = length.index(2 * segment.len());
         prop_assume!(length != segment.len());
         segment.resize(length, 0);
@@ -130,19 +130,19 @@ proptest! {
     fn arbitrary_block_with_a_valid_checksum_does_not_spoil_the_next_block(
         encoding in select(list_encodings()),
         bytes in vec(any::<u8>(), 0..200),
-        page_count in 0..=Effort::Fast.get_pages_per_block(),
+        page_count in 0..=CompressionProfile::Fast.get_pages_per_block(),
     ) {
         let page = [7; PAGE_SIZE];
         let invalid = StoredBlock { encoding, bytes, fingerprints: vec![Fingerprint::UNUSED; page_count] };
-        let valid = encode_blocks(Effort::Fast, EncodingSet::SUPPORTED, &[page]).remove(0);
-        let results = read_segment(&assemble_segment(SEGMENT_ID, DOMAIN_ID, Effort::Fast, &[invalid, valid]))?;
-        prop_assert!(results[Effort::Fast.get_pages_per_block()].as_ref().ok() == Some(&page));
+        let valid = encode_blocks(CompressionProfile::Fast, EncodingSet::SUPPORTED, &[page]).remove(0);
+        let results = read_segment(&assemble_segment(SEGMENT_ID, DOMAIN_ID, CompressionProfile::Fast, &[invalid, valid]))?;
+        prop_assert!(results[CompressionProfile::Fast.get_pages_per_block()].as_ref().ok() == Some(&page));
     }
 }
 
 #[test]
 fn header_errors_name_their_cause() {
-    let segment = encode_segment(Effort::Fast, EncodingSet::SUPPORTED, &[[1; PAGE_SIZE]]);
+    let segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &[[1; PAGE_SIZE]]);
     let get_error = |segment: &[u8], id, domain_id| match read_header(segment, segment.len(), id, domain_id) {
         Err(ReadError::Format(error)) => error,
         result => panic!("expected a format error, got {result:?}"),

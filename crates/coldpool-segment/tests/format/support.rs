@@ -4,9 +4,9 @@ use std::io::{self, Cursor};
 use std::sync::Arc;
 
 use coldpool_segment::{
-    Base, BaseBuilder, BaseError, BaseId, BasePageEncoder, BlockEncoder, BlockEntry, DomainId, Effort,
-    Encoding, EncodingSet, Fingerprint, HEADER_SIZE, Page, PageIndex, PageReader, ReadError, SegmentId,
-    SegmentSource, SegmentTables, read_base_ids, read_header,
+    Base, BaseBuilder, BaseError, BaseId, BasePageEncoder, BlockEncoder, BlockEntry, CompressionProfile,
+    DomainId, Encoding, EncodingSet, Fingerprint, HEADER_SIZE, Page, PageIndex, PageReader, ReadError,
+    SegmentId, SegmentSource, SegmentTables, read_base_ids, read_header,
 };
 use zerocopy::IntoBytes;
 
@@ -20,28 +20,36 @@ pub struct StoredBlock {
     pub fingerprints: Vec<Fingerprint>,
 }
 
-pub fn encode_blocks(effort: Effort, encodings: EncodingSet, pages: &[Page]) -> Vec<StoredBlock> {
-    encode_blocks_with(BlockEncoder::new(effort, encodings), effort, pages)
+pub fn encode_blocks(
+    profile: CompressionProfile,
+    encodings: EncodingSet,
+    pages: &[Page],
+) -> Vec<StoredBlock> {
+    encode_blocks_with(BlockEncoder::new(profile, encodings), profile, pages)
 }
 
-pub fn encode_blocks_with(mut encoder: BlockEncoder, effort: Effort, pages: &[Page]) -> Vec<StoredBlock> {
+pub fn encode_blocks_with(
+    mut encoder: BlockEncoder,
+    profile: CompressionProfile,
+    pages: &[Page],
+) -> Vec<StoredBlock> {
     let encode_block = |pages: &[Page]| {
         let (encoding, bytes) = encoder.encode_block(pages);
         let fingerprints = pages.iter().map(Fingerprint::compute).collect();
         StoredBlock { encoding, bytes: bytes.to_vec(), fingerprints }
     };
-    pages.chunks(effort.get_pages_per_block()).map(encode_block).collect()
+    pages.chunks(profile.get_pages_per_block()).map(encode_block).collect()
 }
 
 /// Lays out `blocks` with valid checksums, whether or not their bytes decode.
 pub fn assemble_segment(
     id: SegmentId,
     domain_id: DomainId,
-    effort: Effort,
+    profile: CompressionProfile,
     blocks: &[StoredBlock],
 ) -> Vec<u8> {
     let mut segment = vec![0; HEADER_SIZE];
-    let mut tables = SegmentTables::new(effort);
+    let mut tables = SegmentTables::new(profile);
     for (block_index, block) in blocks.iter().enumerate() {
         let entry = BlockEntry::new(segment.len(), block.encoding, block.fingerprints.len(), &block.bytes);
         tables.set_block(block_index, entry, &block.fingerprints);

@@ -8,7 +8,9 @@ use std::time::Duration;
 use coldpool_protocol::{
     ClientId, ClientMessage, DomainName, HeldSegment, Refusal, RoundId, ServiceMessage, SpillPolicy, VmName,
 };
-use coldpool_segment::{BaseId, DomainId, Effort, EncodingSet, Fingerprint, PageIndex, SegmentId};
+use coldpool_segment::{
+    BaseId, CompressionProfile, DomainId, EncodingSet, Fingerprint, PageIndex, SegmentId,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Setup;
@@ -286,7 +288,7 @@ pub struct Rewrite {
     pub sources: Vec<RewriteSource>,
     pub tolerance: Tolerance,
     pub identity: DomainId,
-    pub effort: Effort,
+    pub profile: CompressionProfile,
     pub encodings: EncodingSet,
     /// The copies that the outputs may refer to.
     pub bases: Vec<SegmentId>,

@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::{
-    Base, BlockEncoder, BlockEntry, DomainId, Effort, Encoding, EncodingSet, Fingerprint, HEADER_SIZE, Page,
-    PageIndex, PageReader, SegmentId, SegmentTables,
+    Base, BlockEncoder, BlockEntry, CompressionProfile, DomainId, Encoding, EncodingSet, Fingerprint,
+    HEADER_SIZE, Page, PageIndex, PageReader, SegmentId, SegmentTables,
 };
 use parking_lot::Mutex;
 use zerocopy::IntoBytes;
@@ -31,9 +31,9 @@ pub struct Group {
 }
 
 impl Group {
-    pub fn new(effort: Effort, encodings: EncodingSet, bases: &[Arc<Base>]) -> Self {
+    pub fn new(profile: CompressionProfile, encodings: EncodingSet, bases: &[Arc<Base>]) -> Self {
         Self {
-            encoder: BlockEncoder::with_bases(effort, encodings, bases),
+            encoder: BlockEncoder::with_bases(profile, encodings, bases),
             bytes: Vec::new(),
             blocks: Vec::new(),
             yielder: Yielder::default(),
@@ -78,8 +78,8 @@ pub struct SegmentWriter {
 }
 
 impl SegmentWriter {
-    pub fn create(identity: DomainId, effort: Effort) -> io::Result<Self> {
-        let (file, tables) = (create_memfd("coldpool-segment")?, Mutex::new(SegmentTables::new(effort)));
+    pub fn create(identity: DomainId, profile: CompressionProfile) -> io::Result<Self> {
+        let (file, tables) = (create_memfd("coldpool-segment")?, Mutex::new(SegmentTables::new(profile)));
         Ok(Self { file, identity, end_offset: AtomicUsize::new(HEADER_SIZE), tables })
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use coldpool_linux::memfd::SealedFile;
-use coldpool_segment::{Base, DomainId, Effort, EncodingSet, PAGE_SIZE, Page};
+use coldpool_segment::{Base, CompressionProfile, DomainId, EncodingSet, PAGE_SIZE, Page};
 use rustix::fs::inotify;
 
 use super::segment_file::{SegmentFile, SegmentView};
@@ -73,7 +73,7 @@ impl Segments {
         let writer = self
             .writers
             .entry(key)
-            .or_insert_with(|| SegmentWriter::create(identity, Effort::Fast).map(Arc::new));
+            .or_insert_with(|| SegmentWriter::create(identity, CompressionProfile::Fast).map(Arc::new));
         let Ok(writer) = writer else {
             self.closers.submit(|_| drop(request));
             return self.mailbox.post_event(Event::Encoded(key));
@@ -84,10 +84,10 @@ impl Segments {
             let (writer, request, remaining_count, mailbox) =
                 (writer.clone(), request.clone(), remaining_count.clone(), self.mailbox.clone());
             let block_index =
-                first_block_index + task_index * TASK_PAGES / Effort::Fast.get_pages_per_block();
+                first_block_index + task_index * TASK_PAGES / CompressionProfile::Fast.get_pages_per_block();
             let bases = bases.clone();
             self.encoders.submit(move |buffer| {
-                let group = Group::new(Effort::Fast, encodings, &bases);
+                let group = Group::new(CompressionProfile::Fast, encodings, &bases);
                 let result = encode_pages(&writer, group, block_index, &request, &pages, buffer);
                 drop((writer, request));
                 if let Err(error) = result {
@@ -171,7 +171,7 @@ fn encode_pages(
     indexes: &[usize],
     buffer: &mut [Page],
 ) -> io::Result<()> {
-    let pages_per_block = Effort::Fast.get_pages_per_block();
+    let pages_per_block = CompressionProfile::Fast.get_pages_per_block();
     for (group_index, indexes) in indexes.chunks(GROUP_PAGES).enumerate() {
         let mut unread = &mut *buffer;
         for run in indexes.chunk_by(|first, second| first + 1 == *second) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use coldpool_segment::{DomainId, Effort, Fingerprint, PageIndex, SegmentId};
+use coldpool_segment::{CompressionProfile, DomainId, Fingerprint, PageIndex, SegmentId};
 use coldpool_service::core::{
     ConnectionKey, Core, Event, Rewrite, RewriteError, Score, SegmentInfo, SegmentKey,
 };
@@ -40,7 +40,7 @@ impl Service {
         pages: impl Iterator<Item = Fingerprint>,
     ) {
         let (_, contents) = self.open_segments.entry(key).or_insert((identity, Vec::new()));
-        let start = first_block_index * Effort::Fast.get_pages_per_block();
+        let start = first_block_index * CompressionProfile::Fast.get_pages_per_block();
         assert!(contents.len() <= start, "two requests got the same block");
         contents.resize(start, Fingerprint::UNUSED);
         contents.extend(pages);
@@ -71,8 +71,9 @@ impl Service {
         }
         let is_too_large =
             contents.len() * STORED_PAGE_BYTES > rewrite.max_output_bytes || rewrite.max_output_count == 0;
-        let file = (!contents.is_empty() && !is_too_large)
-            .then(|| kernel.create_file(rewrite.identity, contents, rewrite.effort == Effort::Dense));
+        let file = (!contents.is_empty() && !is_too_large).then(|| {
+            kernel.create_file(rewrite.identity, contents, rewrite.profile == CompressionProfile::Dense)
+        });
         let outputs = file.iter().map(|file| self.insert_file(rewrite.first_key, file.clone())).collect();
         let outputs =
             if is_too_large { Err(RewriteError::Failed("no memory".to_owned())) } else { Ok(outputs) };

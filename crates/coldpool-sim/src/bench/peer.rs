@@ -146,7 +146,7 @@ fn measure_coldpool(environment: &Environment, sharing: Sharing) -> Result<Vec<M
     let mut times = StageTimes::default();
     let mut measurements = Vec::new();
     for stage in Stage::ALL {
-        let stage_times = stage.enter(&mut testbed)?;
+        let stage_times = stage.enter_stage(&mut testbed)?;
         times.wall_time += stage_times.wall_time;
         times.cpu_time += stage_times.cpu_time;
         let host_bytes = testbed.measure_memory_when_stable()?.get_total_bytes()

@@ -34,7 +34,7 @@ impl Stage {
     }
 
     /// Brings the pool to this stage from the one before it.
-    pub fn enter(self, testbed: &mut Testbed) -> Result<StageTimes> {
+    pub fn enter_stage(self, testbed: &mut Testbed) -> Result<StageTimes> {
         let (start_cpu_time, start) = (testbed.get_cpu_time()?, Instant::now());
         match self {
             Self::FirstPass => {
@@ -67,7 +67,7 @@ pub fn measure(environment: &Environment) -> Result<Section> {
         let non_zero_bytes = convert_to_bytes(fill_report.non_zero_page_count);
         testbed.attach_all()?;
         for stage in Stage::ALL {
-            let times = stage.enter(&mut testbed)?;
+            let times = stage.enter_stage(&mut testbed)?;
             let usage = testbed.measure_memory_when_stable()?;
             let machine_bytes = read_machine_memory_bytes()? - machine_baseline_bytes;
             let service_bytes = measure_memory(testbed.service.get_pid().as_slice())?.anonymous_bytes;

@@ -56,7 +56,7 @@ fn run_storm(
     let mut testbed = Testbed::start(&launcher, environment.create_service_spec(&specs, sharing)?, specs)?;
     let non_zero_bytes = convert_to_bytes(testbed.fleet.fill_all()?.non_zero_page_count);
     testbed.attach_all()?;
-    let times = Stage::FirstPass.enter(&mut testbed)?;
+    let times = Stage::FirstPass.enter_stage(&mut testbed)?;
     // Whatever is still resident, the clients' own memory included, does not count as freed.
     let freed_bytes = non_zero_bytes - testbed.measure_vm_memory()?.anonymous_bytes as f64;
     testbed.fleet.verify_all()?;

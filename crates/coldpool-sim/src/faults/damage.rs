@@ -20,7 +20,7 @@ pub enum LedgerDamage {
     Deleted,
     /// Replaced by an old copy, on whose files no client holds a lock.
     Replaced,
-    /// Old content written over the files in place, so the clients' locks vouch for stale figures.
+    /// Old content written over the files in place, so the clients' locks mark stale values as valid.
     RolledBack,
 }
 

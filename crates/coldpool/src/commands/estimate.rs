@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use coldpool_segment::{Base, Effort, MAX_BASES, PAGE_SIZE};
+use coldpool_segment::{Base, CompressionProfile, MAX_BASES, PAGE_SIZE};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -20,7 +20,7 @@ use crate::units::{Amount, get_host_memory_bytes, parse_percentage};
 /// Predict the saving and the VMs per host from RAM dumps
 ///
 /// Deduplicates and compresses the dumps with the service's encoder: as one trust domain and as one domain
-/// each, at the effort of eviction (first pass) and of compaction (settled). Zero pages count in no ratio.
+/// each, at the profile of eviction (first pass) and of compaction (settled). Zero pages count in no ratio.
 /// It needs no service, uses every CPU, and needs 2% of the non-zero data and 10 MiB per CPU in memory,
 /// besides the bases.
 #[derive(clap::Args)]
@@ -138,15 +138,15 @@ fn measure_layout(
     model: &CapacityModel,
 ) -> io::Result<Layout> {
     let page_count: usize = plans.iter().map(DomainPlan::get_page_count).sum();
-    let measure_stage = |stage_label, effort, max_bytes| {
+    let measure_stage = |stage_label, profile, max_bytes| {
         let progress = start_progress_bar(format!("{label}, {stage_label}"), page_count * PAGE_SIZE);
-        let sizes = plans.par_iter().map(|plan| measure_stored_bytes(dumps, bases, plan, effort, &progress));
+        let sizes = plans.par_iter().map(|plan| measure_stored_bytes(dumps, bases, plan, profile, &progress));
         let stored_bytes = sizes.sum::<io::Result<usize>>()?.min(max_bytes);
         io::Result::Ok(Stage { stored_bytes, capacity: model.compute_with_pool(stored_bytes, page_count) })
     };
-    let first_pass = measure_stage("first pass", Effort::Fast, usize::MAX)?;
+    let first_pass = measure_stage("first pass", CompressionProfile::Fast, usize::MAX)?;
     // The service discards a dense copy that is larger.
-    let settled = measure_stage("settled", Effort::Dense, first_pass.stored_bytes)?;
+    let settled = measure_stage("settled", CompressionProfile::Dense, first_pass.stored_bytes)?;
     Ok(Layout { unique_bytes: page_count * PAGE_SIZE, first_pass, settled })
 }
 

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use coldpool_segment::{
-    Base, BlockEncoder, BlockEntry, Effort, EncodingSet, Fingerprint, HEADER_SIZE, PAGE_SIZE, PageSummary,
-    Sketch, arrange_pages,
+    Base, BlockEncoder, BlockEntry, CompressionProfile, EncodingSet, Fingerprint, HEADER_SIZE, PAGE_SIZE,
+    PageSummary, Sketch, arrange_pages,
 };
 use indicatif::ProgressBar;
 use rayon::prelude::*;
@@ -58,19 +58,19 @@ impl DomainPlan {
     }
 }
 
-/// Returns the size of the segments that hold `plan` at `effort`.
+/// Returns the size of the segments that hold `plan` at `profile`.
 pub fn measure_stored_bytes(
     dumps: &[PageFile],
     bases: &[Arc<Base>],
     plan: &DomainPlan,
-    effort: Effort,
+    profile: CompressionProfile,
     progress: &ProgressBar,
 ) -> io::Result<usize> {
     let mut pages = plan.0.clone();
-    if effort == Effort::Dense {
+    if profile == CompressionProfile::Dense {
         pages.sort_by_key(|page| page.owner);
     }
-    let measure_chunk = |pages| measure_segment(dumps, bases, pages, effort, progress);
+    let measure_chunk = |pages| measure_segment(dumps, bases, pages, profile, progress);
     pages.par_chunks(PAGES_PER_SEGMENT).map(measure_chunk).sum()
 }
 
@@ -78,14 +78,14 @@ fn measure_segment(
     dumps: &[PageFile],
     bases: &[Arc<Base>],
     pages: &[UniquePage],
-    effort: Effort,
+    profile: CompressionProfile,
     progress: &ProgressBar,
 ) -> io::Result<usize> {
     let read_page = |page: &UniquePage| dumps[page.dump_index].read_page(page.page_index);
-    let pages_per_block = effort.get_pages_per_block();
-    let blocks: Vec<Vec<UniquePage>> = match effort {
-        Effort::Fast => pages.chunks(pages_per_block).map(<[_]>::to_vec).collect(),
-        Effort::Dense => {
+    let pages_per_block = profile.get_pages_per_block();
+    let blocks: Vec<Vec<UniquePage>> = match profile {
+        CompressionProfile::Fast => pages.chunks(pages_per_block).map(<[_]>::to_vec).collect(),
+        CompressionProfile::Dense => {
             let summarize_page = |page| {
                 Ok(PageSummary {
                     sketch: Sketch::compute_with_bases(&read_page(page)?, bases),
@@ -104,7 +104,7 @@ fn measure_segment(
         progress.inc((block.len() * PAGE_SIZE) as u64);
         Ok(encoder.encode_block(&contents).1.len() + table_bytes_per_block)
     };
-    let create_encoder = || BlockEncoder::with_bases(effort, EncodingSet::SUPPORTED, bases);
+    let create_encoder = || BlockEncoder::with_bases(profile, EncodingSet::SUPPORTED, bases);
     let block_bytes: io::Result<usize> =
         blocks.par_iter().with_min_len(64).map_init(create_encoder, measure_block).sum();
     Ok((HEADER_SIZE + block_bytes?).next_multiple_of(PAGE_SIZE))

@@ -10,7 +10,7 @@ use crate::support::*;
 
 const PAGE_COUNT: usize = 32;
 
-/// Hexadecimal text, for which both efforts choose an encoding beyond the required ones.
+/// Hexadecimal text, for which both compression profiles choose an encoding beyond the required ones.
 fn generate_digests() -> Vec<u8> {
     let digests = (0..).map(|index: u64| {
         format!("{:031x}\n", u128::from(index).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835) >> 4)

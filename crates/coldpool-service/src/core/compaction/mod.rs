@@ -14,7 +14,7 @@ use std::time::Duration;
 use coldpool_operator::CompactionStatus;
 use coldpool_protocol::RoundId;
 use coldpool_protocol::footprint::get_segment_limit;
-use coldpool_segment::{Effort, SegmentId, get_max_segment_size};
+use coldpool_segment::{CompressionProfile, SegmentId, get_max_segment_size};
 
 use self::round::{Outcome, Plan, Round, get_fixed_bytes, get_source_bytes};
 pub use self::score::{Score, Tolerance};
@@ -120,7 +120,7 @@ impl Compaction {
         let histories = self.histories.entry(round.get_plan().scope.key).or_default();
         let get_history = |source: &RewriteSource| histories.get(&source.key).filter(|_| source.is_chosen);
         // The outputs inherit a request that came too late for this round.
-        let is_requested = round.get_plan().get_effort() == Effort::Fast
+        let is_requested = round.get_plan().get_profile() == CompressionProfile::Fast
             && sources
                 .iter()
                 .filter_map(get_history)
@@ -147,12 +147,12 @@ impl Compaction {
             if is_memory_needed {
                 round.cancel_slow_rewrite(context);
             }
-            let (has_ended, scope, effort) =
-                (round.advance(context), round.get_plan().scope.key, round.get_plan().get_effort());
+            let (has_ended, scope, profile) =
+                (round.advance(context), round.get_plan().scope.key, round.get_plan().get_profile());
             round
                 .take_outcomes()
                 .into_iter()
-                .for_each(|(key, outcome)| self.apply_outcome(scope, key, outcome, effort, context));
+                .for_each(|(key, outcome)| self.apply_outcome(scope, key, outcome, profile, context));
             if has_ended && let Some(round) = self.rounds.remove(&id) {
                 round.release(context);
                 self.counters.finished_round_count += 1;
@@ -174,7 +174,7 @@ impl Compaction {
         scope: ScopeKey,
         key: SegmentKey,
         outcome: Outcome,
-        effort: Effort,
+        profile: CompressionProfile,
         context: &Context,
     ) {
         let history = self.histories.entry(scope).or_default().entry(key).or_default();
@@ -197,7 +197,7 @@ impl Compaction {
         (history.is_claimed, history.next_round_time) = (false, context.now + delay);
         let is_served = match outcome {
             Outcome::Postponed | Outcome::NoSizeGain => false,
-            Outcome::Kept => effort == Effort::Dense || history.has_no_size_gain,
+            Outcome::Kept => profile == CompressionProfile::Dense || history.has_no_size_gain,
             Outcome::Relocated | Outcome::Failed => true,
         };
         let served_bytes = if is_served { std::mem::take(&mut history.requested_bytes) } else { 0 };
@@ -312,7 +312,8 @@ fn plan_round(
     context: &Context,
 ) -> Option<Plan> {
     let Selection { sources: mut candidates, tolerance, garbage_bytes, .. } = selection;
-    let (effort, reserve_bytes) = (candidates.first()?.effort, context.config.get_compaction_reserve_bytes());
+    let (profile, reserve_bytes) =
+        (candidates.first()?.profile, context.config.get_compaction_reserve_bytes());
     // The rest is left to the publications of isolated VMs.
     let room_bytes = context.budget.get_working_room().saturating_sub(reserve_bytes / 16);
     let max_task_count = match candidates.iter().all(|candidate| candidate.reason == Reason::Age) {
@@ -320,7 +321,7 @@ fn plan_round(
         true => idle_task_count,
         false => context.config.get_worker_count(),
     };
-    let task_bytes = get_fixed_bytes(effort, 1) - get_fixed_bytes(effort, 0);
+    let task_bytes = get_fixed_bytes(profile, 1) - get_fixed_bytes(profile, 0);
     let size: usize = candidates.iter().map(|candidate| candidate.score.size).sum();
     let task_count = (room_bytes / 8)
         .min(2 * size)
@@ -329,7 +330,7 @@ fn plan_round(
     let max_source_count =
         if scope.is_private() { context.budget.get_spare_descriptor_count() / 2 } else { usize::MAX };
     let (mut planning_bytes, mut copied_bytes, mut source_bytes) =
-        (get_fixed_bytes(effort, task_count), 0, 0);
+        (get_fixed_bytes(profile, task_count), 0, 0);
     let is_affordable = |candidate: &&selection::Candidate| {
         let segment = context.store.get_segment(candidate.key).expect("the segment was just selected");
         let bytes = get_source_bytes(segment, candidate);
@@ -347,7 +348,8 @@ fn plan_round(
         fits
     };
     let count = candidates.iter().take(max_source_count).take_while(is_affordable).count();
-    let needed_bytes = planning_bytes + source_bytes + source_bytes / 2 + get_fixed_bytes(Effort::Fast, 0);
+    let needed_bytes =
+        planning_bytes + source_bytes + source_bytes / 2 + get_fixed_bytes(CompressionProfile::Fast, 0);
     let is_complete = count == candidates.len() && needed_bytes <= room_bytes;
     candidates.truncate(count);
     // Merging one segment frees no descriptor.

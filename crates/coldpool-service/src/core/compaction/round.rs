@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use coldpool_protocol::{MAX_HELD_SEGMENTS, MAX_RELOCATION_MOVES, RoundId, ServiceMessage};
-use coldpool_segment::{Effort, EncodingSet, MAX_SEGMENT_PAGES, PageIndex, SegmentId};
+use coldpool_segment::{CompressionProfile, EncodingSet, MAX_SEGMENT_PAGES, PageIndex, SegmentId};
 
 use super::score::Tolerance;
 use super::selection::{Candidate, Reason, compute_bonus};
@@ -68,8 +68,8 @@ pub struct Plan {
 }
 
 impl Plan {
-    pub fn get_effort(&self) -> Effort {
-        self.candidates[0].effort
+    pub fn get_profile(&self) -> CompressionProfile {
+        self.candidates[0].profile
     }
 
     pub fn is_background_work(&self) -> bool {
@@ -78,14 +78,19 @@ impl Plan {
 }
 
 /// Memory of a round without any source. A worker's own allowance covers only the fast encoder.
-pub fn get_fixed_bytes(effort: Effort, task_count: usize) -> usize {
-    (256 << 10) + if effort == Effort::Dense { task_count * effort.get_encoder_memory_bytes() } else { 0 }
+pub fn get_fixed_bytes(profile: CompressionProfile, task_count: usize) -> usize {
+    (256 << 10)
+        + if profile == CompressionProfile::Dense {
+            task_count * profile.get_encoder_memory_bytes()
+        } else {
+            0
+        }
 }
 
 /// Memory for the holders' bitmaps and the layout of one source, and for the service's copy of an owned one.
 pub fn get_source_bytes(segment: &Segment, candidate: &Candidate) -> usize {
     let page_count = segment.content.map_or(candidate.page_count, |content| content.index_count);
-    page_count * if candidate.effort == Effort::Dense { 280 } else { 120 }
+    page_count * if candidate.profile == CompressionProfile::Dense { 280 } else { 120 }
         + (page_count / 8 + 64) * segment.holders.len()
         + if segment.scope.is_owned { segment.size } else { 0 }
 }
@@ -191,7 +196,8 @@ impl Round {
 
     /// Gives up a dense rewrite, which would keep its memory for long.
     pub fn cancel_slow_rewrite(&mut self, context: &mut Context) {
-        let is_slow = matches!(self.phase, Phase::Rewriting) && self.plan.get_effort() == Effort::Dense;
+        let is_slow =
+            matches!(self.phase, Phase::Rewriting) && self.plan.get_profile() == CompressionProfile::Dense;
         if is_slow && !std::mem::replace(&mut self.is_cancelled, true) {
             context.outbox.push_action(Action::CancelRewrite(self.id));
         }
@@ -282,9 +288,9 @@ impl Round {
     }
 
     fn begin_rewrite(&mut self, context: &mut Context) {
-        let (effort, mut sources) = (self.plan.get_effort(), Vec::new());
+        let (profile, mut sources) = (self.plan.get_profile(), Vec::new());
         let (mut planning_bytes, mut copy_bytes, mut page_count) =
-            (get_fixed_bytes(effort, self.plan.task_count), 0, 0);
+            (get_fixed_bytes(profile, self.plan.task_count), 0, 0);
         for (mut source, candidate) in
             std::mem::take(&mut self.sources).into_iter().zip(self.plan.candidates.clone())
         {
@@ -297,10 +303,10 @@ impl Round {
             let is_settled = segment.content.is_some_and(|content| content.is_settled);
             if !segment.is_usable() || source.bitmaps.is_empty() || segment.holders.iter().any(is_silent) {
                 self.return_source(source.key, Outcome::Failed, usize::MAX, context);
-            } else if is_settled && effort == Effort::Fast && !candidate.is_content_known {
+            } else if is_settled && profile == CompressionProfile::Fast && !candidate.is_content_known {
                 self.return_source(source.key, Outcome::Postponed, usize::MAX, context);
             } else {
-                source.bonus_bytes = compute_bonus(segment, effort, candidate.reason);
+                source.bonus_bytes = compute_bonus(segment, profile, candidate.reason);
                 planning_bytes += get_source_bytes(segment, &candidate);
                 copy_bytes += if segment.scope.is_owned { segment.size } else { 0 };
                 page_count += candidate.page_count;
@@ -356,7 +362,7 @@ impl Round {
             sources,
             tolerance: self.plan.tolerance,
             identity: self.plan.scope.identity,
-            effort,
+            profile,
             encodings,
             bases,
             may_grow,
@@ -365,7 +371,7 @@ impl Round {
             max_output_bytes,
             max_segment_bytes: self.plan.max_segment_bytes,
             max_task_count: self.plan.task_count,
-            should_group_by_holder: effort == Effort::Dense
+            should_group_by_holder: profile == CompressionProfile::Dense
                 || self.plan.candidates.iter().any(|candidate| candidate.reason == Reason::Descriptor),
             may_mix_holders,
         })));

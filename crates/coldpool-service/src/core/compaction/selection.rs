@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use coldpool_segment::{Effort, MAX_SEGMENT_PAGES};
+use coldpool_segment::{CompressionProfile, MAX_SEGMENT_PAGES};
 
 use super::score::{Score, Tolerance};
 use crate::core::registry::Scope;
@@ -41,7 +41,7 @@ pub enum Reason {
 #[derive(Clone, Copy)]
 pub struct Candidate {
     pub key: SegmentKey,
-    pub effort: Effort,
+    pub profile: CompressionProfile,
     pub reason: Reason,
     pub score: Score,
     /// A guess, unless `is_content_known`.
@@ -50,7 +50,7 @@ pub struct Candidate {
 }
 
 pub struct Selection {
-    /// Best first, and all with one effort.
+    /// Best first, and all with one profile.
     pub sources: Vec<Candidate>,
     /// For all the segments that can be rewritten now, and their estimated garbage.
     pub tolerance: Tolerance,
@@ -62,17 +62,18 @@ pub struct Selection {
 }
 
 /// A settled segment stays dense, because a fast copy can be half as large again.
-pub fn choose_effort(segment: &Segment, history: &History, is_due: bool) -> Effort {
+pub fn choose_profile(segment: &Segment, history: &History, is_due: bool) -> CompressionProfile {
     let is_settled = segment.content.is_some_and(|content| content.is_settled);
     if (is_settled || is_due || history.requested_bytes > 0) && !history.has_no_size_gain {
-        Effort::Dense
+        CompressionProfile::Dense
     } else {
-        Effort::Fast
+        CompressionProfile::Fast
     }
 }
 
-pub fn compute_bonus(segment: &Segment, effort: Effort, reason: Reason) -> usize {
-    let gains_density = effort == Effort::Dense && !segment.content.is_some_and(|content| content.is_settled);
+pub fn compute_bonus(segment: &Segment, profile: CompressionProfile, reason: Reason) -> usize {
+    let gains_density =
+        profile == CompressionProfile::Dense && !segment.content.is_some_and(|content| content.is_settled);
     match reason {
         _ if segment.is_obsolete => segment.size,
         Reason::Garbage => 0,
@@ -146,7 +147,7 @@ pub fn select_sources(
         available.iter().any(|(_, segment, history)| is_older(segment, history, config.settle_after));
     let build_candidate = |(key, segment, history): &(SegmentKey, &Segment, &History)| {
         let is_due = is_any_due && is_older(segment, history, config.settle_after / 2);
-        let (effort, size) = (choose_effort(segment, history, is_due), segment.size);
+        let (profile, size) = (choose_profile(segment, history, is_due), segment.size);
         let reason = match (history.requested_bytes, is_due) {
             (1.., _) => Reason::Request,
             (0, true) => Reason::Age,
@@ -154,14 +155,14 @@ pub fn select_sources(
         };
         // The operator's request gets a query, whatever the estimate says.
         let garbage_bytes = if reason == Reason::Request { size } else { segment.garbage_bytes.min(size) };
-        let score = Score { size, garbage_bytes, bonus_bytes: compute_bonus(segment, effort, reason) };
+        let score = Score { size, garbage_bytes, bonus_bytes: compute_bonus(segment, profile, reason) };
         let page_count = segment.content.map_or(size / 1024, |content| content.page_count);
         let is_mergeable = (is_near_descriptor_limit || crowded_keys.contains(key))
             && can_merge(segment, page_count, max_segment_bytes);
         (
             Candidate {
                 key: *key,
-                effort,
+                profile,
                 reason,
                 score,
                 page_count,
@@ -172,9 +173,9 @@ pub fn select_sources(
     };
     let mut candidates: Vec<_> = available.iter().map(build_candidate).collect();
     candidates.retain(|(candidate, _)| may_serve_request || candidate.reason != Reason::Request);
-    for effort in [Effort::Fast, Effort::Dense] {
+    for profile in [CompressionProfile::Fast, CompressionProfile::Dense] {
         let mergeable = candidates.iter_mut().filter(|(candidate, is_mergeable)| {
-            *is_mergeable && candidate.effort == effort && candidate.reason == Reason::Garbage
+            *is_mergeable && candidate.profile == profile && candidate.reason == Reason::Garbage
         });
         let mut mergeable: Vec<_> = mergeable.map(|(candidate, _)| candidate).collect();
         mergeable.sort_by_key(|candidate| candidate.page_count);
@@ -194,8 +195,8 @@ pub fn select_sources(
     sources.retain(|candidate| tolerance.is_worthwhile(candidate.score, is_exceeded));
     // Equal scores keep the order of age, so that pages that went cold together stay together.
     sources.sort_by(|first, second| second.score.get_value().total_cmp(&first.score.get_value()));
-    let (effort, mut page_count) = (sources.first().map(|candidate| candidate.effort), 0);
-    sources.retain(|candidate| Some(candidate.effort) == effort);
+    let (profile, mut page_count) = (sources.first().map(|candidate| candidate.profile), 0);
+    sources.retain(|candidate| Some(candidate.profile) == profile);
     sources.truncate(MAX_SOURCES);
     sources.retain(|candidate| {
         page_count += candidate.page_count;

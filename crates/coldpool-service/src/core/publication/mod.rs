@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use coldpool_protocol::{PageReference, Refusal, RefusalReason, ServiceMessage};
 use coldpool_segment::{
-    Effort, EncodingSet, Fingerprint, MAX_SEGMENT_PAGES, PAGE_SIZE, get_max_segment_size,
+    CompressionProfile, EncodingSet, Fingerprint, MAX_SEGMENT_PAGES, PAGE_SIZE, get_max_segment_size,
 };
 
 use self::credits::{Credits, get_segment_room};
@@ -25,7 +25,7 @@ use super::registry::{Scope, ScopeKey};
 use super::store::{MAX_INDEX_BYTES_PER_PAGE, Origin};
 use super::{Action, ClientKey, ConnectionKey, Context, Location, SegmentInfo, SegmentKey, Time};
 
-const PAGES_PER_BLOCK: usize = Effort::Fast.get_pages_per_block();
+const PAGES_PER_BLOCK: usize = CompressionProfile::Fast.get_pages_per_block();
 /// How long an open segment accepts requests.
 const OPEN_DURATION: Duration = Duration::from_millis(60);
 /// An open segment takes a third of its scope's publishing clients, so that some validate while others wait for

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use coldpool_segment::{
-    Effort, Fingerprint, MAX_SEGMENT_PAGES, PageIndex, PageSummary, Sketch, arrange_pages,
+    CompressionProfile, Fingerprint, MAX_SEGMENT_PAGES, PageIndex, PageSummary, Sketch, arrange_pages,
 };
 
 /// A segment ends where its pages' owner changes, but only once it has this many: 128 MiB.
@@ -11,7 +11,7 @@ const MIN_OUTPUT_PAGES: usize = MAX_SEGMENT_PAGES / 4;
 /// Set in the owner of a page that exactly one client references.
 const PRIVATE_OWNER: u64 = 1 << 63;
 const SHARED_GROUP: u64 = 0;
-const FAST_BLOCK_PAGES: usize = Effort::Fast.get_pages_per_block();
+const FAST_BLOCK_PAGES: usize = CompressionProfile::Fast.get_pages_per_block();
 
 /// A page of a round's source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

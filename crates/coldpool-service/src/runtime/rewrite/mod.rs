@@ -9,8 +9,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::{
-    Base, BlockEntry, Effort, Fingerprint, HEADER_SIZE, MAX_SEGMENT_PAGES, PAGE_SIZE, Page, PageIndex,
-    PageReader, Sketch,
+    Base, BlockEntry, CompressionProfile, Fingerprint, HEADER_SIZE, MAX_SEGMENT_PAGES, PAGE_SIZE, Page,
+    PageIndex, PageReader, Sketch,
 };
 use parking_lot::Mutex;
 
@@ -91,7 +91,7 @@ pub fn run_rewrite(
     let outputs = match copy_pages(&job, pages, &mut sources, workers) {
         // Dense blocks have fewer pages where they would be slow to decode, so some content grows.
         Ok(files)
-            if job.rewrite.effort == Effort::Dense
+            if job.rewrite.profile == CompressionProfile::Dense
                 && !job.rewrite.may_grow
                 && files.iter().map(get_bytes).sum::<usize>() > source_bytes =>
         {
@@ -138,7 +138,7 @@ fn copy_pages(
     sources: &mut [RewriteSource],
     workers: &Workers,
 ) -> io::Result<Vec<SegmentFile>> {
-    let Rewrite { effort, max_task_count, should_group_by_holder, may_mix_holders, .. } = job.rewrite;
+    let Rewrite { profile, max_task_count, should_group_by_holder, may_mix_holders, .. } = job.rewrite;
     let arrange = move |pages, _: &mut [Page]| Ok(Layout::new(pages, should_group_by_holder));
     let Layout { pages, duplicates } = workers.map([pages], 1, arrange)?.remove(0);
     let shared = job.clone();
@@ -150,7 +150,7 @@ fn copy_pages(
         Ok(sketches)
     };
     let batches = pages.chunks(TASK_PAGES).map(|pages| pages.iter().map(|page| page.location).collect());
-    let sketches = (effort == Effort::Dense)
+    let sketches = (profile == CompressionProfile::Dense)
         .then(|| workers.map(batches, max_task_count, compute_sketches))
         .transpose()?;
     let plan = move |(pages, sketches): (Vec<_>, _), _: &mut [Page]| {
@@ -158,7 +158,7 @@ fn copy_pages(
     };
     let parts = workers.map([(pages, sketches.map(|sketches| sketches.concat()))], 1, plan)?.remove(0);
 
-    let block_count = TASK_PAGES / effort.get_pages_per_block();
+    let block_count = TASK_PAGES / profile.get_pages_per_block();
     let tasks = parts
         .iter()
         .enumerate()
@@ -208,13 +208,13 @@ impl Job {
 
     /// The file of `block`, if that is a whole block of it that is valid in the outputs as it is.
     fn find_whole_block(&self, block: &[SourcePage]) -> Option<SegmentView<'_>> {
-        let (file, Rewrite { effort, encodings, .. }) =
+        let (file, Rewrite { profile, encodings, .. }) =
             (&self.files[block[0].source_index as usize], &self.rewrite);
-        let is_valid = file.header.is_settled() == (*effort == Effort::Dense)
-            && file.header.get_pages_per_block() == effort.get_pages_per_block()
+        let is_valid = file.header.is_settled() == (*profile == CompressionProfile::Dense)
+            && file.header.get_pages_per_block() == profile.get_pages_per_block()
             && encodings.contains_all(file.header.get_encodings())
             && file.base_ids.iter().all(|id| self.bases.for_encoding.iter().any(|base| base.get_id() == *id));
-        (is_valid && is_source_block(block, effort.get_pages_per_block()))
+        (is_valid && is_source_block(block, profile.get_pages_per_block()))
             .then(|| self.get_source(block[0].source_index))
     }
 
@@ -225,9 +225,9 @@ impl Job {
         blocks: &[Vec<SourcePage>],
         buffer: &mut [Page],
     ) -> io::Result<Vec<(SourcePage, Location)>> {
-        let pages_per_block = self.rewrite.effort.get_pages_per_block();
+        let pages_per_block = self.rewrite.profile.get_pages_per_block();
         let (mut group, mut reader) = (
-            Group::new(self.rewrite.effort, self.rewrite.encodings, &self.bases.for_encoding),
+            Group::new(self.rewrite.profile, self.rewrite.encodings, &self.bases.for_encoding),
             PageReader::default(),
         );
         let mut targets = Vec::new();
@@ -268,7 +268,7 @@ impl Job {
         block_bytes: usize,
     ) -> io::Result<(Arc<SegmentWriter>, SegmentKey, usize)> {
         let (rewrite, outputs) = (&self.rewrite, &mut *self.outputs.lock());
-        let pages_per_block = rewrite.effort.get_pages_per_block();
+        let pages_per_block = rewrite.profile.get_pages_per_block();
         let bytes = block_bytes
             + block_count * (size_of::<BlockEntry>() + pages_per_block * size_of::<Fingerprint>());
         let has_room = |index: &usize| {
@@ -286,7 +286,7 @@ impl Job {
             return Err(io::Error::other("the new segments outgrew their reserved memory or descriptors"));
         }
         if index == outputs.segments.len() {
-            let writer = Arc::new(SegmentWriter::create(rewrite.identity, rewrite.effort)?);
+            let writer = Arc::new(SegmentWriter::create(rewrite.identity, rewrite.profile)?);
             outputs.segments.push(Output { writer, part_index, block_count: 0, bytes: 0 });
         }
         let output = &mut outputs.segments[index];

@@ -13,7 +13,7 @@ use coldpool_protocol::{
     Capabilities, ClientId, ClientMessage, EvictionMode, MemoryNeeds, PageReference, Report, ServiceMessage,
     VmCommand,
 };
-use coldpool_segment::{DomainId, Effort, EncodingSet, PAGE_SIZE, Page, PageIndex, SegmentId};
+use coldpool_segment::{CompressionProfile, DomainId, EncodingSet, PAGE_SIZE, Page, PageIndex, SegmentId};
 use rustix::event::PollFlags;
 use tempfile::TempDir;
 
@@ -36,8 +36,13 @@ impl SegmentDraft {
     pub fn with_domain(pages: &[Page], domain_id: DomainId) -> Result<Self> {
         let file = create_memfd("coldpool-segment")?;
         let id = SegmentId(file.metadata()?.ino());
-        let blocks = encode_blocks(Effort::Fast, EncodingSet::REQUIRED, pages);
-        Ok(Self { file, id, bytes: assemble_segment(id, domain_id, Effort::Fast, &blocks), is_sealed: true })
+        let blocks = encode_blocks(CompressionProfile::Fast, EncodingSet::REQUIRED, pages);
+        Ok(Self {
+            file,
+            id,
+            bytes: assemble_segment(id, domain_id, CompressionProfile::Fast, &blocks),
+            is_sealed: true,
+        })
     }
 
     pub fn write_file(mut self) -> Result<std::os::fd::OwnedFd> {
