@@ -416,12 +416,19 @@ impl GuestMemory {
             self.handles.guest_faults.move_pages_checked(address, source, &self.handles.pagemap)
         };
         if pages.len() >= MIN_MOVE_PAGES
+            && !crate::is_selected('c')
             && MemoryPolicy::get_at(address) == MemoryPolicy::default()
             && let Ok(byte_count) = move_pages()
         {
             return Ok(byte_count);
         }
-        self.install_pages(address, pages)
+        if !crate::is_selected('w') {
+            return self.install_pages(address, pages);
+        }
+        let bytes = pages.as_flattened();
+        self.fill_missing_pages(&(address..address + bytes.len()), |userfaultfd, addresses| {
+            userfaultfd.copy_pages_without_wake(address, &bytes[..addresses.len()])
+        })
     }
 
     pub fn install_zero_pages(&self, addresses: &Addresses) -> Progress {

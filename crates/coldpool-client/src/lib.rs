@@ -43,3 +43,10 @@ pub use error::Error;
 pub use guest_memory::Cancellation;
 #[cfg(feature = "vm-memory")]
 pub use vm_memory::PooledMemory;
+
+/// Whether the environment selects the experiment `letter`.
+pub(crate) fn is_selected(letter: char) -> bool {
+    static LETTERS: std::sync::LazyLock<String> =
+        std::sync::LazyLock::new(|| std::env::var("COLDPOOL_EXPERIMENTS").unwrap_or_default());
+    LETTERS.contains(letter)
+}

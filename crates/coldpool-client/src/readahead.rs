@@ -166,7 +166,9 @@ impl Readahead {
         };
         // A window is no larger than what the stream has consumed, which bounds the waste at one half. Two full
         // ones keep all workers busy.
-        let shared_window = (2 * max_window / sequential_count.max(2)).next_multiple_of(STEP_SIZE);
+        let shared_window = (2 * max_window
+            / sequential_count.clamp(2, if crate::is_selected('b') { 4 } else { 64 }))
+        .next_multiple_of(STEP_SIZE);
         let window = if stream.fault_count < MIN_SEQUENCE_LENGTH {
             0
         } else {

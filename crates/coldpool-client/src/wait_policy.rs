@@ -54,11 +54,11 @@ impl WaitPolicy {
     pub fn record_events(&mut self, start: Instant, end: Instant, has_refault: bool) {
         self.finish_sleep(start);
         let is_close = start < self.idle_since + SPIN_DURATION;
-        self.should_spin = is_close && !has_refault;
+        self.should_spin = is_close && (!has_refault || crate::is_selected('p'));
         self.remaining_timeouts = &[];
         if has_refault && self.backoff_count > 0 {
             self.backoff_count -= 1;
-        } else if has_refault {
+        } else if has_refault && !crate::is_selected('n') {
             self.remaining_timeouts = &REFAULT_TIMEOUTS;
             if is_close {
                 self.raise_saturation_score(1);

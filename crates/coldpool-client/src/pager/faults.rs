@@ -98,6 +98,11 @@ impl FaultQueue {
         [self.pending.len() + self.active.len() - disk_count, self.disk.len() + disk_count]
     }
 
+    /// Wakes the waiters of `addresses` once the lock is released.
+    pub fn mark_ready(&mut self, addresses: Addresses) {
+        self.ready.push(addresses);
+    }
+
     pub fn has_disk_faults(&self) -> bool {
         !self.disk.is_empty()
     }
@@ -210,7 +215,10 @@ impl Pager {
         }
         // A worker that is decoding the page wakes the guest itself. Racing it page by page would slow both.
         if !state.is_charged() && !fault.may_block && self.readahead.is_worth_awaiting(address) {
-            self.faults.deferred.push((address, fault.event_time + MAX_STEP_WAIT));
+            self.faults.deferred.push((
+                address,
+                fault.event_time + MAX_STEP_WAIT * if crate::is_selected('l') { 20 } else { 1 },
+            ));
             self.record_absent_fault(&get_page_range(address), fault.access);
             return None;
         }

@@ -185,6 +185,9 @@ impl Pager {
     ) -> Result<usize, InstallError> {
         let byte_count = self.get_region_mut(address).memory.transfer_pages(address, contents)?;
         let run = address..address + byte_count;
+        if crate::is_selected('w') {
+            self.faults.mark_ready(run.clone());
+        }
         self.apply_to_range(
             &run,
             if access == Access::Write { Transition::Install } else { Transition::Keep },

@@ -74,7 +74,7 @@ impl Loader {
     }
 
     pub fn for_background(key: ChecksumKey, page_count: usize) -> io::Result<Self> {
-        Self::new(key, page_count, Some(Yielder::default()))
+        Self::new(key, page_count, (!crate::is_selected('y')).then(Yielder::default))
     }
 
     fn new(key: ChecksumKey, page_count: usize, yielder: Option<Yielder>) -> io::Result<Self> {

@@ -12,7 +12,7 @@ use super::report::{Section, record};
 use super::{Environment, MIB, OPERATION_TIMEOUT, convert_to_bytes};
 
 const RANDOM_THREAD_COUNTS: [usize; 3] = [1, 4, 16];
-const SEQUENTIAL_THREAD_COUNTS: [usize; 6] = [1, 2, 4, 8, 16, 32];
+const SEQUENTIAL_THREAD_COUNTS: [usize; 4] = [1, 4, 16, 32];
 /// The guests that [`time_restores`] samples.
 const SAMPLE_VM_COUNT: usize = 3;
 
