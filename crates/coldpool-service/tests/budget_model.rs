@@ -471,3 +471,25 @@ fn budget_holds_through_a_crash_between_loans() {
 fn budget_holds_when_the_disk_fills() {
     assert_properties(Bounds { full_disk_count: 1, publication_count: 1, timeout_count: 1, ..WORKLOAD });
 }
+
+/// The ledger is lost, and a paused VM that may hold the rest of the budget is charged by an estimate.
+#[test]
+fn loans_do_not_accumulate_beside_an_unknown_client() {
+    let (mut budget, client, mut outbox) = (start_budget([8 * MIB, 0], 0), ClientKey(0), Outbox::default());
+    let _estimate = budget.charge(DOMAIN, Resource::UnknownClients, BUDGET_BYTES);
+    budget.raise_claim_limit(client, 1 << 40);
+    budget.begin_session(client, 8 * MIB, true, true);
+    for _ in 0..4 {
+        let usage = Usage {
+            used_bytes: budget.get_allowance_bytes(client),
+            demand_bytes: REGION_BYTES,
+            ..Usage::default()
+        };
+        budget.apply_report(client, usage, 0, false, Duration::ZERO, &mut outbox).unwrap();
+        let loan = budget.begin_loan(client, SEGMENT_BYTES, &mut outbox);
+        budget.end_loan(client);
+        budget.release(loan);
+        budget.rebalance(Duration::ZERO, 100, &mut outbox);
+    }
+    assert_eq!(budget.get_allowance_bytes(client), 8 * MIB);
+}

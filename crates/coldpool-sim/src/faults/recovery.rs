@@ -35,8 +35,10 @@ pub(super) fn check_restart(
     paused_vms.iter_mut().try_for_each(|vm| vm.pause())?;
     host.restart_service()?;
     host.wait_for_recovery()?;
-    let page_count = fill_and_evict(running_vm)?;
-    ensure!(page_count > 0, "paused VMs stopped compression: {:?}", host.service.get_status()?);
+    // A VM at its allowance compresses during the fill, which can leave nothing for the explicit eviction.
+    fill_and_evict(running_vm)?;
+    let statistics = running_vm.execute::<coldpool_protocol::ClientStatistics>(&Command::GetStatistics)?;
+    ensure!(statistics.evicted_bytes > 0, "paused VMs stopped compression: {:?}", host.service.get_status()?);
     exhaust_allowance(running_vm)?;
     host.kill_service();
     for vm in paused_vms {

@@ -300,6 +300,10 @@ impl Budget {
         let missing_bytes = (account.get_usage()?.1.used_bytes + 2 * bytes)
             .saturating_sub(account.allowance_bytes)
             .min(bytes);
+        // Nothing is reclaimed for the estimate of unknown clients, so a loan beyond it would never be repaid.
+        let is_repayable = self.get_unknown_client_bytes() == 0
+            || self.get_committed_bytes() + missing_bytes <= self.limits.budget_bytes;
+        let missing_bytes = if is_repayable { missing_bytes } else { 0 };
         let domain = Some(*domain).filter(|_| missing_bytes <= self.get_working_room())?;
         self.update_session(client, |session| session.loan_bytes = bytes);
         self.grant(client, missing_bytes, outbox);
