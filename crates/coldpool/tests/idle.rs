@@ -124,7 +124,10 @@ fn a_working_set_that_moves_is_followed() -> Result<()> {
 fn after_one_scan_the_cold_pages_leave_again_and_nothing_else_refaults() -> Result<()> {
     check_tracking(GUEST_BYTES, false, PageLayout::ALIGNED, |guest, _, _| {
         wait_for_eviction(guest)?;
-        guest.get_vm().verify_all()?;
+        // An ascending pass would be evicted behind the reader, without the tracker.
+        for start in (0..GUEST_BYTES / PAGE_SIZE).step_by(64).rev() {
+            guest.get_vm().execute::<usize>(&Command::Verify { pages: start..start + 64 })?;
+        }
         let scanned = guest.take_sample()?;
         ensure!(scanned.evicted_cold_percent < 50.0, "{scanned:?}");
         let refault_count = wait_for_eviction(guest)?.refault_count;
