@@ -5,7 +5,7 @@
 //! [`AllowanceController::get_spill_target`] and reports the result, so no step waits for the disk.
 
 use coldpool_protocol::MemoryNeeds;
-use coldpool_protocol::footprint::{Footprint, PUBLICATION_MARGIN, get_segment_limit};
+use coldpool_protocol::footprint::{Footprint, PUBLICATION_MARGIN, RESIDENT_FLOOR, get_segment_limit};
 use coldpool_segment::PAGE_SIZE;
 
 use crate::page_state::MAX_SPILL_SLOTS;
@@ -223,13 +223,20 @@ impl AllowanceController {
         is_safe
     }
 
-    /// The size of a segment that leaves the guest its resident floor, since segments cannot be spilled.
+    /// The size of a segment that leaves the guest half of its resident floor, since segments cannot be spilled.
+    /// The other half lets a VM at its minimum evict cold pages while the service can grant nothing.
     pub fn get_max_segment_reservation(&self, footprint: &Footprint) -> usize {
         let limit_bytes = get_segment_limit(footprint.region_bytes);
         if self.bytes >= footprint.get_demand_bytes() {
             return limit_bytes;
         }
-        limit_bytes.min(self.bytes.saturating_sub(footprint.get_floor_bytes(MAX_SPILL_BYTES)))
+        limit_bytes
+            .min((self.bytes + RESIDENT_FLOOR / 2).saturating_sub(footprint.get_floor_bytes(MAX_SPILL_BYTES)))
+    }
+
+    /// The allowance above the lowest one with which the VM can run.
+    pub fn get_bytes_above_floor(&self, footprint: &Footprint) -> usize {
+        self.bytes.saturating_sub(footprint.get_floor_bytes(MAX_SPILL_BYTES))
     }
 
     /// Whether a segment of `bytes` may join the owned ones. `reserved_bytes` of the buffers are kept for it.

@@ -217,6 +217,11 @@ impl Client {
             .map_or(ClientStatistics::default(), |()| self.shared.pager.lock().get_statistics())
     }
 
+    /// The resident memory that also has a stored copy, because it may only have been read.
+    pub fn get_kept_bytes(&self) -> usize {
+        self.check_process().map_or(0, |()| self.shared.pager.lock().table.get_counts().kept * PAGE_SIZE)
+    }
+
     pub fn is_connected(&self) -> bool {
         self.shared.is_connected()
     }

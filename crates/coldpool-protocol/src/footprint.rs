@@ -23,7 +23,7 @@ const FIXED_OVERHEAD: usize = 1 << 20;
 /// The page table entry, its share of the chunk, and the kernel's page tables of region and staging area.
 const PAGE_OVERHEAD: usize = 25;
 /// Guest memory that even the lowest allowance keeps resident.
-const RESIDENT_FLOOR: usize = 4 << 20;
+pub const RESIDENT_FLOOR: usize = 4 << 20;
 /// The buffers of two readahead workers.
 const MIN_BUFFER_LIMIT: usize = 2 << 20;
 /// The largest request, and the buffers of eight readahead workers.

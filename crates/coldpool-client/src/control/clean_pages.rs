@@ -5,13 +5,16 @@ use std::time::{Duration, Instant};
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::PAGE_SIZE;
 
-use crate::restorer::{Candidates, evict_clean_pages};
+use crate::addresses::CHUNK_PAGES;
+use crate::restorer::{Candidates, evict_clean_parts};
 use crate::shared::Shared;
 
 /// The idle tracker gets this many thresholds to find a kept page cold again.
 const LIFETIME_THRESHOLDS: u32 = 8;
 /// Without idle tracking, nothing but time shows that a page is hot.
 const UNTRACKED_LIFETIME: Duration = Duration::from_secs(16);
+/// A turn evicts a chunk's worth of pages from up to this many chunks, which share one scan of the descriptors.
+const CHUNKS_PER_TURN: usize = 64;
 
 #[derive(Default)]
 pub struct CleanPageClock {
@@ -26,14 +29,23 @@ impl CleanPageClock {
         let mut pager = shared.pager.lock();
         pager.reuse_period = idle_threshold.unwrap_or(UNTRACKED_LIFETIME);
         let has_kept_pages = pager.table.get_counts().kept > 0;
-        let find_victim =
-            || pager.find_kept_chunk(self.hand..usize::MAX).or_else(|| pager.find_kept_chunk(0..self.hand));
-        let victim = pager.needs_clean_eviction().then(find_victim).flatten();
+        let mut victims: Vec<_> = (pager.iterate_chunks(self.hand..usize::MAX))
+            .chain(pager.iterate_chunks(0..self.hand))
+            .filter_map(|(addresses, chunk)| {
+                (chunk.counts.kept > 0).then_some((addresses, chunk.counts.kept))
+            })
+            .scan(0, |page_count, (addresses, kept_count)| {
+                (std::mem::replace(page_count, *page_count + kept_count) < CHUNK_PAGES).then_some(addresses)
+            })
+            .take(if pager.needs_clean_eviction() { CHUNKS_PER_TURN } else { 0 })
+            .collect();
         drop(pager);
-        self.is_evicting = victim.is_some();
-        if let Some(chunk) = victim {
+        self.is_evicting = !victims.is_empty();
+        if let Some(chunk) = victims.last() {
             self.hand = chunk.end;
-            let freed_count = evict_clean_pages(shared, None, &chunk, Candidates::Unprotected).len();
+            victims.sort_unstable_by_key(|chunk| chunk.start);
+            victims.dedup();
+            let freed_count = evict_clean_parts(shared, None, &victims, Candidates::Unprotected).len();
             shared.run_step(&mut Yielder::default(), |pager| pager.advance_reclaim(freed_count * PAGE_SIZE));
         }
         let lifetime = idle_threshold.map_or(UNTRACKED_LIFETIME, |threshold| threshold * LIFETIME_THRESHOLDS);

@@ -51,11 +51,11 @@ impl PressureReclaim {
         let restored_pages = std::mem::take(&mut pager.spill.restored_pages);
         let (shortfall_bytes, is_reclaim) =
             (pager.get_compression_shortfall(), pager.has_reclaim_shortfall());
-        // A shared segment is paid with allowance. At the minimum, that buys one batch and no lasting memory.
+        // Segments cannot be spilled, so at the minimum they would only displace the last resident pages.
         let footprint = pager.get_footprint();
+        let min_bytes = if footprint.owned_segment_bytes.is_some() { 0 } else { MIN_SEGMENT_RESERVATION };
         let may_publish = may_publish
-            && (footprint.owned_segment_bytes.is_some()
-                || pager.allowance.get_max_segment_reservation(&footprint) > MIN_SEGMENT_RESERVATION);
+            && (pager.has_full_allowance() || pager.allowance.get_bytes_above_floor(&footprint) > min_bytes);
         drop(pager);
         if shortfall_bytes == 0 {
             self.shortfall_start_time = None;

@@ -104,8 +104,14 @@ impl RequestCache {
 /// Both come out of the client's own allowance, so a paused client ties up no shared memory. Half of the
 /// publication margin is enough to start; each commit then frees memory for a larger batch.
 fn count_request_pages(pager: &Pager, credit_pages: usize, needs_reservation: bool) -> usize {
-    let (footprint, available_bytes) =
+    let (footprint, mut available_bytes) =
         (pager.get_footprint(), pager.get_available_buffer_bytes(PUBLICATION_MARGIN / 2));
+    if let reserve_bytes @ 1.. = pager.get_fault_reserve() {
+        // A request that took all free memory would stop every fault until its commit.
+        let free_bytes = pager.get_free_bytes();
+        available_bytes =
+            available_bytes.min((free_bytes - reserve_bytes.min(free_bytes) / 2).max(PUBLICATION_MARGIN / 2));
+    }
     let page_count = credit_pages.min(available_bytes / PAGE_SIZE);
     if footprint.owned_segment_bytes.is_some() {
         let segment_pages =

@@ -117,8 +117,15 @@ impl Pager {
         self.mark_changed();
     }
 
+    /// The free allowance that is kept for the next faults, so that they need not wait. An idle VM keeps none.
+    pub fn get_fault_reserve(&self) -> usize {
+        let is_growing = self.growth_time.is_some_and(|time| time.elapsed() < PRESSURE_DURATION);
+        if is_growing && !self.has_full_allowance() { self.get_low_watermark() } else { 0 }
+    }
+
     pub fn is_under_pressure(&self) -> bool {
         self.pressure_time.is_some_and(|time| time.elapsed() < PRESSURE_DURATION)
+            || self.get_free_bytes() < 2 * self.get_fault_reserve()
             || self.get_memory_wait_start().is_some()
     }
 
@@ -129,7 +136,7 @@ impl Pager {
 
     /// Pressure counts as a change, so that its end is reported too.
     pub fn has_unreported_changes(&self) -> bool {
-        self.has_unreported_changes || self.pressure_time.is_some()
+        self.has_unreported_changes || self.has_reported_pressure
     }
 
     pub fn has_unreported_pressure(&self) -> bool {
@@ -138,7 +145,7 @@ impl Pager {
 
     pub fn mark_reported(&mut self) {
         (self.has_unreported_changes, self.has_unreported_pressure) = (false, false);
-        self.pressure_time = self.pressure_time.filter(|_| self.is_under_pressure());
+        self.has_reported_pressure = self.is_under_pressure();
         self.reset_pressure_threshold();
     }
 

@@ -31,9 +31,9 @@ pub struct MemoryWaiters {
 impl Pager {
     /// Returns whether the page at `address` may be mapped. If not, its fault is woken once memory is available.
     pub(super) fn request_page_memory(&mut self, address: usize) -> bool {
+        let now = *self.growth_time.insert(Instant::now());
         let has_available_bytes = self.has_available_bytes(PAGE_SIZE);
         if !has_available_bytes && !self.memory_waiters.pages.contains(&address) {
-            let now = Instant::now();
             self.memory_waiters.pages.push(address);
             self.memory_waiters.start_time.get_or_insert(now);
             self.has_wake_request = true;
@@ -148,14 +148,24 @@ impl Pager {
             || self.allowance.get_reclaim_kind() == Some(ReclaimKind::InUse) && self.has_reclaim_shortfall()
     }
 
-    pub fn has_reclaim_shortfall(&self) -> bool {
-        self.allowance.get_reclaim_shortfall(&self.get_footprint()) > 0
+    /// Counts the fault reserve as in use, unless the reclaim is for a VM that is short of memory already.
+    fn get_reclaim_footprint(&self) -> Footprint {
+        let mut footprint = self.get_footprint();
+        if matches!(self.allowance.get_reclaim_kind(), Some(ReclaimKind::Unused | ReclaimKind::ByCompression))
+        {
+            footprint.charged_bytes += self.get_fault_reserve();
+        }
+        footprint
     }
 
-    /// The free allowance below which a growing VM compresses pages: enough for a batch of a useful size.
+    pub fn has_reclaim_shortfall(&self) -> bool {
+        self.allowance.get_reclaim_shortfall(&self.get_reclaim_footprint()) > 0
+    }
+
+    /// The free allowance below which a growing VM frees memory: half for a batch, and half for the faults meanwhile.
     pub(super) fn get_low_watermark(&self) -> usize {
         let footprint = self.get_footprint();
-        (footprint.get_buffer_limit() / 2).min(footprint.charged_bytes / 8).max(PAGE_SIZE)
+        footprint.get_buffer_limit().min(footprint.charged_bytes / 16).max(PAGE_SIZE)
     }
 
     /// The memory that compression should free, for the guest's next faults or for a reclaim.
@@ -163,7 +173,7 @@ impl Pager {
         let (free_bytes, watermark_bytes) = (self.get_free_bytes(), self.get_low_watermark());
         let is_low = free_bytes < watermark_bytes && self.is_under_pressure() && !self.has_full_allowance();
         let fault_bytes = if is_low { 2 * watermark_bytes - free_bytes } else { 0 };
-        fault_bytes.max(self.allowance.get_reclaim_shortfall(&self.get_footprint()))
+        fault_bytes.max(self.allowance.get_reclaim_shortfall(&self.get_reclaim_footprint()))
     }
 
     /// A commit has lowered the client's memory by `freed_bytes`, so a shortage goes on waiting for the service.
@@ -184,7 +194,7 @@ impl Pager {
 
     /// Ends the reclaim with all that is unused now.
     pub fn finish_reclaim(&mut self) {
-        self.allowance.advance_reclaim(&self.get_footprint(), self.awaited_bytes);
+        self.allowance.advance_reclaim(&self.get_reclaim_footprint(), self.awaited_bytes);
         self.allowance.finish_reclaim();
         self.has_wake_request |= self.allowance.is_reclaim_answer_due();
     }
@@ -195,10 +205,10 @@ impl Pager {
     /// of each step all the same, or a busy guest would refill what the step has freed.
     pub fn advance_reclaim(&mut self, freed_bytes: usize) {
         if let Some(kind) = self.allowance.get_reclaim_kind() {
-            let footprint = self.get_footprint();
+            let footprint = self.get_reclaim_footprint();
             let spare_bytes = match kind {
                 ReclaimKind::ByCompression | ReclaimKind::InUse => {
-                    (self.get_free_bytes().saturating_sub(freed_bytes / 2))
+                    (self.allowance.get_bytes().saturating_sub(footprint.get_used_bytes() + freed_bytes / 2))
                         .min(footprint.get_buffer_limit())
                         .min(self.allowance.get_reclaim_shortfall(&footprint))
                 }

@@ -64,8 +64,11 @@ pub struct Pager {
     /// Use at which the client asks for a larger allowance.
     pressure_threshold_bytes: usize,
     pressure_time: Option<Instant>,
+    /// When a fault last needed memory.
+    growth_time: Option<Instant>,
     has_unreported_changes: bool,
     has_unreported_pressure: bool,
+    has_reported_pressure: bool,
     has_wake_request: bool,
     memory_waiters: MemoryWaiters,
     victim_clock: VictimClock,
@@ -102,8 +105,10 @@ impl Pager {
             buffer_bytes: 0,
             pressure_threshold_bytes: usize::MAX,
             pressure_time: None,
+            growth_time: None,
             has_unreported_changes: false,
             has_unreported_pressure: false,
+            has_reported_pressure: false,
             has_wake_request: false,
             memory_waiters: MemoryWaiters::default(),
             victim_clock: VictimClock::default(),

@@ -20,7 +20,7 @@ use crate::spill_file::{SpillFile, SpillWriter};
 const SERVICE_TIMEOUT: Duration = Duration::from_millis(250);
 /// A shortage that comes this soon after a write does not wait for the service again, and no page returns sooner.
 const SPILL_PERIOD: Duration = Duration::from_secs(1);
-/// While the client spills, it keeps this much memory ahead of the faults.
+/// A client that spills although the service runs keeps only this much free, since the service may catch up.
 const SPILL_AHEAD_BYTES: usize = 2 * SPILL_BATCH_PAGES * PAGE_SIZE;
 pub const UNSPILL_BATCH_PAGES: usize = 64;
 /// How soon the search is repeated after no page could be spilled, as when all are pinned.
@@ -68,6 +68,8 @@ pub struct SpillState {
     victim_retry_time: Option<Instant>,
     /// No page returns from the disk before then.
     read_time: Option<Instant>,
+    /// The last write left less than twice the fault reserve free.
+    is_in_burst: bool,
     batch_count: u64,
 }
 
@@ -167,7 +169,15 @@ impl Pager {
         let SpillState { service_deadline, period_end_time, victim_retry_time, .. } = self.spill;
         let is_in_period = period_end_time.is_some_and(|time| now < time);
         let is_due = service_deadline.is_some_and(|time| time <= now || is_in_period || !is_connected);
-        let is_ahead = is_in_period && self.is_under_pressure() && self.get_free_bytes() < SPILL_AHEAD_BYTES;
+        let reserve_bytes = self.get_fault_reserve();
+        // Without the service, writes come in bursts, between which the guest collects clean pages to drop.
+        let ahead_bytes = match is_connected {
+            true if is_in_period => reserve_bytes.min(SPILL_AHEAD_BYTES),
+            true => 0,
+            false if self.spill.is_in_burst => 2 * reserve_bytes,
+            false => reserve_bytes,
+        };
+        let is_ahead = self.get_free_bytes() < ahead_bytes;
         (is_due && self.has_shortage() || is_ahead || self.exceeds_allowance())
             && !self.needs_clean_eviction()
             && self.count_free_slots() > 0
@@ -306,6 +316,7 @@ impl Pager {
         self.free_unused_staging(&addresses);
         if is_written {
             self.spill.victim_retry_time = None;
+            self.spill.is_in_burst = self.get_free_bytes() < 2 * self.get_fault_reserve();
             self.spill.begin_period(Instant::now());
             self.spill.read_time = self.spill.period_end_time;
             self.advance_reclaim(batch.addresses.len() * PAGE_SIZE);

@@ -29,24 +29,25 @@ pub fn evict_clean_pages(
     part: &Addresses,
     candidates: Candidates,
 ) -> Vec<usize> {
+    evict_clean_parts(shared, loader, std::slice::from_ref(part), candidates)
+}
+
+/// Like [`evict_clean_pages`], for ascending `parts`.
+pub fn evict_clean_parts(
+    shared: &Shared,
+    loader: Option<&mut Loader>,
+    parts: &[Addresses],
+    candidates: Candidates,
+) -> Vec<usize> {
     let mut yielder = Yielder::default();
-    let get_return_count = |pager: &Pager| {
-        pager.table.get_region(part.start).map(|region| region.get_chunk(part.start).return_count)
+    let stage_part = |part: &Addresses| {
+        shared.run_step(&mut yielder, |pager| {
+            (stage_candidates(pager, part, candidates), get_return_count(pager, part.start))
+        })
     };
-    let (pages, return_count) = shared.run_step(&mut yielder, |pager| {
-        let is_evictable = pager.table.get_region(part.start).is_some() && !pager.allowance.has_unpinned_io();
-        if is_evictable && candidates != Candidates::Staged {
-            pager.stage_kept_pages(part, candidates == Candidates::Unprotected);
-        }
-        let mut pages =
-            pager.list_pages(part, |state| is_evictable && matches!(state, PageState::StagedKept(_)));
-        if !pages.is_empty() && !pager.split_staged_chunk(part.start) {
-            pages.drain(..).for_each(|address| _ = pager.apply(address, Transition::Forget));
-        }
-        (pages, get_return_count(pager))
-    });
+    let staged_parts: Vec<_> = parts.iter().map(stage_part).filter(|(pages, _)| !pages.is_empty()).collect();
     // Checked after staging: a transfer that began earlier has either ended or still has its descriptor.
-    if pages.is_empty() || shared.check_direct_io().is_err() {
+    if staged_parts.is_empty() || shared.check_direct_io().is_err() {
         return Vec::new();
     }
     let mut own_loader = None;
@@ -55,16 +56,39 @@ pub fn evict_clean_pages(
         return Vec::new();
     };
     let mut evicted_pages = Vec::new();
-    for group in pages.chunks(loader.get_pages().len()) {
+    let group_length = loader.get_pages().len();
+    let groups = staged_parts
+        .iter()
+        .flat_map(|(pages, count)| pages.chunks(group_length).map(|group| (group, *count)));
+    for (group, return_count) in groups {
         let mut comparison = shared.run_step(&mut yielder, |pager| pager.plan_comparison(group));
         loader.load_pages(&mut comparison.pages);
         shared.run_step(&mut yielder, |pager| {
             // A page that has returned since the check could have a new transfer.
-            if get_return_count(pager) == return_count || !pager.has_unpinned_direct_io() {
+            if get_return_count(pager, group[0]) == return_count || !pager.has_unpinned_direct_io() {
                 evicted_pages.extend(pager.finish_comparison(comparison, loader.get_pages()));
                 pager.free_unused_staging(&(group[0]..group[group.len() - 1] + PAGE_SIZE));
             }
         });
     }
     evicted_pages
+}
+
+fn get_return_count(pager: &Pager, address: usize) -> Option<u64> {
+    pager.table.get_region(address).map(|region| region.get_chunk(address).return_count)
+}
+
+/// Returns the staged pages of `part` that have a stored copy and can be freed one by one.
+fn stage_candidates(pager: &mut Pager, part: &Addresses, candidates: Candidates) -> Vec<usize> {
+    if pager.table.get_region(part.start).is_none() || pager.allowance.has_unpinned_io() {
+        return Vec::new();
+    }
+    if candidates != Candidates::Staged {
+        pager.stage_kept_pages(part, candidates == Candidates::Unprotected);
+    }
+    let mut pages = pager.list_pages(part, |state| matches!(state, PageState::StagedKept(_)));
+    if !pages.is_empty() && !pager.split_staged_chunk(part.start) {
+        pages.drain(..).for_each(|address| _ = pager.apply(address, Transition::Forget));
+    }
+    pages
 }

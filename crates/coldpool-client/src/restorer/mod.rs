@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::PAGE_SIZE;
 
-pub use self::clean_pages::{Candidates, evict_clean_pages};
+pub use self::clean_pages::{Candidates, evict_clean_pages, evict_clean_parts};
 pub use self::huge_pages::restore_huge_page;
 pub use self::plan::{LoadError, Loader, MAX_PLAN_PAGES, PlannedPage, Source};
 use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned};

@@ -15,9 +15,7 @@ use super::host::{OPERATION_TIMEOUT, Scale};
 use super::isolated_host::{
     DEFAULT_IDLE_THRESHOLD, IsolatedHost, create_service_spec, create_vm_specs, divide_bytes,
 };
-use crate::{
-    AccessPattern, Command, Launcher, PageClass, ServiceProcess, Workload, WorkloadReport, wait_until,
-};
+use crate::{AccessPattern, Command, Launcher, PageClass, Workload, WorkloadReport, wait_until};
 
 const SHORT_IDLE_THRESHOLD: Duration = Duration::from_secs(1);
 /// A hot set moves by this fraction of its size in each period.
@@ -109,13 +107,15 @@ pub struct PressureReport {
     pub hot_fraction: f64,
     /// The most that was on disk under the load, as a fraction of the budget.
     pub max_spilled_ratio: f64,
-    /// The pool per evicted byte under the load, relative to a fresh pool.
+    /// The pool under the load, relative to a pool without garbage that holds as many pages.
     pub mean_pool_ratio: f64,
     pub max_pool_ratio: f64,
+    /// The same if the stored copies of resident pages count as garbage.
+    pub max_pool_ratio_without_kept_pages: f64,
     /// Disk reservations under the load, relative to what the VMs' demand exceeds their allowances by.
     pub max_reservation_ratio: f64,
-    /// The same without the clients' overhead in the demand, which matters for small VMs.
-    pub max_guest_reservation_ratio: f64,
+    /// The same, relative to the formula in `docs/operations.md`.
+    pub max_predicted_reservation_ratio: f64,
     pub peak_ratio: f64,
     /// Of the accesses to hot sets.
     pub refault_fraction: f64,
@@ -171,41 +171,34 @@ fn run_hot_sets(
 ) -> Result<()> {
     let page_count = host.fleet[0].get_page_count();
     let hot_count = divide_bytes(page_count * PAGE_SIZE, 1.0 / report.hot_fraction) / PAGE_SIZE;
-    let demand_bytes = host.fleet.len() * Footprint::new(page_count * PAGE_SIZE, true).get_demand_bytes();
     let harmonic_number: f64 = (1..=host.fleet.len()).map(|rank| 1.0 / rank as f64).sum();
     host.fleet.execute_all::<()>(|_, _| Command::SetIdleThreshold(Some(DEFAULT_IDLE_THRESHOLD)))?;
+    // The load begins with its first hot sets in RAM.
+    host.fleet.map_concurrently(4, |_, vm| vm.execute::<()>(&Command::Restore { pages: 0..hot_count }))?;
     let (mut pool_ratios, mut workload_reports, mut refault_count) = (Vec::new(), Vec::new(), 0);
     for period in 0..spec.periods {
         // The hot sets move back and forth.
         let (range, distance) = (page_count - hot_count, period * hot_count / HOT_SET_STEP_DIVISOR);
         let start = (distance + range).rem_euclid(2 * range).abs_diff(range);
         let end_time = Instant::now() + PERIOD;
-        let mut take_samples = |service: &ServiceProcess| {
-            let usage = service.get_status()?.usage;
-            let ClientStatistics { region_bytes, evicted_bytes, spilled_bytes, spill_reserved_bytes, .. } =
-                usage.statistics;
-            let get_ratio =
-                |bytes: usize| spill_reserved_bytes as f64 / (bytes - usage.allowance_bytes) as f64;
-            report.max_reservation_ratio = report.max_reservation_ratio.max(get_ratio(demand_bytes));
-            report.max_guest_reservation_ratio =
-                report.max_guest_reservation_ratio.max(get_ratio(region_bytes));
-            report.max_spilled_ratio =
-                report.max_spilled_ratio.max(spilled_bytes as f64 / MIB / report.budget_mib);
-            pool_ratios.push(usage.object_bytes as f64 / evicted_bytes as f64 / fresh_ratio);
-            thread::sleep(SAMPLE_INTERVAL);
-            anyhow::Ok(())
-        };
         // Each page of a hot set is in use, however rarely Zipf's law selects it.
-        let IsolatedHost { fleet, service, .. } = host;
-        thread::scope(|scope| {
-            let touch = scope.spawn(|| {
-                fleet.execute_all::<usize>(|_, _| Command::Verify { pages: start..start + hot_count })
-            });
-            while !touch.is_finished() {
-                take_samples(service)?;
-            }
-            touch.join().expect("a verification does not panic")
+        host.fleet.execute_all::<()>(|vm_index, _| {
+            Command::StartWorkload(Workload {
+                max_access_count: Some(hot_count),
+                write_fraction: 0.3,
+                seed: (period * 10_000 + vm_index) as u64,
+                ..Workload::new(start..start + hot_count, AccessPattern::AbsentPages)
+            })
         })?;
+        let mut access_counts: Vec<u64> = Vec::new();
+        loop {
+            pool_ratios.push(take_sample(host, fresh_ratio, report)?);
+            let counts = host.fleet.execute_all(|_, _| Command::GetAccessCount)?;
+            if std::mem::replace(&mut access_counts, counts) == access_counts {
+                break;
+            }
+        }
+        host.fleet.execute_all::<WorkloadReport>(|_, _| Command::FinishWorkloads)?;
         let initial_refault_count = host.sum_statistics()?.refault_count;
         host.fleet.execute_all::<()>(|vm_index, _| {
             Command::StartWorkload(Workload {
@@ -218,7 +211,7 @@ fn run_hot_sets(
         })?;
         let end_time = end_time.max(Instant::now() + PERIOD / 2);
         while Instant::now() < end_time {
-            take_samples(&host.service)?;
+            pool_ratios.push(take_sample(host, fresh_ratio, report)?);
         }
         workload_reports.extend(host.fleet.execute_all::<WorkloadReport>(|_, _| Command::FinishWorkloads)?);
         refault_count += host.sum_statistics()?.refault_count - initial_refault_count;
@@ -229,4 +222,26 @@ fn run_hot_sets(
     report.mean_pool_ratio = pool_ratios.iter().sum::<f64>() / pool_ratios.len() as f64;
     report.max_pool_ratio = pool_ratios.into_iter().fold(0.0, f64::max);
     Ok(())
+}
+
+/// Updates the maxima of `report`, waits for [`SAMPLE_INTERVAL`], and returns the pool ratio.
+fn take_sample(host: &mut IsolatedHost, fresh_ratio: f64, report: &mut PressureReport) -> Result<f64> {
+    let status = host.service.get_status()?;
+    let kept_bytes: usize = host.fleet.execute_all::<usize>(|_, _| Command::GetKeptBytes)?.iter().sum();
+    let ClientStatistics { region_bytes, evicted_bytes, spilled_bytes, .. } = host.sum_statistics()?;
+    let (vm_count, budget_bytes) = (host.fleet.len(), status.budget_bytes);
+    let demand_bytes = vm_count * Footprint::new(region_bytes / vm_count, true).get_demand_bytes();
+    let predicted_bytes = demand_bytes + status.service_bytes + budget_bytes / 128 * 3 - budget_bytes;
+    let reserved_bytes = status.usage.statistics.spill_reserved_bytes as f64;
+    let fresh_page_bytes = status.usage.object_bytes as f64 / fresh_ratio;
+    for (maximum, bytes, reference_bytes) in [
+        (&mut report.max_spilled_ratio, spilled_bytes as f64, budget_bytes),
+        (&mut report.max_reservation_ratio, reserved_bytes, demand_bytes - status.usage.allowance_bytes),
+        (&mut report.max_predicted_reservation_ratio, reserved_bytes, predicted_bytes),
+        (&mut report.max_pool_ratio_without_kept_pages, fresh_page_bytes, evicted_bytes),
+    ] {
+        *maximum = maximum.max(bytes / reference_bytes as f64);
+    }
+    thread::sleep(SAMPLE_INTERVAL);
+    Ok(fresh_page_bytes / (evicted_bytes + kept_bytes) as f64)
 }

@@ -83,6 +83,8 @@ pub enum Command {
     SetIdleThreshold(Option<Duration>),
     /// Reply: [`coldpool_protocol::ClientStatistics`].
     GetStatistics,
+    /// Reply: the resident memory that also has a stored copy, as `usize`.
+    GetKeptBytes,
     /// Starts guest threads that keep running during later commands.
     StartWorkload(Workload),
     /// Reply: the accesses of the running workloads so far, as `u64`.

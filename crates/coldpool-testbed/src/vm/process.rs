@@ -96,6 +96,7 @@ impl VmProcess {
                 encode_reply(self.get_client()?.set_idle_threshold(threshold)?)
             }
             Command::GetStatistics => encode_reply(self.get_client()?.get_statistics()),
+            Command::GetKeptBytes => encode_reply(self.get_client()?.get_kept_bytes()),
             Command::StartWorkload(workload) => {
                 self.workload_threads.extend(WorkloadThread::spawn_all(guest, &workload)?);
                 encode_reply(())
