@@ -135,3 +135,46 @@ fn small_hosts_keep_every_promise_with_any_seed() {
 fn seed_determines_the_run() {
     assert_eq!(run_simulation(7, 50), run_simulation(7, 50));
 }
+
+/// The holders pause at each millisecond of a round in turn, so before and after their liveness query.
+#[test]
+fn paused_holders_cause_no_repeated_copy_in_an_hour() {
+    const VM_COUNT: usize = 40;
+    for delay_ms in 0..12 {
+        let mut host = Host::new(delay_ms, VM_COUNT);
+        (0..VM_COUNT).for_each(|index| host.start_vm(index));
+        host.run_for(Duration::from_secs(5));
+        (0..VM_COUNT).for_each(|index| host.update_vm(index, Vm::evict_pages));
+        host.run_for(Duration::from_secs(60));
+        let get_rewritten_bytes = |host: &Host| host.get_status().compaction.rewritten_bytes;
+        let (first_rewritten_bytes, first_file_bytes) =
+            (get_rewritten_bytes(&host), host.kernel.file_bytes.get());
+        for index in 0..VM_COUNT {
+            for page in 0..PAGE_COUNT / 4 * 3 {
+                let content = host.generate_content();
+                host.vms[index].write_page(page, content);
+            }
+            host.update_vm(index, Vm::send_report);
+        }
+        assert!((0..10_000).any(|_| {
+            host.run_for(Duration::from_millis(1));
+            host.get_status().compaction.active_round_count > 0
+        }));
+        host.run_for(Duration::from_millis(delay_ms));
+        (0..VM_COUNT).step_by(2).for_each(|index| host.set_paused(index, true));
+        host.run_for(Duration::from_secs(3600));
+        (0..VM_COUNT).for_each(|index| host.set_paused(index, false));
+        host.run_for(Duration::from_secs(600));
+
+        let file_bytes = host.kernel.file_bytes.get();
+        let rewritten_bytes = get_rewritten_bytes(&host) - first_rewritten_bytes;
+        assert!(
+            file_bytes <= first_file_bytes / 3,
+            "{delay_ms} ms: {file_bytes} of {first_file_bytes} bytes remain"
+        );
+        assert!(
+            rewritten_bytes <= file_bytes / 4 * 5,
+            "{delay_ms} ms: wrote {rewritten_bytes} bytes for {file_bytes}"
+        );
+    }
+}

@@ -157,3 +157,82 @@ impl Outlook<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::account::{Account, Session, Usage};
+    use super::super::pool::Standing;
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    fn create_usage(minimum_mib: usize, used_mib: usize, demand_mib: usize) -> Usage {
+        let [minimum_bytes, used_bytes, demand_bytes] =
+            [minimum_mib, used_mib, demand_mib].map(|mib| mib * MIB);
+        Usage { minimum_bytes, used_bytes, demand_bytes, ..Usage::default() }
+    }
+
+    /// Starts with allowances that equal the use, applies plans until none is left, and returns the allowances in MiB.
+    fn divide_capacity(capacity_mib: usize, usages: [Usage; 2]) -> [usize; 2] {
+        let mut accounts = usages.map(|usage| Account {
+            allowance_bytes: usage.used_bytes,
+            admitted_minimum_bytes: usage.minimum_bytes,
+            session: Some(Session { usage: Some(usage), ..Session::default() }),
+            ..Account::default()
+        });
+        let mut pool = Pool::default();
+        for _ in 0..1000 {
+            for (key, account) in (0..).zip(&accounts) {
+                pool.set_standing(ClientKey(key), Some(Standing::new(account, usize::MAX)));
+            }
+            let outlook = Outlook {
+                pool: &pool,
+                balance: (capacity_mib * MIB).cast_signed() - pool.get_committed_bytes().cast_signed(),
+                borrowed_bytes: 0,
+                unknown_bytes: 0,
+                unverified_bytes: 0,
+                can_spill: true,
+            };
+            if let Some((client, bytes)) = outlook.plan_grant() {
+                accounts[usize::from(client.0 == 1)].allowance_bytes += bytes;
+            } else if let Some((client, _, bytes)) = outlook.plan_reclaim() {
+                accounts[usize::from(client.0 == 1)].allowance_bytes -= bytes;
+            } else {
+                return accounts.map(|account| account.allowance_bytes / MIB);
+            }
+        }
+        panic!("the plans do not converge: {accounts:?}");
+    }
+
+    #[test]
+    fn sufficient_capacity_satisfies_every_demand() {
+        assert_eq!(divide_capacity(1000, [create_usage(10, 20, 100), create_usage(10, 10, 300)]), [100, 300]);
+    }
+
+    #[test]
+    fn headroom_is_divided_equally_after_use() {
+        let [first, second] =
+            divide_capacity(3000, [create_usage(10, 1500, 9000), create_usage(10, 500, 9000)]);
+        assert!(
+            first - 1500 == second - 500 && (2940..=3000).contains(&(first + second)),
+            "{first}, {second}"
+        );
+    }
+
+    #[test]
+    fn growing_client_gets_headroom_before_idle_ones() {
+        let idle = create_usage(10, 500, 9000);
+        let [first, second] = divide_capacity(1200, [idle, Usage { is_under_pressure: true, ..idle }]);
+        assert!(first == 500 && (676..=700).contains(&second), "{first}, {second}");
+    }
+
+    #[test]
+    fn shortage_cuts_the_largest_user_first() {
+        assert_eq!(divide_capacity(200, [create_usage(10, 500, 500), create_usage(10, 40, 500)]), [160, 40]);
+    }
+
+    #[test]
+    fn minimums_are_kept_without_capacity() {
+        assert_eq!(divide_capacity(5, [create_usage(10, 20, 20), create_usage(30, 30, 30)]), [10, 30]);
+    }
+}
