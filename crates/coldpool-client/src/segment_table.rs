@@ -1,5 +1,6 @@
 //! The segments that the client holds. An open descriptor is the pin that keeps a segment alive.
 
+use std::collections::VecDeque;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
@@ -127,6 +128,8 @@ pub struct SegmentTable {
     pub is_owned: bool,
     total_bytes: usize,
     largest_bytes: usize,
+    /// The latest valid segments that did not fit the allowance.
+    declined_ids: VecDeque<SegmentId>,
 }
 
 pub struct SegmentUsage {
@@ -155,6 +158,16 @@ impl SegmentTable {
             None => {}
         }
         self.update_sizes();
+    }
+
+    pub fn record_declined_segment(&mut self, id: SegmentId) {
+        self.declined_ids.truncate(MAX_HELD_SEGMENTS);
+        self.declined_ids.push_front(id);
+    }
+
+    /// Whether references to `ids` can fail without any fault of the service.
+    pub fn has_declined_any(&self, ids: &[SegmentId]) -> bool {
+        self.declined_ids.iter().any(|id| ids.contains(id))
     }
 
     fn update_sizes(&mut self) {

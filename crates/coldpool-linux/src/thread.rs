@@ -142,6 +142,27 @@ pub fn request_long_slice() {
     request_scheduling(None, 10_000_000);
 }
 
+/// Gives the calling thread the weight of [`request_high_priority`], if permitted, until it is dropped. It is for work
+/// that stalled guests wait for, and that would otherwise share the cores equally with those that still run.
+pub struct PriorityBoost {
+    previous_nice: i32,
+}
+
+impl PriorityBoost {
+    pub fn begin() -> Self {
+        let previous_nice = rustix::process::getpriority_process(None).unwrap_or(0);
+        set_scheduling(previous_nice.min(-10), 0);
+        Self { previous_nice }
+    }
+}
+
+impl Drop for PriorityBoost {
+    /// The same thread must drop it. It then has the default time slice.
+    fn drop(&mut self) {
+        set_scheduling(self.previous_nice, 0);
+    }
+}
+
 /// Keeps the present nice value unless `nice` is given and permitted.
 fn request_scheduling(nice: Option<i32>, slice_nanoseconds: u64) {
     if !nice.is_some_and(|nice| set_scheduling(nice, slice_nanoseconds)) {

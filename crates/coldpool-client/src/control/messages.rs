@@ -281,11 +281,11 @@ impl ControlThread {
             };
         let (id, size) = (segment.get_id(), segment.get_file().get_size());
         let mut pager = self.shared.pager.lock();
-        if pager.segments.is_owned
-            && (pager.segments.find_slot(id).is_some()
-                || !self.publisher.request_cache.claim_segment_bytes(&mut pager, size))
-        {
+        if pager.segments.is_owned && pager.segments.find_slot(id).is_some() {
             return;
+        }
+        if pager.segments.is_owned && !self.publisher.request_cache.claim_segment_bytes(&mut pager, size) {
+            return pager.segments.record_declined_segment(id);
         }
         pager.segments.insert(segment);
         let delivery =

@@ -3,7 +3,7 @@
 
 use std::time::{Duration, Instant};
 
-use coldpool_linux::thread::Yielder;
+use coldpool_linux::thread::{PriorityBoost, Yielder};
 use coldpool_protocol::footprint::MIN_SEGMENT_RESERVATION;
 use coldpool_segment::PAGE_SIZE;
 
@@ -32,6 +32,8 @@ pub struct PressureReclaim {
     retry_time: Option<Instant>,
     retry_delay: Duration,
     next_deadline: Option<Instant>,
+    /// Held from a fault that waits for memory until the pressure ends.
+    priority_boost: Option<PriorityBoost>,
 }
 
 impl PressureReclaim {
@@ -43,19 +45,28 @@ impl PressureReclaim {
     pub fn advance(&mut self, shared: &Shared, publisher: &mut Publisher, may_publish: bool) {
         let now = Instant::now();
         self.next_deadline = None;
-        // Any job frees memory.
-        if may_publish && publisher.has_jobs() {
-            return;
-        }
         let mut pager = shared.pager.lock();
-        let restored_pages = std::mem::take(&mut pager.spill.restored_pages);
-        let (shortfall_bytes, is_reclaim) =
-            (pager.get_compression_shortfall(), pager.has_reclaim_shortfall());
         // Segments cannot be spilled, so at the minimum they would only displace the last resident pages.
         let footprint = pager.get_footprint();
         let min_bytes = if footprint.owned_segment_bytes.is_some() { 0 } else { MIN_SEGMENT_RESERVATION };
         let may_publish = may_publish
             && (pager.has_full_allowance() || pager.allowance.get_bytes_above_floor(&footprint) > min_bytes);
+        let can_compress = may_publish && self.retry_delay < 8 * MIN_VICTIM_AGE;
+        if std::mem::replace(&mut pager.spill.can_compress, can_compress) != can_compress {
+            shared.spill_condition.notify_one();
+        }
+        if pager.get_memory_wait_start().is_some() {
+            self.priority_boost.get_or_insert_with(PriorityBoost::begin);
+        } else if !pager.is_under_pressure() {
+            self.priority_boost = None;
+        }
+        // Any job frees memory.
+        if may_publish && publisher.has_jobs() {
+            return;
+        }
+        let restored_pages = std::mem::take(&mut pager.spill.restored_pages);
+        let (shortfall_bytes, is_reclaim) =
+            (pager.get_compression_shortfall(), pager.has_reclaim_shortfall());
         drop(pager);
         if shortfall_bytes == 0 {
             self.shortfall_start_time = None;

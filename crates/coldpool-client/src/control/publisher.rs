@@ -383,7 +383,9 @@ impl Publisher {
             shared.run_step(&mut Yielder::default(), |pager| pager.record_compression(freed_bytes));
         }
         if validation.has_mismatch {
-            shared.pager.lock().counters.rejected_delivery_count += 1;
+            let mut pager = shared.pager.lock();
+            pager.counters.rejected_delivery_count += u64::from(!pager.segments.has_declined_any(&segments));
+            drop(pager);
             self.abort_batch(shared);
         }
         self.retry_count = 0;

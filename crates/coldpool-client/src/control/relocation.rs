@@ -128,8 +128,9 @@ fn validate_moves(
         is_equal.then_some((source_page, reference))
     };
     let validated_moves: Vec<_> = moves.into_iter().filter_map(validate_move).collect();
-    let has_mismatch = validated_moves.len() < move_count;
-    shared.pager.lock().counters.rejected_delivery_count += u64::from(has_mismatch);
+    let mut pager = shared.pager.lock();
+    let has_mismatch = validated_moves.len() < move_count && !pager.segments.has_declined_any(target_ids);
+    pager.counters.rejected_delivery_count += u64::from(has_mismatch);
     validated_moves
 }
 

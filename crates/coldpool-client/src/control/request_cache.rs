@@ -109,8 +109,9 @@ fn count_request_pages(pager: &Pager, credit_pages: usize, needs_reservation: bo
     if let reserve_bytes @ 1.. = pager.get_fault_reserve() {
         // A request that took all free memory would stop every fault until its commit.
         let free_bytes = pager.get_free_bytes();
-        available_bytes =
-            available_bytes.min((free_bytes - reserve_bytes.min(free_bytes) / 2).max(PUBLICATION_MARGIN / 2));
+        let request_bytes =
+            free_bytes.saturating_sub(reserve_bytes / 2).max(free_bytes.min(reserve_bytes / 2));
+        available_bytes = available_bytes.min(request_bytes.max(PUBLICATION_MARGIN / 2));
     }
     let page_count = credit_pages.min(available_bytes / PAGE_SIZE);
     if footprint.owned_segment_bytes.is_some() {

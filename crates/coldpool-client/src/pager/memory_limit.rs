@@ -32,7 +32,7 @@ impl Pager {
     /// Returns whether the page at `address` may be mapped. If not, its fault is woken once memory is available.
     pub(super) fn request_page_memory(&mut self, address: usize) -> bool {
         let now = *self.growth_time.insert(Instant::now());
-        let has_available_bytes = self.has_available_bytes(PAGE_SIZE);
+        let has_available_bytes = self.has_available_bytes(PAGE_SIZE) && !self.is_allowance_used_up();
         if !has_available_bytes && !self.memory_waiters.pages.contains(&address) {
             self.memory_waiters.pages.push(address);
             self.memory_waiters.start_time.get_or_insert(now);
@@ -72,7 +72,16 @@ impl Pager {
     }
 
     fn is_allowance_used_up(&self) -> bool {
-        self.get_free_bytes() < PAGE_SIZE && !self.has_full_allowance()
+        self.get_free_bytes() < PAGE_SIZE + self.get_request_reserve() && !self.has_full_allowance()
+    }
+
+    /// The free allowance that faults leave to the next request while compression is what frees memory. Without it,
+    /// each batch would be as small as the publication margin, and their segments would use up the descriptors.
+    fn get_request_reserve(&self) -> usize {
+        if !self.spill.is_compressing() || !self.can_spill() {
+            return 0;
+        }
+        (self.get_low_watermark() / 2).saturating_sub(self.buffer_bytes)
     }
 
     pub fn has_full_allowance(&self) -> bool {
@@ -176,10 +185,13 @@ impl Pager {
         fault_bytes.max(self.allowance.get_reclaim_shortfall(&self.get_reclaim_footprint()))
     }
 
-    /// A commit has lowered the client's memory by `freed_bytes`, so a shortage goes on waiting for the service.
+    /// A commit has lowered the client's memory by `freed_bytes`, so a reclaim waits for the service anew.
+    /// The timeout of a fault does not restart.
     pub fn record_compression(&mut self, freed_bytes: usize) {
-        self.spill.end_period();
-        self.spill.end_shortage();
+        self.spill.record_compression(Instant::now());
+        if self.get_memory_wait_start().is_none() {
+            self.spill.end_shortage();
+        }
         self.advance_reclaim(freed_bytes);
     }
 

@@ -18,6 +18,8 @@ use crate::spill_file::{SpillFile, SpillWriter};
 
 /// How long a shortage waits for a connected service, which may grant memory or compress pages.
 const SERVICE_TIMEOUT: Duration = Duration::from_millis(250);
+/// The same while compression is expected to work, which is slow on saturated cores.
+const COMPRESSION_TIMEOUT: Duration = Duration::from_secs(1);
 /// A shortage that comes this soon after a write does not wait for the service again, and no page returns sooner.
 const SPILL_PERIOD: Duration = Duration::from_secs(1);
 /// A client that spills although the service runs keeps only this much free, since the service may catch up.
@@ -57,12 +59,17 @@ pub struct SpillState {
     pub is_shut_down: bool,
     /// Pages that have returned from the disk, for the publisher.
     pub restored_pages: Vec<Addresses>,
+    /// The client may publish, and its last attempts have not failed.
+    pub can_compress: bool,
+    /// When a commit last freed memory.
+    compression_time: Option<Instant>,
+    /// No commit has followed the last write, so a service that hangs costs one [`COMPRESSION_TIMEOUT`] in all.
+    has_written_since_compression: bool,
     /// Where the search for spilled pages continues.
     read_cursor: usize,
     has_wake_request: bool,
     disk_retry_time: Option<Instant>,
-    /// When the present shortage stops waiting for the service.
-    service_deadline: Option<Instant>,
+    shortage_start_time: Option<Instant>,
     period_end_time: Option<Instant>,
     /// Set while the last search found no page to spill.
     victim_retry_time: Option<Instant>,
@@ -75,12 +82,12 @@ pub struct SpillState {
 
 impl SpillState {
     pub(super) fn begin_shortage(&mut self, now: Instant) {
-        self.has_wake_request |= self.service_deadline.is_none();
-        self.service_deadline.get_or_insert(now + SERVICE_TIMEOUT);
+        self.has_wake_request |= self.shortage_start_time.is_none();
+        self.shortage_start_time.get_or_insert(now);
     }
 
     pub(super) fn end_shortage(&mut self) {
-        (self.service_deadline, self.victim_retry_time) = (None, None);
+        (self.shortage_start_time, self.victim_retry_time) = (None, None);
     }
 
     /// The service cannot relieve a shortage now, so none waits for it.
@@ -88,8 +95,24 @@ impl SpillState {
         self.period_end_time = Some(now + SPILL_PERIOD);
     }
 
-    pub(super) fn end_period(&mut self) {
-        self.period_end_time = None;
+    pub(super) fn record_compression(&mut self, now: Instant) {
+        (self.period_end_time, self.compression_time, self.has_written_since_compression) =
+            (None, Some(now), false);
+    }
+
+    fn expects_compression(&self) -> bool {
+        self.can_compress && !self.has_written_since_compression
+    }
+
+    pub(super) fn is_compressing(&self) -> bool {
+        self.expects_compression()
+            && self.compression_time.is_some_and(|time| time.elapsed() < COMPRESSION_TIMEOUT)
+    }
+
+    /// When the present shortage stops waiting for the service.
+    fn get_service_deadline(&self) -> Option<Instant> {
+        let timeout = if self.expects_compression() { COMPRESSION_TIMEOUT } else { SERVICE_TIMEOUT };
+        self.shortage_start_time.map(|time| time + timeout)
     }
 
     pub fn take_wake_request(&mut self) -> bool {
@@ -98,7 +121,8 @@ impl SpillState {
 
     /// When [`Pager::plan_spill_task`] may have another result, although no state has changed.
     pub fn get_next_deadline(&self, now: Instant) -> Option<Instant> {
-        let deadlines = [self.disk_retry_time, self.service_deadline, self.victim_retry_time, self.read_time];
+        let deadlines =
+            [self.disk_retry_time, self.get_service_deadline(), self.victim_retry_time, self.read_time];
         deadlines.into_iter().flatten().filter(|time| *time > now).min()
     }
 }
@@ -166,9 +190,12 @@ impl Pager {
     }
 
     fn should_spill(&self, now: Instant, is_connected: bool) -> bool {
-        let SpillState { service_deadline, period_end_time, victim_retry_time, .. } = self.spill;
+        let SpillState { period_end_time, victim_retry_time, .. } = self.spill;
         let is_in_period = period_end_time.is_some_and(|time| now < time);
-        let is_due = service_deadline.is_some_and(|time| time <= now || is_in_period || !is_connected);
+        let is_due = self
+            .spill
+            .get_service_deadline()
+            .is_some_and(|time| time <= now || is_in_period || !is_connected);
         let reserve_bytes = self.get_fault_reserve();
         // Without the service, writes come in bursts, between which the guest collects clean pages to drop.
         let ahead_bytes = match is_connected {
@@ -315,7 +342,7 @@ impl Pager {
         }
         self.free_unused_staging(&addresses);
         if is_written {
-            self.spill.victim_retry_time = None;
+            (self.spill.victim_retry_time, self.spill.has_written_since_compression) = (None, true);
             self.spill.is_in_burst = self.get_free_bytes() < 2 * self.get_fault_reserve();
             self.spill.begin_period(Instant::now());
             self.spill.read_time = self.spill.period_end_time;

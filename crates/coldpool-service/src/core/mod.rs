@@ -325,6 +325,10 @@ impl Core {
         self.has_unfinished_work = true;
     }
 
+    pub fn is_short_of_memory(&self) -> bool {
+        self.context.budget.is_short_of_memory()
+    }
+
     pub fn set_mode_override(&mut self, mode: Option<EvictionMode>) -> Vec<Action> {
         self.context.mode_override = mode;
         self.announce_eviction_mode();

@@ -228,6 +228,7 @@ impl Service {
                 }
             }
             let actions = self.core.advance(self.start_time.elapsed());
+            self.segments.encoders.set_urgent(self.core.is_short_of_memory());
             self.execute_actions(actions);
         }
         Ok(())

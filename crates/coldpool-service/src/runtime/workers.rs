@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use coldpool_linux::mapping::MappedArray;
-use coldpool_linux::thread::{request_long_slice, spawn_critical_thread};
+use coldpool_linux::thread::{PriorityBoost, request_long_slice, spawn_critical_thread};
 use coldpool_linux::waker::Waker;
 use coldpool_segment::Page;
 use parking_lot::{Condvar, Mutex};
@@ -59,6 +59,7 @@ struct Queue {
     thread_count: usize,
     idle_count: usize,
     max_thread_count: usize,
+    is_urgent: bool,
 }
 
 /// A pool of threads that exit when idle.
@@ -77,6 +78,11 @@ impl Workers {
 
     pub fn set_max_thread_count(&self, count: usize) {
         self.queue.0.lock().max_thread_count = count;
+    }
+
+    /// While `is_urgent`, tasks run at a higher priority than guests.
+    pub fn set_urgent(&self, is_urgent: bool) {
+        self.queue.0.lock().is_urgent = is_urgent;
     }
 
     pub fn get_thread_count(&self) -> usize {
@@ -142,7 +148,15 @@ fn run_worker((queue, condition): &(Mutex<Queue>, Condvar), mut buffer: MappedAr
     let mut queue = queue.lock();
     while queue.thread_count <= queue.max_thread_count {
         if let Some(task) = queue.tasks.pop_front() {
-            parking_lot::MutexGuard::unlocked(&mut queue, || task(&mut buffer));
+            let is_urgent = queue.is_urgent;
+            parking_lot::MutexGuard::unlocked(&mut queue, || {
+                let boost = is_urgent.then(PriorityBoost::begin);
+                task(&mut buffer);
+                if let Some(boost) = boost {
+                    drop(boost);
+                    request_long_slice();
+                }
+            });
             continue;
         }
         queue.idle_count += 1;

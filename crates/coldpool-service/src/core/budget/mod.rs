@@ -520,7 +520,7 @@ impl Budget {
     pub fn is_short_of_memory(&self) -> bool {
         let host = self.get_host_outlook();
         self.host.get_total(Total::Spilled) > 0
-            || host.get_deficit(Level::Used).cast_signed() > host.get_projected_balance().max(0)
+            || host.get_deficit(Level::Imminent).cast_signed() > host.get_projected_balance().max(0)
     }
 
     /// Whether a VM is waiting for memory that compaction has borrowed.
