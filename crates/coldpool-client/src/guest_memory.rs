@@ -404,7 +404,7 @@ impl GuestMemory {
 
     /// Like [`Self::install_pages`], but a long run is moved, which leaves `pages` zeroed. The pages were
     /// allocated without the pager's lock, so several threads can restore at once. Only a copy allocates by
-    /// the region's NUMA policy.
+    /// the region's NUMA policy. The caller wakes the waiters.
     pub fn transfer_pages(&self, address: usize, pages: &mut [Page]) -> Progress {
         /// A move interrupts every running guest thread, which costs about as much as copying this many pages.
         const MIN_MOVE_PAGES: usize = 16;
@@ -421,7 +421,10 @@ impl GuestMemory {
         {
             return Ok(byte_count);
         }
-        self.install_pages(address, pages)
+        let bytes = pages.as_flattened();
+        self.fill_missing_pages(&(address..address + bytes.len()), |userfaultfd, addresses| {
+            userfaultfd.copy_pages_without_wake(address, &bytes[..addresses.len()])
+        })
     }
 
     pub fn install_zero_pages(&self, addresses: &Addresses) -> Progress {

@@ -207,6 +207,19 @@ impl Readahead {
         2 * concurrent.map(|other| other.consumed_bytes).sum::<usize>() < 3 * stream.consumed_bytes
     }
 
+    /// Whether the latest fault continued one of several long sequences, of which none dominates.
+    pub fn has_parallel_readers(&self) -> bool {
+        let sequential = self.streams.iter().filter(|stream| self.is_sequential(stream));
+        sequential.clone().find(|stream| stream.last_use == self.clock).is_some_and(|latest| {
+            let (total_bytes, max_bytes) = sequential
+                .filter(|stream| stream.last_use >= latest.first_use)
+                .fold((0, 0), |(total, max), stream| {
+                    (total + stream.consumed_bytes, stream.consumed_bytes.max(max))
+                });
+            total_bytes - max_bytes >= MAX_WINDOW.max(max_bytes / 2)
+        })
+    }
+
     /// A stream whose faults have stopped no longer shares the window.
     fn is_sequential(&self, stream: &Stream) -> bool {
         stream.fault_count >= MIN_SEQUENCE_LENGTH && self.clock - stream.last_use < 4 * STREAM_COUNT as u64
@@ -373,6 +386,15 @@ mod tests {
         let mut readahead =
             record_pages((0..8).flat_map(|offset| (0..32).map(move |reader| reader * 4096 + offset)));
         assert_eq!(claim_steps(&mut readahead).len(), 32);
+    }
+
+    #[test]
+    fn only_concurrent_long_sequences_are_parallel_readers() {
+        let page_count = 2 * MAX_WINDOW / PAGE_SIZE;
+        let interleaved = (0..page_count).flat_map(|offset| [offset, 2 * page_count + offset]);
+        assert!(record_pages(interleaved.clone()).has_parallel_readers());
+        assert!(!record_pages(interleaved.clone().take(100)).has_parallel_readers());
+        assert!(!record_pages(interleaved.chain((4 * page_count..).take(10))).has_parallel_readers());
     }
 
     #[test]

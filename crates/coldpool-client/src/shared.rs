@@ -4,6 +4,7 @@ use std::io;
 use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use coldpool_linux::direct_io::DescriptorDirectory;
 use coldpool_linux::process::generate_random;
@@ -122,10 +123,26 @@ impl Shared {
         had_unpinned_io
     }
 
+    /// Takes the lock, and polls it before sleeping: most holds are shorter than a wake-up.
+    pub fn lock_pager(&self) -> MutexGuard<'_, Pager> {
+        const SPIN_DURATION: Duration = Duration::from_micros(100);
+        let mut deadline = None;
+        loop {
+            if let Some(pager) = self.pager.try_lock() {
+                return pager;
+            }
+            let now = Instant::now();
+            if now >= *deadline.get_or_insert(now + SPIN_DURATION) {
+                return self.pager.lock();
+            }
+            (0..16).for_each(|_| std::hint::spin_loop());
+        }
+    }
+
     /// Runs one short step of background work under the lock, then hands the lock and the core to any
     /// fault that waits.
     pub fn run_step<T>(&self, yielder: &mut Yielder, step: impl FnOnce(&mut Pager) -> T) -> T {
-        let mut pager = self.pager.lock();
+        let mut pager = self.lock_pager();
         let result = step(&mut pager);
         self.unlock(pager);
         yielder.yield_if_due();

@@ -54,7 +54,7 @@ impl WaitPolicy {
     pub fn record_events(&mut self, start: Instant, end: Instant, has_refault: bool) {
         self.finish_sleep(start);
         let is_close = start < self.idle_since + SPIN_DURATION;
-        self.should_spin = is_close && !has_refault;
+        self.should_spin = is_close;
         self.remaining_timeouts = &[];
         if has_refault && self.backoff_count > 0 {
             self.backoff_count -= 1;
@@ -102,6 +102,7 @@ mod tests {
     fn refault_is_followed_by_a_bounded_number_of_short_sleeps() {
         let now = Instant::now();
         let mut policy = WaitPolicy::new(now);
+        let now = now + SPIN_DURATION;
         policy.record_events(now, now, true);
         assert_eq!(REFAULT_TIMEOUTS.map(|_| policy.take_next_wait(now)), REFAULT_TIMEOUTS.map(Wait::Sleep));
         assert_eq!(policy.take_next_wait(now), Wait::Idle);
@@ -139,7 +140,10 @@ mod tests {
         let mut policy = WaitPolicy::new(now);
         for refault_count in 1..1000 {
             policy.record_events(now, now, true);
-            assert_eq!(policy.take_next_wait(now) == Wait::Idle, refault_count >= MAX_SATURATION_SCORE);
+            assert_eq!(
+                policy.take_next_wait(now + SPIN_DURATION) == Wait::Idle,
+                refault_count >= MAX_SATURATION_SCORE
+            );
         }
     }
 

@@ -25,6 +25,7 @@ const ZEROPAGE: Opcode = opcode::read_write::<kernel::uffdio_zeropage>(UFFDIO, 0
 const MOVE: Opcode = opcode::read_write::<kernel::uffdio_move>(UFFDIO, 0x05);
 const POISON: Opcode = opcode::read_write::<kernel::uffdio_poison>(UFFDIO, 0x08);
 const API: Opcode = opcode::read_write::<kernel::uffdio_api>(UFFDIO, 0x3F);
+const COPY_MODE_DONTWAKE: u64 = 1;
 
 /// Upper bound of the events that one [`Userfaultfd::read_events`] returns.
 pub const MAX_EVENTS_PER_READ: usize = 64;
@@ -120,8 +121,17 @@ impl Userfaultfd {
 
     /// Fills missing pages at `destination` with `source` and wakes their waiters.
     pub fn copy_pages(&self, destination: usize, source: &[u8]) -> Progress {
+        self.copy_with_mode(destination, source, 0)
+    }
+
+    /// Like [`Self::copy_pages`], but the waiters sleep until [`Self::wake`].
+    pub fn copy_pages_without_wake(&self, destination: usize, source: &[u8]) -> Progress {
+        self.copy_with_mode(destination, source, COPY_MODE_DONTWAKE)
+    }
+
+    fn copy_with_mode(&self, destination: usize, source: &[u8], mode: u64) -> Progress {
         let (dst, src, len) = (destination as u64, source.as_ptr() as u64, source.len() as u64);
-        let mut request = kernel::uffdio_copy { dst, src, len, mode: 0, copy: 0 };
+        let mut request = kernel::uffdio_copy { dst, src, len, mode, copy: 0 };
         // SAFETY: COPY takes a `uffdio_copy`, reads `source`, and fills only missing pages of registered ranges.
         let result = unsafe { self.call::<COPY, _>(&mut request) };
         convert_progress(result, request.copy)

@@ -57,7 +57,9 @@ impl ControlThread {
             self.shared.run_step(&mut Yielder::default(), |pager| pager.record_blocked_time(elapsed));
             self.confirm_discards();
             let (now, mut yielder) = (Instant::now(), Yielder::default());
-            while self.shared.run_step(&mut yielder, |pager| pager.expire_zero_pages(now)) {}
+            while self.shared.run_step(&mut yielder, |pager| {
+                pager.faults.may_unmap_zero_pages() && pager.expire_zero_pages(now)
+            }) {}
             self.send_report();
         }
     }

@@ -20,6 +20,8 @@ use crate::workers::WorkerKind;
 const RETRY_INTERVAL: Duration = Duration::from_micros(20);
 /// Limit on the time that a fault waits for a readahead worker.
 const MAX_STEP_WAIT: Duration = Duration::from_millis(1);
+/// Parallel readers have stopped after this long without a fault.
+const PARALLEL_READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// An upper estimate of the time that the kernel takes to drop a discarded page.
 const PAGE_DISCARD_DURATION: Duration = Duration::from_micros(2);
 
@@ -84,6 +86,8 @@ pub struct FaultQueue {
     /// Until then a discard may hold the mmap lock. A new thread would queue for it, and every woken guest
     /// thread behind that.
     discard_end_time: Option<Instant>,
+    /// The latest fault of one of several threads that read in order.
+    parallel_read_time: Option<Instant>,
 }
 
 impl FaultQueue {
@@ -98,6 +102,11 @@ impl FaultQueue {
         [self.pending.len() + self.active.len() - disk_count, self.disk.len() + disk_count]
     }
 
+    /// Wakes the waiters of `addresses` once the lock is released.
+    pub fn mark_ready(&mut self, addresses: Addresses) {
+        self.ready.push(addresses);
+    }
+
     pub fn has_disk_faults(&self) -> bool {
         !self.disk.is_empty()
     }
@@ -109,6 +118,12 @@ impl FaultQueue {
 
     pub fn get_next_wake_time(&self) -> Option<Instant> {
         self.deferred.iter().map(|(_, wake_time)| *wake_time).min()
+    }
+
+    /// Unmapping a zero page interrupts every running thread, under the lock. That is worth it behind a VMM's
+    /// pass, but would stall parallel readers, so theirs stay until they pause or the allowance is needed.
+    pub fn may_unmap_zero_pages(&self) -> bool {
+        self.parallel_read_time.is_none_or(|time| time.elapsed() >= PARALLEL_READ_TIMEOUT)
     }
 
     pub fn may_be_discarding(&self, now: Instant) -> bool {
@@ -251,6 +266,9 @@ impl Pager {
             is_resident: |addresses| region.is_charged(&addresses),
         };
         self.readahead.record_fault(mapped, access, &view);
+        if self.readahead.has_parallel_readers() {
+            self.faults.parallel_read_time = Some(Instant::now());
+        }
     }
 
     /// Maps what the worker has loaded into `contents` or allocated in `zeros`.

@@ -172,7 +172,9 @@ impl Pager {
     ) -> Result<usize, InstallError> {
         let memory = &self.get_region_mut(address).memory;
         let byte_count = memory.install_zero_pages(&(address..address + page_count * PAGE_SIZE))?;
-        self.limit_zero_pages(byte_count);
+        if self.faults.may_unmap_zero_pages() {
+            self.limit_zero_pages(byte_count);
+        }
         self.record_zero_pages(&(address..address + byte_count));
         Ok(byte_count)
     }
@@ -185,6 +187,8 @@ impl Pager {
     ) -> Result<usize, InstallError> {
         let byte_count = self.get_region_mut(address).memory.transfer_pages(address, contents)?;
         let run = address..address + byte_count;
+        // A wake-up is slow, and the woken thread can preempt the holder of the lock.
+        self.faults.mark_ready(run.clone());
         self.apply_to_range(
             &run,
             if access == Access::Write { Transition::Install } else { Transition::Keep },

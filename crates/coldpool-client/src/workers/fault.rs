@@ -150,7 +150,7 @@ impl FaultWorker {
     fn resolve_faults(&mut self) -> IdleState {
         let (shared, mut finished_task, mut has_refault) = (&*self.shared, None, false);
         loop {
-            let mut pager = shared.pager.lock();
+            let mut pager = shared.lock_pager();
             // Reading before the previous task wakes its thread counts the faults that really overlap.
             let now = read_events(shared, &mut pager, &mut self.events);
             let mut new_workers: Vec<_> = iter::from_fn(|| pager.reserve_worker(now)).collect();

@@ -19,7 +19,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_millis(50);
 pub fn run_worker(shared: &Shared, mut loader: Loader) {
     let (mut finished_step, mut yielder) = (None, Yielder::default());
     loop {
-        let mut pager = shared.pager.lock();
+        let mut pager = shared.lock_pager();
         finished_step.iter().for_each(|step| pager.readahead.finish_step(step));
         if pager.readahead.count_useful_workers() == 0 {
             shared.readahead_condition.wait_for(&mut pager, IDLE_TIMEOUT);
