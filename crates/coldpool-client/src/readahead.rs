@@ -17,6 +17,8 @@ const MAX_HUGE_WINDOW: usize = 64 << 20;
 pub const STEP_SIZE: usize = 128 * PAGE_SIZE;
 /// The step right in front of the guest, which waits for it.
 const MIN_STEP_SIZE: usize = 16 * PAGE_SIZE;
+/// A stream that has consumed this much will probably consume its next step too.
+const LONG_STREAM_BYTES: usize = 2 * STEP_SIZE;
 /// Twice the threads of a large VM, so that its scattered faults do not displace their streams.
 const STREAM_COUNT: usize = 64;
 /// A reader that has covered this fraction of the stored pages, and [`MAX_WINDOW`], is making a pass over the guest.
@@ -71,6 +73,8 @@ struct Stream {
     /// How much may await eviction before the reader is slowed down.
     max_backlog_bytes: usize,
     was_throttled: bool,
+    /// A fault has waited in vain since a worker last claimed a step.
+    is_starved: bool,
     first_use: u64,
     last_use: u64,
 }
@@ -268,6 +272,7 @@ impl Readahead {
         if stream.end_if_unservable(self.can_bypass) {
             return self.claim_step(is_fresh_huge_chunk);
         }
+        stream.is_starved = false;
         let start = stream.unclaimed.start;
         let step = match last_fresh_part {
             // A huge page is mapped whole, even past the window.
@@ -276,7 +281,9 @@ impl Readahead {
                 kind: StepKind::Bypass,
             },
             None => {
-                let size = (start - stream.position).next_power_of_two().clamp(MIN_STEP_SIZE, STEP_SIZE);
+                let min_size =
+                    if stream.consumed_bytes < LONG_STREAM_BYTES { MIN_STEP_SIZE } else { STEP_SIZE };
+                let size = (start - stream.position).next_power_of_two().clamp(min_size, STEP_SIZE);
                 let end = (start + 1).next_multiple_of(size).min(stream.unclaimed.end);
                 Step { addresses: start..end, kind: StepKind::Restore(stream.access) }
             }
@@ -307,6 +314,21 @@ impl Readahead {
             .any(|step| step.kind != StepKind::EvictClean && step.addresses.contains(&address))
     }
 
+    /// Whether `address` is in the window of a long stream that the workers are serving.
+    pub fn is_in_long_stream(&self, address: usize) -> bool {
+        self.streams.iter().any(|stream| {
+            stream.consumed_bytes >= LONG_STREAM_BYTES
+                && !stream.is_starved
+                && !stream.is_huge
+                && (stream.position..stream.unclaimed.end).contains(&address)
+        })
+    }
+
+    /// Whether `address` is queued for a worker.
+    pub fn is_unclaimed(&self, address: usize) -> bool {
+        self.streams.iter().any(|stream| stream.unclaimed.contains(&address))
+    }
+
     /// Whether the fault at `address` should wait once, because its pass outruns the eviction behind it.
     pub fn throttle_pass(&mut self, address: usize) -> bool {
         let evictions = self.active_steps.iter().filter(|step| step.kind == StepKind::EvictClean);
@@ -324,6 +346,9 @@ impl Readahead {
     /// Lets no further fault wait for the step that contains `address`: its worker has lost its core.
     pub fn stop_awaiting(&mut self, address: usize) {
         self.active_steps.retain(|step| !step.addresses.contains(&address));
+        for stream in &mut self.streams {
+            stream.is_starved |= stream.position == address;
+        }
     }
 
     pub fn cancel(&mut self) {

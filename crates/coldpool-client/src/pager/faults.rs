@@ -13,13 +13,15 @@ use super::restoring::{InstallError, RestoreError, RestorePlan};
 use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range};
 use crate::guest_memory::ZeroedChunk;
 use crate::page_state::{Access, FaultAction, PageState, Transition};
-use crate::readahead::RegionView;
+use crate::readahead::{RegionView, STEP_SIZE, Step};
 use crate::workers::WorkerKind;
 
 /// How soon a fault is repeated after the kernel could not take its page.
 const RETRY_INTERVAL: Duration = Duration::from_micros(20);
 /// Limit on the time that a fault waits for a readahead worker.
 const MAX_STEP_WAIT: Duration = Duration::from_millis(1);
+/// The same limit for a long sequential reader: about the time that it would take to fault through a step.
+const MAX_STREAM_WAIT: Duration = Duration::from_millis(16);
 /// Parallel readers have stopped after this long without a fault.
 const PARALLEL_READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// An upper estimate of the time that the kernel takes to drop a discarded page.
@@ -224,9 +226,12 @@ impl Pager {
             return None;
         }
         // A worker that is decoding the page wakes the guest itself. Racing it page by page would slow both.
-        if !state.is_charged() && !fault.may_block && self.readahead.is_worth_awaiting(address) {
-            self.faults.deferred.push((address, fault.event_time + MAX_STEP_WAIT));
-            self.record_absent_fault(&get_page_range(address), fault.access);
+        if !state.is_charged()
+            && !fault.may_block
+            && let Some(timeout) = self.get_readahead_timeout(address)
+        {
+            self.faults.deferred.push((address, fault.event_time + timeout));
+            self.record_absent_fault(&(address..address), fault.access);
             return None;
         }
         let (addresses, work) = self.plan_fault_work(fault, state)?;
@@ -236,6 +241,26 @@ impl Pager {
         let claim = Claim { addresses, state };
         self.faults.active.push(claim.clone());
         Some(FaultTask { fault, claim, work })
+    }
+
+    /// How long a fault at `address` should wait for a readahead worker, if at all.
+    fn get_readahead_timeout(&mut self, address: usize) -> Option<Duration> {
+        let is_claimed = self.readahead.is_worth_awaiting(address);
+        if !self.readahead.is_in_long_stream(address) {
+            return is_claimed.then_some(MAX_STEP_WAIT);
+        }
+        let is_queued = self.readahead.is_unclaimed(address) && self.count_workers(WorkerKind::Readahead) > 0;
+        (is_claimed || is_queued && self.has_spare_bytes(2 * STEP_SIZE)).then_some(MAX_STREAM_WAIT)
+    }
+
+    /// Ends `step`, and the wait of the faults on the pages that it has left absent.
+    pub fn finish_readahead_step(&mut self, step: &Step) {
+        self.readahead.finish_step(step);
+        for (address, _) in
+            self.faults.deferred.extract_if(.., |(address, _)| step.addresses.contains(address))
+        {
+            self.faults.ready.push(get_page_range(address));
+        }
     }
 
     /// Returns the work with the pages that it will map, or `None` if the fault waits for memory.

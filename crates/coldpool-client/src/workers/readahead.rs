@@ -20,7 +20,7 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
     let (mut finished_step, mut yielder) = (None, Yielder::default());
     loop {
         let mut pager = shared.lock_pager();
-        finished_step.iter().for_each(|step| pager.readahead.finish_step(step));
+        finished_step.iter().for_each(|step| pager.finish_readahead_step(step));
         if pager.readahead.count_useful_workers() == 0 {
             shared.readahead_condition.wait_for(&mut pager, IDLE_TIMEOUT);
         }
