@@ -45,7 +45,9 @@ const PHASES: [(Phase, &str); 6] = [
 
 pub fn measure(environment: &Environment) -> Result<Section> {
     let mut section = Section::default();
-    for (placement, is_pinned) in [("unpinned", false), ("pinned", true)] {
+    let is_brief = environment.arguments.is_brief;
+    let placements = [("unpinned", false), ("pinned", true)];
+    for (placement, is_pinned) in placements.into_iter().filter(|(_, is_pinned)| !is_brief || !is_pinned) {
         let mut specs = extend_with_slices(&environment.dump_specs, VM_COUNT, SLICE_BYTES)?;
         for (spec, cpu) in specs.iter_mut().zip(environment.cpus.iter().cycle()) {
             spec.pinned_cpu = is_pinned.then_some(*cpu);
@@ -62,6 +64,9 @@ pub fn measure(environment: &Environment) -> Result<Section> {
 
         let (mut records, mut bars) = (Vec::new(), Vec::new());
         for (phase, phase_name) in PHASES {
+            if is_brief && !matches!(phase, Phase::Idle | Phase::Storm) {
+                continue;
+            }
             for handler in Handler::ALL {
                 let (record, p99) = host.run_phase(phase, handler)?;
                 records.push([record! { "VMs" => placement, "Phase" => phase_name }, record].concat());

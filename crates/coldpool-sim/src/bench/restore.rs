@@ -22,7 +22,8 @@ pub fn measure(environment: &Environment) -> Result<Section> {
     let spec = VmSpec { guest_thread_count: environment.cpus.len(), ..spec };
     let (mut testbed, fill_reports) = start_cold_vms(environment, vec![spec], &[])?;
     let (mut random_records, mut sequential_records) = (Vec::new(), Vec::new());
-    for thread_count in RANDOM_THREAD_COUNTS {
+    let is_brief = environment.arguments.is_brief;
+    for thread_count in RANDOM_THREAD_COUNTS.into_iter().filter(|count| !is_brief || *count == 16) {
         let duration = Some(environment.arguments.phase_duration);
         let workload = Workload::new(0..page_count, AccessPattern::AbsentPages);
         let run = run_readers(&mut testbed, Workload { thread_count, duration, ..workload })?;
@@ -31,6 +32,9 @@ pub fn measure(environment: &Environment) -> Result<Section> {
             "Faults/s" => run.fault_count as f64 / run.report.elapsed.as_secs_f64(),
             "Access p99, µs" => convert_to_microseconds(run.report.access_latency.get_percentile(99.0)),
         });
+    }
+    if is_brief {
+        return Ok(random_records.into());
     }
     let non_zero_mib = convert_to_bytes(fill_reports[0].non_zero_page_count) / MIB;
     for thread_count in SEQUENTIAL_THREAD_COUNTS {
@@ -51,15 +55,15 @@ struct ReaderRun {
     fault_count: u64,
 }
 
-/// Runs `workload` in the only VM, and makes that VM cold again.
+/// Makes the only VM cold again, and runs `workload` in it.
 fn run_readers(testbed: &mut Testbed, workload: Workload) -> Result<ReaderRun> {
+    testbed.fleet.evict_all(OPERATION_TIMEOUT)?;
+    testbed.service.compact(OPERATION_TIMEOUT)?;
     let vm = &mut testbed.fleet[0];
     let start_count = vm.execute::<ClientStatistics>(&Command::GetStatistics)?.refault_count;
     vm.execute::<()>(&Command::StartWorkload(Workload { has_deferred_checks: true, ..workload }))?;
     let report = vm.execute(&Command::FinishWorkloads)?;
     let fault_count = vm.execute::<ClientStatistics>(&Command::GetStatistics)?.refault_count - start_count;
-    vm.evict_all(OPERATION_TIMEOUT)?;
-    testbed.service.compact(OPERATION_TIMEOUT)?;
     Ok(ReaderRun { report, fault_count })
 }
 
