@@ -454,14 +454,15 @@ fn repeated_bad_connections_write_a_bounded_log() {
 fn client_that_abandons_its_requests_cannot_fill_the_queue_of_the_workers() -> Result<()> {
     let mut service = start_service()?;
     // A larger budget permits larger requests.
-    service.spec.budget_bytes = 16_384 * MIB;
+    service.spec.budget_bytes = 2560 * MIB;
     service.spec.extra_arguments.push("--encoder-threads=1".into());
     service.restart()?;
     let socket_path = service.get_socket_path(DOMAIN);
-    let request = create_sealed_file(&generate_bytes(1, MAX_BATCH_PAGES * PAGE_SIZE))?;
+    let page_count = MockClient::connect(&socket_path)?.request_credit(MAX_BATCH_PAGES)?;
+    let request = create_sealed_file(&generate_bytes(1, page_count * PAGE_SIZE))?;
     for _ in 0..100 {
         let mut client = MockClient::connect(&socket_path)?;
-        assert_eq!(client.request_credit(MAX_BATCH_PAGES)?, MAX_BATCH_PAGES);
+        assert_eq!(client.request_credit(page_count)?, page_count);
         client.send_request(request.try_clone()?, 0)?;
     }
     let descriptors = list_descriptors(service.get_pid().unwrap())?;

@@ -257,8 +257,8 @@ fn reservation_on_btrfs_covers_rewrites_on_a_full_disk() -> Result<()> {
     let rewrite = Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Random };
     vm.execute::<()>(&rewrite)?;
     let _filler = disk.root.fill()?;
-    for _ in 0..2 {
-        vm.send_command(&rewrite)?;
+    for start in vm.get_all_pages().chain(vm.get_all_pages()).step_by(4096) {
+        vm.send_command(&Command::Rewrite { pages: start..start + 4096, class: PageClass::Random })?;
         vm.receive_reply::<()>(TIMEOUT)?;
     }
     Ok(())

@@ -146,8 +146,8 @@ impl LocalVm {
         }
     }
 
-    pub fn verify_pages(&self, mut pages: Range<usize>) -> Result<()> {
-        Ok(pages.try_for_each(|page_index| self.guest.verify_page(page_index).map(drop))?)
+    pub fn verify_pages(&self, pages: Range<usize>) -> Result<()> {
+        access_pages(pages, |page_index| self.guest.verify_page(page_index).map(drop))
     }
 
     /// Checks a page after `MADV_FREE`, which allows its old content or zeros. Returns whether it is zero.
@@ -171,10 +171,21 @@ impl LocalVm {
     }
 
     /// Writes new versions of `pages`, and checks the bytes that they replace.
-    pub fn rewrite_pages(&self, mut pages: Range<usize>) -> Result<()> {
-        Ok(pages
-            .try_for_each(|page_index| self.guest.write_page(page_index, PageClass::Private).map(drop))?)
+    pub fn rewrite_pages(&self, pages: Range<usize>) -> Result<()> {
+        access_pages(pages, |page_index| self.guest.write_page(page_index, PageClass::Private).map(drop))
     }
+}
+
+/// Reports progress only during the first 4 GiB of a test's accesses, so that an endless loop still times out.
+fn access_pages(mut pages: Range<usize>, access_page: impl Fn(usize) -> Result<(), VmError>) -> Result<()> {
+    static ACCESS_COUNT: AtomicUsize = AtomicUsize::new(1);
+    pages.try_for_each(|page_index| {
+        let access_count = ACCESS_COUNT.fetch_add(1, Ordering::Relaxed);
+        if access_count.is_multiple_of(1 << 14) && access_count <= 1 << 20 {
+            super::report_progress();
+        }
+        Ok(access_page(page_index)?)
+    })
 }
 
 /// Runs `body` in isolation for a VM of 8 MiB, first with base pages and then with huge pages.
