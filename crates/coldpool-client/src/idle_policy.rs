@@ -105,6 +105,8 @@ pub struct ChunkProbe {
     /// How often a regular coarse probe has been due.
     period_count: usize,
     eviction_time: Instant,
+    /// Whether `phase_time` is that of a probe. If not, the first tick that finds pages sets it.
+    is_scheduled: bool,
     has_been_probed: bool,
     edges: Edges,
     touch_count: usize,
@@ -142,6 +144,7 @@ impl ChunkProbe {
             is_edge_probe_due: false,
             period_count: 0,
             eviction_time: start_time,
+            is_scheduled: true,
             has_been_probed: false,
             edges: Edges::default(),
             touch_count: 0,
@@ -156,6 +159,12 @@ impl ChunkProbe {
             fine_backoff: 0,
             thrash_level: 0,
         }
+    }
+
+    /// The first probe is due an eighth of a threshold after the chunk gets pages. An earlier one would meet the
+    /// thread that is filling the chunk, and could split a huge page that was just allocated.
+    pub fn new_unscheduled(now: Instant) -> Self {
+        Self { is_scheduled: false, ..Self::new(now) }
     }
 
     /// Memory is short, so `page_count` pages were staged regardless of the budget. They count as a fine probe.
@@ -358,6 +367,9 @@ impl ChunkProbe {
         }
         if page_count == 0 {
             return None;
+        }
+        if !std::mem::replace(&mut self.is_scheduled, true) {
+            self.phase_time = now + threshold / 8;
         }
         self.join_sweeps(budget.sweep_times, threshold, chunk);
         if !self.is_edge_probe_due

@@ -19,6 +19,8 @@ pub struct PageCounts {
     /// Charged pages with a stored copy.
     pub kept: usize,
     pub zero_mapped: usize,
+    /// Charged pages in other states that a split replaced with the shared zero page, as of the last scan.
+    pub split_zero: usize,
     pub discarding: usize,
     pub evicted: usize,
     pub filled: usize,
@@ -82,7 +84,7 @@ impl Region {
             keep_time: now,
             return_count: 0,
             passes: PassHistory::default(),
-            probe: ChunkProbe::new(now),
+            probe: ChunkProbe::new_unscheduled(now),
         };
         Ok(Self { memory, restore_count: 0, entries, chunks: (0..chunk_count).map(create_chunk).collect() })
     }
@@ -282,9 +284,23 @@ impl PageTable {
             counts.update(old_state, -page_count.cast_signed());
             counts.update(new_state, page_count.cast_signed());
         };
-        update_counts(&mut region.get_chunk_mut(run.start).counts);
+        let chunk_counts = &mut region.get_chunk_mut(run.start).counts;
+        update_counts(chunk_counts);
+        let split_zero_count = chunk_counts.split_zero;
         update_counts(&mut self.counts);
+        if split_zero_count > 0 {
+            self.set_split_zero_count(run.start, split_zero_count);
+        }
         Some((old_state, new_state))
+    }
+
+    /// Sets [`PageCounts::split_zero`] for the chunk at `address`, to at most the pages that it can cover.
+    pub fn set_split_zero_count(&mut self, address: usize, page_count: usize) {
+        let Some(region) = self.get_region_mut(address) else { return };
+        let counts = &mut region.get_chunk_mut(address).counts;
+        let page_count = page_count.min(counts.charged - counts.zero_mapped);
+        let old_count = std::mem::replace(&mut counts.split_zero, page_count);
+        self.counts.split_zero = self.counts.split_zero - old_count + page_count;
     }
 
     /// `region` must overlap no other.
@@ -295,6 +311,7 @@ impl PageTable {
 
     /// Divides the region that has pages on both sides of `address`. See [`Region::split_off`].
     pub fn split_region(&mut self, address: usize) -> Result<(), Error> {
+        self.set_split_zero_count(address, 0);
         let index = self.find_index(address);
         let tail = self.regions[index].split_off(address)?;
         self.regions.insert(index + 1, tail);

@@ -155,7 +155,14 @@ impl IdleTracker {
             self.measured_chunks.push_back(addresses.clone());
         }
         chunk.probe = probe;
-        action.inspect(|action| apply_action(pager, addresses, action))
+        // The guest writes to a zero page without an event, unless it is staged.
+        let is_count_stale = (chunk.counts.split_zero > 0 && !chunk.is_staged_huge)
+            || (action.is_some() && region.memory.uses_huge_pages());
+        let action = action.inspect(|action| apply_action(pager, addresses, action));
+        if is_count_stale {
+            pager.count_split_zero_pages(addresses);
+        }
+        action
     }
 
     /// Runs one step of the first measurements in the queue, if it is due.

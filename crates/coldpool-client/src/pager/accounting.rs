@@ -52,7 +52,7 @@ impl Pager {
         let counts = self.table.get_counts();
         ClientStatistics {
             region_bytes: self.table.get_region_bytes(),
-            resident_bytes: (counts.charged - counts.zero_mapped) * PAGE_SIZE,
+            resident_bytes: (counts.charged - counts.zero_mapped - counts.split_zero) * PAGE_SIZE,
             evicted_bytes: (counts.evicted + counts.filled) * PAGE_SIZE,
             filled_bytes: counts.filled * PAGE_SIZE,
             spilled_bytes: counts.spilled * PAGE_SIZE,

@@ -44,6 +44,21 @@ impl Pager {
         runs.iter().for_each(|run| self.record_zero_pages(run));
     }
 
+    /// A split replaces a huge page's pages of zeros with the shared zero page. They stay mapped, so that a hot
+    /// `chunk` can be collapsed again, but must not count as resident.
+    pub fn count_split_zero_pages(&mut self, chunk: &Addresses) {
+        let Some(region) = self.table.get_region(chunk.start) else { return };
+        let counts = region.get_chunk(chunk.start).counts;
+        let mapped_runs = (counts.charged > counts.staged).then(|| region.memory.list_zero_pages(chunk));
+        let staged_runs = (counts.staged > 0).then(|| region.memory.list_staged_zero_pages(chunk));
+        let byte_count: usize = mapped_runs.iter().chain(&staged_runs).flatten().map(Addresses::len).sum();
+        let page_count = (byte_count / PAGE_SIZE).saturating_sub(counts.zero_mapped);
+        if page_count != counts.split_zero {
+            self.table.set_split_zero_count(chunk.start, page_count);
+            self.mark_changed();
+        }
+    }
+
     /// Unmaps the oldest zero pages, if `bytes` more would pass the limit on their number.
     pub fn limit_zero_pages(&mut self, bytes: usize) {
         // An excess that a new region brought along is left to the expiry.

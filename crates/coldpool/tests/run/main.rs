@@ -14,4 +14,5 @@ mod races;
 mod rollout;
 mod segments;
 mod service_lifecycle;
+mod status_after_migration;
 mod unpooled_memory;
