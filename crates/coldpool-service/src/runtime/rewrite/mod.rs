@@ -283,7 +283,13 @@ impl Job {
         let index = index.unwrap_or(outputs.segments.len());
         outputs.total_bytes += bytes;
         if outputs.total_bytes > rewrite.max_output_bytes || index >= rewrite.max_output_count {
-            return Err(io::Error::other("the new segments outgrew their reserved memory or descriptors"));
+            return Err(io::Error::other(format!(
+                "{} bytes in {} new segments exceed the reserved {} bytes or {} descriptors",
+                outputs.total_bytes,
+                index + 1,
+                rewrite.max_output_bytes,
+                rewrite.max_output_count
+            )));
         }
         if index == outputs.segments.len() {
             let writer = Arc::new(SegmentWriter::create(rewrite.identity, rewrite.profile)?);
