@@ -168,3 +168,19 @@ of the slots are kept for domains without a round.
   are probably colder, so a lower threshold for old segments and a higher one for young ones should write less.
 - Giving each VM's private pages their own segment at publication. An exit would then free them without a copy, but
   a storm would need one descriptor per VM and batch.
+
+## One score
+
+The sections above describe release 0.1.0. `4db473a` replaced its thresholds per segment with one score, bytes freed per byte copied, and one
+tolerance per scope. The sparsest segments go first, so the others have time to lose more pages.
+
+MiB rewritten and published by one running guest of 1 GiB, isolated and without bases, in one run:
+
+| Requests/s | Release, first 67 minutes | `af650d9`, first 67 minutes | Release, minutes 33 to 67 | `af650d9`, minutes 33 to 67 |
+|--:|--:|--:|--:|--:|
+| 5 | 1,478 / 508 = 2.9 | 708 / 543 = 1.3 | 133 / 26 = 5.1 | 70 / 31 = 2.3 |
+| 100 | 1,674 / 485 = 3.5 | 642 / 478 = 1.3 | 394 / 65 = 6.1 | 196 / 85 = 2.3 |
+
+The gain includes that of [kept references](kept-references.md), and was not measured alone. The steady state misses the target of 2.
+Recompression alone costs about 0.8. If garbage is spread evenly, a tolerance of 14% selects segments with about 27%, which copy 2.7 bytes per byte freed.
+Rewriting a dense segment only when half of it is dead would bound the total by 2, but lets the pool reach twice its compacted size. That was not measured.
