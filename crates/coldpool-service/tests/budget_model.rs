@@ -85,8 +85,8 @@ enum Step {
     /// The guest touches all of its memory.
     Touch(usize),
     Publish(usize),
-    /// Compaction lends the first VM the allowance for a new segment, and the round ends before it is repaid.
-    Lend,
+    /// Compaction grants the first VM the allowance for a new segment, and the round ends before it is returned.
+    ReserveOutput,
     FillDisk(usize),
 }
 
@@ -296,14 +296,14 @@ impl BudgetModel {
                 vm.spill_pages(vm.footprint.get_used_bytes().saturating_sub(vm.allowance.get_bytes()));
                 vm.send_report();
             }
-            Step::Lend => {
+            Step::ReserveOutput => {
                 consume(&mut bounds.loan_count)?;
                 let mut outbox = Outbox::default();
-                let loan = budget
+                let reservation = budget
                     .begin_loan(ClientKey(0), SEGMENT_BYTES, &mut outbox)
-                    .filter(|loan| loan.get_amount() > 0)?;
+                    .filter(|reservation| reservation.get_amount() > 0)?;
                 budget.end_loan(ClientKey(0));
-                budget.release([loan]);
+                budget.release([reservation]);
                 self.rebalance(host, outbox);
             }
             Step::Publish(0) => {
@@ -376,7 +376,7 @@ impl Model for BudgetModel {
 
     fn actions(&self, _: &Host, steps: &mut Vec<Step>) {
         use Step::*;
-        steps.extend([Crash, Timeout, Lend]);
+        steps.extend([Crash, Timeout, ReserveOutput]);
         for create_step in [HandleRequest, HandleAnswer, Disconnect, Connect, Admit, Touch, Publish, FillDisk]
         {
             steps.extend([0, 1].map(create_step));
@@ -463,7 +463,7 @@ fn budget_holds_through_a_crash_during_a_publication() {
 }
 
 #[test]
-fn budget_holds_through_a_crash_between_loans() {
+fn budget_holds_through_a_crash_between_reservations() {
     assert_properties(Bounds { crash_count: 1, loan_count: 2, ..WORKLOAD });
 }
 
@@ -474,7 +474,7 @@ fn budget_holds_when_the_disk_fills() {
 
 /// The ledger is lost, and a paused VM that may hold the rest of the budget is charged by an estimate.
 #[test]
-fn loans_do_not_accumulate_beside_an_unknown_client() {
+fn reservations_do_not_accumulate_beside_an_unknown_client() {
     let (mut budget, client, mut outbox) = (start_budget([8 * MIB, 0], 0), ClientKey(0), Outbox::default());
     let _estimate = budget.charge(DOMAIN, Resource::UnknownClients, BUDGET_BYTES);
     budget.raise_claim_limit(client, 1 << 40);
@@ -486,9 +486,9 @@ fn loans_do_not_accumulate_beside_an_unknown_client() {
             ..Usage::default()
         };
         budget.apply_report(client, usage, 0, false, Duration::ZERO, &mut outbox).unwrap();
-        let loan = budget.begin_loan(client, SEGMENT_BYTES, &mut outbox);
+        let reservation = budget.begin_loan(client, SEGMENT_BYTES, &mut outbox);
         budget.end_loan(client);
-        budget.release(loan);
+        budget.release(reservation);
         budget.rebalance(Duration::ZERO, 100, &mut outbox);
     }
     assert_eq!(budget.get_allowance_bytes(client), 8 * MIB);

@@ -54,7 +54,7 @@ pub struct Pager {
     /// The event counters; [`Self::get_statistics`] adds the sizes.
     pub counters: ClientStatistics,
     pub allowance: AllowanceController,
-    /// Room that restores in progress are waiting for.
+    /// Memory that restores in progress are waiting for.
     pub awaited_bytes: usize,
     /// The size of a region that is being released beyond the allowance. So many charged bytes do not count.
     pub exempt_bytes: usize,

@@ -371,6 +371,6 @@ pub fn check_room(needed_bytes: usize, room_bytes: usize) -> Result<(), String> 
     if needed_bytes <= room_bytes {
         return Ok(());
     }
-    let [needed, room] = [needed_bytes, room_bytes].map(|bytes| bytesize::ByteSize(bytes as u64));
-    Err(format!("the budget has {room} left beside the VMs, and loading needs {needed}"))
+    let [needed, available_size] = [needed_bytes, room_bytes].map(|bytes| bytesize::ByteSize(bytes as u64));
+    Err(format!("the budget has {available_size} left beside the VMs, and loading needs {needed}"))
 }

@@ -266,10 +266,10 @@ impl Membership {
     ) {
         let Context { registry, budget, store, .. } = context;
         let (client, allowance_bytes) = (registry.get_client(key), budget.get_allowance_bytes(key));
-        let is_credible = memory.is_hidden
+        let is_claim_accepted = memory.is_hidden
             || self.earlier_processes.get(&client.pid).is_some_and(|process| process.client_count > 0);
         let mut room_bytes = budget.get_quota_room(domain).unwrap_or(usize::MAX);
-        if !is_credible {
+        if !is_claim_accepted {
             let siblings = registry.list_process_clients(client.pid).into_iter();
             let charged_bytes =
                 siblings.map(|key| budget.get_allowance_bytes(key) + budget.get_unpooled_bytes(key)).sum();
@@ -285,7 +285,7 @@ impl Membership {
         {
             *size = (*size).min(size_limit);
             if !client.scope.is_owned {
-                *size = if is_credible { (*size).min(room_bytes - room_bytes % PAGE_SIZE) } else { 0 };
+                *size = if is_claim_accepted { (*size).min(room_bytes - room_bytes % PAGE_SIZE) } else { 0 };
                 room_bytes -= size.next_multiple_of(PAGE_SIZE);
             }
         }

@@ -52,7 +52,7 @@ pub struct Domain {
     pub is_removed: bool,
     pub refusals: BTreeMap<RefusalReason, u64>,
     /// The counters of the clients that have exited.
-    pub departed_statistics: (ClientStatistics, ExtendedStatistics),
+    pub removed_client_statistics: (ClientStatistics, ExtendedStatistics),
     closing_descriptors: Charge,
 }
 
@@ -109,7 +109,7 @@ pub struct Registry {
     process_connections: BTreeSet<(u32, ConnectionKey)>,
     process_clients: BTreeSet<(u32, ClientKey)>,
     unreported_clients: BTreeSet<ClientKey>,
-    /// Clients that are disconnected, or have been silent since a round gave up on them.
+    /// Clients that are disconnected, or have sent nothing since they timed out in a round.
     unresponsive_clients: BTreeSet<(ScopeKey, ClientKey)>,
     last_client_key: u64,
 }
@@ -181,7 +181,7 @@ impl Registry {
             config: config.clone(),
             is_removed,
             refusals: BTreeMap::new(),
-            departed_statistics: Default::default(),
+            removed_client_statistics: Default::default(),
             closing_descriptors: budget.charge(id, Resource::Descriptors, 0),
         });
         (domain.config, domain.is_removed) = (config, is_removed);
@@ -189,8 +189,8 @@ impl Registry {
 
     /// Prefers the domain that is not removed.
     pub fn find_domain(&self, name: &DomainName) -> Option<DomainId> {
-        let namesakes = self.domains.iter().filter(|(_, domain)| domain.config.name == *name);
-        namesakes.min_by_key(|(_, domain)| domain.is_removed).map(|(id, _)| *id)
+        let same_name_domains = self.domains.iter().filter(|(_, domain)| domain.config.name == *name);
+        same_name_domains.min_by_key(|(_, domain)| domain.is_removed).map(|(id, _)| *id)
     }
 
     pub fn set_closing_count(&mut self, domain: DomainId, count: usize, budget: &mut Budget) {
@@ -340,7 +340,7 @@ impl Registry {
         self.process_clients.remove(&(client.pid, key));
         self.unresponsive_clients.remove(&(client.scope.key, key));
         if let Some((report, extension)) = client.report {
-            let departed = &mut self.get_domain_mut(client.scope.domain).departed_statistics;
+            let departed = &mut self.get_domain_mut(client.scope.domain).removed_client_statistics;
             departed.0.merge(&report.statistics.to_counters());
             departed.1.merge(&extension.statistics.to_counters());
         }

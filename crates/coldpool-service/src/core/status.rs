@@ -133,8 +133,8 @@ impl Core {
                 object_bytes,
                 refused_request_count: domain.refusals.values().sum(),
                 refusals: domain.refusals.clone(),
-                statistics: domain.departed_statistics.0.clone(),
-                extended_statistics: domain.departed_statistics.1.clone(),
+                statistics: domain.removed_client_statistics.0.clone(),
+                extended_statistics: domain.removed_client_statistics.1.clone(),
                 ..Usage::default()
             },
             vms: Vec::new(),

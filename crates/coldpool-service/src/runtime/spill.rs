@@ -30,7 +30,7 @@ fn check_directory(config: &SpillConfig, should_create: bool) -> Check<SpillDire
 }
 
 impl SpillDirectory {
-    /// Also returns the first status. Only a mistake in the path is an error: VMs need the service more than a disk.
+    /// Also returns the first status. Only an invalid path is an error: VMs need the service more than a disk.
     pub fn open(config: &SpillConfig) -> Result<(Self, Result<SpillDiskStatus, String>), StartError> {
         let directory = Self { config: config.clone(), thread: BlockingThread::spawn("coldpool-spill")? };
         let (sender, receiver) = mpsc::channel();
@@ -38,14 +38,14 @@ impl SpillDirectory {
         let status = receiver
             .recv_timeout(DISK_TIMEOUT)
             .unwrap_or(Err(config.describe_error(io::Error::from(ErrorKind::TimedOut).into())));
-        let is_mistake = |cause: &SpillDirectoryError| match cause {
+        let is_configuration_error = |cause: &SpillDirectoryError| match cause {
             SpillDirectoryError::Io(error) => {
                 matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
             }
             cause => matches!(cause, SpillDirectoryError::InMemory),
         };
         match status {
-            Err(ConfigError::SpillUnusable { path, cause }) if is_mistake(&cause) => {
+            Err(ConfigError::SpillUnusable { path, cause }) if is_configuration_error(&cause) => {
                 Err(ConfigError::SpillUnusable { path, cause }.into())
             }
             status => Ok((directory, status.map_err(|error| error.to_string()))),

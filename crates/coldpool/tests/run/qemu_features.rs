@@ -156,7 +156,7 @@ fn check_single_refusal(qemu_options: &str, min_unpooled_bytes: usize) -> Result
             && vm.unpooled_reason.as_ref().is_some_and(|text| text.contains("budget"))
     };
     let reason = pool.wait_for_vm("guest", is_refused)?.unpooled_reason.unwrap();
-    assert_eq!(reason.matches("has no room").count(), 1, "{reason}");
+    assert_eq!(reason.matches("has no capacity").count(), 1, "{reason}");
     assert_eq!(guest.read_log().matches("not pooled").count(), 1, "{}", guest.read_log());
 
     let mut evict = Command::new(PROGRAM_PATH);

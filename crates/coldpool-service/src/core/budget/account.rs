@@ -97,7 +97,7 @@ pub struct Session {
     pub declined_kind: Option<ReclaimKind>,
     /// The minimum of the admission in progress.
     pub requested_minimum_bytes: Option<usize>,
-    /// Room that is kept for the outputs of a compaction round.
+    /// Allowance that is reserved for the outputs of a compaction round.
     pub loan_bytes: usize,
 }
 
@@ -130,14 +130,14 @@ impl Account {
         let held_bytes = self.get_held_bytes();
         let Some((session, usage)) = self.get_usage() else { return Level::ALL.map(|_| held_bytes) };
         let is_overdue = session.reclaim.is_some_and(|reclaim| reclaim.is_overdue);
-        let is_unyielding = is_overdue
+        let is_unreclaimable = is_overdue
             || usage.is_spill_failed
             || session.declined_kind.is_some_and(|kind| kind != ReclaimKind::Compression);
         let minimum_bytes = usage
             .minimum_bytes
             .min(self.admitted_minimum_bytes.max(held_bytes))
             .max(session.requested_minimum_bytes.unwrap_or(0));
-        let minimum_bytes = match (is_unyielding, session.requested_minimum_bytes) {
+        let minimum_bytes = match (is_unreclaimable, session.requested_minimum_bytes) {
             (true, Some(_)) => minimum_bytes.max(held_bytes),
             (true, None) => held_bytes,
             (false, _) => minimum_bytes,

@@ -106,7 +106,7 @@ impl Budget {
             false => "; with --spill-dir, the service admits more guest memory than the budget",
         };
         reason.with_detail(format_args!(
-            "{limit} has no room for the {bytes} bytes that {purpose} needs{remedy}"
+            "{limit} has no capacity for the {bytes} bytes that {purpose} needs{remedy}"
         ))
     }
 

@@ -77,7 +77,7 @@ impl Budget {
         let domain_room =
             domain_limit.saturating_sub(self.get_domain_charge(domain, Resource::DescriptorsInFlight));
         let connection_room = (2 * MAX_PACKET_DESCRIPTORS).min(domain_limit / 2).saturating_sub(unread_count);
-        // Even in a domain that is out of room, a client that reads gets the segment that it asked for.
+        // Even in a domain at its descriptor limit, a client that reads gets the segment that it asked for.
         domain_room.min(connection_room).clamp(usize::from(unread_count == 0), MAX_PACKET_DESCRIPTORS)
     }
 }

@@ -1,6 +1,6 @@
 //! Decides the next grant and the next reclaim under one limit.
 //!
-//! Memory goes to the client with the most urgent claim, and comes from the one that can best afford it. Repeated,
+//! Memory goes to the client with the most urgent claim, and comes from the one with the least urgent. Repeated,
 //! that converges on max-min fairness at each level, without ever visiting all clients.
 
 use super::Resource;
@@ -99,16 +99,16 @@ impl Outlook<'_> {
         [ReclaimKind::Unused, ReclaimKind::Uncovered, ReclaimKind::Compression, ReclaimKind::Spilling]
             .into_iter()
             .find_map(|kind| {
-                let ((level, offset), client, donor_count) = self.pool.find_donor(kind)?;
+                let ((level, offset), client, victim_count) = self.pool.find_victim(kind)?;
                 let bytes = match (kind, level) {
                     (ReclaimKind::Unused, Some(Level::Demand)) => offset,
                     (ReclaimKind::Unused, Some(Level::Expected)) => {
                         let expected_bytes = self.get_deficit(Level::Expected) + self.get_withheld_bytes();
                         let bytes =
-                            get_shortfall(expected_bytes + self.get_imbalance(donor_count), free_bytes);
-                        // The donors are cut to one level, and by enough to be left alone for a while.
+                            get_shortfall(expected_bytes + self.get_imbalance(victim_count), free_bytes);
+                        // The victims are cut to one level, and by enough to be left alone for a while.
                         let kept_bytes =
-                            self.pool.get_total(Total::Unused).saturating_sub(bytes) / donor_count;
+                            self.pool.get_total(Total::Unused).saturating_sub(bytes) / victim_count;
                         if bytes == 0 {
                             0
                         } else {
@@ -130,9 +130,9 @@ impl Outlook<'_> {
     }
 
     /// What the client with the least headroom lacks of the mean, if it has less than half of that.
-    fn get_imbalance(&self, donor_count: usize) -> usize {
+    fn get_imbalance(&self, victim_count: usize) -> usize {
         let Some(((Some(Level::Expected), offset), client, _)) = self.pool.find_receiver() else { return 0 };
-        let mean_bytes = self.pool.get_total(Total::Unused) / (donor_count + 1);
+        let mean_bytes = self.pool.get_total(Total::Unused) / (victim_count + 1);
         let deficit =
             self.pool.get_standing(client).map_or(0, |standing| standing.deficits[Level::Demand as usize]);
         let is_imbalanced =
@@ -142,10 +142,10 @@ impl Outlook<'_> {
 
     /// What the largest user, with `offset` above its minimum, must give up.
     fn plan_spilling(&self, offset: usize, free_bytes: isize) -> usize {
-        let debt_bytes = get_shortfall(self.get_deficit(Level::Minimum), free_bytes);
-        if debt_bytes > 0 {
+        let shortfall_bytes = get_shortfall(self.get_deficit(Level::Minimum), free_bytes);
+        if shortfall_bytes > 0 {
             let surplus_bytes = self.get_surplus(Level::Minimum).unwrap_or(0);
-            return debt_bytes.min(offset.saturating_sub(surplus_bytes / self.pool.get_client_count()));
+            return shortfall_bytes.min(offset.saturating_sub(surplus_bytes / self.pool.get_client_count()));
         }
         let receiver = self.pool.find_receiver().filter(|_| self.pool.get_total(Total::Reclaiming) == 0);
         let Some(((Some(Level::Minimum), _), client, _)) = receiver else { return 0 };

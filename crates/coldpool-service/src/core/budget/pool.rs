@@ -174,8 +174,8 @@ impl Pool {
             + self.get_charge(Resource::UnknownClients)
     }
 
-    /// The client that can best afford a reclaim of `kind`, and the number of clients that can afford one.
-    pub fn find_donor(&self, kind: ReclaimKind) -> Option<(Rank, ClientKey, usize)> {
+    /// The best candidate for a reclaim of `kind`, and the number of candidates.
+    pub fn find_victim(&self, kind: ReclaimKind) -> Option<(Rank, ClientKey, usize)> {
         let queue = &self.queues[kind as usize];
         queue.last().map(|(rank, client)| (*rank, *client, queue.len()))
     }

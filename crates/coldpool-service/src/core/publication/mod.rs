@@ -138,8 +138,8 @@ impl Publication {
             page_count => get_max_segment_size(page_count),
         };
         let (resource, room_bytes) = get_segment_room(scope, &context.budget);
-        let unpaid_bytes = cost_bytes.saturating_sub(segment_reservation_bytes);
-        if request.is_lost || unpaid_bytes > room_bytes {
+        let unreserved_bytes = cost_bytes.saturating_sub(segment_reservation_bytes);
+        if request.is_lost || unreserved_bytes > room_bytes {
             let refusal = match request.is_lost {
                 true => context.budget.build_descriptor_refusal(),
                 false => context.budget.build_memory_refusal(scope.domain, "the segment", cost_bytes),
@@ -147,7 +147,7 @@ impl Publication {
             self.finish_job(job, scope, 0, Err(refusal), context);
             return Ok(());
         }
-        job.charges.push(context.budget.charge(scope.domain, resource, unpaid_bytes));
+        job.charges.push(context.budget.charge(scope.domain, resource, unreserved_bytes));
 
         let segment = self.join_open_segment(scope, encodings, request.fingerprints.len(), context);
         let first_block_index = segment.pages.index_count / PAGES_PER_BLOCK;

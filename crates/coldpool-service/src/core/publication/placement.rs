@@ -13,12 +13,12 @@ use crate::core::{Location, SegmentKey};
 const MAX_SEGMENTS_FOR_ANY_MATCH: usize = 64;
 
 /// Drops the matches in segments that are not worth a descriptor to the client.
-/// `held_count` is the number of its segments, and `room` the number that it can be sent now.
+/// `held_count` is the number of its segments, and `sendable_count` the number that it can be sent now.
 pub fn limit_new_segments(
     matches: &mut [Option<Location>],
     is_held: impl Fn(SegmentKey) -> bool,
     held_count: usize,
-    room: usize,
+    sendable_count: usize,
 ) {
     let mut match_counts = HashMap::<SegmentKey, usize>::new();
     for (id, _) in matches.iter().flatten() {
@@ -26,12 +26,12 @@ pub fn limit_new_segments(
     }
     let mut candidates: Vec<_> = match_counts.into_iter().filter(|(id, _)| !is_held(*id)).collect();
     candidates.sort_unstable_by_key(|(id, count)| (Reverse(*count), *id));
-    let room = room.min(MAX_SEGMENTS_FOR_SHARING.saturating_sub(held_count));
+    let sendable_count = sendable_count.min(MAX_SEGMENTS_FOR_SHARING.saturating_sub(held_count));
     // The price of a descriptor, in matching pages, rises as the client runs out of them.
     let get_price = |position: usize| (held_count + position).saturating_sub(MAX_SEGMENTS_FOR_ANY_MATCH) / 4;
     let accepted_count = candidates
         .iter()
-        .take(room)
+        .take(sendable_count)
         .enumerate()
         .take_while(|(position, (_, count))| *count > get_price(*position))
         .count();

@@ -68,9 +68,9 @@ impl Store {
                     return false;
                 };
                 let should_wait = fetch.requested_keys.len() >= max_count
-                    || segment.inquiry_time.is_some_and(|time| now < time + FETCH_TIMEOUT);
+                    || segment.query_time.is_some_and(|time| now < time + FETCH_TIMEOUT);
                 if !should_wait {
-                    segment.inquiry_time = Some(now);
+                    segment.query_time = Some(now);
                     fetch.requested_keys.push(*key);
                 }
                 should_wait

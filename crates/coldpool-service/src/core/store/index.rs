@@ -183,7 +183,7 @@ impl Index {
     }
 
     /// Like [`Self::insert_segment`] for each file, without replacement, on up to `thread_count` threads.
-    /// First makes room for `expected_page_count` more pages, which spares the rehashes on the way.
+    /// First reserves capacity for `expected_page_count` more pages, which spares the rehashes on the way.
     pub fn insert_segments(
         &mut self,
         files: &[IndexedFile],

@@ -78,7 +78,7 @@ pub struct Segment {
     /// The runtime will report the file's deletion.
     is_watched: bool,
     /// When a holder was last asked for the file, or last reported corruption.
-    inquiry_time: Option<Time>,
+    query_time: Option<Time>,
     /// Its bytes and its count.
     charges: [Charge; 2],
 }
@@ -125,7 +125,7 @@ pub struct Store {
     keys: BTreeMap<(ScopeKey, SegmentId), SegmentKey>,
     holdings: BTreeMap<ClientKey, BTreeMap<SegmentId, SegmentKey>>,
     /// The clients with more than [`MAX_SEGMENTS_FOR_SHARING`].
-    crowded_clients: BTreeSet<(ScopeKey, ClientKey)>,
+    clients_near_descriptor_limit: BTreeSet<(ScopeKey, ClientKey)>,
     indexes: BTreeMap<ScopeKey, SharedIndex>,
     unindexed_scopes: BTreeSet<ScopeKey>,
     /// A pinned segment stays open. A key may be pinned before its segment is sealed.
@@ -180,7 +180,9 @@ impl Store {
     }
 
     pub fn iterate_crowded_clients(&self, scope: ScopeKey) -> impl Iterator<Item = ClientKey> {
-        self.crowded_clients.range((scope, ClientKey(0))..=(scope, ClientKey(u64::MAX))).map(|(_, key)| *key)
+        self.clients_near_descriptor_limit
+            .range((scope, ClientKey(0))..=(scope, ClientKey(u64::MAX)))
+            .map(|(_, key)| *key)
     }
 
     pub fn is_closing(&self, key: SegmentKey) -> bool {
@@ -243,7 +245,7 @@ impl Store {
             is_obsolete: false,
             file: None,
             is_watched: false,
-            inquiry_time: None,
+            query_time: None,
             charges: charge_segment(scope, 0, budget),
         })
     }
@@ -259,8 +261,8 @@ impl Store {
         budget: &mut Budget,
     ) -> usize {
         // A client has claimed this inode number in advance.
-        if let Some(impostor) = self.keys.get(&(scope.key, info.id)).copied() {
-            self.segments[&impostor]
+        if let Some(conflicting_key) = self.keys.get(&(scope.key, info.id)).copied() {
+            self.segments[&conflicting_key]
                 .holders
                 .clone()
                 .into_iter()
@@ -303,7 +305,7 @@ impl Store {
             budget.charge(scope.domain, Resource::Descriptors, 1),
             budget.charge(scope.domain, Resource::Working, if scope.is_owned { segment.size } else { 0 }),
         ];
-        (segment.file, segment.inquiry_time) = (Some(OpenFile { fingerprints, charges }), None);
+        (segment.file, segment.query_time) = (Some(OpenFile { fingerprints, charges }), None);
         self.changed_segments.insert(key);
     }
 
@@ -311,7 +313,7 @@ impl Store {
         !self.unindexed_scopes.is_empty()
     }
 
-    /// Indexes the next recovered segments of one scope, in an index that has room for all of them.
+    /// Indexes the next recovered segments of one scope, in an index with capacity for all of them.
     pub fn index_recovered_segments(&mut self, max_thread_count: usize, budget: &mut Budget) {
         let Some(scope) = self.unindexed_scopes.pop_first() else { return };
         let shared = self.indexes.get_mut(&scope).expect("an index is never removed");
@@ -364,7 +366,7 @@ impl Store {
         segment.holders.insert(client);
         let holdings = self.holdings.entry(client).or_default();
         holdings.insert(segment.id, key);
-        self.crowded_clients
+        self.clients_near_descriptor_limit
             .extend((holdings.len() > MAX_SEGMENTS_FOR_SHARING).then_some((segment.scope.key, client)));
         self.changed_scopes.insert(segment.scope.key);
     }
@@ -380,7 +382,7 @@ impl Store {
         segment.garbage_bytes = segment.size;
         self.changed_segments.insert(key);
         if held_count <= MAX_SEGMENTS_FOR_SHARING {
-            self.crowded_clients.remove(&(segment.scope.key, client));
+            self.clients_near_descriptor_limit.remove(&(segment.scope.key, client));
         }
         if held_count == 0 {
             self.holdings.remove(&client);
@@ -510,8 +512,8 @@ impl Store {
     pub fn request_verification(&mut self, client: ClientKey, id: SegmentId, now: Time, outbox: &mut Outbox) {
         let Some(key) = self.holdings.get(&client).and_then(|holdings| holdings.get(&id)) else { return };
         let segment = self.segments.get_mut(key).expect("a held segment exists");
-        if segment.is_usable() && segment.inquiry_time.is_none_or(|time| now > time + VERIFICATION_INTERVAL) {
-            segment.inquiry_time = Some(now);
+        if segment.is_usable() && segment.query_time.is_none_or(|time| now > time + VERIFICATION_INTERVAL) {
+            segment.query_time = Some(now);
             outbox.push_action(Action::VerifySegment(*key));
         }
     }
