@@ -2,6 +2,7 @@
 //!
 //! A crash can be told from another only by the system calls that preceded it, so these are all the steps
 //! there are. A first run under `strace` lists them, and then `strace` injects `SIGKILL` at one per run.
+//! Only the event loop is traced: workers come and go, and change nothing that outlives the service.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -10,7 +11,6 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use procfs::process::Process;
 use rustix::process::Signal;
 use serde::Serialize;
 use tempfile::NamedTempFile;
@@ -27,15 +27,14 @@ const EVICTION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug)]
 struct CrashPoint {
-    thread_name: String,
     system_call: String,
-    /// Starts at 1, and counts in each thread of that name separately.
+    /// Starts at 1.
     occurrence: usize,
 }
 
 #[derive(Debug, Default, Serialize)]
 pub struct CrashPointReport {
-    /// Kills that happened, by thread name and system call.
+    /// Kills that happened, by system call.
     pub kill_counts: BTreeMap<String, usize>,
     pub kill_count: usize,
     /// Runs that made fewer calls than the first. Their service was killed after its last one.
@@ -60,26 +59,12 @@ impl TracedHost {
         Ok(Self { host, publishing_vm, new_vm, running_vm })
     }
 
-    /// Returns the service's thread IDs by name.
-    fn list_threads(&self) -> Result<BTreeMap<String, Vec<i32>>> {
-        let pid = self.host.service.get_pid().context("the service is dead")?;
-        let mut threads = BTreeMap::<_, Vec<_>>::new();
-        for task in Process::new(pid.cast_signed())?.tasks()?.flatten() {
-            let name =
-                task.stat()?.comm.trim_end_matches(|character: char| !character.is_alphabetic()).to_owned();
-            threads.entry(name).or_default().push(task.tid);
-        }
-        Ok(threads)
-    }
-
-    fn start_strace(&self, thread_name: &str, mut arguments: Vec<String>) -> Result<ChildProcess> {
-        let thread_ids =
-            self.list_threads()?.remove(thread_name).context("the service has no such thread")?;
-        arguments.extend(thread_ids.iter().map(|thread_id| format!("--attach={thread_id}")));
+    fn start_strace(&self, mut arguments: Vec<String>) -> Result<ChildProcess> {
+        arguments.push(format!("--attach={}", self.host.service.get_pid().context("the service is dead")?));
         let mut strace = Launcher::new("strace").spawn_process(arguments, Stdio::null())?;
         wait_until(HANG_TIMEOUT, "strace to attach", || {
             let log = strace.read_log();
-            let is_attached = log.matches(" attached").count() == thread_ids.len();
+            let is_attached = log.contains(" attached");
             ensure!(is_attached || strace.poll_exit()?.is_none(), "strace failed: {log}");
             Ok(is_attached)
         })?;
@@ -104,50 +89,35 @@ impl TracedHost {
 
 fn list_crash_points(environment: &Environment) -> Result<Vec<CrashPoint>> {
     let mut traced_host = TracedHost::start(environment)?;
-    let mut traces = Vec::new();
-    for thread_name in traced_host.list_threads()?.into_keys() {
-        let output = NamedTempFile::new()?;
-        let arguments =
-            vec![format!("--trace=!{IGNORED_CALLS}"), format!("--output={}", output.path().display())];
-        traces.push((traced_host.start_strace(&thread_name, arguments)?, thread_name, output));
-    }
+    let output = NamedTempFile::new()?;
+    let arguments =
+        vec![format!("--trace=!{IGNORED_CALLS}"), format!("--output={}", output.path().display())];
+    let mut strace = traced_host.start_strace(arguments)?;
     ensure!(traced_host.run_transaction()?, "the service admitted no VM in the run without a crash");
-    let mut crash_points = Vec::new();
-    for (mut strace, thread_name, output) in traces {
-        strace.send_signal(Signal::TERM)?;
-        strace.wait_for_exit()?;
-        // A line is `[thread ID] name(arguments) = result`.
-        let trace = fs::read_to_string(output.path())?;
-        let mut call_counts = BTreeMap::<_, usize>::new();
-        for (prefix, _) in
-            trace.lines().filter(|line| !line.contains(" resumed>")).filter_map(|line| line.split_once('('))
-        {
-            *call_counts.entry(prefix.rsplit_once(' ').unwrap_or(("", prefix))).or_default() += 1;
-        }
-        let mut max_counts = BTreeMap::new();
-        for ((_, system_call), count) in call_counts {
-            max_counts.entry(system_call).and_modify(|max| *max = count.max(*max)).or_insert(count);
-        }
-        for (system_call, count) in max_counts {
-            crash_points.extend((1..=count).map(|occurrence| CrashPoint {
-                thread_name: thread_name.clone(),
-                system_call: system_call.into(),
-                occurrence,
-            }));
-        }
+    strace.send_signal(Signal::TERM)?;
+    strace.wait_for_exit()?;
+    // A line is `name(arguments) = result`.
+    let trace = fs::read_to_string(output.path())?;
+    let mut call_counts = BTreeMap::<_, usize>::new();
+    for (system_call, _) in trace.lines().filter_map(|line| line.split_once('(')) {
+        *call_counts.entry(system_call).or_default() += 1;
     }
-    Ok(crash_points)
+    ensure!(call_counts.contains_key("sendmsg"), "the traced thread is not the event loop: {call_counts:?}");
+    let crash_points = call_counts.into_iter().flat_map(|(system_call, count)| {
+        (1..=count).map(move |occurrence| CrashPoint { system_call: system_call.into(), occurrence })
+    });
+    Ok(crash_points.collect())
 }
 
 /// Returns whether the service reached `point`.
 fn crash_and_recover(environment: &Environment, point: &CrashPoint) -> Result<bool> {
     let mut traced_host = TracedHost::start(environment)?;
-    let CrashPoint { thread_name, system_call, occurrence } = point;
+    let CrashPoint { system_call, occurrence } = point;
     let arguments = vec![
         format!("--trace={system_call}"),
         format!("--inject={system_call}:signal=KILL:when={occurrence}"),
     ];
-    let strace = traced_host.start_strace(thread_name, arguments)?;
+    let strace = traced_host.start_strace(arguments)?;
     let is_admitted = traced_host.run_transaction()?;
     let TracedHost { mut host, publishing_vm, new_vm, mut running_vm } = traced_host;
     let is_reached = host.service.get_status().is_err();
@@ -188,8 +158,7 @@ pub fn run_crash_points(
     let mut report = CrashPointReport::default();
     for (is_reached, point) in outcomes.into_iter().flatten() {
         if is_reached {
-            *report.kill_counts.entry(format!("{} {}", point.thread_name, point.system_call)).or_default() +=
-                1;
+            *report.kill_counts.entry(point.system_call).or_default() += 1;
         }
         *if is_reached { &mut report.kill_count } else { &mut report.unreached_count } += 1;
     }
