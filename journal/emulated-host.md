@@ -33,7 +33,7 @@ The check had to fail with `ff33910`, which registers a region again while QEMU 
 | The relay also spreads the discard commands over seconds | 0 of 8. A trace showed a window of about 4 ms, in which one CPU does not switch threads |
 | The same without huge pages, with and without `SCHED_FIFO` for QEMU | 1 of 8 |
 | The whole destination process is swapped out first | 0 of 6. QEMU slowed down so much that the registration ended before the first discard |
-| Only its guest RAM is swapped out, and each piece of the stream waits until the last was read | 1 of 2 |
+| Only its guest RAM is swapped out, and each piece of the stream waits until the last was read | 3 of 5 |
 
 The client's thread now waits for the disk inside the window, and QEMU runs meanwhile.
 
@@ -57,3 +57,7 @@ it patches most of its code. A crash with `int3` remains possible, so this comma
 Two kinds of test depended on speed. `late_duplicate_faults_never_undo_an_increment` needed an eviction to finish within 3 ms; now every fourth
 eviction excludes the increments. Races with eviction had one timeout for hundreds of rounds; now each round has it. The tests of `huge_pages` run outside
 forced reclaim, which split their huge pages before they began.
+
+The first full run passed 175 of 181 tasks. Three tests had one timeout for hundreds of MiB of faults, one needed 16 GiB of RAM, and one
+awaited a collapse under forced reclaim. One host died of a double fault right after a `CMPXCHG16B`, with most of a pointer in its flags
+register, so the emulated CPU no longer has that instruction. `thp_fault_alloc` was the wrong counter: on 6.12 the client gets huge pages by collapse.

@@ -29,6 +29,18 @@ untouched again: a postcopy destination treats a page that it has read as receiv
 After the change, the same save leaves 518 MiB resident at an RSS of 588, which includes QEMU's own memory. An eviction then reports 423 MiB
 as saved, and the kernel frees 417.
 
+## Zero pages that a split creates
+
+Splitting a huge page replaces its pages of zeros with the shared zero page, and before Linux 7.2 every probe splits. On Debian 13, a QEMU
+with 256 MiB of preallocated RAM had none of it in RAM within seconds, and reported all of it. A migrated guest reported 12% too much.
+
+Unmapping these pages like the others would keep a hot chunk from being collapsed again, so that was not built. They stay mapped and charged,
+and the idle tracker counts them after each probe and, while the guest can write to them, at each tick. The migrated guest then agrees to the byte.
+Zero pages from the split of a partial `coldpool_evict_range` count as resident until the chunk's next probe.
+
+The same experiment showed that every new chunk was probed at the next tick, which split huge pages right after their allocation.
+The first probe now waits for an eighth of the threshold. Neither change was timed.
+
 ## Linux 6.8
 
 `UFFDIO_MOVE` refused the zero page before 6.9, so such a page could neither be evicted nor spilled, and reading untouched RAM
