@@ -41,7 +41,7 @@ fn pages_written_again_after_a_discard_can_be_evicted_again() {
 #[test]
 fn discards_that_race_eviction_and_restoration_leave_zeros_and_lose_no_later_write() {
     for_each_page_size(|spec| {
-        let (_service, vm) = LocalVm::start_with_guest(create_filled_guest(&spec)?)?;
+        let (_service, vm) = LocalVm::start_with_guest(|| create_filled_guest(&spec))?;
         run_with_background_loops(&[&|| vm.verify_pages(500..530)], || {
             vm.race_with_eviction(0..1024, 200, |round| {
                 // The kernel drops a long range long after the handler has read the event.

@@ -26,7 +26,7 @@ fn evict_without_service(vm: &LocalVm, expected_count: usize) -> Result<()> {
 #[test]
 fn pages_that_were_only_read_leave_again_without_the_service() {
     for_each_page_size(|spec: VmSpec| {
-        let (service, vm) = LocalVm::start_with_guest(create_filled_guest(&spec)?)?;
+        let (service, vm) = LocalVm::start_with_guest(|| create_filled_guest(&spec))?;
         vm.evict_all()?;
         drop(service);
         for _ in 0..2 {

@@ -81,7 +81,7 @@ fn late_duplicate_faults_never_undo_an_increment() {
 #[test]
 fn writers_that_race_eviction_lose_no_byte() {
     for_each_page_size(|spec| {
-        let (_service, vm) = LocalVm::start_with_guest(create_filled_guest(&spec)?)?;
+        let (_service, vm) = LocalVm::start_with_guest(|| create_filled_guest(&spec))?;
         let write_count = AtomicUsize::new(0);
         let write = || {
             let page_index = write_count.fetch_add(1, Ordering::Relaxed) * 67 % 2048;

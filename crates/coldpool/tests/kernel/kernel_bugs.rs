@@ -84,7 +84,7 @@ fn nested_virtualization_is_pooled_on_later_kernels() {
 
 /// Attaches one huge page that has a page of zeros. The service is paused, so probed pages stay staged.
 fn start_probed_vm() -> Result<(ServiceProcess, LocalVm, Range<usize>)> {
-    let (mut service, vm) = LocalVm::start_with_guest(create_huge_guest(1)?)?;
+    let (mut service, vm) = LocalVm::start_with_guest(|| create_huge_guest(1))?;
     write_memory(vm.get_region().end - PAGE_SIZE, &[0; PAGE_SIZE]);
     service.pause()?;
     let staging = list_userfaultfd_mappings()?.into_iter().find(|range| *range != vm.get_region()).unwrap();

@@ -61,7 +61,7 @@ fn read_into_registered_buffer(
 fn race_reads_with_eviction(read: impl Fn(&File, usize, Range<usize>) -> Result<()>) {
     const LENGTH: usize = 64 * PAGE_SIZE;
     for_each_page_size(|spec| {
-        let (_service, vm) = LocalVm::start_with_guest(create_filled_guest(&spec)?)?;
+        let (_service, vm) = LocalVm::start_with_guest(|| create_filled_guest(&spec))?;
         let content = generate_bytes(1, 7 * LENGTH);
         let file = open_direct(create_disk_file(&content)?.path())?;
         vm.race_with_eviction(0..1024, 400, |round| {

@@ -53,12 +53,13 @@ pub struct LocalVm {
 impl LocalVm {
     /// Starts a service and a filled VM in its domain.
     pub fn start(page_count: usize) -> Result<(ServiceProcess, Self)> {
-        Self::start_with_guest(create_filled_guest(&create_vm_spec(1, page_count))?)
+        Self::start_with_guest(|| create_filled_guest(&create_vm_spec(1, page_count)))
     }
 
-    pub fn start_with_guest(guest: Guest) -> Result<(ServiceProcess, Self)> {
+    /// The guest is created after the service, whose `fork` would make its pages copy-on-write.
+    pub fn start_with_guest(create_guest: impl FnOnce() -> Result<Guest>) -> Result<(ServiceProcess, Self)> {
         let service = start_service()?;
-        let vm = Self::attach(create_options(&service.get_socket_path(DOMAIN)), guest)?;
+        let vm = Self::attach(create_options(&service.get_socket_path(DOMAIN)), create_guest()?)?;
         Ok((service, vm))
     }
 
