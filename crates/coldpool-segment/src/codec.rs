@@ -211,7 +211,7 @@ pub struct DecodeError {
 
 /// Maps a buffer for guest bytes. Like any failed allocation, a failure ends the process.
 pub(crate) fn map_buffer(length: usize) -> MappedArray<u8> {
-    MappedArray::new(length).expect("the address space has room for a decoder's buffer")
+    MappedArray::new(length).expect("a decoder's buffer fits in the address space")
 }
 
 /// Decodes untrusted blocks that need no base, without allocating.

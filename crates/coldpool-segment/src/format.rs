@@ -25,7 +25,7 @@ pub const MAX_SEGMENT_PAGES: usize = 1 << 17;
 
 const MAGIC: [u8; 8] = *b"COLDPOOL";
 /// The blocks were encoded at [`CompressionProfile::Dense`]. Readers ignore flags that they do not know.
-const FLAG_SETTLED: u8 = 1;
+const FLAG_RECOMPRESSED: u8 = 1;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
@@ -104,8 +104,8 @@ impl Header {
         EncodingSet(self.encodings.get())
     }
 
-    pub fn is_settled(&self) -> bool {
-        self.flags & FLAG_SETTLED != 0
+    pub fn is_recompressed(&self) -> bool {
+        self.flags & FLAG_RECOMPRESSED != 0
     }
 
     pub fn get_block_count(&self) -> usize {
@@ -245,7 +245,7 @@ impl SegmentTables {
             magic: MAGIC,
             version: FORMAT_VERSION.into(),
             pages_per_block: self.profile.get_pages_per_block().try_into().expect("at most MAX_BLOCK_PAGES"),
-            flags: if self.profile == CompressionProfile::Dense { FLAG_SETTLED } else { 0 },
+            flags: if self.profile == CompressionProfile::Dense { FLAG_RECOMPRESSED } else { 0 },
             encodings: entries.iter().fold(0, |set, entry| set | 1 << entry.encoding).into(),
             domain_id: domain_id.0.into(),
             segment_id: id.0.into(),

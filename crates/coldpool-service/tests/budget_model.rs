@@ -59,7 +59,7 @@ struct Bounds {
     admission_count: u8,
     touch_count: u8,
     publication_count: u8,
-    loan_count: u8,
+    output_reservation_count: u8,
     full_disk_count: u8,
 }
 
@@ -297,12 +297,12 @@ impl BudgetModel {
                 vm.send_report();
             }
             Step::ReserveOutput => {
-                consume(&mut bounds.loan_count)?;
+                consume(&mut bounds.output_reservation_count)?;
                 let mut outbox = Outbox::default();
                 let reservation = budget
-                    .begin_loan(ClientKey(0), SEGMENT_BYTES, &mut outbox)
+                    .begin_output_reservation(ClientKey(0), SEGMENT_BYTES, &mut outbox)
                     .filter(|reservation| reservation.get_amount() > 0)?;
-                budget.end_loan(ClientKey(0));
+                budget.end_output_reservation(ClientKey(0));
                 budget.release([reservation]);
                 self.rebalance(host, outbox);
             }
@@ -421,7 +421,7 @@ const WORKLOAD: Bounds = Bounds {
     admission_count: 1,
     touch_count: 1,
     publication_count: 0,
-    loan_count: 0,
+    output_reservation_count: 0,
     full_disk_count: 0,
 };
 
@@ -464,7 +464,7 @@ fn budget_holds_through_a_crash_during_a_publication() {
 
 #[test]
 fn budget_holds_through_a_crash_between_reservations() {
-    assert_properties(Bounds { crash_count: 1, loan_count: 2, ..WORKLOAD });
+    assert_properties(Bounds { crash_count: 1, output_reservation_count: 2, ..WORKLOAD });
 }
 
 #[test]
@@ -486,8 +486,8 @@ fn reservations_do_not_accumulate_beside_an_unknown_client() {
             ..Usage::default()
         };
         budget.apply_report(client, usage, 0, false, Duration::ZERO, &mut outbox).unwrap();
-        let reservation = budget.begin_loan(client, SEGMENT_BYTES, &mut outbox);
-        budget.end_loan(client);
+        let reservation = budget.begin_output_reservation(client, SEGMENT_BYTES, &mut outbox);
+        budget.end_output_reservation(client);
         budget.release(reservation);
         budget.rebalance(Duration::ZERO, 100, &mut outbox);
     }

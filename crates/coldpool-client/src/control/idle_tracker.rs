@@ -60,7 +60,7 @@ impl IdleTracker {
         shared.pager.lock().counters.observed_cold_bytes = 0;
     }
 
-    /// Replaces [`Self::tick`] while no page may be staged.
+    /// Replaces [`Self::run_tick`] while no page may be staged.
     pub fn skip_tick(&mut self, shared: &Shared) {
         self.last_tick = Instant::now();
         self.measured_chunks.clear();
@@ -77,7 +77,7 @@ impl IdleTracker {
         self.last_tick + self.get_tick_interval()
     }
 
-    /// When [`Self::tick`] or [`Self::advance_measurements`] next has work.
+    /// When [`Self::run_tick`] or [`Self::advance_measurements`] next has work.
     pub fn get_next_deadline(&self) -> Instant {
         let next_tick = self.get_next_tick();
         if self.measured_chunks.is_empty() { next_tick } else { next_tick.min(self.next_measurement_step) }
@@ -89,7 +89,7 @@ impl IdleTracker {
 
     /// Advances every probe. With `can_publish`, earlier results have been handled, and the function
     /// returns cold chunks once they fill a batch or have waited long enough.
-    pub fn tick(&mut self, shared: &Shared, can_publish: bool, is_observing: bool) -> Vec<Addresses> {
+    pub fn run_tick(&mut self, shared: &Shared, can_publish: bool, is_observing: bool) -> Vec<Addresses> {
         let now = Instant::now();
         self.last_tick = now;
         self.measured_chunks.clear();

@@ -244,7 +244,7 @@ impl ControlThread {
             }
             let is_observing = mode == EvictionMode::Observe;
             let cold_chunks =
-                tracker.tick(&self.shared, !is_observing && !self.publisher.has_idle_job(), is_observing);
+                tracker.run_tick(&self.shared, !is_observing && !self.publisher.has_idle_job(), is_observing);
             if !cold_chunks.is_empty() {
                 self.publisher.add_job(EvictionJob::new(JobOrigin::IdleTracker, cold_chunks));
             }

@@ -203,7 +203,7 @@ impl Guest {
     }
 
     /// Like the idle tracker's tick, with the longest wait for a batch to fill.
-    pub fn tick(&mut self) {
+    pub fn run_tick(&mut self) {
         let interval = THRESHOLD.div_f64(TICKS_PER_PERIOD as f64);
         self.now += interval;
         self.tick_index += 1;
@@ -279,7 +279,7 @@ impl Guest {
 
     pub fn run_ticks(&mut self, tick_count: usize, is_hot: impl Fn(usize) -> bool) {
         for _ in 0..tick_count {
-            self.tick();
+            self.run_tick();
             self.measure_touch_rates(&is_hot);
             let ticks_per_pass = self.compute_ticks_per_pass();
             let get_position = |part_index: usize| part_index * CHUNK_PAGES / ticks_per_pass;

@@ -389,7 +389,7 @@ fn a_busy_guest_is_measured_by_sample_and_not_by_sweeps() {
     guest.run_periods(2, is_hot_unaligned);
     let mut measurement_count = 0;
     for _ in 0..PROMISED_SAMPLE_PERIODS * TICKS_PER_PERIOD {
-        guest.tick();
+        guest.run_tick();
         measurement_count += guest.chunks.iter().filter(|(probe, _)| probe.is_measuring()).count();
         guest.measure_touch_rates(is_hot_unaligned);
         guest.read_pages(is_hot_unaligned);

@@ -1,4 +1,4 @@
-//! The pager's use of its allowance, and when the service should hear of it.
+//! The pager's use of its allowance, and when to report it to the service.
 
 use std::time::{Duration, Instant};
 

@@ -36,7 +36,7 @@ const FIRST_TICKET: u64 = 1 << 59;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SpillTask {
-    /// Close the files that the service sent in vain. The last close of a file writes to its disk.
+    /// Close the unused files that the service sent. The last close of a file writes to its disk.
     CloseOfferedFiles,
     /// Find out whether a full or failed disk is usable again.
     Retry,
@@ -90,7 +90,7 @@ impl SpillState {
         (self.shortage_start_time, self.victim_retry_time) = (None, None);
     }
 
-    /// The service cannot relieve a shortage now, so none waits for it.
+    /// The service cannot resolve a shortage now, so none waits for it.
     pub fn begin_period(&mut self, now: Instant) {
         self.period_end_time = Some(now + SPILL_PERIOD);
     }

@@ -38,7 +38,7 @@ pub struct Streams {
 }
 
 impl Streams {
-    /// Reserves room for `page_count` records, and for one more page because packing may be undone.
+    /// Reserves capacity for `page_count` records, and for one more page because packing may be undone.
     pub fn new(page_count: usize) -> Self {
         let main = Vec::with_capacity((page_count + 1) * MAX_RECORD_SIZE);
         Self { main, hex: Vec::with_capacity(page_count * PAGE_SIZE / 2) }

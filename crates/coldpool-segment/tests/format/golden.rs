@@ -129,7 +129,12 @@ fn fixtures_decode_to_their_pages_and_fingerprints() {
     for fixture in FIXTURES {
         let (segment, expected) = (fs::read(fixture.get_path()).unwrap(), fixture.generate_pages());
         let header = fixture.check_encoding(&segment);
-        assert_eq!(header.is_settled(), fixture.profile == CompressionProfile::Dense, "{}", fixture.name);
+        assert_eq!(
+            header.is_recompressed(),
+            fixture.profile == CompressionProfile::Dense,
+            "{}",
+            fixture.name
+        );
         let actual: Vec<Page> = read_segment_with_bases(&segment, &[open_base_fixture()])
             .unwrap()
             .into_iter()

@@ -309,7 +309,7 @@ impl Bases {
         let Some(((info, stage), (path, _))) = self.stages.get_mut(&digest).zip(paths.next()) else { return };
         match stage {
             Stage::Pending if !is_arriving => {
-                *stage = match check_room(get_charged_bytes(info.size), budget.get_surplus_bytes()) {
+                *stage = match check_capacity(get_charged_bytes(info.size), budget.get_surplus_bytes()) {
                     Ok(()) => Stage::Reserved,
                     Err(error) => {
                         outbox
@@ -367,10 +367,11 @@ impl Bases {
     }
 }
 
-pub fn check_room(needed_bytes: usize, room_bytes: usize) -> Result<(), String> {
-    if needed_bytes <= room_bytes {
+pub fn check_capacity(needed_bytes: usize, available_bytes: usize) -> Result<(), String> {
+    if needed_bytes <= available_bytes {
         return Ok(());
     }
-    let [needed, available_size] = [needed_bytes, room_bytes].map(|bytes| bytesize::ByteSize(bytes as u64));
+    let [needed, available_size] =
+        [needed_bytes, available_bytes].map(|bytes| bytesize::ByteSize(bytes as u64));
     Err(format!("the budget has {available_size} left beside the VMs, and loading needs {needed}"))
 }

@@ -277,7 +277,7 @@ pub struct SegmentInfo {
     /// RAM that the file occupies.
     pub size: usize,
     pub encodings: EncodingSet,
-    pub is_settled: bool,
+    pub is_recompressed: bool,
     pub fingerprints: Fingerprints,
     pub base_ids: Vec<BaseId>,
 }

@@ -268,15 +268,15 @@ impl Membership {
         let (client, allowance_bytes) = (registry.get_client(key), budget.get_allowance_bytes(key));
         let is_claim_accepted = memory.is_hidden
             || self.earlier_processes.get(&client.pid).is_some_and(|process| process.client_count > 0);
-        let mut room_bytes = budget.get_quota_room(domain).unwrap_or(usize::MAX);
+        let mut available_bytes = budget.get_available_quota_bytes(domain).unwrap_or(usize::MAX);
         if !is_claim_accepted {
             let siblings = registry.list_process_clients(client.pid).into_iter();
             let charged_bytes =
                 siblings.map(|key| budget.get_allowance_bytes(key) + budget.get_unpooled_bytes(key)).sum();
-            room_bytes = room_bytes.min(memory.resident_bytes.saturating_sub(charged_bytes));
+            available_bytes = available_bytes.min(memory.resident_bytes.saturating_sub(charged_bytes));
         }
-        state.allowance_bytes = state.allowance_bytes.min(allowance_bytes.saturating_add(room_bytes));
-        room_bytes -= state.allowance_bytes.saturating_sub(allowance_bytes);
+        state.allowance_bytes = state.allowance_bytes.min(allowance_bytes.saturating_add(available_bytes));
+        available_bytes -= state.allowance_bytes.saturating_sub(allowance_bytes);
         // The service learns the real size of a segment when it fetches the file.
         let size_limit = (memory.claim_limit_bytes / state.segments.len().max(1))
             .min(get_max_segment_size(MAX_SEGMENT_PAGES));
@@ -285,8 +285,12 @@ impl Membership {
         {
             *size = (*size).min(size_limit);
             if !client.scope.is_owned {
-                *size = if is_claim_accepted { (*size).min(room_bytes - room_bytes % PAGE_SIZE) } else { 0 };
-                room_bytes -= size.next_multiple_of(PAGE_SIZE);
+                *size = if is_claim_accepted {
+                    (*size).min(available_bytes - available_bytes % PAGE_SIZE)
+                } else {
+                    0
+                };
+                available_bytes -= size.next_multiple_of(PAGE_SIZE);
             }
         }
     }
@@ -328,12 +332,12 @@ impl Membership {
             .into_iter()
             .map(|key| budget.get_unpooled_bytes(key))
             .sum();
-        let room_bytes = budget
-            .get_quota_room(client.scope.domain)
+        let available_bytes = budget
+            .get_available_quota_bytes(client.scope.domain)
             .unwrap_or(if memory.is_hidden { usize::MAX } else { 0 })
             .max(memory.resident_bytes.saturating_sub(charged_bytes));
         let claimed_bytes = report.unpooled_bytes.min(budget.get_claim_limit_bytes(key));
-        let bytes = claimed_bytes.min(budget.get_unpooled_bytes(key).saturating_add(room_bytes));
+        let bytes = claimed_bytes.min(budget.get_unpooled_bytes(key).saturating_add(available_bytes));
         budget.set_unpooled_bytes(key, bytes, outbox);
         match bytes < claimed_bytes {
             true => self.polls.set(Poll::UnpooledMemory(key), *now + 5 * POLL_INTERVAL),

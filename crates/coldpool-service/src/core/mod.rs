@@ -309,14 +309,14 @@ impl Core {
     }
 
     /// Fails unless the `bases` that are not loaded yet fit into a budget of `budget_bytes`.
-    pub fn check_base_room(
+    pub fn check_base_capacity(
         &self,
         bases: impl Iterator<Item = BaseInfo>,
         budget_bytes: usize,
     ) -> Result<(), String> {
         let Context { config, budget, .. } = &self.context;
-        let room_bytes = (budget.get_surplus_bytes() + budget_bytes).saturating_sub(config.budget_bytes);
-        bases::check_room(self.context.bases.count_missing_bytes(bases), room_bytes)
+        let available_bytes = (budget.get_surplus_bytes() + budget_bytes).saturating_sub(config.budget_bytes);
+        bases::check_capacity(self.context.bases.count_missing_bytes(bases), available_bytes)
     }
 
     /// Has every segment recompressed, and its garbage collected, as soon as the recovery allows.

@@ -289,10 +289,10 @@ impl Registry {
     }
 
     /// Descriptors that may be sent to the client now.
-    pub fn get_transmission_room(&self, key: ClientKey, budget: &Budget) -> usize {
+    pub fn get_transmission_capacity(&self, key: ClientKey, budget: &Budget) -> usize {
         self.get_session(key).map_or(0, |session| {
             let connection = &self.connections[&session.connection];
-            budget.get_transmission_room(connection.domain, connection.unread_descriptors.get_amount())
+            budget.get_transmission_capacity(connection.domain, connection.unread_descriptors.get_amount())
         })
     }
 
@@ -340,9 +340,9 @@ impl Registry {
         self.process_clients.remove(&(client.pid, key));
         self.unresponsive_clients.remove(&(client.scope.key, key));
         if let Some((report, extension)) = client.report {
-            let departed = &mut self.get_domain_mut(client.scope.domain).removed_client_statistics;
-            departed.0.merge(&report.statistics.to_counters());
-            departed.1.merge(&extension.statistics.to_counters());
+            let removed = &mut self.get_domain_mut(client.scope.domain).removed_client_statistics;
+            removed.0.merge(&report.statistics.to_counters());
+            removed.1.merge(&extension.statistics.to_counters());
         }
     }
 

@@ -40,7 +40,7 @@ impl ServiceHandle {
         self.call(|service| {
             let result = service
                 .core
-                .check_base_room(checked.bases.values().flatten().copied(), checked.config.budget_bytes);
+                .check_base_capacity(checked.bases.values().flatten().copied(), checked.config.budget_bytes);
             result.map_err(|error| format!("cannot add the bases: {error}"))?;
             service.apply_config(checked).map_err(|error| error.to_string())
         })

@@ -99,7 +99,7 @@ impl SegmentFile {
             id: self.header.get_id(),
             size: self.allocated_bytes,
             encodings: self.header.get_encodings(),
-            is_settled: self.header.is_settled(),
+            is_recompressed: self.header.is_recompressed(),
             fingerprints: self.clone(),
             base_ids: self.base_ids.clone(),
         }

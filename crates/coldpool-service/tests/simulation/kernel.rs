@@ -25,7 +25,7 @@ pub struct File {
     /// A page is nothing but its fingerprint here.
     pub pages: Arc<Vec<Fingerprint>>,
     pub size: usize,
-    is_settled: bool,
+    is_recompressed: bool,
     is_owned: Cell<bool>,
     /// The trust domain of its first holder.
     pub tenant: Cell<Option<usize>>,
@@ -37,7 +37,7 @@ impl Kernel {
         self: &Rc<Self>,
         identity: DomainId,
         pages: Vec<Fingerprint>,
-        is_settled: bool,
+        is_recompressed: bool,
     ) -> Rc<File> {
         let page_count = pages.iter().filter(|page| **page != Fingerprint::UNUSED).count();
         let size = (page_count * STORED_PAGE_BYTES).next_multiple_of(PAGE_SIZE);
@@ -49,7 +49,7 @@ impl Kernel {
             identity,
             pages,
             size,
-            is_settled,
+            is_recompressed,
             is_owned: Cell::new(false),
             tenant: Cell::new(None),
             kernel,
@@ -65,12 +65,12 @@ impl File {
     }
 
     pub fn describe(&self) -> SegmentInfo {
-        let (id, size, is_settled) = (self.id, self.size, self.is_settled);
+        let (id, size, is_recompressed) = (self.id, self.size, self.is_recompressed);
         SegmentInfo {
             id,
             size,
             encodings: EncodingSet::REQUIRED,
-            is_settled,
+            is_recompressed,
             fingerprints: self.pages.clone(),
             base_ids: Vec::new(),
         }

@@ -98,7 +98,7 @@ pub struct Session {
     /// The minimum of the admission in progress.
     pub requested_minimum_bytes: Option<usize>,
     /// Allowance that is reserved for the outputs of a compaction round.
-    pub loan_bytes: usize,
+    pub output_reservation_bytes: usize,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -162,7 +162,7 @@ impl Account {
         let mut claims = Level::ALL.map(|_| minimum_bytes);
         for (index, bytes) in extra_bytes.into_iter().enumerate() {
             let bytes = (usage.used_bytes + bytes).clamp(floor_bytes, usage.demand_bytes);
-            claims[index + 1] = claims[index].max(bytes + session.loan_bytes);
+            claims[index + 1] = claims[index].max(bytes + session.output_reservation_bytes);
         }
         claims
     }

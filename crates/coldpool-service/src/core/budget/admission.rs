@@ -7,7 +7,7 @@ use coldpool_protocol::{MemoryNeeds, Refusal, RefusalReason, ServiceMessage};
 use coldpool_segment::{DomainId, PAGE_SIZE};
 
 use super::account::Level;
-use super::outlook::Outlook;
+use super::planner::AllowancePlanner;
 use super::pool::{Standing, Total};
 use super::{Budget, CLIENT_BYTES, Timer};
 use crate::config::MAX_BYTES;
@@ -53,7 +53,7 @@ enum Shortage {
 impl Budget {
     /// Refuses what could not fit even if every other client fell to its minimum.
     fn check_request(&self, request: &Request) -> Result<(), Shortage> {
-        let (host, absent) = (self.get_host_outlook(), Standing::default());
+        let (host, absent) = (self.get_host_planner(), Standing::default());
         let own = request.client.and_then(|client| self.host.get_standing(client)).unwrap_or(&absent);
         let connection_bytes = if request.client.is_none() { CLIENT_BYTES } else { 0 };
         // With spill space a minimum is about 1% of a VM, so a process that asks for more than an equal share
@@ -66,8 +66,8 @@ impl Budget {
             true => standing.claims[Level::Minimum as usize],
             false => standing.get_total(Total::Occupied),
         };
-        let has_room = |outlook: &Outlook<'_>, bytes| {
-            get_kept_bytes(&outlook.pool.sums) - get_kept_bytes(own) + bytes <= outlook.get_capacity()
+        let has_capacity = |planner: &AllowancePlanner<'_>, bytes| {
+            get_kept_bytes(&planner.pool.sums) - get_kept_bytes(own) + bytes <= planner.get_capacity()
         };
         let get_others = |total| self.host.get_total(total) - own.get_total(total);
         let guest_bytes =
@@ -78,11 +78,11 @@ impl Budget {
         let disk_bytes = uncovered_bytes.map_or(0, |bytes| (bytes + host.get_capacity() / 64) / 8 * 9);
         let is_growth = request.region_bytes > own.get_total(Total::Guests);
         if self
-            .get_quota_outlook(request.domain)
-            .is_some_and(|quota| !has_room(&quota, request.minimum_bytes))
+            .get_quota_planner(request.domain)
+            .is_some_and(|quota| !has_capacity(&quota, request.minimum_bytes))
         {
             Err(Shortage::Quota)
-        } else if !has_room(&host, request.minimum_bytes + connection_bytes) {
+        } else if !has_capacity(&host, request.minimum_bytes + connection_bytes) {
             Err(Shortage::Budget)
         } else if is_growth && guest_bytes > self.limits.max_guest_bytes {
             Err(Shortage::Overcommit)
@@ -112,14 +112,14 @@ impl Budget {
 
     /// Names the limit that leaves `domain` the least.
     pub fn build_memory_refusal(&self, domain: DomainId, purpose: &str, bytes: usize) -> Refusal {
-        let host_balance = self.get_host_outlook().balance;
-        let is_quota = self.get_quota_outlook(domain).is_some_and(|quota| quota.balance < host_balance);
+        let host_balance = self.get_host_planner().balance;
+        let is_quota = self.get_quota_planner(domain).is_some_and(|quota| quota.balance < host_balance);
         self.build_refusal(if is_quota { Shortage::Quota } else { Shortage::Budget }, purpose, bytes)
     }
 
     /// Refuses a new client whose connection alone would exceed the budget.
     pub fn check_new_client(&self) -> Result<(), Refusal> {
-        let host = self.get_host_outlook();
+        let host = self.get_host_planner();
         let needed_bytes = self.host.sums.claims[Level::Minimum as usize] + CLIENT_BYTES;
         // A host that is over its budget for another reason must still hear of unpooled memory.
         let is_exactly_full = (1..=CLIENT_BYTES).contains(&needed_bytes.saturating_sub(host.get_capacity()));
@@ -186,7 +186,7 @@ impl Budget {
 
     /// Admits the waiting clients that hold what they use, and all that hold their minimum if no more is coming.
     pub(super) fn advance_admissions(&mut self, outbox: &mut Outbox) {
-        let host = self.get_host_outlook();
+        let host = self.get_host_planner();
         let is_more_coming =
             self.host.get_total(Total::Reclaiming) > 0 || host.get_projected_balance() > host.balance;
         let is_ready = |client: &&ClientKey| {

@@ -53,31 +53,32 @@ impl Budget {
         // A client that keeps its ledger record after its connection ends counts as a connection.
         let count_peers =
             |pool: &Pool| pool.get_charge(Resource::Connections) + pool.get_total(Total::DisconnectedCount);
-        let has_room = self.host.get_charge(Resource::Connections) < limit / 2
+        let has_capacity = self.host.get_charge(Resource::Connections) < limit / 2
             && self.get_free_descriptor_count() > limit / 32
             && self.is_within_share(domain, limit / 2, count_peers);
-        if has_room { Ok(()) } else { Err(self.build_descriptor_refusal()) }
+        if has_capacity { Ok(()) } else { Err(self.build_descriptor_refusal()) }
     }
 
     /// A publication opens its request and a segment.
     pub fn check_publication_descriptors(&self, domain: DomainId) -> Result<(), Refusal> {
         let spare_count = self.get_spare_descriptor_count();
         let capacity = self.host.get_charge(Resource::Descriptors) + spare_count;
-        let has_room = spare_count >= 2
+        let has_capacity = spare_count >= 2
             && self.is_within_share(domain, capacity, |pool| pool.get_charge(Resource::Descriptors));
-        if has_room { Ok(()) } else { Err(self.build_descriptor_refusal()) }
+        if has_capacity { Ok(()) } else { Err(self.build_descriptor_refusal()) }
     }
 
     /// Descriptors that may be sent now on a connection of `domain` that has `unread_count` in flight.
     ///
     /// The kernel counts descriptors in flight per sending uid, against `RLIMIT_NOFILE`. Each domain gets an
     /// equal part of half that limit, so one whose clients stop reading cannot block the others.
-    pub fn get_transmission_room(&self, domain: DomainId, unread_count: usize) -> usize {
+    pub fn get_transmission_capacity(&self, domain: DomainId, unread_count: usize) -> usize {
         let domain_limit = (self.limits.descriptor_count / 2 / self.limits.domain_count.max(1)).max(4);
-        let domain_room =
+        let domain_capacity =
             domain_limit.saturating_sub(self.get_domain_charge(domain, Resource::DescriptorsInFlight));
-        let connection_room = (2 * MAX_PACKET_DESCRIPTORS).min(domain_limit / 2).saturating_sub(unread_count);
+        let connection_capacity =
+            (2 * MAX_PACKET_DESCRIPTORS).min(domain_limit / 2).saturating_sub(unread_count);
         // Even in a domain at its descriptor limit, a client that reads gets the segment that it asked for.
-        domain_room.min(connection_room).clamp(usize::from(unread_count == 0), MAX_PACKET_DESCRIPTORS)
+        domain_capacity.min(connection_capacity).clamp(usize::from(unread_count == 0), MAX_PACKET_DESCRIPTORS)
     }
 }

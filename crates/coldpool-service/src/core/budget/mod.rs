@@ -9,7 +9,7 @@
 mod account;
 mod admission;
 mod descriptors;
-mod outlook;
+mod planner;
 mod pool;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,7 +20,7 @@ use coldpool_segment::DomainId;
 
 pub use self::account::Usage;
 use self::account::{Account, Level, MIN_TRANSFER_BYTES, Reclaim, ReclaimKind, Session};
-use self::outlook::Outlook;
+use self::planner::AllowancePlanner;
 use self::pool::{Pool, Standing, Total};
 use super::deadlines::Deadlines;
 use super::{ClientKey, Outbox, Time, check_protocol};
@@ -292,26 +292,31 @@ impl Budget {
         self.grant(client, refund_bytes.min(bytes), outbox);
     }
 
-    /// Makes room in the client's allowance for `bytes` of new segments beside the ones that they replace, until
-    /// [`Self::end_loan`]. Returns `None` while the working reserve cannot cover that.
-    pub fn begin_loan(&mut self, client: ClientKey, bytes: usize, outbox: &mut Outbox) -> Option<Charge> {
+    /// Extends the client's allowance by `bytes` of new segments beside the ones that they replace, until
+    /// [`Self::end_output_reservation`]. Returns `None` while the working reserve cannot cover that.
+    pub fn begin_output_reservation(
+        &mut self,
+        client: ClientKey,
+        bytes: usize,
+        outbox: &mut Outbox,
+    ) -> Option<Charge> {
         let (domain, account) = self.accounts.get(&client)?;
-        // The guest keeps running, so the client needs more room than it last reported.
+        // The guest keeps running, so the client needs more memory than it last reported.
         let missing_bytes = (account.get_usage()?.1.used_bytes + 2 * bytes)
             .saturating_sub(account.allowance_bytes)
             .min(bytes);
-        // Nothing is reclaimed for the estimate of unknown clients, so a loan beyond it would never be repaid.
+        // Nothing is reclaimed for the estimate of unknown clients, so a reservation beyond it would never be returned.
         let is_repayable = self.get_unknown_client_bytes() == 0
             || self.get_committed_bytes() + missing_bytes <= self.limits.budget_bytes;
         let missing_bytes = if is_repayable { missing_bytes } else { 0 };
-        let domain = Some(*domain).filter(|_| missing_bytes <= self.get_working_room())?;
-        self.update_session(client, |session| session.loan_bytes = bytes);
+        let domain = Some(*domain).filter(|_| missing_bytes <= self.get_available_working_bytes())?;
+        self.update_session(client, |session| session.output_reservation_bytes = bytes);
         self.grant(client, missing_bytes, outbox);
         Some(self.charge(domain, Resource::Borrowed, missing_bytes))
     }
 
-    pub fn end_loan(&mut self, client: ClientKey) {
-        self.update_session(client, |session| session.loan_bytes = 0);
+    pub fn end_output_reservation(&mut self, client: ClientKey) {
+        self.update_session(client, |session| session.output_reservation_bytes = 0);
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
@@ -340,7 +345,7 @@ impl Budget {
     /// Returns false if there is nothing to do.
     fn run_step(&mut self, now: Time, outbox: &mut Outbox) -> bool {
         if let Some(domain) = self.changed_quotas.pop_first() {
-            let Some(quota) = self.get_quota_outlook(domain) else { return true };
+            let Some(quota) = self.get_quota_planner(domain) else { return true };
             let (grant, reclaim) = (quota.plan_grant(), quota.plan_reclaim());
             grant.into_iter().for_each(|(client, _)| _ = self.refresh_standing(client));
             reclaim
@@ -348,9 +353,9 @@ impl Budget {
                 .for_each(|(client, kind, bytes)| self.reclaim(client, kind, bytes, now, outbox));
         } else if self.host.find_receiver().is_some_and(|(_, client, _)| self.refresh_standing(client)) {
             // Its quota has changed since it was queued.
-        } else if let Some((client, bytes)) = self.get_host_outlook().plan_grant() {
+        } else if let Some((client, bytes)) = self.get_host_planner().plan_grant() {
             self.grant(client, bytes, outbox);
-        } else if let Some((client, kind, bytes)) = self.get_host_outlook().plan_reclaim() {
+        } else if let Some((client, kind, bytes)) = self.get_host_planner().plan_reclaim() {
             self.reclaim(client, kind, bytes, now, outbox);
         } else {
             return false;
@@ -417,7 +422,7 @@ impl Budget {
     /// Returns whether that changed anything.
     fn refresh_standing(&mut self, client: ClientKey) -> bool {
         let (domain, account) = &self.accounts[&client];
-        let standing = match self.get_quota_outlook(*domain).map(|quota| quota.plan_grant()) {
+        let standing = match self.get_quota_planner(*domain).map(|quota| quota.plan_grant()) {
             None => self.domains[domain].pool.get_standing(client).cloned(),
             Some(grant) => Some(Standing::new(
                 account,
@@ -427,8 +432,8 @@ impl Budget {
         self.host.set_standing(client, standing)
     }
 
-    fn get_host_outlook(&self) -> Outlook<'_> {
-        Outlook {
+    fn get_host_planner(&self) -> AllowancePlanner<'_> {
+        AllowancePlanner {
             pool: &self.host,
             balance: self.limits.budget_bytes.cast_signed() - self.get_committed_bytes().cast_signed(),
             borrowed_bytes: self.get_reserve_use().saturating_sub(self.limits.reserve_bytes),
@@ -438,11 +443,11 @@ impl Budget {
         }
     }
 
-    fn get_quota_outlook(&self, domain: DomainId) -> Option<Outlook<'_>> {
+    fn get_quota_planner(&self, domain: DomainId) -> Option<AllowancePlanner<'_>> {
         let Domain { quota_bytes, pool } = &self.domains[&domain];
         let committed_bytes =
             pool.get_committed_bytes() - pool.get_charge(Resource::Borrowed).min(pool.get_committed_bytes());
-        Some(Outlook {
+        Some(AllowancePlanner {
             pool,
             balance: (*quota_bytes)?.min(self.limits.budget_bytes).cast_signed()
                 - committed_bytes.cast_signed(),
@@ -480,18 +485,18 @@ impl Budget {
 
     /// Memory that the clients can give up without compressing or spilling.
     pub fn get_surplus_bytes(&self) -> usize {
-        self.get_host_outlook().get_capacity().saturating_sub(self.host.get_total(Total::Occupied))
+        self.get_host_planner().get_capacity().saturating_sub(self.host.get_total(Total::Occupied))
     }
 
     /// RAM that VMs can still take before any of them spills.
     pub fn get_available_bytes(&self) -> usize {
-        self.get_host_outlook().get_capacity().saturating_sub(self.host.get_total(Total::Used))
+        self.get_host_planner().get_capacity().saturating_sub(self.host.get_total(Total::Used))
     }
 
     /// Memory that may be charged as `Working`: the unused reserve, and half of the free budget.
-    pub fn get_working_room(&self) -> usize {
-        let Outlook { balance, unknown_bytes, unverified_bytes, .. } = self.get_host_outlook();
-        // A small deficit is a loan that a client has yet to repay. Withholding the reserve cannot end a
+    pub fn get_available_working_bytes(&self) -> usize {
+        let AllowancePlanner { balance, unknown_bytes, unverified_bytes, .. } = self.get_host_planner();
+        // A small deficit is an output reservation that a client has yet to return. Withholding the reserve cannot end a
         // larger one, but the work that it pays for can.
         let overdraft_bytes =
             Some(0_usize.saturating_add_signed(-balance).saturating_sub(unknown_bytes + unverified_bytes))
@@ -501,31 +506,32 @@ impl Budget {
     }
 
     /// Memory that `domain` may add in segments that no allowance covers.
-    pub fn get_segment_room(&self, domain: DomainId) -> usize {
-        let get_room = |outlook: Outlook<'_>| {
+    pub fn get_available_segment_bytes(&self, domain: DomainId) -> usize {
+        let get_available_bytes = |planner: AllowancePlanner<'_>| {
             // Once unpooled memory alone breaks the limit, compression can only lower the real use.
-            let is_broken = outlook.balance + outlook.pool.get_charge(Resource::Segments).cast_signed() < 0;
-            let ignored_bytes = if is_broken { outlook.pool.get_total(Total::Unpooled) } else { 0 };
-            ignored_bytes.saturating_add_signed(outlook.balance)
+            let is_broken = planner.balance + planner.pool.get_charge(Resource::Segments).cast_signed() < 0;
+            let ignored_bytes = if is_broken { planner.pool.get_total(Total::Unpooled) } else { 0 };
+            ignored_bytes.saturating_add_signed(planner.balance)
         };
-        get_room(self.get_host_outlook()).min(self.get_quota_outlook(domain).map_or(usize::MAX, get_room))
+        get_available_bytes(self.get_host_planner())
+            .min(self.get_quota_planner(domain).map_or(usize::MAX, get_available_bytes))
     }
 
     /// Includes what is set aside for unknown clients. `None` if the domain has no quota.
-    pub fn get_quota_room(&self, domain: DomainId) -> Option<usize> {
-        self.get_quota_outlook(domain).map(|quota| quota.unknown_bytes.saturating_add_signed(quota.balance))
+    pub fn get_available_quota_bytes(&self, domain: DomainId) -> Option<usize> {
+        self.get_quota_planner(domain).map(|quota| quota.unknown_bytes.saturating_add_signed(quota.balance))
     }
 
     /// Whether some VM has pages on disk or is about to, so that garbage is no longer worth keeping.
     pub fn is_short_of_memory(&self) -> bool {
-        let host = self.get_host_outlook();
+        let host = self.get_host_planner();
         self.host.get_total(Total::Spilled) > 0
             || host.get_deficit(Level::Imminent).cast_signed() > host.get_projected_balance().max(0)
     }
 
     /// Whether a VM is waiting for memory that compaction has borrowed.
     pub fn is_borrowed_memory_needed(&self) -> bool {
-        let host = self.get_host_outlook();
+        let host = self.get_host_planner();
         host.borrowed_bytes > 0 && host.get_deficit(Level::Imminent).cast_signed() > host.balance.max(0)
     }
 

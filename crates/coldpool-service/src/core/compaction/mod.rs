@@ -210,13 +210,13 @@ impl Compaction {
     fn examine_next_scope(&mut self, context: &mut Context) -> bool {
         let is_blocked = self.is_waiting_for_memory
             || self.rounds.len() >= 2 * (context.config.get_worker_count() + 1)
-            || self.rounds.values().any(Round::is_lending);
+            || self.rounds.values().any(Round::is_reserving_output);
         let Some(key) = self.queue.pop_front_if(|_| !is_blocked) else { return false };
         self.queued_scopes.remove(&key);
         let mut histories = self.histories.remove(&key).unwrap_or_default();
-        let departed = histories
+        let removed = histories
             .extract_if(.., |key, history| !history.is_claimed && context.store.get_segment(*key).is_none());
-        self.counters.requested_bytes -= departed.map(|(_, history)| history.requested_bytes).sum::<usize>();
+        self.counters.requested_bytes -= removed.map(|(_, history)| history.requested_bytes).sum::<usize>();
         let scope = context.store.iterate_segments(key).next().map(|(_, segment)| segment.scope);
         scope.into_iter().for_each(|scope| self.examine_scope(scope, &mut histories, context));
         self.histories.extend((!histories.is_empty()).then_some((key, histories)));
@@ -250,8 +250,9 @@ impl Compaction {
             context,
         );
         let idle_delay = (context.config.settle_after / 16).clamp(EXAMINATION_DELAY, 16 * EXAMINATION_DELAY);
-        let is_wanted = !selection.sources.is_empty();
-        let delay = if is_wanted || selection.has_waiting_segments { EXAMINATION_DELAY } else { idle_delay };
+        let has_sources = !selection.sources.is_empty();
+        let delay =
+            if has_sources || selection.has_waiting_segments { EXAMINATION_DELAY } else { idle_delay };
         self.examination_times.set(scope.key, context.now + delay);
         let mut skipped_keys = selection.unreachable_keys.clone();
         let first_key = selection.sources.first().map(|candidate| candidate.key);
@@ -272,7 +273,7 @@ impl Compaction {
                 self.rounds.insert(id, Round::begin(id, plan, context));
                 self.enqueue_scope(scope.key);
             }
-            None if is_wanted && !self.rounds.is_empty() => {
+            None if has_sources && !self.rounds.is_empty() => {
                 self.queued_scopes.insert(scope.key);
                 self.queue.push_front(scope.key);
                 self.is_waiting_for_memory = true;
@@ -315,7 +316,7 @@ fn plan_round(
     let (profile, reserve_bytes) =
         (candidates.first()?.profile, context.config.get_compaction_reserve_bytes());
     // The rest is left to the publications of isolated VMs.
-    let room_bytes = context.budget.get_working_room().saturating_sub(reserve_bytes / 16);
+    let available_bytes = context.budget.get_available_working_bytes().saturating_sub(reserve_bytes / 16);
     let max_task_count = match candidates.iter().all(|candidate| candidate.reason == Reason::Age) {
         true if scope.is_private() => 1,
         true => idle_task_count,
@@ -323,7 +324,7 @@ fn plan_round(
     };
     let task_bytes = get_fixed_bytes(profile, 1) - get_fixed_bytes(profile, 0);
     let size: usize = candidates.iter().map(|candidate| candidate.score.size).sum();
-    let task_count = (room_bytes / 8)
+    let task_count = (available_bytes / 8)
         .min(2 * size)
         .checked_div(task_bytes)
         .map_or(max_task_count, |count| count.clamp(1, max_task_count));
@@ -331,7 +332,7 @@ fn plan_round(
         if scope.is_private() { context.budget.get_spare_descriptor_count() / 2 } else { usize::MAX };
     let (mut planning_bytes, mut copied_bytes, mut source_bytes) =
         (get_fixed_bytes(profile, task_count), 0, 0);
-    let is_affordable = |candidate: &&selection::Candidate| {
+    let is_within_limit = |candidate: &&selection::Candidate| {
         let segment = context.store.get_segment(candidate.key).expect("the segment was just selected");
         let bytes = get_source_bytes(segment, candidate);
         // The garbage is an upper bound, so at least half of each source is assumed to be live.
@@ -340,17 +341,17 @@ fn plan_round(
             if segment.is_obsolete { get_max_segment_size(candidate.page_count) } else { segment.size };
         let live_bytes = candidate.score.get_copied_bytes().max(size / 2);
         let output_bytes = if source_bytes == 0 { 0 } else { (copied_bytes + live_bytes) / 4 * 5 };
-        let fits = planning_bytes + bytes + output_bytes < room_bytes;
+        let fits = planning_bytes + bytes + output_bytes < available_bytes;
         if fits {
             (planning_bytes, copied_bytes, source_bytes) =
                 (planning_bytes + bytes, copied_bytes + live_bytes, source_bytes + size);
         }
         fits
     };
-    let count = candidates.iter().take(max_source_count).take_while(is_affordable).count();
+    let count = candidates.iter().take(max_source_count).take_while(is_within_limit).count();
     let needed_bytes =
         planning_bytes + source_bytes + source_bytes / 2 + get_fixed_bytes(CompressionProfile::Fast, 0);
-    let is_complete = count == candidates.len() && needed_bytes <= room_bytes;
+    let is_complete = count == candidates.len() && needed_bytes <= available_bytes;
     candidates.truncate(count);
     // Merging one segment frees no descriptor.
     if let [candidate] = &mut candidates[..]
@@ -364,9 +365,9 @@ fn plan_round(
         scope,
         candidates,
         tolerance,
-        memory_bytes: needed_bytes.min(room_bytes),
+        memory_bytes: needed_bytes.min(available_bytes),
         task_count,
         max_segment_bytes,
     };
-    (count > 0 && (is_complete || is_alone || room_bytes >= reserve_bytes / 2)).then_some(plan)
+    (count > 0 && (is_complete || is_alone || available_bytes >= reserve_bytes / 2)).then_some(plan)
 }

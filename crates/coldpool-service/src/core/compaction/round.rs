@@ -1,4 +1,4 @@
-//! One round: query the holders, rewrite, lend, relocate, close.
+//! One round: query the holders, rewrite, reserve, relocate, close.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
@@ -46,8 +46,8 @@ enum Phase {
     Querying(BTreeMap<ClientKey, usize>),
     /// The runtime has the sources.
     Rewriting,
-    /// Waiting for room in the owner's allowance.
-    Lending(ClientKey),
+    /// Waiting until the outputs fit the owner's allowance.
+    ReservingOutput(ClientKey),
     Relocating {
         cursors: BTreeMap<ClientKey, Cursor>,
         ready_holders: BTreeSet<ClientKey>,
@@ -111,7 +111,7 @@ pub struct Round {
     is_cancelled: bool,
     memory: Charge,
     descriptors: Charge,
-    loan: Option<Charge>,
+    reservation: Option<Charge>,
 }
 
 impl Round {
@@ -157,7 +157,7 @@ impl Round {
             is_cancelled: false,
             memory: budget.charge(plan.scope.domain, Resource::Working, plan.memory_bytes),
             descriptors: budget.charge(plan.scope.domain, Resource::Descriptors, 0),
-            loan: None,
+            reservation: None,
             plan,
         }
     }
@@ -170,8 +170,8 @@ impl Round {
         Some(self.deadline).filter(|_| !matches!(self.phase, Phase::Rewriting | Phase::Closing))
     }
 
-    pub fn is_lending(&self) -> bool {
-        matches!(self.phase, Phase::Lending(_))
+    pub fn is_reserving_output(&self) -> bool {
+        matches!(self.phase, Phase::ReservingOutput(_))
     }
 
     pub fn take_outcomes(&mut self) -> Vec<(SegmentKey, Outcome)> {
@@ -273,9 +273,10 @@ impl Round {
                 pending_counts.keys().for_each(|holder| context.registry.set_responsive(*holder, false));
                 self.begin_rewrite(context);
             }
-        } else if let Phase::Lending(owner) = self.phase {
-            self.loan = context.budget.begin_loan(owner, self.output_bytes, &mut context.outbox);
-            match self.loan {
+        } else if let Phase::ReservingOutput(owner) = self.phase {
+            self.reservation =
+                context.budget.begin_output_reservation(owner, self.output_bytes, &mut context.outbox);
+            match self.reservation {
                 Some(_) => self.begin_relocation(context),
                 None if is_late => self.begin_closing(context),
                 None => {}
@@ -297,13 +298,16 @@ impl Round {
             let segment = context.store.get_segment(source.key).expect("a pinned segment exists");
             source.bitmaps.retain(|holder, _| segment.holders.contains(holder));
             // A client that became a holder after the query keeps the source, and moves without a copy later.
-            let is_silent = |holder: &ClientKey| {
+            let is_unresponsive = |holder: &ClientKey| {
                 !source.bitmaps.contains_key(holder) && !context.registry.is_responsive(*holder)
             };
-            let is_settled = segment.content.is_some_and(|content| content.is_settled);
-            if !segment.is_usable() || source.bitmaps.is_empty() || segment.holders.iter().any(is_silent) {
+            let is_recompressed = segment.content.is_some_and(|content| content.is_recompressed);
+            if !segment.is_usable()
+                || source.bitmaps.is_empty()
+                || segment.holders.iter().any(is_unresponsive)
+            {
                 self.return_source(source.key, Outcome::Failed, usize::MAX, context);
-            } else if is_settled && profile == CompressionProfile::Fast && !candidate.is_content_known {
+            } else if is_recompressed && profile == CompressionProfile::Fast && !candidate.is_content_known {
                 self.return_source(source.key, Outcome::Postponed, usize::MAX, context);
             } else {
                 source.bonus_bytes = compute_bonus(segment, profile, candidate.reason);
@@ -324,7 +328,7 @@ impl Round {
         let sessions = holders.iter().filter_map(|holder| registry.get_session(*holder));
         let encodings = sessions
             .fold(EncodingSet::SUPPORTED, |encodings, session| encodings.intersect(session.encodings));
-        let has_room =
+        let has_capacity =
             |holder: ClientKey, count| store.count_holdings(holder) + count <= MAX_SEGMENTS_FOR_SHARING;
         for source in &mut sources {
             // A page that is indexed in a segment outside the round moves there without a copy. This also keeps a
@@ -337,7 +341,7 @@ impl Round {
                     && source
                         .bitmaps
                         .keys()
-                        .all(|holder| has_room(*holder, 32) || store.is_holder(*holder, key))
+                        .all(|holder| has_capacity(*holder, 32) || store.is_holder(*holder, key))
             };
             for target in &mut source.targets {
                 target.take_if(|(key, _)| !*verdicts.entry(*key).or_insert_with(|| can_take(*key)));
@@ -426,17 +430,18 @@ impl Round {
         context.budget.resize(&mut self.descriptors, 0);
         match scope.key {
             ScopeKey::Private(owner) if scope.is_owned && !self.sources.is_empty() => {
-                // The owner must be able to free its sources, and their memory pays for the loan.
+                // The owner must be able to free its sources, and their memory pays for the reservation.
                 self.sources
                     .iter()
                     .map(|source| source.key)
                     .collect::<Vec<_>>()
                     .into_iter()
                     .for_each(|key| self.unpin_segment(key, context));
-                self.enter_phase(Phase::Lending(owner), context.now);
+                self.enter_phase(Phase::ReservingOutput(owner), context.now);
             }
             _ => {
-                self.loan = Some(context.budget.charge(scope.domain, Resource::Borrowed, self.output_bytes));
+                self.reservation =
+                    Some(context.budget.charge(scope.domain, Resource::Borrowed, self.output_bytes));
                 self.begin_relocation(context);
             }
         }
@@ -496,9 +501,9 @@ impl Round {
 
     pub fn release(self, context: &mut Context) {
         if let ScopeKey::Private(owner) = self.plan.scope.key {
-            context.budget.end_loan(owner);
+            context.budget.end_output_reservation(owner);
         }
-        context.budget.release([self.memory, self.descriptors].into_iter().chain(self.loan));
+        context.budget.release([self.memory, self.descriptors].into_iter().chain(self.reservation));
     }
 }
 
@@ -512,13 +517,13 @@ fn send_next_moves(source: &RewriteSource, holder: ClientKey, cursor: &mut Curso
     else {
         return *cursor = Cursor { source_index: cursor.source_index + 1, ..Cursor::default() };
     };
-    let (transmission_room, held_count) =
-        (registry.get_transmission_room(holder, budget), store.count_holdings(holder));
+    let (transmission_capacity, held_count) =
+        (registry.get_transmission_capacity(holder, budget), store.count_holdings(holder));
     let (mut is_deliverable, mut new_count, mut moves, mut next_page) = (HashMap::new(), 0, Vec::new(), None);
     for page in source.iterate_references(holder, cursor.page_index) {
         let Some(target @ (key, _)) = source.targets[page] else { continue };
         let is_new = !is_deliverable.contains_key(&key) && !store.is_holder(holder, key);
-        if moves.len() == MAX_RELOCATION_MOVES || is_new && new_count == transmission_room {
+        if moves.len() == MAX_RELOCATION_MOVES || is_new && new_count == transmission_capacity {
             next_page = Some(page);
             break;
         }
@@ -531,7 +536,7 @@ fn send_next_moves(source: &RewriteSource, holder: ClientKey, cursor: &mut Curso
             moves.push((PageIndex::from_usize(page), target));
         }
     }
-    // Without room for a descriptor, the holder has unread ones, and will be heard of again.
+    // At its descriptor limit, the holder has unread ones, and reading them causes an event.
     let is_waiting = next_page.is_some() || !moves.is_empty();
     let source_index = cursor.source_index + usize::from(next_page.is_none());
     *cursor = Cursor { source_index, page_index: next_page.unwrap_or(0), is_waiting };

@@ -53,7 +53,7 @@ impl Tolerance {
         garbage_bytes.cast_signed() > self.bytes
     }
 
-    pub fn is_worthwhile(self, score: Score, is_exceeded: bool) -> bool {
+    pub fn should_rewrite(self, score: Score, is_exceeded: bool) -> bool {
         score.get_value() >= 1.0 || is_exceeded && score.garbage_bytes * 100 >= score.size * self.percent
     }
 
@@ -66,9 +66,9 @@ impl Tolerance {
         for index in order {
             let (score, is_first) = (scores[index], copied_bytes == 0);
             // Pages can compress worse among new neighbours.
-            let is_affordable =
+            let is_within_limit =
                 is_first || (copied_bytes + score.get_copied_bytes()) / 4 * 5 <= max_output_bytes;
-            if is_affordable && self.is_worthwhile(score, self.is_exceeded(garbage_bytes)) {
+            if is_within_limit && self.should_rewrite(score, self.is_exceeded(garbage_bytes)) {
                 choices[index] = true;
                 garbage_bytes -= score.garbage_bytes;
                 copied_bytes += score.get_copied_bytes();

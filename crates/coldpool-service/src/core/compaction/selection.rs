@@ -61,10 +61,10 @@ pub struct Selection {
     pub unreachable_keys: Vec<SegmentKey>,
 }
 
-/// A settled segment stays dense, because a fast copy can be half as large again.
+/// A recompressed segment stays dense, because a fast copy can be half as large again.
 pub fn choose_profile(segment: &Segment, history: &History, is_due: bool) -> CompressionProfile {
-    let is_settled = segment.content.is_some_and(|content| content.is_settled);
-    if (is_settled || is_due || history.requested_bytes > 0) && !history.has_no_size_gain {
+    let is_recompressed = segment.content.is_some_and(|content| content.is_recompressed);
+    if (is_recompressed || is_due || history.requested_bytes > 0) && !history.has_no_size_gain {
         CompressionProfile::Dense
     } else {
         CompressionProfile::Fast
@@ -72,8 +72,8 @@ pub fn choose_profile(segment: &Segment, history: &History, is_due: bool) -> Com
 }
 
 pub fn compute_bonus(segment: &Segment, profile: CompressionProfile, reason: Reason) -> usize {
-    let gains_density =
-        profile == CompressionProfile::Dense && !segment.content.is_some_and(|content| content.is_settled);
+    let gains_density = profile == CompressionProfile::Dense
+        && !segment.content.is_some_and(|content| content.is_recompressed);
     match reason {
         _ if segment.is_obsolete => segment.size,
         Reason::Garbage => 0,
@@ -116,10 +116,11 @@ pub fn select_sources(
 ) -> Selection {
     let Context { now, store, budget, registry, config, .. } = context;
     let list_holdings = |client| store.iterate_holdings(client).map(|(key, _)| key);
-    // Copying a segment that a silent holder keeps anyway would only add memory.
+    // Copying a segment that an unresponsive holder keeps anyway would only add memory.
     let blocked_keys: HashSet<_> =
         registry.iterate_unresponsive_clients(scope.key).flat_map(list_holdings).collect();
-    let crowded_keys: HashSet<_> = store.iterate_crowded_clients(scope.key).flat_map(list_holdings).collect();
+    let keys_near_descriptor_limit: HashSet<_> =
+        store.iterate_clients_near_descriptor_limit(scope.key).flat_map(list_holdings).collect();
     let is_near_descriptor_limit = !scope.is_private() && budget.is_near_descriptor_limit();
     let default_history = History::default();
     let (mut available, mut unreachable_keys, mut has_waiting_segments) = (Vec::new(), Vec::new(), false);
@@ -140,7 +141,7 @@ pub fn select_sources(
 
     // Once one segment is old enough, those of half its age join it.
     let is_older = |segment: &Segment, history: &History, age| {
-        let is_fast = segment.content.is_some_and(|content| !content.is_settled);
+        let is_fast = segment.content.is_some_and(|content| !content.is_recompressed);
         may_recompress && is_fast && !history.has_no_size_gain && segment.creation_time + age <= *now
     };
     let is_any_due =
@@ -157,7 +158,7 @@ pub fn select_sources(
         let garbage_bytes = if reason == Reason::Request { size } else { segment.garbage_bytes.min(size) };
         let score = Score { size, garbage_bytes, bonus_bytes: compute_bonus(segment, profile, reason) };
         let page_count = segment.content.map_or(size / 1024, |content| content.page_count);
-        let is_mergeable = (is_near_descriptor_limit || crowded_keys.contains(key))
+        let is_mergeable = (is_near_descriptor_limit || keys_near_descriptor_limit.contains(key))
             && can_merge(segment, page_count, max_segment_bytes);
         (
             Candidate {
@@ -192,7 +193,7 @@ pub fn select_sources(
     let garbage_bytes = candidates.iter().map(|(candidate, _)| candidate.score.garbage_bytes).sum();
     let is_exceeded = tolerance.widen().is_exceeded(garbage_bytes);
     let mut sources: Vec<_> = candidates.into_iter().map(|(candidate, _)| candidate).collect();
-    sources.retain(|candidate| tolerance.is_worthwhile(candidate.score, is_exceeded));
+    sources.retain(|candidate| tolerance.should_rewrite(candidate.score, is_exceeded));
     // Equal scores keep the order of age, so that pages that went cold together stay together.
     sources.sort_by(|first, second| second.score.get_value().total_cmp(&first.score.get_value()));
     let (profile, mut page_count) = (sources.first().map(|candidate| candidate.profile), 0);

@@ -57,10 +57,10 @@ pub struct Credits {
 }
 
 /// The kind of memory that a segment of `scope` takes while it is built, and how much of that is free.
-pub fn get_segment_room(scope: Scope, budget: &Budget) -> (Resource, usize) {
+pub fn get_available_segment_bytes(scope: Scope, budget: &Budget) -> (Resource, usize) {
     match scope.is_owned {
-        true => (Resource::Working, budget.get_working_room()),
-        false => (Resource::Reserved, budget.get_segment_room(scope.domain)),
+        true => (Resource::Working, budget.get_available_working_bytes()),
+        false => (Resource::Reserved, budget.get_available_segment_bytes(scope.domain)),
     }
 }
 
@@ -191,19 +191,20 @@ impl Credits {
         let mut page_count = page_count
             .min(MAX_BATCH_PAGES)
             .min(context.config.get_max_segment_bytes(scope.is_owned) / PAGE_SIZE);
-        let (resource, room_bytes) = get_segment_room(scope, &context.budget);
-        let share_bytes = if scope.is_owned { room_bytes } else { room_bytes / (busy_domains.len() + 2) };
+        let (resource, available_bytes) = get_available_segment_bytes(scope, &context.budget);
+        let share_bytes =
+            if scope.is_owned { available_bytes } else { available_bytes / (busy_domains.len() + 2) };
         let is_short = share_bytes < get_max_segment_size(page_count);
         let needs_segment_reservation = is_short && !scope.is_owned && context.config.spill.is_some();
         if is_short && !needs_segment_reservation {
             page_count = page_count.min((share_bytes / 2 / PAGE_SIZE).max(MIN_CREDIT_PAGES));
         }
-        let is_affordable = get_max_segment_size(page_count) <= room_bytes;
+        let is_within_limit = get_max_segment_size(page_count) <= available_bytes;
         // Waiting for the publications in flight yields one full segment instead of several small ones.
-        if scope.is_owned && is_short && (busy_domains.contains(&scope.domain) || !is_affordable) {
+        if scope.is_owned && is_short && (busy_domains.contains(&scope.domain) || !is_within_limit) {
             return None;
         }
-        let charge = (is_affordable && !needs_segment_reservation)
+        let charge = (is_within_limit && !needs_segment_reservation)
             .then(|| context.budget.charge(scope.domain, resource, get_max_segment_size(page_count)));
         self.credits.insert(client, Credit::Granted { page_count });
         self.leases.insert(client, Lease { scope, start_time: context.now, charge });
@@ -222,7 +223,7 @@ fn check_publication(client: ClientKey, context: &Context) -> Result<(), Refusal
         Err(RefusalReason::EvictionOff.with_detail(format_args!("the eviction mode is {mode}")))
     } else if held_count >= MAX_SEGMENTS_FOR_PUBLICATION {
         Err(RefusalReason::Descriptors.with_detail(format_args!("the client holds {held_count} segments")))
-    } else if registry.get_transmission_room(client, budget) == 0 {
+    } else if registry.get_transmission_capacity(client, budget) == 0 {
         Err(RefusalReason::Descriptors.with_detail("the client has not read its earlier deliveries"))
     } else if scope.is_owned && get_held_bytes() > budget.get_allowance_bytes(client) {
         Err(RefusalReason::Budget.with_detail("the client's segments exceed its allowance"))

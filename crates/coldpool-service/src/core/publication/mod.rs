@@ -17,7 +17,7 @@ use coldpool_segment::{
     CompressionProfile, EncodingSet, Fingerprint, MAX_SEGMENT_PAGES, PAGE_SIZE, get_max_segment_size,
 };
 
-use self::credits::{Credits, get_segment_room};
+use self::credits::{Credits, get_available_segment_bytes};
 pub use self::placement::build_references;
 use self::placement::{PendingPages, limit_new_segments};
 use super::budget::{Charge, Resource};
@@ -137,9 +137,9 @@ impl Publication {
             0 => 0,
             page_count => get_max_segment_size(page_count),
         };
-        let (resource, room_bytes) = get_segment_room(scope, &context.budget);
+        let (resource, available_bytes) = get_available_segment_bytes(scope, &context.budget);
         let unreserved_bytes = cost_bytes.saturating_sub(segment_reservation_bytes);
-        if request.is_lost || unreserved_bytes > room_bytes {
+        if request.is_lost || unreserved_bytes > available_bytes {
             let refusal = match request.is_lost {
                 true => context.budget.build_descriptor_refusal(),
                 false => context.budget.build_memory_refusal(scope.domain, "the segment", cost_bytes),
@@ -201,9 +201,10 @@ impl Publication {
                 *entry = entry.or_else(|| Some((segment.key, segment.pages.find_page(*fingerprint)?)));
             }
         }
-        let room = context.registry.get_transmission_room(client, &context.budget).saturating_sub(1);
+        let sendable_count =
+            context.registry.get_transmission_capacity(client, &context.budget).saturating_sub(1);
         let is_held = |key| context.store.is_holder(client, key);
-        limit_new_segments(&mut matches, is_held, context.store.count_holdings(client), room);
+        limit_new_segments(&mut matches, is_held, context.store.count_holdings(client), sendable_count);
         matches
     }
 

@@ -111,9 +111,9 @@ impl Store {
         budget.release(descriptors);
         let mut has_adopted = false;
         for (key, info) in files {
-            let has_room = !is_late || budget.get_spare_descriptor_count() > 0;
-            should_retry |= !has_room;
-            if has_room && self.segments.contains_key(&key) {
+            let has_capacity = !is_late || budget.get_spare_descriptor_count() > 0;
+            should_retry |= !has_capacity;
+            if has_capacity && self.segments.contains_key(&key) {
                 self.open_file(key, info, budget);
                 has_adopted = true;
             } else {

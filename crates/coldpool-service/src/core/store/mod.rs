@@ -47,7 +47,7 @@ pub struct Content {
     pub page_count: usize,
     pub index_count: usize,
     pub encodings: EncodingSet,
-    pub is_settled: bool,
+    pub is_recompressed: bool,
 }
 
 struct OpenFile {
@@ -179,7 +179,7 @@ impl Store {
         self.segments.get(&key).is_some_and(|segment| segment.holders.contains(&client))
     }
 
-    pub fn iterate_crowded_clients(&self, scope: ScopeKey) -> impl Iterator<Item = ClientKey> {
+    pub fn iterate_clients_near_descriptor_limit(&self, scope: ScopeKey) -> impl Iterator<Item = ClientKey> {
         self.clients_near_descriptor_limit
             .range((scope, ClientKey(0))..=(scope, ClientKey(u64::MAX)))
             .map(|(_, key)| *key)
@@ -277,13 +277,17 @@ impl Store {
     }
 
     fn open_file(&mut self, key: SegmentKey, info: SegmentInfo, budget: &mut Budget) {
-        let SegmentInfo { size, encodings, is_settled, fingerprints, base_ids, .. } = info;
+        let SegmentInfo { size, encodings, is_recompressed, fingerprints, base_ids, .. } = info;
         let segment = self.segments.get_mut(&key).expect("the segment is declared");
         let (scope, page_count) = (segment.scope, iterate_pages((*fingerprints).as_ref()).count());
         segment.recharge(scope, size, budget);
         segment.base_ids = base_ids;
-        segment.content =
-            Some(Content { page_count, index_count: (*fingerprints).as_ref().len(), encodings, is_settled });
+        segment.content = Some(Content {
+            page_count,
+            index_count: (*fingerprints).as_ref().len(),
+            encodings,
+            is_recompressed,
+        });
         if !scope.is_private() {
             let shared = self.indexes.entry(scope.key).or_insert_with(|| SharedIndex {
                 index: Index::new(self.index_seed),

@@ -210,7 +210,7 @@ impl Job {
     fn find_whole_block(&self, block: &[SourcePage]) -> Option<SegmentView<'_>> {
         let (file, Rewrite { profile, encodings, .. }) =
             (&self.files[block[0].source_index as usize], &self.rewrite);
-        let is_valid = file.header.is_settled() == (*profile == CompressionProfile::Dense)
+        let is_valid = file.header.is_recompressed() == (*profile == CompressionProfile::Dense)
             && file.header.get_pages_per_block() == profile.get_pages_per_block()
             && encodings.contains_all(file.header.get_encodings())
             && file.base_ids.iter().all(|id| self.bases.for_encoding.iter().any(|base| base.get_id() == *id));
@@ -260,7 +260,7 @@ impl Job {
         Ok(targets)
     }
 
-    /// Finds room for a group whose size is now known, so that no output passes a limit whatever its content.
+    /// Reserves space for a group whose size is now known, so that no output passes a limit whatever its content.
     fn allocate_blocks(
         &self,
         part_index: usize,
@@ -271,13 +271,13 @@ impl Job {
         let pages_per_block = rewrite.profile.get_pages_per_block();
         let bytes = block_bytes
             + block_count * (size_of::<BlockEntry>() + pages_per_block * size_of::<Fingerprint>());
-        let has_room = |index: &usize| {
+        let has_capacity = |index: &usize| {
             let output = &outputs.segments[*index];
             output.bytes + bytes <= rewrite.max_segment_bytes
                 && (output.block_count + block_count) * pages_per_block <= MAX_SEGMENT_PAGES
         };
         let index =
-            outputs.segments.iter().rposition(|output| output.part_index == part_index).filter(has_room);
+            outputs.segments.iter().rposition(|output| output.part_index == part_index).filter(has_capacity);
         // The header, and the rounding to whole pages.
         let bytes = bytes + if index.is_none() { 2 * PAGE_SIZE } else { 0 };
         let index = index.unwrap_or(outputs.segments.len());

@@ -13,7 +13,7 @@ const WATERMARK_DIVISOR: usize = 64;
 /// A paused client returns no headroom, so a small host keeps enough for the minimums of two small VMs.
 const MIN_WITHHELD_BYTES: usize = 16 << 20;
 
-pub struct Outlook<'a> {
+pub struct AllowancePlanner<'a> {
     pub pool: &'a Pool,
     /// The limit less what is committed. A lowered limit or a late client can make it negative.
     pub balance: isize,
@@ -30,7 +30,7 @@ fn get_shortfall(needed_bytes: usize, free_bytes: isize) -> usize {
     needed_bytes.saturating_add_signed(-free_bytes)
 }
 
-impl Outlook<'_> {
+impl AllowancePlanner<'_> {
     /// The balance once the work in progress has ended. No VM spills or is refused for memory that is about to return.
     pub fn get_projected_balance(&self) -> isize {
         let refund_bytes = self.pool.get_total(Total::Held) - self.pool.get_total(Total::Allowances);
@@ -185,7 +185,7 @@ mod tests {
             for (key, account) in (0..).zip(&accounts) {
                 pool.set_standing(ClientKey(key), Some(Standing::new(account, usize::MAX)));
             }
-            let outlook = Outlook {
+            let planner = AllowancePlanner {
                 pool: &pool,
                 balance: (capacity_mib * MIB).cast_signed() - pool.get_committed_bytes().cast_signed(),
                 borrowed_bytes: 0,
@@ -193,9 +193,9 @@ mod tests {
                 unverified_bytes: 0,
                 can_spill: true,
             };
-            if let Some((client, bytes)) = outlook.plan_grant() {
+            if let Some((client, bytes)) = planner.plan_grant() {
                 accounts[usize::from(client.0 == 1)].allowance_bytes += bytes;
-            } else if let Some((client, _, bytes)) = outlook.plan_reclaim() {
+            } else if let Some((client, _, bytes)) = planner.plan_reclaim() {
                 accounts[usize::from(client.0 == 1)].allowance_bytes -= bytes;
             } else {
                 return accounts.map(|account| account.allowance_bytes / MIB);
