@@ -184,6 +184,13 @@ impl ChunkProbe {
         self.refault_count += 1;
     }
 
+    /// Pages have returned that the guest may never touch. They do not show that the eviction was early, and the
+    /// next fine probes look for them first.
+    pub fn record_prefetch(&mut self, now: Instant) {
+        (self.evicted_count, self.is_hot) = (0, false);
+        (self.fine_probe_time, self.last_fine_probe_time) = (Some(now), None);
+    }
+
     /// Records that a huge page was staged whole, but returns as base pages.
     pub fn request_collapse(&mut self) {
         self.needs_collapse = true;

@@ -19,6 +19,7 @@ mod idle_policy;
 mod page_state;
 mod page_table;
 mod pager;
+mod prefetch;
 mod readahead;
 mod restorer;
 mod segment_table;

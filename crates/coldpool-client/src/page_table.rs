@@ -10,6 +10,7 @@ use crate::error::{Context, Error};
 use crate::guest_memory::GuestMemory;
 use crate::idle_policy::ChunkProbe;
 use crate::page_state::PageState;
+use crate::prefetch::FaultCluster;
 use crate::readahead::PassHistory;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -60,6 +61,7 @@ pub struct Chunk {
     /// Counts the returns from the staging area.
     pub return_count: u64,
     pub passes: PassHistory,
+    pub cluster: FaultCluster,
     pub probe: ChunkProbe,
 }
 
@@ -84,6 +86,7 @@ impl Region {
             keep_time: now,
             return_count: 0,
             passes: PassHistory::default(),
+            cluster: FaultCluster::new(now),
             probe: ChunkProbe::new_unscheduled(now),
         };
         Ok(Self { memory, restore_count: 0, entries, chunks: (0..chunk_count).map(create_chunk).collect() })

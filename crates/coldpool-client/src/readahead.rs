@@ -229,6 +229,11 @@ impl Readahead {
         stream.fault_count >= MIN_SEQUENCE_LENGTH && self.clock - stream.last_use < 4 * STREAM_COUNT as u64
     }
 
+    /// Whether the fault that was recorded at `address` continued a sequence.
+    pub fn is_sequential_at(&self, address: usize) -> bool {
+        self.streams.iter().any(|stream| stream.position == address && self.is_sequential(stream))
+    }
+
     /// Replaces the oldest stream, and a sequential one only if there is no other.
     fn add_stream(&mut self, stream: Stream) {
         let indexes = (0..self.streams.len()).filter(|_| self.streams.len() == STREAM_COUNT);

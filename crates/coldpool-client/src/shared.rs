@@ -157,8 +157,7 @@ impl Shared {
     /// Like [`Self::unlock`], and wakes the workers to which a fault has handed work. Giving the lock to a thread
     /// that sleeps would stop all faults until that one runs, so the next running thread gets it.
     pub fn unlock_for_fault(&self, pager: MutexGuard<'_, Pager>) {
-        let (has_disk_faults, step_count) =
-            (pager.faults.has_disk_faults(), pager.readahead.count_useful_workers());
+        let (has_disk_faults, step_count) = (pager.faults.has_disk_faults(), pager.count_speculative_tasks());
         self.unlock_with(pager, drop);
         if has_disk_faults {
             self.disk_condition.notify_one();

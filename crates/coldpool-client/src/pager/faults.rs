@@ -238,6 +238,9 @@ impl Pager {
         if !state.is_charged() {
             self.record_absent_fault(&(address..addresses.end), fault.access);
         }
+        if matches!(state, PageState::Evicted { .. }) {
+            self.record_pool_fault(address, fault.event_time);
+        }
         let claim = Claim { addresses, state };
         self.faults.active.push(claim.clone());
         Some(FaultTask { fault, claim, work })

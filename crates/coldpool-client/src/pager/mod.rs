@@ -8,6 +8,7 @@ mod failures;
 mod faults;
 mod huge_pages;
 mod memory_limit;
+mod prefetching;
 mod regions;
 mod restoring;
 mod spilling;
@@ -40,6 +41,7 @@ use crate::addresses::{Addresses, get_page_range, iterate_pages};
 use crate::allowance::AllowanceController;
 use crate::page_state::{PageState, Transition};
 use crate::page_table::{PageTable, Region};
+use crate::prefetch::Prefetcher;
 use crate::readahead::Readahead;
 use crate::segment_table::SegmentTable;
 use crate::spill_file::SpillFile;
@@ -51,6 +53,7 @@ pub struct Pager {
     pub spill: SpillState,
     pub faults: FaultQueue,
     pub readahead: Readahead,
+    pub prefetcher: Prefetcher,
     /// The event counters; [`Self::get_statistics`] adds the sizes.
     pub counters: ClientStatistics,
     pub allowance: AllowanceController,
@@ -97,6 +100,7 @@ impl Pager {
             spill_file: None,
             spill: SpillState::default(),
             readahead: Readahead::new(!get_kernel().has_bug(&DISCARD_DURING_MAPPING_SPLIT)),
+            prefetcher: Prefetcher::default(),
             counters: ClientStatistics::default(),
             allowance: AllowanceController::default(),
             awaited_bytes: 0,

@@ -49,7 +49,10 @@ impl Pager {
         let useful_count = match kind {
             WorkerKind::Fault => fault_count.min(self.workers.cpu_count),
             WorkerKind::Disk => disk_fault_count,
-            WorkerKind::Readahead => self.readahead.count_useful_workers().min(self.workers.cpu_count),
+            WorkerKind::Readahead => {
+                let prefetch_count = self.prefetcher.count_useful_workers(self.get_prefetch_worker_limit());
+                (self.readahead.count_useful_workers() + prefetch_count).min(self.workers.cpu_count)
+            }
         };
         let bytes = self.workers.get_charge(kind);
         if self.workers.get_count(kind) >= useful_count.min(MAX_WORKER_COUNT) {
@@ -60,6 +63,11 @@ impl Pager {
                 && self.workers.charged_bytes + bytes <= self.get_footprint().get_readahead_limit()
                 && bytes <= self.get_available_buffer_bytes(0)
                 && (kind != WorkerKind::Readahead || self.has_spare_bytes(2 * bytes))
+    }
+
+    /// Prefetching gets only the cores that the VM's faults leave.
+    pub(super) fn get_prefetch_worker_limit(&self) -> usize {
+        self.workers.cpu_count.min(MAX_WORKER_COUNT).saturating_sub(self.workers.get_count(WorkerKind::Fault))
     }
 
     pub fn release_worker(&mut self, kind: WorkerKind) {

@@ -158,6 +158,7 @@ impl FaultWorker {
             let task = pager.begin_next_fault();
             if pager.faults.may_be_discarding(now) {
                 pager.readahead.cancel();
+                pager.prefetcher.cancel();
             }
             new_workers.extend(iter::from_fn(|| pager.reserve_worker(now)));
             let wake_time = pager.faults.get_next_wake_time();

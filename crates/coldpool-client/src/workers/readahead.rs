@@ -20,13 +20,20 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
     let (mut finished_step, mut yielder) = (None, Yielder::default());
     loop {
         let mut pager = shared.lock_pager();
-        finished_step.iter().for_each(|step| pager.finish_readahead_step(step));
-        if pager.readahead.count_useful_workers() == 0 {
+        finished_step.take().iter().for_each(|step| pager.finish_readahead_step(step));
+        if pager.count_speculative_tasks() == 0 {
             shared.readahead_condition.wait_for(&mut pager, IDLE_TIMEOUT);
         }
         let Pager { readahead, table, .. } = &mut *pager;
         let Some(step) = readahead.claim_step(|start| table.is_fresh_huge_chunk(start)) else {
             pager.end_bypass();
+            if let Some((window, plan)) = pager.plan_prefetch() {
+                shared.unlock(pager);
+                restore_pages(shared, &mut loader, &mut yielder, plan, |pager, _| {
+                    pager.prefetcher.finish_window(&window)
+                });
+                continue;
+            }
             pager.release_worker(WorkerKind::Readahead);
             return shared.unlock(pager);
         };

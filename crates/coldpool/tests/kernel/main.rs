@@ -21,6 +21,7 @@ mod overlapping_batches;
 mod owned_segments;
 mod parallel_faults;
 mod pinned_pages;
+mod prefetching;
 mod privileges;
 mod regions;
 mod segment_reservations;
