@@ -85,7 +85,7 @@ pub struct Arguments {
     /// Length of each phase of a latency measurement
     #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = humantime::parse_duration)]
     phase_duration: Duration,
-    /// Measure only unpinned VMs when idle and in a storm (latency row), and only 16 random readers (restore row)
+    /// Measure only isolated VMs (ratio), on 16 cores (storm), unpinned when idle and in a storm (latency), and 16 random readers (restore)
     #[arg(long = "brief")]
     is_brief: bool,
     /// Number of VMs of the terabyte row, each with a thousandth of 1 TiB

@@ -31,7 +31,8 @@ impl Environment<'_> {
     /// The last one is the set-up of a host with mutually distrusting tenants.
     pub fn list_sharing_setups(&self) -> &'static [Sharing] {
         let setups = &[Sharing::OneDomain, Sharing::Isolated, Sharing::IsolatedWithBases];
-        if self.arguments.base_paths.is_empty() { &setups[..2] } else { setups }
+        let setups = if self.arguments.base_paths.is_empty() { &setups[..2] } else { setups };
+        if self.arguments.is_brief { &setups[setups.len() - 1..] } else { setups }
     }
 
     pub fn create_service_spec(&self, vm_specs: &[VmSpec], sharing: Sharing) -> Result<ServiceSpec> {

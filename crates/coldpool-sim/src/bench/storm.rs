@@ -20,7 +20,10 @@ pub fn measure(environment: &Environment) -> Result<Section> {
     let specs = &environment.dump_specs;
     let (&tenant_sharing, other_setups) =
         environment.list_sharing_setups().split_last().expect("there are set-ups");
-    let mut core_counts = CORE_COUNTS.map(|count| count.min(environment.cpus.len())).to_vec();
+    let is_brief = environment.arguments.is_brief;
+    let core_counts = if is_brief { &[REFERENCE_CORE_COUNT][..] } else { &CORE_COUNTS };
+    let mut core_counts: Vec<_> =
+        core_counts.iter().map(|&count| count.min(environment.cpus.len())).collect();
     core_counts.dedup();
     let (mut records, mut points) = (Vec::new(), vec![(0.0, 0.0)]);
     for core_count in core_counts {
@@ -32,8 +35,10 @@ pub fn measure(environment: &Environment) -> Result<Section> {
     for &sharing in other_setups {
         records.push(run_storm(environment, specs.clone(), sharing, core_count)?.0);
     }
-    let many_specs = extend_with_slices(specs, LARGE_FLEET_VM_COUNT, SLICE_BYTES)?;
-    records.push(run_storm(environment, many_specs, tenant_sharing, core_count)?.0);
+    if !is_brief {
+        let many_specs = extend_with_slices(specs, LARGE_FLEET_VM_COUNT, SLICE_BYTES)?;
+        records.push(run_storm(environment, many_specs, tenant_sharing, core_count)?.0);
+    }
     let chart = Chart::Lines {
         title: "Storm throughput".into(),
         x_label: "cores for the service and all clients".into(),
