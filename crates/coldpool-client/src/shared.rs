@@ -13,7 +13,6 @@ use coldpool_linux::waker::Waker;
 use coldpool_protocol::EvictionMode;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::addresses::get_page_range;
 use crate::descriptor_limit::raise_descriptor_limit;
 use crate::error::{Context, Error};
 use crate::guest_memory::KernelHandles;
@@ -166,12 +165,15 @@ impl Shared {
     }
 
     fn unlock_with<'a>(&self, mut pager: MutexGuard<'a, Pager>, unlock: fn(MutexGuard<'a, Pager>)) {
+        let has_resumed_faults = pager.resume_waiting_faults();
         let should_wake = pager.take_wake_request();
         let has_spill_work = pager.spill.take_wake_request();
-        let ready_pages = pager.take_ready_waiters();
         let ready_ranges = pager.take_ready_faults();
         unlock(pager);
-        for addresses in ready_pages.into_iter().map(get_page_range).chain(ready_ranges) {
+        if has_resumed_faults {
+            self.fault_poller.wake_worker();
+        }
+        for addresses in ready_ranges {
             let _ = self.handles.guest_faults.wake(addresses);
         }
         if has_spill_work {

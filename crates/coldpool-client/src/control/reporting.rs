@@ -48,13 +48,14 @@ impl ControlThread {
     }
 
     pub(super) fn report_if_due(&mut self) {
+        let mut pager = self.shared.pager.lock();
+        pager.record_blocked_time(Instant::now());
+        self.shared.unlock(pager);
         if self.shared.pager.lock().has_unreported_failure() {
             self.send_report();
             self.shared.pager.lock().finish_failure_report();
         }
         if self.get_report_deadline().is_some_and(|deadline| deadline <= Instant::now()) {
-            let elapsed = self.reporter.last_report_time.elapsed().min(REPORT_INTERVAL);
-            self.shared.run_step(&mut Yielder::default(), |pager| pager.record_blocked_time(elapsed));
             self.confirm_discards();
             let (now, mut yielder) = (Instant::now(), Yielder::default());
             while self.shared.run_step(&mut yielder, |pager| {

@@ -29,7 +29,7 @@ const PAGE_DISCARD_DURATION: Duration = Duration::from_micros(2);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Fault {
-    address: usize,
+    pub(super) address: usize,
     access: Access,
     /// When the event was read.
     event_time: Instant,
@@ -37,6 +37,8 @@ pub struct Fault {
     may_map_huge_page: bool,
     /// The worker that takes the fault may wait for the disk.
     may_block: bool,
+    /// The time for which it has waited for memory that only a grant could give.
+    pub(super) blocked_duration: Duration,
 }
 
 /// The work of one fault outside the lock.
@@ -109,6 +111,13 @@ impl FaultQueue {
         self.ready.push(addresses);
     }
 
+    /// Queues `faults`, which have waited for memory, before all others. That wait is not part of their latency.
+    pub(super) fn resume_faults(&mut self, faults: &[Fault]) {
+        for fault in faults.iter().rev() {
+            self.pending.push_front(Fault { event_time: Instant::now(), may_block: false, ..*fault });
+        }
+    }
+
     pub fn has_disk_faults(&self) -> bool {
         !self.disk.is_empty()
     }
@@ -150,8 +159,14 @@ impl Pager {
                         true if is_own_thread(thread_id) => Access::Write,
                         true => Access::ReadOrWrite,
                     };
-                    let fault =
-                        Fault { address, access, event_time, may_map_huge_page: true, may_block: false };
+                    let fault = Fault {
+                        address,
+                        access,
+                        event_time,
+                        may_map_huge_page: true,
+                        may_block: false,
+                        blocked_duration: Duration::ZERO,
+                    };
                     self.faults.pending.push_back(fault);
                 }
             }
@@ -280,7 +295,7 @@ impl Pager {
             let chunk = self.get_region_mut(address).get_chunk_range(address);
             return Some((chunk, FaultWork::AllocateChunk));
         }
-        (state.is_charged() || self.request_page_memory(address)).then(|| {
+        (state.is_charged() || self.request_page_memory(fault)).then(|| {
             (get_page_range(address), FaultWork::Restore(self.plan_restore([address], fault.access)))
         })
     }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use coldpool_protocol::footprint::Footprint;
 use coldpool_segment::PAGE_SIZE;
 
+use super::faults::Fault;
 use super::{Pager, RestoreError};
 use crate::allowance::ReclaimKind;
 use crate::page_state::PageState;
@@ -14,27 +15,32 @@ use crate::restorer::MAX_PLAN_PAGES;
 /// A fault that cannot spill fails after this time without a grant. A service restarts much sooner, so either
 /// the budget has no capacity or the service stays down, and a guest that stops is better than one that hangs.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(20);
+/// The control thread runs more often while a fault waits, so a longer interval means that the process was paused.
+const MAX_BLOCKED_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The faults that wait for memory.
 #[derive(Default)]
 pub struct MemoryWaiters {
-    pages: Vec<usize>,
-    /// Set while `pages` is not empty.
+    /// In the order of their arrival.
+    faults: Vec<Fault>,
+    /// Set while `faults` is not empty.
     start_time: Option<Instant>,
-    /// The part of the present wait in which only a grant could have helped.
-    blocked_duration: Duration,
+    /// The last call of [`Pager::record_blocked_time`].
+    record_time: Option<Instant>,
     past_wait_duration: Duration,
     /// The control thread has been woken to free a segment.
     has_release_request: bool,
 }
 
 impl Pager {
-    /// Returns whether the page at `address` may be mapped. If not, its fault is woken once memory is available.
-    pub(super) fn request_page_memory(&mut self, address: usize) -> bool {
+    /// Returns whether the page of `fault` may be mapped. If not, `fault` is resumed once memory is available.
+    pub(super) fn request_page_memory(&mut self, fault: Fault) -> bool {
         let now = *self.growth_time.insert(Instant::now());
         let has_available_bytes = self.has_available_bytes(PAGE_SIZE) && !self.is_allowance_used_up();
-        if !has_available_bytes && !self.memory_waiters.pages.contains(&address) {
-            self.memory_waiters.pages.push(address);
+        if !has_available_bytes
+            && self.memory_waiters.faults.iter().all(|other| other.address != fault.address)
+        {
+            self.memory_waiters.faults.push(fault);
             self.memory_waiters.start_time.get_or_insert(now);
             self.has_wake_request = true;
             self.spill.begin_shortage(now);
@@ -103,24 +109,27 @@ impl Pager {
             + self.get_memory_wait_start().map_or(Duration::ZERO, |time| time.elapsed())
     }
 
-    /// Returns the pages whose faults must be woken, because memory is available now or because they have failed.
-    pub fn take_ready_waiters(&mut self) -> Vec<usize> {
-        if self.memory_waiters.pages.is_empty() {
-            return Vec::new();
+    /// Queues the waiting faults again if memory is available, and fails those that have reached [`GRANT_TIMEOUT`]
+    /// otherwise. Returns whether it has queued one. Waking their threads instead would let other faults take
+    /// the memory first, any number of times.
+    pub fn resume_waiting_faults(&mut self) -> bool {
+        if self.memory_waiters.faults.is_empty() {
+            return false;
         }
-        if self.is_allowance_used_up() {
-            if self.memory_waiters.blocked_duration < GRANT_TIMEOUT {
-                return Vec::new();
-            }
-            self.fail_waiting_pages();
-        } else if self.get_footprint().get_segment_headroom() < PAGE_SIZE.cast_signed() {
-            return Vec::new();
+        let faults = if self.is_allowance_used_up() {
+            self.fail_expired_faults()
+        } else if self.get_footprint().get_segment_headroom() >= PAGE_SIZE.cast_signed() {
+            std::mem::take(&mut self.memory_waiters.faults)
+        } else {
+            Vec::new()
+        };
+        if self.memory_waiters.faults.is_empty() {
+            self.memory_waiters.past_wait_duration = self.get_memory_wait_duration();
+            self.memory_waiters.start_time = None;
+            self.update_shortage();
         }
-        self.memory_waiters.blocked_duration = Duration::ZERO;
-        self.memory_waiters.past_wait_duration = self.get_memory_wait_duration();
-        self.memory_waiters.start_time = None;
-        self.update_shortage();
-        std::mem::take(&mut self.memory_waiters.pages)
+        self.faults.resume_faults(&faults);
+        !faults.is_empty()
     }
 
     /// Whether faults wait for memory that only the service can give.
@@ -128,27 +137,39 @@ impl Pager {
         self.memory_waiters.start_time.is_some() && self.is_allowance_used_up() && !self.can_spill()
     }
 
-    /// Counts `duration` towards the timeout of blocked faults. The caller leaves out time in which the
-    /// process was paused. A disk that hangs may still answer, so that time does not count either.
-    pub fn record_blocked_time(&mut self, duration: Duration) {
-        if self.is_blocked() && self.spill.call_start_time.is_none() {
-            self.memory_waiters.blocked_duration += duration;
+    /// Counts the time since the last call towards the timeout of each blocked fault. A disk that hangs may still
+    /// answer, so that time does not count.
+    pub fn record_blocked_time(&mut self, now: Instant) {
+        let previous_time = self.memory_waiters.record_time.replace(now).max(self.memory_waiters.start_time);
+        if let Some(previous_time) = previous_time
+            && self.is_blocked()
+            && self.spill.call_start_time.is_none()
+        {
+            let duration = now.saturating_duration_since(previous_time).min(MAX_BLOCKED_INTERVAL);
+            self.memory_waiters.faults.iter_mut().for_each(|fault| fault.blocked_duration += duration);
         }
     }
 
-    fn fail_waiting_pages(&mut self) {
-        let (allowance_bytes, cause) = (self.allowance.get_bytes(), self.describe_missing_spill_space());
-        let error = RestoreError::OutOfMemory { allowance_bytes, cause };
-        for address in self.memory_waiters.pages.clone() {
+    /// Poisons the pages of the faults that have reached [`GRANT_TIMEOUT`], and returns those faults.
+    fn fail_expired_faults(&mut self) -> Vec<Fault> {
+        let is_expired = |fault: &mut Fault| fault.blocked_duration >= GRANT_TIMEOUT;
+        let faults: Vec<_> = self.memory_waiters.faults.extract_if(.., is_expired).collect();
+        for fault in &faults {
             if self
                 .table
-                .get_state(address)
+                .get_state(fault.address)
                 .is_some_and(|state| !state.is_charged() && state != PageState::Poisoned)
             {
-                // If the kernel is busy, the repeated fault poisons the page.
-                let _ = self.handle_restore_error(address, &error);
+                let (allowance_bytes, cause) =
+                    (self.allowance.get_bytes(), self.describe_missing_spill_space());
+                // If the kernel is busy, the resumed fault poisons the page.
+                let _ = self.handle_restore_error(
+                    fault.address,
+                    &RestoreError::OutOfMemory { allowance_bytes, cause },
+                );
             }
         }
+        faults
     }
 
     /// Whether a fault or a reclaim waits for pages to leave RAM, to the disk if need be.
@@ -238,5 +259,61 @@ impl Pager {
         } else {
             self.spill.end_shortage();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use coldpool_linux::userfaultfd::Event;
+
+    use super::*;
+    use crate::allowance::AllowanceController;
+    use crate::pager::FaultTask;
+    use crate::test_support::create_shared;
+
+    fn begin_write_faults(pager: &mut Pager, addresses: &[usize]) -> Option<FaultTask> {
+        let events = addresses.iter().map(|&address| Event::Fault { address, is_write: true, thread_id: 0 });
+        pager.record_events(events, Instant::now());
+        pager.begin_next_fault()
+    }
+
+    /// Advances `time` in the steps of a running control thread.
+    fn record_blocked_seconds(pager: &mut Pager, time: &mut Instant, second_count: usize) {
+        for _ in 0..second_count {
+            *time += Duration::from_secs(1);
+            pager.record_blocked_time(*time);
+        }
+    }
+
+    #[test]
+    fn oldest_fault_gets_a_grant_first_and_each_other_fails_at_its_own_timeout() {
+        let (shared, mapping) = create_shared(1);
+        let mut pager = shared.pager.lock();
+        pager.allowance = AllowanceController::default();
+        let used_bytes = pager.get_footprint().get_used_bytes();
+        pager.allowance.add_grant(used_bytes);
+        let pages = [0, 10, 20].map(|index| mapping.get_addresses().start + index * PAGE_SIZE);
+        let list_poisoned =
+            |pager: &Pager| pager.list_pages(&mapping.get_addresses(), |state| state == PageState::Poisoned);
+
+        assert!(begin_write_faults(&mut pager, &pages[..2]).is_none());
+        let mut time = Instant::now() + Duration::from_secs(60);
+        record_blocked_seconds(&mut pager, &mut time, 11);
+        pager.allowance.add_grant(PAGE_SIZE);
+        assert!(pager.resume_waiting_faults());
+        assert_eq!(
+            begin_write_faults(&mut pager, &pages[2..]).map(|task| task.get_address()),
+            Some(pages[0])
+        );
+        assert!(pager.begin_next_fault().is_none());
+
+        for (second_count, expected_pages) in
+            [(8, &pages[1..1]), (1, &pages[1..2]), (10, &pages[1..2]), (1, &pages[1..])]
+        {
+            record_blocked_seconds(&mut pager, &mut time, second_count);
+            pager.resume_waiting_faults();
+            assert_eq!(list_poisoned(&pager), expected_pages);
+        }
+        assert_eq!(pager.get_memory_wait_start(), None);
     }
 }
