@@ -184,7 +184,7 @@ impl Client {
 
     /// Treats `addresses` as cold now, and returns the number of pages that left RAM. That is fewer than
     /// the range has if pages are in use, the service refuses, or `timeout` passes. Other threads may read
-    /// and write the range meanwhile.
+    /// and write the range meanwhile. Spilled pages that can return to the pool are waited for, and count.
     pub fn evict_range(&self, addresses: Range<usize>, timeout: Duration) -> Result<usize, Error> {
         let deadline = Instant::now().checked_add(timeout);
         let ranges = self.split_by_region(addresses)?;

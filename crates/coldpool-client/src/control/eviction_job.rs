@@ -56,6 +56,8 @@ pub struct EvictionJob {
     pub origin: JobOrigin,
     /// Each range lies in one region.
     ranges: VecDeque<Addresses>,
+    /// All ranges of an explicit eviction.
+    requested_ranges: Vec<Addresses>,
     /// This many of the first `ranges` have yet to be searched for clean pages.
     unsearched_count: usize,
     /// Parts of huge pages that did not split, and for the operator pinned pages too. They are in no batch and not
@@ -71,8 +73,10 @@ pub struct EvictionJob {
 
 impl EvictionJob {
     pub fn new(origin: JobOrigin, ranges: Vec<Addresses>) -> Self {
+        let is_explicit = matches!(origin, JobOrigin::Caller { .. } | JobOrigin::Operator { .. });
         Self {
             origin,
+            requested_ranges: if is_explicit { ranges.clone() } else { Vec::new() },
             unsearched_count: ranges.len(),
             ranges: ranges.into(),
             busy_parts: Vec::new(),
@@ -177,6 +181,17 @@ impl EvictionJob {
         evicted_pages.sort_unstable();
         let ranges = parts.iter().flat_map(|part| subtract_pages(part, &evicted_pages));
         self.ranges = ranges.chain(self.ranges.drain(..)).collect();
+    }
+
+    /// Spilled pages pass through RAM on their way to the pool, so an explicit eviction that ended without them
+    /// would leave them resident. Queues those that have returned, and returns whether the job must continue.
+    pub fn requeue_unspilled_pages(&mut self, shared: &Shared) -> bool {
+        let mut pager = shared.pager.lock();
+        self.ranges.extend(self.requested_ranges.iter().flat_map(|range| pager.take_restored_pages(range)));
+        // A batch lists its pages in ascending order.
+        self.ranges.make_contiguous().sort_unstable_by_key(|range| range.start);
+        !self.ranges.is_empty()
+            || shared.is_connected() && self.requested_ranges.iter().any(|range| pager.expects_unspill(range))
     }
 
     /// Says what remains after the last retry.

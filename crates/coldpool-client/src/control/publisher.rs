@@ -26,6 +26,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// this often, at this interval, before it gives up.
 const MAX_RETRY_COUNT: usize = 8;
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// How often an explicit eviction looks for pages that have returned from the disk.
+const UNSPILL_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 enum Exchange {
@@ -174,6 +176,10 @@ impl Publisher {
                 break;
             }
             let page_count = job.skip_to_candidates(shared);
+            if page_count == 0 && job.requeue_unspilled_pages(shared) {
+                self.retry_time = Some(now + UNSPILL_POLL_INTERVAL);
+                break;
+            }
             if page_count == 0 {
                 match (job.requeue_busy_parts(), job.describe_busy_parts()) {
                     (Some(delay), _) => self.retry_time = Some(Instant::now() + delay),

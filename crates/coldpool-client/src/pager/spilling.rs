@@ -9,7 +9,7 @@ use coldpool_protocol::footprint::{PUBLICATION_MARGIN, SPILL_BATCH_PAGES};
 use coldpool_segment::{PAGE_SIZE, Page, find_fill_pattern};
 
 use super::{Pager, RestorePlan};
-use crate::addresses::{Addresses, get_page_range, iterate_pages};
+use crate::addresses::{Addresses, get_page_range, intersect, iterate_pages};
 use crate::allowance::SpillStatus;
 use crate::page_state::{Access, PageState, Ticket, Transition};
 use crate::page_table::Chunk;
@@ -59,6 +59,10 @@ pub struct SpillState {
     pub is_shut_down: bool,
     /// Pages that have returned from the disk, for the publisher.
     pub restored_pages: Vec<Addresses>,
+    /// A batch is between [`Pager::select_spill_batch`] and [`Pager::finish_spill_batch`].
+    is_writing: bool,
+    /// A page of the last batch did not return.
+    has_read_failure: bool,
     /// The client may publish, and its last attempts have not failed.
     pub can_compress: bool,
     /// When a commit last freed memory.
@@ -150,17 +154,39 @@ impl Pager {
         }
     }
 
-    /// Pages return only while they leave the memory that compression would otherwise have to free.
     fn should_unspill(&self, now: Instant) -> bool {
-        let bytes = UNSPILL_BATCH_PAGES * PAGE_SIZE;
         self.table.get_counts().spilled > 0
             && self.spill.read_time.is_none_or(|time| time <= now)
-            && self.allowance.get_spill_status() != SpillStatus::Failed
             && self.allowance.get_reclaim_kind().is_none()
+            && self.can_unspill()
+    }
+
+    /// Pages return only while they leave the memory that compression would otherwise have to free.
+    fn can_unspill(&self) -> bool {
+        let bytes = UNSPILL_BATCH_PAGES * PAGE_SIZE;
+        self.allowance.get_spill_status() != SpillStatus::Failed
             // An explicit restore reads them in file order.
             && self.awaited_bytes == 0
             && (self.get_free_bytes() >= 2 * self.get_low_watermark() + bytes || self.has_full_allowance())
             && self.get_footprint().get_segment_headroom() >= bytes.cast_signed()
+    }
+
+    /// Whether pages of `addresses` may be about to return from the disk, given a connection to the service.
+    pub fn expects_unspill(&self, addresses: &Addresses) -> bool {
+        let has_spilled_pages = || {
+            self.table.get_counts().spilled > 0
+                && self.iterate_chunks(addresses.clone()).any(|(_, chunk)| chunk.counts.spilled > 0)
+        };
+        self.can_unspill() && !self.spill.has_read_failure && (self.spill.is_writing || has_spilled_pages())
+    }
+
+    /// Takes the parts of [`SpillState::restored_pages`] that lie in `addresses`.
+    pub fn take_restored_pages(&mut self, addresses: &Addresses) -> Vec<Addresses> {
+        let overlaps = |run: &mut Addresses| !intersect(run, addresses).is_empty();
+        let runs: Vec<_> = self.spill.restored_pages.extract_if(.., overlaps).collect();
+        let remainders = runs.iter().flat_map(|run| [run.start..addresses.start, addresses.end..run.end]);
+        self.spill.restored_pages.extend(remainders.filter(|run| !run.is_empty()));
+        runs.iter().map(|run| intersect(run, addresses)).collect()
     }
 
     /// Plans the restore of the next spilled pages, which lie in one chunk.
@@ -182,7 +208,8 @@ impl Pager {
     /// only an access to it stops the VM.
     pub fn finish_unspill_batch(&mut self, plan: RestorePlan, contents: &mut [Page]) {
         let pages: Vec<_> = plan.pages.iter().map(|page| page.address).collect();
-        if !self.finish_restore(plan, contents).is_empty() {
+        self.spill.has_read_failure = !self.finish_restore(plan, contents).is_empty();
+        if self.spill.has_read_failure {
             self.spill.read_time = Some(Instant::now() + SPILL_PERIOD);
         }
         let runs = pages.chunk_by(|first, second| first + PAGE_SIZE == *second);
@@ -291,6 +318,7 @@ impl Pager {
         let pages: Vec<_> = states.filter(|(_, state)| state.is_staged()).take(page_count).collect();
         let ticket = Ticket(FIRST_TICKET + self.spill.batch_count);
         self.spill.batch_count += 1;
+        self.spill.is_writing = true;
         for &(address, state) in &pages {
             // The service may never answer the request that has the page.
             if let PageState::Publishing(request_ticket) = state {
@@ -328,6 +356,7 @@ impl Pager {
 
     /// Frees the pages that were written and have kept their ticket. The others stay in RAM.
     pub fn finish_spill_batch(&mut self, batch: &SpillBatch, writer: &mut SpillWriter, is_written: bool) {
+        self.spill.is_writing = false;
         let Some(spill_file) = &mut self.spill_file else { return };
         for (address, location) in writer.finish_batch(spill_file) {
             if is_written && self.table.get_state(address) == Some(PageState::Publishing(batch.ticket)) {

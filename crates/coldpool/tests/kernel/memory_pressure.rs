@@ -100,3 +100,36 @@ fn spilled_pages_return_to_the_pool_when_memory_is_available() {
         vm.verify_all()
     });
 }
+
+#[test]
+fn explicit_eviction_takes_the_pages_that_return_from_the_disk() {
+    run_isolated(|| {
+        for is_return_early in [true, false] {
+            let (mut service, vm, _) = MockService::start_with_spill_file(PAGE_COUNT / 4)?;
+            service.peer.send_message(&ServiceMessage::SetEvictionMode(EvictionMode::Off))?;
+            reclaim_unused_allowance(&mut service)?;
+            assert!(service.reclaim_allowance(MIB, true)?.statistics.spilled_bytes > 0);
+            service.peer.send_message(&ServiceMessage::SetEvictionMode(EvictionMode::On))?;
+            let evicted_count = evict_with(&vm, vm.get_all_pages(), || {
+                // The first request passes the spilled pages, which have no memory to return to.
+                let mut pages = service.receive_request()?;
+                service.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB })?;
+                wait_until(TIMEOUT, "the return of spilled pages", || {
+                    Ok(!is_return_early || vm.client.get_statistics().spilled_bytes == 0)
+                })?;
+                let mut remaining_count = PAGE_COUNT / 4;
+                loop {
+                    service.publish_pages(&pages)?;
+                    remaining_count -= pages.len();
+                    if remaining_count == 0 {
+                        return Ok(());
+                    }
+                    pages = service.receive_request()?;
+                }
+            })?;
+            assert_eq!((evicted_count, vm.client.get_statistics().resident_bytes), (PAGE_COUNT / 4, 0));
+            vm.verify_all()?;
+        }
+        Ok(())
+    });
+}
