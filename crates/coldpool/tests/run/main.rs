@@ -11,6 +11,7 @@ mod program;
 mod qemu;
 mod qemu_features;
 mod races;
+mod read_only_pass;
 mod rollout;
 mod segments;
 mod service_lifecycle;

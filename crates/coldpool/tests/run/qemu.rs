@@ -10,6 +10,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use coldpool_sim::{ChildProcess, wait_until};
+use procfs::process::{Process, VmFlags};
 use rustix::process::{PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 use crate::pool::{LineChannel, Pool, TIMEOUT};
@@ -30,6 +31,13 @@ static SMALL_IMAGE_DIRECTORY: LazyLock<PathBuf> = LazyLock::new(|| {
     }
     directory
 });
+
+/// Returns the RSS of guest RAM and of its staging areas in the QEMU process `pid`.
+pub fn measure_resident_bytes(pid: u32) -> Result<usize> {
+    let maps = Process::new(pid.cast_signed())?.smaps()?;
+    let maps = maps.iter().map(|map| &map.extension).filter(|map| map.vm_flags.contains(VmFlags::UM));
+    Ok(maps.map(|map| map.map["Rss"]).sum::<u64>().try_into()?)
+}
 
 pub struct GuestSpec {
     pub name: String,

@@ -3,24 +3,16 @@
 use anyhow::{Context, Result};
 use coldpool_linux::kernel::VERSION_VARIABLE;
 use coldpool_sim::wait_until;
-use procfs::process::{Process, VmFlags};
 
 use crate::pool::{MIB, Pool, TIMEOUT};
-use crate::qemu::{Guest, GuestSpec, SMALL_GUEST_QUERY};
-
-/// Returns the RSS of guest RAM and of its staging areas.
-fn measure_resident_bytes(guest: &Guest) -> Result<usize> {
-    let maps = Process::new(guest.pid.cast_signed())?.smaps()?;
-    let maps = maps.iter().map(|map| &map.extension).filter(|map| map.vm_flags.contains(VmFlags::UM));
-    Ok(maps.map(|map| map.map["Rss"]).sum::<u64>().try_into()?)
-}
+use crate::qemu::{Guest, GuestSpec, SMALL_GUEST_QUERY, measure_resident_bytes};
 
 /// Waits until the status is within 3% of the kernel's resident bytes, and returns those.
 fn wait_for_agreement(pool: &mut Pool, guest: &Guest) -> Result<usize> {
     let (mut reported_bytes, mut measured_bytes) = (0, 0);
     let result = wait_until(TIMEOUT, "the status to agree with the kernel", || {
         reported_bytes = pool.wait_for_vm(&guest.name, |_| true)?.usage.statistics.resident_bytes;
-        measured_bytes = measure_resident_bytes(guest)?;
+        measured_bytes = measure_resident_bytes(guest.pid)?;
         Ok(reported_bytes.abs_diff(measured_bytes) <= measured_bytes * 3 / 100)
     });
     let summary = format!("{} reports {reported_bytes} resident bytes, and has {measured_bytes}", guest.name);
