@@ -6,6 +6,7 @@ mod admission;
 mod bad_messages;
 mod balloon;
 mod clean_pages;
+mod compaction_requests;
 mod compatibility;
 mod concurrent_faults;
 mod corruption;

@@ -202,8 +202,8 @@ impl Compaction {
         };
         let served_bytes = if is_served { std::mem::take(&mut history.requested_bytes) } else { 0 };
         self.counters.requested_bytes -= served_bytes;
-        self.counters.skipped_bytes +=
-            if outcome == Outcome::Failed && segment.is_some() { served_bytes } else { 0 };
+        let is_held = segment.is_some_and(|segment| !segment.holders.is_empty());
+        self.counters.skipped_bytes += if outcome == Outcome::Failed && is_held { served_bytes } else { 0 };
     }
 
     /// Starts a round for the first scope in the queue, if it needs one. Returns false if no scope can have a turn.
