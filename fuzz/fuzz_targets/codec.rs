@@ -26,7 +26,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let profile = if selector < 160 { CompressionProfile::Fast } else { CompressionProfile::Dense };
         let mut encoder = BlockEncoder::new(profile, EncodingSet::SUPPORTED);
         let (encoding, block) = encoder.encode_block(&pages);
-        decoder.load_block(encoding, block, page_count).unwrap();
+        decoder.load_block(encoding, &block, page_count).unwrap();
         for (index, page) in pages.iter().enumerate() {
             assert!(
                 decoder.decode_page(index).unwrap() == Some(page),

@@ -134,6 +134,18 @@ impl<S: SegmentSource + ?Sized> Base<S> {
         self.find_equal_page(fingerprint).is_some()
     }
 
+    /// Loads what [`Self::find_equal_page`] reads into the CPU cache. In loops this short, the misses overlap.
+    pub(crate) fn prefetch_pages(&self, fingerprints: &[Fingerprint]) {
+        let keys = || fingerprints.iter().map(|fingerprint| fingerprint.to_u64());
+        let buckets: Vec<_> = keys().map(|key| self.read_bucket(key)).collect();
+        let pages: Vec<_> =
+            buckets.iter().zip(keys()).flat_map(|(bucket, key)| bucket.find_pages(key)).collect();
+        let entries: Vec<_> = pages.into_iter().filter_map(|page| self.read_entry(page)).collect();
+        for offset in entries.iter().filter_map(|entry| entry.offset.get().try_into().ok()) {
+            let _ = self.source.read_bytes(offset, &mut [0]);
+        }
+    }
+
     pub(crate) fn find_equal_page(&self, fingerprint: Fingerprint) -> Option<PageIndex> {
         self.read_bucket(fingerprint.to_u64())
             .find_pages(fingerprint.to_u64())

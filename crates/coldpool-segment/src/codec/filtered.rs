@@ -66,11 +66,13 @@ impl Streams {
     /// Chooses a filter, appends the parameter and body of the record of `page`, and returns its tag.
     fn append_filtered_page(&mut self, page: &Page, earlier_pages: &[Page]) -> u8 {
         let mut body = *page;
-        let base = pointers::find_base(page);
+        // Text has no zero byte, and pointers and counters nearly always do.
+        let has_words = memchr::memchr(0, page).is_some();
+        let base = has_words.then(|| pointers::find_base(page)).flatten();
         if let Some(base) = base {
             pointers::make_relative(&mut body, base);
         }
-        if let Some(predictor) = delta::choose_predictor(page, earlier_pages, &body) {
+        if has_words && let Some(predictor) = delta::choose_predictor(page, earlier_pages, &body) {
             let (tag, parameter) = match predictor {
                 Predictor::EarlierPage { distance } => (PAGE_DELTA, distance),
                 Predictor::EarlierWord { stride } => (STRIDE_DELTA, stride),

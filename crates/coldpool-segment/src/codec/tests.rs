@@ -16,7 +16,7 @@ const PROFILES: [CompressionProfile; 2] = [CompressionProfile::Fast, Compression
 fn encode_and_verify(encoder: &mut BlockEncoder, pages: &[Page]) -> (Encoding, Vec<u8>) {
     let (encoding, bytes) = encoder.encode_block(pages);
     assert!(bytes.len() <= size_of_val(pages));
-    assert!(decode_block(encoding, bytes, pages.len()).unwrap() == pages, "{encoding:?} changed the pages");
+    assert!(decode_block(encoding, &bytes, pages.len()).unwrap() == pages, "{encoding:?} changed the pages");
     (encoding, bytes.to_vec())
 }
 
@@ -111,7 +111,7 @@ proptest! {
             let result = decode_all_pages(&mut decoder);
             prop_assert!(is_loaded || result?.is_empty());
         }
-        decoder.load_block(encoding, bytes, pages.len())?;
+        decoder.load_block(encoding, &bytes, pages.len())?;
         prop_assert!(decode_all_pages(&mut decoder)? == pages);
     }
 
@@ -123,7 +123,7 @@ proptest! {
         let mut decoder = BlockDecoder::default();
         for (pages, indexes) in blocks {
             let (encoding, bytes) = encoder.encode_block(&pages);
-            decoder.load_block(encoding, bytes, pages.len())?;
+            decoder.load_block(encoding, &bytes, pages.len())?;
             for index in indexes {
                 prop_assert!(decoder.decode_page(index)? == pages.get(index), "page {index} differs");
             }
