@@ -69,6 +69,10 @@ impl ValidatedSegment {
         self.file.get_size() / self.header.get_index_count().max(1)
     }
 
+    pub fn get_block_index(&self, page: PageIndex) -> usize {
+        page.to_usize() / self.header.get_pages_per_block()
+    }
+
     pub fn get_file(&self) -> &SealedFile {
         &self.file
     }

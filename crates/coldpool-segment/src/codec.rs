@@ -25,7 +25,7 @@ use zstd::zstd_safe::{CCtx, CParameter, find_frame_compressed_size};
 pub(crate) use self::decompressor::Decompressor;
 use self::matcher::BaseMatcher;
 pub(crate) use self::references::{BlockLayout, Reference, apply_delta, split_base_ids};
-use crate::{Base, MAX_BASES, MAX_BLOCK_PAGES, PAGE_SIZE, Page};
+use crate::{Base, BaseLocation, Fingerprint, MAX_BASES, MAX_BLOCK_PAGES, PAGE_SIZE, Page};
 
 /// Stored representation of a block. The values are part of the segment format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -136,24 +136,50 @@ impl BlockEncoder {
         }
     }
 
+    /// Returns, for each of `fingerprints`, an intact base page that has it. The caller need not read such a page.
+    pub fn find_base_pages(&mut self, fingerprints: &[Fingerprint]) -> Vec<Option<BaseLocation>> {
+        match &mut self.matcher {
+            Some(matcher) => matcher.find_equal_pages(fingerprints),
+            None => vec![None; fingerprints.len()],
+        }
+    }
+
     /// Encodes one block of at most [`MAX_BLOCK_PAGES`] pages. The result is never longer than `pages`.
-    pub fn encode_block<'a>(&'a mut self, pages: &'a [Page]) -> (Encoding, &'a [u8]) {
+    pub fn encode_block(&mut self, pages: &[Page]) -> (Encoding, Vec<u8>) {
+        let fingerprints: Vec<_> = pages.iter().map(Fingerprint::compute).collect();
+        let base_pages = self.find_base_pages(&fingerprints);
+        let other_pages = pages.iter().zip(&base_pages).filter(|(_, base_page)| base_page.is_none());
+        let other_pages: Vec<_> = other_pages.map(|(page, _)| *page).collect();
+        let (encoding, bytes) = self.encode_partial_block(&base_pages, &other_pages);
+        (encoding, bytes.to_vec())
+    }
+
+    /// Like [`Self::encode_block`]. `base_pages` comes from [`Self::find_base_pages`], and `pages` has one page for each `None` in it.
+    pub fn encode_partial_block<'a>(
+        &'a mut self,
+        base_pages: &[Option<BaseLocation>],
+        pages: &'a [Page],
+    ) -> (Encoding, &'a [u8]) {
         let Some(matcher) = &mut self.matcher else { return self.inner_encoder.encode_block(pages) };
         self.inner_pages.resize(self.inner_pages.len().max(pages.len()), [0; PAGE_SIZE]);
-        let (mut references, mut inner_count) = ([Reference::None; MAX_BLOCK_PAGES], 0);
-        let references = &mut references[..pages.len()];
-        for (page, reference) in pages.iter().zip(references.iter_mut()) {
-            *reference = matcher.match_page(page, &mut self.inner_pages[inner_count]);
-            inner_count += usize::from(reference.has_inner_page());
+        let mut other_pages = pages.iter().zip(&mut self.inner_pages);
+        let mut references = [Reference::None; MAX_BLOCK_PAGES];
+        let references = &mut references[..base_pages.len()];
+        for (base_page, reference) in base_pages.iter().zip(references.iter_mut()) {
+            *reference = base_page.map(Reference::Equal).unwrap_or_else(|| {
+                let (page, inner_page) = other_pages.next().expect("there is a page for each None");
+                matcher.match_page(page, inner_page)
+            });
         }
         if references.iter().all(|reference| *reference == Reference::None) {
             return self.inner_encoder.encode_block(pages);
         }
-        let (inner_encoding, inner_bytes) = self.inner_encoder.encode_block(&self.inner_pages[..inner_count]);
+        let (inner_encoding, inner_bytes) = self.inner_encoder.encode_block(&self.inner_pages[..pages.len()]);
         self.output.clear();
         references::write_prefix(references, inner_encoding, &mut self.output);
         self.output.extend_from_slice(inner_bytes);
-        if self.output.len() < size_of_val(pages) {
+        // A reference is far shorter than its page, so only a block without base pages can be too long.
+        if self.output.len() < base_pages.len() * PAGE_SIZE {
             (Encoding::BaseRelative, &self.output)
         } else {
             (Encoding::Raw, pages.as_flattened())
@@ -176,7 +202,33 @@ impl InnerEncoder {
         for parameter in profile.get_zstd_parameters() {
             context.set_parameter(parameter).expect("the zstd parameters are constants in their range");
         }
-        let streams = filtered::Streams::new(profile.get_pages_per_block());
+        let name = if profile == CompressionProfile::Fast { "X_FAST" } else { "X_DENSE" };
+        if profile == CompressionProfile::Dense {
+            use zstd::zstd_safe::{ParamSwitch, Strategy};
+            for parameter in [CParameter::Strategy(Strategy::ZSTD_lazy), CParameter::SearchLog(3), CParameter::UseRowMatchFinder(ParamSwitch::Disable)] {
+                context.set_parameter(parameter).unwrap();
+            }
+        }
+        let mut min_zero_count = 1;
+        for item in std::env::var(name).unwrap_or_default().split_whitespace() {
+            use zstd::zstd_safe::{Strategy::*, ParamSwitch};
+            let value: i32 = item[1..].parse().unwrap();
+            let parameter = match &item[..1] {
+                "z" => { min_zero_count = value as usize; continue }
+                "l" => CParameter::CompressionLevel(value),
+                "m" => CParameter::MinMatch(value as u32),
+                "h" => CParameter::HashLog(value as u32),
+                "c" => CParameter::ChainLog(value as u32),
+                "s" => CParameter::SearchLog(value as u32),
+                "t" => CParameter::TargetLength(value as u32),
+                "y" => CParameter::Strategy([ZSTD_fast, ZSTD_dfast, ZSTD_greedy, ZSTD_lazy, ZSTD_lazy2][value as usize - 1]),
+                "r" => CParameter::UseRowMatchFinder([ParamSwitch::Disable, ParamSwitch::Enable][value as usize]),
+                _ => CParameter::LiteralCompressionMode(ParamSwitch::Disable),
+            };
+            context.set_parameter(parameter).unwrap();
+        }
+        let mut streams = filtered::Streams::new(profile.get_pages_per_block());
+        streams.min_zero_count = min_zero_count;
         Self { profile, allowed_encodings, context, streams, output: Vec::new() }
     }
 

@@ -18,6 +18,9 @@ const SCAN_STEP_SIZE: usize = 8 * CHUNK_SIZE;
 /// Bounds the memory of pending moves, and the scans of a round that moves every page, whatever the VM's size.
 const PAGES_PER_PENDING_MOVE: usize = 32;
 
+/// Each caches one source block, since consecutive target blocks return to the same few.
+const SOURCE_READER_COUNT: usize = 4;
+
 /// Returns, for each of `ids`, the bitmap of its referenced pages.
 ///
 /// A kept page gives up its reference here. It may have been written, and copying it would only cost time and
@@ -112,7 +115,8 @@ fn validate_moves(
 ) -> Vec<(PageIndex, PageReference)> {
     let Some(Some((_, source))) = resolve_segments(shared, &[source_id]).pop() else { return Vec::new() };
     let targets = resolve_segments(shared, target_ids);
-    let (mut source_reader, mut target_reader) = (PageReader::default(), PageReader::default());
+    let mut source_readers: [PageReader; SOURCE_READER_COUNT] = Default::default();
+    let mut target_reader = PageReader::default();
     let mut yielder = Yielder::default();
     let move_count = moves.len();
     // The target's blocks are the larger ones, so they are read in order.
@@ -120,10 +124,11 @@ fn validate_moves(
     let validate_move = |(source_page, reference): (PageIndex, PageReference)| {
         yielder.yield_if_due();
         let (_, target) = targets.get(usize::from(reference.segment_index))?.as_ref()?;
+        let source_reader = &mut source_readers[source.get_block_index(source_page) % SOURCE_READER_COUNT];
         // A block that was copied unchanged needs no decoding.
-        let is_equal = source.read_encoded_page(&mut source_reader, source_page).ok()?
+        let is_equal = source.read_encoded_page(source_reader, source_page).ok()?
             == target.read_encoded_page(&mut target_reader, reference.page).ok()?
-            || source.read_page(&mut source_reader, source_page).ok()?
+            || source.read_page(source_reader, source_page).ok()?
                 == target.read_page(&mut target_reader, reference.page).ok()?;
         is_equal.then_some((source_page, reference))
     };

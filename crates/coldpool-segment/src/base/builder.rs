@@ -35,6 +35,12 @@ impl Default for BasePageEncoder {
 impl BasePageEncoder {
     pub fn encode_page(&mut self, page: &Page) -> EncodedBasePage {
         let mut buffer = [0; PAGE_SIZE - 1];
+        if std::env::var_os("X_LZ4").is_some() {
+            let mode = lz4::block::CompressionMode::HIGHCOMPRESSION(12);
+            let bytes = lz4::block::compress(page, Some(mode), false).expect("a page is short enough");
+            let bytes = if bytes.len() < PAGE_SIZE && !bytes.starts_with(b"\x28\xb5\x2f\xfd") { bytes } else { page.to_vec() };
+            return EncodedBasePage { fingerprint: Fingerprint::compute(page), features: Features::compute(page), bytes };
+        }
         // zstd fails when its frame does not fit in `buffer`.
         let bytes =
             self.0.compress2(&mut buffer[..], page).map_or(&page[..], |length| &buffer[..length]).to_vec();

@@ -134,6 +134,17 @@ impl<S: SegmentSource + ?Sized> Base<S> {
         self.find_equal_page(fingerprint).is_some()
     }
 
+    /// Loads what [`Self::find_equal_page`] reads into the CPU cache. In loops this short, the misses overlap.
+    pub(crate) fn prefetch_pages(&self, fingerprints: &[Fingerprint]) {
+        let keys = || fingerprints.iter().map(|fingerprint| fingerprint.to_u64());
+        let buckets: Vec<_> = keys().map(|key| self.read_bucket(key)).collect();
+        let pages: Vec<_> = buckets.iter().zip(keys()).flat_map(|(bucket, key)| bucket.find_pages(key)).collect();
+        let entries: Vec<_> = pages.into_iter().filter_map(|page| self.read_entry(page)).collect();
+        for offset in entries.iter().filter_map(|entry| entry.offset.get().try_into().ok()) {
+            let _ = self.source.read_bytes(offset, &mut [0]);
+        }
+    }
+
     pub(crate) fn find_equal_page(&self, fingerprint: Fingerprint) -> Option<PageIndex> {
         self.read_bucket(fingerprint.to_u64())
             .find_pages(fingerprint.to_u64())
@@ -178,6 +189,8 @@ impl<S: SegmentSource + ?Sized> Base<S> {
         let bytes = self.read_encoded_page(index, buffer)?;
         if bytes.len() == PAGE_SIZE {
             page.copy_from_slice(bytes);
+        } else if !bytes.starts_with(b"\x28\xb5\x2f\xfd") {
+            lz4::block::decompress_to_buffer(bytes, Some(4096), page)?;
         } else if decompressor.decompress(page, bytes) != Some(PAGE_SIZE) {
             return Err(BaseError::Page { id: self.get_id(), page: index });
         }

@@ -10,6 +10,8 @@
 
 use std::slice;
 
+use multiversion::multiversion;
+
 use crate::{PAGE_SIZE, Page};
 
 const WORD_COUNT: usize = PAGE_SIZE / 8;
@@ -65,6 +67,7 @@ pub fn is_similar(page: &Page, base_page: &Page) -> bool {
 
 /// Finds the page with the most equal words, where equality of the page offset bits, which
 /// randomization preserves, counts most.
+#[multiversion(targets = "simd")]
 fn find_similar_page(page: &Page, earlier_pages: &[Page]) -> Option<Predictor> {
     let count_mismatches = |other: &Page| -> u32 {
         let word_pairs = page.as_chunks().0.iter().zip(other.as_chunks().0);
@@ -73,11 +76,17 @@ fn find_similar_page(page: &Page, earlier_pages: &[Page]) -> Option<Predictor> {
             .map(|bits| 4 * u32::from(bits & 0xfff != 0) + u32::from(bits != 0))
             .sum()
     };
-    let (_, distance) = earlier_pages.iter().rev().map(count_mismatches).zip(1..=u8::MAX).min()?;
+    let mut best = None;
+    for (other, distance) in earlier_pages.iter().rev().zip(1..=u8::MAX) {
+        let score = (count_mismatches(other), distance);
+        best = Some(best.map_or(score, |best: (u32, u8)| best.min(score)));
+    }
+    let (_, distance) = best?;
     Some(Predictor::EarlierPage { distance })
 }
 
 /// Finds the stride at which the most words continue a non-constant arithmetic progression.
+#[multiversion(targets = "simd")]
 fn find_stride(words: &Words) -> Option<Predictor> {
     #[expect(
         clippy::cast_possible_truncation,
@@ -88,8 +97,11 @@ fn find_stride(words: &Words) -> Option<Predictor> {
         let triples = halves.iter().zip(&halves[stride..]).zip(&halves[2 * stride..]);
         triples.map(|((a, b), c)| u32::from((a != b) & (b.wrapping_sub(*a) == c.wrapping_sub(*b)))).sum()
     };
-    let counts = (1..=MAX_STRIDE).rev().map(|stride| (count_progressions(stride.into()), stride));
-    let (count, stride) = counts.max_by_key(|(count, _)| *count)?;
+    let mut counts = [(0, 0); MAX_STRIDE as usize];
+    for (count, stride) in counts.iter_mut().zip((1..=MAX_STRIDE).rev()) {
+        *count = (count_progressions(stride.into()), stride);
+    }
+    let (count, stride) = counts.into_iter().max_by_key(|(count, _)| *count)?;
     (count >= MIN_PROGRESSION_COUNT).then_some(Predictor::EarlierWord { stride })
 }
 

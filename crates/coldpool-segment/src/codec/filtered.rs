@@ -35,13 +35,14 @@ const MIN_CALL_COUNT: usize = 8;
 pub struct Streams {
     pub main: Vec<u8>,
     pub hex: Vec<u8>,
+    pub min_zero_count: usize,
 }
 
 impl Streams {
     /// Reserves capacity for `page_count` records, and for one more page because packing may be undone.
     pub fn new(page_count: usize) -> Self {
         let main = Vec::with_capacity((page_count + 1) * MAX_RECORD_SIZE);
-        Self { main, hex: Vec::with_capacity(page_count * PAGE_SIZE / 2) }
+        Self { min_zero_count: 0, main, hex: Vec::with_capacity(page_count * PAGE_SIZE / 2) }
     }
 
     /// Replaces the streams with the records of `pages`. Returns false if no filter applied to any page.
@@ -66,11 +67,12 @@ impl Streams {
     /// Chooses a filter, appends the parameter and body of the record of `page`, and returns its tag.
     fn append_filtered_page(&mut self, page: &Page, earlier_pages: &[Page]) -> u8 {
         let mut body = *page;
-        let base = pointers::find_base(page);
+        let has_words = memchr::memchr_iter(0, page).count() >= self.min_zero_count;
+        let base = has_words.then(|| pointers::find_base(page)).flatten();
         if let Some(base) = base {
             pointers::make_relative(&mut body, base);
         }
-        if let Some(predictor) = delta::choose_predictor(page, earlier_pages, &body) {
+        if has_words && let Some(predictor) = delta::choose_predictor(page, earlier_pages, &body) {
             let (tag, parameter) = match predictor {
                 Predictor::EarlierPage { distance } => (PAGE_DELTA, distance),
                 Predictor::EarlierWord { stride } => (STRIDE_DELTA, stride),

@@ -8,6 +8,7 @@
 //! byte stands for itself. A page ends after `PAGE_SIZE` decoded bytes.
 
 use memchr::{memchr, memchr_iter};
+use multiversion::multiversion;
 
 use crate::{PAGE_SIZE, Page};
 
@@ -30,6 +31,7 @@ const DIGIT_PAIRS: [[u8; 2]; 256] = {
 
 /// Appends `page` to the two streams. Returns false, with both unchanged, unless that takes fewer than
 /// `PAGE_SIZE` bytes.
+#[multiversion(targets = "simd")]
 pub fn pack_page(page: &Page, main_stream: &mut Vec<u8>, hex_stream: &mut Vec<u8>) -> bool {
     let mut is_digit = [0; PAGE_SIZE];
     for (flag, byte) in is_digit.iter_mut().zip(page) {

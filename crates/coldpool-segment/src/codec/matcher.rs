@@ -11,6 +11,8 @@ use crate::{Base, BaseLocation, Fingerprint, PAGE_SIZE, Page};
 
 pub struct BaseMatcher {
     bases: Vec<Arc<Base>>,
+    /// Pages resemble mostly the base that their neighbours equal, so once there is one, only it is searched for deltas.
+    delta_base_count: usize,
     decompressor: Decompressor,
     buffer: Box<Page>,
     record: Vec<u8>,
@@ -20,24 +22,25 @@ impl BaseMatcher {
     pub fn new(bases: &[Arc<Base>]) -> Self {
         Self {
             bases: bases.to_vec(),
+            delta_base_count: bases.len(),
             decompressor: Decompressor::new(),
             buffer: Box::new([0; PAGE_SIZE]),
             record: Vec::new(),
         }
     }
 
-    /// Returns the reference of `page`, and unless that is `Equal`, writes its page of the inner block to `inner_page`.
-    ///
     /// A base page is checked each time, so a damaged one is never offered and no state records that.
+    pub fn find_equal_pages(&mut self, fingerprints: &[Fingerprint]) -> Vec<Option<BaseLocation>> {
+        self.bases.iter().for_each(|base| base.prefetch_pages(fingerprints));
+        fingerprints.iter().map(|fingerprint| self.find_equal_page(*fingerprint)).collect()
+    }
+
+    /// Returns the reference of `page`, which no base has, and writes its page of the inner block to `inner_page`.
     pub fn match_page(&mut self, page: &Page, inner_page: &mut Page) -> Reference {
-        if let Some(location) = self.find_equal_page(Fingerprint::compute(page)) {
-            Reference::Equal(location)
-        } else if let Some(location) = self.find_delta(page, inner_page) {
-            Reference::Delta(location)
-        } else {
+        self.find_delta(page, inner_page).map(Reference::Delta).unwrap_or_else(|| {
             *inner_page = *page;
             Reference::None
-        }
+        })
     }
 
     fn find_equal_page(&mut self, fingerprint: Fingerprint) -> Option<BaseLocation> {
@@ -47,13 +50,15 @@ impl BaseMatcher {
         })?;
         // Move to front: the next page most likely comes from the same image.
         self.bases[..=base_index].rotate_right(1);
+        static ALL: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("X_ALL").is_some());
+        if !*ALL { self.delta_base_count = 1; }
         Some(BaseLocation { base: self.bases[0].get_id(), page })
     }
 
     fn find_delta(&mut self, page: &Page, inner_page: &mut Page) -> Option<BaseLocation> {
         let features = Features::compute(page);
         let candidates =
-            self.bases.iter().rev().filter_map(|base| Some((base, base.find_similar_page(&features)?)));
+            self.bases[..self.delta_base_count].iter().rev().filter_map(|base| Some((base, base.find_similar_page(&features)?)));
         let (base, (_, index)) = candidates.max_by_key(|(_, (feature_count, _))| *feature_count)?;
         base.read_page(index, &mut self.decompressor, &mut self.buffer, inner_page).ok()?;
         if !delta::is_similar(page, inner_page) {

@@ -1,9 +1,8 @@
 //! The sketch of a page: min-hashes of its content, and an estimate of its complexity.
 
-use std::hint::select_unpredictable;
-use std::sync::Arc;
+use memchr::{memchr2, memrchr2};
 
-use crate::{Base, Fingerprint, Page};
+use crate::Page;
 
 pub const FEATURE_COUNT: usize = 8;
 
@@ -32,20 +31,12 @@ const COMPLEXITY_UNIT: u32 = 4;
 ///   another guest's copy of the page despite address space randomization;
 /// - strings at any offset, which match the same records in a page cache, a log and a heap despite
 ///   different alignment. Strings with a byte 0x00 or 0xff are skipped: they are mostly headers and pointers.
+///
+/// The default is empty. It describes a page that a base has, which is stored as a reference.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sketch([u32; FEATURE_COUNT]);
 
 impl Sketch {
-    /// A page that one of `bases` has is stored as a reference, so its sketch is empty.
-    pub fn compute_with_bases(page: &Page, bases: &[Arc<Base>]) -> Self {
-        let fingerprint = Fingerprint::compute(page);
-        if bases.iter().any(|base| base.contains(fingerprint)) {
-            Self::default()
-        } else {
-            Self::compute(page)
-        }
-    }
-
     pub fn compute(page: &Page) -> Self {
         let mut smallest_hashes = [u64::MAX; FEATURE_COUNT];
         let mut insert_hash = |hash: u64| {
@@ -54,13 +45,16 @@ impl Sketch {
             }
         };
         hash_cells(page).flatten().for_each(&mut insert_hash);
-        let (mut hash, mut run_length) = (0u64, 0);
-        for &byte in page {
+        for run in iterate_runs(page) {
             // A gear hash: a byte's term is shifted out after `STRING_LENGTH` steps.
-            hash = (hash << (64 / STRING_LENGTH)).wrapping_add(BYTE_HASHES[usize::from(byte)]);
-            run_length = select_unpredictable(byte == 0x00 || byte == 0xff, 0, run_length + 1);
-            let mixed_hash = hash.wrapping_mul(MULTIPLIERS[0]);
-            insert_hash(select_unpredictable(run_length < STRING_LENGTH, u64::MAX, mixed_hash));
+            let append_byte =
+                |hash: u64, byte: &u8| (hash << (64 / STRING_LENGTH)).wrapping_add(BYTE_HASHES[usize::from(*byte)]);
+            let (prefix, rest) = run.split_at(STRING_LENGTH - 1);
+            let mut hash = prefix.iter().fold(0, append_byte);
+            for byte in rest {
+                hash = append_byte(hash, byte);
+                insert_hash(hash.wrapping_mul(MULTIPLIERS[0]));
+            }
         }
 
         let complexity = count_new_quadgrams(page) / COMPLEXITY_UNIT;
@@ -93,6 +87,16 @@ impl Sketch {
         let append_bits = |value: u32, word: &u32| value << COMPLEXITY_BITS_PER_WORD | word & COMPLEXITY_MASK;
         self.0.iter().rev().fold(0, append_bits) * COMPLEXITY_UNIT
     }
+}
+
+/// Yields the maximal runs of at least `STRING_LENGTH` bytes without 0x00 and 0xff.
+fn iterate_runs(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        while let Some(index) = memrchr2(0x00, 0xff, bytes.get(..STRING_LENGTH)?) {
+            bytes = &bytes[index + 1..];
+        }
+        bytes.split_off(..memchr2(0x00, 0xff, bytes).unwrap_or(bytes.len()))
+    })
 }
 
 /// `hashes` are ascending and distinct.

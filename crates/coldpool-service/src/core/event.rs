@@ -161,7 +161,8 @@ pub enum Action {
         encodings: EncodingSet,
         bases: Vec<SegmentId>,
         first_block_index: usize,
-        pages: Vec<usize>,
+        /// Each page's index in the request, and the fingerprint that the client claims.
+        pages: Vec<(usize, Fingerprint)>,
     },
     Seal(SegmentKey),
     CloseSegment(SegmentKey),

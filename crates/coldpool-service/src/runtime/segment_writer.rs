@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::{
-    Base, BlockEncoder, BlockEntry, CompressionProfile, DomainId, Encoding, EncodingSet, Fingerprint,
+    Base, BaseLocation, BlockEncoder, BlockEntry, CompressionProfile, DomainId, Encoding, EncodingSet, Fingerprint,
     HEADER_SIZE, Page, PageIndex, PageReader, SegmentId, SegmentTables,
 };
 use parking_lot::Mutex;
@@ -20,6 +20,18 @@ use super::segment_file::{SegmentFile, SegmentView};
 
 /// Limit on the pages that a worker holds at once.
 pub const GROUP_PAGES: usize = 64;
+
+/// A page that is stored as a reference, and so is never read.
+#[derive(Clone, Copy)]
+pub struct BasePage {
+    location: BaseLocation,
+    fingerprint: Fingerprint,
+}
+
+/// Returns those of `items` whose page no base has.
+pub fn select_other_pages<T: Copy>(items: &[T], base_pages: &[Option<BasePage>]) -> Vec<T> {
+    items.iter().zip(base_pages).filter(|(_, base_page)| base_page.is_none()).map(|(item, _)| *item).collect()
+}
 
 /// Consecutive blocks that are written with one call, because writers of one file exclude each other in the kernel.
 pub struct Group {
@@ -44,9 +56,21 @@ impl Group {
         self.bytes.len()
     }
 
-    pub fn encode_block(&mut self, pages: &[Page]) {
-        let (start, fingerprints) = (self.bytes.len(), pages.iter().map(Fingerprint::compute).collect());
-        let (encoding, bytes) = self.encoder.encode_block(pages);
+    pub fn find_base_pages(&mut self, fingerprints: &[Fingerprint]) -> Vec<Option<BasePage>> {
+        let locations = self.encoder.find_base_pages(fingerprints).into_iter().zip(fingerprints);
+        locations.map(|(location, &fingerprint)| Some(BasePage { location: location?, fingerprint })).collect()
+    }
+
+    /// Appends a block, which consumes one of `other_pages` for each `None` in `base_pages`.
+    pub fn encode_block(&mut self, base_pages: &[Option<BasePage>], other_pages: &mut &[Page]) {
+        let (start, all_pages) = (self.bytes.len(), *other_pages);
+        let mut hash_next_page = || Fingerprint::compute(other_pages.split_off_first().expect("the page was read"));
+        let (locations, fingerprints): (Vec<_>, _) = base_pages
+            .iter()
+            .map(|page| page.map_or_else(|| (None, hash_next_page()), |page| (Some(page.location), page.fingerprint)))
+            .unzip();
+        let pages = &all_pages[..all_pages.len() - other_pages.len()];
+        let (encoding, bytes) = self.encoder.encode_partial_block(&locations, pages);
         self.bytes.extend_from_slice(bytes);
         self.blocks.push((encoding, start..self.bytes.len(), fingerprints));
         self.yielder.yield_if_due();

@@ -10,11 +10,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use coldpool_linux::memfd::SealedFile;
-use coldpool_segment::{Base, CompressionProfile, DomainId, EncodingSet, PAGE_SIZE, Page};
+use coldpool_segment::{Base, CompressionProfile, DomainId, EncodingSet, Fingerprint, PAGE_SIZE, Page};
 use rustix::fs::inotify;
 
 use super::segment_file::{SegmentFile, SegmentView};
-use super::segment_writer::{GROUP_PAGES, Group, SegmentWriter};
+use super::segment_writer::{GROUP_PAGES, Group, SegmentWriter, select_other_pages};
 use super::workers::{Mailbox, Workers};
 use crate::core::{Event, SegmentInfo, SegmentKey};
 
@@ -68,7 +68,7 @@ impl Segments {
         (encodings, bases): (EncodingSet, Vec<Arc<Base>>),
         first_block_index: usize,
         request: File,
-        pages: &[usize],
+        pages: &[(usize, Fingerprint)],
     ) {
         let writer = self
             .writers
@@ -162,23 +162,26 @@ impl Segments {
     }
 }
 
-/// Encodes the pages with the ascending `indexes` of `request`. Its client may be rewriting it, so they are copied.
+/// Encodes `pages` of `request`, given by ascending index and claimed fingerprint. Its client may be rewriting it, so they are copied.
 fn encode_pages(
     writer: &SegmentWriter,
     mut group: Group,
     first_block_index: usize,
     request: &File,
-    indexes: &[usize],
+    pages: &[(usize, Fingerprint)],
     buffer: &mut [Page],
 ) -> io::Result<()> {
     let pages_per_block = CompressionProfile::Fast.get_pages_per_block();
-    for (group_index, indexes) in indexes.chunks(GROUP_PAGES).enumerate() {
+    for (group_index, pages) in pages.chunks(GROUP_PAGES).enumerate() {
+        let (indexes, fingerprints): (Vec<_>, Vec<_>) = pages.iter().copied().unzip();
+        let base_pages = group.find_base_pages(&fingerprints);
         let mut unread = &mut *buffer;
-        for run in indexes.chunk_by(|first, second| first + 1 == *second) {
+        for run in select_other_pages(&indexes, &base_pages).chunk_by(|first, second| first + 1 == *second) {
             let destination = unread.split_off_mut(..run.len()).expect("the buffer holds a group");
             request.read_exact_at(destination.as_flattened_mut(), (run[0] * PAGE_SIZE) as u64)?;
         }
-        buffer[..indexes.len()].chunks(pages_per_block).for_each(|pages| group.encode_block(pages));
+        let mut other_pages = &*buffer;
+        base_pages.chunks(pages_per_block).for_each(|block| group.encode_block(block, &mut other_pages));
         writer.write_group(first_block_index + group_index * GROUP_PAGES / pages_per_block, &mut group)?;
     }
     Ok(())

@@ -415,7 +415,7 @@ impl Host {
                     segment,
                     identity,
                     first_block_index,
-                    pages.iter().map(|index| self.request[*index]),
+                    pages.iter().map(|(index, _)| self.request[*index]),
                 );
                 (2000, Event::Encoded(segment))
             }

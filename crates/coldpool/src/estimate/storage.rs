@@ -87,10 +87,11 @@ fn measure_segment(
         CompressionProfile::Fast => pages.chunks(pages_per_block).map(<[_]>::to_vec).collect(),
         CompressionProfile::Dense => {
             let summarize_page = |page| {
-                Ok(PageSummary {
-                    sketch: Sketch::compute_with_bases(&read_page(page)?, bases),
-                    owner: page.owner,
-                })
+                let content = read_page(page)?;
+                let fingerprint = Fingerprint::compute(&content);
+                let is_base_page = bases.iter().any(|base| base.contains(fingerprint));
+                let sketch = if is_base_page { Sketch::default() } else { Sketch::compute(&content) };
+                Ok(PageSummary { sketch, owner: page.owner })
             };
             let summaries = pages.par_iter().map(summarize_page).collect::<io::Result<Vec<_>>>()?;
             let select_pages =

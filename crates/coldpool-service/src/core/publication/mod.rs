@@ -174,7 +174,7 @@ impl Publication {
                 encodings,
                 bases,
                 first_block_index,
-                pages,
+                pages: pages.into_iter().map(|index| (index, request.fingerprints[index])).collect(),
             });
         }
         Ok(())

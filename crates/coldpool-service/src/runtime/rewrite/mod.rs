@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use self::layout::{Layout, LivePage, SourcePage, add_owner, get_single_owner, is_source_block, plan_layout};
 use super::segment_file::{SegmentFile, SegmentView};
-use super::segment_writer::{GROUP_PAGES, Group, SegmentWriter};
+use super::segment_writer::{GROUP_PAGES, Group, SegmentWriter, select_other_pages};
 use super::workers::Workers;
 use crate::core::{Location, Rewrite, RewriteError, RewriteSource, Score, SegmentKey};
 
@@ -144,8 +144,10 @@ fn copy_pages(
     let shared = job.clone();
     let compute_sketches = move |locations: Vec<SourcePage>, _: &mut [Page]| {
         let mut sketches = vec![Sketch::default(); locations.len()];
+        let (indexes, locations): (Vec<_>, Vec<_>) =
+            locations.into_iter().enumerate().filter(|(_, location)| !shared.is_base_page(*location)).unzip();
         shared.visit_pages(&locations, &mut PageReader::default(), |index, page| {
-            sketches[index] = Sketch::compute_with_bases(page, &shared.bases.for_encoding)
+            sketches[indexes[index]] = Sketch::compute(page)
         })?;
         Ok(sketches)
     };
@@ -183,6 +185,14 @@ fn copy_pages(
 impl Job {
     fn get_source(&self, index: u32) -> SegmentView<'_> {
         SegmentView { segment: &self.files[index as usize], bases: &self.bases.for_reading }
+    }
+
+    fn get_fingerprint(&self, location: SourcePage) -> Fingerprint {
+        self.get_source(location.source_index).segment.as_ref()[location.page.to_usize()]
+    }
+
+    fn is_base_page(&self, location: SourcePage) -> bool {
+        self.bases.for_encoding.iter().any(|base| base.contains(self.get_fingerprint(location)))
     }
 
     /// Reads `locations` in source order, which decodes each block once, and passes each page to `visit`.
@@ -238,13 +248,17 @@ impl Job {
                 .flatten()
                 .copied()
                 .collect();
+            let fingerprints: Vec<_> = locations.iter().map(|location| self.get_fingerprint(*location)).collect();
+            let base_pages = group.find_base_pages(&fingerprints);
+            let locations = select_other_pages(&locations, &base_pages);
             self.visit_pages(&locations, &mut reader, |index, page| buffer[index] = *page)?;
-            let mut pages = &*buffer;
+            let (mut base_pages, mut other_pages) = (&base_pages[..], &*buffer);
             for block in blocks {
                 match self.find_whole_block(block) {
                     Some(source) => group.copy_block(&source, block[0].page, &mut reader)?,
                     None => {
-                        group.encode_block(pages.split_off(..block.len()).expect("the buffer holds a group"))
+                        let block = base_pages.split_off(..block.len()).expect("each page was looked up");
+                        group.encode_block(block, &mut other_pages)
                     }
                 }
             }
