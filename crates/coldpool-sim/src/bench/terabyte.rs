@@ -17,7 +17,7 @@ use super::{Environment, GIB, OPERATION_TIMEOUT, convert_to_bytes};
 const VM_BYTES: usize = (1_usize << 40).div_ceil(1000).next_multiple_of(PAGE_SIZE);
 const IMAGE_COUNT: u64 = 12;
 const RESIDENT_VM_COUNT: usize = 8;
-const BUDGET_BYTES: usize = 64 << 30;
+const BUDGET_BYTES: usize = 24 << 30;
 const DOMAIN: &str = "terabyte";
 
 pub fn measure(environment: &Environment) -> Result<Section> {
