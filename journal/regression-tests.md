@@ -3,22 +3,22 @@
 A test that was written after its fix may never have failed. These ran against `ff33910` in one of two ways:
 
 - **Program**: the present test, with the old program in place of `target/debug/coldpool`.
-- **Source**: a test that links the client, copied into the old tree.
+- **Source**: a test that links the client, copied into the old tree with its helpers, and adapted to the old interfaces.
 
 | Defect | Test | Way | Result with `ff33910` |
 |---|---|---|---|
 | Incoming postcopy | `run/postcopy.rs`, `run/races.rs` | Program | The migration never completes; the races fail at seeds 0 and 3 |
 | Direct I/O that rules out spilling | `vm_with_unpinned_direct_io...`, `a_descriptor_that_rules_out_spilling...`, `doctor_fails_for_a_spill_directory...` | Both | The VM is admitted, the open succeeds, and `doctor` does not object |
 | Failed spill disk | `failed_disk_harms_no_vm...` | Program | `SIGBUS` at the allowance |
-| Full btrfs | `reservation_on_btrfs...` | Program | Not shown: the old service rejects the test's configuration |
-| Zero pages on Linux 6.8 | `kernel_with_an_unavoidable_bug...` | | Not run: [6.12 is required](zero-pages.md) |
+| Full btrfs | `reservation_on_btrfs...` | Source | `SIGBUS` at the allowance; the same test passes on ext4 |
+| Zero pages on Linux 6.8 | `kernel_with_an_unavoidable_bug...` | Source | The region is registered although `uname` reports 2.6. No 6.8 kernel was available, so the death itself was not shown: [6.12 is required](zero-pages.md) |
 | Pinning | `run/pinning.rs` | Program | `EFAULT` from AF_XDP; memory stays registered under VFIO |
 | Nested virtualization, kernel bugs | `run/nested_virtualization.rs`, two tests of `doctor` | Program | They fail, but the old program also ignores the declared kernel version |
 | Hung service | `the_first_advice_waits...`, `later_calls_wait...` | Program | Both waits exceed their limits |
 | Descriptors | `segments_take_none...`, `segments_leave_half...` | Source | Both fail; the second leaves 1 of 100 descriptors |
-| 2^32 spill writes | `generation_wraps_around...` | | Not run: it is a unit test of the new spill file |
+| 2^32 spill writes | `generation_wraps_around...` | Source | The write after generation 2^32 − 1 fails with `Exhausted` |
 | Core dumps | `core_dump_...` | Source | Guest bytes in several dumped mappings |
-| NUMA policy | `pages_stay_on_the_node...` | | Not run: it uses a new wrapper |
+| NUMA policy | `pages_stay_on_the_node...` | Source | The staging area has the default policy, while the region is bound to a node |
 | Reading untouched RAM | `run/status_after_migration.rs`, `zero_pages_are_bounded...` | Both | 1,043 MiB reported for 174 MiB in RAM |
 | Exit status of `evict` | `evict_command_fails...` | Both | No message |
 | Dumps for `estimate` | Three tests of `operator/estimate.rs` | Program | All fail |

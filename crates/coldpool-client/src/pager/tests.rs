@@ -1,9 +1,11 @@
 //! States and orders of events that a running client rarely reaches.
 
+use coldpool_protocol::footprint::SPILL_BATCH_PAGES;
 use coldpool_segment::PAGE_SIZE;
 use parking_lot::MutexGuard;
 
 use crate::addresses::{CHUNK_PAGES, CHUNK_SIZE, get_page_range, iterate_pages, split_aligned};
+use crate::allowance::ReclaimKind;
 use crate::page_state::{Access, PageState, Transition};
 use crate::page_table::Region;
 use crate::readahead::RegionView;
@@ -43,6 +45,39 @@ fn page_that_was_spilled_again_during_its_load_is_not_mapped() {
     assert!(pager.finish_restore(plan, loader.get_pages()).is_empty());
     assert_eq!(pager.list_pages(&region, PageState::is_charged), [pages[2]]);
     assert_eq!(pager.get_footprint().charged_bytes, PAGE_SIZE);
+}
+
+#[test]
+fn reclaim_takes_bounded_steps_and_finishes_while_the_guest_refills_its_allowance() {
+    const RECLAIM_BYTES: usize = 16 << 20;
+    const BATCH_BYTES: usize = SPILL_BATCH_PAGES * PAGE_SIZE;
+    let (shared, mapping) = create_shared(2 * RECLAIM_BYTES / CHUNK_SIZE);
+    let mut spill_batch = add_spill_file(&shared);
+    let (mut pager, region) = (shared.pager.lock(), mapping.get_addresses());
+    iterate_pages(&region).for_each(|address| fill_page(&mut pager, address));
+    let free_bytes = pager.get_free_bytes();
+    pager.allowance.begin_reclaim(free_bytes + RECLAIM_BYTES, ReclaimKind::InUse);
+    pager.advance_reclaim(0);
+
+    let mut loader = Loader::for_background(shared.checksum_key, SPILL_BATCH_PAGES).unwrap();
+    let (mut step_count, mut refilled_count) = (0, 0);
+    while !pager.allowance.is_reclaim_answer_due() {
+        step_count += 1;
+        // A reclaim takes half of each batch, less the memory of its slots, and first leaves the guest a buffer.
+        assert!(step_count <= 3 * RECLAIM_BYTES / BATCH_BYTES, "the guest undoes each step");
+        let charged_bytes = pager.get_footprint().charged_bytes;
+        MutexGuard::unlocked(&mut pager, &mut spill_batch);
+        assert!(charged_bytes - pager.get_footprint().charged_bytes <= BATCH_BYTES);
+
+        let mut pages = pager.list_pages(&region, PageState::is_stored);
+        pages.truncate((pager.get_free_bytes() / PAGE_SIZE).min(SPILL_BATCH_PAGES));
+        refilled_count += pages.len();
+        let mut plan = pager.plan_restore(pages, Access::Write);
+        loader.load_pages(&mut plan.pages);
+        assert!(pager.finish_restore(plan, loader.get_pages()).is_empty());
+    }
+    assert!(refilled_count > 0);
+    assert_eq!(pager.allowance.take_report(), (free_bytes + RECLAIM_BYTES, true));
 }
 
 #[test]

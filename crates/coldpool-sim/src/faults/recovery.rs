@@ -38,7 +38,12 @@ pub(super) fn check_restart(
     // A VM at its allowance compresses during the fill, which can leave nothing for the explicit eviction.
     fill_and_evict(running_vm)?;
     let statistics = running_vm.execute::<coldpool_protocol::ClientStatistics>(&Command::GetStatistics)?;
-    ensure!(statistics.evicted_bytes > 0, "paused VMs stopped compression: {:?}", host.service.get_status()?);
+    // Pages that repeat one word leave RAM without a segment.
+    ensure!(
+        statistics.evicted_bytes > statistics.filled_bytes,
+        "paused VMs stopped compression: {:?}",
+        host.service.get_status()?
+    );
     exhaust_allowance(running_vm)?;
     host.kill_service();
     for vm in paused_vms {

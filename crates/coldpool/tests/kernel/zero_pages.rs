@@ -22,7 +22,7 @@ fn wait_for_resident_pages(vm: &LocalVm, page_count: usize) -> Result<()> {
 #[test]
 fn zero_pages_are_bounded_and_neither_resident_nor_saved() {
     run_isolated(|| {
-        let (_service, vm) = LocalVm::start_with_guest(|| create_untouched_guest())?;
+        let (_service, vm) = LocalVm::start_with_guest(create_untouched_guest)?;
         vm.verify_all()?;
         assert!(count_populated_pages(vm.get_region())? <= 33 * MIB / PAGE_SIZE);
         assert_eq!(vm.client.get_statistics().resident_bytes, 0);
@@ -47,7 +47,7 @@ fn zero_pages_from_before_the_registration_are_not_resident() {
 #[test]
 fn zero_pages_that_are_written_keep_their_bytes_and_become_resident() {
     run_isolated(|| {
-        let (_service, vm) = LocalVm::start_with_guest(|| create_untouched_guest())?;
+        let (_service, vm) = LocalVm::start_with_guest(create_untouched_guest)?;
         // The writes trail the reads by about the limit, so they race the unmapping.
         let distance = 28 * MIB / PAGE_SIZE;
         for index in 0..PAGE_COUNT {
