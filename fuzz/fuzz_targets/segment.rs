@@ -39,8 +39,12 @@ fn check_block(bytes: &[u8], page_count: usize, bases: &[Arc<Base>]) {
             bytes: bytes.to_vec(),
             fingerprints: vec![Fingerprint::UNUSED; page_count],
         };
-        let segment =
-            assemble_segment(SEGMENT_ID, DOMAIN_ID, CompressionProfile::Dense, &[create_block(), create_block()]);
+        let segment = assemble_segment(
+            SEGMENT_ID,
+            DOMAIN_ID,
+            CompressionProfile::Dense,
+            &[create_block(), create_block()],
+        );
         let pages: Vec<_> =
             read_segment_with_bases(&segment, bases).unwrap().into_iter().map(Result::ok).collect();
         let (first, second) = pages.split_at(pages.len() / 2);
