@@ -160,7 +160,7 @@ impl<'a> RangeRestore<'a> {
     }
 
     fn restore_step(&mut self, step: &Addresses) -> Result<(), Error> {
-        self.restore_group(step.clone().step_by(PAGE_SIZE))?;
+        while self.restore_group(step.clone().step_by(PAGE_SIZE))? {}
         self.shared.run_step(&mut self.yielder, |pager| {
             // The caller finds the pages that stay staged.
             let _ = pager.unstage_all(step);
@@ -170,8 +170,9 @@ impl<'a> RangeRestore<'a> {
         })
     }
 
-    /// Restores the stored ones of at most [`MAX_PLAN_PAGES`] ascending `addresses`.
-    fn restore_group(&mut self, addresses: impl Iterator<Item = usize>) -> Result<(), Error> {
+    /// Restores the stored ones of at most [`MAX_PLAN_PAGES`] ascending `addresses`. Returns whether one was
+    /// relocated during its load, and is therefore still evicted.
+    fn restore_group(&mut self, addresses: impl Iterator<Item = usize>) -> Result<bool, Error> {
         let headroom_deadline = Instant::now() + HEADROOM_TIMEOUT;
         // The control thread frees the owned segments that the restore has emptied.
         let lacks_headroom = |pager: &mut Pager| !pager.has_segment_headroom(MAX_PLAN_PAGES * PAGE_SIZE);
@@ -194,12 +195,16 @@ impl<'a> RangeRestore<'a> {
             pager.awaited_bytes -= received_bytes;
             Ok(pager.plan_restore(pages, Access::Write))
         })?;
+        let planned_states: Vec<_> = plan.pages.iter().map(|page| (page.address, page.state)).collect();
         restore_pages(self.shared, &mut self.loader, &mut self.yielder, plan, |pager, failures| {
             let Some((address, error)) = failures
                 .iter()
                 .find(|(_, error)| !matches!(error, RestoreError::Install(InstallError::Busy)))
             else {
-                return Ok(());
+                return Ok(planned_states.iter().any(|(address, planned_state)| {
+                    let state = pager.table.get_state(*address);
+                    matches!(state, Some(state @ PageState::Evicted { .. }) if state != *planned_state)
+                }));
             };
             let _ = pager.handle_restore_error(*address, error);
             Err(Error::Unrestorable(*address))

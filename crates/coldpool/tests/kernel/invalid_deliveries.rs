@@ -244,6 +244,32 @@ fn wrong_relocations_leave_the_references_in_the_old_segment() {
     });
 }
 
+#[test]
+fn restore_brings_back_pages_that_are_relocated_during_their_load() {
+    run_isolated(|| {
+        let (mut service, vm) = MockService::start(PAGE_COUNT)?;
+        let pages: Vec<Page> = read_memory(vm.get_region()).as_chunks().0.to_vec();
+        let mut source = SegmentId(0);
+        evict_with(&vm, 0..PAGE_COUNT, || service.serve_request().map(|id| source = id))?;
+        let gate: &ReadGate = Box::leak(Box::new(ReadGate::new(list_segments(std::process::id())?[0].0)?));
+        thread::scope(|scope| {
+            let restore = scope.spawn(|| vm.client.restore_range(vm.get_region()));
+            let first_read = gate.wait_for_read()?;
+            thread::spawn(|| while gate.wait_for_read().and_then(|read| gate.release_read(read)).is_ok() {});
+            relocate_pages(
+                &mut service,
+                source,
+                SegmentDraft::new(&pages)?,
+                create_references(0..PAGE_COUNT),
+            )?;
+            gate.release_read(first_read)?;
+            anyhow::Ok(restore.join().unwrap()?)
+        })?;
+        assert_eq!(count_populated_pages(vm.get_region())?, PAGE_COUNT);
+        vm.verify_all()
+    });
+}
+
 /// The kernel applies `MADV_FREE` some time after its event, so it can mark a page that the client has
 /// mapped since. Reclaim may then take that page out of the staging area.
 #[test]
