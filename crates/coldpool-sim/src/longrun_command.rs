@@ -130,7 +130,7 @@ pub fn execute(arguments: &Arguments) -> Result<()> {
             print_json(&longrun::measure_paused_holder(launcher, scale, *pause_point)?)
         }
         Scenario::FullBudget { spill_dir } => {
-            print_json(&longrun::measure_full_budget(launcher, scale, &spill_dir.canonicalize()?)?)
+            print_json(&longrun::measure_full_budget(launcher, scale, 50, &spill_dir.canonicalize()?)?)
         }
         Scenario::FullHost { fill } => print_json(&longrun::measure_full_host(launcher, scale, *fill)?),
         Scenario::Pressure { spill_dir, spec } => {

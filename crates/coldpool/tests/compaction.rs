@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coldpool_sim::host_memory::list_segment_inodes;
-use coldpool_sim::longrun::{self, GarbageCause, PausePoint, Scale};
+use coldpool_sim::longrun::{self, FullBudgetReport, GarbageCause, PausePoint, Scale};
 use coldpool_sim::{
     Command, ContentMix, ContentSource, Launcher, PageClass, ServiceSpec, SyntheticContent, Testbed,
     VmHandle, VmSpec,
@@ -76,11 +76,12 @@ fn pages_that_die_while_they_are_copied_are_collected() {
     assert!(report.compacted_mib <= MAX_SIZE_RATIO * report.fresh_mib, "{report:?}");
 }
 
-#[test]
-fn memory_returns_at_a_full_budget() {
+fn check_full_budget(budget_percent: usize) -> FullBudgetReport {
     let spill_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let scale = Scale { vm_count: 4, vm_bytes: 64 << 20 };
-    let report = longrun::measure_full_budget(&create_launcher(), scale, spill_directory.path()).unwrap();
+    let report =
+        longrun::measure_full_budget(&create_launcher(), scale, budget_percent, spill_directory.path())
+            .unwrap();
     let unconstrained_report =
         longrun::measure_garbage(&create_launcher(), scale.create_vm_specs(), GarbageCause::Refault, false)
             .unwrap();
@@ -92,6 +93,19 @@ fn memory_returns_at_a_full_budget() {
         "the budget did not bind: {report:?}"
     );
     assert!(report.compacted_mib <= MAX_SIZE_RATIO * fresh_mib, "{report:?}, {unconstrained_report:?}");
+    report
+}
+
+#[test]
+fn memory_returns_at_a_full_budget() {
+    check_full_budget(50);
+}
+
+/// Even compressed, the guests exceed this budget.
+#[test]
+fn memory_returns_at_a_full_budget_while_vms_spill() {
+    let report = check_full_budget(33);
+    assert!(report.spilled_mib > 0.0, "{report:?}");
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use serde::Serialize;
 
 use super::host::{Host, OPERATION_TIMEOUT, create_service_spec};
@@ -51,11 +51,26 @@ pub struct GarbageReport {
     pub storm_seconds: f64,
 }
 
-/// Writes nine tenths of each VM's evicted pages, chosen at random. A read would keep their copies alive.
+/// Nine tenths of each VM's evicted pages.
+fn count_dying_pages(host: &Host) -> Vec<usize> {
+    host.fill_reports.iter().map(|report| report.non_zero_page_count * 9 / 10).collect()
+}
+
+/// Writes most evicted pages, and leaves the others evicted. A read would keep their copies alive.
+fn rewrite_most_pages(host: &mut Host) -> Result<()> {
+    let page_counts = count_dying_pages(host);
+    let create_command = |vm_index: usize| Command::RewriteAbsentPages {
+        page_count: page_counts[vm_index],
+        seed: vm_index as u64,
+    };
+    host.fleet.execute_all::<()>(|vm_index, _| create_command(vm_index)).map(drop)
+}
+
+/// Writes as many pages through faults, which wait for memory and can prefetch the other pages.
 fn refault_most_pages(host: &mut Host) -> Result<()> {
-    let fill_reports = host.fill_reports.clone();
+    let page_counts = count_dying_pages(host);
     host.run_workloads(|vm_index, vm| Workload {
-        max_access_count: Some(fill_reports[vm_index].non_zero_page_count * 9 / 10),
+        max_access_count: Some(page_counts[vm_index]),
         write_fraction: 1.0,
         seed: vm_index as u64,
         ..Workload::new(vm.get_all_pages(), AccessPattern::AbsentPages)
@@ -74,7 +89,9 @@ fn resume_compaction(host: &mut Host, finished_round_count: u64) -> Result<()> {
 
 fn measure_fresh_pool_of_evicted_pages(host: &mut Host) -> Result<f64> {
     host.fleet.execute_all::<()>(|_, _| Command::DiscardResidentPages)?;
-    host.measure_fresh_pool()
+    let fresh_mib = host.measure_fresh_pool()?;
+    ensure!(fresh_mib > 0.0, "no page stayed evicted, so compaction had nothing to copy");
+    Ok(fresh_mib)
 }
 
 fn get_live_guest_mib(host: &Host) -> Result<f64> {
@@ -107,7 +124,7 @@ pub fn measure_garbage(
         host.service.pause()?;
     }
     match cause {
-        GarbageCause::Refault | GarbageCause::GradualRefault => refault_most_pages(&mut host)?,
+        GarbageCause::Refault | GarbageCause::GradualRefault => rewrite_most_pages(&mut host)?,
         GarbageCause::Exit => host.fleet.truncate(vm_count.div_ceil(10)),
     }
     let (start_cpu_time, start) = (get_cpu_time(&host.get_pids())?, Instant::now());
@@ -159,7 +176,7 @@ pub fn measure_paused_holder(
     let (initial_mib, initial_rewritten_mib) = (host.measure_segment_mib()?, host.get_rewritten_mib()?);
     let round_count = host.service.get_status()?.compaction.finished_round_count;
     host.service.pause()?;
-    refault_most_pages(&mut host)?;
+    rewrite_most_pages(&mut host)?;
     if pause_point == PausePoint::BeforeQuery {
         host.fleet[0].pause()?;
     }
@@ -201,13 +218,14 @@ pub struct FullBudgetReport {
     pub rewritten_mib: f64,
 }
 
-/// Refaults 90% of the pages under a budget of half the guests' size, so that they do not all fit.
+/// Refaults 90% of the pages under a budget of `budget_percent` of the guests' size, so that they do not all fit.
 pub fn measure_full_budget(
     launcher: &Launcher,
     scale: Scale,
+    budget_percent: usize,
     spill_directory: &Path,
 ) -> Result<FullBudgetReport> {
-    let budget_bytes = scale.vm_count * scale.vm_bytes / 2;
+    let budget_bytes = scale.vm_count * scale.vm_bytes * budget_percent / 100;
     let service_spec = ServiceSpec {
         budget_bytes,
         spill_directory: Some(spill_directory.to_owned()),

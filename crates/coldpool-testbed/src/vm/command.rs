@@ -62,6 +62,11 @@ pub enum Command {
         pages: Range<usize>,
         class: PageClass,
     },
+    /// Rewrites `page_count` absent pages, chosen at random. Each is restored first, so that no fault prefetches others.
+    RewriteAbsentPages {
+        page_count: usize,
+        seed: u64,
+    },
     /// Drops the pages with `MADV_DONTNEED`.
     Discard {
         pages: Range<usize>,

@@ -11,13 +11,16 @@ use std::{mem, panic, process, thread};
 use anyhow::Context;
 use coldpool_client::{Client, ClientOptions};
 use coldpool_linux::userfaultfd::FaultScope;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 use rustix::thread::{CpuSet, sched_setaffinity};
 use serde::Serialize;
 
 use super::command::{Reply, write_message};
 use super::floor_handler::spawn_floor_handler;
 use crate::workload::{WorkloadThread, find_absent_pages, split_range};
-use crate::{Command, Guest, VmError, VmSpec};
+use crate::{Command, Guest, PageClass, VmError, VmSpec};
 
 /// Runs a stand-in VM until its parent closes the socket on standard input.
 pub fn run_vm_process() -> anyhow::Result<()> {
@@ -69,6 +72,15 @@ impl VmProcess {
             }
             Command::Rewrite { pages, class } => {
                 self.sum_over_pages(pages, |index| guest.write_page(index, class).map(|_| 0))?;
+                encode_reply(())
+            }
+            Command::RewriteAbsentPages { page_count, seed } => {
+                let mut indexes = find_absent_pages(guest, 0..self.spec.get_page_count())?;
+                indexes.shuffle(&mut SmallRng::seed_from_u64(seed));
+                for index in indexes.into_iter().take(page_count) {
+                    self.get_client()?.restore_range(guest.memory.get_addresses(index..index + 1))?;
+                    guest.write_page(index, PageClass::Private)?;
+                }
                 encode_reply(())
             }
             Command::Discard { pages } => encode_reply(guest.discard_pages(pages)?),
