@@ -54,8 +54,10 @@ pub struct Chunk {
     pub counts: PageCounts,
     /// The chunk was staged as one huge page, and must return as one or be split.
     pub is_staged_huge: bool,
-    /// A discard covered the chunk, so `MADV_FREE` may have marked a page that was mapped after its event.
+    /// A discard may have covered the chunk, so the program may rely on its holes.
     pub has_seen_discard: bool,
+    /// The chunk had pages before its registration.
+    pub was_populated: bool,
     /// When a page last came back with its stored copy.
     pub keep_time: Instant,
     /// Counts the returns from the staging area.
@@ -63,6 +65,13 @@ pub struct Chunk {
     pub passes: PassHistory,
     pub cluster: FaultCluster,
     pub probe: ChunkProbe,
+}
+
+impl Chunk {
+    /// Whether `MADV_FREE` may have marked a page: one that was mapped after its event, or before the registration.
+    pub fn may_have_lazily_freed_pages(&self) -> bool {
+        self.has_seen_discard || self.was_populated
+    }
 }
 
 pub struct Region {
@@ -83,6 +92,7 @@ impl Region {
             counts: PageCounts::default(),
             is_staged_huge: false,
             has_seen_discard: false,
+            was_populated: false,
             keep_time: now,
             return_count: 0,
             passes: PassHistory::default(),
@@ -140,12 +150,13 @@ impl Region {
         intersect(&(start..start + CHUNK_SIZE), &self.get_addresses())
     }
 
-    /// Whether every page of `addresses` is charged. Most calls end at the first page.
+    /// Whether every page of `addresses` is charged. Most calls end at the last page, whose entry is cached.
     pub fn is_charged(&self, addresses: &Addresses) -> bool {
-        split_aligned(addresses, CHUNK_SIZE).all(|part| {
-            self.get_chunk(part.start).counts.charged == CHUNK_PAGES
-                || self.iterate_states(&part).all(|(_, state)| state.is_charged())
-        })
+        (addresses.is_empty() || self.get_state(addresses.end - PAGE_SIZE).is_charged())
+            && split_aligned(addresses, CHUNK_SIZE).all(|part| {
+                self.get_chunk(part.start).counts.charged == CHUNK_PAGES
+                    || self.iterate_states(&part).all(|(_, state)| state.is_charged())
+            })
     }
 
     /// Whether the first touch of `address` should map a huge page, as it would without the client.

@@ -1,6 +1,7 @@
 //! Detects sequential faults, and decides which pages to map ahead of them and to evict behind them. No I/O.
 //! `journal/readahead.md` has the measurements behind the constants.
 
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use coldpool_segment::PAGE_SIZE;
@@ -21,6 +22,8 @@ const MIN_STEP_SIZE: usize = 16 * PAGE_SIZE;
 const LONG_STREAM_BYTES: usize = 2 * STEP_SIZE;
 /// Twice the threads of a large VM, so that its scattered faults do not displace their streams.
 const STREAM_COUNT: usize = 64;
+/// A stream has stopped after this many other faults.
+const STREAM_LIFETIME: u64 = 4 * STREAM_COUNT as u64;
 /// A reader that has covered this fraction of the stored pages, and [`MAX_WINDOW`], is making a pass over the guest.
 const PASS_DIVISOR: usize = 32;
 
@@ -51,6 +54,8 @@ pub struct RegionView<F> {
     pub addresses: Addresses,
     /// The guest's pages that have a stored copy, in all regions.
     pub stored_bytes: usize,
+    /// The fault is on an untouched page that readahead could not have mapped.
+    pub is_preserved_hole: bool,
     /// Whether no page of a range would fault.
     pub is_resident: F,
 }
@@ -113,7 +118,10 @@ pub struct Step {
 }
 
 pub struct Readahead {
+    /// Each has had at least two faults.
     streams: Vec<Stream>,
+    /// What the latest faults that continued no stream have mapped, oldest first. Scattered faults visit only these.
+    lone_faults: VecDeque<Addresses>,
     clock: u64,
     /// Steps in progress, except those for which a fault's wait has timed out.
     active_steps: Vec<Step>,
@@ -123,7 +131,13 @@ pub struct Readahead {
 impl Readahead {
     /// Without `can_bypass`, fresh huge chunks are left to their faults.
     pub fn new(can_bypass: bool) -> Self {
-        Self { streams: Vec::new(), clock: 0, active_steps: Vec::new(), can_bypass }
+        Self {
+            streams: Vec::new(),
+            lone_faults: VecDeque::new(),
+            clock: 0,
+            active_steps: Vec::new(),
+            can_bypass,
+        }
     }
 
     /// Records a fault. `mapped` starts at its address and has the pages that need no readahead.
@@ -136,18 +150,16 @@ impl Readahead {
         self.clock += 1;
         let (address, last_use) = (mapped.start, self.clock);
         let sequential_count = self.streams.iter().filter(|stream| self.is_sequential(stream)).count();
-        let Some(index) = self.find_stream(address, region) else {
-            let (unclaimed, passed) = (mapped.end..mapped.end, address..address);
-            return self.add_stream(Stream {
-                position: address,
-                unclaimed,
-                passed,
-                fault_count: 1,
-                access,
-                first_use: last_use,
-                last_use,
-                ..Stream::default()
-            });
+        let Some(index) = self.find_stream(address, region).or_else(|| self.begin_stream(address, region))
+        else {
+            if self.lone_faults.len() == STREAM_COUNT {
+                self.lone_faults.pop_front();
+            }
+            self.lone_faults.push_back(mapped.clone());
+            let min_use = self.clock.saturating_sub(STREAM_LIFETIME);
+            return self
+                .streams
+                .retain(|stream| stream.last_use >= min_use || stream.consumed_bytes >= LONG_STREAM_BYTES);
         };
         let is_alone = self.is_alone(index);
         let stream = &mut self.streams[index];
@@ -171,11 +183,12 @@ impl Readahead {
         // A window is no larger than what the stream has consumed, which bounds the waste at one half. Two full
         // ones keep all workers busy.
         let shared_window = (2 * max_window / sequential_count.max(2)).next_multiple_of(STEP_SIZE);
-        let window = if stream.fault_count < MIN_SEQUENCE_LENGTH {
-            0
-        } else {
-            stream.consumed_bytes.min(shared_window)
-        };
+        let window =
+            if stream.fault_count < MIN_SEQUENCE_LENGTH || region.is_preserved_hole && !stream.is_huge {
+                0
+            } else {
+                stream.consumed_bytes.min(shared_window)
+            };
         let end = (mapped.end + window).max(stream.unclaimed.end);
         let start = stream.unclaimed.start.max(mapped.end).min(region.addresses.end);
         stream.unclaimed = intersect(&(start..end), &region.addresses);
@@ -226,7 +239,7 @@ impl Readahead {
 
     /// A stream whose faults have stopped no longer shares the window.
     fn is_sequential(&self, stream: &Stream) -> bool {
-        stream.fault_count >= MIN_SEQUENCE_LENGTH && self.clock - stream.last_use < 4 * STREAM_COUNT as u64
+        stream.fault_count >= MIN_SEQUENCE_LENGTH && self.clock - stream.last_use < STREAM_LIFETIME
     }
 
     /// Whether the fault that was recorded at `address` continued a sequence.
@@ -234,15 +247,36 @@ impl Readahead {
         self.streams.iter().any(|stream| stream.position == address && self.is_sequential(stream))
     }
 
-    /// Replaces the oldest stream, and a sequential one only if there is no other.
-    fn add_stream(&mut self, stream: Stream) {
-        let indexes = (0..self.streams.len()).filter(|_| self.streams.len() == STREAM_COUNT);
-        match indexes
-            .min_by_key(|index| (self.is_sequential(&self.streams[*index]), self.streams[*index].last_use))
-        {
-            Some(index) => self.streams[index] = stream,
-            None => self.streams.push(stream),
+    /// Makes a stream of the nearest lone fault below `address`, if only resident pages lie between. It replaces the
+    /// oldest stream, and a sequential one only if there is no other.
+    fn begin_stream(
+        &mut self,
+        address: usize,
+        region: &RegionView<impl Fn(Addresses) -> bool>,
+    ) -> Option<usize> {
+        let faults = self.lone_faults.iter().enumerate();
+        let (index, nearest) = faults
+            .filter(|(_, mapped)| (region.addresses.start..=address).contains(&mapped.start))
+            .max_by_key(|(_, mapped)| mapped.end)?;
+        if !(region.is_resident)(nearest.end.min(address)..address) {
+            return None;
         }
+        let mapped = self.lone_faults.remove(index)?;
+        if self.streams.len() == STREAM_COUNT {
+            let get_rank =
+                |index: &usize| (self.is_sequential(&self.streams[*index]), self.streams[*index].last_use);
+            self.streams.swap_remove((0..STREAM_COUNT).min_by_key(get_rank)?);
+        }
+        self.streams.push(Stream {
+            position: mapped.start,
+            unclaimed: mapped.end..mapped.end,
+            passed: mapped.start..mapped.start,
+            fault_count: 1,
+            first_use: self.clock,
+            last_use: self.clock,
+            ..Stream::default()
+        });
+        Some(self.streams.len() - 1)
     }
 
     /// The number of workers that the unclaimed steps can keep busy.
@@ -358,6 +392,7 @@ impl Readahead {
 
     pub fn cancel(&mut self) {
         self.streams.clear();
+        self.lone_faults.clear();
     }
 }
 
@@ -372,7 +407,7 @@ mod tests {
         readahead.record_fault(
             &mapped,
             access,
-            &RegionView { addresses: 0..1 << 30, stored_bytes: 0, is_resident },
+            &RegionView { addresses: 0..1 << 30, stored_bytes: 0, is_preserved_hole: false, is_resident },
         );
     }
 
@@ -390,18 +425,29 @@ mod tests {
 
     #[test]
     fn suspended_step_does_not_move_another_stream_behind_its_fault() {
-        let mut readahead = record_pages([30]);
+        let mut readahead = record_pages([29, 30]);
         let addresses = 16 * PAGE_SIZE..31 * PAGE_SIZE;
         readahead
             .suspend_stream(&Step { addresses: addresses.clone(), kind: StepKind::Restore(Access::Read) });
         record_fault(&mut readahead, 31 * PAGE_SIZE..32 * PAGE_SIZE, Access::Read, &addresses);
-        assert!(readahead.streams[0].consumed_bytes <= PAGE_SIZE);
+        assert!(readahead.streams[0].consumed_bytes <= 2 * PAGE_SIZE);
     }
 
     #[test]
     fn strided_and_short_sequences_start_no_readahead() {
         assert_eq!(record_pages((0..1000).step_by(2)).count_useful_workers(), 0);
         assert_eq!(record_pages([7, 8, 9, 500, 501, 502]).count_useful_workers(), 0);
+    }
+
+    #[test]
+    fn sequence_through_preserved_holes_starts_no_readahead() {
+        let mut readahead = Readahead::new(false);
+        let is_resident = |gap: Addresses| gap.is_empty();
+        let view =
+            RegionView { addresses: 0..1 << 30, stored_bytes: 0, is_preserved_hole: true, is_resident };
+        split_aligned(&(0..CHUNK_SIZE), PAGE_SIZE)
+            .for_each(|page| readahead.record_fault(&page, Access::Write, &view));
+        assert_eq!(readahead.count_useful_workers(), 0);
     }
 
     #[test]

@@ -153,11 +153,16 @@ impl Shared {
         self.unlock_with(pager, MutexGuard::unlock_fair);
     }
 
-    /// Like [`Self::unlock`], and wakes the workers to which a fault has handed work. Giving the lock to a thread
-    /// that sleeps would stop all faults until that one runs, so the next running thread gets it.
+    /// Like [`Self::unlock`], for a worker whose next hold is far off. Handing the lock to a thread that sleeps would
+    /// stop all workers until that one runs, so the next running thread gets it.
+    pub fn unlock_without_handoff(&self, pager: MutexGuard<'_, Pager>) {
+        self.unlock_with(pager, drop);
+    }
+
+    /// Like [`Self::unlock_without_handoff`], and wakes the workers to which a fault has handed work.
     pub fn unlock_for_fault(&self, pager: MutexGuard<'_, Pager>) {
         let (has_disk_faults, step_count) = (pager.faults.has_disk_faults(), pager.count_speculative_tasks());
-        self.unlock_with(pager, drop);
+        self.unlock_without_handoff(pager);
         if has_disk_faults {
             self.disk_condition.notify_one();
         }

@@ -12,7 +12,7 @@ use coldpool_protocol::{
 use coldpool_segment::{PAGE_SIZE, SegmentId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
-use super::eviction_job::{EvictionJob, JobOrigin};
+use super::eviction_job::JobOrigin;
 use super::session::Membership;
 use super::{ControlThread, Request, batch, relocation};
 use crate::allowance::ReclaimKind;
@@ -309,7 +309,7 @@ impl ControlThread {
         let regions = self.shared.pager.lock().table.get_region_ranges();
         match command {
             VmCommand::Evict => {
-                self.publisher.add_job(EvictionJob::new(JobOrigin::Operator { connection_index }, regions))
+                self.begin_explicit_eviction(JobOrigin::Operator { connection_index }, regions)
             }
             VmCommand::Resume => self.finish_command(connection_index, None),
             VmCommand::Restore => {

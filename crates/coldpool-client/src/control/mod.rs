@@ -163,7 +163,7 @@ impl ControlThread {
             }
             Request::Evict { ranges, deadline, reply } => {
                 self.session.retry_now();
-                self.publisher.add_job(EvictionJob::new(JobOrigin::Caller { deadline, reply }, ranges));
+                self.begin_explicit_eviction(JobOrigin::Caller { deadline, reply }, ranges);
             }
             Request::SetIdleThreshold(threshold) => {
                 self.settings.idle_threshold = threshold;
@@ -187,6 +187,12 @@ impl ControlThread {
             }
         }
         true
+    }
+
+    /// Readahead for earlier faults must not bring back pages that the job has passed.
+    fn begin_explicit_eviction(&mut self, origin: JobOrigin, ranges: Vec<Addresses>) {
+        self.shared.pager.lock().cancel_speculation();
+        self.publisher.add_job(EvictionJob::new(origin, ranges));
     }
 
     fn close_connection(&mut self) {

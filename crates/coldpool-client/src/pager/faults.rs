@@ -134,7 +134,11 @@ impl FaultQueue {
     /// Unmapping a zero page interrupts every running thread, under the lock. That is worth it behind a VMM's
     /// pass, but would stall parallel readers, so theirs stay until they pause or the allowance is needed.
     pub fn may_unmap_zero_pages(&self) -> bool {
-        self.parallel_read_time.is_none_or(|time| time.elapsed() >= PARALLEL_READ_TIMEOUT)
+        !self.has_parallel_readers()
+    }
+
+    pub fn has_parallel_readers(&self) -> bool {
+        self.parallel_read_time.is_some_and(|time| time.elapsed() < PARALLEL_READ_TIMEOUT)
     }
 
     pub fn may_be_discarding(&self, now: Instant) -> bool {
@@ -145,6 +149,7 @@ impl FaultQueue {
 impl Pager {
     /// Reading a discard event releases its caller, so the caller read `events` under this hold of the lock.
     pub fn record_events(&mut self, events: impl Iterator<Item = Event>, event_time: Instant) {
+        self.prefetcher.expire_windows(event_time);
         for event in events {
             match event {
                 Event::Remove(addresses) => {
@@ -306,6 +311,8 @@ impl Pager {
         let view = RegionView {
             addresses: region.get_addresses(),
             stored_bytes: (counts.evicted + counts.kept) * PAGE_SIZE,
+            is_preserved_hole: region.get_state(mapped.start) == PageState::Unpopulated
+                && !region.may_prefill(mapped.start),
             is_resident: |addresses| region.is_charged(&addresses),
         };
         self.readahead.record_fault(mapped, access, &view);

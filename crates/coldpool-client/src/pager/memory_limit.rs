@@ -57,11 +57,13 @@ impl Pager {
         self.get_footprint().get_segment_headroom() >= bytes.cast_signed()
     }
 
-    /// Whether pages and owned segments together exceed the VM's size by half of its buffer limit.
+    /// Whether pages and owned segments together exceed the VM's size by half of its buffer limit. Parallel readers
+    /// need more headroom: their readahead stops without it.
     fn is_segment_release_due(&self) -> bool {
         let footprint = Footprint { buffer_bytes: 0, ..self.get_footprint() };
-        footprint.get_segment_headroom() < (footprint.get_buffer_limit() / 2).cast_signed()
-            || self.is_awaiting_segment_release()
+        let limit_bytes = footprint.get_buffer_limit();
+        let min_bytes = if self.faults.has_parallel_readers() { 3 * limit_bytes } else { limit_bytes / 2 };
+        footprint.get_segment_headroom() < min_bytes.cast_signed() || self.is_awaiting_segment_release()
     }
 
     /// Whether the headroom is too small for the next restore.

@@ -54,6 +54,8 @@ pub struct Pager {
     pub faults: FaultQueue,
     pub readahead: Readahead,
     pub prefetcher: Prefetcher,
+    /// The number of times that speculation was cancelled.
+    speculation_epoch: u64,
     /// The event counters; [`Self::get_statistics`] adds the sizes.
     pub counters: ClientStatistics,
     pub allowance: AllowanceController,
@@ -101,6 +103,7 @@ impl Pager {
             spill: SpillState::default(),
             readahead: Readahead::new(!get_kernel().has_bug(&DISCARD_DURING_MAPPING_SPLIT)),
             prefetcher: Prefetcher::default(),
+            speculation_epoch: 0,
             counters: ClientStatistics::default(),
             allowance: AllowanceController::default(),
             awaited_bytes: 0,

@@ -5,16 +5,31 @@ use std::time::Instant;
 use super::{Pager, RestorePlan};
 use crate::addresses::Addresses;
 use crate::page_state::{Access, PageState};
+use crate::prefetch::ChunkView;
 
 impl Pager {
     /// Records a fault on a page in the pool, after readahead has seen it.
     pub(super) fn record_pool_fault(&mut self, address: usize, now: Instant) {
+        let counts = *self.table.get_counts();
         if let Some(region) = self.table.get_region_mut(address)
             && !self.readahead.is_sequential_at(address)
         {
-            let chunk = region.get_chunk_range(address);
-            self.prefetcher.record_fault(address, &chunk, &mut region.get_chunk_mut(address).cluster, now);
+            let (addresses, chunk) = (region.get_chunk_range(address), region.get_chunk_mut(address));
+            let used_count = counts.charged - counts.zero_mapped + counts.evicted + counts.spilled;
+            let share = chunk.counts.evicted as f64 / used_count as f64;
+            self.prefetcher.record_fault(
+                address,
+                ChunkView { addresses, cluster: &mut chunk.cluster, share },
+                now,
+            );
         }
+    }
+
+    /// Forgets the queued steps and windows. Those that are being loaded will map no page.
+    pub fn cancel_speculation(&mut self) {
+        self.readahead.cancel();
+        self.prefetcher.cancel();
+        self.speculation_epoch += 1;
     }
 
     /// The steps and windows that wait for a readahead worker.

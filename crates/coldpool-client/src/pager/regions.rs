@@ -33,10 +33,11 @@ impl Pager {
     /// Starts managing `region`. Faults wait for the lock, so no page appears between trapping and the scan.
     pub fn add_region(&mut self, region: Region) -> Result<(), Error> {
         let (addresses, populated_runs) = (region.get_addresses(), region.memory.attach()?);
+        let preserves_holes = region.memory.preserves_holes;
         self.table.insert_region(region);
         for part in populated_runs.iter().flat_map(|run| split_aligned(run, CHUNK_SIZE)) {
-            // The program may have used `MADV_FREE` earlier.
-            self.get_region_mut(part.start).get_chunk_mut(part.start).has_seen_discard = true;
+            let chunk = self.get_region_mut(part.start).get_chunk_mut(part.start);
+            (chunk.was_populated, chunk.has_seen_discard) = (true, preserves_holes);
             self.apply_to_range(&part, Transition::Install);
         }
         let is_overlapping = |discard: &mut Addresses| !intersect(discard, &addresses).is_empty();
@@ -120,7 +121,7 @@ impl Pager {
     /// A stream must not outlive its region: other regions may divide the same addresses differently.
     fn end_speculation(&mut self) {
         self.end_bypass();
-        self.readahead.cancel();
+        self.cancel_speculation();
     }
 
     fn forget_region(&mut self, addresses: &Addresses) -> GuestMemory {

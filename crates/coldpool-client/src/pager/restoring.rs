@@ -18,7 +18,8 @@ pub struct RestorePlan {
     pub pages: Vec<PlannedPage>,
     access: Access,
     reserved_bytes: usize,
-    is_speculative: bool,
+    /// `None` if a thread has asked for the pages.
+    speculation_epoch: Option<u64>,
 }
 
 /// Why the kernel did not map a page into a region.
@@ -69,13 +70,16 @@ impl Pager {
             addresses.into_iter().filter_map(|address| self.plan_page(address, access)).collect();
         let reserved_bytes = pages.iter().filter(|page| !page.state.is_charged()).count() * PAGE_SIZE;
         self.reserved_bytes += reserved_bytes;
-        RestorePlan { pages, access, reserved_bytes, is_speculative: false }
+        RestorePlan { pages, access, reserved_bytes, speculation_epoch: None }
     }
 
     /// Like [`Self::plan_restore`], for pages that no thread has asked for.
     pub fn plan_speculation(&mut self, mut addresses: Vec<usize>, access: Access) -> RestorePlan {
         addresses.retain(|address| self.may_speculate(*address));
-        RestorePlan { is_speculative: true, ..self.plan_restore(addresses, access) }
+        RestorePlan {
+            speculation_epoch: Some(self.speculation_epoch),
+            ..self.plan_restore(addresses, access)
+        }
     }
 
     fn may_speculate(&self, address: usize) -> bool {
@@ -127,7 +131,10 @@ impl Pager {
         let (mut failures, mut loaded_pages) = (Vec::new(), Vec::with_capacity(plan.pages.len()));
         // A discard leaves an `Unpopulated` page in that state.
         let is_current = |page: &PlannedPage| {
-            self.is_current(page) && (!plan.is_speculative || self.may_speculate(page.address))
+            self.is_current(page)
+                && plan
+                    .speculation_epoch
+                    .is_none_or(|epoch| epoch == self.speculation_epoch && self.may_speculate(page.address))
         };
         for (index, page) in plan.pages.into_iter().enumerate().filter(|(_, page)| is_current(page)) {
             match page.error {

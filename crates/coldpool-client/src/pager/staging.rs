@@ -84,7 +84,7 @@ impl Pager {
         }
         let mut remaining = run.clone();
         while let region = self.get_region_mut(run.start)
-            && region.get_chunk(run.start).has_seen_discard
+            && region.get_chunk(run.start).may_have_lazily_freed_pages()
             && let Some(staged) = region.find_run(&remaining, PageState::is_staged)
         {
             let dropped_pages = region.memory.dirty_staged_pages(&staged);

@@ -111,6 +111,7 @@ fn readahead_stream_ends_with_its_region() {
             &RegionView {
                 addresses: region.clone(),
                 stored_bytes: 0,
+                is_preserved_hole: false,
                 is_resident: |gap: std::ops::Range<usize>| gap.is_empty(),
             },
         );

@@ -5,8 +5,10 @@ use std::time::Instant;
 use super::Pager;
 use crate::workers::WorkerKind;
 
-/// The lock serializes a part of each fault, so more workers than this gain nothing.
 const MAX_WORKER_COUNT: usize = 16;
+/// The lock serializes a fifth of each fault. More workers would only wait for it, and leave no backlog that lets one
+/// read take many events. `journal/parallel-faults.md` has the measurements.
+const MAX_FAULT_WORKER_COUNT: usize = 6;
 
 pub struct WorkerCounts {
     /// Indexed by [`WorkerKind`]. It includes the workers that are about to start.
@@ -47,7 +49,7 @@ impl Pager {
     fn needs_worker(&mut self, kind: WorkerKind, now: Instant) -> bool {
         let [fault_count, disk_fault_count] = self.faults.count_outstanding();
         let useful_count = match kind {
-            WorkerKind::Fault => fault_count.min(self.workers.cpu_count),
+            WorkerKind::Fault => fault_count.min(self.workers.cpu_count).min(MAX_FAULT_WORKER_COUNT),
             WorkerKind::Disk => disk_fault_count,
             WorkerKind::Readahead => {
                 let prefetch_count = self.prefetcher.count_useful_workers(self.get_prefetch_worker_limit());

@@ -152,7 +152,10 @@ impl FaultWorker {
         loop {
             let mut pager = shared.lock_pager();
             // Reading before the previous task wakes its thread counts the faults that really overlap.
-            let now = read_events(shared, &mut pager, &mut self.events);
+            // A backlog comes first, so that one read takes many events.
+            let has_backlog = pager.faults.has_pending_faults();
+            let now =
+                if has_backlog { Instant::now() } else { read_events(shared, &mut pager, &mut self.events) };
             let mut new_workers: Vec<_> = iter::from_fn(|| pager.reserve_worker(now)).collect();
             let outcome = finished_task.take().map(|task| self.buffers.finish_task(&mut pager, task));
             let task = pager.begin_next_fault();
@@ -176,8 +179,11 @@ impl FaultWorker {
                 Some(FaultOutcome::NeedsCollapse(chunk)) => drop(collapse_huge_pages(chunk)),
                 _ => {}
             }
-            let Some(task) = task else { return IdleState { has_refault, wake_time } };
-            self.buffers.run_task(finished_task.insert(task));
+            match task {
+                Some(task) => self.buffers.run_task(finished_task.insert(task)),
+                None if has_backlog => {}
+                None => return IdleState { has_refault, wake_time },
+            }
         }
     }
 }
