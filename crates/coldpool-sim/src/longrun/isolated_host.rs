@@ -22,6 +22,11 @@ pub fn create_service_spec(budget_bytes: usize, spill_directory: Option<&Path>) 
     }
 }
 
+/// Release 0.1.0 isolates VMs only by a domain for each.
+pub fn list_vm_domains(scale: Scale, has_domain_per_vm: bool) -> Vec<String> {
+    (0..if has_domain_per_vm { scale.vm_count } else { 0 }).map(|index| format!("vm-{index}")).collect()
+}
+
 /// Synthetic VMs without zero pages, so that each page needs a segment.
 pub fn create_vm_specs(scale: Scale) -> Vec<VmSpec> {
     let create_spec = |seed: usize| {
@@ -44,7 +49,9 @@ impl IsolatedHost {
         let service = ServiceProcess::start(launcher, service_spec)?;
         let mut fleet = Fleet::spawn(launcher, vm_specs)?;
         let baseline = measure_memory(&fleet.get_pids())?;
-        fleet.attach_all(|_| service.get_socket_path("default"))?;
+        fleet.attach_all(|index| {
+            service.get_socket_path(service.spec.domains.get(index).map_or("default", String::as_str))
+        })?;
         Ok(Self { fleet, service, baseline })
     }
 
