@@ -150,7 +150,8 @@ fn run_worker((queue, condition): &(Mutex<Queue>, Condvar), mut buffer: MappedAr
         if let Some(task) = queue.tasks.pop_front() {
             let is_urgent = queue.is_urgent;
             parking_lot::MutexGuard::unlocked(&mut queue, || {
-                let boost = is_urgent.then(PriorityBoost::begin);
+                // A boost resets the time slice, and guests that wake must still preempt the worker.
+                let boost = is_urgent.then(PriorityBoost::begin).inspect(|_| request_long_slice());
                 task(&mut buffer);
                 if let Some(boost) = boost {
                     drop(boost);
