@@ -128,8 +128,8 @@ pub struct SegmentTable {
     pub is_owned: bool,
     total_bytes: usize,
     largest_bytes: usize,
-    /// The latest valid segments that did not fit the allowance.
-    declined_ids: VecDeque<SegmentId>,
+    /// The latest valid segments that were closed or did not fit the allowance. Messages in flight may name them.
+    released_ids: VecDeque<SegmentId>,
 }
 
 pub struct SegmentUsage {
@@ -145,6 +145,7 @@ impl SegmentTable {
         if self.find_slot(segment.get_id()).is_some() {
             return;
         }
+        self.released_ids.retain(|id| *id != segment.get_id());
         let entry = Some(Entry {
             segment: Arc::new(segment),
             reference_count: 0,
@@ -161,13 +162,13 @@ impl SegmentTable {
     }
 
     pub fn record_declined_segment(&mut self, id: SegmentId) {
-        self.declined_ids.truncate(MAX_HELD_SEGMENTS);
-        self.declined_ids.push_front(id);
+        self.released_ids.truncate(MAX_HELD_SEGMENTS);
+        self.released_ids.push_front(id);
     }
 
     /// Whether references to `ids` can fail without any fault of the service.
-    pub fn has_declined_any(&self, ids: &[SegmentId]) -> bool {
-        self.declined_ids.iter().any(|id| ids.contains(id))
+    pub fn has_released_any(&self, ids: &[SegmentId]) -> bool {
+        self.released_ids.iter().any(|id| ids.contains(id))
     }
 
     fn update_sizes(&mut self) {
@@ -239,7 +240,8 @@ impl SegmentTable {
         let is_unused =
             |entry: &mut Entry| entry.reference_count == 0 && !kept_ids.contains(&entry.segment.get_id());
         let entries = self.entries.iter_mut().filter_map(|entry| entry.take_if(is_unused));
-        let segments = entries.map(|entry| entry.segment).collect();
+        let segments: Vec<_> = entries.map(|entry| entry.segment).collect();
+        segments.iter().for_each(|segment| self.record_declined_segment(segment.get_id()));
         self.update_sizes();
         segments
     }

@@ -390,7 +390,7 @@ impl Publisher {
         }
         if validation.has_mismatch {
             let mut pager = shared.pager.lock();
-            pager.counters.rejected_delivery_count += u64::from(!pager.segments.has_declined_any(&segments));
+            pager.counters.rejected_delivery_count += u64::from(!pager.segments.has_released_any(&segments));
             drop(pager);
             self.abort_batch(shared);
         }

@@ -129,7 +129,7 @@ fn validate_moves(
     };
     let validated_moves: Vec<_> = moves.into_iter().filter_map(validate_move).collect();
     let mut pager = shared.pager.lock();
-    let has_mismatch = validated_moves.len() < move_count && !pager.segments.has_declined_any(target_ids);
+    let has_mismatch = validated_moves.len() < move_count && !pager.segments.has_released_any(target_ids);
     pager.counters.rejected_delivery_count += u64::from(has_mismatch);
     validated_moves
 }

@@ -295,3 +295,24 @@ fn reclaim_of_a_freed_page_in_the_staging_area_does_not_stop_the_vm() {
         TAIL.into_iter().try_for_each(|page_index| vm.verify_freed_page(page_index).map(drop))
     });
 }
+
+#[test]
+fn answer_that_crosses_the_release_of_its_segment_is_not_counted_as_rejected() {
+    run_isolated(|| {
+        let (mut service, vm) = MockService::start(PAGE_COUNT)?;
+        let mut segments = Vec::new();
+        evict_with(&vm, 0..PAGE_COUNT, || service.serve_request().map(|id| segments.push(id)))?;
+        vm.client.restore_range(vm.get_region())?;
+        service
+            .peer
+            .receive_until(|message, _| matches!(message, ClientMessage::Release { .. }).then_some(()))?;
+        let evicted_count = evict_with(&vm, 0..PAGE_COUNT, || {
+            service.receive_request()?;
+            let references = create_references(0..PAGE_COUNT);
+            service.peer.send_message(&ServiceMessage::Published { segments, references })?;
+            service.serve_request().map(drop)
+        })?;
+        assert_eq!((evicted_count, vm.client.get_statistics().rejected_delivery_count), (PAGE_COUNT, 0));
+        vm.verify_all()
+    });
+}
