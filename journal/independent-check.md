@@ -5,9 +5,79 @@
 The fault harness was written together with the product, so the two can share a wrong assumption. A model that had written
 neither built a second check from the documents: a C program on the public API, a driver that injects failures, and an auditor
 that replays each VM's record. It shares no code with the harness and is not in the repository. Another such model reviewed
-every change since 0.1.0, extended the check, and repeated it; so did a third after `716a98d`, and a fourth after `8964a55`.
+every change since 0.1.0, extended the check, and repeated it; so did a third after `716a98d`, and a fourth after `8964a55`. A fifth wrote a new check for release 0.2,
+from the documents alone, because the earlier one was lost. The sections from [Release 0.1](#release-01) on describe the earlier one.
 
-## Result
+## Release 0.2
+
+### Method
+
+A C program stands in for a VM, either on the C API or under `coldpool run`. It has two regions, mostly unaligned, with or without huge pages, and 1 to 16 threads.
+They alternate between idling, skewed accesses, sequential reads, reads of the same pages, clusters that start prefetching, and rewrites. An access is a load, a store, a system call,
+direct I/O or a discard. Another thread evicts, unregisters, remaps and changes protections. The VM knows no expected value: it appends a digest of
+each write and read to a shared ring, which another process replays against a model of ordinary memory.
+
+A driver kills, terminates and pauses the service and the VMs, and runs the operator's commands. Each run ends with every VM reading, rewriting and reading all memory without a service.
+Three runs share 8 cores with Linux 7.3, which saturates them.
+
+| Profile | Host | Further failures |
+|---|---|---|
+| `packaged` | The packaged configuration, unchanged; VMs of up to 1 GiB | |
+| `roomy` | Guests of 0.4 times the budget; an isolating and a sharing domain | Bases are added, replaced, removed, corrupted and truncated |
+| `nospill` | 0.85 times, without a disk; a third domain with a quota and no bases | The same, and the ledger is deleted or garbled while VMs are paused |
+| `mixed` | 1.5 times; those three domains | The same, and spill files are damaged |
+| `tight` | 1.95 times; isolated VMs only | The same |
+| `fill` | 1.6 times; two domains | The spill disk is filled while guests write incompressible pages |
+| `disk` | The same | It also hangs above or below its file system, fails writes with `EIO`, or is shut down |
+| `starved` | 1.9 times | The disk hangs or fails for 45 s while all guests write incompressible pages |
+
+The same program and auditor also run inside Linux guests with two vCPUs. Those are isolated, overcommitted and use a base, and they migrate by precopy and postcopy
+while the service is killed.
+
+With two bugs planted in `7c514a9`, the check reported both within a minute: a kept page that is not compared (P1), and a grant that is sent twice (P5, at up to 198%).
+
+### Findings
+
+No run read a wrong byte. These were found on `7c514a9`:
+
+| Finding | Outcome |
+|---|---|
+| With `EIO` from spill writes, accesses waited up to 32 s where the limit is 20 s | Fixed in `5756224` |
+| Prefetch windows stayed queued while a VM had no room, and ran after the next eviction. `evict` exited with 0 and up to 112 pages of a parked guest were present | Fixed in `f610a7b` |
+| Healthy hosts counted up to five rejected deliveries in five minutes, which raises the alert for faulty RAM. In all eight traced cases the client did not hold a referenced segment | Fixed in `e246976` |
+| On a full host, 76 to 284 compaction rounds in five minutes ended because their output exceeded the reservation, and small VMs reached their limit of segments | Open |
+| On a full host with parked guests, one `compact` was still pending after 90 s, with no round active | Open |
+
+The check itself was wrong four times:
+
+- It took the pages of a `--min-resident` for an incomplete eviction. 16 MiB is also the size of the prefetch queue, so the first report overstated that finding.
+- It reported P5 at 103% once, because a thread of another run had reused the pid of the dead service.
+- It expected `evict` to succeed on every idle host. A full one may refuse, and without a disk so may one whose sharing domain has no room for segments.
+- It did not accept `-ENOMEM` from `coldpool_connect` on a full host.
+
+After `83591bf`, the service trusts a claimed fingerprint that a base has. In one `mixed` run on `29ada31`, the clients on the C API swapped fingerprints in a third of their
+batches. Up to 583 deliveries were rejected, and none of 7.8 million reads was wrong.
+
+### Changed tests
+
+| Commit | Review |
+|---|---|
+| `80fe347` | `evicted_bytes > 0` also counts filled pages, which need no delivery. |
+| `def81b6` | As strict. Workers send no message and write no ledger record, so a kill in one leaves what a kill in the event loop leaves |
+| `c634dc6` | As strict. The scenario still requires a spill |
+| `929d745` | As strict. Another test keeps the case of a region that was forked before its registration |
+| `0a209cf` | Stricter. The garbage scenarios now fail if no page stays evicted |
+
+### Not covered
+
+- Hardware virtualization, vhost, VFIO, libvirt, systemd, socket permissions and VMs that do not run as root.
+- Corrupt segments or bases in RAM, disks whose reads hang, and spill disks with a file system other than ext4.
+- More than about 20 VMs on one service, VMs above 1 GiB, and mixed releases.
+- P5 is sampled from `/proc` about twice a second, so it misses short peaks and kernel slab. It leaves out the VM's own 0.6 to 1.5 MiB, and the 4 MiB region while that may be unpooled.
+  It is not measured for QEMU guests.
+- After `EIO` from its disk, any VM may stop with a `coldpool:` line. The check does not know which of them had pages there.
+
+## Release 0.1
 
 Four seeds of 12 minutes on `06ff147`, each with 8 to 16 VMs in three domains, on 8 cores with Linux 7.3. The driver injected
 745 failures into the service, 366 into VMs and 81 into spill files.
