@@ -10,7 +10,8 @@ from typing import Any
 
 CONTROL_NAME = "control"
 MIB = 1 << 20
-TIME_COLUMN_COUNT = 10
+# Memory rises and falls with the periodic job, so it is averaged over that job's default interval.
+INTERVAL_SECONDS = 900
 
 Event = dict[str, Any]
 # The events of each guest by their kind, in the order of time.
@@ -28,23 +29,30 @@ def get_sample_at(samples: list[Event], time: float) -> Event:
     return min(samples, key=lambda sample: abs(sample["time"] - time))
 
 
+def compute_mean_bytes(samples: list[Event], end_time: float) -> float:
+    """Returns the mean of `host_bytes` in the interval that ends at `end_time`."""
+    return statistics.fmean(
+        sample["host_bytes"]
+        for sample in samples
+        if end_time - INTERVAL_SECONDS < sample["time"] <= end_time
+    )
+
+
 def print_memory(events: Events) -> None:
     end_time = min(kinds["memory"][-1]["time"] for kinds in events.values())
-    times = [
-        end_time * (index + 1) / TIME_COLUMN_COUNT for index in range(TIME_COLUMN_COUNT)
-    ]
+    times = range(INTERVAL_SECONDS, end_time + 1, INTERVAL_SECONDS) or [end_time]
     rows = [
         [
             name,
             *(
-                f"{get_sample_at(kinds['memory'], time)['host_bytes'] / MIB:.0f}"
+                f"{compute_mean_bytes(kinds['memory'], time) / MIB:.0f}"
                 for time in times
             ),
         ]
         for name, kinds in events.items()
     ]
     print_table(
-        "Host RAM of QEMU and the service in MiB, by minute",
+        "Mean host RAM of QEMU and the service in MiB, up to minute",
         ["Guest", *(f"{time / 60:.0f}" for time in times)],
         rows,
     )
@@ -53,9 +61,12 @@ def print_memory(events: Events) -> None:
 def format_traffic_row(name: str, events: Events) -> list[str]:
     steps = events[name]["traffic"]
     sample = get_sample_at(events[name]["memory"], steps[-1]["time"])
-    control = get_sample_at(
-        events[f"{CONTROL_NAME}-{name.rpartition('-')[2]}"]["memory"], sample["time"]
+    control_samples = events[f"{CONTROL_NAME}-{name.rpartition('-')[2]}"]["memory"]
+    control_bytes, own_bytes = (
+        compute_mean_bytes(samples, sample["time"])
+        for samples in [control_samples, events[name]["memory"]]
     )
+    touched_bytes = get_sample_at(control_samples, sample["time"])["resident_bytes"]
     durations = [
         duration / 1000
         for step in steps
@@ -66,7 +77,7 @@ def format_traffic_row(name: str, events: Events) -> list[str]:
     published_bytes = sample.get("published_bytes")
     return [
         name,
-        f"{(control['host_bytes'] - sample['host_bytes']) / control['resident_bytes']:.0%}",
+        f"{(control_bytes - own_bytes) / touched_bytes:.0%}",
         f"{sample['huge_bytes'] / sample['resident_bytes']:.0%}",
         f"{percentiles[49]:.1f} / {percentiles[98]:.1f}" if percentiles else "",
         f"{sum(step['cpu_seconds'] for step in steps) / seconds:.1%}",
@@ -112,7 +123,7 @@ def print_report(output_directory: Path) -> None:
     )
     print_memory(events)
     print_table(
-        "Under traffic. Memory and compaction are those at its end",
+        "Under traffic. The saving is that of its last interval",
         [
             "Guest",
             "Guest RAM saved",
