@@ -101,7 +101,7 @@ impl CompressionProfile {
     fn get_zstd_parameters(self) -> &'static [CParameter] {
         use CParameter::*;
         match self {
-            Self::Fast => &[CompressionLevel(1), MinMatch(5), HashLog(13)],
+            Self::Fast => &[CompressionLevel(1), MinMatch(6), HashLog(13)],
             // Level 6 alone would search twice as deep in short blocks, to store 0.2% less.
             Self::Dense => &[
                 CompressionLevel(6),
@@ -216,8 +216,10 @@ impl InnerEncoder {
 
     fn encode_block<'a>(&'a mut self, pages: &'a [Page]) -> (Encoding, &'a [u8]) {
         let input = pages.as_flattened();
-        let (encoding, streams) = if self.allowed_encodings.contains(Encoding::Filtered)
-            && self.streams.encode_pages(pages, self.profile)
+        // The filters cost too much time for their gain while pages wait in RAM.
+        let (encoding, streams) = if self.profile == CompressionProfile::Dense
+            && self.allowed_encodings.contains(Encoding::Filtered)
+            && self.streams.encode_pages(pages)
         {
             (Encoding::Filtered, [&self.streams.main[..], &self.streams.hex[..]])
         } else {

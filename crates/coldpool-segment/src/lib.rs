@@ -12,7 +12,7 @@ mod similarity;
 mod test_pages;
 
 pub use base::{
-    BASE_FORMAT_VERSION, Base, BaseBuilder, BaseError, BaseHeader, BaseLocation, BasePageEncoder,
+    BASE_FORMAT_VERSION, Base, BaseBuilder, BaseCodec, BaseError, BaseHeader, BaseLocation, BasePageEncoder,
     EncodedBasePage, MAX_BASE_PAGES, MAX_BASES,
 };
 pub use codec::{BlockDecoder, BlockEncoder, CompressionProfile, DecodeError, Encoding, EncodingSet};

@@ -4,14 +4,12 @@ use std::io::{self, Seek, Write};
 
 use ring::digest::{Context, SHA256};
 use zerocopy::IntoBytes;
-use zstd::zstd_safe::{CCtx, CParameter};
+use zstd::zstd_safe::CCtx;
 
+use super::BaseCodec;
 use super::format::{BaseHeader, MAX_BASE_PAGES, PageEntry, compute_checksum};
 use super::index::{Bucket, Features, build_index};
-use crate::{Fingerprint, PAGE_SIZE, Page, PageIndex};
-
-/// `journal/public-bases.md` has the size, build time and decoding time of other levels.
-const COMPRESSION_LEVEL: i32 = 12;
+use crate::{Fingerprint, Page, PageIndex};
 
 pub struct EncodedBasePage {
     fingerprint: Fingerprint,
@@ -20,24 +18,18 @@ pub struct EncodedBasePage {
 }
 
 /// The slow part of building a base. Each thread needs its own.
-pub struct BasePageEncoder(CCtx<'static>);
-
-impl Default for BasePageEncoder {
-    fn default() -> Self {
-        let mut context = CCtx::create();
-        context
-            .set_parameter(CParameter::CompressionLevel(COMPRESSION_LEVEL))
-            .expect("the level is in range");
-        Self(context)
-    }
+pub struct BasePageEncoder {
+    codec: BaseCodec,
+    context: CCtx<'static>,
 }
 
 impl BasePageEncoder {
+    pub fn new(codec: BaseCodec) -> Self {
+        Self { codec, context: CCtx::create() }
+    }
+
     pub fn encode_page(&mut self, page: &Page) -> EncodedBasePage {
-        let mut buffer = [0; PAGE_SIZE - 1];
-        // zstd fails when its frame does not fit in `buffer`.
-        let bytes =
-            self.0.compress2(&mut buffer[..], page).map_or(&page[..], |length| &buffer[..length]).to_vec();
+        let bytes = self.codec.compress_page(&mut self.context, page);
         EncodedBasePage { fingerprint: Fingerprint::compute(page), features: Features::compute(page), bytes }
     }
 }
@@ -45,6 +37,7 @@ impl BasePageEncoder {
 /// Streams pages to its output, and keeps about 100 bytes per page for the tables.
 pub struct BaseBuilder<W> {
     output: W,
+    codec: BaseCodec,
     end_offset: u64,
     digest: Context,
     entries: Vec<PageEntry>,
@@ -52,12 +45,13 @@ pub struct BaseBuilder<W> {
 }
 
 impl<W: Write + Seek> BaseBuilder<W> {
-    /// `output` must be empty.
-    pub fn new(mut output: W) -> io::Result<Self> {
+    /// `output` must be empty, and every page must be encoded with `codec`.
+    pub fn new(mut output: W, codec: BaseCodec) -> io::Result<Self> {
         output.write_all(&[0; size_of::<BaseHeader>()])?;
         let end_offset = size_of::<BaseHeader>() as u64;
         Ok(Self {
             output,
+            codec,
             end_offset,
             digest: Context::new(&SHA256),
             entries: Vec::new(),
@@ -75,7 +69,7 @@ impl<W: Write + Seek> BaseBuilder<W> {
             fingerprint: page.fingerprint,
             offset: self.end_offset.into(),
             length: u16::try_from(page.bytes.len()).expect("at most PAGE_SIZE").into(),
-            checksum: compute_checksum(index, page.fingerprint, &page.bytes).into(),
+            checksum: compute_checksum(self.codec, index, page.fingerprint, &page.bytes).into(),
         });
         self.features.push(page.features);
         self.append_bytes(&page.bytes)
@@ -89,7 +83,7 @@ impl<W: Write + Seek> BaseBuilder<W> {
         let buckets = build_index(entries.iter().map(|entry| entry.fingerprint), &self.features);
         self.append_bytes(buckets.as_bytes())?;
         self.append_bytes(entries.as_bytes())?;
-        let header = BaseHeader::new(entries.len(), buckets.len(), index_offset, self.digest);
+        let header = BaseHeader::new(self.codec, entries.len(), buckets.len(), index_offset, self.digest);
         self.output.rewind()?;
         self.output.write_all(header.as_bytes())?;
         self.output.flush()?;

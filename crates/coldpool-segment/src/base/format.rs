@@ -4,15 +4,15 @@
 //! header | pages | padding | index | page table
 //! ```
 //!
-//! Each page is stored alone, so that a fault decodes no other: as one zstd frame, or unchanged if that is no shorter.
+//! Each page is stored alone, so that a fault decodes no other: compressed by the base's codec, or unchanged if that is no shorter.
 
 use ring::digest::Context;
 use twox_hash::XxHash3_64;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::BaseError;
 use super::index::{Bucket, select_bucket};
+use super::{BaseCodec, BaseError};
 use crate::{BaseId, Fingerprint, PageIndex};
 
 pub const BASE_FORMAT_VERSION: u16 = 1;
@@ -26,7 +26,8 @@ const MAGIC: [u8; 8] = *b"COLDBASE";
 pub struct BaseHeader {
     magic: [u8; 8],
     version: U16,
-    reserved: [u8; 6],
+    codec: u8,
+    reserved: [u8; 5],
     page_count: U32,
     bucket_count: U32,
     index_offset: U64,
@@ -36,13 +37,20 @@ pub struct BaseHeader {
 
 impl BaseHeader {
     /// `context` has hashed all bytes after the header.
-    pub(super) fn new(page_count: usize, bucket_count: usize, index_offset: u64, context: Context) -> Self {
+    pub(super) fn new(
+        codec: BaseCodec,
+        page_count: usize,
+        bucket_count: usize,
+        index_offset: u64,
+        context: Context,
+    ) -> Self {
         let narrow_count =
             |count: usize| U32::new(count.try_into().expect("MAX_BASE_PAGES bounds the counts"));
         let mut header = Self {
             magic: MAGIC,
             version: BASE_FORMAT_VERSION.into(),
-            reserved: [0; 6],
+            codec: codec as u8,
+            reserved: [0; 5],
             page_count: narrow_count(page_count),
             bucket_count: narrow_count(bucket_count),
             index_offset: index_offset.into(),
@@ -61,6 +69,8 @@ impl BaseHeader {
             Err(BaseError::Size { actual, expected: size_of::<Self>() as u64 })
         } else if self.version != BASE_FORMAT_VERSION {
             Err(BaseError::Version(self.version.get()))
+        } else if BaseCodec::from_code(self.codec).is_none() {
+            Err(BaseError::Codec(self.codec))
         } else if actual != expected {
             Err(BaseError::Size { actual, expected })
         } else {
@@ -80,6 +90,10 @@ impl BaseHeader {
 
     pub fn get_id(&self) -> BaseId {
         BaseId(self.digest.as_chunks().0[0])
+    }
+
+    pub fn get_codec(&self) -> BaseCodec {
+        BaseCodec::from_code(self.codec).expect("the header was validated")
     }
 
     pub fn get_page_count(&self) -> usize {
@@ -128,8 +142,9 @@ pub struct PageEntry {
     pub checksum: U32,
 }
 
-/// The seed ties the stored `bytes` to their row of the page table.
+/// The seed ties the stored `bytes` to their codec and their row of the page table.
 #[expect(clippy::cast_possible_truncation, reason = "the format stores the low 32 bits")]
-pub fn compute_checksum(index: PageIndex, fingerprint: Fingerprint, bytes: &[u8]) -> u32 {
-    XxHash3_64::oneshot_with_seed(fingerprint.to_u64() ^ u64::from(index.0), bytes) as u32
+pub fn compute_checksum(codec: BaseCodec, index: PageIndex, fingerprint: Fingerprint, bytes: &[u8]) -> u32 {
+    XxHash3_64::oneshot_with_seed(fingerprint.to_u64() ^ u64::from(index.0) ^ (codec as u64) << 32, bytes)
+        as u32
 }

@@ -4,6 +4,7 @@
 //! earlier calls or on their callers.
 
 mod builder;
+mod codec;
 mod format;
 mod index;
 
@@ -12,6 +13,7 @@ use std::io::{self, Read, Seek};
 use std::path::Path;
 use std::sync::Arc;
 
+pub use self::codec::BaseCodec;
 pub use builder::{BaseBuilder, BasePageEncoder, EncodedBasePage};
 use coldpool_linux::memfd::{SealedFile, create_memfd};
 pub use format::{BASE_FORMAT_VERSION, BaseHeader, MAX_BASE_PAGES};
@@ -23,7 +25,7 @@ use zerocopy::IntoBytes;
 
 use crate::codec::Decompressor;
 use crate::reader::read_value;
-use crate::{BaseId, Fingerprint, PAGE_SIZE, Page, PageIndex, SegmentSource};
+use crate::{BaseId, Fingerprint, Page, PageIndex, SegmentSource};
 
 /// Limit on the bases of one encoder.
 pub const MAX_BASES: usize = 32;
@@ -36,6 +38,8 @@ pub enum BaseError {
     Magic,
     #[error("base format version {0} is not supported; this build reads version {BASE_FORMAT_VERSION}")]
     Version(u16),
+    #[error("the base is damaged or too new: its codec {0} is unknown")]
+    Codec(u8),
     #[error("the base is truncated or damaged: it has {actual} bytes, but its header implies {expected}")]
     Size { actual: u64, expected: u64 },
     #[error("the base is damaged: its content does not match its digest")]
@@ -173,7 +177,9 @@ impl<S: SegmentSource + ?Sized> Base<S> {
         let read_bytes = |entry: PageEntry, buffer: &'a mut Page| {
             let bytes = buffer.get_mut(..entry.length.get().into())?;
             self.source.read_bytes(entry.offset.get().try_into().ok()?, bytes).ok()?;
-            (compute_checksum(index, entry.fingerprint, bytes) == entry.checksum.get()).then_some(&*bytes)
+            (compute_checksum(self.header.get_codec(), index, entry.fingerprint, bytes)
+                == entry.checksum.get())
+            .then_some(&*bytes)
         };
         let bytes = self.read_entry(index).and_then(|entry| read_bytes(entry, buffer));
         bytes.ok_or(BaseError::Page { id: self.get_id(), page: index })
@@ -188,12 +194,8 @@ impl<S: SegmentSource + ?Sized> Base<S> {
         page: &mut Page,
     ) -> Result<(), BaseError> {
         let bytes = self.read_encoded_page(index, buffer)?;
-        if bytes.len() == PAGE_SIZE {
-            page.copy_from_slice(bytes);
-        } else if decompressor.decompress(page, bytes) != Some(PAGE_SIZE) {
-            return Err(BaseError::Page { id: self.get_id(), page: index });
-        }
-        Ok(())
+        let is_decoded = self.header.get_codec().decompress_page(decompressor, bytes, page);
+        is_decoded.then_some(()).ok_or(BaseError::Page { id: self.get_id(), page: index })
     }
 
     fn read_entry(&self, index: PageIndex) -> Option<PageEntry> {

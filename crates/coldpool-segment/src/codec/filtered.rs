@@ -16,7 +16,7 @@
 use std::ops::Range;
 
 use super::delta::{self, Predictor};
-use super::{CompressionProfile, calls, hex, pointers};
+use super::{calls, hex, pointers};
 use crate::{PAGE_SIZE, Page};
 
 pub const PLAIN: u8 = 0;
@@ -45,18 +45,14 @@ impl Streams {
     }
 
     /// Replaces the streams with the records of `pages`. Returns false if no filter applied to any page.
-    pub fn encode_pages(&mut self, pages: &[Page], profile: CompressionProfile) -> bool {
+    pub fn encode_pages(&mut self, pages: &[Page]) -> bool {
         self.main.clear();
         self.hex.clear();
         let mut is_filtered = false;
         for (page_index, page) in pages.iter().enumerate() {
             let tag_offset = self.main.len();
             self.main.push(PLAIN);
-            let tag = match profile {
-                // The other filters cost too much time for their gain while pages wait in RAM.
-                CompressionProfile::Fast => self.append_body(PLAIN, page),
-                CompressionProfile::Dense => self.append_filtered_page(page, &pages[..page_index]),
-            };
+            let tag = self.append_filtered_page(page, &pages[..page_index]);
             self.main[tag_offset] = tag;
             is_filtered |= tag != PLAIN;
         }

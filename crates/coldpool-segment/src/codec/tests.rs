@@ -138,7 +138,7 @@ proptest! {
         changes in vec((prop_oneof![0..8usize, any::<usize>()], prop_oneof![0..5u8, Just(MARKER), any::<u8>()]), 1..4),
     ) {
         let mut streams = Streams::new(pages.len());
-        streams.encode_pages(&pages, CompressionProfile::Dense);
+        streams.encode_pages(&pages);
         let length = streams.main.len();
         changes.into_iter().for_each(|(offset, value)| streams.main[offset % length] = value);
         let mut decoded = vec![[0x55; PAGE_SIZE]; pages.len()];
@@ -150,18 +150,18 @@ proptest! {
 #[test]
 fn each_filter_shrinks_its_kind_of_page() {
     type PageGenerator = fn(u64) -> Page;
-    let cases: [(u8, CompressionProfile, PageGenerator); 6] = [
-        (PLAIN | HEX_FLAG, CompressionProfile::Fast, |seed| make_record_page(seed, 0)),
-        (PLAIN | HEX_FLAG, CompressionProfile::Dense, |seed| make_record_page(seed, 0)),
-        (CALLS, CompressionProfile::Dense, make_code_page),
-        (POINTERS, CompressionProfile::Dense, make_linked_page),
-        (STRIDE_DELTA, CompressionProfile::Dense, make_array_page),
-        (PLAIN, CompressionProfile::Dense, |guest| make_relocated_page(0, guest)),
+    let cases: [(u8, PageGenerator); 5] = [
+        (PLAIN | HEX_FLAG, |seed| make_record_page(seed, 0)),
+        (CALLS, make_code_page),
+        (POINTERS, make_linked_page),
+        (STRIDE_DELTA, make_array_page),
+        (PLAIN, |guest| make_relocated_page(0, guest)),
     ];
-    for (first_tag, profile, make_page) in cases {
+    let profile = CompressionProfile::Dense;
+    for (first_tag, make_page) in cases {
         let pages: Vec<Page> = (0..8).map(make_page).collect();
         let mut streams = Streams::new(pages.len());
-        streams.encode_pages(&pages, profile);
+        streams.encode_pages(&pages);
         assert_eq!(streams.main[0], first_tag);
         let [plain_size, filtered_size] = [EncodingSet::REQUIRED, EncodingSet::SUPPORTED]
             .map(|allowed| encode_and_verify(&mut BlockEncoder::new(profile, allowed), &pages).1.len());

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use coldpool_segment::{
-    Base, BaseError, BlockEncoder, CompressionProfile, Encoding, EncodingSet, Fingerprint, PAGE_SIZE, Page,
-    PageIndex, PageReader, ReadError, get_max_segment_size, read_base_ids,
+    Base, BaseCodec, BaseError, BlockEncoder, CompressionProfile, Encoding, EncodingSet, Fingerprint,
+    PAGE_SIZE, Page, PageIndex, PageReader, ReadError, get_max_segment_size, read_base_ids,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -35,7 +35,8 @@ fn make_base_pages(base_index: u64) -> Vec<Page> {
 }
 
 fn make_bases() -> [Arc<Base>; 2] {
-    [0, 1].map(|base_index| open_base(&build_base(&make_base_pages(base_index))).unwrap())
+    [(0, BaseCodec::Lz4), (1, BaseCodec::Zstd)]
+        .map(|(base_index, codec)| open_base(&build_base(codec, &make_base_pages(base_index))).unwrap())
 }
 
 /// Pages that equal or resemble one of either base, and unrelated ones.
@@ -107,10 +108,11 @@ prop_assert!(is_equal || first_page != second_page || !is_in_base);
 
     #[test]
     fn a_damaged_base_gives_an_error_or_the_original_page_and_is_not_offered(
+        codec in select(&BaseCodec::ALL),
         pages in generate_pages(),
         changes in vec((any::<Index>(), any::<bool>(), 1..=u8::MAX), 1..4),
     ) {
-        let mut bytes = build_base(&make_base_pages(0));
+        let mut bytes = build_base(codec, &make_base_pages(0));
         let base = open_base(&bytes)?;
         let table_offset = bytes.len() - base.get_header().get_table_bytes();
         let segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &[base], &pages);
@@ -129,11 +131,12 @@ prop_assert!(is_equal || first_page != second_page || !is_in_base);
 
     #[test]
     fn any_changed_byte_is_detected_and_never_causes_a_wrong_page(
+        codec in select(&BaseCodec::ALL),
         offset in prop_oneof![0..64usize, any::<usize>()],
         mask in 1..=u8::MAX,
     ) {
         let pages = make_base_pages(0);
-        let mut bytes = build_base(&pages);
+        let mut bytes = build_base(codec, &pages);
         let length = bytes.len();
         bytes[offset % length] ^= mask;
         if let Ok(base) = open_base(&bytes) {
@@ -146,7 +149,7 @@ prop_assert!(is_equal || first_page != second_page || !is_in_base);
 
     #[test]
     fn a_base_of_another_length_is_rejected(length in prop_oneof![8..64usize, 64..50_000usize]) {
-        let mut bytes = build_base(&make_base_pages(0));
+        let mut bytes = build_base(BaseCodec::Lz4, &make_base_pages(0));
         prop_assume!(length != bytes.len());
         bytes.resize(length, 0);
         let is_rejected = matches!(open_base(&bytes), Err(BaseError::Size { .. }));
@@ -183,11 +186,25 @@ fn a_segment_lists_exactly_the_bases_that_it_needs() {
 
 #[test]
 fn header_errors_name_their_cause() {
-    let mut bytes = build_base(&make_base_pages(0));
+    let mut bytes = build_base(BaseCodec::Lz4, &make_base_pages(0));
+    bytes[10] = 2;
+    assert!(matches!(open_base(&bytes), Err(BaseError::Codec(2))));
     bytes[8] = 2;
     assert!(matches!(open_base(&bytes), Err(BaseError::Version(2))));
     let segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &[], &make_base_pages(0));
     for other_file in [&segment[..], &[], b"text"] {
         assert!(matches!(open_base(other_file), Err(BaseError::Magic)));
+    }
+}
+
+#[test]
+fn a_base_with_the_other_codec_in_its_header_is_not_offered() {
+    let pages: [Page; 1] = [std::array::from_fn(|offset| b"compressible"[offset % 12])];
+    for codec in BaseCodec::ALL {
+        let mut bytes = build_base(codec, &pages);
+        bytes[10] ^= 1;
+        let bases = [open_base(&bytes).unwrap()];
+        let segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &bases, &pages);
+        assert!(read_all_pages(&segment, &[]) == pages);
     }
 }

@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use coldpool_segment::{
-    Base, BlockEncoder, CompressionProfile, Encoding, EncodingSet, Fingerprint, Header, PAGE_SIZE, Page,
-    read_header,
+    Base, BaseCodec, BlockEncoder, CompressionProfile, Encoding, EncodingSet, Fingerprint, Header, PAGE_SIZE,
+    Page, read_header,
 };
 use twox_hash::XxHash3_64;
 use zerocopy::IntoBytes;
@@ -84,8 +84,12 @@ impl Fixture {
     }
 }
 
-fn get_base_path() -> PathBuf {
-    format!("{}/../../tests/fixtures/bases/v1.base", env!("CARGO_MANIFEST_DIR")).into()
+fn get_base_path(codec: BaseCodec) -> PathBuf {
+    let name = match codec {
+        BaseCodec::Zstd => "v1",
+        BaseCodec::Lz4 => "v1-lz4",
+    };
+    format!("{}/../../tests/fixtures/bases/{name}.base", env!("CARGO_MANIFEST_DIR")).into()
 }
 
 /// The first page is stored raw, and the others are compressed.
@@ -97,8 +101,8 @@ fn generate_base_pages() -> [Page; 3] {
     ]
 }
 
-fn open_base_fixture() -> Arc<Base> {
-    open_base(&fs::read(get_base_path()).unwrap()).unwrap()
+fn open_base_fixture(codec: BaseCodec) -> Arc<Base> {
+    open_base(&fs::read(get_base_path(codec)).unwrap()).unwrap()
 }
 
 fn generate_page(content: Content, page_index: u64) -> Page {
@@ -135,7 +139,7 @@ fn fixtures_decode_to_their_pages_and_fingerprints() {
             "{}",
             fixture.name
         );
-        let actual: Vec<Page> = read_segment_with_bases(&segment, &[open_base_fixture()])
+        let actual: Vec<Page> = read_segment_with_bases(&segment, &[open_base_fixture(BaseCodec::Zstd)])
             .unwrap()
             .into_iter()
             .flatten()
@@ -152,18 +156,25 @@ fn fixtures_decode_to_their_pages_and_fingerprints() {
 
 /// The index of a base is built once, so a change to fingerprints or features would silently lose its matches.
 #[test]
-fn the_base_fixture_is_intact_and_its_index_finds_equal_and_similar_pages() {
-    let base = open_base_fixture();
-    base.verify_digest().unwrap();
-    assert!(generate_base_pages().iter().all(|page| base.contains(Fingerprint::compute(page))));
-    let mut encoder = BlockEncoder::with_bases(CompressionProfile::Fast, EncodingSet::SUPPORTED, &[base]);
-    let similar_pages = [generate_page(Content::Guest, 1)];
-    let (encoding, bytes) = encoder.encode_block(&similar_pages);
-    assert!(
-        encoding == Encoding::BaseRelative && bytes.len() < 100,
-        "{encoding:?} with {} bytes",
-        bytes.len()
-    );
+fn base_fixtures_are_intact_and_their_indexes_find_equal_and_similar_pages() {
+    for codec in BaseCodec::ALL {
+        let bases = [open_base_fixture(codec)];
+        bases[0].verify_digest().unwrap();
+        let profile = CompressionProfile::Fast;
+        let pages = [&generate_base_pages()[..], &[generate_page(Content::Guest, 1)]].concat();
+        let mut encoder = BlockEncoder::with_bases(profile, EncodingSet::SUPPORTED, &bases);
+        let (encoding, bytes) = encoder.encode_block(&pages);
+        assert!(
+            encoding == Encoding::BaseRelative && bytes.len() < 112,
+            "{encoding:?} with {} bytes",
+            bytes.len()
+        );
+        let segment =
+            assemble_segment(SEGMENT_ID, DOMAIN_ID, profile, &encode_blocks_with(encoder, profile, &pages));
+        let actual: Vec<Page> =
+            read_segment_with_bases(&segment, &bases).unwrap().into_iter().flatten().collect();
+        assert!(actual == pages, "the {codec:?} base decodes to other pages");
+    }
 }
 
 #[test]
@@ -176,12 +187,13 @@ fn every_encoding_has_a_fixture() {
 #[test]
 #[ignore = "writes to the source tree"]
 fn write_missing_fixtures() {
-    if !get_base_path().exists() {
-        fs::write(get_base_path(), build_base(&generate_base_pages())).unwrap();
+    for codec in BaseCodec::ALL.into_iter().filter(|codec| !get_base_path(*codec).exists()) {
+        fs::write(get_base_path(codec), build_base(codec, &generate_base_pages())).unwrap();
     }
     for fixture in FIXTURES.iter().filter(|fixture| !fixture.get_path().exists()) {
         let allowed = EncodingSet(EncodingSet::REQUIRED.0 | 1 << fixture.encoding as u8);
-        let encoder = BlockEncoder::with_bases(fixture.profile, allowed, &[open_base_fixture()]);
+        let encoder =
+            BlockEncoder::with_bases(fixture.profile, allowed, &[open_base_fixture(BaseCodec::Zstd)]);
         let blocks = encode_blocks_with(encoder, fixture.profile, &fixture.generate_pages());
         let segment = assemble_segment(SEGMENT_ID, DOMAIN_ID, fixture.profile, &blocks);
         fixture.check_encoding(&segment);

@@ -4,9 +4,9 @@ use std::io::{self, Cursor};
 use std::sync::Arc;
 
 use coldpool_segment::{
-    Base, BaseBuilder, BaseError, BaseId, BasePageEncoder, BlockEncoder, BlockEntry, CompressionProfile,
-    DomainId, Encoding, EncodingSet, Fingerprint, HEADER_SIZE, Page, PageIndex, PageReader, ReadError,
-    SegmentId, SegmentSource, SegmentTables, read_base_ids, read_header,
+    Base, BaseBuilder, BaseCodec, BaseError, BaseId, BasePageEncoder, BlockEncoder, BlockEntry,
+    CompressionProfile, DomainId, Encoding, EncodingSet, Fingerprint, HEADER_SIZE, Page, PageIndex,
+    PageReader, ReadError, SegmentId, SegmentSource, SegmentTables, read_base_ids, read_header,
 };
 use zerocopy::IntoBytes;
 
@@ -105,9 +105,9 @@ pub fn read_segment_with_bases(
     Ok(indexes.map(|index| reader.read_page(&segment, &header, index).copied()).collect())
 }
 
-pub fn build_base(pages: &[Page]) -> Vec<u8> {
-    let (mut bytes, mut encoder) = (Vec::new(), BasePageEncoder::default());
-    let mut builder = BaseBuilder::new(Cursor::new(&mut bytes)).unwrap();
+pub fn build_base(codec: BaseCodec, pages: &[Page]) -> Vec<u8> {
+    let (mut bytes, mut encoder) = (Vec::new(), BasePageEncoder::new(codec));
+    let mut builder = BaseBuilder::new(Cursor::new(&mut bytes), codec).unwrap();
     pages.iter().for_each(|page| builder.add_page(&encoder.encode_page(page)).unwrap());
     builder.finish().unwrap();
     bytes

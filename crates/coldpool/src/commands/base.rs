@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use coldpool_segment::{
-    BASE_FORMAT_VERSION, Base, BaseBuilder, BaseError, BaseHeader, BasePageEncoder, Fingerprint, PAGE_SIZE,
-    Page, find_fill_pattern,
+    BASE_FORMAT_VERSION, Base, BaseBuilder, BaseCodec, BaseError, BaseHeader, BasePageEncoder, Fingerprint,
+    PAGE_SIZE, Page, find_fill_pattern,
 };
 use rayon::prelude::*;
 use serde::Serialize;
@@ -39,6 +39,12 @@ enum Command {
         /// The base to write; an existing base is replaced atomically
         #[arg(long = "output", value_name = "FILE")]
         output_path: PathBuf,
+        /// Compress with zstd instead of LZ4, for an image with few VMs per host
+        ///
+        /// The base is a quarter smaller, but evictions take a fifth longer and faults on its pages are slower.
+        // `journal/public-bases.md` has the measurements.
+        #[arg(long = "dense")]
+        is_dense: bool,
         /// A raw or qcow2 disk image, a directory, or a raw or ELF RAM dump
         #[arg(value_name = "INPUT", required = true)]
         input_paths: Vec<PathBuf>,
@@ -55,8 +61,9 @@ enum Command {
 
 pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     let text = match arguments.command {
-        Command::Build { output_path, input_paths } => {
-            BaseInfo::new(&build_base(&output_path, &input_paths)?).format_text()
+        Command::Build { output_path, is_dense, input_paths } => {
+            let codec = if is_dense { BaseCodec::Zstd } else { BaseCodec::Lz4 };
+            BaseInfo::new(&build_base(&output_path, &input_paths, codec)?).format_text()
         }
         Command::Info { path, json } => {
             let info = BaseInfo::new(&verify_base(&path).with_context(|| path.display().to_string())?);
@@ -72,7 +79,7 @@ fn verify_base(path: &Path) -> Result<BaseHeader, BaseError> {
     Ok(*base.get_header())
 }
 
-fn build_base(output_path: &Path, input_paths: &[PathBuf]) -> anyhow::Result<BaseHeader> {
+fn build_base(output_path: &Path, input_paths: &[PathBuf], codec: BaseCodec) -> anyhow::Result<BaseHeader> {
     let describe_output = || format!("cannot write {}", output_path.display());
     // `--output *.raw` would otherwise replace the first image.
     let has_content = output_path.metadata().is_ok_and(|metadata| !metadata.is_file() || metadata.len() > 0);
@@ -93,24 +100,29 @@ fn build_base(output_path: &Path, input_paths: &[PathBuf]) -> anyhow::Result<Bas
         .permissions(Permissions::from_mode(0o644))
         .tempfile_in(output_directory)
         .with_context(describe_output)?;
-    let header = write_base(&inputs, output.as_file(), &describe_output())?;
+    let header = write_base(&inputs, codec, output.as_file(), &describe_output())?;
     output.as_file().sync_all().with_context(describe_output)?;
     output.persist(output_path).with_context(describe_output)?;
     Ok(header)
 }
 
 /// Writes the first occurrence of each page that needs storage. `output_context` describes a failed write.
-fn write_base(inputs: &[PublicInput], output: &File, output_context: &str) -> anyhow::Result<BaseHeader> {
+fn write_base(
+    inputs: &[PublicInput],
+    codec: BaseCodec,
+    output: &File,
+    output_context: &str,
+) -> anyhow::Result<BaseHeader> {
     let describe_output = || output_context.to_owned();
     let progress =
         start_progress_bar("building", inputs.iter().map(PublicInput::get_size).sum::<u64>().try_into()?);
     let mut builder =
-        BaseBuilder::new(BufWriter::with_capacity(1 << 20, output)).with_context(describe_output)?;
+        BaseBuilder::new(BufWriter::with_capacity(1 << 20, output), codec).with_context(describe_output)?;
     let mut add_batch = |batch: &mut Vec<Page>| {
         let pages = batch
             .par_iter()
             .with_min_len(32)
-            .map_init(BasePageEncoder::default, BasePageEncoder::encode_page);
+            .map_init(|| BasePageEncoder::new(codec), BasePageEncoder::encode_page);
         let encoded_pages: Vec<_> = pages.collect();
         batch.clear();
         encoded_pages.iter().try_for_each(|page| builder.add_page(page)).with_context(describe_output)
@@ -134,6 +146,7 @@ struct BaseInfo {
     id: String,
     digest: String,
     format_version: u16,
+    codec: String,
     page_count: usize,
     content_bytes: usize,
     /// The file's size, which is what the service charges.
@@ -147,6 +160,7 @@ impl BaseInfo {
             id: header.get_id().to_string(),
             digest: header.get_digest().map(|byte| format!("{byte:02x}")).concat(),
             format_version: BASE_FORMAT_VERSION,
+            codec: format!("{:?}", header.get_codec()).to_lowercase(),
             page_count: header.get_page_count(),
             content_bytes: header.get_page_count() * PAGE_SIZE,
             stored_bytes: header.get_size(),
@@ -159,8 +173,8 @@ impl BaseInfo {
             [self.content_bytes, self.stored_bytes, self.index_bytes].map(format_bytes);
         format!(
             "Base:    {}, format version {}\nDigest:  {}\nContent: {content} in {} distinct pages\n\
-             Memory:  {stored}, of which {index} is the index",
-            self.id, self.format_version, self.digest, self.page_count,
+             Memory:  {stored} with {}, of which {index} is the index",
+            self.id, self.format_version, self.digest, self.page_count, self.codec,
         )
     }
 }
