@@ -186,8 +186,10 @@ impl IdleTracker {
     }
 }
 
+/// `addresses` were listed in an earlier hold of the lock, so another region may have taken part of them since.
 fn get_probed_region<'a>(pager: &'a mut Pager, addresses: &Addresses) -> Option<&'a mut Region> {
-    pager.table.get_region_mut(addresses.start).filter(|region| region.restore_count == 0)
+    let region = pager.table.get_region_mut(addresses.start)?;
+    (region.restore_count == 0 && region.get_chunk_range(addresses.start) == *addresses).then_some(region)
 }
 
 fn apply_action(pager: &mut Pager, addresses: &Addresses, action: &ProbeAction) {
@@ -271,5 +273,23 @@ impl ChunkView for RegionChunk<'_> {
 
     fn is_huge(&self) -> bool {
         self.region.memory.is_huge(self.addresses.start)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{create_shared, fill_page};
+
+    #[test]
+    fn a_listed_range_that_exceeds_its_region_is_not_probed() {
+        let (shared, mapping) = create_shared(1);
+        let (mut tracker, chunk) =
+            (IdleTracker::start(&shared, Duration::from_secs(1)), mapping.get_addresses());
+        let mut pager = shared.pager.lock();
+        fill_page(&mut pager, chunk.start);
+        pager.stage_range(&chunk);
+        let stale_range = chunk.start..chunk.end + PAGE_SIZE;
+        assert_eq!(tracker.advance_chunk(&mut pager, &stale_range, false, &mut ColdChunks::default()), None);
     }
 }
