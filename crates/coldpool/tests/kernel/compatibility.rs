@@ -42,14 +42,18 @@ fn fixtures_of_released_formats_are_unchanged() -> Result<()> {
 
 #[test]
 fn service_never_sends_an_encoding_that_the_client_did_not_announce() -> Result<()> {
-    let service = start_service()?;
+    let mut service = start_service()?;
     let socket_path = service.get_socket_path(DOMAIN);
     let mut new_client = MockClient::connect(&socket_path)?;
     let new_delivery = new_client.publish_bytes(&generate_digests())?;
-    assert!(
-        !uses_only_required_encodings(&new_client, &new_delivery.files[0]),
-        "the content needs no new encoding"
-    );
+    // Only recompression uses the filters.
+    service.send_request(&OperatorRequest::Compact)?;
+    let new_files = follow_compaction(&mut new_client)?;
+    assert!(!uses_only_required_encodings(&new_client, &new_files[0]), "the content needs no new encoding");
+    let segments = vec![new_client.read_header(&new_delivery.files[0]).unwrap().get_id()];
+    new_client.peer.send_message(&ClientMessage::Release { segments })?;
+    drop(new_delivery);
+    service.wait_for_status(TIMEOUT, |status| status.domains[0].segment_count == 1)?;
 
     let mut old_client = MockClient::connect_with(&socket_path, &create_hello(EncodingSet::REQUIRED, None))?;
     let old_delivery = old_client.publish_bytes(&generate_digests())?;
