@@ -11,6 +11,13 @@ use coldpool_segment::PAGE_SIZE;
 use crate::page_state::MAX_SPILL_SLOTS;
 
 const MAX_SPILL_BYTES: usize = MAX_SPILL_SLOTS * PAGE_SIZE;
+/// Guest memory that buffers leave. A request stays charged until its answer, which no fault may wait for.
+const MIN_GUEST_BYTES: usize = RESIDENT_FLOOR / 4;
+
+/// The lowest allowance with which faults proceed beside the present buffers and segments, which cannot be spilled.
+fn get_fault_floor(footprint: &Footprint) -> usize {
+    Footprint { charged_bytes: MIN_GUEST_BYTES.min(footprint.region_bytes), ..*footprint }.get_used_bytes()
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum SpillStatus {
@@ -109,9 +116,19 @@ impl AllowanceController {
             <= self.get_usable_spill_bytes()
     }
 
-    /// The allowance below which [`Self::is_covered`] would not hold.
+    /// The allowance below which [`Self::is_covered`] would not hold, or spilling could not serve a fault.
     fn get_covered_floor(&self, footprint: &Footprint) -> usize {
-        self.add_pending_region(footprint).get_floor_bytes(self.get_usable_spill_bytes())
+        self.add_pending_region(footprint)
+            .get_floor_bytes(self.get_usable_spill_bytes())
+            .max(get_fault_floor(footprint))
+    }
+
+    /// What buffers may add, even if all other memory is free.
+    pub fn get_buffer_capacity(&self, footprint: &Footprint) -> usize {
+        if self.bytes >= footprint.get_demand_bytes() {
+            return usize::MAX;
+        }
+        self.bytes.saturating_sub(get_fault_floor(footprint))
     }
 
     /// Counts a region of `bytes` in the needs until [`Self::end_admission`].
@@ -155,7 +172,11 @@ impl AllowanceController {
     pub fn advance_reclaim(&mut self, footprint: &Footprint, spare_bytes: usize) {
         let Some(reclaim) = self.reclaim else { return };
         let used_bytes = self.add_pending_region(footprint).get_used_bytes() + spare_bytes;
-        let floor_bytes = if self.may_become_uncovered() { 0 } else { self.get_covered_floor(footprint) };
+        let floor_bytes = if self.may_become_uncovered() {
+            get_fault_floor(footprint)
+        } else {
+            self.get_covered_floor(footprint)
+        };
         let returned_bytes =
             self.bytes.saturating_sub(self.get_reclaim_target(footprint).max(floor_bytes).max(used_bytes));
         self.bytes -= returned_bytes;
@@ -248,6 +269,7 @@ impl AllowanceController {
             ..*footprint
         };
         bytes <= self.get_max_segment_reservation(footprint)
+            && bytes.saturating_sub(reserved_bytes) <= self.get_buffer_capacity(footprint)
             && next.get_used_bytes() <= footprint.get_used_bytes().max(self.bytes + PUBLICATION_MARGIN / 2)
             && next.get_segment_headroom() >= 0
     }

@@ -122,8 +122,9 @@ fn count_request_pages(pager: &Pager, credit_pages: usize, needs_reservation: bo
     if !needs_reservation {
         return page_count;
     }
-    let free_bytes =
-        (pager.allowance.get_bytes() + PUBLICATION_MARGIN / 2).saturating_sub(footprint.get_used_bytes());
+    let free_bytes = (pager.allowance.get_bytes() + PUBLICATION_MARGIN / 2)
+        .saturating_sub(footprint.get_used_bytes())
+        .min(pager.allowance.get_buffer_capacity(&footprint));
     let page_count = page_count.min(count_reservable_pages(free_bytes, PAGE_SIZE));
     match count_reservable_pages(pager.allowance.get_segment_reservation_limit(&footprint), 0) {
         // A client that can reserve nothing publishes without a reservation, and the service decides.

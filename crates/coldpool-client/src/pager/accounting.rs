@@ -94,8 +94,9 @@ impl Pager {
     /// Buffer memory that may be allocated now, if `borrowed_bytes` of the publication margin are used too.
     pub fn get_available_buffer_bytes(&self, borrowed_bytes: usize) -> usize {
         let footprint = self.get_footprint();
-        let free_bytes =
-            (self.allowance.get_bytes() + borrowed_bytes).saturating_sub(footprint.get_used_bytes());
+        let free_bytes = (self.allowance.get_bytes() + borrowed_bytes)
+            .saturating_sub(footprint.get_used_bytes())
+            .min(self.allowance.get_buffer_capacity(&footprint));
         let headroom_bytes = footprint.get_segment_headroom().max(0).cast_unsigned();
         free_bytes.min(headroom_bytes).min(footprint.get_buffer_limit().saturating_sub(self.buffer_bytes))
     }

@@ -6,7 +6,7 @@ use std::thread;
 
 use coldpool_client::Error;
 use coldpool_linux::mapping::Mapping;
-use coldpool_protocol::{ClientMessage, RefusalReason, ServiceMessage};
+use coldpool_protocol::{ClientMessage, RefusalReason, ServiceMessage, VmCommand};
 use coldpool_testbed::wait_until;
 
 use crate::support::*;
@@ -115,5 +115,44 @@ fn reclaim_in_progress_leaves_the_allowance_that_an_admission_counts_on() {
             assert!(allowance_bytes >= expected_bytes, "{allowance_bytes} < {expected_bytes}");
             vm.verify_all()
         })
+    });
+}
+
+#[test]
+fn reclaim_leaves_memory_for_the_guest_beside_an_unanswered_request() {
+    run_isolated(|| {
+        // Its request of 6 MiB exceeds the resident floor.
+        let (mut service, vm, _spill_file) = MockService::start_with_spill_file(192 * MIB / PAGE_SIZE)?;
+        service.peer.send_message(&ServiceMessage::Command(VmCommand::Evict))?;
+        assert_eq!(service.receive_request()?.len() * PAGE_SIZE, 6 * MIB);
+        service.reclaim_allowance(1024 * MIB, true)?;
+        vm.verify_pages(0..4096)?;
+        Ok(vm.client.discard_region(vm.get_region())?)
+    });
+}
+
+#[test]
+fn unanswered_request_leaves_memory_for_faults() {
+    run_isolated(|| {
+        for is_reclaim_first in [true, false] {
+            let guest = coldpool_testbed::Guest::new(&create_vm_spec(1, 8 * PAGE_COUNT))?;
+            let spill_file = Some(tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR"))?);
+            let (mut service, vm) =
+                MockService::start_with_guest(guest, spill_file, MockService::admit_region)?;
+            vm.rewrite_pages(0..1)?;
+            if is_reclaim_first {
+                service.reclaim_allowance(1024 * MIB, true)?;
+            }
+            // The request buffer has the size of the credit, although only one page is resident.
+            service.peer.send_message(&ServiceMessage::Command(VmCommand::Evict))?;
+            service.receive_request()?;
+            if !is_reclaim_first {
+                service.reclaim_allowance(1024 * MIB, true)?;
+            }
+            vm.rewrite_pages(1..2048)?;
+            vm.verify_pages(0..2048)?;
+            vm.client.discard_region(vm.get_region())?;
+        }
+        Ok(())
     });
 }
