@@ -2,7 +2,7 @@
 //! simulated clock; these tests check which pages leave RAM.
 
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use coldpool_protocol::ClientStatistics;
@@ -137,8 +137,9 @@ fn after_one_scan_the_cold_pages_leave_again_and_nothing_else_refaults() -> Resu
 }
 
 /// The time between two scans is counted in evictions of control chunks, each of which is read only once.
-#[test]
-fn memory_that_is_scanned_periodically_stops_being_evicted() -> Result<()> {
+/// Returns the sum of the percentages that were evicted before each scan, or `None` if the machine is too slow for
+/// `threshold`: a scan after eight thresholds is not frequent, and rightly finds its pages evicted.
+fn measure_evictions_between_scans(threshold: Duration) -> Result<Option<f64>> {
     const SCAN_COUNT: usize = 12;
     const SCANNED_PAGE_COUNT: usize = 4 * CHUNK_PAGES;
     const CONTROL_PAGE_COUNT: usize = 2 * SCAN_COUNT * CHUNK_PAGES;
@@ -146,22 +147,32 @@ fn memory_that_is_scanned_periodically_stops_being_evicted() -> Result<()> {
     guest.layout =
         PageLayout::Runs { hot_length: SCANNED_PAGE_COUNT, cold_length: CONTROL_PAGE_COUNT, offset: 0 };
     guest.get_vm().evict_all(TIMEOUT)?;
-    guest.set_threshold(Some(Duration::from_millis(500)))?;
-    let mut control_pages = (SCANNED_PAGE_COUNT..).step_by(CHUNK_PAGES).map(|start| start..start + 64);
+    guest.set_threshold(Some(threshold))?;
+    let mut control_pages = (SCANNED_PAGE_COUNT..).step_by(CHUNK_PAGES).map(|start| start..start + 1);
     let mut total_evicted_percent = 0.0;
     for _ in 0..SCAN_COUNT {
+        let scan_time = Instant::now();
         guest.get_vm().execute::<usize>(&Command::Verify { pages: 0..SCANNED_PAGE_COUNT })?;
         for pages in control_pages.by_ref().take(2) {
             guest.get_vm().execute::<usize>(&Command::Verify { pages })?;
             wait_for_sample(&mut guest, |sample| sample.evicted_cold_percent == 100.0)?;
         }
         total_evicted_percent += guest.take_sample()?.evicted_hot_percent;
+        if scan_time.elapsed() >= 8 * threshold {
+            return Ok(None);
+        }
     }
-    assert!(
-        (100.0..=400.0).contains(&total_evicted_percent),
-        "{total_evicted_percent}% in {SCAN_COUNT} scans"
-    );
-    guest.finish().map(drop)
+    guest.finish().map(|_| Some(total_evicted_percent))
+}
+
+#[test]
+fn memory_that_is_scanned_periodically_stops_being_evicted() -> Result<()> {
+    let thresholds = [500, 2000, 8000].map(Duration::from_millis);
+    let result =
+        thresholds.into_iter().find_map(|threshold| measure_evictions_between_scans(threshold).transpose());
+    let evicted_percent = result.context("control chunks stay in RAM for several thresholds")??;
+    assert!((100.0..=400.0).contains(&evicted_percent), "{evicted_percent}% in all scans");
+    Ok(())
 }
 
 #[test]

@@ -91,6 +91,7 @@ fn discard_that_races_the_fault_on_an_evicted_page_leaves_zeros() {
                 barrier.wait();
                 (0..page_index % 64 * 16).for_each(|_| std::hint::spin_loop());
                 vm.guest.discard_pages(page_index..page_index + 1).unwrap();
+                report_progress();
             }
         });
         vm.verify_all()

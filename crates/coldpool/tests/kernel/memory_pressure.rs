@@ -83,12 +83,14 @@ fn spilled_pages_return_to_the_pool_when_memory_is_available() {
             let guest = coldpool_testbed::Guest::new(&create_vm_spec(seed, PAGE_COUNT))?;
             LocalVm::attach(create_options(&service.get_socket_path("default")), guest)
         };
-        let vms = [attach_vm(1)?, attach_vm(2)?];
+        let mut vms = [attach_vm(1)?, attach_vm(2)?];
         service.kill();
         thread::scope(|scope| {
             vms.iter().for_each(|vm| drop(scope.spawn(|| vm.rewrite_pages(vm.get_all_pages()).unwrap())))
         });
-        let [vm, other_vm] = vms;
+        // The service may have been killed before it divided the budget evenly.
+        vms.sort_by_key(|vm| vm.client.get_statistics().spilled_bytes);
+        let [other_vm, vm] = vms;
         let spilled_bytes = vm.client.get_statistics().spilled_bytes;
         assert!(spilled_bytes > VM_BYTES / 8);
         other_vm.client.discard_region(other_vm.get_region())?;

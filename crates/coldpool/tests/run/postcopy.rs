@@ -47,7 +47,11 @@ fn a_guest_that_checks_its_pages_as_it_rewrites_them_survives_postcopy() -> Resu
         source.run_monitor_command("migrate_set_parameter downtime-limit 1")?;
         source.start_migration(&pool, &mut destination)?;
         pool.wait_for_vm(name, |vm| vm.usage.statistics.resident_bytes > 352 * MIB)?;
+        // The first eviction races precopy, which brings pages back. The second finds it nearly stopped.
+        pool.evict_vm(name, 0)?;
+        source.run_monitor_command("migrate_set_parameter max-bandwidth 1M")?;
         pool.evict_vm(name, 64 * MIB)?;
+        source.run_monitor_command("migrate_set_parameter max-bandwidth 128M")?;
         source.run_monitor_command("migrate_start_postcopy")?;
         source.wait_for_monitor_output("info migrate", "status: completed")?;
         assert!(source.run_monitor_command("info migrate")?.contains("postcopy ram:"));
