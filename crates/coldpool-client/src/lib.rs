@@ -27,7 +27,6 @@ mod shared;
 mod spill_file;
 mod spill_thread;
 mod supervisor;
-mod wait_policy;
 mod workers;
 
 #[cfg(test)]

@@ -67,15 +67,6 @@ impl FaultTask {
     }
 }
 
-#[derive(PartialEq, Eq)]
-pub enum FaultOutcome {
-    /// A stored page was restored.
-    Refaulted,
-    /// This chunk got base pages, which the caller should collapse without the lock.
-    NeedsCollapse(Addresses),
-    Other,
-}
-
 #[derive(Default)]
 pub struct FaultQueue {
     pending: VecDeque<Fault>,
@@ -97,6 +88,11 @@ pub struct FaultQueue {
 impl FaultQueue {
     pub fn has_pending_faults(&self) -> bool {
         !self.pending.is_empty()
+    }
+
+    /// Whether a fault is queued while one of `worker_count` fault workers has no task.
+    pub fn has_spare_faults(&self, worker_count: usize) -> bool {
+        self.has_pending_faults() && self.count_outstanding()[0] - self.pending.len() < worker_count
     }
 
     /// The faults that are queued or in progress: those that need no disk, and those that do.
@@ -321,13 +317,14 @@ impl Pager {
         }
     }
 
-    /// Maps what the worker has loaded into `contents` or allocated in `zeros`.
+    /// Maps what the worker has loaded into `contents` or allocated in `zeros`. Returns a chunk that got base pages,
+    /// which the caller should collapse without the lock.
     pub fn finish_fault(
         &mut self,
         task: FaultTask,
         contents: &mut [Page],
         zeros: &mut Option<ZeroedChunk>,
-    ) -> FaultOutcome {
+    ) -> Option<Addresses> {
         let FaultTask { fault, claim, work } = task;
         self.faults.active.retain(|other| *other != claim);
         let is_unchanged = |pager: &Self| pager.table.get_state(fault.address) == Some(claim.state);
@@ -341,9 +338,8 @@ impl Pager {
                 } else if claim.state.is_stored() {
                     self.counters.refault_count += 1;
                     self.counters.refault_latency.record(fault.event_time.elapsed());
-                    return FaultOutcome::Refaulted;
                 }
-                FaultOutcome::Other
+                None
             }
             FaultWork::AllocateChunk => {
                 self.reserved_bytes -= CHUNK_SIZE;
@@ -352,11 +348,7 @@ impl Pager {
                     self.faults.pending.push_back(Fault { may_map_huge_page: false, ..fault });
                 }
                 self.faults.ready.push(claim.addresses.clone());
-                if needs_collapse {
-                    FaultOutcome::NeedsCollapse(claim.addresses)
-                } else {
-                    FaultOutcome::Other
-                }
+                needs_collapse.then_some(claim.addresses)
             }
         }
     }

@@ -27,7 +27,7 @@ use coldpool_linux::kernel::get_kernel;
 use coldpool_protocol::ClientStatistics;
 
 use self::faults::FaultQueue;
-pub use self::faults::{FaultOutcome, FaultTask, FaultWork};
+pub use self::faults::{FaultTask, FaultWork};
 pub use self::huge_pages::allocate_huge_page;
 use self::memory_limit::MemoryWaiters;
 pub use self::restoring::{InstallError, RestoreError, RestorePlan};

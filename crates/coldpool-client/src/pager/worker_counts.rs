@@ -6,9 +6,9 @@ use super::Pager;
 use crate::workers::WorkerKind;
 
 const MAX_WORKER_COUNT: usize = 16;
-/// The lock serializes a fifth of each fault. More workers would only wait for it, and leave no backlog that lets one
+/// The lock serializes a quarter of each fault. More workers would only wait for it, and leave no backlog that lets one
 /// read take many events. `journal/parallel-faults.md` has the measurements.
-const MAX_FAULT_WORKER_COUNT: usize = 6;
+const MAX_FAULT_WORKER_COUNT: usize = 4;
 
 pub struct WorkerCounts {
     /// Indexed by [`WorkerKind`]. It includes the workers that are about to start.

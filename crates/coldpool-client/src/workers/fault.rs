@@ -17,13 +17,17 @@ use rustix::event::{Timespec, epoll};
 use rustix::io::Errno;
 
 use super::{IDLE_TIMEOUT, WorkerKind};
+use crate::addresses::Addresses;
 use crate::error::abort_process;
 use crate::guest_memory::ZeroedChunk;
-use crate::pager::{FaultOutcome, FaultTask, FaultWork, Pager, allocate_huge_page};
+use crate::pager::{FaultTask, FaultWork, Pager, allocate_huge_page};
 use crate::restorer::Loader;
 use crate::shared::Shared;
 use crate::supervisor::SupervisorRequest;
-use crate::wait_policy::{Wait, WaitPolicy};
+
+/// After two events this close together, a worker polls for as long instead of sleeping: waking an idle core costs
+/// more than a fault that decodes nothing. `journal/fault-latency.md` has the measurements.
+const SPIN_DURATION: Duration = Duration::from_micros(100);
 
 /// What the fault workers wait on.
 pub struct FaultPoller {
@@ -79,7 +83,7 @@ impl FaultBuffers {
         }
     }
 
-    pub fn finish_task(&mut self, pager: &mut Pager, task: FaultTask) -> FaultOutcome {
+    pub fn finish_task(&mut self, pager: &mut Pager, task: FaultTask) -> Option<Addresses> {
         pager.finish_fault(task, self.loader.get_pages(), &mut self.zeros)
     }
 }
@@ -91,13 +95,6 @@ pub struct FaultWorker {
     events: Vec<Event>,
     /// `None` for the first worker, which stays.
     idle_timeout: Option<Duration>,
-}
-
-/// What a worker knows of the pager when it has run out of tasks.
-struct IdleState {
-    has_refault: bool,
-    /// When a deferred fault must be woken.
-    wake_time: Option<Instant>,
 }
 
 impl FaultWorker {
@@ -115,12 +112,12 @@ impl FaultWorker {
 
     pub fn run(mut self) {
         request_low_latency();
-        let mut policy = WaitPolicy::new(Instant::now());
+        let mut idle_time = Instant::now();
         while !self.shared.is_shut_down() {
-            let start = Instant::now();
-            let state = self.resolve_faults();
-            policy.record_events(start, Instant::now(), state.has_refault);
-            if !self.wait_for_work(&mut policy, &state) {
+            let should_spin = idle_time.elapsed() < SPIN_DURATION;
+            let wake_time = self.resolve_faults();
+            idle_time = Instant::now();
+            if !self.wait_for_work(wake_time, should_spin.then_some(idle_time + SPIN_DURATION)) {
                 let mut pager = self.shared.pager.lock();
                 pager.release_worker(WorkerKind::Fault);
                 return self.shared.unlock(pager);
@@ -130,25 +127,25 @@ impl FaultWorker {
     }
 
     /// Returns false after the idle timeout.
-    fn wait_for_work(&self, policy: &mut WaitPolicy, state: &IdleState) -> bool {
+    fn wait_for_work(&self, wake_time: Option<Instant>, spin_deadline: Option<Instant>) -> bool {
         let poller = &self.shared.fault_poller;
-        if let Some(wake_time) = state.wake_time {
+        if let Some(wake_time) = wake_time {
             poller.wait_for_event(Some(wake_time.saturating_duration_since(Instant::now())));
             return true;
         }
-        loop {
-            match policy.take_next_wait(Instant::now()) {
-                Wait::Spin if !poller.wait_for_event(Some(Duration::ZERO)) => thread::yield_now(),
-                Wait::Sleep(timeout) if !poller.wait_for_event(Some(timeout)) => {}
-                Wait::Spin | Wait::Sleep(_) => return true,
-                Wait::Idle => return poller.wait_for_event(self.idle_timeout),
+        while spin_deadline.is_some_and(|deadline| Instant::now() < deadline) {
+            if poller.wait_for_event(Some(Duration::ZERO)) {
+                return true;
             }
+            thread::yield_now();
         }
+        poller.wait_for_event(self.idle_timeout)
     }
 
     /// Takes the lock once per task: to read events, finish the previous task and begin the next.
-    fn resolve_faults(&mut self) -> IdleState {
-        let (shared, mut finished_task, mut has_refault) = (&*self.shared, None, false);
+    /// Returns when a deferred fault must be woken.
+    fn resolve_faults(&mut self) -> Option<Instant> {
+        let (shared, mut finished_task) = (&*self.shared, None);
         loop {
             let mut pager = shared.lock_pager();
             // Reading before the previous task wakes its thread counts the faults that really overlap.
@@ -157,7 +154,8 @@ impl FaultWorker {
             let now =
                 if has_backlog { Instant::now() } else { read_events(shared, &mut pager, &mut self.events) };
             let mut new_workers: Vec<_> = iter::from_fn(|| pager.reserve_worker(now)).collect();
-            let outcome = finished_task.take().map(|task| self.buffers.finish_task(&mut pager, task));
+            let split_chunk =
+                finished_task.take().and_then(|task| self.buffers.finish_task(&mut pager, task));
             let task = pager.begin_next_fault();
             if pager.faults.may_be_discarding(now) {
                 pager.readahead.cancel();
@@ -165,8 +163,7 @@ impl FaultWorker {
             }
             new_workers.extend(iter::from_fn(|| pager.reserve_worker(now)));
             let wake_time = pager.faults.get_next_wake_time();
-            let has_spare_faults =
-                pager.count_workers(WorkerKind::Fault) > 1 && pager.faults.has_pending_faults();
+            let has_spare_faults = pager.faults.has_spare_faults(pager.count_workers(WorkerKind::Fault));
             shared.unlock_for_fault(pager);
             if has_spare_faults {
                 shared.fault_poller.wake_worker();
@@ -174,15 +171,13 @@ impl FaultWorker {
             for kind in new_workers {
                 let _ = self.supervisor.send(SupervisorRequest::SpawnWorker(kind, self.supervisor.clone()));
             }
-            match outcome {
-                Some(FaultOutcome::Refaulted) => has_refault = true,
-                Some(FaultOutcome::NeedsCollapse(chunk)) => drop(collapse_huge_pages(chunk)),
-                _ => {}
+            if let Some(chunk) = split_chunk {
+                let _ = collapse_huge_pages(chunk);
             }
             match task {
                 Some(task) => self.buffers.run_task(finished_task.insert(task)),
                 None if has_backlog => {}
-                None => return IdleState { has_refault, wake_time },
+                None => return wake_time,
             }
         }
     }
