@@ -37,6 +37,8 @@ pub struct Fault {
     may_map_huge_page: bool,
     /// The worker that takes the fault may wait for the disk.
     may_block: bool,
+    /// When it first waited for memory. Others can take the memory for which it is resumed.
+    pub(super) wait_start_time: Option<Instant>,
     /// The time for which it has waited for memory that only a grant could give.
     pub(super) blocked_duration: Duration,
 }
@@ -166,6 +168,7 @@ impl Pager {
                         event_time,
                         may_map_huge_page: true,
                         may_block: false,
+                        wait_start_time: None,
                         blocked_duration: Duration::ZERO,
                     };
                     self.faults.pending.push_back(fault);

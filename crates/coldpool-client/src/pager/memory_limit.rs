@@ -34,16 +34,16 @@ pub struct MemoryWaiters {
 
 impl Pager {
     /// Returns whether the page of `fault` may be mapped. If not, `fault` is resumed once memory is available.
-    pub(super) fn request_page_memory(&mut self, fault: Fault) -> bool {
+    pub(super) fn request_page_memory(&mut self, mut fault: Fault) -> bool {
         let now = *self.growth_time.insert(Instant::now());
         let has_available_bytes = self.has_available_bytes(PAGE_SIZE) && !self.is_allowance_used_up();
         if !has_available_bytes
             && self.memory_waiters.faults.iter().all(|other| other.address != fault.address)
         {
+            self.spill.begin_shortage(*fault.wait_start_time.get_or_insert(now));
             self.memory_waiters.faults.push(fault);
             self.memory_waiters.start_time.get_or_insert(now);
             self.has_wake_request = true;
-            self.spill.begin_shortage(now);
         }
         has_available_bytes
     }

@@ -85,9 +85,10 @@ pub struct SpillState {
 }
 
 impl SpillState {
-    pub(super) fn begin_shortage(&mut self, now: Instant) {
-        self.has_wake_request |= self.shortage_start_time.is_none();
-        self.shortage_start_time.get_or_insert(now);
+    pub(super) fn begin_shortage(&mut self, start_time: Instant) {
+        if self.shortage_start_time.is_none_or(|time| start_time < time) {
+            (self.shortage_start_time, self.has_wake_request) = (Some(start_time), true);
+        }
     }
 
     pub(super) fn end_shortage(&mut self) {

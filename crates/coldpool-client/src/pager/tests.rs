@@ -1,6 +1,9 @@
 //! States and orders of events that a running client rarely reaches.
 
 use coldpool_protocol::footprint::SPILL_BATCH_PAGES;
+use std::time::Instant;
+
+use coldpool_linux::userfaultfd::Event;
 use coldpool_segment::PAGE_SIZE;
 use parking_lot::MutexGuard;
 
@@ -12,6 +15,7 @@ use crate::readahead::RegionView;
 use crate::restorer::Loader;
 use crate::spill_file::SpillWriter;
 use crate::test_support::{add_spill_file, create_shared, fill_page, touch_page};
+use crate::workers::WorkerKind;
 
 #[test]
 fn discard_that_is_reported_during_a_bypass_lets_no_page_appear_uncharged() {
@@ -179,4 +183,30 @@ fn split_keeps_the_pages_and_divides_the_counts_of_a_chunk() {
     let counts = [region.start, boundary, pages[5]].map(get_counts);
     assert_eq!(counts.map(|counts| (counts.charged, counts.staged)), [(2, 0), (3, 0), (1, 1)]);
     assert_eq!(pager.get_staged_pages(&get_page_range(pages[5]))[0][..2], [1, 0]);
+}
+
+#[test]
+fn resumed_fault_gets_the_freed_memory_or_keeps_its_spill_deadline() {
+    let (shared, mapping) = create_shared(1);
+    shared.pager.lock().allowance = Default::default();
+    drop(add_spill_file(&shared));
+    let (mut pager, start_time) = (shared.pager.lock(), Instant::now());
+    let used_bytes = pager.get_footprint().get_used_bytes();
+    pager.allowance.add_grant(used_bytes);
+    let addresses = iterate_pages(&mapping.get_addresses()).step_by(8).take(2);
+    pager.record_events(
+        addresses.map(|address| Event::Fault { address, is_write: true, thread_id: 1 }),
+        start_time,
+    );
+    assert!(pager.begin_next_fault().is_none());
+    let deadline = pager.spill.get_next_deadline(start_time);
+    assert!(deadline.is_some());
+
+    let worker_bytes = WorkerKind::Fault.get_bytes();
+    pager.allowance.add_grant(worker_bytes);
+    assert!(pager.resume_waiting_faults());
+    assert_eq!(pager.reserve_worker(Instant::now()), None);
+    pager.charge_buffer(worker_bytes);
+    assert!(pager.begin_next_fault().is_none());
+    assert_eq!(pager.spill.get_next_deadline(start_time), deadline);
 }

@@ -64,12 +64,15 @@ impl Pager {
             || !self.faults.may_be_discarding(now)
                 && self.workers.charged_bytes + bytes <= self.get_footprint().get_readahead_limit()
                 && bytes <= self.get_available_buffer_bytes(0)
-                && (kind != WorkerKind::Readahead || self.has_spare_bytes(2 * bytes))
+                // A disk worker is small, and the only way to overlap reads when memory is short.
+                && (kind == WorkerKind::Disk || self.has_spare_bytes(2 * bytes))
     }
 
     /// Prefetching gets only the cores that the VM's faults leave.
     pub(super) fn get_prefetch_worker_limit(&self) -> usize {
-        self.workers.cpu_count.min(MAX_WORKER_COUNT).saturating_sub(self.workers.get_count(WorkerKind::Fault))
+        let [fault_count, _] = self.faults.count_outstanding();
+        let busy_count = fault_count.min(self.workers.get_count(WorkerKind::Fault)).max(1);
+        self.workers.cpu_count.min(MAX_WORKER_COUNT).saturating_sub(busy_count)
     }
 
     pub fn release_worker(&mut self, kind: WorkerKind) {
