@@ -168,3 +168,38 @@ On the quiet 32-core machine, the first backoff (`df0a470`) and the score (`f679
 
 The busy phases looked worse, so they ran twelve more times each, for 2 s. The medians were 1,467 against 1,098 µs unpinned (ranges 692-2,163 and 700-1,589), and
 651 against 693 µs pinned (541-1,319 and 444-934), so the difference is within the noise.
+
+## Removing the short sleeps
+
+With smaller blocks and parallel faults, commit `0d15bdf` switched the sleeps at run time. Isolated VMs of the mixed corpus with zstd bases, on reserved cores with Linux 6.18, in µs:
+
+| Load | Floor | With the sleeps | Without |
+|---|--:|--:|--:|
+| 200 VMs, 32 cores: access mean | 35 | 127, 118 | 98, 105 |
+| The same on 10 cores | 36 | 155, 148 | 116, 126 |
+| A storm on 10 cores: p99 from arrival | 2,073 | 1,556, 1,442 | 1,425, 1,327 |
+| 1,000 VMs, uniform: access p99 | 479 | 13,566 | 2,703 |
+| 1,000 VMs, Zipf: access p99 | 344 | 1,327 | 1,294 |
+
+Each of 1,000 VMs had to find out by itself that the host was saturated, which took much of the run. The sleeps and their score are gone, and one rule remains: poll for 100 µs after close events.
+The price is the busy host, where the p99 from arrival returns to the floor's. Dropping the poll too changed nothing here, but slows a single fast reader.
+
+Letting `UFFDIO_COPY` wake a lone fault, which saves a system call, made no difference: 215 µs both ways, as means of four runs on 8 cores.
+
+## What a fault costs now
+
+In a profile of the uniform load on 32 cores, fault workers took 40% of the machine and guest threads 24%. That is 64 and 38 µs per fault, or more if the profile outlasted the load.
+
+| Part of a worker's time | Share |
+|---|--:|
+| zstd, with cold tables | 26% |
+| Two to four `pread` calls on cold pages | 16% |
+| Copy and wake | 15% |
+| `epoll_wait` and `read` | 14% |
+| Checksums, filters and bookkeeping | 29% |
+
+Loading the page is 45%, or about 30 µs, which is the roofline of the mean above the floor. Scattered faults used to scan 64 readahead streams several times, for a tenth of the workers' time; they now visit a list of addresses.
+
+At 200,000 faults/s, 32 cores have 160 µs per fault. Guest and worker need two thirds of that or more, and the floor's own mean access time rises from 35 to 150 µs, so there is little idle time to absorb a burst.
+Under the Zipf load, the busiest VM gets 13,000 faults/s on two threads, so each access must take under 154 µs. The floor's take 111, which leaves 43 µs for all that coldpool adds.
+The two designs that missed this target are one handler per VM with blocks of 16 pages (`ff33910`), and parallel workers with blocks of 8 (`f610a7b`).

@@ -29,3 +29,9 @@ The buffer limit fell from 1/16 of the VM to 1/32, so that a request and its seg
 ## Result
 
 [Memory pressure](../docs/memory-pressure.md) has the figures. Three guests of 300 MiB under a budget of 1 GiB, the case above, now evict 890 of 900 MiB.
+
+## Segments and the RSS
+
+A VM that holds 1 GiB of incompressible pages in segments has an RSS of 9 MiB, and `coldpool status` shows 1 GiB stored and nothing saved. `oom_badness` in `mm/oom_kill.c` adds
+`get_mm_rss`, swap entries and page tables, so neither `ps` nor the OOM killer sees a file that a process only holds open. Mapping the segments would count a shared one
+in every holder, and [costs page tables](segments.md). Keeping such pages resident would need the same memory, and would compress them again after every threshold.

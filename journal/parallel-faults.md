@@ -43,6 +43,40 @@ of 16 pages, in a 1 GiB VM that held up to 600 MiB of files from `/usr` and was 
 The bold ones stayed. So did the fair hand-over, without which a background loop retakes the lock before a parked fault worker has woken.
 Mapping outside the lock would lift the roofline, but needs another way to order a copy against a discard. It was not built.
 
+### Fewer workers, and a backlog
+
+A profile with 16 readers showed the lock held for 27 µs per fault, not 8: 10 in `read`, 9 in `UFFDIO_COPY`, and the rest in bookkeeping. `read` is slow because it
+waits for the kernel's `fault_pending_wqh` lock, which `UFFDIO_WAKE` holds while it wakes a thread on another virtual core. Every hold began with a read, and with one worker
+per reader, each read returned one event.
+
+A worker now reads only when no fault is queued. That needs fewer workers than readers. Commit `0d15bdf` selects the variants at run time. In thousands of faults/s, for 16 readers
+of two mixed guests on 8 cores with Linux 7.3, without prefetching:
+
+| Fault workers | 4 | 5 | 6 | 8 |
+|---|---|---|---|---|
+| A read in every hold | | 35, 39 | | 58 |
+| A read only without a backlog | 79, 71, 70, 75 | 92, 66, 74 | 62, 75, 64, 66 | 59, 55, 50, 45, 41 |
+
+The machine's speed drifted by a third between runs. `ff33910` reached 15 there. On 16 reserved cores with the whole corpus in one VM, **four** workers gave 73 and 59, six gave 64 and 54,
+and eight gave 50 and 45. Three were 15% slower than four on the small machine. Waking another worker only if one is idle gained 5%, which is within the noise.
+
+Four workers that each need 55 µs per fault have a roofline of 73,000 faults/s. More would need the read and the copy outside the lock, and both order a restore against a discard.
+
+### Prefetching for uniform faults
+
+Wake-up prefetching cut those 16 readers to 29,000 reads/s: a window holds the lock for many short copies, and hardly any of its pages is read soon. Three faults in a chunk within a second
+are chance at that rate. The table has faults / prefetched pages, in a simulation on a recorded guest's traces, and on 26,000 uniform reads of 120,000 pages. λ is the chunk's share of the VM's refaults.
+
+| Rule | Key reads | Table scan | Uniform |
+|---|---|---|---|
+| No prefetching | 9,222 / 0 | 30,508 / 0 | 26,000 / 0 |
+| 3 faults | 1,679 / 70,384 | 1,797 / 72,232 | 2,349 / 117,651 |
+| 3 + 2λ faults | 1,989 / 65,908 | 1,995 / 69,957 | 24,679 / 9,622 |
+| 2 + λ + 3√λ faults | 2,049 / 65,588 | 1,864 / 71,263 | 25,326 / 5,200 |
+| **3 faults, while more than a fifth of the VM's refaults reach 3 + 2λ** | 1,679 / 70,384 | 1,797 / 72,232 | 26,000 / 0 |
+
+The cost is a single reader that goes on to read most of a VM at random: with idle cores, prefetching gave it 1.5 to 3 reads per fault.
+
 ## Parallel readers
 
 None of those variants helped 16 sequential readers. Two later changes did, in single runs on 8 cores with Linux 7.3 and blocks of at most 8 pages:
@@ -55,9 +89,31 @@ None of those variants helped 16 sequential readers. Two later changes did, in s
 Unmapping a zero page is a move, whose TLB flush interrupts every running thread while the lock is held. And a reader that overtook the workers faulted
 page by page, on fault workers at nice -20, which left the readahead workers even less time.
 
-At 5 µs of decoding per page, 8 cores could restore 6 GiB/s. The suspected remainder is the end of an isolated VM's restore: once pages and segments
-together fill its allowance, readahead stops, and the control thread alone empties one segment after another. A single reader never gets there, because
-it counts as a [pass](kept-references.md#the-read-only-pass), but for that it decodes every page twice.
+The suspected remainder was the end of an isolated VM's restore: once pages and segments together fill its allowance, readahead stops, and the control thread alone empties
+one segment after another. A timeline of CPU samples confirmed that tail, but the cores were half idle before it too. For 16 readers of two settled mixed guests on 8 cores, in single runs:
+
+| Change | MiB/s |
+|---|--:|
+| None | 138 |
+| [Workers stay, and holes need no fault](readahead.md#workers-that-exited) | 310 to 375 |
+| That, with windows four times as large | 285 |
+| That, with four fault workers instead of eight | 519 |
+| That, and no fair hand-over from readahead workers | 605 |
+| **Six fault workers, no hand-over, and one hold per step** | 465 |
+| **That, and segments are freed earlier for parallel readers** | 550 |
+| That, and zero pages are unmapped before a segment is freed (dropped) | 554 |
+
+One reader reaches 304 MiB/s there, and 53 before. It counts as a [pass](kept-references.md#the-read-only-pass), so it decodes every page twice.
+
+Settling groups pages by similarity, so a step of 128 pages decodes nearly a block per page. With the allocation and the move, that is about 30 µs, a roofline of 1 GiB/s on these 8 cores. The goal of 3 GiB/s
+would need restores in block order, across steps. The tail still takes a third of the time.
+
+## A worker that starved the faults
+
+The independent check found guests that waited for a paused service. A VM at its allowance had two idle workers. One exited and freed 320 KiB, which resumed the waiting faults and
+ended the shortage. That backlog spent the memory on a new worker, so the faults waited again, with a new timer. The idle timeout and the time before a spill are both one second, so the VM never spilled.
+
+A fault now keeps its first wait time, and an extra fault worker needs spare memory. Reading the code had suggested another cause, an unanswered request that is larger than the resident floor. That bug was real too.
 
 ## Stopping a VM
 
@@ -67,3 +123,9 @@ inside a system call is repeated at once, until the page arrives. The workers th
 have stopped.
 
 Only a handler outside both could end this, and a VM would then depend on another process. The VM continues correctly when it resumes.
+
+## First touches at random
+
+`do_anonymous_page` in `mm/memory.c` hands every fault on an empty entry of a registered mapping to `handle_userfault`. It cannot tell an untouched page from an evicted one,
+and registration covers whole mappings, of which a process has at most 65,530. So a first touch that readahead has not predicted costs a round trip, about 18 times
+the kernel's own fault. A huge page pays that once per 2 MiB.

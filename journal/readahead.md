@@ -69,6 +69,18 @@ A read gets the small zero page. The huge zero page would be the exact equivalen
 for it on kernels without "mm/huge_memory: fix use of NULL folio in move_pages_huge_pmd()". For the same reason the
 client splits a huge zero page that the region had before registration, before it stages it.
 
+## Workers that exited
+
+At `7c514a9`, a VM refilled discarded memory at 2 MiB/s, and the `latency` row never finished its storm. No test noticed, since the bytes were right. Three defects combined:
+
+- A woken worker exited if another had taken its step. One run of the `restore` row started over 9,000 threads.
+- Each fault on a hole that must not be filled reopened the window. The next fault then waited for a worker, which could only give the step back.
+- A worker that had ended such a wait went to sleep without waking the guest, so the wait ran to its timeout.
+
+Chunks that were populated before their registration also counted as discarded, so each hole in them took a fault. That is now so only under `coldpool run`.
+
+Speculation also outlived an explicit eviction, and brought back up to 112 pages after it had returned. Such an eviction now cancels the queued steps and windows, and the plans that are being loaded.
+
 ## What remains
 
 zstd takes about 5 µs per page and settled pages decode 2 to 3 blocks for each block's worth of pages
