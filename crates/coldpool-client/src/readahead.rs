@@ -182,7 +182,7 @@ impl Readahead {
         };
         // A window is no larger than what the stream has consumed, which bounds the waste at one half. Two full
         // ones keep all workers busy.
-        let shared_window = (2 * max_window / sequential_count.max(2)).next_multiple_of(STEP_SIZE);
+        let shared_window = ((if crate::knob(32) && sequential_count > 2 {8} else {2}) * max_window / sequential_count.max(2)).min(max_window).next_multiple_of(STEP_SIZE);
         let window =
             if stream.fault_count < MIN_SEQUENCE_LENGTH || region.is_preserved_hole && !stream.is_huge {
                 0

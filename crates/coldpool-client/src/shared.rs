@@ -150,7 +150,7 @@ impl Shared {
 
     /// Releases the lock, and wakes the threads and the faults that its changes concern.
     pub fn unlock(&self, pager: MutexGuard<'_, Pager>) {
-        self.unlock_with(pager, MutexGuard::unlock_fair);
+        self.unlock_with(pager, if crate::knob(1024) { drop } else { MutexGuard::unlock_fair });
     }
 
     /// Like [`Self::unlock`], for a worker whose next hold is far off. Handing the lock to a thread that sleeps would

@@ -62,7 +62,7 @@ impl Pager {
     fn is_segment_release_due(&self) -> bool {
         let footprint = Footprint { buffer_bytes: 0, ..self.get_footprint() };
         let limit_bytes = footprint.get_buffer_limit();
-        let min_bytes = if self.faults.has_parallel_readers() { 3 * limit_bytes } else { limit_bytes / 2 };
+        let min_bytes = if !crate::knob(2048) && self.faults.has_parallel_readers() { 3 * limit_bytes } else { limit_bytes / 2 };
         footprint.get_segment_headroom() < min_bytes.cast_signed() || self.is_awaiting_segment_release()
     }
 

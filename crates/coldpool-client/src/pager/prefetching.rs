@@ -12,7 +12,7 @@ impl Pager {
     pub(super) fn record_pool_fault(&mut self, address: usize, now: Instant) {
         let counts = *self.table.get_counts();
         if let Some(region) = self.table.get_region_mut(address)
-            && !self.readahead.is_sequential_at(address)
+            && !crate::knob(4) && !self.readahead.is_sequential_at(address)
         {
             let (addresses, chunk) = (region.get_chunk_range(address), region.get_chunk_mut(address));
             let used_count = counts.charged - counts.zero_mapped + counts.evicted + counts.spilled;

@@ -49,7 +49,7 @@ impl Pager {
     fn needs_worker(&mut self, kind: WorkerKind, now: Instant) -> bool {
         let [fault_count, disk_fault_count] = self.faults.count_outstanding();
         let useful_count = match kind {
-            WorkerKind::Fault => fault_count.min(self.workers.cpu_count).min(MAX_FAULT_WORKER_COUNT),
+            WorkerKind::Fault => fault_count.min(self.workers.cpu_count).min(if crate::knob(2) {5} else if crate::knob(64) {8} else if crate::knob(128) {4} else if crate::knob(512) {16} else {6}),
             WorkerKind::Disk => disk_fault_count,
             WorkerKind::Readahead => {
                 let prefetch_count = self.prefetcher.count_useful_workers(self.get_prefetch_worker_limit());

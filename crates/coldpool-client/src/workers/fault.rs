@@ -119,7 +119,7 @@ impl FaultWorker {
         while !self.shared.is_shut_down() {
             let start = Instant::now();
             let state = self.resolve_faults();
-            policy.record_events(start, Instant::now(), state.has_refault);
+            policy.record_events(start, Instant::now(), state.has_refault && !crate::knob(8));
             if !self.wait_for_work(&mut policy, &state) {
                 let mut pager = self.shared.pager.lock();
                 pager.release_worker(WorkerKind::Fault);
@@ -138,7 +138,8 @@ impl FaultWorker {
         }
         loop {
             match policy.take_next_wait(Instant::now()) {
-                Wait::Spin if !poller.wait_for_event(Some(Duration::ZERO)) => thread::yield_now(),
+                Wait::Spin if crate::knob(16) => return poller.wait_for_event(self.idle_timeout),
+ Wait::Spin if !poller.wait_for_event(Some(Duration::ZERO)) => thread::yield_now(),
                 Wait::Sleep(timeout) if !poller.wait_for_event(Some(timeout)) => {}
                 Wait::Spin | Wait::Sleep(_) => return true,
                 Wait::Idle => return poller.wait_for_event(self.idle_timeout),
@@ -153,7 +154,7 @@ impl FaultWorker {
             let mut pager = shared.lock_pager();
             // Reading before the previous task wakes its thread counts the faults that really overlap.
             // A backlog comes first, so that one read takes many events.
-            let has_backlog = pager.faults.has_pending_faults();
+            let has_backlog = !crate::knob(1) && pager.faults.has_pending_faults();
             let now =
                 if has_backlog { Instant::now() } else { read_events(shared, &mut pager, &mut self.events) };
             let mut new_workers: Vec<_> = iter::from_fn(|| pager.reserve_worker(now)).collect();

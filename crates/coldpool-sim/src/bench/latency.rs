@@ -5,14 +5,15 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use coldpool_sim::plot::Chart;
 use coldpool_sim::{
     AccessPattern, Command, ContentSource, Fleet, SyntheticContent, Testbed, VmError, VmHandle, VmSpec,
     Workload,
 };
 
 use super::corpus::extend_with_slices;
-use super::fault_load::{FaultLoad, Handler, LoadRun, describe_runs};
-use super::report::{Section, record};
+use super::fault_load::{FaultLoad, Handler};
+use super::report::{Record, Section, record};
 use super::{Environment, GIB, OPERATION_TIMEOUT, convert_to_bytes};
 
 const VM_COUNT: usize = 200;
@@ -43,11 +44,11 @@ const PHASES: [(Phase, &str); 6] = [
 ];
 
 pub fn measure(environment: &Environment) -> Result<Section> {
-    let mut records = Vec::new();
+    let mut section = Section::default();
     let is_brief = environment.arguments.is_brief;
     let placements = [("unpinned", false), ("pinned", true)];
     for (placement, is_pinned) in placements.into_iter().filter(|(_, is_pinned)| !is_brief || !is_pinned) {
-        let mut specs = extend_with_slices(&environment.dump_specs, VM_COUNT, SLICE_BYTES)?;
+        let mut specs = extend_with_slices(&environment.dump_specs, super::env_list("N", &[VM_COUNT])[0], super::env_list("MB", &[48])[0] << 20)?;
         for (spec, cpu) in specs.iter_mut().zip(environment.cpus.iter().cycle()) {
             spec.pinned_cpu = is_pinned.then_some(*cpu);
         }
@@ -61,20 +62,24 @@ pub fn measure(environment: &Environment) -> Result<Section> {
         let mut host =
             Host { load, storm_fleet, busy_fleet, phase_duration: environment.arguments.phase_duration };
 
+        let (mut records, mut bars) = (Vec::new(), Vec::new());
         for (phase, phase_name) in PHASES {
             if is_brief && !matches!(phase, Phase::Idle | Phase::Storm) {
                 continue;
             }
-            let (floor_run, _) = host.run_phase(phase, Handler::Floor)?;
-            let (run, storm_throughput) = host.run_phase(phase, Handler::Coldpool)?;
-            let labels = record! { "VMs" => placement, "Phase" => phase_name };
-            let storm_columns = record! { "Storm, GiB/s" => storm_throughput };
-            records.push([labels, describe_runs(&floor_run, &run), storm_columns].concat());
+            for (handler, knob) in [(Handler::Floor, 0)].into_iter().chain(super::env_list("K", &[0]).into_iter().map(|k| (Handler::Coldpool, k))) { super::set_knob(knob); super::hook(format!("{phase_name} {knob}"));
+                let (record, p99) = host.run_phase(phase, handler)?;
+                records.push([record! { "K" => knob, "VMs" => placement, "Phase" => phase_name }, record].concat());
+                bars.push((format!("{phase_name}, {}", handler.get_name()), p99));
+            }
         }
-        host.storm_fleet.verify_all()?;
-        host.load.finish()?;
+super::hook("verify".into());        host.storm_fleet.verify_all()?;
+super::hook("finish".into());        host.load.finish()?;
+        section.tables.push(records);
+        let title = format!("p99 access time, {placement} VMs");
+        section.charts.push(Chart::Bars { title, value_label: "µs".into(), bars });
     }
-    Ok(records.into())
+    Ok(section)
 }
 
 fn create_synthetic_specs(prefix: &str, vm_count: usize, size_bytes: usize) -> Vec<VmSpec> {
@@ -98,8 +103,7 @@ struct Host {
 }
 
 impl Host {
-    /// Also returns the storm's GiB/s.
-    fn run_phase(&mut self, phase: Phase, handler: Handler) -> Result<(LoadRun, f64)> {
+    fn run_phase(&mut self, phase: Phase, handler: Handler) -> Result<(Record, f64)> {
         let Self { load, storm_fleet, busy_fleet, phase_duration } = self;
         let client_count = load.testbed.fleet.len() + storm_fleet.len();
         let storm_vm_count = if matches!(phase, Phase::Idle | Phase::Busy) { 0 } else { storm_fleet.len() };
@@ -135,7 +139,8 @@ impl Host {
             _ => {}
         }
         service.wait_for_recovery(client_count, OPERATION_TIMEOUT)?;
-        Ok((result?, storm_throughput))
+        let (record, p99) = result?;
+        Ok(([record, record! { "Storm, GiB/s" => storm_throughput }].concat(), p99))
     }
 }
 

@@ -140,6 +140,7 @@ pub fn execute(arguments: &Arguments) -> Result<()> {
         arguments.allow_machine_wide_changes || !arguments.rows.contains(&Row::Peer),
         "the peer row changes swap, zram and KSM settings; pass --allow-machine-wide-changes on a disposable machine"
     );
+    set_knob(0); hook("start".into());
     let affinity = sched_getaffinity(None)?;
     let environment = Environment {
         arguments,
@@ -175,4 +176,20 @@ fn run_row(row: Row, environment: &Environment) -> Result<Section> {
         Row::Terabyte => terabyte::measure(environment),
         Row::Peer => peer::measure(environment),
     }
+}
+
+pub fn env_list(name: &str, default: &[usize]) -> Vec<usize> {
+    std::env::var(name).map_or(default.to_vec(), |text| text.split(',').filter_map(|x| x.parse().ok()).collect())
+}
+pub fn hook(label: String) {
+    static START: std::sync::LazyLock<Instant> = std::sync::LazyLock::new(Instant::now);
+    if std::env::var("V").is_ok() { eprintln!("{:.1?} {label}", START.elapsed()); }
+    if std::env::var("PERF").is_ok_and(|list| list.split(',').any(|x| x == label)) {
+        Command::new("sh").arg("-c").arg(format!("perf record -a -g -F 1999 -o {label}.data sleep ${{PT:-1.2}} >/dev/null 2>&1")).spawn().unwrap();
+        std::thread::sleep(Duration::from_millis(250));
+    }
+}
+pub fn set_knob(value: usize) {
+    use std::os::unix::fs::FileExt;
+    fs::OpenOptions::new().write(true).create(true).open("/dev/shm/pager-knob").unwrap().write_all_at(&value.to_ne_bytes(), 0).unwrap();
 }

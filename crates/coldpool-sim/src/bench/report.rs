@@ -58,7 +58,7 @@ impl Report {
 
     /// `chart_prefix` leads from the Markdown file to the directory of the charts.
     pub fn format_markdown(&self, chart_prefix: &str) -> String {
-        let tables = self.section.tables.iter().map(|records| format_table(records));
+        let tables = self.section.tables.iter().filter(|t| !t.is_empty()).map(|records| format_table(records));
         let charts = (0..self.section.charts.len()).map(|index| {
             format!("![{} chart]({chart_prefix}{})\n", self.name, self.get_chart_file_name(index))
         });
