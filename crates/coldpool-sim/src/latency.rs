@@ -31,6 +31,10 @@ impl LatencyDistribution {
         Duration::from_nanos(self.0.value_at_percentile(percentile))
     }
 
+    pub fn get_mean(&self) -> Duration {
+        Duration::from_secs_f64(self.0.mean() / 1e9)
+    }
+
     pub fn get_maximum(&self) -> Duration {
         Duration::from_nanos(self.0.max())
     }

@@ -8,6 +8,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use coldpool_segment::{PAGE_SIZE, Page};
 use coldpool_sim::{ContentSource, VmSpec};
+use tempfile::NamedTempFile;
 use twox_hash::XxHash3_128;
 
 /// One page in this many decides whether a slice is dense.
@@ -44,6 +45,23 @@ pub fn extend_with_slices(dump_specs: &[VmSpec], vm_count: usize, slice_bytes: u
     let slice_specs =
         slice_specs.map(|(index, content)| VmSpec::new(format!("slice-{index}"), slice_bytes, content));
     Ok(dump_specs.iter().cloned().chain(slice_specs).take(vm_count).collect())
+}
+
+/// Returns one VM that holds all dumps in sequence, and the sparse temporary file with its content.
+pub fn concatenate_dumps(dump_specs: &[VmSpec]) -> Result<(VmSpec, NamedTempFile)> {
+    let (output, mut size_bytes) = (NamedTempFile::new_in("/dev/shm")?, 0);
+    for spec in dump_specs {
+        let file = File::open(get_dump_path(spec))?;
+        for offset in (0..spec.size_bytes).step_by(PAGE_SIZE) {
+            if let Some(page) = read_non_zero_page(&file, offset)? {
+                output.as_file().write_all_at(&page, (size_bytes + offset) as u64)?;
+            }
+        }
+        size_bytes += spec.size_bytes;
+    }
+    output.as_file().set_len(size_bytes as u64)?;
+    let content = ContentSource::Dump { path: output.path().into(), offset_bytes: 0 };
+    Ok((VmSpec::new("large", size_bytes, content), output))
 }
 
 /// Returns the payload of ideal deduplication followed by zstd level 1 on single pages.

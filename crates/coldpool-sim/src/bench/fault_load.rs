@@ -1,4 +1,4 @@
-//! An open-loop fault load on settled pages, and the same load on a handler that decodes nothing.
+//! An open-loop fault load on recompressed pages, and the same load on a handler that decodes nothing.
 
 use std::thread;
 use std::time::{Duration, SystemTime};
@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use coldpool_protocol::ClientStatistics;
 use coldpool_sim::{
-    AccessPattern, Command, ContentSource, Fleet, LatencyDistribution, PAGE_SIZE, ServiceSpec,
+    AccessPattern, Command, ContentSource, FillReport, Fleet, LatencyDistribution, PAGE_SIZE,
     SyntheticContent, Testbed, VmSpec, Workload, WorkloadReport,
 };
 
@@ -44,11 +44,11 @@ pub struct FaultLoad {
 }
 
 impl FaultLoad {
-    /// Fills, evicts and settles the VMs in the first domain of the service.
+    /// Fills, evicts and recompresses the VMs of `specs`. The budget also admits `other_specs`.
     pub fn prepare(
         environment: &Environment,
-        service_spec: ServiceSpec,
         specs: Vec<VmSpec>,
+        other_specs: &[VmSpec],
         faults_per_second: f64,
     ) -> Result<Self> {
         let duration = environment.arguments.phase_duration;
@@ -61,14 +61,7 @@ impl FaultLoad {
         });
         let mut floor_fleet = Fleet::spawn(&environment.launcher, floor_specs)?;
         floor_fleet.execute_all::<()>(|_, _| Command::AttachFloorHandler)?;
-        let mut testbed = Testbed::start(&environment.launcher, service_spec, specs)?;
-        let socket_path = testbed.service.get_socket_path(&testbed.service.spec.domains[0]);
-        testbed.fleet.map_concurrently(CONCURRENT_VM_COUNT, |_, vm| {
-            vm.fill()?;
-            vm.attach(&socket_path)?;
-            vm.evict_all(OPERATION_TIMEOUT)
-        })?;
-        testbed.service.compact(OPERATION_TIMEOUT)?;
+        let (testbed, _) = start_cold_vms(environment, specs, other_specs)?;
         Ok(Self { testbed, floor_fleet, faults_per_second, duration, run_count: 0 })
     }
 
@@ -125,6 +118,7 @@ impl FaultLoad {
         let mut record = record! {
             "Handler" => handler.get_name(),
             "Faults/s" => fault_count as f64 / report.elapsed.max(duration).as_secs_f64(),
+            "Access mean" => convert_to_microseconds(report.access_latency.get_mean()),
         };
         record.extend(describe_latency("Access", &report.access_latency));
         record.extend(describe_latency("Arrival", &report.arrival_latency));
@@ -140,14 +134,33 @@ impl FaultLoad {
     }
 }
 
+/// Starts the isolated VMs of `specs`, with all pages evicted and recompressed. The budget also admits `other_specs`.
+pub fn start_cold_vms(
+    environment: &Environment,
+    specs: Vec<VmSpec>,
+    other_specs: &[VmSpec],
+) -> Result<(Testbed, Vec<FillReport>)> {
+    // One domain per VM isolates the VMs.
+    let all_specs = [&specs, other_specs].concat();
+    let service_spec = super::create_service_spec(&all_specs, all_specs.len());
+    let mut testbed = Testbed::start(&environment.launcher, service_spec, specs)?;
+    let service = &testbed.service;
+    let fill_reports = testbed.fleet.map_concurrently(CONCURRENT_VM_COUNT, |index, vm| {
+        let fill_report = vm.fill()?;
+        vm.attach(&service.get_socket_path(&service.spec.domains[index]))?;
+        vm.evict_all(OPERATION_TIMEOUT).map(|_| fill_report)
+    })?;
+    testbed.service.compact(OPERATION_TIMEOUT)?;
+    Ok((testbed, fill_reports))
+}
+
 pub fn convert_to_microseconds(duration: Duration) -> f64 {
     (duration.as_secs_f64() * 1e6).round()
 }
 
 fn describe_latency(prefix: &str, latency: &LatencyDistribution) -> Record {
-    let columns =
-        [("p50", 50.0), ("p99", 99.0), ("p99.9", 99.9), ("max", 100.0)].map(|(name, percentile)| {
-            (format!("{prefix} {name}"), convert_to_microseconds(latency.get_percentile(percentile)).into())
-        });
+    let columns = [("p50", 50.0), ("p99", 99.0), ("p99.9", 99.9)].map(|(name, percentile)| {
+        (format!("{prefix} {name}"), convert_to_microseconds(latency.get_percentile(percentile)).into())
+    });
     columns.into()
 }

@@ -14,7 +14,7 @@ use coldpool_sim::{
 use super::corpus::extend_with_slices;
 use super::fault_load::{FaultLoad, Handler};
 use super::report::{Record, Section, record};
-use super::{Environment, GIB, OPERATION_TIMEOUT, convert_to_bytes, create_service_spec};
+use super::{Environment, GIB, OPERATION_TIMEOUT, convert_to_bytes};
 
 const VM_COUNT: usize = 200;
 const FAULTS_PER_SECOND: f64 = 20_000.0;
@@ -45,17 +45,18 @@ const PHASES: [(Phase, &str); 6] = [
 
 pub fn measure(environment: &Environment) -> Result<Section> {
     let mut section = Section::default();
-    for (placement, is_pinned) in [("unpinned", false), ("pinned", true)] {
+    let is_brief = environment.arguments.is_brief;
+    let placements = [("unpinned", false), ("pinned", true)];
+    for (placement, is_pinned) in placements.into_iter().filter(|(_, is_pinned)| !is_brief || !is_pinned) {
         let mut specs = extend_with_slices(&environment.dump_specs, VM_COUNT, SLICE_BYTES)?;
         for (spec, cpu) in specs.iter_mut().zip(environment.cpus.iter().cycle()) {
             spec.pinned_cpu = is_pinned.then_some(*cpu);
         }
         let storm_specs = create_synthetic_specs("storm", 2 * environment.cpus.len(), STORM_VM_BYTES);
-        let service_spec = create_service_spec(&[&specs[..], &storm_specs].concat(), 2);
-        let load = FaultLoad::prepare(environment, service_spec, specs, FAULTS_PER_SECOND)?;
+        let load = FaultLoad::prepare(environment, specs, &storm_specs, FAULTS_PER_SECOND)?;
         let mut storm_fleet = Fleet::spawn(&environment.launcher, storm_specs)?;
         let service = &load.testbed.service;
-        storm_fleet.attach_all(|_| service.get_socket_path(&service.spec.domains[1]))?;
+        storm_fleet.attach_all(|index| service.get_socket_path(&service.spec.domains[VM_COUNT + index]))?;
         let busy_specs = create_synthetic_specs("busy", environment.cpus.len(), 1 << 20);
         let busy_fleet = Fleet::spawn(&environment.launcher, busy_specs)?;
         let mut host =
@@ -63,6 +64,9 @@ pub fn measure(environment: &Environment) -> Result<Section> {
 
         let (mut records, mut bars) = (Vec::new(), Vec::new());
         for (phase, phase_name) in PHASES {
+            if is_brief && !matches!(phase, Phase::Idle | Phase::Storm) {
+                continue;
+            }
             for handler in Handler::ALL {
                 let (record, p99) = host.run_phase(phase, handler)?;
                 records.push([record! { "VMs" => placement, "Phase" => phase_name }, record].concat());

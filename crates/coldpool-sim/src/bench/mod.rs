@@ -81,6 +81,9 @@ pub struct Arguments {
     /// Length of each phase of a latency measurement
     #[arg(long, value_name = "DURATION", default_value = "3s", value_parser = humantime::parse_duration)]
     phase_duration: Duration,
+    /// Measure only unpinned VMs when idle and in a storm (latency row), and only 16 random readers (restore row)
+    #[arg(long = "brief")]
+    is_brief: bool,
     /// Number of VMs of the terabyte row, each with a thousandth of 1 TiB
     #[arg(long, value_name = "COUNT", default_value_t = 1000)]
     terabyte_vms: usize,

@@ -2,11 +2,11 @@
 
 use anyhow::Result;
 
+use super::Environment;
 use super::corpus::extend_with_slices;
 use super::fault_load::{FaultLoad, Handler};
 use super::latency::ZIPF_EXPONENT;
 use super::report::{Section, record};
-use super::{Environment, create_service_spec};
 
 const VM_COUNT: usize = 1000;
 const FAULTS_PER_SECOND: f64 = 200_000.0;
@@ -14,7 +14,7 @@ const SLICE_BYTES: usize = 24 << 20;
 
 pub fn measure(environment: &Environment) -> Result<Section> {
     let specs = extend_with_slices(&environment.dump_specs, VM_COUNT, SLICE_BYTES)?;
-    let mut load = FaultLoad::prepare(environment, create_service_spec(&specs, 1), specs, FAULTS_PER_SECOND)?;
+    let mut load = FaultLoad::prepare(environment, specs, &[], FAULTS_PER_SECOND)?;
     let mut records = Vec::new();
     for (distribution, zipf_exponent) in [("uniform", 0.0), ("Zipf", ZIPF_EXPONENT)] {
         for handler in Handler::ALL {
