@@ -6,8 +6,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::Result;
 use coldpool_protocol::ClientStatistics;
 use coldpool_sim::{
-    AccessPattern, Command, ContentSource, FillReport, Fleet, LatencyDistribution, PAGE_SIZE,
-    SyntheticContent, Testbed, VmSpec, Workload, WorkloadReport,
+    AccessPattern, Command, ContentSource, FillReport, Fleet, PAGE_SIZE, SyntheticContent, Testbed, VmSpec,
+    Workload, WorkloadReport,
 };
 
 use super::report::{Record, record};
@@ -24,14 +24,32 @@ pub enum Handler {
     Coldpool,
 }
 
-impl Handler {
-    pub const ALL: [Self; 2] = [Self::Floor, Self::Coldpool];
+/// The result of one run of the load.
+pub struct LoadRun {
+    fault_count: u64,
+    /// Its `elapsed` is at least the planned duration.
+    report: WorkloadReport,
+}
 
-    pub fn get_name(self) -> &'static str {
-        match self {
-            Self::Floor => "floor",
-            Self::Coldpool => "coldpool",
-        }
+/// The table columns of a run on coldpool, beside those of the same load on the floor handler.
+pub fn describe_runs(floor: &LoadRun, coldpool: &LoadRun) -> Record {
+    let compute_times = |LoadRun { report, .. }: &LoadRun| {
+        let access = &report.access_latency;
+        [access.get_mean(), access.get_percentile(99.0), report.arrival_latency.get_percentile(99.0)]
+            .map(convert_to_microseconds)
+    };
+    let ([mean, p99, arrival_p99], [floor_mean, floor_p99, floor_arrival_p99]) =
+        (compute_times(coldpool), compute_times(floor));
+    let compute_rate = |count: u64| count as f64 / coldpool.report.elapsed.as_secs_f64();
+    record! {
+        "Reads/s" => compute_rate(coldpool.report.read_count),
+        "Faults/s" => compute_rate(coldpool.fault_count),
+        "Access mean" => mean,
+        "Floor mean" => floor_mean,
+        "Access p99" => p99,
+        "Floor p99" => floor_p99,
+        "Arrival p99" => arrival_p99,
+        "Floor arrival p99" => floor_arrival_p99,
     }
 }
 
@@ -78,13 +96,12 @@ impl FaultLoad {
     }
 
     /// Runs the load, Zipf-distributed over the VMs, and calls `disturb` once it has started.
-    /// Returns the table columns and the p99 access time in microseconds.
     pub fn run(
         &mut self,
         handler: Handler,
         zipf_exponent: f64,
         disturb: impl FnOnce(&mut Testbed) -> Result<()>,
-    ) -> Result<(Record, f64)> {
+    ) -> Result<LoadRun> {
         self.floor_fleet.execute_all::<()>(|_, vm| Command::Discard { pages: vm.get_all_pages() })?;
         let vm_count = self.floor_fleet.len();
         let get_weight = |vm_index: usize| (vm_index as f64 + 1.0).powf(-zipf_exponent);
@@ -110,19 +127,12 @@ impl FaultLoad {
         disturb(&mut self.testbed)?;
         let reports = self.get_fleet(handler).execute_all(|_, _| Command::FinishWorkloads)?;
         let report: WorkloadReport = reports.into_iter().sum();
-        // An access is no fault if readahead restored its page first.
-        let fault_count = match handler {
-            Handler::Floor => report.read_count,
-            Handler::Coldpool => self.count_refaults()? - start_refault_count,
-        };
-        let mut record = record! {
-            "Handler" => handler.get_name(),
-            "Faults/s" => fault_count as f64 / report.elapsed.max(duration).as_secs_f64(),
-            "Access mean" => convert_to_microseconds(report.access_latency.get_mean()),
-        };
-        record.extend(describe_latency("Access", &report.access_latency));
-        record.extend(describe_latency("Arrival", &report.arrival_latency));
-        Ok((record, convert_to_microseconds(report.access_latency.get_percentile(99.0))))
+        // An access is no fault if speculation restored its page first.
+        let fault_count = self.count_refaults()? - start_refault_count;
+        Ok(LoadRun {
+            fault_count,
+            report: WorkloadReport { elapsed: report.elapsed.max(duration), ..report },
+        })
     }
 
     /// Verifies every page, a few VMs at a time.
@@ -156,11 +166,4 @@ pub fn start_cold_vms(
 
 pub fn convert_to_microseconds(duration: Duration) -> f64 {
     (duration.as_secs_f64() * 1e6).round()
-}
-
-fn describe_latency(prefix: &str, latency: &LatencyDistribution) -> Record {
-    let columns = [("p50", 50.0), ("p99", 99.0), ("p99.9", 99.9)].map(|(name, percentile)| {
-        (format!("{prefix} {name}"), convert_to_microseconds(latency.get_percentile(percentile)).into())
-    });
-    columns.into()
 }

@@ -5,15 +5,14 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use coldpool_sim::plot::Chart;
 use coldpool_sim::{
     AccessPattern, Command, ContentSource, Fleet, SyntheticContent, Testbed, VmError, VmHandle, VmSpec,
     Workload,
 };
 
 use super::corpus::extend_with_slices;
-use super::fault_load::{FaultLoad, Handler};
-use super::report::{Record, Section, record};
+use super::fault_load::{FaultLoad, Handler, LoadRun, describe_runs};
+use super::report::{Section, record};
 use super::{Environment, GIB, OPERATION_TIMEOUT, convert_to_bytes};
 
 const VM_COUNT: usize = 200;
@@ -44,7 +43,7 @@ const PHASES: [(Phase, &str); 6] = [
 ];
 
 pub fn measure(environment: &Environment) -> Result<Section> {
-    let mut section = Section::default();
+    let mut records = Vec::new();
     let is_brief = environment.arguments.is_brief;
     let placements = [("unpinned", false), ("pinned", true)];
     for (placement, is_pinned) in placements.into_iter().filter(|(_, is_pinned)| !is_brief || !is_pinned) {
@@ -62,24 +61,20 @@ pub fn measure(environment: &Environment) -> Result<Section> {
         let mut host =
             Host { load, storm_fleet, busy_fleet, phase_duration: environment.arguments.phase_duration };
 
-        let (mut records, mut bars) = (Vec::new(), Vec::new());
         for (phase, phase_name) in PHASES {
             if is_brief && !matches!(phase, Phase::Idle | Phase::Storm) {
                 continue;
             }
-            for handler in Handler::ALL {
-                let (record, p99) = host.run_phase(phase, handler)?;
-                records.push([record! { "VMs" => placement, "Phase" => phase_name }, record].concat());
-                bars.push((format!("{phase_name}, {}", handler.get_name()), p99));
-            }
+            let (floor_run, _) = host.run_phase(phase, Handler::Floor)?;
+            let (run, storm_throughput) = host.run_phase(phase, Handler::Coldpool)?;
+            let labels = record! { "VMs" => placement, "Phase" => phase_name };
+            let storm_columns = record! { "Storm, GiB/s" => storm_throughput };
+            records.push([labels, describe_runs(&floor_run, &run), storm_columns].concat());
         }
         host.storm_fleet.verify_all()?;
         host.load.finish()?;
-        section.tables.push(records);
-        let title = format!("p99 access time, {placement} VMs");
-        section.charts.push(Chart::Bars { title, value_label: "µs".into(), bars });
     }
-    Ok(section)
+    Ok(records.into())
 }
 
 fn create_synthetic_specs(prefix: &str, vm_count: usize, size_bytes: usize) -> Vec<VmSpec> {
@@ -103,7 +98,8 @@ struct Host {
 }
 
 impl Host {
-    fn run_phase(&mut self, phase: Phase, handler: Handler) -> Result<(Record, f64)> {
+    /// Also returns the storm's GiB/s.
+    fn run_phase(&mut self, phase: Phase, handler: Handler) -> Result<(LoadRun, f64)> {
         let Self { load, storm_fleet, busy_fleet, phase_duration } = self;
         let client_count = load.testbed.fleet.len() + storm_fleet.len();
         let storm_vm_count = if matches!(phase, Phase::Idle | Phase::Busy) { 0 } else { storm_fleet.len() };
@@ -139,8 +135,7 @@ impl Host {
             _ => {}
         }
         service.wait_for_recovery(client_count, OPERATION_TIMEOUT)?;
-        let (record, p99) = result?;
-        Ok(([record, record! { "Storm, GiB/s" => storm_throughput }].concat(), p99))
+        Ok((result?, storm_throughput))
     }
 }
 

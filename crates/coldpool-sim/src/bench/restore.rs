@@ -5,49 +5,73 @@ use std::time::Duration;
 use anyhow::Result;
 use coldpool_protocol::ClientStatistics;
 use coldpool_sim::{AccessPattern, Command, FillReport, Fleet, Testbed, VmSpec, Workload, WorkloadReport};
+use tempfile::NamedTempFile;
 
 use super::corpus::concatenate_dumps;
 use super::fault_load::{convert_to_microseconds, start_cold_vms};
-use super::report::{Section, record};
+use super::report::{Record, Section, record};
 use super::{Environment, MIB, OPERATION_TIMEOUT, convert_to_bytes};
 
 const RANDOM_THREAD_COUNTS: [usize; 3] = [1, 4, 16];
 const SEQUENTIAL_THREAD_COUNTS: [usize; 6] = [1, 2, 4, 8, 16, 32];
+/// Each sequential run must evict and recompress the whole VM again.
+const SEQUENTIAL_DUMP_COUNT: usize = 2;
 /// The guests that [`time_restores`] samples.
 const SAMPLE_VM_COUNT: usize = 3;
 
 pub fn measure(environment: &Environment) -> Result<Section> {
-    let (spec, _dump) = concatenate_dumps(&environment.dump_specs)?;
-    let page_count = spec.get_page_count();
-    let spec = VmSpec { guest_thread_count: environment.cpus.len(), ..spec };
-    let (mut testbed, fill_reports) = start_cold_vms(environment, vec![spec], &[])?;
-    let (mut random_records, mut sequential_records) = (Vec::new(), Vec::new());
-    let is_brief = environment.arguments.is_brief;
-    for thread_count in RANDOM_THREAD_COUNTS.into_iter().filter(|count| !is_brief || *count == 16) {
-        let duration = Some(environment.arguments.phase_duration);
-        let workload = Workload::new(0..page_count, AccessPattern::AbsentPages);
-        let run = run_readers(&mut testbed, Workload { thread_count, duration, ..workload })?;
-        random_records.push(record! {
+    let mut tables = vec![measure_random_readers(environment)?];
+    if !environment.arguments.is_brief {
+        tables.push(measure_sequential_readers(environment)?);
+    }
+    Ok(Section { tables, charts: Vec::new() })
+}
+
+fn measure_random_readers(environment: &Environment) -> Result<Vec<Record>> {
+    let (mut testbed, _, _dump) = start_large_vm(environment, environment.dump_specs.len())?;
+    let workload = Workload {
+        duration: Some(environment.arguments.phase_duration),
+        ..Workload::new(testbed.fleet[0].get_all_pages(), AccessPattern::AbsentPages)
+    };
+    let measure_run = |thread_count| {
+        let ReaderRun { report, fault_count } =
+            run_readers(&mut testbed, Workload { thread_count, ..workload.clone() })?;
+        Ok(record! {
             "Random readers" => thread_count,
-            "Faults/s" => run.fault_count as f64 / run.report.elapsed.as_secs_f64(),
-            "Access p99, µs" => convert_to_microseconds(run.report.access_latency.get_percentile(99.0)),
-        });
-    }
-    if is_brief {
-        return Ok(random_records.into());
-    }
-    let non_zero_mib = convert_to_bytes(fill_reports[0].non_zero_page_count) / MIB;
+            "Reads/s" => report.read_count as f64 / report.elapsed.as_secs_f64(),
+            "Faults/s" => fault_count as f64 / report.elapsed.as_secs_f64(),
+            "Access p99, µs" => convert_to_microseconds(report.access_latency.get_percentile(99.0)),
+        })
+    };
+    let is_selected = |count: &usize| !environment.arguments.is_brief || *count == 16;
+    RANDOM_THREAD_COUNTS.into_iter().filter(is_selected).map(measure_run).collect()
+}
+
+fn measure_sequential_readers(environment: &Environment) -> Result<Vec<Record>> {
+    let (mut testbed, fill_report, _dump) = start_large_vm(environment, SEQUENTIAL_DUMP_COUNT)?;
+    let page_count = testbed.fleet[0].get_page_count();
+    let mut record = record! { "Sequential readers" => "Non-zero MiB/s" };
     for thread_count in SEQUENTIAL_THREAD_COUNTS {
         let max_access_count = Some(page_count / thread_count);
         let workload = Workload::new(0..page_count, AccessPattern::Sequential);
         let run = run_readers(&mut testbed, Workload { thread_count, max_access_count, ..workload })?;
-        sequential_records.push(record! {
-            "Sequential readers" => thread_count,
-            "Non-zero MiB/s" => non_zero_mib / run.report.elapsed.as_secs_f64(),
-            "Faults" => run.fault_count,
-        });
+        let speed =
+            convert_to_bytes(fill_report.non_zero_page_count) / MIB / run.report.elapsed.as_secs_f64();
+        record.push((thread_count.to_string(), speed.into()));
     }
-    Ok(Section { tables: vec![random_records, sequential_records], charts: Vec::new() })
+    Ok(vec![record])
+}
+
+/// Starts one cold VM that holds the first `dump_count` dumps. It checks its pages against the returned file.
+fn start_large_vm(
+    environment: &Environment,
+    dump_count: usize,
+) -> Result<(Testbed, FillReport, NamedTempFile)> {
+    let (spec, dump) =
+        concatenate_dumps(&environment.dump_specs[..dump_count.min(environment.dump_specs.len())])?;
+    let spec = VmSpec { guest_thread_count: environment.cpus.len(), ..spec };
+    let (testbed, mut fill_reports) = start_cold_vms(environment, vec![spec], &[])?;
+    Ok((testbed, fill_reports.remove(0), dump))
 }
 
 struct ReaderRun {

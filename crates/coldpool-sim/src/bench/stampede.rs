@@ -4,7 +4,7 @@ use anyhow::Result;
 
 use super::Environment;
 use super::corpus::extend_with_slices;
-use super::fault_load::{FaultLoad, Handler};
+use super::fault_load::{FaultLoad, Handler, describe_runs};
 use super::latency::ZIPF_EXPONENT;
 use super::report::{Section, record};
 
@@ -17,10 +17,9 @@ pub fn measure(environment: &Environment) -> Result<Section> {
     let mut load = FaultLoad::prepare(environment, specs, &[], FAULTS_PER_SECOND)?;
     let mut records = Vec::new();
     for (distribution, zipf_exponent) in [("uniform", 0.0), ("Zipf", ZIPF_EXPONENT)] {
-        for handler in Handler::ALL {
-            let (record, _) = load.run(handler, zipf_exponent, |_| Ok(()))?;
-            records.push([record! { "Load over VMs" => distribution }, record].concat());
-        }
+        let mut run_load = |handler| load.run(handler, zipf_exponent, |_| Ok(()));
+        let columns = describe_runs(&run_load(Handler::Floor)?, &run_load(Handler::Coldpool)?);
+        records.push([record! { "Load over VMs" => distribution }, columns].concat());
     }
     load.finish()?;
     Ok(records.into())
