@@ -50,4 +50,5 @@ Each row differs from its reference (the first row above for filters, the eighth
 | First pass: 4-page blocks, read in 14 µs instead of 21 | +1.9% | +7% |
 
 The guess was that the hex filter pays only on generated records. It pays on both halves of the real data, so every filter stays.
+[Later work](encoding-time.md) confined the filters to settling, and changed the zstd parameters.
 A gear hash cut the time of sketches from 2.0 to 1.65 s per GiB at equal size; the guess had been a factor of three.

@@ -12,12 +12,14 @@ Commit `11e4bd0` has the switches for the codec and the stage of deltas; they we
 |---|--:|--:|--:|--:|
 | Raw | 972 | 1.4 | 1.5 | 11.1 |
 | LZ4 | 520 | 2.5 | 3.1 | 11.8 |
+| **LZ4, level 12** (later, on another build of the corpus) | 485 | | | |
 | zstd 3 | 400 | 5.5 | 6.9 | 14.7 |
-| **zstd 12** | 381 | 53 | 8.0 | 14.3 |
+| zstd 12 | 381 | 53 | 8.0 | 14.3 |
 | zstd 19 | 376 | 174 | 7.5 | 13.6 |
 
 The guess was that a base, stored once, could favour speed. But a VM pays for a 25th of it: by these sizes, raw pages lower the net ratio from
-5.57 to 4.94 and LZ4 to 5.41, to save 3 µs of a fault. Blocks of several pages were not built for bases, since a fault would decode all of them.
+5.57 to 4.94 and LZ4 to 5.41, to save 3 µs of a fault. So zstd came first. It lost the default to LZ4 when [a storm](encoding-time.md#the-storm) proved 18% faster with that.
+The tables below are from zstd bases. Blocks of several pages were not built for bases, since a fault would decode all of them.
 
 ## When to find deltas
 
@@ -27,7 +29,7 @@ The guess was that a base, stored once, could favour speed. But a VM pays for a 
 | **In both stages** | 667.3 | 2.38 |
 
 A tenth less memory costs about 6% of an eviction's CPU time. Reading a page's eight index buckets before searching any overlaps their cache
-misses, and took first-pass encoding from 2.70 to 2.43 s per GiB. The search is per base, so twelve bases cost more than these two.
+misses, and took first-pass encoding from 2.70 to 2.43 s per GiB. The search is per base, so it covers only the bases that have had an equal page, once there is one.
 
 ## Inputs
 
@@ -45,31 +47,11 @@ No further input pays at 25 VMs per image: even the tenants' own packages save 2
 
 ## Building is linear
 
-Distinct pages of decimal numbers, 8 threads:
+Distinct pages, 8 threads on a loaded machine:
 
-| Input | Wall time, s | CPU time, s | Peak RSS, MiB |
-|---|--:|--:|--:|
-| 2 GiB | 15.5 | 87 | 119 |
-| 20 GiB | 144 | 859 | 784 |
-
-## Missed targets
-
-At `92b78fa`, three runs on 32 reserved cores, with a corpus that was built again:
-
-| Measure | Target | Runs |
-|---|--:|---|
-| Storm on 16 cores, GiB/s | 3 | 2.08, 2.10, 2.42 |
-| CPU-seconds to evict and settle a GiB | 30 | 33.9, 36.9, 35.3 |
-
-The wrong guess was that CPU time carries over between machines. The tuning machine needed 24.5 s with 16-page blocks and 27.5 s with the final ones,
-and evicted 3.4 GiB/s on 32 busy cores, so the remaining time went into decoding speed.
-
-A storm of 3 GiB/s on 16 cores allows 5.3 CPU-seconds per GiB. It takes 6.0 to 7.1, and the cores are 90% busy, so the bound with this codec is
-2.3 to 2.7 GiB/s. Encoding is about 40% of it. A base saves the compression of an equal page, but the client still reads and decodes that page to
-validate it, and every other page pays for a search. Without bases the storm reaches 2.03 to 2.56 GiB/s. Deltas only at settling and LZ4 bases would,
-by the tables above, save about 14% together, which is not enough, and would lower the first-pass ratio below its target of 4.2.
-
-Settling took 21 s per GiB on the tuning machine: 7.4 to encode, 1.9 for sketches and arrangement, and much of the rest to decode. The service decodes
-each source block for sketches and again for encoding, and the client decodes source and target; scattered pages decode a block more than once.
-Level 3 saves 3 s and costs 3.2%, which misses two ratio targets. Not tried: skipping base pages by fingerprint before decoding them for a sketch,
-and carrying their references into the new block without decoding.
+| Codec and content | Input | Wall time, s | CPU time, s | Peak RSS, MiB |
+|---|---|--:|--:|--:|
+| zstd, decimal numbers | 2 GiB | 15.5 | 87 | 119 |
+| | 20 GiB | 144 | 859 | 784 |
+| LZ4, 64 random words repeated | 2 GiB | 14.4 | 38 | 130 |
+| | 20 GiB | 150 | 433 | 800 |
