@@ -17,7 +17,8 @@ use super::{Environment, GIB, OPERATION_TIMEOUT, convert_to_bytes};
 const VM_BYTES: usize = (1_usize << 40).div_ceil(1000).next_multiple_of(PAGE_SIZE);
 const IMAGE_COUNT: u64 = 12;
 const RESIDENT_VM_COUNT: usize = 8;
-const BUDGET_BYTES: usize = 24 << 30;
+/// The minimum allowance and the segments of one VM take about 35 MiB.
+const BUDGET_BYTES_PER_VM: usize = 48 << 20;
 const DOMAIN: &str = "terabyte";
 
 pub fn measure(environment: &Environment) -> Result<Section> {
@@ -34,7 +35,7 @@ pub fn measure(environment: &Environment) -> Result<Section> {
     let service_spec = ServiceSpec {
         spill_directory: Some(spill_directory.path().canonicalize()?),
         extra_arguments: vec!["--spill-thin".into()],
-        ..ServiceSpec::new(BUDGET_BYTES, &[DOMAIN])
+        ..ServiceSpec::new((BUDGET_BYTES_PER_VM * vm_count).max(2 * RESIDENT_VM_COUNT * VM_BYTES), &[DOMAIN])
     };
     let mut testbed = Testbed::start(&environment.launcher, service_spec, specs.collect())?;
     let socket_path = testbed.service.get_socket_path(DOMAIN);
