@@ -68,8 +68,11 @@ impl Pager {
                 && (kind == WorkerKind::Disk || self.has_spare_bytes(2 * bytes))
     }
 
-    /// Prefetching gets only the cores that the VM's faults leave.
+    /// Prefetching gets only the cores that the VM's faults leave, and none while they saturate the lock.
     pub(super) fn get_prefetch_worker_limit(&self) -> usize {
+        if self.workers.get_count(WorkerKind::Fault) == MAX_FAULT_WORKER_COUNT {
+            return 0;
+        }
         let [fault_count, _] = self.faults.count_outstanding();
         let busy_count = fault_count.min(self.workers.get_count(WorkerKind::Fault)).max(1);
         self.workers.cpu_count.min(MAX_WORKER_COUNT).saturating_sub(busy_count)
