@@ -21,12 +21,13 @@ fn iterate_scattered_pages() -> impl Iterator<Item = usize> {
 /// Calls `access_page` on the even pages of an evicted VM until odd ones come back too. Whether they arrive before
 /// the guest needs them depends on idle cores, so `tools/running-guests` measures that.
 fn repeat_until_prefetched(vm: &LocalVm, access_page: impl Fn(usize) -> Result<()>) -> Result<()> {
+    let mut is_expected = false;
     wait_until(TIMEOUT, "untouched pages to come back", || {
         vm.evict_all()?;
         let (start_time, first_count) = (Instant::now(), vm.client.get_statistics().refault_count);
         iterate_scattered_pages().try_for_each(&access_page)?;
         let refault_count = u32::try_from(vm.client.get_statistics().refault_count - first_count)?;
-        let is_expected = start_time.elapsed() < refault_count * MAX_FAULT_INTERVAL
+        is_expected |= start_time.elapsed() < refault_count * MAX_FAULT_INTERVAL
             && thread::available_parallelism()?.get() > 1;
         let untouched_count = count_populated_pages(vm.get_region())? - HEAP_PAGE_COUNT / 2;
         Ok(!is_expected || untouched_count >= HEAP_PAGE_COUNT / 16)
