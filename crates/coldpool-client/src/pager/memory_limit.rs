@@ -15,6 +15,8 @@ use crate::restorer::MAX_PLAN_PAGES;
 /// A fault that cannot spill fails after this time without a grant. A service restarts much sooner, so either
 /// the budget has no capacity or the service stays down, and a guest that stops is better than one that hangs.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(20);
+/// A fault that has waited this long takes the request reserve. A small batch is better than a write to the disk.
+const REQUEST_RESERVE_TIMEOUT: Duration = Duration::from_millis(250);
 /// The control thread runs more often while a fault waits, so a longer interval means that the process was paused.
 const MAX_BLOCKED_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -28,6 +30,8 @@ pub struct MemoryWaiters {
     /// The last call of [`Pager::record_blocked_time`].
     record_time: Option<Instant>,
     past_wait_duration: Duration,
+    /// A fault has reached [`REQUEST_RESERVE_TIMEOUT`] since the last commit.
+    may_use_request_reserve: bool,
     /// The control thread has been woken to free a segment.
     has_release_request: bool,
 }
@@ -86,7 +90,7 @@ impl Pager {
     /// The free allowance that faults leave to the next request while compression is what frees memory. Without it,
     /// each batch would be as small as the publication margin, and their segments would use up the descriptors.
     fn get_request_reserve(&self) -> usize {
-        if !self.spill.is_compressing() || !self.can_spill() {
+        if !self.spill.is_compressing() || !self.can_spill() || self.memory_waiters.may_use_request_reserve {
             return 0;
         }
         (self.get_low_watermark() / 2).saturating_sub(self.buffer_bytes)
@@ -118,6 +122,9 @@ impl Pager {
         if self.memory_waiters.faults.is_empty() {
             return false;
         }
+        let start_time = self.memory_waiters.faults.iter().filter_map(|fault| fault.wait_start_time).min();
+        self.memory_waiters.may_use_request_reserve |=
+            start_time.is_some_and(|time| time.elapsed() >= REQUEST_RESERVE_TIMEOUT);
         let faults = if self.is_allowance_used_up() {
             self.fail_expired_faults()
         } else if self.get_footprint().get_segment_headroom() >= PAGE_SIZE.cast_signed() {
@@ -212,6 +219,7 @@ impl Pager {
     /// The timeout of a fault does not restart.
     pub fn record_compression(&mut self, freed_bytes: usize) {
         self.spill.record_compression(Instant::now());
+        self.memory_waiters.may_use_request_reserve = false;
         if self.get_memory_wait_start().is_none() {
             self.spill.end_shortage();
         }
@@ -317,5 +325,30 @@ mod tests {
             assert_eq!(list_poisoned(&pager), expected_pages);
         }
         assert_eq!(pager.get_memory_wait_start(), None);
+    }
+
+    #[test]
+    fn fault_takes_the_request_reserve_only_after_its_timeout() {
+        let (shared, mapping) = create_shared(1);
+        drop(crate::test_support::add_spill_file(&shared));
+        let (mut pager, region) = (shared.pager.lock(), mapping.get_addresses());
+        crate::addresses::iterate_pages(&region)
+            .take(256)
+            .for_each(|address| crate::test_support::fill_page(&mut pager, address));
+        pager.allowance = AllowanceController::default();
+        let used_bytes = pager.get_footprint().get_used_bytes();
+        pager.allowance.add_grant(used_bytes + 2 * PAGE_SIZE);
+        pager.allowance.set_reserved_spill_bytes(region.len());
+        pager.record_spill_recovery();
+        pager.spill.can_compress = true;
+        // The commit must stay recent however slowly the test runs.
+        pager.spill.record_compression(Instant::now() + Duration::from_secs(3600));
+
+        assert!(begin_write_faults(&mut pager, &[region.end - PAGE_SIZE]).is_none());
+        pager.memory_waiters.faults[0].wait_start_time = Some(Instant::now() - REQUEST_RESERVE_TIMEOUT);
+        assert!(pager.resume_waiting_faults());
+        assert!(pager.begin_next_fault().is_some());
+        pager.record_compression(0);
+        assert!(!pager.memory_waiters.may_use_request_reserve);
     }
 }
