@@ -77,6 +77,17 @@ are chance at that rate. The table has faults / prefetched pages, in a simulatio
 
 The cost is a single reader that goes on to read most of a VM at random: with idle cores, prefetching gave it 1.5 to 3 reads per fault.
 
+Many threads that read all of one sixteenth of a VM at random do form a cluster. For 16 and 32 threads on 256 MiB, on 8 cores, in single runs of each phase:
+
+| Build | Reads/s, thousands | Median fault, ms | p99 at 20,000 reads/s, ms |
+|---|---|---|---|
+| `ff33910` | 12 to 16 | 1.0 to 2.6 | 1.7 to 3.7, below the rate |
+| `f7d34b6`, which prefetches | 50 to 130 | 0.5 to 4.7 | 5.2 to 12.6 |
+| **`ee45175`: no prefetching while all fault workers exist** | 23 to 50 | 0.2 to 0.6 | 2.6 to 10.5 |
+
+Prefetching wins on throughput only because that load reads every page. The recorded guest uses a tenth to two fifths of them, so the faults go first. No build reaches a p99 of 2 ms there.
+The machine's hypervisor took over 4 ms to back each fresh 2 MiB, and a copy probably pays that under the lock.
+
 ## Parallel readers
 
 None of those variants helped 16 sequential readers. Two later changes did, in single runs on 8 cores with Linux 7.3 and blocks of at most 8 pages:
@@ -122,6 +133,7 @@ interruptibly and returns `VM_FAULT_RETRY` as soon as a signal is pending. The t
 inside a system call is repeated at once, until the page arrives. The workers that would supply it belong to the same thread group and cgroup, and
 have stopped.
 
+With four threads in `pwrite`, 5 of 6 pauses stayed incomplete at `f7d34b6`, and the process used up to four cores meanwhile.
 Only a handler outside both could end this, and a VM would then depend on another process. The VM continues correctly when it resumes.
 
 ## First touches at random
