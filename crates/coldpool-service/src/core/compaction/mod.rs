@@ -242,13 +242,12 @@ impl Compaction {
             plans.iter().filter(|plan| plan.is_background_work()).map(|plan| plan.task_count).sum();
         let idle_task_count = worker_count.div_ceil(4).saturating_sub(background_count);
         let max_segment_bytes = get_max_segment_bytes(scope, context);
-        let selection = select_sources(
-            scope,
-            histories,
-            max_segment_bytes,
-            (idle_task_count > 0, round_count == 0),
-            context,
-        );
+        // A segment that is due for recompression is not merged, so it must not wait for memory that a full host lacks.
+        let may_recompress = idle_task_count > 0
+            && context.budget.get_available_working_bytes()
+                >= get_fixed_bytes(CompressionProfile::Dense, 1) + max_segment_bytes;
+        let selection =
+            select_sources(scope, histories, max_segment_bytes, (may_recompress, round_count == 0), context);
         let idle_delay = (context.config.settle_after / 16).clamp(EXAMINATION_DELAY, 16 * EXAMINATION_DELAY);
         let has_sources = !selection.sources.is_empty();
         let delay =

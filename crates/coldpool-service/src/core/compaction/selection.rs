@@ -196,6 +196,8 @@ pub fn select_sources(
     sources.retain(|candidate| tolerance.should_rewrite(candidate.score, is_exceeded));
     // Equal scores keep the order of age, so that pages that went cold together stay together.
     sources.sort_by(|first, second| second.score.get_value().total_cmp(&first.score.get_value()));
+    // Each requested segment gets one turn. Others can fail and return without end, so they must not precede it.
+    sources.sort_by_key(|candidate| candidate.reason != Reason::Request);
     let (profile, mut page_count) = (sources.first().map(|candidate| candidate.profile), 0);
     sources.retain(|candidate| Some(candidate.profile) == profile);
     sources.truncate(MAX_SOURCES);
