@@ -217,3 +217,18 @@ impl Yielder {
         }
     }
 }
+
+pub fn xv(name: &str) -> usize {
+    std::env::var(name).ok().and_then(|v| v.parse().ok()).unwrap_or(0)
+}
+pub fn xlog(text: String) {
+    use std::io::Write;
+    if xv("X_LOG") > 0 {
+        let _ = std::fs::OpenOptions::new()
+            .append(true)
+            .create(true)
+            .open("/tmp/rounds.log")
+            .unwrap()
+            .write_all((text + "\n").as_bytes());
+    }
+}

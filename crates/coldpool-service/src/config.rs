@@ -101,7 +101,11 @@ impl Config {
 
     /// The part of the budget that no client gets, so that compression runs when the rest is full.
     pub fn get_working_reserve_bytes(&self) -> usize {
-        (self.budget_bytes / 128).max(8 << 20)
+        {
+            static D: std::sync::LazyLock<usize> =
+                std::sync::LazyLock::new(|| 128 >> coldpool_linux::thread::xv("X_RESERVE"));
+            (self.budget_bytes / *D).max(8 << 20)
+        }
     }
 
     /// Workers get up to half of the working reserve.

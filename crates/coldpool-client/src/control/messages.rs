@@ -133,6 +133,8 @@ impl ControlThread {
                 );
             }
             ServiceMessage::LivenessQuery { round, mut segments } => {
+                let _boost = (coldpool_linux::thread::xv("X_RBOOST") > 0)
+                    .then(coldpool_linux::thread::PriorityBoost::begin);
                 segments.truncate(MAX_HELD_SEGMENTS);
                 for (segment, bitmap) in
                     segments.iter().zip(relocation::collect_live_pages(&shared, &segments))
@@ -141,11 +143,15 @@ impl ControlThread {
                 }
             }
             ServiceMessage::Relocate { source, segments, moves } => {
+                let _boost = (coldpool_linux::thread::xv("X_RBOOST") > 0)
+                    .then(coldpool_linux::thread::PriorityBoost::begin);
                 connection.delivered_segments.get_or_insert_default();
                 self.release_missing_segments(&segments);
                 self.relocator.add_moves(&shared, source, segments, moves);
             }
             ServiceMessage::EndRelocation { round } => {
+                let _boost = (coldpool_linux::thread::xv("X_RBOOST") > 0)
+                    .then(coldpool_linux::thread::PriorityBoost::begin);
                 connection.delivered_segments = None;
                 self.relocator.apply_moves(&shared);
                 self.send_report();

@@ -129,6 +129,9 @@ impl ControlThread {
 
     pub fn run(mut self, mut receive_buffer: MappedArray<u8>) {
         assert_eq!(receive_buffer.len(), MAX_MESSAGE_SIZE);
+        if coldpool_linux::thread::xv("X_CTL") == 1 {
+            coldpool_linux::thread::request_long_slice();
+        }
         loop {
             self.shared.control_waker.reset();
             self.receive_messages(&mut receive_buffer);

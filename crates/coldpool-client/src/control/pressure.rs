@@ -55,7 +55,9 @@ impl PressureReclaim {
         if std::mem::replace(&mut pager.spill.can_compress, can_compress) != can_compress {
             shared.spill_condition.notify_one();
         }
-        if pager.get_memory_wait_start().is_some() {
+        static X: std::sync::LazyLock<usize> =
+            std::sync::LazyLock::new(|| coldpool_linux::thread::xv("X_PBOOST"));
+        if pager.get_memory_wait_start().is_some() || *X > 0 && pager.is_under_pressure() {
             self.priority_boost.get_or_insert_with(PriorityBoost::begin);
         } else if !pager.is_under_pressure() {
             self.priority_boost = None;

@@ -335,6 +335,17 @@ impl Publisher {
             .and_then(|fingerprints| Ok((fingerprints, request.duplicate_descriptor()?)));
         self.next_ticket += batch.get_page_count() as u64;
         job.evicted_count += batch.evicted_pages.len();
+        coldpool_linux::thread::xlog(format!(
+            "B {} {} {}",
+            match job.origin {
+                JobOrigin::IdleTracker => "idle",
+                JobOrigin::Pressure => "pressure",
+                JobOrigin::Unspilling => "unspill",
+                _ => "other",
+            },
+            batch.get_page_count(),
+            page_count
+        ));
         self.eviction_blocker = result.as_ref().err().map(ToString::to_string);
         match result {
             Ok((fingerprints, descriptor)) if !fingerprints.is_empty() => {

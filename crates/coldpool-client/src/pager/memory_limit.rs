@@ -195,7 +195,14 @@ impl Pager {
     /// The free allowance below which a growing VM frees memory: half for a batch, and half for the faults meanwhile.
     pub(super) fn get_low_watermark(&self) -> usize {
         let footprint = self.get_footprint();
-        footprint.get_buffer_limit().min(footprint.charged_bytes / 16).max(PAGE_SIZE)
+        footprint
+            .get_buffer_limit()
+            .min({
+                static X: std::sync::LazyLock<usize> =
+                    std::sync::LazyLock::new(|| coldpool_linux::thread::xv("X_WM"));
+                footprint.charged_bytes / (16 >> *X)
+            })
+            .max(PAGE_SIZE)
     }
 
     /// The memory that compression should free, for the guest's next faults or for a reclaim.

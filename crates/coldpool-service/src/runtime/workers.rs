@@ -144,13 +144,16 @@ impl Workers {
 
 fn run_worker((queue, condition): &(Mutex<Queue>, Condvar), mut buffer: MappedArray<Page>) {
     request_long_slice();
-
+    let x_urgent = coldpool_linux::thread::xv("X_URGENT");
     let mut queue = queue.lock();
     while queue.thread_count <= queue.max_thread_count {
         if let Some(task) = queue.tasks.pop_front() {
-            let is_urgent = queue.is_urgent;
+            let is_urgent = queue.is_urgent && x_urgent != 1;
             parking_lot::MutexGuard::unlocked(&mut queue, || {
                 let boost = is_urgent.then(PriorityBoost::begin);
+                if x_urgent == 2 {
+                    request_long_slice();
+                }
                 task(&mut buffer);
                 if let Some(boost) = boost {
                     drop(boost);

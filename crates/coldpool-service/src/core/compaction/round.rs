@@ -109,6 +109,8 @@ pub struct Round {
     /// The segments that have left the round since the last call of [`Self::take_outcomes`].
     outcomes: Vec<(SegmentKey, Outcome)>,
     is_cancelled: bool,
+    xt: Vec<Time>,
+    xs: String,
     memory: Charge,
     descriptors: Charge,
     reservation: Option<Charge>,
@@ -155,6 +157,8 @@ impl Round {
             pinned_keys: keys.into_iter().collect(),
             outcomes: Vec::new(),
             is_cancelled: false,
+            xt: vec![*now],
+            xs: String::new(),
             memory: budget.charge(plan.scope.domain, Resource::Working, plan.memory_bytes),
             descriptors: budget.charge(plan.scope.domain, Resource::Descriptors, 0),
             reservation: None,
@@ -289,6 +293,7 @@ impl Round {
     }
 
     fn begin_rewrite(&mut self, context: &mut Context) {
+        self.xt.push(context.now);
         let (profile, mut sources) = (self.plan.get_profile(), Vec::new());
         let (mut planning_bytes, mut copy_bytes, mut page_count) =
             (get_fixed_bytes(profile, self.plan.task_count), 0, 0);
@@ -389,6 +394,14 @@ impl Round {
         outputs: Result<Vec<SegmentInfo>, RewriteError>,
         context: &mut Context,
     ) -> usize {
+        self.xt.push(context.now);
+        self.xs = format!(
+            "chosen={} holders={} holdings={} dead={}",
+            sources.iter().filter(|s| s.is_chosen).count(),
+            sources.iter().flat_map(|s| s.bitmaps.keys()).collect::<BTreeSet<_>>().len(),
+            sources.iter().filter(|s| s.is_chosen).map(|s| s.bitmaps.len()).sum::<usize>(),
+            sources.iter().filter(|s| s.is_chosen).map(|s| s.dead_bytes).sum::<usize>() >> 10
+        );
         for source in sources {
             let size = context.store.get_segment(source.key).map_or(0, |segment| segment.size);
             let outcome = match &outputs {
@@ -488,6 +501,7 @@ impl Round {
     }
 
     fn begin_closing(&mut self, context: &mut Context) {
+        self.xt.push(context.now);
         let is_complete = matches!(&self.phase, Phase::Relocating { cursors, .. } if cursors.is_empty());
         for source in std::mem::take(&mut self.sources) {
             context.store.record_garbage(source.key, usize::MAX, true);
@@ -499,7 +513,19 @@ impl Round {
         self.phase = Phase::Closing;
     }
 
-    pub fn release(self, context: &mut Context) {
+    pub fn release(mut self, context: &mut Context) {
+        self.xt.push(context.now);
+        coldpool_linux::thread::xlog(format!(
+            "t={:.1} {:?} cand={} desc={} mem={} out={}/{} {}",
+            self.xt[0].as_secs_f64(),
+            self.xt.windows(2).map(|w| (w[1] - w[0]).as_millis()).collect::<Vec<_>>(),
+            self.plan.candidates.len(),
+            self.plan.candidates.iter().filter(|c| c.reason == Reason::Descriptor).count(),
+            self.plan.memory_bytes >> 10,
+            self.output_bytes >> 10,
+            self.outputs.len(),
+            self.xs
+        ));
         if let ScopeKey::Private(owner) = self.plan.scope.key {
             context.budget.end_output_reservation(owner);
         }

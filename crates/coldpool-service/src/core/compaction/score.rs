@@ -39,6 +39,10 @@ impl Tolerance {
         Self { percent, bytes: (scope_bytes * percent / 100).cast_signed() }
     }
 
+    pub fn raise_threshold(self, garbage_bytes: usize, scope_bytes: usize) -> Self {
+        Self { percent: self.percent.max(garbage_bytes * 100 / scope_bytes.max(1)), ..self }
+    }
+
     /// The tolerance for estimates. It is wider, so that a query is not followed by the next at once.
     pub fn widen(self) -> Self {
         Self { bytes: self.bytes + self.bytes / 3, ..self }

@@ -121,6 +121,18 @@ pub fn select_sources(
         registry.iterate_unresponsive_clients(scope.key).flat_map(list_holdings).collect();
     let keys_near_descriptor_limit: HashSet<_> =
         store.iterate_clients_near_descriptor_limit(scope.key).flat_map(list_holdings).collect();
+    let keys_near_descriptor_limit: HashSet<_> = if coldpool_linux::thread::xv("X_ONE") > 0 {
+        store
+            .iterate_clients_near_descriptor_limit(scope.key)
+            .max_by_key(|client| {
+                list_holdings(*client).filter(|key| histories.get(key).is_none_or(|h| !h.is_claimed)).count()
+            })
+            .into_iter()
+            .flat_map(list_holdings)
+            .collect()
+    } else {
+        keys_near_descriptor_limit
+    };
     let is_near_descriptor_limit = !scope.is_private() && budget.is_near_descriptor_limit();
     let default_history = History::default();
     let (mut available, mut unreachable_keys, mut has_waiting_segments) = (Vec::new(), Vec::new(), false);
@@ -191,11 +203,30 @@ pub fn select_sources(
 
     let tolerance = Tolerance::new(scope_bytes, budget.is_short_of_memory());
     let garbage_bytes = candidates.iter().map(|(candidate, _)| candidate.score.garbage_bytes).sum();
+    let tolerance = if coldpool_linux::thread::xv("X_MEAN") > 0 {
+        tolerance.raise_threshold(garbage_bytes, scope_bytes)
+    } else {
+        tolerance
+    };
     let is_exceeded = tolerance.widen().is_exceeded(garbage_bytes);
     let mut sources: Vec<_> = candidates.into_iter().map(|(candidate, _)| candidate).collect();
     sources.retain(|candidate| tolerance.should_rewrite(candidate.score, is_exceeded));
     // Equal scores keep the order of age, so that pages that went cold together stay together.
     sources.sort_by(|first, second| second.score.get_value().total_cmp(&first.score.get_value()));
+    if coldpool_linux::thread::xv("X_HOLD") > 0 {
+        let value = |c: &Candidate| {
+            let h = store.get_segment(c.key).map_or(1, |s| s.holders.len());
+            if c.reason == Reason::Garbage {
+                Score { garbage_bytes: c.score.garbage_bytes / h, ..c.score }.get_value()
+            } else {
+                c.score.get_value()
+            }
+        };
+        sources.sort_by(|a, b| value(b).total_cmp(&value(a)));
+    }
+    if coldpool_linux::thread::xv("X_DESC") > 0 {
+        sources.sort_by_key(|candidate| candidate.reason != Reason::Descriptor);
+    }
     let (profile, mut page_count) = (sources.first().map(|candidate| candidate.profile), 0);
     sources.retain(|candidate| Some(candidate.profile) == profile);
     sources.truncate(MAX_SOURCES);

@@ -232,7 +232,9 @@ impl Publication {
                 scope,
                 encodings,
                 closing_time: context.now + OPEN_DURATION,
-                max_job_count: if scope.is_private() {
+                max_job_count: if scope.is_private()
+                    || coldpool_linux::thread::xv("X_SOLO") > 0 && context.budget.is_short_of_memory()
+                {
                     1
                 } else {
                     publisher_count.div_ceil(3).max(MIN_JOB_CAPACITY)
