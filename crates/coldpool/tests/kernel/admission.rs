@@ -17,7 +17,7 @@ fn release_segments(service: &ServiceProcess, segment_bytes: usize) -> Result<()
     let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(2, page_count))?;
     vm.execute::<()>(&Command::Rewrite { pages: 0..page_count, class: PageClass::Random })?;
     vm.attach(service.get_socket_path(DOMAIN))?;
-    assert_eq!(vm.evict_all(TIMEOUT)?, page_count);
+    assert_eq!(evict_in_steps(&mut vm)?, page_count);
     assert!(service.get_status()?.usage.object_bytes >= segment_bytes);
     drop(vm);
     // `wait_for_status` sleeps between its requests, and would miss the close.

@@ -34,9 +34,20 @@ pub fn spawn_evicted_vm(socket_path: &Path, seed: u64, page_count: usize) -> Res
     let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(seed, page_count))?;
     vm.fill()?;
     vm.attach(socket_path)?;
-    let evicted_count = vm.evict_all(TIMEOUT)?;
+    let evicted_count = evict_in_steps(&mut vm)?;
     ensure!(evicted_count == page_count, "VM {seed} evicted {evicted_count} of {page_count} pages");
     Ok(vm)
+}
+
+/// Evicts all of `vm`, and returns the number of pages that left RAM. Each 64 MiB have their own timeout.
+pub fn evict_in_steps(vm: &mut VmHandle) -> Result<usize> {
+    const STEP_PAGE_COUNT: usize = (64 << 20) / PAGE_SIZE;
+    let page_count = vm.get_page_count();
+    let evict_step = |start: usize| {
+        let pages = start..page_count.min(start + STEP_PAGE_COUNT);
+        vm.execute::<usize>(&coldpool_testbed::Command::Evict { pages, timeout: TIMEOUT })
+    };
+    (0..page_count).step_by(STEP_PAGE_COUNT).map(evict_step).sum()
 }
 
 pub fn create_filled_guest(spec: &VmSpec) -> Result<Guest> {
