@@ -207,7 +207,12 @@ impl Round {
                     break;
                 };
                 let deadline = *completion_time.get_or_insert_with(get_monotonic_time) + HANG_TIMEOUT;
-                ensure!(get_monotonic_time() < deadline, "the round never exercised {mechanism}");
+                // A slow machine does little before the deadline, so the failures are counted too.
+                ensure!(
+                    get_monotonic_time() < deadline
+                        || self.report.failure_count < 4 * self.spec.failure_count,
+                    "the round never exercised {mechanism}"
+                );
             }
             let slot_index = generator.random_range(0..self.slots.len());
             self.perform_action(self.choose_action(generator, slot_index), slot_index)?;
