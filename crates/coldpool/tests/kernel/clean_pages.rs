@@ -9,7 +9,9 @@ use crate::support::*;
 
 /// Reads `page_count` pages in an order that starts no readahead.
 fn read_scattered_pages(vm: &LocalVm, page_count: usize) -> Result<()> {
-    (0..page_count).try_for_each(|index| Ok(vm.guest.verify_page(index * 1021 % page_count).map(drop)?))
+    (0..page_count)
+        .map(|index| index * 1021 % page_count)
+        .try_for_each(|index| vm.verify_pages(index..index + 1))
 }
 
 /// Without a service, a call for pages that need one ends at its timeout.
