@@ -144,15 +144,21 @@ fn measure_evictions_between_scans(threshold: Duration) -> Result<Option<f64>> {
     const SCANNED_PAGE_COUNT: usize = 4 * CHUNK_PAGES;
     const CONTROL_PAGE_COUNT: usize = 2 * SCAN_COUNT * CHUNK_PAGES;
     let mut guest = start_guest((SCANNED_PAGE_COUNT + CONTROL_PAGE_COUNT) * PAGE_SIZE, false)?;
-    guest.layout =
-        PageLayout::Runs { hot_length: SCANNED_PAGE_COUNT, cold_length: CONTROL_PAGE_COUNT, offset: 0 };
+    // The scanned pages come last. Otherwise readahead would scan the first control chunk too, and delay its eviction.
+    guest.layout = PageLayout::Runs {
+        hot_length: SCANNED_PAGE_COUNT,
+        cold_length: CONTROL_PAGE_COUNT,
+        offset: SCANNED_PAGE_COUNT,
+    };
     guest.get_vm().evict_all(TIMEOUT)?;
     guest.set_threshold(Some(threshold))?;
-    let mut control_pages = (SCANNED_PAGE_COUNT..).step_by(CHUNK_PAGES).map(|start| start..start + 1);
+    let mut control_pages = (0..).step_by(CHUNK_PAGES).map(|start| start..start + 1);
     let mut total_evicted_percent = 0.0;
     for _ in 0..SCAN_COUNT {
         let scan_time = Instant::now();
-        guest.get_vm().execute::<usize>(&Command::Verify { pages: 0..SCANNED_PAGE_COUNT })?;
+        guest.get_vm().execute::<usize>(&Command::Verify {
+            pages: CONTROL_PAGE_COUNT..CONTROL_PAGE_COUNT + SCANNED_PAGE_COUNT,
+        })?;
         for pages in control_pages.by_ref().take(2) {
             guest.get_vm().execute::<usize>(&Command::Verify { pages })?;
             wait_for_sample(&mut guest, |sample| sample.evicted_cold_percent == 100.0)?;
