@@ -1,0 +1,67 @@
+# Running guests
+
+## Problem
+
+Every other benchmark evicts a dump on command and reads it at random. None showed what a guest under default settings saves over time, what compaction costs it, or how it wakes up.
+
+## Method
+
+`tools/running-guests` boots 1 GiB Debian guests under QEMU 7.2 with TCG. Each has Redis, PostgreSQL and nginx under Zipf traffic with 10% writes, runs `find` and `tar` every 15 minutes, and verifies
+every value. Each pooled guest has its own service and its release's packaged configuration, and with 0.2 a base, of which it is charged a 25th. Memory comes from the kernel.
+
+Controls and builds ran side by side on 12 cores of a machine that was often saturated by other work. The load affects all alike, so compare within a run; absolute times mean little.
+The 90-minute run was made once. Its 0.2 build is `7c514a9`, with a zstd base; later commits changed the encoder and the fault workers, and not the idle policy.
+
+## Ninety minutes
+
+Mean host RAM of QEMU and the service in MiB. Controls use 1,193 to 1,206, of which about 190 is not guest RAM.
+
+| Requests/s | Build | To minute 15 | 30 | 45 | 60 | 75 | 90 | Rewritten / published | CPU (control) | In huge pages |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|---|--:|
+| 0 | `ff33910` | 582 | 513 | 514 | 519 | 526 | 529 | 0.9 | 7.8% (6.2%) | 0% |
+| 0 | `7c514a9` | 615 | 504 | 515 | 511 | 514 | 510 | 0.8 | 8.0% | 5% |
+| 5 | `ff33910` | 730 | 759 | 785 | 809 | 822 | 827 | 3.0 | 22.8% (16.6%) | 9% |
+| 5 | `7c514a9` | 735 | 711 | 752 | 770 | 781 | 785 | 1.4 | 21.3% | 6% |
+| 100 | `ff33910` | 955 | 931 | 939 | 935 | 932 | 942 | 3.4 | 87.0% (81.1%) | 19% |
+| 100 | `7c514a9` | 894 | 904 | 925 | 937 | 926 | 932 | 1.5 | 86.0% | 44% |
+
+Compaction meets its target of 2 bytes per published byte; a first estimate of 1.0 came from too short a run, for the ratio still rises. After the first 15 minutes, 0.2 saves as much as `ff33910`, to within 2 MiB, or more.
+That does not hold for a guest that [wakes up](wake-up-prefetching.md) every 15 minutes: from minute 15 to 45, `e246976` used 650 MiB against 625 at 0 requests/s, and 848 against 818 at 5.
+
+## The saving decays
+
+**The target of no decay is missed under traffic**: from 48% of guest RAM to 41% at 5 requests/s, and from 29% to 26% at 100. Prefetching was the first suspect, but a build without it also rose, from 736 to 781 MiB in an hour.
+Nor does the working set explain it. Around minute 80, the guest with 5 requests/s kept a constant 465 MiB in RAM, while `clear_refs` showed 73 to 298 MiB touched per threshold.
+
+The cause is the idle period's backoff, `IDLE_PERIOD_FACTORS`. An eviction counts as early if an eighth of its pages return within eight of the chunk's *current* periods, so each step makes the next likelier, and
+only a late return takes one back. A Zipf tail always supplies some returns. Two variants of `e246976` differ only in that constant, and ran for an hour:
+
+| Factors | 5 requests/s, to minute 30, 45, 60 | 100 requests/s | Rewritten / published |
+|---|---|---|---|
+| 1, 1, 4, 16, 32 (the table above) | 711, 752, 770 | 904, 925, 937 | 1.4, 1.5 |
+| 1, 1, 2, 2, 2 (`1b9a5b5`) | 734, 719, 732 | 883, 876, 879 | 1.3, 1.6 |
+| All 1 (`1154485`) | 716, 715, 707 | 868, 853, 869 | 1.5, 1.4 |
+
+At 5 requests/s they took 5.8 and 6.9 points of CPU more than their control, where `7c514a9` took 4.7. The policy is unchanged all the same. Either variant gives up the protection against a scan every three to eight thresholds, [which then faults its memory in each time](idle-detection.md), and neither has run for 90 minutes.
+The next step is a backoff that time reduces, or whose window is a fixed number of thresholds, run for 90 minutes beside these variants and a guest that scans. One with a window of two thresholds ran for only 20 minutes, too few to tell.
+
+## Read-only passes
+
+A 2 GiB guest with 900 MiB evicted and settled, under `f7d34b6`. The figure is the peak RSS of guest RAM and the staging area.
+
+| Pass | Service running | Service killed |
+|---|--:|--:|
+| Migration | 21 MiB | 21 MiB |
+| `savevm` | 24 MiB | 21 MiB |
+| `dump-guest-memory` | 21 MiB | 21 MiB |
+
+Nothing was published or spilled. On saturated cores `7c514a9` reached 41 MiB, and 21 MiB for a guest with only 157 MiB evicted, which is 13%: the windows have a minimum size. `f7d34b6` needed 11 MiB for that guest.
+About 12 MiB stay in RAM after a pass. They keep their references for eight thresholds, or 16 s without idle tracking, and are compressed again if they leave later.
+A first test dumped to `/dev/null`, which reads no memory and so could not fail.
+
+## Huge pages
+
+At minute 34, 69 of the 70 chunks that were entirely in RAM were huge pages at 100 requests/s, and 48 of 52 at 5. The other hot pages share their chunks with cold ones.
+
+In the emulated host, a KVM guest read 16 chunks in a loop, each with one page of zeros, at a threshold of 8 s. With `7c514a9`, KVM's `pages_2m` was back at 15 within 10 s of an eviction and then stayed at 13 to 16, as probes came and went.
+With `ff33910` it was 0 throughout.
