@@ -45,7 +45,7 @@ const FINE_PROBE_PERIODS: u32 = 4;
 /// Pages that return within this many idle periods were evicted too early.
 const THRASH_PERIODS: u32 = 8;
 /// The idle period in thresholds, by thrash level. One early return may be a single scan, and changes nothing.
-const IDLE_PERIOD_FACTORS: [u32; 5] = [1, 1, 2, 2, 2];
+const IDLE_PERIOD_FACTORS: [u32; 5] = [1, 1, 1, 1, 1];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
