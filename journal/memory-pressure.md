@@ -43,10 +43,11 @@ All runs had 8 virtual cores and Linux 7.3. `longrun pressure --vms 100 --vm-mib
 | `743386d`, tolerating 7% of garbage once less than 1/8 of the budget is available | 1.4 | **0.195%** | 1.12, 1.24 | 1.13 |
 | `99b85ca` | 1.4 | 0.047% | 1.12, 1.21 | 1.07 |
 | `d185c99` | 1.4 | 0.005% | 1.15, **1.27** | 1.14 |
-@P14@
+| `918e5d6` | 1.4 | 0 | 1.14, **1.26** | 1.06 |
 
 1.4 is the harder case: at the same load its hot sets are 44% of a VM instead of 28%, so each move of them kills a larger part of a smaller pool.
-The peak lies on both sides of the target of 1.25. The lower tolerance did not change it, and was dropped. That suggests that compaction's rate sets the peak, as below.
+The peak misses the target of 1.25 in the last two runs, whose faults wait less. The lower tolerance did not change it, and was dropped. That suggests that
+compaction's rate sets the peak, as below: a move kills a fifth of the evicted pages within seconds.
 
 ## A spike
 
@@ -55,11 +56,11 @@ The peak lies on both sides of the target of 1.25. The lower tolerance did not c
 
 | Build | Service running | Service dead | Spilled, MiB: running, dead | Beside a disk of 200 IOPS (`slow-disk`) |
 |---|---|---|---|---|
-@OLD@
+| `ff33910` | 5.2, 9.2, 4.9 | 2.6, 3.0, 2.8 | 3,500, 3,700 | 98, 98 |
 | `7c514a9` | 1.04 | 0.71 | 0, 1,100 | 0.38 |
 | `918e5d6` | 2.61, 0.96, 0.92 | 2.57, 0.79, 0.68 | 0, 800 | 1.32, 0.45, 0.38 |
 
-The first three figures of `918e5d6` are from five consecutive minutes in which the same VM without any disk fault also had 1.04 ms instead of 0.38.
+The first run in each column of `918e5d6` fell into the same five minutes, in which one VM on an idle host also had 1.04 ms instead of 0.38.
 The hypervisor's other tenants are the probable cause. `slow-disk` has synthetic pages and no base.
 
 In a profile at `7c514a9` no fault waited for memory, and the handler's own p99 was about 0.5 ms. The cores spent 27% on faults, 18% on guests, 15% on the service's workers
@@ -71,7 +72,7 @@ that spread. A long slice for control threads gave 1.5 ms with and without it, b
 ## Overload in a domain that shares pages
 
 32 VMs of 256 MiB share one domain and a budget of 4 GiB. With an idle threshold of 3 s and 190,000 accesses per second, 30% of them writes, they saturate the cores.
-After a minute the VMs reach 204 segments, their publications are refused, and they spill. Commit `@V@` selects the variants through the environment. One run of 90 s each:
+After a minute the VMs reach 204 segments, their publications are refused, and they spill. Commit `092ad66` selects the variants through the environment. One run of 90 s each:
 
 | Variant | Spilled at the end, MiB | Pool against its size 40 s later | Rewritten, MiB |
 |---|--:|--:|--:|

@@ -28,7 +28,7 @@ The buffer limit fell from 1/16 of the VM to 1/32, so that a request and its seg
 
 ## Result
 
-[Memory pressure](../docs/memory-pressure.md) has the figures. Three guests of 300 MiB under a budget of 1 GiB, the case above, now evict 890 of 900 MiB.
+[The benchmarks](../docs/benchmarks.md#memory-pressure) have the figures. Three guests of 300 MiB under a budget of 1 GiB, the case above, now evict 890 of 900 MiB.
 
 ## Segments and the RSS
 
