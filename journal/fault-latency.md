@@ -182,7 +182,7 @@ With smaller blocks and parallel faults, commit `0d15bdf` switched the sleeps at
 | 1,000 VMs, Zipf: access p99 | 344 | 1,327 | 1,294 |
 
 Each of 1,000 VMs had to find out by itself that the host was saturated, which took much of the run. The sleeps and their score are gone, and one rule remains: poll for 100 µs after close events.
-The price is the busy host, where the p99 from arrival returns to the floor's. Dropping the poll too changed nothing here, but slows a single fast reader.
+The price is the busy host, where the p99 from arrival is again about 0.4 ms above the floor's. Dropping the poll too changed nothing here, but slows a single fast reader.
 
 Letting `UFFDIO_COPY` wake a lone fault, which saves a system call, made no difference: 215 µs both ways, as means of four runs on 8 cores.
 
@@ -203,3 +203,33 @@ Loading the page is 45%, or about 30 µs, which is the roofline of the mean abov
 At 200,000 faults/s, 32 cores have 160 µs per fault. Guest and worker need two thirds of that or more, and the floor's own mean access time rises from 35 to 150 µs, so there is little idle time to absorb a burst.
 Under the Zipf load, the busiest VM gets 13,000 faults/s on two threads, so each access must take under 154 µs. The floor's take 111, which leaves 43 µs for all that coldpool adds.
 The two designs that missed this target are one handler per VM with blocks of 16 pages (`ff33910`), and parallel workers with blocks of 8 (`f610a7b`).
+
+## Results
+
+`35daab5` is `ff33910` with today's benchmarks and one domain per VM. It ran alternately with `f7d34b6`, which has bases, on 32 reserved cores with Linux 6.18. Each cell has the three runs.
+
+| Measure | `35daab5` | `f7d34b6` | Its floor |
+|---|---|---|---|
+| 200 VMs: access mean above the floor, µs | 137, 136, 121 | 67, 67, 62 | |
+| A storm on 32 cores: p99 from arrival, µs | 1,155, 1,540, 1,253 | 745, 623, 623 | 528, 2,245, 481 |
+| A storm on 10 cores: p99 from arrival, µs | | 2,966, 1,704, 2,064 | 1,384, 1,999, 1,343 |
+| 1,000 VMs, uniform: access p99, µs | | 3,604, 3,539, 4,686 | 590, 561, 725 |
+| 1,000 VMs, Zipf: thousands of reads/s | | 171, 165, 165 | |
+| 16 random readers, 16 cores: thousands of faults/s | 16.4, 16.4, 14.7 | 67.5, 73.2, 87.5 | |
+| One reader in order, MiB/s | | 418, 391, 495 | |
+| The slowest other count, which is two | | 435, 391, 536 | |
+| First touch of huge pages, against plain memory | | 0.65, 0.64, 0.69 | |
+
+The mean has just halved. The storm on 10 cores misses 2 ms in two runs of three, although `0d15bdf` met it with and without the sleeps, and `ff33910` had missed it with 2.2 to 3.7 ms.
+Its roofline is the floor, which itself varies from 1.3 to 2.1 ms. The first touch of huge pages reached 0.83 at `ff33910` in an earlier measurement; the cause of the difference is unknown.
+
+All phases ran once with `f7d34b6`, on 8 shared cores with Linux 7.3 and slices of two dumps. The cells are access p99 / p99 from arrival, with the floor's in parentheses, in µs.
+
+| Phase | Unpinned | Pinned |
+|---|---|---|
+| Idle host | 522 / 762 (340 / 569) | 672 / 979 (255 / 510) |
+| Busy host | 848 / 2,032 (406 / 1,622) | 942 / 2,556 (430 / 2,114) |
+| Storm | 1,073 / 2,130 (401 / 881) | 774 / 1,729 (285 / 1,245) |
+| Service stopped | 602 / 1,040 (516 / 856) | 786 / 1,638 (259 / 725) |
+| Service killed | 664 / 1,262 (354 / 668) | 713 / 1,655 (244 / 713) |
+| Service restarted | 1,171 / 2,490 (598 / 1,630) | 1,012 / 2,916 (412 / 1,442) |

@@ -60,7 +60,7 @@ of two mixed guests on 8 cores with Linux 7.3, without prefetching:
 The machine's speed drifted by a third between runs. `ff33910` reached 15 there. On 16 reserved cores with the whole corpus in one VM, **four** workers gave 73 and 59, six gave 64 and 54,
 and eight gave 50 and 45. Three were 15% slower than four on the small machine. Waking another worker only if one is idle gained 5%, which is within the noise.
 
-Four workers that each need 55 µs per fault have a roofline of 73,000 faults/s. More would need the read and the copy outside the lock, and both order a restore against a discard.
+Four workers that each need 55 µs per fault have a roofline of 73,000 faults/s, and somewhat more with LZ4 bases ([results](fault-latency.md#results)). More workers would need the read and the copy outside the lock, and both order a restore against a discard.
 
 ### Prefetching for uniform faults
 
