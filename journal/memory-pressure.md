@@ -56,7 +56,7 @@ compaction's rate sets the peak, as below: a move kills a fifth of the evicted p
 
 | Build | Service running | Service dead | Spilled, MiB: running, dead | Beside a disk of 200 IOPS (`slow-disk`) |
 |---|---|---|---|---|
-| `ff33910` | 5.2, 9.2, 4.9 | 2.6, 3.0, 2.8 | 3,500, 3,700 | 98, 98 |
+| `ff33910` | 5.2, 9.2, 4.9 | 2.6, 3.0, 2.8 | 3,500, 3,700 | 98, 98, 98 |
 | `7c514a9` | 1.04 | 0.71 | 0, 1,100 | 0.38 |
 | `918e5d6` | 2.61, 0.96, 0.92 | 2.57, 0.79, 0.68 | 0, 800 | 1.32, 0.45, 0.38 |
 
@@ -85,6 +85,7 @@ After a minute the VMs reach 204 segments, their publications are refused, and t
 | Merges first and for one VM at a time, and a segment per batch | 663 | 1.45 | 565 |
 | Segments with few holders first | 958 | 1.53 | 875 |
 | That, and a working reserve of 1/32 | 7 | 1.29 | 1,670 |
+| None, at `918e5d6`, which served a fifth more faults | 1,703 | 1.53 | 704 |
 
 Priority was the first guess, and the order of the segments the second. Both were wrong: the limit is the reserve. A round copies about 8 MiB, and takes about 1 s on saturated cores
 (0.08 s on idle ones), because it waits twice for the slowest holder. That is 5 to 10 MiB/s, while the guests publish 15 to 25 MiB/s in segments of 0.25 MiB, each of which must be merged once.
