@@ -30,23 +30,62 @@ Three runs share 8 cores with Linux 7.3, which saturates them.
 | `fill` | 1.6 times; two domains | The spill disk is filled while guests write incompressible pages |
 | `disk` | The same | It also hangs above or below its file system, fails writes with `EIO`, or is shut down |
 | `starved` | 1.9 times | The disk hangs or fails for 45 s while all guests write incompressible pages |
+| `paused` | Like `tight` | Bases change, and the service is paused for 7 s in about every 10 |
 
 The same program and auditor also run inside Linux guests with two vCPUs. Those are isolated, overcommitted and use a base, and they migrate by precopy and postcopy
 while the service is killed.
 
 With two bugs planted in `7c514a9`, the check reported both within a minute: a kept page that is not compared (P1), and a grant that is sent twice (P5, at up to 198%).
 
+### Result
+
+Twelve runs of 190 s on `14565b4`, with every profile and new seeds. They admitted 217 VMs, failed the service 119 times and the disk 14 times, killed or paused a VM
+165 times, and changed a base 86 times.
+
+| Promise | Observed |
+|---|---|
+| P1 | 117 million reads, none wrong |
+| P2 | The longest access took 2.0 s with a healthy or full disk, and 20.1 s with one that fails. With a disk that hangs, the longest lasted as long as the hang |
+| P3 | 72,968 segments and bases scanned. None was held in two trust domains or had another one's marker, and every base equalled a built file |
+| P4 | 16 VMs stopped, each with a `coldpool:` line: 5 with a damaged spill file and 11 with a failed or hung disk |
+| P5 | The kernel's peak was 96.5% of the budget |
+| No leak | After all VMs had left, the service held no segment, allowance, retired base or ledger record |
+| Operator's commands | Three deviations, which are [open](#open-findings) |
+| QEMU 7.2 with TCG | Two guests through 3 precopy and 3 postcopy migrations, 3 of them with the service killed: 2.5 million reads, none wrong |
+| KVM in the emulated host, Linux 6.12 | One guest through precopy, postcopy, a dead and a paused service, a new base and a restore: 269,000 reads, none wrong. It never spilled |
+
+Before that, 49 such runs on builds from `7c514a9` to `d185c99` checked 681 million reads. Two more runs with TCG guests and two with a KVM guest passed.
+The driver also ran four times on Linux 6.12 in the emulated host, with time limits multiplied by 8, last on `d185c99`. Three passed. One, on `7c514a9`, ended without
+a result, after two commands had exceeded their 2 s for the service's answer.
+
+Two earlier findings did not recur. After a lost ledger, P5 stayed below the budget, where it had reached 108% before `80fe347`. And the longest `restore` in the emulated host
+took 33 s, where one had blocked for 120 s; the cause of that remains unknown.
+
 ### Findings
 
-No run read a wrong byte. These were found on `7c514a9`:
+No run read a wrong byte.
 
 | Finding | Outcome |
 |---|---|
-| With `EIO` from spill writes, accesses waited up to 32 s where the limit is 20 s | Fixed in `5756224` |
-| Prefetch windows stayed queued while a VM had no room, and ran after the next eviction. `evict` exited with 0 and up to 112 pages of a parked guest were present | Fixed in `f610a7b` |
-| Healthy hosts counted up to five rejected deliveries in five minutes, which raises the alert for faulty RAM. In all eight traced cases the client did not hold a referenced segment | Fixed in `e246976` |
-| On a full host, 76 to 284 compaction rounds in five minutes ended because their output exceeded the reservation, and small VMs reached their limit of segments | Open |
-| On a full host with parked guests, one `compact` was still pending after 90 s, with no round active | Open |
+| **P2, on `e246976`:** accesses waited up to 9.7 s, until a paused service resumed or was killed | Fixed in `9a6cc3d`. See below |
+| With `EIO` from spill writes, accesses waited up to 32 s where the limit is 20 s | Fixed in `5756224`. One later run had 23.3 s, on `e246976` |
+| Prefetch windows stayed queued while a VM had no room, and could run after the next eviction. `evict` exited with 0 while up to 112 pages of a parked guest were present. The cause was read from the source and not traced | Changed in `f610a7b`. The symptom still occurs |
+| Healthy hosts counted up to five rejected deliveries in five minutes, which raises the alert for faulty RAM. In all eight traced cases the client did not hold a referenced segment | Fixed in `e246976`. Two such rejections were counted on that commit, and none in the final runs |
+
+In the stalled VM, the timer that ends a fault's wait for the service restarted before it expired, so nothing was spilled. An idle worker exited and freed its buffer, the waiting faults
+were resumed, and their backlog spent that memory on a new worker. The first guess was a lost wake-up, because attaching a debugger ended the stall; that only let the timer expire.
+The search also turned up a request buffer that could take the last of an allowance (`743386d`). After both fixes, the longest access in the runs on 8 cores took 2.0 s.
+On a machine with a load above 100, two accesses took 5.0 and 5.1 s. Neither ended when the service resumed, and their cause is unknown.
+
+### Open findings
+
+- **Compaction on a full, small host.** In three runs with budgets of 400 and 512 MiB, `compact` was still pending after 90 s with all guests parked. In two of them, isolated VMs stayed at
+  204 segments and could evict nothing. `918e5d6` addresses the suspected cause and has no test. The nine final runs on overcommitted hosts did not show it, which at that rate proves little.
+  Such hosts also lost up to 284 rounds in five minutes because the output exceeded its reservation.
+- **`evict` can exit with 0 while pages of a parked guest are present.** The final runs had 18 pages, and 566 above a VM's minimum; `d185c99` had 239. With spilled pages it was up to 1,020. The likely causes, a sparse
+  segment that an isolated VM frees and mapped zero pages, were not traced.
+- **A misleading error.** Once, on a full host, `evict` failed with "the service's segments do not match the VM's pages", although no delivery was counted as rejected.
+- **A full host cannot add or replace a base.** The whole reload fails, because the base must fit beside the VMs.
 
 The check itself was wrong four times:
 
@@ -62,11 +101,15 @@ batches. Up to 583 deliveries were rejected, and none of 7.8 million reads was w
 
 | Commit | Review |
 |---|---|
-| `80fe347` | `evicted_bytes > 0` also counts filled pages, which need no delivery. |
+| `80fe347` | `evicted_bytes > 0` also counts filled pages, which need no delivery. `135f578` requires more than those |
 | `def81b6` | As strict. Workers send no message and write no ledger record, so a kill in one leaves what a kill in the event loop leaves |
 | `c634dc6` | As strict. The scenario still requires a spill |
 | `929d745` | As strict. Another test keeps the case of a region that was forked before its registration |
 | `0a209cf` | Stricter. The garbage scenarios now fail if no page stays evicted |
+| `7732c7a` | One slow attempt waived the condition, so it could pass without prefetching. `9de4354` corrects that. Whether pages arrive in time is no longer tested |
+| `8a047f3`, `d861a9f`, `52e27b3` | As strict. Each changes the set-up and keeps the bounds |
+| `815ec37`, `121efd3` | As strict about results. Their timeouts, which detect hangs, now apply to smaller steps |
+| `432b3b3` | As strict. A round must still exercise every mechanism, and may take four times its failures to do so. No limit of a promise changes |
 
 ### Not covered
 
