@@ -55,8 +55,8 @@ Twelve runs of 190 s on `14565b4`, with every profile and new seeds. They admitt
 | KVM in the emulated host, Linux 6.12 | One guest through precopy, postcopy, a dead and a paused service, a new base and a restore: 269,000 reads, none wrong. It never spilled |
 
 Before that, 49 such runs on builds from `7c514a9` to `d185c99` checked 681 million reads. Two more runs with TCG guests and two with a KVM guest passed.
-The driver also ran four times on Linux 6.12 in the emulated host, with time limits multiplied by 8, last on `d185c99`. Three passed. One, on `7c514a9`, ended without
-a result, after two commands had exceeded their 2 s for the service's answer.
+The driver also ran four times on Linux 6.12 in the emulated host, with time limits multiplied by 8, last on `d185c99`. Three passed. In one, on `7c514a9`, two commands
+exceeded their 2 s for the service's answer, and an `evict` its 160 s, while the machine was overloaded.
 
 Two earlier findings did not recur. After a lost ledger, P5 stayed below the budget, where it had reached 108% before `80fe347`. And the longest `restore` in the emulated host
 took 33 s, where one had blocked for 120 s; the cause of that remains unknown.
@@ -70,7 +70,7 @@ No run read a wrong byte.
 | **P2, on `e246976`:** accesses waited up to 9.7 s, until a paused service resumed or was killed | Fixed in `9a6cc3d`. See below |
 | With `EIO` from spill writes, accesses waited up to 32 s where the limit is 20 s | Fixed in `5756224`. One later run had 23.3 s, on `e246976` |
 | Prefetch windows stayed queued while a VM had no room, and could run after the next eviction. `evict` exited with 0 while up to 112 pages of a parked guest were present. The cause was read from the source and not traced | Changed in `f610a7b`. The symptom still occurs |
-| Healthy hosts counted up to five rejected deliveries in five minutes, which raises the alert for faulty RAM. In all eight traced cases the client did not hold a referenced segment | Fixed in `e246976`. Two such rejections were counted on that commit, and none in the final runs |
+| Healthy hosts counted up to five rejected deliveries in five minutes, which raises the alert for faulty RAM. In all eight traced cases the client did not hold a referenced segment | Fixed in `e246976`. One rejection was counted on that commit, and none in the final runs |
 
 In the stalled VM, the timer that ends a fault's wait for the service restarted before it expired, so nothing was spilled. An idle worker exited and freed its buffer, the waiting faults
 were resumed, and their backlog spent that memory on a new worker. The first guess was a lost wake-up, because attaching a debugger ended the stall; that only let the timer expire.
