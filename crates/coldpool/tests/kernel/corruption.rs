@@ -34,7 +34,7 @@ fn corrupt_first_block() -> Result<()> {
 fn read_all_pages(vm: &LocalVm) -> Result<()> {
     // SAFETY: restoring the default action removes only the runtime's stack overflow message.
     unsafe { libc::signal(libc::SIGBUS, libc::SIG_DFL) };
-    println!("region: {:#x}", vm.get_region().start);
+    println!("\nregion: {:#x}", vm.get_region().start);
     vm.verify_all()
 }
 
