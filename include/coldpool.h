@@ -30,7 +30,7 @@ extern "C" {
  *
  * One client per VM process. It reconnects by itself after a service restart.
  * -ENOENT or -ECONNREFUSED: the service is down. -EACCES: this uid may not join the domain.
- * -EPERM: this process may not create a userfaultfd.
+ * -EPERM: this process may not create a userfaultfd. -ENOMEM: the host budget cannot admit another client.
  *
  * # Safety
  * The strings are NUL-terminated, and `client` is writable.

@@ -84,6 +84,11 @@ Three runs of the `peer` row at `0adec85`, on 8 cores of shared hosts, one domai
 The peer evicted at 115 to 139 MiB per CPU-second on other days. Cells above 2 ms also occur before the short sleeps of the fault thread (up to 3.2 ms at
 `1918dc0`), and the hosts stole up to 17% of the CPU time. zram serves a fault in the faulting thread, so it wakes no other core.
 
+## One tebibyte in release 0.2
+
+During the work on release 0.2, the `terabyte` row ran with 1,000 VMs and a budget of 64 GiB on 8 cores: 10,814 segments, 11.1 GiB of host memory, and restarts of 6.1 and 6.5 s.
+At `397f2e7` only 500 VMs completed, with a restart of 3.85 s. One run with a budget of 24 GiB refused the 239th VM for lack of budget, which did not recur.
+
 ## Interfaces
 
 At `3a7c6cc`, the worst gap was one VM with 1 GiB of random bytes, which took 6 s to evict, ten times as long as zeros. Other runs of the same
