@@ -133,6 +133,10 @@ fn read_only_pass_brings_back_at_most_a_tenth_and_needs_no_service() {
     const PAGE_COUNT: usize = 256 * MIB / PAGE_SIZE;
     run_isolated(|| {
         let (service, vm) = LocalVm::start(PAGE_COUNT)?;
+        for end in (1..8).map(|step| step * PAGE_COUNT / 8) {
+            vm.evict_pages(0..end)?;
+            report_progress();
+        }
         vm.evict_all()?;
         drop(service);
         // Hot runs interrupt the cold ones.
@@ -142,6 +146,7 @@ fn read_only_pass_brings_back_at_most_a_tenth_and_needs_no_service() {
         for _ in 0..2 {
             let peak_bytes = measure_pass(&vm)? - hot_bytes;
             assert!(peak_bytes <= PAGE_COUNT * PAGE_SIZE / 10, "{peak_bytes} bytes came back");
+            report_progress();
         }
         Ok(())
     });
