@@ -342,6 +342,11 @@ impl Readahead {
         self.finish_step(step);
     }
 
+    /// Empties every window. A stream gets a new one at its next fault.
+    pub fn drop_unclaimed_pages(&mut self) {
+        self.streams.iter_mut().for_each(|stream| stream.unclaimed.end = stream.unclaimed.start);
+    }
+
     pub fn finish_step(&mut self, step: &Step) {
         self.active_steps.retain(|other| other != step);
     }

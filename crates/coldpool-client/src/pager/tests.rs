@@ -1,13 +1,15 @@
 //! States and orders of events that a running client rarely reaches.
 
 use coldpool_protocol::footprint::SPILL_BATCH_PAGES;
+use std::ops::Range;
 use std::time::Instant;
 
 use coldpool_linux::userfaultfd::Event;
 use coldpool_segment::PAGE_SIZE;
 use parking_lot::MutexGuard;
 
-use crate::addresses::{CHUNK_PAGES, CHUNK_SIZE, get_page_range, iterate_pages, split_aligned};
+use super::Pager;
+use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, get_page_range, iterate_pages, split_aligned};
 use crate::allowance::ReclaimKind;
 use crate::page_state::{Access, PageState, Transition};
 use crate::page_table::Region;
@@ -103,23 +105,40 @@ fn filled_page_of_a_spill_batch_leaves_the_staging_area_before_the_write() {
     assert_eq!(occupied_staging, Some(get_page_range(pages[1])));
 }
 
+fn record_sequential_faults(pager: &mut Pager, region: &Addresses, page_indexes: Range<usize>) {
+    let view = RegionView {
+        addresses: region.clone(),
+        stored_bytes: 0,
+        is_preserved_hole: false,
+        is_resident: |gap: Addresses| gap.is_empty(),
+    };
+    for index in page_indexes {
+        pager.readahead.record_fault(&get_page_range(region.start + index * PAGE_SIZE), Access::Write, &view);
+    }
+}
+
+#[test]
+fn readahead_that_found_no_worker_does_not_run_when_memory_returns() {
+    let (shared, mapping) = create_shared(128);
+    let (mut pager, region) = (shared.pager.lock(), mapping.get_addresses());
+    let buffer_bytes = pager.get_available_buffer_bytes(0);
+    pager.charge_buffer(buffer_bytes);
+    record_sequential_faults(&mut pager, &region, 0..16);
+    assert!(pager.count_speculative_tasks() > 0);
+    assert_eq!(pager.reserve_worker(Instant::now()), None);
+
+    pager.release_buffer(buffer_bytes);
+    assert_eq!(pager.reserve_worker(Instant::now()), None);
+    record_sequential_faults(&mut pager, &region, 16..17);
+    assert_eq!(pager.reserve_worker(Instant::now()), Some(WorkerKind::Readahead));
+}
+
 #[test]
 fn readahead_stream_ends_with_its_region() {
     let (shared, mapping) = create_shared(1);
     let mut pager = shared.pager.lock();
     let region = mapping.get_addresses();
-    for page in split_aligned(&region, PAGE_SIZE).take(16) {
-        pager.readahead.record_fault(
-            &page,
-            Access::Write,
-            &RegionView {
-                addresses: region.clone(),
-                stored_bytes: 0,
-                is_preserved_hole: false,
-                is_resident: |gap: std::ops::Range<usize>| gap.is_empty(),
-            },
-        );
-    }
+    record_sequential_faults(&mut pager, &region, 0..16);
     assert!(pager.readahead.count_useful_workers() > 0);
     pager.remove_region(&region).unwrap();
     assert_eq!(pager.readahead.claim_step(|_| false), None);

@@ -38,7 +38,13 @@ impl Pager {
     /// Reserves one more worker if the outstanding work warrants it and it fits.
     /// [`crate::workers::spawn_worker`] must follow.
     pub fn reserve_worker(&mut self, now: Instant) -> Option<WorkerKind> {
-        let kind = WorkerKind::ALL.into_iter().find(|kind| self.needs_worker(*kind, now))?;
+        let Some(kind) = WorkerKind::ALL.into_iter().find(|kind| self.needs_worker(*kind, now)) else {
+            // A worker would fit after the next eviction, and undo it with steps that the guest has long passed.
+            if self.workers.get_count(WorkerKind::Readahead) == 0 {
+                self.readahead.drop_unclaimed_pages();
+            }
+            return None;
+        };
         let bytes = self.workers.get_charge(kind);
         self.workers.counts[kind as usize] += 1;
         self.workers.charged_bytes += bytes;
