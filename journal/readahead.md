@@ -92,3 +92,12 @@ Commit `ca6e4e1` (lost) took the step size, the window and the time that a fault
 8 cores, settled pages came back at 765 to 942 MiB/s with the defaults, at 718 with steps of 64 pages, and at 854 to 943 with 256.
 Steps of 256 pages with a 16 MiB window and an 8 ms wait reached 976 and 1,142. That doubles the waste and the buffers, and lets a fault take 8 ms.
 
+
+## Steps that outlived their reader
+
+Up to `56fd115`, the test of one scan failed in 2 of 132 runs on a loaded machine: about 310 cold pages stayed in RAM for minutes. The first guesses were the
+backoff of the idle period and a starved fine probe. A trace of every chunk showed instead that the pages did leave, and returned within two seconds in nine runs, with no access to them.
+
+No readahead worker had fitted in the VM's memory during the scan, so the streams kept their windows. After the idle eviction a worker fitted, and the next fault, on a probed hot page, started it.
+The chunk was then too fragmented for a coarse probe. `c08c392` empties the windows when no worker can start. Cancelling them at each idle eviction, as an explicit one does, would have
+missed evictions under pressure, and would have ended the streams of a guest that is reading elsewhere.
