@@ -105,7 +105,8 @@ fn before_7_2_a_probe_splits_a_huge_page_and_a_touch_restores_it() {
         let (mut service, vm, staging) = start_probed_vm()?;
         assert_eq!(count_huge_pages_of_probe(&vm, staging)?, 0);
         wait_until(TIMEOUT, "a collapse", || {
-            vm.verify_pages(0..1)?;
+            // With cold pages in it, the huge page would last only until the next tick's fine probe.
+            vm.verify_pages(0..SUBPAGE_COUNT - 1)?;
             Ok(count_pages_of_huge_folios(vm.get_region())? == SUBPAGE_COUNT)
         })?;
         service.resume()?;

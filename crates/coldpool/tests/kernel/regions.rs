@@ -118,6 +118,7 @@ fn eviction_in_progress_never_touches_a_mapping_that_replaces_the_region() {
                 assert_eq!(count_populated_pages(region.clone())?, 512);
                 vm.register_region(region.clone())?;
                 assert!(read_memory(region.clone()) == expected, "round {round}");
+                report_progress();
             }
             Ok(())
         })

@@ -175,8 +175,10 @@ fn check_host_survives(damage_disk: fn(&DiskRoot) -> Result<()>) -> Result<()> {
     let mut idle_vms = start_idle_vms(&service)?;
     let mut run_guests = || {
         damage_disk(&disk.root)?;
-        vm.send_command(&Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Random })?;
-        vm.receive_reply::<()>(TIMEOUT / 2)?;
+        for start in vm.get_all_pages().step_by(1024) {
+            vm.send_command(&Command::Rewrite { pages: start..start + 1024, class: PageClass::Random })?;
+            vm.receive_reply::<()>(TIMEOUT / 2)?;
+        }
         service.get_status()?;
         vm.verify_all()?;
         let rewrite = Command::Rewrite { pages: 0..1024, class: PageClass::Random };

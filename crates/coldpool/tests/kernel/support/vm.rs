@@ -193,7 +193,7 @@ fn access_pages(mut pages: Range<usize>, access_page: impl Fn(usize) -> Result<(
     static ACCESS_COUNT: AtomicUsize = AtomicUsize::new(1);
     pages.try_for_each(|page_index| {
         let access_count = ACCESS_COUNT.fetch_add(1, Ordering::Relaxed);
-        if access_count.is_multiple_of(1 << 11) && access_count <= 1 << 20 {
+        if access_count.is_multiple_of(1 << 8) && access_count <= 1 << 20 {
             super::report_progress();
         }
         Ok(access_page(page_index)?)
