@@ -133,11 +133,16 @@ fn read_only_pass_brings_back_at_most_a_tenth_and_needs_no_service() {
     const PAGE_COUNT: usize = 256 * MIB / PAGE_SIZE;
     run_isolated(|| {
         let (service, vm) = LocalVm::start(PAGE_COUNT)?;
-        for end in (1..8).map(|step| step * PAGE_COUNT / 8) {
-            vm.evict_pages(0..end)?;
-            report_progress();
-        }
-        vm.evict_all()?;
+        std::thread::scope(|scope| {
+            scope.spawn(|| vm.client.evict_range(vm.get_region(), 8 * TIMEOUT).unwrap());
+            (0..8).rev().try_for_each(|eighth_count| {
+                report_progress();
+                wait_until(TIMEOUT, "the eviction of another eighth", || {
+                    Ok(vm.client.get_statistics().resident_bytes <= eighth_count * PAGE_COUNT * PAGE_SIZE / 8)
+                })
+            })
+        })?;
+        assert_eq!(count_populated_pages(vm.get_region())?, 0);
         drop(service);
         // Hot runs interrupt the cold ones.
         let hot_pages = (0..PAGE_COUNT).step_by(1500).flat_map(|start| start..start + 3);

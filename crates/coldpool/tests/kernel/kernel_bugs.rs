@@ -115,6 +115,20 @@ fn before_7_2_a_probe_splits_a_huge_page_and_a_touch_restores_it() {
 }
 
 #[test]
+fn before_7_2_one_touch_returns_all_pages_of_a_probed_huge_page() {
+    run_isolated(|| {
+        assume_kernel_version(DEBIAN_13_VERSION);
+        // The next probe can begin before the pages are counted, so each attempt has a new VM.
+        wait_until(TIMEOUT, "one touch to return the whole chunk", || {
+            let (_service, vm, staging) = start_probed_vm()?;
+            assert_eq!(count_huge_pages_of_probe(&vm, staging.clone())?, 0);
+            vm.verify_pages(0..1)?;
+            Ok(count_populated_pages(staging)? == 0)
+        })
+    });
+}
+
+#[test]
 fn before_7_2_a_first_touch_gets_a_huge_page_without_a_move() {
     run_isolated(|| {
         assume_kernel_version(DEBIAN_13_VERSION);
