@@ -70,6 +70,27 @@ every phase: at most 1,982 µs, except for 2,073 against a floor of 2,310. Over 
 In one run on a shared host with Linux 7.3,
 every phase was under 2 ms or within 0.5 ms of the floor, but the p99 access time of unpinned VMs in a storm was 2.6 to 2.7 ms, and the floor's 2.4 to 2.6.
 
+## Release 0.2 against both
+
+The mixed corpus (8,259 MiB), on 32 reserved cores with Linux 6.18. The three builds alternated, and the benchmarks of `35daab5` drove the two old programs.
+Those have no bases, and isolate through one domain per VM. In the first run of each cell, other tenants of the machine took CPU time.
+
+| Measure | `bfb00e7` | `ff33910` | `957fa1c` |
+|---|---|---|---|
+| Net ratio, isolated with bases: first pass, settled | | | 4.49, 5.31 |
+| The same without a base | 2.82, 3.37 | 2.81, 3.36 | 2.70, 3.34 |
+| The same in one domain | 4.69, 6.16 | 4.68, 6.14 | 4.67, 6.07 |
+| CPU-s to evict and settle a GiB, with bases | | | 25.7, 27.8, 28.1 |
+| The same without a base | 47.7, 38.0, 42.2 | 37.4, 38.3, 38.6 | 39.2, 36.7, 38.4 |
+| Storm on 16 cores, GiB/s, with bases | | | 2.44, 2.38, 2.45 |
+| The same without a base | 1.36, 1.55, 1.52 | 2.01, 2.31, 2.20 | 2.47, 2.21, 2.30 |
+| The same in one domain | 1.31, 1.52, 1.50 | 2.76, 2.60, 2.71 | 2.57, 2.50, 2.73 |
+| 200 VMs, idle host: mean access time above the floor, µs | 168, 127, 119 | 151, 123, 122 | 62, 58, 55 |
+| The same, p99 | 590, 442, 420 | 586, 426, 416 | 270, 255, 239 |
+| The same in a storm, p99 from arrival | 8,978, 1,073, 1,114 | 85,983, 1,499, 1,204 | 565, 590, 590 |
+
+One more run of `957fa1c` had all phases, pinned and unpinned. The access p99 was at most 0.50 ms, and 0.37 ms with the service killed. From arrival it was at most 0.68 ms, except for 1.7 ms on a busy host.
+
 ## Against KSM and zram
 
 Three runs of the `peer` row at `0adec85`, on 8 cores of shared hosts, one domain:

@@ -69,5 +69,7 @@ per page. LZ4 was expected to gain 11% and gained 18%: a 4 KiB frame costs zstd 
 | Minimum match 6 and a step of 2 | +22% | -28% |
 | **No hex filter** | +0.8% | -5%, by the profile |
 
-LZ4 is the default, although it costs 2% of the net ratio: it is the only design that comes near every required figure, and it shortens four in ten faults.
+LZ4 became the default on those figures, and because it shortens four in ten faults. It costs 2% of the net ratio. The gain in a storm did not recur: on two other
+reserved machines LZ4 reached 2.61, 2.25 and 2.43 GiB/s at `f7d34b6`, and 2.44, 2.38 and 2.45 at `957fa1c`, where a single run with zstd bases had 2.47.
+**Both designs miss 3 GiB/s**, which needs 18.3 µs per page; they take 21 to 22. Evicting and settling takes 26 to 30 CPU-seconds per GiB with either.
 `base build --dense` keeps zstd. Not built: LZ4 for the pages of the golden dump and zstd for those that are only on the disk.
