@@ -27,6 +27,7 @@ const SHUTDOWN_WITHOUT_FLUSH: u32 = 2;
 pub struct LoopDisk {
     pub root: DiskRoot,
     /// A process that waits for a frozen disk cannot be killed, so a timer thaws it if the test hangs.
+    /// The timer outlasts every passing test, also in an emulated host.
     _thaw_timer: mpsc::Sender<()>,
 }
 
@@ -36,7 +37,7 @@ impl LoopDisk {
         let (thaw_timer, cancellation) = mpsc::channel();
         let timer_root = DiskRoot::open(&root.get_locator())?;
         thread::spawn(move || {
-            let _ = cancellation.recv_timeout(TIMEOUT);
+            let _ = cancellation.recv_timeout(20 * TIMEOUT);
             let _ = timer_root.thaw();
         });
         Ok(Self { root, _thaw_timer: thaw_timer })
