@@ -25,8 +25,7 @@ pub fn run_worker(shared: &Shared, loader: Loader) {
             }
         };
         if is_idle {
-            pager.release_worker(WorkerKind::Disk);
-            return shared.unlock(pager);
+            return super::release_worker(shared, pager, WorkerKind::Disk);
         }
         let task = pager.begin_next_disk_fault();
         let needs_fault_worker =

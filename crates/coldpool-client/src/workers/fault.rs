@@ -118,9 +118,7 @@ impl FaultWorker {
             let wake_time = self.resolve_faults();
             idle_time = Instant::now();
             if !self.wait_for_work(wake_time, should_spin.then_some(idle_time + SPIN_DURATION)) {
-                let mut pager = self.shared.pager.lock();
-                pager.release_worker(WorkerKind::Fault);
-                return self.shared.unlock(pager);
+                return super::release_worker(&self.shared, self.shared.pager.lock(), WorkerKind::Fault);
             }
         }
         self.shared.fault_poller.wake_worker();

@@ -10,9 +10,11 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use coldpool_linux::thread::ObservedThread;
+use parking_lot::MutexGuard;
 
 pub use self::fault::FaultPoller;
 use self::fault::FaultWorker;
+use crate::pager::Pager;
 use crate::restorer::{Loader, MAX_PLAN_PAGES};
 use crate::shared::Shared;
 use crate::supervisor::SupervisorRequest;
@@ -77,4 +79,14 @@ pub fn spawn_worker(
         shared.fault_poller.wake_worker();
     }
     result
+}
+
+/// Ends an idle worker. Its memory may let another disk worker start, which only a fault worker decides.
+fn release_worker(shared: &Shared, mut pager: MutexGuard<Pager>, kind: WorkerKind) {
+    pager.release_worker(kind);
+    let has_disk_faults = pager.faults.has_disk_faults();
+    shared.unlock(pager);
+    if has_disk_faults {
+        shared.fault_poller.wake_worker();
+    }
 }

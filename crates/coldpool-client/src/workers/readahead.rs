@@ -41,8 +41,7 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
             }
             if pager.count_speculative_tasks() == 0 {
                 pager.end_bypass();
-                pager.release_worker(WorkerKind::Readahead);
-                return shared.unlock(pager);
+                return super::release_worker(shared, pager, WorkerKind::Readahead);
             }
         }
         finished_task = begin_task(&mut pager);
