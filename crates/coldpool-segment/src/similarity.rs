@@ -31,7 +31,7 @@ const SHARED_COMPLEXITY_FACTOR: u32 = 6;
 
 /// The increase of [`Cluster::get_decoding_cost`] that one unit of estimated saving pays for. This is the
 /// trade-off between the ratio and fault latency.
-const MAX_COST_PER_SAVING: u32 = 9;
+const MAX_COST_PER_SAVING: u32 = 11;
 
 /// Bits of a page's index in an [`Edge`].
 const INDEX_BITS: u32 = 24;
