@@ -31,7 +31,8 @@ const SHARED_COMPLEXITY_FACTOR: u32 = 6;
 
 /// The increase of [`Cluster::get_decoding_cost`] that one unit of estimated saving pays for. This is the
 /// trade-off between the ratio and fault latency.
-const MAX_COST_PER_SAVING: u32 = 11;
+static MAX_COST_PER_SAVING: std::sync::LazyLock<u32> =
+    std::sync::LazyLock::new(|| std::env::var("COST").map_or(9, |text| text.parse().unwrap()));
 
 /// Bits of a page's index in an [`Edge`].
 const INDEX_BITS: u32 = 24;
@@ -171,7 +172,7 @@ impl Cluster {
         let shared_complexity = (left + right).saturating_sub(self.complexity);
         let saving = weight + left.min(right) / 2 + SHARED_COMPLEXITY_FACTOR * shared_complexity;
         let separate_cost: u32 = parts.into_iter().map(Self::get_decoding_cost).sum();
-        self.get_decoding_cost() <= separate_cost + MAX_COST_PER_SAVING * saving
+        self.get_decoding_cost() <= separate_cost + *MAX_COST_PER_SAVING * saving
     }
 }
 
