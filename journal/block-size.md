@@ -31,6 +31,26 @@ the read time for 1.8%, where the limit needs over 9%. Short blocks waste finger
 Eight features fit the memory that compaction already reserves per page. One base page takes 7 to 8 µs, which is near the floor for zstd.
 From cost 10 to cost 6, one domain grows by 2%, which would miss its target.
 
+## The margin of one domain
+
+Each build of the corpus boots its guests anew, and the ratios vary more between builds than between designs. With a cost per saving of 9 and LZ4 bases, settled:
+
+| Corpus, MiB | Isolated with bases | Isolated | One domain |
+|--:|--:|--:|--:|
+| 8,346 | 5.21 | | |
+| 8,259 | 5.31 | 3.34 | **6.07** |
+| 8,195 | 5.51 | 3.37 | 6.26 |
+
+The second misses the target of 6.1, so the cost rose. Commit `e38fbcc` selects it through the environment. On the third corpus and 32 reserved cores:
+
+| Cost per saving | Isolated with bases | Isolated | One domain | 200 VMs: mean access time above the floor, µs |
+|--:|--:|--:|--:|---|
+| 9 | 5.51 | 3.37 | 6.26 | 67, 59, 62 |
+| **11** | 5.54 | 3.40 | 6.30 | 68, 61, 59 |
+| 14 | 5.56 | 3.41 | 6.33 | 66 |
+
+The gain of 0.7% would just cover the miss, but the second corpus no longer existed. The added decoding time is within the noise of a fault.
+
 ## Encoder
 
 Each row differs from its reference (the first row above for filters, the eighth for levels) in one setting.

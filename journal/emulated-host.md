@@ -61,3 +61,14 @@ forced reclaim, which split their huge pages before they began.
 The first full run passed 175 of 181 tasks. Three tests had one timeout for hundreds of MiB of faults, one needed 16 GiB of RAM, and one
 awaited a collapse under forced reclaim. One host died of a double fault right after a `CMPXCHG16B`, with most of a pointer in its flags
 register, so the emulated CPU no longer has that instruction. `thp_fault_alloc` was the wrong counter: on 6.12 the client gets huge pages by collapse.
+
+A run of `34e2a1a` with eight hosts on 20 busy cores passed 186 of 193 tasks, and one of `0f84d6f` with six hosts on 24 idle cores 191.
+
+| Failure | Cause |
+|---|---|
+| The fault round: a final read exceeded 120 s | Probably speed, but not traced. The same seed's read took 53 s in the second run, with the same limit |
+| Four tests exceeded a timeout | Forced reclaim makes a fault ten times slower: one test took 60 s without it and 641 s with it. The timeouts now bound smaller steps |
+| A collapse was never seen, in 6 of 84 further runs | The guess was a failed `MADV_COLLAPSE`, but every call succeeded. The test left the other pages cold, so the next probe could split the huge page before it was counted |
+| `EBUSY`, probably from sealing a test's memfd during a swap-out | The test retries. The product does not, so there a publication, the load of a base or `run` would fail with that error |
+| A frozen disk answered | The test's own timer had thawed it after 60 s |
+| Only two of four disk reads overlapped, in 11 of 64 further runs | **A defect of the client.** Idle fault workers held the workers' memory, and nothing started a disk worker after their exit. It did not recur in 469 runs with the fix |

@@ -13,7 +13,7 @@ const COMPRESSION_LEVEL: i32 = 12;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
 pub enum BaseCodec {
-    /// One zstd frame per page. A base is a quarter smaller than with LZ4, but evictions take a fifth longer.
+    /// One zstd frame per page. A base is a fifth smaller than with LZ4, but evictions take up to a fifth longer.
     Zstd = 0,
     /// One LZ4 block per page.
     Lz4 = 1,

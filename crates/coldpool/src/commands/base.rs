@@ -41,7 +41,7 @@ enum Command {
         output_path: PathBuf,
         /// Compress with zstd instead of LZ4, for an image with few VMs per host
         ///
-        /// The base is a quarter smaller, but evictions take a fifth longer and faults on its pages are slower.
+        /// The base is a fifth smaller, but evictions take up to a fifth longer and faults on its pages are slower.
         // `journal/public-bases.md` has the measurements.
         #[arg(long = "dense")]
         is_dense: bool,
