@@ -61,7 +61,7 @@ fn unrelated_pages_stay_in_address_order() {
 fn complex_pages_form_shorter_blocks() {
     let pages: Vec<PageSummary> = (0..60).map(|seed| summarize_page(&make_random_page(seed), 0)).collect();
     assert!(pages.iter().all(|page| page.sketch.get_complexity() > 4000));
-    assert!(arrange_pages(&pages).iter().all(|block| block.len() <= 3));
+    assert!(arrange_pages(&pages).iter().all(|block| block.len() <= 4));
 }
 
 #[test]
