@@ -106,7 +106,7 @@ fn vm_at_its_allowance_drops_clean_pages_before_it_spills() {
     run_isolated(|| {
         let (mut service, vm, _) = MockService::start_with_spill_file(PAGE_COUNT)?;
         for start in (0..PAGE_COUNT).step_by(256) {
-            evict_with(&vm, start..start + 256, || service.serve_request().map(drop))?;
+            evict_with(&vm, start..start + 256, || service.serve_pages(256))?;
         }
         service.reclaim_allowance(1024 * MIB, true)?;
         drop(service);

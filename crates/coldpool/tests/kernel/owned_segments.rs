@@ -21,15 +21,7 @@ fn start_isolated_vm() -> Result<(MockService, LocalVm, usize)> {
 }
 
 fn evict_all_with(service: &mut MockService, vm: &LocalVm) -> Result<()> {
-    let evicted_count = evict_with(vm, vm.get_all_pages(), || {
-        let mut page_count = 0;
-        while page_count < PAGE_COUNT {
-            let pages = service.receive_request()?;
-            page_count += pages.len();
-            service.publish_pages(&pages)?;
-        }
-        Ok(())
-    })?;
+    let evicted_count = evict_with(vm, vm.get_all_pages(), || service.serve_pages(PAGE_COUNT))?;
     assert_eq!(evicted_count, PAGE_COUNT);
     Ok(())
 }

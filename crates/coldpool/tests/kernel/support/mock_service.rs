@@ -208,6 +208,16 @@ impl MockService {
         self.publish_pages(&pages)
     }
 
+    /// Answers requests until they have had `page_count` pages. A huge page that is busy follows in a later one.
+    pub fn serve_pages(&mut self, mut page_count: usize) -> Result<()> {
+        while page_count > 0 {
+            let pages = self.receive_request()?;
+            page_count -= pages.len();
+            self.publish_pages(&pages)?;
+        }
+        Ok(())
+    }
+
     /// Grants a credit and returns the pages that the client publishes with it. They are staged now.
     pub fn receive_request(&mut self) -> Result<Vec<Page>> {
         Ok(self.receive_request_and_reservation(false)?.0)
