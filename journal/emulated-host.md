@@ -72,3 +72,7 @@ A run of `34e2a1a` with eight hosts on 20 busy cores passed 186 of 193 tasks, an
 | `EBUSY`, probably from sealing a test's memfd during a swap-out | The test retries. The product does not, so there a publication, the load of a base or `run` would fail with that error |
 | A frozen disk answered | The test's own timer had thawed it after 60 s |
 | Only two of four disk reads overlapped, in 11 of 64 further runs | **A defect of the client.** Idle fault workers held the workers' memory, and nothing started a disk worker after their exit. It did not recur in 469 runs with the fix |
+| The same test hung in its set-up, in about one run of 200 | The eviction took two requests, and the mock service answered one. Other tests with a mock service still assume one |
+
+`bb1392d` passed 193 of 194. A new bound, three times a healthy host's time for the rewrite, had failed: beside a damaged disk the rewrite took 60 s against 8 s, and further runs showed that it is CPU-bound.
+The test now bounds the time beyond the VM's CPU time.

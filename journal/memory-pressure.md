@@ -44,10 +44,14 @@ All runs had 8 virtual cores and Linux 7.3. `longrun pressure --vms 100 --vm-mib
 | `99b85ca` | 1.4 | 0.047% | 1.12, 1.21 | 1.07 |
 | `d185c99` | 1.4 | 0.005% | 1.15, **1.27** | 1.14 |
 | `918e5d6` | 1.4 | 0 | 1.14, **1.26** | 1.06 |
+| `bb1392d` | 1.4 | 0 | 1.13, 1.248 | 1.14 |
+| `bb1392d` | 1.4 | 0 | 1.14, 1.247 | 1.12 |
+| `bb1392d` | 1.4 | 0 | 1.14, 1.242 | 1.12 |
+| `bb1392d` | 1.7 | 0 | 1.08, 1.14 | 1.08 |
 
 1.4 is the harder case: at the same load its hot sets are 44% of a VM instead of 28%, so each move of them kills a larger part of a smaller pool.
-The peak misses the target of 1.25 in the last two runs, whose faults wait less. The lower tolerance did not change it, and was dropped. That suggests that
-compaction's rate sets the peak, as below: a move kills a fifth of the evicted pages within seconds.
+The peak misses the target of 1.25 in two runs, and meets it by less than 1% in those of `bb1392d`, which changed nothing in compaction's policy. The lower tolerance did not change it, and was dropped.
+The roofline is 1.25: a move brings back 11.1% of each VM, a fifth of its evicted 55.5%, so even a pool without garbage reaches that ratio unless compaction works during the seconds of the move.
 
 ## A spike
 
