@@ -14,6 +14,7 @@
 mod budget;
 mod edges;
 mod fault_cost;
+mod scans;
 mod split_budget;
 mod touch_rate;
 
@@ -24,6 +25,7 @@ pub use self::budget::ProbeBudget;
 use self::budget::SweepTimes;
 use self::edges::Edges;
 use self::fault_cost::HandledFaults;
+use self::scans::ScanDetector;
 pub use self::touch_rate::{MEASUREMENT_GROUP_SIZE, MEASUREMENT_STEP_INTERVAL};
 use self::touch_rate::{RateMeasurement, TouchRate};
 use crate::addresses::{Addresses, CHUNK_PAGES, get_page_range, intersect};
@@ -42,10 +44,6 @@ const MIN_PAGES_TO_SWEEP: usize = 32;
 const SWEEP_GROUP_COUNT: usize = 8;
 /// Minimum number of idle periods between two fine probes of a chunk.
 const FINE_PROBE_PERIODS: u32 = 4;
-/// Pages that return within this many idle periods were evicted too early.
-const THRASH_PERIODS: u32 = 8;
-/// The idle period in thresholds, by thrash level. One early return may be a single scan, and changes nothing.
-const IDLE_PERIOD_FACTORS: [u32; 5] = [1, 1, 4, 16, 32];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Phase {
@@ -104,7 +102,6 @@ pub struct ChunkProbe {
     is_edge_probe_due: bool,
     /// How often a regular coarse probe has been due.
     period_count: usize,
-    eviction_time: Instant,
     /// Whether `phase_time` is that of a probe. If not, the first tick that finds pages sets it.
     is_scheduled: bool,
     has_been_probed: bool,
@@ -114,8 +111,6 @@ pub struct ChunkProbe {
     handled_faults: HandledFaults,
     /// For how many ticks the budget has refused the coarse probe that is due.
     deferral_count: usize,
-    evicted_count: usize,
-    refault_count: usize,
     /// The probe in progress splits a huge page.
     was_huge: bool,
     /// The kernel could not keep the huge page whole in a probe that was not meant to split it.
@@ -126,8 +121,7 @@ pub struct ChunkProbe {
     split_touch_rate: f64,
     /// Consecutive fine probes that found little.
     fine_backoff: u8,
-    /// Index into [`IDLE_PERIOD_FACTORS`].
-    thrash_level: usize,
+    scans: ScanDetector,
 }
 
 impl ChunkProbe {
@@ -143,21 +137,18 @@ impl ChunkProbe {
             is_hot: false,
             is_edge_probe_due: false,
             period_count: 0,
-            eviction_time: start_time,
             is_scheduled: true,
             has_been_probed: false,
             edges: Edges::default(),
             touch_count: 0,
             handled_faults: HandledFaults::default(),
             deferral_count: 0,
-            evicted_count: 0,
-            refault_count: 0,
             was_huge: false,
             needs_collapse: false,
             measurement: None,
             split_touch_rate: 0.0,
             fine_backoff: 0,
-            thrash_level: 0,
+            scans: ScanDetector::default(),
         }
     }
 
@@ -181,13 +172,14 @@ impl ChunkProbe {
     }
 
     pub fn record_refault(&mut self) {
-        self.refault_count += 1;
+        self.scans.record_refault();
     }
 
-    /// Pages have returned that the guest may never touch. They do not show that the eviction was early, and the
+    /// Pages have returned that the guest may never touch. They do not count as a scan, and the
     /// next fine probes look for them first.
     pub fn record_prefetch(&mut self, now: Instant) {
-        (self.evicted_count, self.is_hot) = (0, false);
+        self.scans.stop_counting();
+        self.is_hot = false;
         (self.fine_probe_time, self.last_fine_probe_time) = (Some(now), None);
     }
 
@@ -256,9 +248,9 @@ impl ChunkProbe {
         self.phase == Phase::Queued
     }
 
-    pub fn mark_queued(&mut self, now: Instant, page_count: usize) {
+    pub fn mark_queued(&mut self) {
         self.phase = Phase::Queued;
-        (self.eviction_time, self.evicted_count, self.refault_count) = (now, page_count, 0);
+        self.scans.record_eviction();
     }
 
     /// Ends the `Queued` phase.
@@ -276,7 +268,7 @@ impl ChunkProbe {
         if self.is_waiting() && std::mem::take(&mut self.needs_collapse) {
             return Some(ProbeAction::UnstageAndCollapse);
         }
-        self.update_thrash_level(now, threshold);
+        self.scans.advance(now, threshold);
         budget.record_faults(
             std::mem::take(&mut self.handled_faults),
             matches!(self.phase, Phase::Fine { .. }),
@@ -289,7 +281,7 @@ impl ChunkProbe {
             };
         }
         let staged_count = chunk.get_staged_count();
-        let idle_period = self.get_idle_period(threshold);
+        let idle_period = self.scans.get_idle_period(threshold);
         let is_finished = staged_count == 0 || now >= self.stage_time + idle_period;
         let is_gap_resident = self.touch_count > 0 || self.was_huge;
         if self.phase == Phase::Coarse
@@ -473,10 +465,6 @@ impl ChunkProbe {
         }
     }
 
-    fn get_idle_period(&self, threshold: Duration) -> Duration {
-        threshold * IDLE_PERIOD_FACTORS[self.thrash_level]
-    }
-
     fn count_evictable_pages(&self, staged_count: usize, min_pages_to_split: usize) -> usize {
         if self.was_huge && staged_count < min_pages_to_split { 0 } else { staged_count }
     }
@@ -493,19 +481,6 @@ impl ChunkProbe {
             self.split_touch_rate = 0.0;
         }
         (was_huge || needs_collapse).then_some(ProbeAction::UnstageAndCollapse)
-    }
-
-    /// Judges an eviction once an eighth of its pages have come back.
-    fn update_thrash_level(&mut self, now: Instant, threshold: Duration) {
-        if self.evicted_count > 0 && self.refault_count * 8 >= self.evicted_count {
-            let is_early = now < self.eviction_time + self.get_idle_period(threshold) * THRASH_PERIODS;
-            self.thrash_level = if is_early {
-                (self.thrash_level + 1).min(IDLE_PERIOD_FACTORS.len() - 1)
-            } else {
-                self.thrash_level.saturating_sub(1)
-            };
-            self.evicted_count = 0;
-        }
     }
 
     fn enter_phase(&mut self, phase: Phase, time: Instant) {

@@ -118,8 +118,7 @@ impl IdleTracker {
         }
         for addresses in &cold.chunks {
             if let Some(region) = pager.table.get_region_mut(addresses.start) {
-                let chunk = region.get_chunk_mut(addresses.start);
-                chunk.probe.mark_queued(now, chunk.counts.staged);
+                region.get_chunk_mut(addresses.start).probe.mark_queued();
             }
         }
         cold.chunks.sort_unstable_by_key(|addresses| addresses.start);

@@ -236,7 +236,7 @@ impl Guest {
                     let is_idle = self.tick_index - read_tick > TICKS_PER_PERIOD;
                     assert!(*state != State::Staged || is_idle, "a page was read within the threshold");
                 }
-                probe.mark_queued(self.now, pages.get_staged_count());
+                probe.mark_queued();
                 pages.replace_all(State::Staged, State::Evicted);
                 pages.is_huge = false;
                 probe.finish_publication(self.now, THRESHOLD);

@@ -451,3 +451,31 @@ fn a_large_busy_guest_that_slows_down_is_swept_again() {
     let fraction = guest.compute_evicted_cold_fraction(is_hot_unaligned);
     assert!(fraction >= 0.95, "{fraction}");
 }
+
+#[test]
+fn rare_reads_of_single_pages_do_not_delay_later_evictions() {
+    let mut guest = Guest::new(8, false);
+    let page_count = guest.get_page_count();
+    // Each period reads another sixteenth of the pages, in a scattered order.
+    let mut measure_evicted_fraction = |period_count: usize| {
+        let fractions = (0..period_count).map(|period_index| {
+            guest.read_pages(|index| (index * 2731 % page_count) * 16 / page_count == period_index % 16);
+            guest.run_periods(1, |_| false);
+            guest.compute_evicted_cold_fraction(|_| false)
+        });
+        fractions.sum::<f64>() / period_count as f64
+    };
+    let fractions = [16, 16, 160, 32].map(&mut measure_evicted_fraction);
+    assert!(fractions[3] >= 0.5 && fractions[3] >= fractions[1] - 0.05, "{fractions:?}");
+}
+
+#[test]
+fn eviction_is_prompt_again_after_frequent_scans_have_stopped() {
+    let mut guest = Guest::new(1, false);
+    for interval_periods in [3, 3, 3, 3, 20] {
+        guest.run_periods(interval_periods, |_| false);
+        guest.read_pages(|_| true);
+    }
+    guest.run_periods(3, |_| false);
+    assert_eq!(guest.compute_evicted_cold_fraction(|_| false), 1.0);
+}
