@@ -178,7 +178,6 @@ impl ChunkProbe {
     /// Pages have returned that the guest may never touch. They do not count as a scan, and the
     /// next fine probes look for them first.
     pub fn record_prefetch(&mut self, now: Instant) {
-        self.scans.stop_counting();
         self.is_hot = false;
         (self.fine_probe_time, self.last_fine_probe_time) = (Some(now), None);
     }
