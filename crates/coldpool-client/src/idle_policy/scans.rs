@@ -10,7 +10,7 @@ use crate::addresses::CHUNK_PAGES;
 /// This many refaults within one threshold are a scan.
 const MIN_SCAN_PAGES: usize = CHUNK_PAGES / 2;
 /// Scans are frequent if they are less than this many thresholds apart. It is then also the idle period.
-const SCAN_PERIODS: u32 = 8;
+const SCAN_PERIODS: u32 = 1;
 
 #[derive(Clone, Default)]
 pub struct ScanDetector {
