@@ -7,12 +7,15 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 
 use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags};
+use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags};
 
 use crate::mapping::MappedRange;
 
 const REQUIRED_SEALS: SealFlags =
     SealFlags::WRITE.union(SealFlags::SHRINK).union(SealFlags::GROW).union(SealFlags::SEAL);
+/// Each attempt waits about 150 ms in the kernel for references to the pages to end.
+const MAX_SEAL_ATTEMPTS: usize = 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SealError {
@@ -39,8 +42,10 @@ pub struct SealedFile {
 }
 
 impl SealedFile {
+    /// Waits while the kernel holds a reference to a page, as it does during a swap-out.
     pub fn seal(file: File) -> io::Result<Self> {
-        rustix::fs::fcntl_add_seals(&file, REQUIRED_SEALS)?;
+        let mut results = (0..MAX_SEAL_ATTEMPTS).map(|_| rustix::fs::fcntl_add_seals(&file, REQUIRED_SEALS));
+        results.find(|result| *result != Err(Errno::BUSY)).unwrap_or(Err(Errno::BUSY))?;
         Self::inspect(file)
     }
 

@@ -139,6 +139,26 @@ fn sealed_file_refuses_every_change_through_its_writable_description() {
 }
 
 #[test]
+fn sealing_waits_for_a_page_that_the_kernel_references_but_not_forever() {
+    let mut file = create_memfd("test").unwrap();
+    file.write_all(&[1; PAGE_SIZE]).unwrap();
+    // The pipe references the page until it is closed.
+    let pipe = std::io::pipe().unwrap();
+    rustix::fs::sendfile(&pipe.1, &file, Some(&mut 0), PAGE_SIZE).unwrap();
+    let seal_file = || SealedFile::seal(file.try_clone().unwrap());
+    assert_eq!(seal_file().unwrap_err().kind(), std::io::ErrorKind::ResourceBusy);
+    std::thread::scope(|scope| {
+        let sealer = scope.spawn(seal_file);
+        // Attempts take the inode's lock in turn, so the other thread's fail meanwhile too.
+        for _ in 0..3 {
+            assert_eq!(rustix::fs::fcntl_add_seals(&file, SealFlags::WRITE), Err(Errno::BUSY));
+        }
+        drop(pipe);
+        sealer.join().unwrap().unwrap();
+    });
+}
+
+#[test]
 fn verification_requires_each_seal() {
     let required = [SealFlags::WRITE, SealFlags::SHRINK, SealFlags::GROW, SealFlags::SEAL];
     for missing in required {

@@ -77,10 +77,5 @@ pub fn wait_for_socket(socket: impl AsFd, events: PollFlags) -> Result<()> {
 pub fn create_sealed_file(bytes: &[u8]) -> Result<OwnedFd> {
     let mut file = create_memfd("test")?;
     file.write_all(bytes)?;
-    // Sealing fails with `EBUSY` while the kernel is swapping a page out.
-    coldpool_testbed::wait_until(TIMEOUT, "the seals", || match SealedFile::seal(file.try_clone()?) {
-        Err(error) if error.raw_os_error() == Some(libc::EBUSY) => Ok(false),
-        result => Ok(result.map(|_| true)?),
-    })?;
-    Ok(file.into())
+    Ok(SealedFile::seal(file)?.into())
 }
