@@ -27,10 +27,6 @@ const MAX_LOCALITY_SCORE: usize = 128;
 const WINDOW_SIZE: usize = 64 * PAGE_SIZE;
 /// Older windows are dropped. The guest's next fault in one queues it again.
 const MAX_QUEUED_WINDOWS: usize = 64;
-/// After a worker has waited for a core, no window is queued for this multiple of the wait.
-const BACKOFF_FACTOR: u32 = 16;
-/// Shorter waits are preemptions by fault workers.
-const MIN_CORE_WAIT: Duration = Duration::from_millis(1);
 
 /// The recent refaults of one chunk.
 #[derive(Clone)]
@@ -67,7 +63,6 @@ pub struct ChunkView<'a> {
 pub struct Prefetcher {
     /// A leaky bucket: each refault adds [`STALL_INTERVAL`], and it is empty at this time.
     drain_time: Option<Instant>,
-    resume_time: Option<Instant>,
     fault_count: usize,
     locality_score: usize,
     /// The window of the latest fault is last, and is claimed first.
@@ -82,11 +77,7 @@ impl Prefetcher {
             (self.fill_bucket(now), self.update_locality(chunk.cluster, chunk.share, now));
         let start = address - address % WINDOW_SIZE;
         let window = intersect(&(start..start + WINDOW_SIZE), &chunk.addresses);
-        if is_waking_up
-            && is_clustered
-            && self.resume_time <= Some(now)
-            && !self.active_windows.contains(&window)
-        {
+        if is_waking_up && is_clustered && !self.active_windows.contains(&window) {
             self.queued_windows.retain(|other| *other != window);
             if self.queued_windows.len() == MAX_QUEUED_WINDOWS {
                 self.queued_windows.pop_front();
@@ -135,13 +126,6 @@ impl Prefetcher {
 
     pub fn finish_window(&mut self, window: &Addresses) {
         self.active_windows.retain(|other| other != window);
-    }
-
-    pub fn record_core_wait(&mut self, duration: Duration, now: Instant) {
-        if duration >= MIN_CORE_WAIT {
-            self.resume_time = self.resume_time.max(Some(now + duration * BACKOFF_FACTOR));
-            self.cancel();
-        }
     }
 
     /// Drops the queued windows if their wake-up has ended.

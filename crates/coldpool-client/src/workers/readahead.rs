@@ -26,13 +26,12 @@ enum Task {
 
 /// Serves the readahead queue until it stays empty. It takes the lock once per task.
 pub fn run_worker(shared: &Shared, mut loader: Loader) {
+    coldpool_linux::thread::request_high_priority();
     let mut finished_task = None;
-    let mut core_wait = Duration::ZERO;
     loop {
         let mut pager = shared.lock_pager();
         if let Some(task) = finished_task.take() {
             finish_task(&mut pager, task, &mut loader);
-            pager.prefetcher.record_core_wait(std::mem::take(&mut core_wait), Instant::now());
         } else {
             // Another worker may take the task for which this one was woken.
             let deadline = Instant::now() + IDLE_TIMEOUT;
@@ -49,22 +48,13 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
         finished_task = begin_task(&mut pager);
         shared.unlock_without_handoff(pager);
         match &mut finished_task {
-            Some(Task::Restore(_, plan)) => loader.load_pages(&mut plan.pages),
-            Some(Task::Prefetch(_, plan)) => {
-                let (start_time, start_cpu_time) = (Instant::now(), get_cpu_time());
-                loader.load_pages(&mut plan.pages);
-                core_wait = start_time.elapsed().saturating_sub(get_cpu_time() - start_cpu_time);
-            }
+            Some(Task::Restore(_, plan) | Task::Prefetch(_, plan)) => loader.load_pages(&mut plan.pages),
             Some(Task::EvictClean(step)) if *shared.eviction_mode.lock() != EvictionMode::Off => {
                 evict_clean_pages(shared, Some(&mut loader), &step.addresses, Candidates::All);
             }
             _ => {}
         }
     }
-}
-
-fn get_cpu_time() -> Duration {
-    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 fn begin_task(pager: &mut Pager) -> Option<Task> {
