@@ -4,6 +4,7 @@
 //! refaults stall a VM, each one in such a chunk therefore restores the window around it, on another core.
 //! `journal/wake-up-prefetching.md` compares the alternatives.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
@@ -25,6 +26,8 @@ const MIN_LOCALITY_SCORE: usize = 16;
 const MAX_LOCALITY_SCORE: usize = 128;
 /// A larger window takes so long to decode that a scan faults on much of it meanwhile.
 const WINDOW_SIZE: usize = 64 * PAGE_SIZE;
+/// A fault in a window that is being loaded queues this many windows on each side, within its chunk.
+const MAX_NEIGHBOR_DISTANCE: usize = 2;
 /// Older windows are dropped. The guest's next fault in one queues it again.
 const MAX_QUEUED_WINDOWS: usize = 64;
 
@@ -75,9 +78,28 @@ impl Prefetcher {
     pub fn record_fault(&mut self, address: usize, chunk: ChunkView, now: Instant) {
         let (is_waking_up, is_clustered) =
             (self.fill_bucket(now), self.update_locality(chunk.cluster, chunk.share, now));
-        let start = address - address % WINDOW_SIZE;
-        let window = intersect(&(start..start + WINDOW_SIZE), &chunk.addresses);
-        if is_waking_up && is_clustered && !self.active_windows.contains(&window) {
+        if !is_waking_up || !is_clustered {
+            return;
+        }
+        let get_window =
+            |index: usize| intersect(&(index * WINDOW_SIZE..(index + 1) * WINDOW_SIZE), &chunk.addresses);
+        let fault_index = address / WINDOW_SIZE;
+        if !self.active_windows.contains(&get_window(fault_index)) {
+            return self.queue_window(get_window(fault_index));
+        }
+        // The guest reads this window faster than a worker loads it, and would wait for each further one in turn.
+        let mut indexes: Vec<_> = (chunk.addresses.start / WINDOW_SIZE
+            ..chunk.addresses.end.div_ceil(WINDOW_SIZE))
+            .filter(|index| index.abs_diff(fault_index) <= MAX_NEIGHBOR_DISTANCE)
+            .collect();
+        indexes.sort_by_key(|index| Reverse(index.abs_diff(fault_index)));
+        for index in indexes {
+            self.queue_window(get_window(index));
+        }
+    }
+
+    fn queue_window(&mut self, window: Addresses) {
+        if !self.active_windows.contains(&window) {
             self.queued_windows.retain(|other| *other != window);
             if self.queued_windows.len() == MAX_QUEUED_WINDOWS {
                 self.queued_windows.pop_front();
