@@ -27,7 +27,7 @@ const MAX_LOCALITY_SCORE: usize = 128;
 /// A larger window takes so long to decode that a scan faults on much of it meanwhile.
 const WINDOW_SIZE: usize = 64 * PAGE_SIZE;
 /// A fault in a window that is being loaded queues this many windows on each side, within its chunk.
-const MAX_NEIGHBOR_DISTANCE: usize = 2;
+const MAX_NEIGHBOR_DISTANCE: usize = 7;
 /// Older windows are dropped. The guest's next fault in one queues it again.
 const MAX_QUEUED_WINDOWS: usize = 64;
 
