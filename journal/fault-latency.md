@@ -223,6 +223,18 @@ The two designs that missed this target are one handler per VM with blocks of 16
 The mean has just halved. The storm on 10 cores misses 2 ms in two runs of three, although `0d15bdf` met it with and without the sleeps, and `ff33910` had missed it with 2.2 to 3.7 ms.
 Its roofline is the floor, which itself varies from 1.3 to 2.1 ms. The first touch of huge pages reached 0.83 at `ff33910` in an earlier measurement; the cause of the difference is unknown.
 
+`24f4b89`, which has the larger blocks, alternated with `35daab5` in the same way, on another build of the corpus:
+
+| Measure | `35daab5` | `24f4b89` | Its floor |
+|---|---|---|---|
+| 200 VMs: access mean above the floor, µs | 117, 137, 142 | 68, 67, 64 | |
+| A storm on 10 cores: p99 from arrival, µs | 2,327, 2,114, 2,998 | 1,229, 2,130, 2,753 | 1,966, 1,147, 1,016 |
+| 1,000 VMs, uniform: access p99, µs | | 3,932, 3,293, 4,588 | 561, 453, 668 |
+| 1,000 VMs, Zipf: thousands of reads/s | | 162, 170, 162 | |
+| 16 random readers, 16 cores: thousands of faults/s | 16.8, 17.2, 15.2 | 69.3, 81.3, 69.7 | |
+| One reader in order, MiB/s | | 471, 503, 464 | |
+| The slowest other count | | 493, 548, 560 | |
+
 All phases ran once with `f7d34b6`, on 8 shared cores with Linux 7.3 and slices of two dumps. The cells are access p99 / p99 from arrival, with the floor's in parentheses, in µs.
 
 | Phase | Unpinned | Pinned |

@@ -53,14 +53,30 @@ Real guests, with `--rates 5 --evict`, on 12 cores that other work shared. Cells
 
 In the cycle with 1.79, both guests had under 1,700 faults, and the difference was 0.2 s. The target is met only with idle cores.
 
+## Neighboring windows
+
+A scan reads a window faster than a worker loads it, so the guest waits for one window after another. The variants also queue the neighbors when a fault lands in a window that is being loaded.
+All ran side by side on 32 reserved cores with Linux 6.18, in three runs of `--rates 5 --cycles 3 --traffic-seconds 30 --idle-seconds 20 --evict`. Cells are the median and the range of the nine wake-ups, as fractions of `ff33910`'s time above the control.
+
+| Neighbors | Keys | Scan | Host RAM right afterwards, MiB |
+|---|---|---|--:|
+| **None**: `5c50c5a` with `MAX_NEIGHBOR_DISTANCE` 0 | 0.33 (0.20 to 0.48) | 0.39 (0.29 to 0.46) | 924 |
+| Two on each side (`5c50c5a`) | 0.34 (0.13 to 0.50) | 0.28 (0.17 to 0.34) | 1,022 |
+| That, with workers at nice -10 as in `a0a1e11` | 0.28 (0.11 to 0.43) | 0.25 (0.20 to 0.34) | 980 |
+| The whole chunk (`ed3a2e0`) | 0.24 (0.16 to 0.44) | 0.20 (0.17 to 0.32) | 1,033 |
+
+The control uses about 1,180 MiB, and `ff33910` 641. The target of a half holds in every wake-up without neighbors. The whole chunk comes near a quarter, but gives up two fifths of the saving that remains,
+and only fine probes regain it. Memory is the purpose of the pool, so no neighbors are queued.
+
 ## Wrong guesses and open problems
 
 - **"Prefetching only uses idle cores."** Its workers have the guest's priority and count the cores of their affinity mask. On saturated cores they take the vCPU's time, and the scan is up to 2.7 times
-  as far above the control as `ff33910`'s. The nine wake-ups after a natural idle period all met busy cores, and none reached the target. A backoff for workers that wait for a core is not built.
+  as far above the control as `ff33910`'s. The nine wake-ups after a natural idle period all met busy cores, and none reached the target. `2809cea` suspends prefetching after a worker has waited for a core.
+  It is not adopted, and has no valid measurement on saturated cores: in its one complete run, a second benchmark wrote to the same log.
   Why `ff33910` also beats the build without prefetching there was not examined.
 - **"A wrong guess is cheap to undo."** It costs no compression, but only a fine probe finds the page again. After its first wake-up, an otherwise idle guest of `e246976` used 916, 720, 654, 642 and 627 MiB in steps
   of two minutes, against 670, 626, 611, 597 and 586 for `ff33910`.
 - **The scan lost ground.** `9de4354` leaves about 8,000 of its faults, and `7c514a9` left 3,600. The locality score, the expiry of windows, the workers' changes, an LZ4 base and the machine's load all differ; they were not separated.
-- A prefetch resets its chunk's count of evicted pages, so a periodic scan that starts prefetching does not lengthen the idle period. It pays for a wake-up each time.
+- Prefetched pages do not [count as a scan](running-guests.md#detecting-scans), so a periodic scan that starts prefetching does not lengthen the idle period. It pays for a wake-up each time.
 - A VM with two cores stopped prefetching once it had a second fault worker, even an idle one. `9a6cc3d` counts only busy ones.
 - The first tests required half as many faults, and failed without idle cores. They now require untouched pages to come back.
