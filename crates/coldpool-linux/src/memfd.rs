@@ -44,16 +44,7 @@ pub struct SealedFile {
 impl SealedFile {
     /// Waits while the kernel holds a reference to a page, as it does during a swap-out.
     pub fn seal(file: File) -> io::Result<Self> {
-        Self::add_seals(file, MAX_SEAL_ATTEMPTS)
-    }
-
-    /// Like [`Self::seal`], but fails with `EBUSY` after one attempt.
-    pub fn try_seal(file: File) -> io::Result<Self> {
-        Self::add_seals(file, 1)
-    }
-
-    fn add_seals(file: File, attempt_count: usize) -> io::Result<Self> {
-        let mut results = (0..attempt_count).map(|_| rustix::fs::fcntl_add_seals(&file, REQUIRED_SEALS));
+        let mut results = (0..MAX_SEAL_ATTEMPTS).map(|_| rustix::fs::fcntl_add_seals(&file, REQUIRED_SEALS));
         results.find(|result| *result != Err(Errno::BUSY)).unwrap_or(Err(Errno::BUSY))?;
         Self::inspect(file)
     }

@@ -139,7 +139,6 @@ impl SegmentWriter {
         self.file.write_all_at(header.as_bytes(), 0)?;
         // Frees the rest of the last huge page, if tmpfs uses those.
         self.file.set_len(offset as u64)?;
-        // The event loop must not wait for a swap-out. After a failure, the pages stay where they are.
-        SegmentFile::open(SealedFile::try_seal(self.file)?, self.identity)
+        SegmentFile::open(SealedFile::seal(self.file)?, self.identity)
     }
 }
