@@ -297,8 +297,8 @@ These paces are upper bounds: the limit on the guest's loss comes first.
   measures its touch rate. The split pages of one VM may total 25,000 touches/s, and one page may take 1/128 of what remains:
   at most 195/s. If most pages are refused, that falls to a quarter, and only the sample is measured.
 - **Short thresholds.** Below 120 s, the loss limit and the touch rates rise in inverse proportion. Under 24 s no touch rate is measured.
-- **Scans.** If an eighth of a chunk's evicted pages return within eight idle periods, the eviction was early. The second
-  early eviction raises the chunk's idle period to 4 thresholds, and later ones to 16 and 32. A late return lowers it.
+- **Scans.** If half of a chunk's pages return within one threshold, that is a scan. Two within eight thresholds raise the chunk's idle period to eight,
+  until its next eviction. The results below predate that rule, and had [a backoff of up to 32](running-guests.md#the-saving-decays).
 
 Only fine probes visit a chunk whose resident pages form more than eight runs. In a chunk whose first probe found a cold edge, they wait 4 thresholds more.
 

@@ -10,7 +10,7 @@ Every other benchmark evicts a dump on command and reads it at random. None show
 every value. Each pooled guest has its own service and its release's packaged configuration, and with 0.2 a base, of which it is charged a 25th. Memory comes from the kernel.
 
 Controls and builds ran side by side on 12 cores of a machine that was often saturated by other work. The load affects all alike, so compare within a run; absolute times mean little.
-The 90-minute run was made once, and a timeout cut off its final read of all values; every read before that was correct. Its 0.2 build is `7c514a9`, with a zstd base; later commits changed the encoder and the fault workers, and not the idle policy.
+The 90-minute run was made once, and a timeout cut off its final read of all values; every read before that was correct. Its 0.2 build is `7c514a9`, with a zstd base; [a second run](#detecting-scans) has the present idle policy.
 
 ## Ninety minutes
 
@@ -30,10 +30,10 @@ That does not hold for a guest that [wakes up](wake-up-prefetching.md) every 15 
 
 ## The saving decays
 
-**The target of no decay is missed under traffic**: from 48% of guest RAM to 41% at 5 requests/s, and from 29% to 26% at 100. Prefetching was the first suspect, but a build without it also rose, from 736 to 781 MiB in an hour.
+`7c514a9` missed the target of no decay under traffic: its saving fell from 48% of guest RAM to 41% at 5 requests/s, and from 29% to 26% at 100. Prefetching was the first suspect, but a build without it also rose, from 736 to 781 MiB in an hour.
 Nor does the working set explain it. Around minute 80, the guest with 5 requests/s kept a constant 465 MiB in RAM, while `clear_refs` showed 73 to 298 MiB touched per threshold.
 
-The cause is the idle period's backoff, `IDLE_PERIOD_FACTORS`. An eviction counts as early if an eighth of its pages return within eight of the chunk's *current* periods, so each step makes the next likelier, and
+One cause was the idle period's backoff, `IDLE_PERIOD_FACTORS`. An eviction counts as early if an eighth of its pages return within eight of the chunk's *current* periods, so each step makes the next likelier, and
 only a late return takes one back. A Zipf tail always supplies some returns. Two variants of `e246976` differ only in that constant, and ran for an hour:
 
 | Factors | 5 requests/s, to minute 30, 45, 60 | 100 requests/s | Rewritten / published |
@@ -42,8 +42,30 @@ only a late return takes one back. A Zipf tail always supplies some returns. Two
 | 1, 1, 2, 2, 2 (`1b9a5b5`) | 734, 719, 732 | 883, 876, 879 | 1.3, 1.6 |
 | All 1 (`1154485`) | 716, 715, 707 | 868, 853, 869 | 1.5, 1.4 |
 
-At 5 requests/s they took 5.8 and 6.9 points of CPU more than their control, where `7c514a9` took 4.7. The policy is unchanged all the same. Either variant gives up the protection against a scan every three to eight thresholds, [which then faults its memory in each time](idle-detection.md), and neither has run for 90 minutes.
-The next step is a backoff that time reduces, or whose window is a fixed number of thresholds, run for 90 minutes beside these variants and a guest that scans. One with a window of two thresholds ran for only 20 minutes, too few to tell.
+At 5 requests/s they took 5.8 and 6.9 points of CPU more than their control, where `7c514a9` took 4.7. Either variant gives up the protection against a scan every three to eight thresholds, [which then faults its memory in each time](idle-detection.md).
+One with a window of two thresholds ran for only 20 minutes, too few to tell.
+
+## Detecting scans
+
+The backoff exists for scans, which bring much of a chunk back at once, while skewed traffic brings back a few pages at a time. So `b44521a` counts half of a chunk's pages within one threshold as a scan.
+Two scans within eight thresholds raise the idle period to eight, until the next eviction. In the simulation, a guest reads another scattered sixteenth of its pages in each threshold.
+Under the backoff, its evicted share fell from 74% to 18% and then to nothing; now it stays above half.
+
+Thirty guests ran for 90 minutes on 18 cores, from which the hypervisor took about a tenth of the time. Cells are mean host RAM in MiB, for minutes 15 to 30 and 75 to 90. Two builds had three guests at each rate.
+
+| Build | 0 requests/s | 5 | 100 | CPU at 5 (control: 18.6%) |
+|---|---|---|---|--:|
+| `ff33910` | 546, 553; 548, 555; 549, 554 | 772, 818; 775, 832; 776, 834 | 964, 1,023; 921, 984; 874, 947 | 26.0% |
+| The backoff (`0266e89`) | 513, 517 | 725, 785 | 959, 999 | 25.0% |
+| **Scans (`b44521a`)** | 493, 483; 509, 497; 487, 482 | 715, 705; 727, 725; 719, 707 | 910, 972; 934, 995; 868, 949 | 30.0% |
+| Prefetched pages count as a scan too (`fed9b2e`) | 469, 465 | 708, 709 | 881, 940 | 28.7% |
+| No longer period at all (`da461da`) | 478, 472 | 716, 723 | 904, 966 | 29.7% |
+
+The decay is gone at 5 requests/s. That costs 95 faults/s instead of 52, five points of CPU under TCG, and a request p99 of 118 ms instead of 105. Counting prefetched pages is within the noise, and had only one guest per rate.
+
+**The saving still decays at 100 requests/s**, also without any longer period, so the guess that the backoff was the only cause is wrong. These guests kept 95% of a core busy, and took 22 to 33 faults/s in all.
+The probable cause is the [limit on a busy guest's loss](idle-detection.md#one-limit-on-the-loss): at the fault cost of this machine, it lets fine probes find cold pages more slowly than the Zipf tail brings them back.
+That is not traced. `1154485` above did not decay in an hour on another machine, so the next run needs reserved cores, and a variant without that limit.
 
 ## Read-only passes
 
