@@ -69,10 +69,17 @@ A run of `34e2a1a` with eight hosts on 20 busy cores passed 186 of 193 tasks, an
 | The fault round: a final read exceeded 120 s | Probably speed, but not traced. The same seed's read took 53 s in the second run, with the same limit |
 | Four tests exceeded a timeout | Forced reclaim makes a fault ten times slower: one test took 60 s without it and 641 s with it. The timeouts now bound smaller steps |
 | A collapse was never seen, in 6 of 84 further runs | The guess was a failed `MADV_COLLAPSE`, but every call succeeded. The test left the other pages cold, so the next probe could split the huge page before it was counted |
-| `EBUSY`, probably from sealing a test's memfd during a swap-out | The test retries. The product does not, so there a publication, the load of a base or `run` would fail with that error |
+| `EBUSY`, probably from sealing a test's memfd during a swap-out | Sealing now retries |
 | A frozen disk answered | The test's own timer had thawed it after 60 s |
 | Only two of four disk reads overlapped, in 11 of 64 further runs | **A defect of the client.** Idle fault workers held the workers' memory, and nothing started a disk worker after their exit. It did not recur in 469 runs with the fix |
 | The same test hung in its set-up, in about one run of 200 | The eviction took two requests, and the mock service answered one. Other tests with a mock service still assume one |
 
 `bb1392d` passed 193 of 194. A new bound, three times a healthy host's time for the rewrite, had failed: beside a damaged disk the rewrite took 60 s against 8 s, and further runs showed that it is CPU-bound.
-The test now bounds the time beyond the VM's CPU time.
+A bound on the time beyond the VM's CPU time would accept a busy retry, as a review found. So a rewrite that exceeds 30 s is compared with a healthy host's without readahead.
+
+`24f4b89` failed three of 176 tasks, with three hosts on nine cores of a saturated machine. The run was ended after 50 minutes, when three more tasks had been running for 9 to 28 minutes; their hosts were still swapping.
+
+| Failure | Cause |
+|---|---|
+| Two evictions ended early | Probably `EBUSY` from sealing a segment, which ends an eviction. Eight traced runs did not reproduce it. The service now retries for up to 3 s. That blocks its event loop, as a swap-in of its own memory does, so sealing should move to a worker |
+| Hot memory did not regain its huge pages | Refaults slowed a pass to 3 to 25 s, at a threshold of 1 s, so the memory kept turning cold. The test now derives its threshold from such a pass. [Scan detection](running-guests.md#detecting-scans) ended that cycle only slowly, and counting prefetched pages did not help. The earlier backoff was not run under that load |

@@ -50,6 +50,8 @@ One with a window of two thresholds ran for only 20 minutes, too few to tell.
 The backoff exists for scans, which bring much of a chunk back at once, while skewed traffic brings back a few pages at a time. So `b44521a` counts half of a chunk's pages within one threshold as a scan.
 Two scans within eight thresholds raise the idle period to eight, until the next eviction. In the simulation, a guest reads another scattered sixteenth of its pages in each threshold.
 Under the backoff, its evicted share fell from 74% to 18% and then to nothing; now it stays above half.
+The price is that nothing keeps a chunk in RAM if its scans are partial, slow, or more than eight thresholds apart, and that any eviction from it admits two more scans.
+With `coldpool-sim idle aligned --size-mib 512 --threshold 4s --scan-every N`, under 1% of the scanned pages are evicted again after the second scan for N = 3, 20% to 44% for 6, and all for 12.
 
 Thirty guests ran for 90 minutes on 18 cores, from which the hypervisor took about a tenth of the time. Cells are mean host RAM in MiB, for minutes 15 to 30 and 75 to 90. Two builds had three guests at each rate.
 

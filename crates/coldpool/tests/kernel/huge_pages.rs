@@ -274,8 +274,7 @@ fn hot_memory_regains_its_huge_pages_despite_pages_of_zeros() {
         let start_time = std::time::Instant::now();
         touch_pages()?;
         let threshold = (2 * start_time.elapsed()).max(std::time::Duration::from_secs(1));
-        vm.client.evict_range(vm.get_region(), TIMEOUT)?;
-        assert_eq!(count_pages_of_huge_folios(vm.get_region())?, 0);
+        vm.evict_all()?;
         vm.client.set_idle_threshold(Some(threshold))?;
         run_with_background_loops(&[&touch_pages], || {
             // A chunk that is being probed is not mapped, so each is looked for until it is found.

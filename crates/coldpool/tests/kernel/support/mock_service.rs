@@ -212,6 +212,7 @@ impl MockService {
     pub fn serve_pages(&mut self, mut page_count: usize) -> Result<()> {
         while page_count > 0 {
             let pages = self.receive_request()?;
+            assert!(pages.len() <= page_count, "{} pages, expected {page_count}", pages.len());
             page_count -= pages.len();
             self.publish_pages(&pages)?;
         }
