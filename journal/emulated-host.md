@@ -75,7 +75,7 @@ A run of `34e2a1a` with eight hosts on 20 busy cores passed 186 of 193 tasks, an
 | The same test hung in its set-up, in about one run of 200 | The eviction took two requests, and the mock service answered one. Other tests with a mock service still assume one |
 
 `bb1392d` passed 193 of 194. A new bound, three times a healthy host's time for the rewrite, had failed: beside a damaged disk the rewrite took 60 s against 8 s, and further runs showed that it is CPU-bound.
-A bound on the time beyond the VM's CPU time would accept a busy retry, as a review found. So a rewrite that exceeds 30 s is compared with a healthy host's without readahead.
+A bound on the time beyond the VM's CPU time would accept a busy retry, as a review found. So a rewrite that exceeds 30 s must also stay within twice a healthy host's without readahead. In the emulator that second bound is loose.
 
 `24f4b89` failed three of 176 tasks, with three hosts on nine cores of a saturated machine. The run was ended after 50 minutes, when three more tasks had been running for 9 to 28 minutes; their hosts were still swapping.
 

@@ -8,7 +8,9 @@ use std::{process, thread};
 use coldpool_client::Error;
 use coldpool_linux::spill_directory::create_spill_file;
 use coldpool_protocol::{ClientMessage, Report, ServiceMessage};
-use coldpool_testbed::{Command, Guest, PageClass, ServiceProcess, ServiceSpec, VmHandle, wait_until};
+use coldpool_testbed::{
+    Command, Guest, PageClass, ServiceProcess, ServiceSpec, VmHandle, get_cpu_time, wait_until,
+};
 
 use crate::support::*;
 
@@ -186,12 +188,13 @@ fn measure_rewrite(vm: &mut VmHandle) -> Result<Duration> {
 }
 
 /// The order defeats readahead, for which a VM that is short of allowance has no memory either.
-fn measure_scattered_rewrite(vm: &mut VmHandle) -> Result<Duration> {
+fn estimate_scattered_rewrite(vm: &mut VmHandle) -> Result<Duration> {
+    const SAMPLE_DIVISOR: u32 = 32;
     let (start_time, page_count) = (Instant::now(), vm.get_page_count());
-    for index in (0..page_count).map(|index| index * 1021 % page_count) {
+    for index in (0..page_count / SAMPLE_DIVISOR as usize).map(|index| index * 1021 % page_count) {
         vm.execute::<()>(&Command::Rewrite { pages: index..index + 1, class: PageClass::Random })?;
     }
-    Ok(start_time.elapsed())
+    Ok(start_time.elapsed() * SAMPLE_DIVISOR)
 }
 
 fn check_host_survives(damage_disk: fn(&DiskRoot) -> Result<()>) -> Result<()> {
@@ -199,11 +202,14 @@ fn check_host_survives(damage_disk: fn(&DiskRoot) -> Result<()>) -> Result<()> {
     let (service, mut vm, mut idle_vms) = start_host(&disk.root)?;
     let mut run_guests = || {
         damage_disk(&disk.root)?;
+        let start_cpu_time = get_cpu_time(&[vm.get_pid()])?;
         let duration = measure_rewrite(&mut vm)?;
         // Grants must not wait for the disk. A slow machine is compared with itself.
         if duration > TIMEOUT / 2 {
+            let cpu_time = get_cpu_time(&[vm.get_pid()])?.saturating_sub(start_cpu_time);
+            anyhow::ensure!(duration <= cpu_time + TIMEOUT / 2, "{duration:?} for {cpu_time:?} of CPU time");
             let healthy_disk = LoopDisk::create("ext4")?;
-            let healthy_duration = measure_scattered_rewrite(&mut start_host(&healthy_disk.root)?.1)?;
+            let healthy_duration = estimate_scattered_rewrite(&mut start_host(&healthy_disk.root)?.1)?;
             anyhow::ensure!(duration <= 2 * healthy_duration, "{duration:?} against {healthy_duration:?}");
         }
         service.get_status()?;
