@@ -228,6 +228,7 @@ Its roofline is the floor, which itself varies from 1.3 to 2.1 ms. The first tou
 | Measure | `35daab5` | `24f4b89` | Its floor |
 |---|---|---|---|
 | 200 VMs: access mean above the floor, µs | 117, 137, 142 | 68, 67, 64 | |
+| A storm on 32 cores: access p99, µs | 774, 811, 807 | 479, 465, 643 | 369, 365, 383 |
 | A storm on 10 cores: p99 from arrival, µs | 2,327, 2,114, 2,998 | 1,229, 2,130, 2,753 | 1,966, 1,147, 1,016 |
 | 1,000 VMs, uniform: access p99, µs | | 3,932, 3,293, 4,588 | 561, 453, 668 |
 | 1,000 VMs, Zipf: thousands of reads/s | | 162, 170, 162 | |
