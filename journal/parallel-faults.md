@@ -141,3 +141,8 @@ Only a handler outside both could end this, and a VM would then depend on anothe
 `do_anonymous_page` in `mm/memory.c` hands every fault on an empty entry of a registered mapping to `handle_userfault`. It cannot tell an untouched page from an evicted one,
 and registration covers whole mappings, of which a process has at most 65,530. So a first touch that readahead has not predicted costs a round trip, about 18 times
 the kernel's own fault. A huge page pays that once per 2 MiB.
+
+## A planted bug that can escape
+
+On `d83221f`, the fault round missed `load-outlives-discard` of `tools/check-planted-bugs`, which an earlier run had caught. A discard must arrive during the load of a page, so the round probably
+meets that race only by chance. It needs an action that races the two on purpose.
