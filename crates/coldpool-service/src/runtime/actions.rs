@@ -86,12 +86,7 @@ impl Service {
                     &pages,
                 );
             }
-            Action::Seal(segment) => {
-                return Some(Event::Sealed {
-                    segment,
-                    result: self.segments.seal_segment(segment).map_err(|error| error.to_string()),
-                });
-            }
+            Action::Seal(segment) => self.segments.seal_segment(segment),
             Action::CloseSegment(segment) => {
                 let result = self.segments.close_segment(segment);
                 return self.report_unwatched_file(segment, result);

@@ -15,7 +15,7 @@ use rustix::fs::inotify;
 
 use super::segment_file::{SegmentFile, SegmentView};
 use super::segment_writer::{GROUP_PAGES, Group, SegmentWriter, select_other_pages};
-use super::workers::{Mailbox, Workers};
+use super::workers::{BlockingThread, Mailbox, Workers};
 use crate::core::{Event, SegmentInfo, SegmentKey};
 
 /// A request is split, so that one VM can use several workers. Smaller parts would wait for the segment's inode lock.
@@ -31,6 +31,8 @@ pub struct Segments {
     pub encoders: Workers,
     /// The last close frees a segment's pages, which takes up to a second per GiB.
     pub closers: Workers,
+    /// Sealing waits while the kernel swaps out one of the file's pages.
+    sealer: BlockingThread,
     mailbox: Mailbox,
 }
 
@@ -49,6 +51,7 @@ impl Segments {
             watches: HashMap::new(),
             encoders: Workers::new("coldpool-encode"),
             closers: Workers::new("coldpool-free"),
+            sealer: BlockingThread::spawn("coldpool-seal")?,
             mailbox,
         })
     }
@@ -100,10 +103,20 @@ impl Segments {
         }
     }
 
-    pub fn seal_segment(&mut self, key: SegmentKey) -> io::Result<SegmentInfo> {
-        let writer = self.writers.remove(&key).expect("a segment with pages has a writer")?;
-        let file = Arc::into_inner(writer).expect("a task drops its writer before it reports").seal()?;
-        Ok(self.insert_file(key, file))
+    pub fn seal_segment(&mut self, key: SegmentKey) {
+        let writer = self.writers.remove(&key).expect("a segment with pages has a writer");
+        let mailbox = self.mailbox.clone();
+        self.sealer.submit(move || {
+            let file = writer
+                .and_then(|writer| {
+                    Arc::into_inner(writer).expect("a task drops its writer before it reports").seal()
+                })
+                .map_err(|error| error.to_string());
+            mailbox.post(move |service| {
+                let result = file.map(|file| service.segments.insert_file(key, file));
+                service.dispatch(Event::Sealed { segment: key, result });
+            });
+        });
     }
 
     /// Returns the segment whose deletion will not be reported, if any, and why.

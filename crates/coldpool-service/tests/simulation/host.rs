@@ -425,7 +425,7 @@ impl Host {
                 if self.owner_identities.contains(&identity) {
                     file.mark_owned();
                 }
-                return Some(Event::Sealed { segment, result: Ok(service.insert_file(segment, file)) });
+                (1000, Event::Sealed { segment, result: Ok(service.insert_file(segment, file)) })
             }
             Action::CloseSegment(segment) => {
                 let earlier_key = service.watches.insert(service.files.remove(&segment).unwrap().id, segment);
