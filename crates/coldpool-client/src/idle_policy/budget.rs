@@ -1,6 +1,7 @@
 //! Paces the probes of one guest: which hot chunks are probed again and when, and how many faults fine probes cause.
 //!
-//! All costs share [`MAX_LOSS`]. Split huge pages come first, then coarse probes, and fine probes get the rest.
+//! All costs share [`MAX_LOSS`]. Split huge pages come first, then coarse probes. Fine probes get the rest, and while
+//! they find cold pages, at least half of what the splits leave.
 
 use std::time::{Duration, Instant};
 
@@ -115,7 +116,8 @@ impl ProbeBudget {
         let has_rate_risen = rate_fraction > 2.0 * self.burst_rate_fraction;
         if has_rate_risen || self.next_burst_time.is_none_or(|time| now >= time) {
             let unused_faults = self.available_faults + std::mem::take(&mut self.refunded_faults);
-            let max_fault_rate = self.get_remaining_loss() / self.fine_cost.get_seconds_per_fault();
+            let max_loss = self.get_remaining_loss().max(self.get_reserved_loss() * rate_fraction);
+            let max_fault_rate = max_loss / self.fine_cost.get_seconds_per_fault();
             let fault_rate = (FINE_FAULT_RATE * rate_fraction).min(max_fault_rate);
             let max_unused_faults =
                 MAX_UNUSED_FAULTS.min(interval.as_secs_f64() * (max_fault_rate - fault_rate));
@@ -129,9 +131,13 @@ impl ProbeBudget {
         (self.max_loss - self.splits.get_loss() - self.coarse_cost.get_loss()).max(0.0)
     }
 
-    /// Fine probes take all that remains, so only half of their loss can hold back a coarse probe.
+    /// What coarse probes must leave to fine ones. Where faults are slow, they would otherwise use the whole limit.
+    fn get_reserved_loss(&self) -> f64 {
+        (self.max_loss - self.splits.get_loss()).max(0.0) / 2.0
+    }
+
     pub(super) fn can_start_coarse_probe(&self) -> bool {
-        self.get_remaining_loss() > self.fine_cost.get_loss() / 2.0
+        self.get_remaining_loss() > self.fine_cost.get_loss().min(self.get_reserved_loss())
     }
 
     /// A measurement and a split add about as many faults again.
