@@ -21,6 +21,12 @@ pub fn iterate_pages(addresses: &Addresses) -> impl Iterator<Item = usize> + use
     addresses.clone().step_by(PAGE_SIZE)
 }
 
+/// Yields the runs of consecutive addresses in `sorted_pages`.
+pub fn iterate_runs(sorted_pages: &[usize]) -> impl Iterator<Item = Addresses> {
+    let runs = sorted_pages.chunk_by(|first, second| first + PAGE_SIZE == *second);
+    runs.map(|run| run[0]..run[0] + run.len() * PAGE_SIZE)
+}
+
 /// The common part of two ranges, which may be empty.
 pub fn intersect(first: &Addresses, second: &Addresses) -> Addresses {
     let start = first.start.max(second.start);

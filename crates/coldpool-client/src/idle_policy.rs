@@ -5,7 +5,8 @@
 //!
 //! 1. `Coarse`: the whole chunk. A touch returns all but its two [`Edges`], so a hot chunk costs three faults.
 //!    An edge that stays cold grows. A huge page returns whole, and must be split to probe its edges.
-//! 2. `Fine`: page by page, for scattered cold pages, paced by a [`ProbeBudget`].
+//! 2. `Fine`: page by page, for scattered cold pages, paced by a [`ProbeBudget`]. A `Recheck` is one of only the
+//!    [`RestoredPages`].
 //!
 //! A split slows every later access to a huge page, so a [`RateMeasurement`] precedes it and can forbid it.
 //! Chunks that proved hot are probed in a rotating sample, and all at once when the sample has turned cold.
@@ -14,6 +15,7 @@
 mod budget;
 mod edges;
 mod fault_cost;
+mod rechecks;
 mod scans;
 mod split_budget;
 mod touch_rate;
@@ -25,6 +27,7 @@ pub use self::budget::ProbeBudget;
 use self::budget::SweepTimes;
 use self::edges::Edges;
 use self::fault_cost::HandledFaults;
+use self::rechecks::RestoredPages;
 use self::scans::ScanDetector;
 pub use self::touch_rate::{MEASUREMENT_GROUP_SIZE, MEASUREMENT_STEP_INTERVAL};
 use self::touch_rate::{RateMeasurement, TouchRate};
@@ -45,7 +48,7 @@ const SWEEP_GROUP_COUNT: usize = 8;
 /// Minimum number of idle periods between two fine probes of a chunk.
 const FINE_PROBE_PERIODS: u32 = 4;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Phase {
     Waiting,
     Coarse,
@@ -54,6 +57,9 @@ enum Phase {
         charged_faults: usize,
         /// The chunk has too many runs for a coarse probe.
         is_fragmented: bool,
+    },
+    Recheck {
+        charged_faults: f64,
     },
     /// The staged pages are cold and await publication.
     Cold,
@@ -70,6 +76,8 @@ pub enum ProbeAction {
     StageAndSplit,
     /// Stage the resident pages on both sides of a gap, which splits a huge page.
     StageAround(Addresses),
+    /// Stage the pages at these ascending addresses.
+    StagePages(Vec<usize>),
     Unstage,
     /// Unstage, and restore the huge page that the probe split.
     UnstageAndCollapse,
@@ -122,6 +130,7 @@ pub struct ChunkProbe {
     /// Consecutive fine probes that found little.
     fine_backoff: u8,
     scans: ScanDetector,
+    restored_pages: RestoredPages,
 }
 
 impl ChunkProbe {
@@ -149,6 +158,7 @@ impl ChunkProbe {
             split_touch_rate: 0.0,
             fine_backoff: 0,
             scans: ScanDetector::default(),
+            restored_pages: RestoredPages::default(),
         }
     }
 
@@ -171,7 +181,8 @@ impl ChunkProbe {
         self.stage_time
     }
 
-    pub fn record_refault(&mut self) {
+    pub fn record_refault(&mut self, address: usize) {
+        self.restored_pages.insert(address);
         self.scans.record_refault();
     }
 
@@ -271,7 +282,7 @@ impl ChunkProbe {
         self.scans.advance(now, threshold);
         budget.record_faults(
             std::mem::take(&mut self.handled_faults),
-            matches!(self.phase, Phase::Fine { .. }),
+            matches!(self.phase, Phase::Fine { .. } | Phase::Recheck { .. }),
         );
         if let Some(measurement) = &mut self.measurement {
             // The faults of this tick's probes would distort an unfinished measurement, so it starts again.
@@ -314,6 +325,10 @@ impl ChunkProbe {
                     if scattered_count * 8 < page_count { (self.fine_backoff + 1).min(3) } else { 0 };
                 self.fine_probe_time = Some(now + idle_period * (FINE_PROBE_PERIODS << self.fine_backoff));
                 self.finish_probe(now, threshold, cold_count)
+            }
+            Phase::Recheck { charged_faults } if is_finished => {
+                budget.rechecks.record_recheck(charged_faults, self.touch_count, staged_count);
+                self.finish_probe(now, threshold, staged_count)
             }
             Phase::Cold if staged_count == 0 => self.finish_probe(now, threshold, 0),
             _ => None,
@@ -371,18 +386,27 @@ impl ChunkProbe {
             self.phase_time = now + threshold / 8;
         }
         self.join_sweeps(budget.sweep_times, threshold, chunk);
+        let is_fragmented = || chunk.iterate_resident_runs().nth(MAX_COARSE_RUNS).is_some();
         if !self.is_edge_probe_due
             && self.fine_probe_time.is_some_and(|time| time <= now)
             && let Some(charged_faults) = budget.try_charge(page_count, self.last_fine_probe_time.is_some())
         {
-            self.last_fine_probe_time = Some(now);
-            let is_fragmented = chunk.iterate_resident_runs().nth(MAX_COARSE_RUNS).is_some();
-            self.enter_phase(Phase::Fine { page_count, charged_faults, is_fragmented }, now);
+            (self.last_fine_probe_time, self.restored_pages) = (Some(now), RestoredPages::default());
+            self.enter_phase(Phase::Fine { page_count, charged_faults, is_fragmented: is_fragmented() }, now);
             return if chunk.is_huge() {
                 self.request_split(budget)
             } else {
                 Some(ProbeAction::StageAndSplit)
             };
+        }
+        if budget.rechecks.is_in_burst()
+            && is_fragmented()
+            && let pages = self.restored_pages.list_resident_pages(chunk)
+            && let Some(charged_faults) = budget.rechecks.try_charge(pages.len())
+        {
+            self.restored_pages = RestoredPages::default();
+            self.enter_phase(Phase::Recheck { charged_faults }, now);
+            return Some(ProbeAction::StagePages(pages));
         }
         if now < self.phase_time {
             return None;

@@ -7,7 +7,7 @@ use coldpool_linux::thread::Yielder;
 use coldpool_segment::PAGE_SIZE;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::addresses::{Addresses, CHUNK_SIZE, intersect, split_aligned};
+use crate::addresses::{Addresses, CHUNK_SIZE, intersect, iterate_runs, split_aligned};
 use crate::idle_policy::{
     ChunkProbe, ChunkView, MEASUREMENT_GROUP_SIZE, MEASUREMENT_STEP_INTERVAL, ProbeAction, ProbeBudget,
 };
@@ -206,6 +206,7 @@ fn apply_action(pager: &mut Pager, addresses: &Addresses, action: &ProbeAction) 
                 }
             }
         }
+        ProbeAction::StagePages(pages) => iterate_runs(pages).for_each(|run| _ = pager.stage_range(&run)),
         ProbeAction::Unstage | ProbeAction::UnstageAndCollapse => drop(pager.unstage_range(addresses)),
     }
 }

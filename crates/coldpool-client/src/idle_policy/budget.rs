@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use super::MIN_PAGES_TO_SWEEP;
 use super::fault_cost::{FaultCost, HandledFaults, Utilization};
+use super::rechecks::RecheckBudget;
 use super::split_budget::SplitBudget;
 use crate::addresses::CHUNK_PAGES;
 
@@ -58,6 +59,7 @@ pub struct ProbeBudget {
     coarse_cost: FaultCost,
     fine_cost: FaultCost,
     pub(super) splits: SplitBudget,
+    pub(super) rechecks: RecheckBudget,
     /// Running estimate of the fraction of probed pages that get touched.
     touch_ratio: f64,
     /// Running estimate of the fraction of probed pages that get evicted.
@@ -79,6 +81,7 @@ impl Default for ProbeBudget {
             coarse_cost: FaultCost::default(),
             fine_cost: FaultCost::default(),
             splits: SplitBudget::default(),
+            rechecks: RecheckBudget::default(),
             touch_ratio: 0.5,
             cold_ratio: 0.0,
             chunk_count: 0,
@@ -107,6 +110,7 @@ impl ProbeBudget {
         // A guest that leaves much of a core idle makes up for a delay.
         self.max_loss = MAX_LOSS * limit_factor / self.utilization.update(now, cpu_time).powi(2);
         self.chunk_count = chunk_count;
+        self.rechecks.end_burst();
         self.start_burst_if_due(now, interval);
     }
 
@@ -121,8 +125,9 @@ impl ProbeBudget {
             let fault_rate = (FINE_FAULT_RATE * rate_fraction).min(max_fault_rate);
             let max_unused_faults =
                 MAX_UNUSED_FAULTS.min(interval.as_secs_f64() * (max_fault_rate - fault_rate));
+            let burst_faults = interval.as_secs_f64() * fault_rate;
             self.available_faults =
-                unused_faults.min(max_unused_faults) + interval.as_secs_f64() * fault_rate;
+                unused_faults.min(max_unused_faults) + burst_faults - self.rechecks.begin_burst(burst_faults);
             (self.next_burst_time, self.burst_rate_fraction) = (Some(now + interval), rate_fraction);
         }
     }

@@ -6,7 +6,7 @@ use coldpool_segment::PAGE_SIZE;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use rand_distr::Exp1;
+use rand_distr::{Exp1, Zipf};
 
 use super::*;
 use crate::addresses::{CHUNK_SIZE, iterate_pages};
@@ -194,7 +194,7 @@ impl Guest {
                     }
                     State::Evicted => {
                         self.refault_count += 1;
-                        probe.record_refault();
+                        probe.record_refault(pages.addresses.start + index * PAGE_SIZE);
                         pages.states[index] = State::Resident;
                     }
                 }
@@ -224,6 +224,11 @@ impl Guest {
                         pages.replace(&gap, State::Staged, State::Resident);
                     }
                     self.split_count += usize::from(std::mem::take(&mut pages.is_huge));
+                }
+                Some(ProbeAction::StagePages(addresses)) => {
+                    for address in addresses {
+                        pages.replace(&get_page_range(address), State::Resident, State::Staged);
+                    }
                 }
                 Some(action) => {
                     pages.replace_all(State::Staged, State::Resident);
@@ -290,6 +295,24 @@ impl Guest {
 
     pub fn run_periods(&mut self, period_count: usize, is_hot: impl Fn(usize) -> bool) {
         self.run_ticks(period_count * TICKS_PER_PERIOD, is_hot);
+    }
+
+    /// Reads `reads_per_second` scattered pages with Zipf popularity, and returns the mean fraction of evicted pages.
+    #[expect(clippy::cast_possible_truncation, reason = "ranks and read counts are small positive numbers")]
+    pub fn run_zipf_reads(&mut self, period_count: usize, reads_per_second: f64) -> f64 {
+        let (tick_count, page_count) = (period_count * TICKS_PER_PERIOD, self.get_page_count());
+        let reads_per_tick = (reads_per_second * THRESHOLD.as_secs_f64()) as usize / TICKS_PER_PERIOD;
+        let ranks = Zipf::new(page_count as f64, 1.0).unwrap();
+        let fractions = (0..tick_count).map(|_| {
+            let mut is_read = vec![false; page_count];
+            for _ in 0..reads_per_tick {
+                is_read[self.generator.sample(ranks) as usize * 7919 % page_count] = true;
+            }
+            self.run_tick();
+            self.read_pages(|index| is_read[index]);
+            self.compute_evicted_cold_fraction(|_| false)
+        });
+        fractions.sum::<f64>() / tick_count as f64
     }
 
     /// Runs the guest, and returns the fraction of that time that it lost to probe faults and split huge pages.

@@ -166,7 +166,7 @@ impl Pager {
             spill_file.free_slot(location);
         }
         if old_state.is_stored() && matches!(new_state, PageState::Resident | PageState::Kept(_)) {
-            self.get_region_mut(address).get_chunk_mut(address).probe.record_refault();
+            self.get_region_mut(address).get_chunk_mut(address).probe.record_refault(address);
         }
     }
 

@@ -9,7 +9,7 @@ use coldpool_protocol::footprint::{PUBLICATION_MARGIN, SPILL_BATCH_PAGES};
 use coldpool_segment::{PAGE_SIZE, Page, find_fill_pattern};
 
 use super::{Pager, RestorePlan};
-use crate::addresses::{Addresses, get_page_range, intersect, iterate_pages};
+use crate::addresses::{Addresses, get_page_range, intersect, iterate_pages, iterate_runs};
 use crate::allowance::SpillStatus;
 use crate::page_state::{Access, PageState, Ticket, Transition};
 use crate::page_table::Chunk;
@@ -213,8 +213,7 @@ impl Pager {
         if self.spill.has_read_failure {
             self.spill.read_time = Some(Instant::now() + SPILL_PERIOD);
         }
-        let runs = pages.chunk_by(|first, second| first + PAGE_SIZE == *second);
-        self.spill.restored_pages.extend(runs.filter_map(get_bounds));
+        self.spill.restored_pages.extend(iterate_runs(&pages));
     }
 
     fn should_spill(&self, now: Instant, is_connected: bool) -> bool {
