@@ -53,6 +53,8 @@ pub struct ProbeBudget {
     next_burst_time: Option<Instant>,
     /// The size of the latest burst as a fraction of a full one, before the cost of its faults reduced it.
     burst_rate_fraction: f64,
+    /// The faults of the latest burst, per second of its interval.
+    burst_fault_rate: f64,
     /// What the guest may lose, given the threshold and its use of a core.
     max_loss: f64,
     utilization: Utilization,
@@ -76,6 +78,7 @@ impl Default for ProbeBudget {
             refunded_faults: 0.0,
             next_burst_time: None,
             burst_rate_fraction: 0.0,
+            burst_fault_rate: 0.0,
             max_loss: 0.0,
             utilization: Utilization::default(),
             coarse_cost: FaultCost::default(),
@@ -118,17 +121,21 @@ impl ProbeBudget {
         let rate_fraction = (self.cold_ratio / FULL_RATE_COLD_RATIO).clamp(MIN_RATE_FRACTION, 1.0);
         // Probes that begin to find cold pages do not wait out the interval of a small burst.
         let has_rate_risen = rate_fraction > 2.0 * self.burst_rate_fraction;
-        if has_rate_risen || self.next_burst_time.is_none_or(|time| now >= time) {
+        let overlap = self.next_burst_time.map_or(Duration::ZERO, |time| time.saturating_duration_since(now));
+        if has_rate_risen || overlap.is_zero() {
             let unused_faults = self.available_faults + std::mem::take(&mut self.refunded_faults);
             let max_loss = self.get_remaining_loss().max(self.get_reserved_loss() * rate_fraction);
-            let max_fault_rate = max_loss / self.fine_cost.get_seconds_per_fault();
+            let used_fault_rate = self.burst_fault_rate * overlap.div_duration_f64(interval);
+            let max_fault_rate =
+                (max_loss / self.fine_cost.get_seconds_per_fault() - used_fault_rate).max(0.0);
             let fault_rate = (FINE_FAULT_RATE * rate_fraction).min(max_fault_rate);
             let max_unused_faults =
                 MAX_UNUSED_FAULTS.min(interval.as_secs_f64() * (max_fault_rate - fault_rate));
             let burst_faults = interval.as_secs_f64() * fault_rate;
             self.available_faults =
                 unused_faults.min(max_unused_faults) + burst_faults - self.rechecks.begin_burst(burst_faults);
-            (self.next_burst_time, self.burst_rate_fraction) = (Some(now + interval), rate_fraction);
+            self.next_burst_time = Some(now + interval);
+            (self.burst_rate_fraction, self.burst_fault_rate) = (rate_fraction, fault_rate);
         }
     }
 
