@@ -404,7 +404,7 @@ impl ChunkProbe {
             && let pages = self.restored_pages.list_resident_pages(chunk)
             && let Some(charged_faults) = budget.rechecks.try_charge(pages.len())
         {
-            self.restored_pages = RestoredPages::default();
+            self.restored_pages.begin_recheck();
             self.enter_phase(Phase::Recheck { charged_faults }, now);
             return Some(ProbeAction::StagePages(pages));
         }

@@ -3,6 +3,7 @@
 use std::time::Instant;
 
 use coldpool_linux::mapping::MappedArray;
+use coldpool_protocol::footprint::CHUNK_BYTES_PER_PAGE;
 use coldpool_segment::PAGE_SIZE;
 
 use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, intersect, iterate_pages, split_aligned};
@@ -66,6 +67,8 @@ pub struct Chunk {
     pub cluster: FaultCluster,
     pub probe: ChunkProbe,
 }
+
+const _: () = assert!(size_of::<Chunk>() <= CHUNK_PAGES * CHUNK_BYTES_PER_PAGE);
 
 impl Chunk {
     /// Whether `MADV_FREE` may have marked a page: one that was mapped after its event, or before the registration.

@@ -20,8 +20,10 @@ pub const PUBLICATION_MARGIN: usize = 1 << 20;
 pub const MIN_SEGMENT_RESERVATION: usize = 512 << 10;
 /// Threads, decoders, the spill buffer and the kernel's objects for them.
 const FIXED_OVERHEAD: usize = 1 << 20;
-/// The page table entry, its share of the chunk, and the kernel's page tables of region and staging area.
-const PAGE_OVERHEAD: usize = 25;
+/// A page's share of the metadata of its chunk.
+pub const CHUNK_BYTES_PER_PAGE: usize = 2;
+/// That share, the page table entry, and the kernel's page tables of region and staging area.
+const PAGE_OVERHEAD: usize = CHUNK_BYTES_PER_PAGE + 24;
 /// Guest memory that even the lowest allowance keeps resident.
 pub const RESIDENT_FLOOR: usize = 4 << 20;
 /// The buffers of two readahead workers.

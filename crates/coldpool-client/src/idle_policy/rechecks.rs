@@ -16,19 +16,24 @@ const MAX_SHARE: f64 = 0.75;
 
 #[derive(Clone, Default)]
 pub struct RestoredPages {
-    words: [u64; CHUNK_PAGES / 64],
+    /// Bitmaps of the pages that await their first recheck, and their second. A rarely used page can fail one by chance.
+    generations: [[u64; CHUNK_PAGES / 64]; 2],
 }
 
 impl RestoredPages {
     pub fn insert(&mut self, address: usize) {
         let (word_index, mask) = locate_bit(address);
-        self.words[word_index] |= mask;
+        self.generations[0][word_index] |= mask;
+    }
+
+    pub fn begin_recheck(&mut self) {
+        self.generations = [Default::default(), self.generations[0]];
     }
 
     pub fn list_resident_pages(&self, chunk: &impl ChunkView) -> Vec<usize> {
         let is_restored = |address: &usize| {
             let (word_index, mask) = locate_bit(*address);
-            self.words[word_index] & mask != 0
+            self.generations.iter().any(|words| words[word_index] & mask != 0)
         };
         chunk.iterate_resident_runs().flat_map(|run| iterate_pages(&run)).filter(is_restored).collect()
     }

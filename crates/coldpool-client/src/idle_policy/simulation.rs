@@ -297,22 +297,29 @@ impl Guest {
         self.run_ticks(period_count * TICKS_PER_PERIOD, is_hot);
     }
 
-    /// Reads `reads_per_second` scattered pages with Zipf popularity, and returns the mean fraction of evicted pages.
-    #[expect(clippy::cast_possible_truncation, reason = "ranks and read counts are small positive numbers")]
-    pub fn run_zipf_reads(&mut self, period_count: usize, reads_per_second: f64) -> f64 {
-        let (tick_count, page_count) = (period_count * TICKS_PER_PERIOD, self.get_page_count());
-        let reads_per_tick = (reads_per_second * THRESHOLD.as_secs_f64()) as usize / TICKS_PER_PERIOD;
-        let ranks = Zipf::new(page_count as f64, 1.0).unwrap();
+    /// Reads the first `page_count` pages with scattered Zipf popularity, and all others in every tick. Returns the
+    /// mean fraction of the former that is evicted.
+    #[expect(clippy::cast_possible_truncation, reason = "a rank is at most page_count")]
+    pub fn run_zipf_reads(&mut self, period_count: usize, page_count: usize) -> f64 {
+        const READS_PER_TICK: usize = 256;
+        let (tick_count, ranks) =
+            (period_count * TICKS_PER_PERIOD, Zipf::new(page_count as f64, 1.0).unwrap());
         let fractions = (0..tick_count).map(|_| {
             let mut is_read = vec![false; page_count];
-            for _ in 0..reads_per_tick {
+            for _ in 0..READS_PER_TICK {
                 is_read[self.generator.sample(ranks) as usize * 7919 % page_count] = true;
             }
             self.run_tick();
-            self.read_pages(|index| is_read[index]);
-            self.compute_evicted_cold_fraction(|_| false)
+            self.read_pages(|index| index >= page_count || is_read[index]);
+            self.compute_evicted_cold_fraction(|index| index >= page_count)
         });
         fractions.sum::<f64>() / tick_count as f64
+    }
+
+    /// The fraction of `period_count` periods for which `fault_count` probe faults block the guest.
+    pub fn compute_fault_loss(&self, fault_count: usize, period_count: usize) -> f64 {
+        let periods_per_fault = MEASURED_BLOCKING_RATIO * self.handling_duration.div_duration_f64(THRESHOLD);
+        fault_count as f64 * periods_per_fault / period_count as f64
     }
 
     /// Runs the guest, and returns the fraction of that time that it lost to probe faults and split huge pages.
@@ -323,10 +330,8 @@ impl Guest {
             self.run_ticks(8, &is_hot);
             tlb_loss += self.compute_split_loss(&is_hot) * 8.0 / tick_count as f64;
         }
-        let fault_count = (self.probe_fault_count - first_fault_count) as f64;
-        let fault_loss =
-            fault_count * MEASURED_BLOCKING_RATIO * self.handling_duration.div_duration_f64(THRESHOLD);
-        fault_loss / period_count as f64 + if self.uses_huge_pages { tlb_loss } else { 0.0 }
+        self.compute_fault_loss(self.probe_fault_count - first_fault_count, period_count)
+            + if self.uses_huge_pages { tlb_loss } else { 0.0 }
     }
 
     pub fn count_huge_pages(&self) -> usize {

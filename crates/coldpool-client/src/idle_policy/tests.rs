@@ -479,3 +479,25 @@ fn eviction_is_prompt_again_after_frequent_scans_have_stopped() {
     guest.run_periods(3, |_| false);
     assert_eq!(guest.compute_evicted_cold_fraction(|_| false), 1.0);
 }
+
+#[test]
+fn pages_that_zipf_reads_restore_are_evicted_again_despite_slow_faults_and_many_hot_chunks() {
+    let is_hot = |index| index >= 64 * CHUNK_PAGES;
+    let mut guest = Guest::new(320, false);
+    guest.handling_duration = SLOW_HANDLING_DURATION;
+    guest.remove_pages(|index| !is_hot(index));
+    let period_counts = [8, 7, 23, 7];
+    let fractions = period_counts.map(|period_count| guest.run_zipf_reads(period_count, 64 * CHUNK_PAGES));
+    let loss = guest.compute_fault_loss(guest.probe_fault_count, period_counts.iter().sum());
+    assert!(fractions[3] >= 0.75 && fractions[3] >= fractions[1] - 0.03, "{fractions:?}");
+    assert!(loss < PROMISED_MAX_LOSS, "{loss}");
+}
+
+#[test]
+fn coarse_probes_that_reach_the_loss_limit_do_not_stop_the_search_for_scattered_pages() {
+    let mut guest = Guest::new(256, false);
+    guest.handling_duration = SLOW_HANDLING_DURATION * 4;
+    let loss = guest.measure_loss(30, is_hot_scattered);
+    let fraction = guest.compute_evicted_cold_fraction(is_hot_scattered);
+    assert!(fraction >= 0.15 && loss < PROMISED_MAX_LOSS, "{fraction} evicted at a loss of {loss}");
+}
