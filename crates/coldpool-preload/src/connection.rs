@@ -73,7 +73,10 @@ impl Connection {
             return create_outcome(addresses.end, State::Unsupported { reason });
         }
         if let Err(error) = self.check_service() {
-            return create_outcome(addresses.end, State::new_retry(DISCONNECTED_RETRY_DELAY, error));
+            // A service without capacity for a connection refuses it only in the mode `on`.
+            let is_out_of_capacity = error.is_out_of_capacity();
+            let state = State::new_retry(DISCONNECTED_RETRY_DELAY, error);
+            return RegistrationOutcome { end: addresses.end, state, is_out_of_capacity };
         }
         let inspection = self.lock_memory_map().inspect_prefix(addresses.clone());
         let end = match inspection {

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use coldpool_protocol::{
-    Capabilities, ClientId, HeldSegment, MAX_HELD_SEGMENTS, MemoryNeeds, PreviousState, Refusal,
-    RefusalReason, ServiceMessage, SpillPolicy, VmName,
+    Capabilities, ClientId, EvictionMode, HeldSegment, MAX_HELD_SEGMENTS, MemoryNeeds, PreviousState,
+    Refusal, RefusalReason, ServiceMessage, SpillPolicy, VmName,
 };
 use coldpool_segment::{DomainId, EncodingSet, MAX_SEGMENT_PAGES, PAGE_SIZE, get_max_segment_size};
 
@@ -181,7 +181,8 @@ impl Membership {
             Some(key) => key,
             None => {
                 context.registry.check_process_clients(pid)?;
-                if !is_reconnection {
+                // In the other modes a refused VM would run anyway, and could not report its memory.
+                if !is_reconnection && context.get_eviction_mode() == EvictionMode::On {
                     context.budget.check_new_client()?;
                 }
                 // Only a socket that shares lets an unknown client into a shared scope, and only into its own.

@@ -9,7 +9,7 @@ use coldpool_protocol::EvictionMode;
 use rustix::io::Errno;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
-use crate::pool::{MIB, Pool};
+use crate::pool::{MIB, Pool, TIMEOUT};
 use crate::program::{ADVISE, Program, VM_NAME};
 
 const ADVISE_LARGE: &str = "set_size 128; map_private; mergeable 0 128";
@@ -38,6 +38,33 @@ fn a_vm_that_does_not_fit_runs_unpooled_if_allowed_or_outside_the_mode_on() -> R
         pool.wait_for_mebibytes(VM_NAME, 0, 128)?;
     }
     Ok(())
+}
+
+#[test]
+fn a_budget_without_capacity_for_a_connection_ends_a_vm_only_in_the_mode_on() -> Result<()> {
+    let mut pool = Pool::start(96 * MIB)?;
+    // A paused VM without a record is charged by estimate, here more than the budget.
+    let mut paused_program = Program::spawn(&pool, "paused", &[])?;
+    paused_program.execute_all(&format!("{ADVISE}; {ADVISE_LARGE}"))?;
+    pool.wait_for_mebibytes("paused", 16, 128)?;
+    paused_program.process.pause()?;
+    pool.service.kill();
+    for entry in fs::read_dir(pool.service.get_runtime_directory().join("ledger"))? {
+        fs::remove_file(entry?.path())?;
+    }
+    pool.service.restart()?;
+    pool.service.wait_for_status(TIMEOUT, |status| !status.is_recovering)?;
+
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    assert!(program.execute_all(ADVISE_LARGE).is_err());
+    assert_eq!(program.process.wait_for_exit()?.code(), Some(75));
+    let log = program.process.read_log();
+    assert!(log.contains("that a client needs"), "{log}");
+
+    pool.service.send_request(&OperatorRequest::SetEvictionMode(Some(EvictionMode::Observe)))?;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all(ADVISE_LARGE)?;
+    pool.wait_for_mebibytes(VM_NAME, 0, 128).map(drop)
 }
 
 #[test]
