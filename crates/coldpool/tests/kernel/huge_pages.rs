@@ -276,13 +276,21 @@ fn hot_memory_regains_its_huge_pages_despite_pages_of_zeros() {
         let threshold = (2 * start_time.elapsed()).max(std::time::Duration::from_secs(1));
         vm.evict_all()?;
         vm.client.set_idle_threshold(Some(threshold))?;
-        run_with_background_loops(&[&touch_pages], || {
-            // A chunk that is being probed is not mapped, so each is looked for until it is found.
+        // A chunk that is being probed is not mapped, so each is looked for until it is found.
+        let wait_for_huge_pages = || {
             vm.get_region().step_by(HUGE_PAGE_SIZE).try_for_each(|start| {
                 coldpool_sim::wait_until(TIMEOUT, "a huge page", || {
                     Ok(count_pages_of_huge_folios(start..start + HUGE_PAGE_SIZE)? == SUBPAGE_COUNT)
                 })
             })
+        };
+        run_with_background_loops(&[&touch_pages], || {
+            wait_for_huge_pages()?;
+            // These splits leave the pages of zeros in RAM, mapped to the shared zero page.
+            for start in vm.get_region().step_by(HUGE_PAGE_SIZE) {
+                vm.client.evict_range(start..start + PAGE_SIZE, TIMEOUT)?;
+            }
+            wait_for_huge_pages()
         })?;
         assert!(read_memory(vm.get_region()) == expected);
         Ok(())

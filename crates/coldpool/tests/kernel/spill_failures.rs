@@ -191,8 +191,13 @@ fn measure_rewrite(vm: &mut VmHandle) -> Result<Duration> {
 fn estimate_scattered_rewrite(vm: &mut VmHandle) -> Result<Duration> {
     const SAMPLE_DIVISOR: u32 = 32;
     let (start_time, page_count) = (Instant::now(), vm.get_page_count());
-    for index in (0..page_count / SAMPLE_DIVISOR as usize).map(|index| index * 1021 % page_count) {
-        vm.execute::<()>(&Command::Rewrite { pages: index..index + 1, class: PageClass::Random })?;
+    let sample = (0..page_count / SAMPLE_DIVISOR as usize).map(|index| index * 1021 % page_count);
+    // A round trip per page would inflate the estimate.
+    for indexes in sample.collect::<Vec<_>>().chunks(64) {
+        for &index in indexes {
+            vm.send_command(&Command::Rewrite { pages: index..index + 1, class: PageClass::Random })?;
+        }
+        indexes.iter().try_for_each(|_| vm.receive_reply::<()>(TIMEOUT))?;
     }
     Ok(start_time.elapsed() * SAMPLE_DIVISOR)
 }
