@@ -23,6 +23,8 @@ pub struct WrongRead {
 struct PageModel {
     digest: PageDigest,
     previous_digest: PageDigest,
+    /// The latest content other than zeros that was discarded since the last write of the whole page.
+    discarded_digest: Option<PageDigest>,
     change_time: Option<Duration>,
     read_time: Option<Duration>,
 }
@@ -36,7 +38,13 @@ impl HistoryChecker {
     /// Models `page_count` pages that start as zeros.
     pub fn new(page_count: usize) -> Self {
         let digest = PageDigest::compute(&[0; PAGE_SIZE]);
-        let page = PageModel { digest, previous_digest: digest, change_time: None, read_time: None };
+        let page = PageModel {
+            digest,
+            previous_digest: digest,
+            discarded_digest: None,
+            change_time: None,
+            read_time: None,
+        };
         Self { pages: vec![page; page_count], zero_digest: digest }
     }
 
@@ -47,12 +55,22 @@ impl HistoryChecker {
                     self.check_read(page_index, *digest, event.time.end)?;
                 }
             }
-            Operation::Write(digests) => self.change_pages(event, digests.len(), |index, _| digests[index]),
+            Operation::Write(digests) => {
+                for page in &mut self.pages[event.first_page..][..digests.len()] {
+                    page.discarded_digest = None;
+                }
+                self.change_pages(event, digests.len(), |index, _| digests[index]);
+            }
             &Operation::WriteFirstWord { word, page_count } => {
                 self.change_pages(event, page_count, |_, digest| PageDigest { first_word: word, ..digest });
             }
             &Operation::Discard { page_count } => {
                 let zero_digest = self.zero_digest;
+                for page in &mut self.pages[event.first_page..][..page_count] {
+                    if page.digest != zero_digest {
+                        page.discarded_digest = Some(page.digest);
+                    }
+                }
                 self.change_pages(event, page_count, |_, _| zero_digest);
             }
             Operation::ClientCall(_) => {}
@@ -79,9 +97,12 @@ impl HistoryChecker {
             page.read_time = Some(time);
             return Ok(());
         }
+        // A store to the first word may have changed the stale page since.
+        let is_discarded_content =
+            page.discarded_digest.is_some_and(|discarded| discarded.remainder_hash == digest.remainder_hash);
         let description = if digest == self.zero_digest {
             "zeros"
-        } else if digest == page.previous_digest && page.digest == self.zero_digest {
+        } else if is_discarded_content {
             "its content from before a discard"
         } else if digest == page.previous_digest {
             "its content from before the last write"
@@ -148,6 +169,24 @@ mod tests {
         for (change, read_byte, expected) in cases {
             let operations =
                 [Operation::Write(compute_digests(1)), change, Operation::Read(compute_digests(read_byte))];
+            assert_eq!(find_wrong_read(operations), Some(expected));
+        }
+    }
+
+    #[test]
+    fn discarded_content_is_named_until_the_whole_page_is_written() {
+        let cases = [
+            (Operation::Discard { page_count: 1 }, "its content from before a discard"),
+            (Operation::WriteFirstWord { word: 7, page_count: 1 }, "its content from before a discard"),
+            (Operation::Write(compute_digests(2)), "neither its current nor its previous content"),
+        ];
+        for (change, expected) in cases {
+            let operations = [
+                Operation::Write(compute_digests(1)),
+                Operation::Discard { page_count: 1 },
+                change,
+                Operation::Read(compute_digests(1)),
+            ];
             assert_eq!(find_wrong_read(operations), Some(expected));
         }
     }
