@@ -1,5 +1,7 @@
 //! A workload of racing guest threads and evictions, which records every operation for a checker outside the VM.
 
+mod discard_race;
+
 use std::io::{self, BufWriter, Read, Write};
 use std::ops::Range;
 use std::os::unix::net::UnixStream;
@@ -23,8 +25,10 @@ use crate::history::{Event, Operation, PageDigest, get_monotonic_time};
 use crate::{Guest, PageClass, SyntheticContent};
 
 const GUEST_THREAD_COUNT: usize = 3;
-/// The guest threads, and one that calls the client.
-pub const RECORDED_THREAD_COUNT: usize = GUEST_THREAD_COUNT + 1;
+const CLIENT_THREAD_INDEX: usize = GUEST_THREAD_COUNT;
+pub const DISCARD_RACE_THREAD_INDEX: usize = CLIENT_THREAD_INDEX + 1;
+/// The guest threads, one that calls the client, and one that races loads with discards.
+pub const RECORDED_THREAD_COUNT: usize = DISCARD_RACE_THREAD_INDEX + 1;
 pub(crate) const ATTACH_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// In a VM's log, whether a fault or a client call found the page.
 pub const UNRESTORABLE_MESSAGE: &str = "cannot restore the page";
@@ -85,6 +89,17 @@ fn write_collision(page: &mut Page, variant: u32) {
     page[64..72].copy_from_slice(opposite.map(u32::to_le_bytes).as_flattened());
 }
 
+/// Accepts the errors that a round can cause: an exhausted allowance and a damaged spill file.
+fn check_client_result(result: Result<(), Error>) -> Result<()> {
+    match result {
+        // The harness decides from the log whether this VM may have lost a page.
+        Err(error @ Error::Unrestorable(_)) => eprintln!("{UNRESTORABLE_MESSAGE}: {error}"),
+        Err(error) if Errno::from_raw_os_error(error.get_errno()) != Errno::NOMEM => return Err(error.into()),
+        _ => {}
+    }
+    Ok(())
+}
+
 struct Recorder<'a> {
     load: &'a RecordedLoad,
     memory: &'a GuestMemory,
@@ -117,6 +132,7 @@ impl RecordedLoad {
                 scope.spawn(move || recorder.run_guest_thread(thread_index).expect("a guest thread failed"));
             }
             scope.spawn(|| recorder.run_client_thread(client).expect("a client call failed"));
+            scope.spawn(|| recorder.run_discard_race_thread(client).expect("a discard race failed"));
             let is_timeout = |error: io::Error| {
                 matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted)
             };
@@ -140,7 +156,7 @@ impl Recorder<'_> {
     fn get_phase(&self) -> Phase {
         #[expect(clippy::cast_possible_truncation, reason = "the quotient is rounded down on purpose")]
         let phase_index = self.start.elapsed().div_duration_f64(PHASE_DURATION) as u64;
-        let generator = &mut self.create_generator(RECORDED_THREAD_COUNT as u64 + phase_index);
+        let generator = &mut self.create_generator(CLIENT_THREAD_INDEX as u64 + 1 + phase_index);
         let class = *PageClass::ALL.choose(generator).expect("there are classes");
         Phase {
             window: choose_range(generator, &self.all_pages, usize::MAX),
@@ -201,7 +217,7 @@ impl Recorder<'_> {
     }
 
     fn run_client_thread(&self, client: &Client) -> Result<()> {
-        let generator = &mut self.create_generator(GUEST_THREAD_COUNT as u64);
+        let generator = &mut self.create_generator(CLIENT_THREAD_INDEX as u64);
         while !self.is_stopping.load(Ordering::Relaxed) {
             let choice = generator.random_range(0..16);
             let pages = match choice {
@@ -209,20 +225,12 @@ impl Recorder<'_> {
                 1..6 => self.get_phase().window,
                 _ => choose_range(generator, &self.all_pages, usize::MAX),
             };
-            self.record_event(GUEST_THREAD_COUNT, pages.start, || {
+            self.record_event(CLIENT_THREAD_INDEX, pages.start, || {
                 let addresses = self.memory.get_addresses(pages.clone());
-                let result = match choice {
+                check_client_result(match choice {
                     15 => client.restore_range(addresses),
                     _ => client.evict_range(addresses, EVICTION_TIMEOUT).map(drop),
-                };
-                match result {
-                    // The harness decides from the log whether this VM may have lost a page.
-                    Err(error @ Error::Unrestorable(_)) => eprintln!("{UNRESTORABLE_MESSAGE}: {error}"),
-                    Err(error) if Errno::from_raw_os_error(error.get_errno()) != Errno::NOMEM => {
-                        return Err(error.into());
-                    }
-                    _ => {}
-                }
+                })?;
                 Ok(Operation::ClientCall(Box::new(client.get_statistics())))
             })?;
             thread::sleep(Duration::from_millis(generator.random_range(0..40)));
@@ -236,6 +244,11 @@ impl Recorder<'_> {
 
     fn read_pages(&self, thread_index: usize, pages: Range<usize>) -> Result<()> {
         let _guards: Vec<_> = self.get_locks(&pages).iter().map(RwLock::read).collect();
+        self.read_locked_pages(thread_index, pages)
+    }
+
+    /// The caller holds the locks of `pages`.
+    fn read_locked_pages(&self, thread_index: usize, pages: Range<usize>) -> Result<()> {
         let mut page = [0; PAGE_SIZE];
         self.record_event(thread_index, pages.start, || {
             let read_page = |page_index| {

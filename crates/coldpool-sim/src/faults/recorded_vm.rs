@@ -16,7 +16,7 @@ use tempfile::NamedTempFile;
 
 use super::checker::HistoryChecker;
 use crate::history::{Event, Operation};
-use crate::recorded_load::{RECORDED_THREAD_COUNT, RecordedLoad};
+use crate::recorded_load::{DISCARD_RACE_THREAD_INDEX, RECORDED_THREAD_COUNT, RecordedLoad};
 use crate::{Command, VmHandle};
 
 /// Sums over the histories of all VMs of a round.
@@ -25,6 +25,8 @@ pub struct HistoryTotals {
     pub admitted_vm_count: u64,
     /// Reads of a whole page.
     pub checked_read_count: usize,
+    /// Reads after a discard that raced a load. They are checked too, but do not count towards the end of a round.
+    pub discard_race_read_count: usize,
     pub written_page_count: usize,
     pub discarded_page_count: usize,
     // The clients count the rest. It shows what the round exercised, and no check depends on it.
@@ -124,10 +126,17 @@ fn check_history(
     let mut statistics = Box::default();
     totals.lock().admitted_vm_count += 1;
     while let Some(event) = Event::read_from(&mut input)? {
-        checker.apply_event(&event).context("P1 is violated")?;
+        if let Err(wrong_read) = checker.apply_event(&event) {
+            // The VM would otherwise block on the full socket, which looks like a violation of P2.
+            let _ = input.get_ref().shutdown(Shutdown::Both);
+            return Err(wrong_read).context("P1 is violated");
+        }
         progress.lock()[event.thread_index] = event.time.start;
         let mut totals = totals.lock();
         match event.operation {
+            Operation::Read(digests) if event.thread_index == DISCARD_RACE_THREAD_INDEX => {
+                totals.discard_race_read_count += digests.len();
+            }
             Operation::Read(digests) => totals.checked_read_count += digests.len(),
             Operation::Write(digests) => totals.written_page_count += digests.len(),
             Operation::WriteFirstWord { page_count, .. } => totals.written_page_count += page_count,

@@ -74,6 +74,7 @@ impl RoundReport {
         let mechanisms = [
             ("refaults during an outage", self.outage_refault_count > 0),
             ("idle tracking", self.history.probe_fault_count > 0),
+            ("discard races", self.history.discard_race_read_count > 0),
             ("failed validation", self.history.rejected_delivery_count > 0),
             ("spilling", self.history.max_vm_spilled_bytes > 0 || !spec.has_spill_directory),
             ("compaction", self.compacted_bytes > 0),
@@ -436,7 +437,12 @@ impl Round {
             match handle.receive_reply::<()>(HANG_TIMEOUT) {
                 Ok(()) => self.slots[slot_index].kill_vm()?,
                 Err(_) if handle.poll_exit()?.is_some() => self.check_stopped_vm(slot_index)?,
-                Err(error) => return Err(error).context("P2 is violated by the final read"),
+                Err(error) => {
+                    let threads = describe_threads(handle.get_pid());
+                    // A wrong read also fails the command, and is reported first.
+                    self.slots[slot_index].vm.kill()?;
+                    bail!("P2 is violated by the final read: {error:#}\n{threads}");
+                }
             }
         }
         self.report.memory = self.host.monitor.get_report()?;
