@@ -142,7 +142,43 @@ Only a handler outside both could end this, and a VM would then depend on anothe
 and registration covers whole mappings, of which a process has at most 65,530. So a first touch that readahead has not predicted costs a round trip, about 18 times
 the kernel's own fault. A huge page pays that once per 2 MiB.
 
-## A planted bug that can escape
+## A planted bug that escaped
 
-On `d83221f`, the fault round missed `load-outlives-discard` of `tools/check-planted-bugs`, which an earlier run had caught. A discard must arrive during the load of a page, so the round probably
-meets that race only by chance. It needs an action that races the two on purpose.
+On `d83221f`, the fault round missed `load-outlives-discard` of `tools/check-planted-bugs`, which an earlier run had caught. A whole discard must fit into the load of a page,
+and the page must be read before it is written or discarded again. The random operations did that only by chance.
+
+Each VM now has a thread that evicts a range, lets a second thread load it, and discards it 8 µs to 1 ms after a chosen access. It waits 3 ms before it reads the range, because a read maps zeros,
+which would keep a late stale page out. Then it rewrites the range, to keep the memory pressure. It races at most a tenth of the page rate, and its reads do not count towards the end of a round.
+
+The table has the plant on `696b44d`, with the tool's round and `--seed` from 1 up. Five rounds ran at a time on 2 cores each, or two on the same 10 cores. A round that missed took 49 to 73 s.
+
+| Workload | Cores | Caught | Seconds to a catch: median | Maximum |
+|---|--:|--:|--:|--:|
+| Random operations | 2 | 4 of 10 | 28 | 45 |
+| Random operations | 10 | 6 of 10 | 9 | 32 |
+| **With the discard races** | 2 | 20 of 20 | 6 | 17 |
+| **With the discard races** | 10 | 20 of 20 | 2 | 5 |
+
+Without the plant, 10 of 10 seeds pass on 2 cores. The new thread costs some other coverage: two seeds on 10 cores had 57 rejected deliveries instead of 80, though a fifth more refaults.
+
+### Which loads are raced
+
+A temporary log counted the plans that finished with a discarded page, in one round each:
+
+| VM size | Fault | Explicit restore | Readahead | Prefetch |
+|---|--:|--:|--:|--:|
+| 24 MiB | 25 | 8 | 0 | 0 |
+| 64 MiB | 33 | 8 | 0 | 0 |
+| 256 MiB | 17 | 6 | 14 | 0 |
+| **256 MiB, and 384 random reads precede a prefetch race** | 18 | 9 | 8 | 1 |
+
+The assumption that every round exercises readahead was wrong. Its worker takes 1 MiB, and all extra workers may take a 64th of the VM.
+Prefetching stays rare: that last round prefetched only 9 windows. All four kinds share the check that the plant removes.
+
+### Two wrong verdicts
+
+The runs of the old workload also showed two errors of the harness. Both failed the round, but with a message that the tool rejects.
+
+- The checker knew only a page's previous content. After a second discard or a store to one word, it did not recognize the discarded bytes. It now keeps their digest.
+- One of the four rounds that the table counts as not caught on 10 cores reported a hang in the final read. After a wrong read, the checker stopped reading the history, and the VM blocked on the socket.
+  Changing one word before the final read reproduced that message. The checker now closes the socket, and its verdict comes first.
