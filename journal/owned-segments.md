@@ -26,6 +26,16 @@ and the late references then count as a mismatch.
 
 The buffer limit fell from 1/16 of the VM to 1/32, so that a request and its segment are 1/64 each. VMs of 768 MiB and more are at the cap of 24 MiB either way.
 
+## Incompressible pages
+
+An `evict` of 92 MiB of random bytes on an empty host failed in half of the attempts with "the service's segments do not match", or left one segment's pages resident.
+Such segments are 0.7% larger than their pages, so the headroom stays tight throughout. There were two causes:
+
+- Between its delivery and its commit, a batch counted both as pages and as a segment, which made the client free an earlier segment. No release now begins in that interval.
+  This was the first guess, read from the source, and fixing it alone left 5 failures in 18.
+- A request reserved its segment, but not the growth of the largest segment, which the headroom also holds. The client then declined its own segment, and again on the retry.
+  Requests are now sized for both.
+
 ## Result
 
 [The benchmarks](../docs/benchmarks.md#memory-pressure) have the figures. Three guests of 300 MiB under a budget of 1 GiB, the case above, now evict 890 of 900 MiB.

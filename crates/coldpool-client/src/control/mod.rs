@@ -266,10 +266,10 @@ impl ControlThread {
             self.relocator.apply_moves(&self.shared);
             ids.clear();
         }
-        if self
-            .segment_releaser
-            .advance(&self.shared, self.session.get_delivered_segments().unwrap_or_default())
-        {
+        let delivered_ids = self.session.get_delivered_segments().unwrap_or_default();
+        // Until its commit, a batch counts both as pages and as a segment, which is no reason to free another one.
+        let may_begin = delivered_ids.is_empty() || !self.publisher.is_awaiting_answer();
+        if self.segment_releaser.advance(&self.shared, delivered_ids, may_begin) {
             self.release_segments(&[]);
         }
     }

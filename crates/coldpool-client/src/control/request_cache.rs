@@ -35,8 +35,7 @@ impl RequestCache {
         let footprint = pager.get_footprint();
         let get_owned_bytes =
             |page_count| footprint.owned_segment_bytes.map_or(0, |_| get_max_segment_size(page_count));
-        let available_bytes =
-            pager.get_available_buffer_bytes(0).min(pager.allowance.get_max_segment_reservation(&footprint));
+        let available_bytes = pager.get_available_buffer_bytes(0).min(get_max_owned_bytes(&pager, false));
         let can_reuse = !needs_reservation && get_owned_bytes(credit_pages) <= available_bytes;
         let spare_buffer =
             self.spare_buffer.take_if(|buffer| can_reuse && buffer.len() / PAGE_SIZE >= credit_pages);
@@ -99,6 +98,14 @@ impl RequestCache {
     }
 }
 
+/// The size of the largest owned segment that the client could accept as the answer to a new request.
+fn get_max_owned_bytes(pager: &Pager, needs_new_buffer: bool) -> usize {
+    let footprint = pager.get_footprint();
+    // A segment that becomes the largest counts twice against the headroom, and the previous largest only once.
+    let bytes = footprint.largest_segment_bytes.saturating_add_signed(footprint.get_segment_headroom());
+    pager.allowance.get_max_segment_reservation(&footprint).min(bytes / (2 + usize::from(needs_new_buffer)))
+}
+
 /// The number of pages, up to `credit_pages`, for which a new request and its segment fit the allowance.
 ///
 /// Both come out of the client's own allowance, so a paused client ties up no shared memory. Half of the
@@ -115,8 +122,7 @@ fn count_request_pages(pager: &Pager, credit_pages: usize, needs_reservation: bo
     }
     let page_count = credit_pages.min(available_bytes / PAGE_SIZE);
     if footprint.owned_segment_bytes.is_some() {
-        let segment_pages =
-            count_reservable_pages(pager.allowance.get_max_segment_reservation(&footprint), 0);
+        let segment_pages = count_reservable_pages(get_max_owned_bytes(pager, true), 0);
         return page_count.min(segment_pages).min(count_reservable_pages(available_bytes, PAGE_SIZE));
     }
     if !needs_reservation {

@@ -46,8 +46,10 @@ impl SegmentReleaser {
     }
 
     /// Returns true when a segment may have lost its last reference. `kept_ids` await their first one.
-    pub fn advance(&mut self, shared: &Shared, kept_ids: &[SegmentId]) -> bool {
-        self.release = self.release.take().or_else(|| begin_release(shared, kept_ids));
+    pub fn advance(&mut self, shared: &Shared, kept_ids: &[SegmentId], may_begin: bool) -> bool {
+        if may_begin && self.release.is_none() {
+            self.release = begin_release(shared, kept_ids);
+        }
         self.next_deadline = None;
         let Some(release) = &mut self.release else { return false };
         let (end_time, mut yielder) = (Instant::now() + TURN_DURATION, Yielder::default());
