@@ -4,7 +4,7 @@ use std::thread;
 
 use coldpool_protocol::footprint::get_segment_limit;
 use coldpool_protocol::{ClientMessage, ServiceMessage};
-use coldpool_testbed::{ServiceProcess, ServiceSpec, measure_memory, measure_peak};
+use coldpool_testbed::{PageClass, ServiceProcess, ServiceSpec, measure_memory, measure_peak};
 
 use crate::support::*;
 
@@ -119,14 +119,12 @@ fn vms_that_fill_a_budget_without_spill_space_evict_all_pages() {
 fn incompressible_pages_are_all_evicted_even_after_smaller_segments() {
     run_isolated(|| {
         let (mut service, vm, _) = start_isolated_vm()?;
-        let expected = generate_bytes(1, VM_BYTES);
-        write_memory(vm.get_region().start, &expected);
+        vm.get_all_pages().try_for_each(|index| vm.guest.write_page(index, PageClass::Random).map(drop))?;
         for start in (0..PAGE_COUNT / 2).step_by(256) {
             evict_with(&vm, start..start + 256, || service.serve_pages(256))?;
         }
         evict_with(&vm, vm.get_all_pages(), || service.serve_pages(PAGE_COUNT / 2))?;
         assert_eq!(vm.client.get_statistics().evicted_bytes, VM_BYTES);
-        assert!(read_memory(vm.get_region()) == expected);
-        Ok(())
+        vm.verify_all()
     });
 }
