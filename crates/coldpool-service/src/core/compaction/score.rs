@@ -6,6 +6,8 @@
 /// A scope may have this share of garbage, which makes it 1.16 times its compacted size. It is queried once its
 /// garbage may exceed that by a third. See `journal/compaction-policy.md`.
 const TOLERATED_GARBAGE_PERCENT: usize = 14;
+/// The same on a nearly full host, where a burst of refaults needs that memory. See `journal/memory-pressure.md`.
+const FULL_HOST_GARBAGE_PERCENT: usize = 5;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Score {
@@ -33,9 +35,8 @@ pub struct Tolerance {
 }
 
 impl Tolerance {
-    /// Garbage is worth half as much waiting while pages are on disk.
-    pub fn new(scope_bytes: usize, is_short_of_memory: bool) -> Self {
-        let percent = TOLERATED_GARBAGE_PERCENT / if is_short_of_memory { 2 } else { 1 };
+    pub fn new(scope_bytes: usize, is_host_full: bool) -> Self {
+        let percent = if is_host_full { FULL_HOST_GARBAGE_PERCENT } else { TOLERATED_GARBAGE_PERCENT };
         Self { percent, bytes: (scope_bytes * percent / 100).cast_signed() }
     }
 

@@ -189,7 +189,8 @@ pub fn select_sources(
         }
     }
 
-    let tolerance = Tolerance::new(scope_bytes, budget.is_short_of_memory());
+    let is_host_full = budget.is_short_of_memory() || budget.get_available_bytes() < config.budget_bytes / 8;
+    let tolerance = Tolerance::new(scope_bytes, is_host_full);
     let garbage_bytes = candidates.iter().map(|(candidate, _)| candidate.score.garbage_bytes).sum();
     let is_exceeded = tolerance.widen().is_exceeded(garbage_bytes);
     let mut sources: Vec<_> = candidates.into_iter().map(|(candidate, _)| candidate).collect();
