@@ -256,7 +256,8 @@ impl Membership {
     /// from every other VM.
     ///
     /// An allowance includes untouched pages, so the kernel cannot confirm it. But only a client that ran before
-    /// this service did can have one that the service does not know, and it was within the quota.
+    /// this service did can have one that the service does not know. Its domain was within the quota, apart from the
+    /// outputs of the compaction rounds that the earlier service did not finish.
     fn limit_previous_state(
         &self,
         key: ClientKey,
@@ -269,7 +270,9 @@ impl Membership {
         let (client, allowance_bytes) = (registry.get_client(key), budget.get_allowance_bytes(key));
         let is_claim_accepted = memory.is_hidden
             || self.earlier_processes.get(&client.pid).is_some_and(|process| process.client_count > 0);
-        let mut available_bytes = budget.get_available_quota_bytes(domain).unwrap_or(usize::MAX);
+        let excess_bytes = if is_claim_accepted { context.config.get_compaction_reserve_bytes() } else { 0 };
+        let mut available_bytes =
+            budget.get_available_quota_bytes(domain, excess_bytes).unwrap_or(usize::MAX);
         if !is_claim_accepted {
             let siblings = registry.list_process_clients(client.pid).into_iter();
             let charged_bytes =
@@ -334,7 +337,7 @@ impl Membership {
             .map(|key| budget.get_unpooled_bytes(key))
             .sum();
         let available_bytes = budget
-            .get_available_quota_bytes(client.scope.domain)
+            .get_available_quota_bytes(client.scope.domain, 0)
             .unwrap_or(if memory.is_hidden { usize::MAX } else { 0 })
             .max(memory.resident_bytes.saturating_sub(charged_bytes));
         let claimed_bytes = report.unpooled_bytes.min(budget.get_claim_limit_bytes(key));

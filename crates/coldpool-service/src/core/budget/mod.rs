@@ -517,9 +517,10 @@ impl Budget {
             .min(self.get_quota_planner(domain).map_or(usize::MAX, get_available_bytes))
     }
 
-    /// Includes what is set aside for unknown clients. `None` if the domain has no quota.
-    pub fn get_available_quota_bytes(&self, domain: DomainId) -> Option<usize> {
-        self.get_quota_planner(domain).map(|quota| quota.unknown_bytes.saturating_add_signed(quota.balance))
+    /// Includes what is set aside for unknown clients, and `excess_bytes` beyond the quota. `None` if there is no quota.
+    pub fn get_available_quota_bytes(&self, domain: DomainId, excess_bytes: usize) -> Option<usize> {
+        self.get_quota_planner(domain)
+            .map(|quota| (quota.unknown_bytes + excess_bytes).saturating_add_signed(quota.balance))
     }
 
     /// Whether some VM has pages on disk or is about to, so that garbage is no longer worth keeping.
