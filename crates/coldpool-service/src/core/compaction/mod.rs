@@ -161,7 +161,7 @@ impl Compaction {
             }
         }
         while let Some(scope) = context.store.pop_changed_scope() {
-            self.examination_times.set_earliest(scope, context.now + EXAMINATION_DELAY);
+            self.examination_times.set_earliest(scope, context.now + Duration::from_millis(read_variable("EXAMINATION_DELAY_MS", 300) as u64));
         }
         while let Some(scope) = self.examination_times.pop_expired(context.now) {
             self.enqueue_scope(scope);
@@ -369,4 +369,8 @@ fn plan_round(
         max_segment_bytes,
     };
     (count > 0 && (is_complete || is_alone || available_bytes >= reserve_bytes / 2)).then_some(plan)
+}
+
+fn read_variable(name: &str, default: usize) -> usize {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap())
 }

@@ -39,6 +39,11 @@ impl Tolerance {
         Self { percent, bytes: (scope_bytes * percent / 100).cast_signed() }
     }
 
+    pub fn limit(self, scope_bytes: usize, percent: usize) -> Self {
+        let percent = percent.min(self.percent);
+        Self { percent, bytes: (scope_bytes * percent / 100).cast_signed() }
+    }
+
     /// The tolerance for estimates. It is wider, so that a query is not followed by the next at once.
     pub fn widen(self) -> Self {
         Self { bytes: self.bytes + self.bytes / 3, ..self }

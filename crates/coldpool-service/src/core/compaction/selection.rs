@@ -189,7 +189,10 @@ pub fn select_sources(
         }
     }
 
-    let tolerance = Tolerance::new(scope_bytes, budget.is_short_of_memory());
+    let mut tolerance = Tolerance::new(scope_bytes, budget.is_short_of_memory());
+    if budget.get_available_bytes() < config.budget_bytes / 4 {
+        tolerance = tolerance.limit(scope_bytes, super::read_variable("FULL_GARBAGE_PERCENT", 14));
+    }
     let garbage_bytes = candidates.iter().map(|(candidate, _)| candidate.score.garbage_bytes).sum();
     let is_exceeded = tolerance.widen().is_exceeded(garbage_bytes);
     let mut sources: Vec<_> = candidates.into_iter().map(|(candidate, _)| candidate).collect();
