@@ -81,7 +81,7 @@ A bound on the time beyond the VM's CPU time would accept a busy retry, as a rev
 
 | Failure | Cause |
 |---|---|
-| Two evictions ended early | Probably `EBUSY` from sealing a segment, which ends an eviction. Eight traced runs did not reproduce it. The service now retries for up to 3 s. That blocks its event loop, as a swap-in of its own memory does, so sealing should move to a worker |
+| Two evictions ended early | Probably `EBUSY` from sealing a segment, which ends an eviction. Eight traced runs did not reproduce it. The service now retries for up to 3 s. That blocked its event loop, so since `d8b13d4` a thread of its own seals |
 | Hot memory did not regain its huge pages | Refaults slowed a pass to 3 to 25 s, at a threshold of 1 s, so the memory kept turning cold. The test now derives its threshold from such a pass. [Scan detection](running-guests.md#detecting-scans) ended that cycle only slowly, and counting prefetched pages did not help. The earlier backoff was not run under that load |
 
 `1bed4d4` passed 194 of 195 with six hosts, in 35 minutes. In the other task the test passed, and then its runner, which has no client, got `EFAULT` from writing its log to 9p.

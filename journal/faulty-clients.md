@@ -41,6 +41,10 @@ The choice uses the search that the service already makes at its start. Only a c
 can hold something that the service does not know. So it counts the marker threads of every socket, since a jailed
 client knows another path, and believes one `Hello` for each. No honest client is cut, and a lie needs a restart.
 
+The quota still caps such a claim, on the assumption that a domain is always within it. The simulation refuted that, once a delay in sealing changed its schedules: after a lost ledger,
+the last client of a domain at its quota was charged 106,148 bytes less than it held, for good. The outputs of a compaction round are outside the quota, and holders keep them when the service dies.
+The cap now includes compaction's reserve (`da43ea9`), and 400 more seeds pass. A round can also borrow free budget beyond that reserve, so the cap is not exact.
+
 Unpooled memory has no such evidence. Without a quota it is now charged as it becomes resident, measured once a second.
 The cost is that a host without a spill directory can admit a VM into room that an unpooled guest touches later.
 
