@@ -53,6 +53,31 @@ All runs had 8 virtual cores and Linux 7.3. `longrun pressure --vms 100 --vm-mib
 The peak misses the target of 1.25 in two runs, and meets it by less than 1% in those of `bb1392d`, which changed nothing in compaction's policy. The lower tolerance did not change it, and was dropped.
 The roofline is 1.25: a move brings back 11.1% of each VM, a fifth of its evicted 55.5%, so even a pool without garbage reaches that ratio unless compaction works during the seconds of the move.
 
+### Less garbage on a full host
+
+Three more runs, of `e18d5c3`, all missed, with 1.256, 1.268 and 1.272: those of `bb1392d` had been luck, and one run had been too few to drop the lower tolerance.
+`f50f967` switches it for a host with less than a quarter of its budget available, and also the delay before a scope is examined. Two runs each at 1.4, on ten machines:
+
+| Tolerated garbage | Delay, ms | Pool, peak | Spilled, % of the budget |
+|--:|--:|---|---|
+| 14% | 100 | 1.245, 1.240 | 0, 0 |
+| 10% | 300 | 1.234, 1.221 | 0.004, 0 |
+| 7% | 300 | 1.254, 1.192 | 0, 0 |
+| 7% | 100 | 1.237, 1.215 | 0.001, 0.034 |
+| 4% | 300 | 1.203, 1.172 | 0.065, 0.052 |
+
+`b35ea2c` tolerates 5% once less than an eighth is available. Other hosts keep 14%, because a lower tolerance copies more; how much more was not measured.
+
+| Build | Overcommit | Runs | Pool, mean | Pool, peak | Spilled, % of the budget |
+|---|--:|--:|---|---|---|
+| `9749040` | 1.4 | 10 | 1.09 to 1.14 | 1.17 to 1.23 in eight, **1.256, 1.261** | At most 0.073 |
+| `9749040` | 1.7 | 8 | 1.06 to 1.08 | 1.11 to 1.14 | At most 0.018 in seven, **0.20** |
+| `f50f967`, at 14% and 300 ms | 1.7 | 6 | 1.06 to 1.08 | 1.12 to 1.15 | At most 0.008 |
+
+If kept copies count as garbage, the peaks at 1.4 are 1.18 to 1.30, and three exceed 1.25. Neither tolerance meets both targets in every run, and the peak's target is at the roofline above.
+Both runs that spilled over 0.1% had a lower tolerance, perhaps because rounds then compete with compression for the workers; that was not traced.
+The lower one stays: it meets the peak's target in most runs, and 0.2% of this budget is 15 MiB.
+
 ## A spike
 
 `longrun spike --vms 100 --vm-mib 128`, p99 in ms. Each VM holds the same 128 MiB, sampled in pieces of 2 MiB from the eight Debian 13 guests of the mixed corpus, with a
