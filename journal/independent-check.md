@@ -7,6 +7,80 @@ neither built a second check from the documents: a C program on the public API, 
 that replays each VM's record. It shares no code with the harness and is not in the repository. Another such model reviewed
 every change since 0.1.0, extended the check, and repeated it; so did a third after `716a98d`, and a fourth after `8964a55`. A fifth wrote a new check for release 0.2,
 from the documents alone, because the earlier one was lost. The sections from [Release 0.1](#release-01) on describe the earlier one.
+A sixth model wrote [a third check](#after-696b44d), because the second was lost too.
+
+## After `696b44d`
+
+### Method
+
+The method is that of [release 0.2](#release-02), in new code, with these differences:
+
+- The record's unit is half a page, so a write also tests the half that it leaves. Another thread faults on pages while they are discarded.
+- The spill disk is a loop device over FUSE, with ext4 or btrfs. Its reads can hang or fail too, and a failed disk is replaced by a reload.
+- Two profiles are new: `large`, with about 50 isolated VMs at twice a budget of 2 GiB, and `sparse`, whose slow guests cause rechecks. A traced build of `548bf81` ran 171 of those in 11 of 12 VMs.
+- The limits were set before the first run: 5 s for an access, 25 s with a full or failed disk, and 120 s for a pass of all VMs over their memory.
+
+The check reported each of six planted bugs: a kept page of which only half is compared, no spilling without a service, ignored isolation,
+ignored authentication of spilled pages, grants that count 1.5 times, and ledger records that are never removed.
+
+### Result
+
+19 runs on `9749040` with new seeds, most with 100 s of failures. Up to five shared 8 cores. They admitted 256 stand-in VMs, failed the service 194 times and the disk 13 times,
+killed or paused a VM 238 times, and changed a base 27 times. **Five runs reported a violation:** three for findings below, and two that are attributed to the check's mistakes.
+
+| Promise | Observed |
+|---|---|
+| P1 | 168 million reads of half a page, none wrong |
+| P2 | The longest access took 1.9 s with a healthy or full disk, 2.9 s with a failed one, and 0.7 s beyond a hang. Two passes in `large` exceeded 120 s |
+| P3 | 86,266 segments, 25 bases and 3,828 samples of spill files scanned. None had another trust domain's content or, on disk, plaintext |
+| P4 | 25 VMs stopped, each with a `coldpool:` line: 4 with a damaged spill file and 21 with a failed disk |
+| P5 | The kernel's peak was 98.8% of the budget |
+| No leak | No segment, allowance, base, ledger record or descriptor remained, and no thread after 59 calls of `coldpool_close` |
+| QEMU 7.2 with TCG | 5 precopy and 5 postcopy migrations, 8 of them with the service killed or paused: 12.7 million reads |
+| KVM in the emulated host | One precopy, and one postcopy with the service killed: 249,000 reads. In a third run the full host refused the destination |
+
+Earlier runs on `696b44d`, `548bf81` and `e18d5c3` checked over 200 million reads, none wrong. Their longest access with a failed disk took 20.2 s.
+
+### Findings
+
+| Finding | State at `9749040` |
+|---|---|
+| **A VM that starts while the service is down can lock itself and all new VMs out.** The service charges it as an unknown client. If that fills the budget, it refuses the VM's first `Hello`, which alone would remove the charge. Reproduced with a QEMU of 300 MiB and a budget of 512 MiB | Open |
+| A postcopy destination on a full host stayed unpooled, though charged, for over a minute. By the source, admission does not credit the requester's own unpooled memory | Open; seen once |
+| In `large`, a pass over 4 GiB exceeded 120 s, once with the service and once without. Two earlier runs did too. No access in those runs took over 3.8 s; the slow disk and saturated cores are the likely cause | Open; not traced |
+| `coldpool_evict_range` returned 306 for 300 pages. By the source, a page that returns from the disk is counted again | Open; seen once |
+| With the budget exactly full, `coldpool run` started any VM, unpooled and uncharged | Fixed in `37e7e64` |
+| `evict` of incompressible pages failed with "the service's segments do not match the VM's pages", in 3 of 6 attempts on an empty host. The client declined a segment that became its largest | Fixed in `13b5707` |
+| Isolated VMs stay at 204 segments with a full budget of 2 GiB, and `compact` can take over 90 s | Documented |
+| A restored VM spills again on an overcommitted host | Documented |
+| A VM that is paused across a restart counts towards `max_overcommit` only with its allowance: 2.24 times were admitted with a limit of 2 | Documented |
+| A new `spill_dir` does not help a VM with a page on the failed disk | Documented |
+
+### The check's mistakes
+
+- Concurrent services had the same socket path in different mount namespaces, so each charged the other's VMs as unknown clients.
+- One TCG guest died of a double fault right after a `CMPXCHG16B`, with a pointer in its flags, which is [the emulator's bug](emulated-host.md). A run without that instruction passed.
+- It reported 890 MiB as leaked on btrfs, where no process held a file, without waiting for a commit. A run that synchronized the file system first passed.
+- Its guard against filling the wrong disk refused btrfs, whose `st_dev` is anonymous.
+- It applied a healthy disk's limit to VMs that still had pages on a replaced one, and expected `set` not to wait for the VM.
+- Two paused VMs died of `SIGHUP` at the moment when the shell that had started their runs exited.
+- Three early KVM runs did not finish: the emulator lacked a core of its own for part or all of them.
+
+No second model has reviewed these corrections.
+
+### Changed tests
+
+No test was weakened between `696b44d` and `9749040`. Two earlier changes were compared with their predecessors by mutation, one run each on saturated cores.
+
+| Test | Review |
+|---|---|
+| The bound beside a damaged disk | **Weaker than the original 30 s.** Both fail when grants are delayed or each fault sleeps 3 ms. Only the original fails when each fault spins 3 ms, also after `548bf81` |
+| `hot_memory_regains_its_huge_pages_despite_pages_of_zeros` | As strict. Both fail without the collapse. On Linux 7.3 neither fails without `unshare_page`, also after `548bf81` |
+
+### Not covered
+
+The [earlier gaps](#not-covered) remain, apart from hanging reads, a full btrfs and up to 50 VMs. For QEMU guests, P5 is a lower bound and accesses are not timed.
+The unchanged packaged configuration ran without memory pressure. No run was shown to reach the claim at a quota that `da43ea9` changed.
 
 ## Release 0.2
 
