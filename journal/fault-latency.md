@@ -246,3 +246,81 @@ All phases ran once with `f7d34b6`, on 8 shared cores with Linux 7.3 and slices 
 | Service stopped | 602 / 1,040 (516 / 856) | 786 / 1,638 (259 / 725) |
 | Service killed | 664 / 1,262 (354 / 668) | 713 / 1,655 (244 / 713) |
 | Service restarted | 1,171 / 2,490 (598 / 1,630) | 1,012 / 2,916 (412 / 1,442) |
+
+## Scheduling in a storm
+
+No variant below was adopted. The one that removes the tail is unsafe, and its safe part cost a tenth of the storm's throughput.
+
+### The cause
+
+The guess was that guests wait behind the storm's threads. A trace of 2 s (`perf record -e sched:sched_switch -e sched:sched_wakeup`, 10 shared cores, Linux 7.3) showed otherwise.
+Of 77,323 wake-ups of guest threads, 611 waited over 1 ms for a core; of 40,138 wake-ups of fault workers, 11 did.
+
+| Threads | Share of all cores' time | Share of those 611 waits |
+|---|--:|--:|
+| Fault workers | 21% | 43% |
+| Other guest threads | 11% | 22% |
+| Control threads of the storm's VMs | 17% | 18% |
+| The service's encoders | 38% | 5% |
+
+So guests and fault workers queue on a few cores, while encoders occupy the others. Probably a waking thread finds no idle core, and stays beside its waker.
+A core that runs only `SCHED_IDLE` threads counts as idle for that choice.
+
+### Variants
+
+Commit `cc657b1` switches them at run time. The dumps were pieces of `/usr`, without bases. Three hosts of 10 cores each ran side by side on 32 reserved cores with Linux 6.18, so each cell has three simultaneous runs.
+The rows are in the order of time. The first and last two show a drift of a factor of two or more, which hides any small gain.
+
+| Variant | p99 from arrival, µs | Storm, GiB/s |
+|---|---|---|
+| Floor | 3,424, 2,998, 3,620 | 0.56, 0.50, 0.58 |
+| Unchanged | 3,440, 3,604, 4,259 | 0.58, 0.60, 0.56 |
+| Fault workers at nice -10 | 2,703, 2,342, 2,244 | 0.59, 0.58, 0.58 |
+| At nice -5 | 2,539, 2,785, 2,490 | 0.61, 0.59, 0.62 |
+| At nice 0 | 2,457, 1,761, 1,892 | 0.64, 0.73, 0.71 |
+| Under `SCHED_FIFO` | 5,046, 3,801, 2,359 | 0.42, 0.42, 0.43 |
+| Slices of 10 ms for the clients' background threads, and no delay after a long yield | 1,548, 1,867, 1,548 | 0.70, 0.69, 0.73 |
+| Those slices, and `SCHED_BATCH` for all background threads | 1,507, 2,129, 1,785 | 0.71, 0.65, 0.64 |
+| **`SCHED_IDLE` for all background threads** | 643, 655, 692 | 0.70, 0.51, 0.59 |
+| One sleep of 200 µs after each fault | 1,990, 2,195, 1,679 | 0.64, 0.66, 0.66 |
+| Slices of 10 ms, no delay, and nice -5 | 1,925, 1,548, 1,646 | 0.71, 0.73, 0.76 |
+| Slices of 10 ms, no delay, and `SCHED_FIFO` | 4,980, 6,455, 12,976 | 0.42, 0.45, 0.49 |
+| Unchanged | 2,007, 1,966, 1,720 | 0.61, 0.62, 0.65 |
+| Floor | 1,138, 819, 1,187 | 0.71, 0.66, 0.61 |
+
+`SCHED_IDLE` meets even the goal of 1 ms. But the clients' threads take the lock that faults need, and [would starve with it](yielding-to-faults.md) on a busy host.
+The delay after a long yield is what keeps background work alive on such a host, which these runs did not include.
+
+### `SCHED_IDLE` for the encoders alone
+
+In `fd5a8f1`, a monitor thread gives the encoders that policy, and takes it back for 400 ms whenever they get less than a tenth of a core each. It alternated with its parent, `13b5707`.
+A `spike` ran on other cores, and the hypervisor was overloaded: the virtual cores waited for it as the last row shows.
+
+| Measure | `13b5707` | `fd5a8f1` |
+|---|---|---|
+| Storm on 10 cores: p99 from arrival, µs | 7,373, 3,342, 2,933 | 2,490, 2,441, 1,122 |
+| Its floor | 3,260, 9,437, 2,736 | 4,882, 4,030, 573 |
+| That storm, GiB/s | 0.60, 0.66, 0.68 | 0.56, 0.55, 0.61 |
+| Row `storm` on 14 cores, mean of two, GiB/s | 0.48, 0.85, 0.85 | 0.91, 0.72, 1.12 |
+| Wait for the hypervisor in 171 s, s | 1,130, 380, 372 | 344, 778, 128 |
+
+The tail is shorter in every pair, but the floor varies by more, and the storm beside the faults is 7 to 17% slower. It is the best candidate for another attempt, which needs a quiet machine and a run beside CPU-bound guests.
+
+### The same switches at 200,000 faults/s
+
+`cc657b1` on 32 reserved cores, with the same dumps. The list ran twice on one fleet, and again the drift exceeds the differences. No variant reaches the full Zipf rate, or comes within 1 ms of the uniform floor.
+
+| Variant | Uniform: access p99, µs | Zipf: thousands of reads/s | Zipf: access p99, µs |
+|---|---|---|---|
+| Floor, once | 647 | 200 | 602 |
+| Unchanged | 12,189, 3,997 | 168, 170 | 2,719, 1,826 |
+| A second fault worker only above 1,000 refaults/s | 7,110, 3,981 | 168, 159 | 2,293, 1,564 |
+| No polling | 8,159, 3,391 | 145, 151 | 2,039, 1,515 |
+| Nice -10 | 6,324, 3,801 | 189, 177 | 1,671, 1,335 |
+| Nice 0 | 9,633, 6,193 | 146, 193 | 2,023, 1,458 |
+| A slice of 1 ms | 6,619, 4,046 | 177, 173 | 1,884, 1,892 |
+| `SCHED_FIFO` | 21,102, 8,290 | 143, 140 | 2,260, 2,654 |
+| The first two, and nice -5 | 2,260, 7,798 | 168, 160 | 1,114, 1,384 |
+
+Polling gains about 14% of the Zipf rate even on a saturated host. A profile on shared cores is flat: the largest symbol, zstd's sequence decoder, has 11% of the fault workers' time.
+Fewer system calls and a smaller decoder state were not tried.
