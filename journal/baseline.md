@@ -91,6 +91,42 @@ Those have no bases, and isolate through one domain per VM. In the first run of 
 
 One more run of `957fa1c` had all phases, pinned and unpinned. The access p99 was at most 0.50 ms, and 0.37 ms with the service killed. From arrival it was at most 0.68 ms, except for 1.7 ms on a busy host.
 
+### The release commit
+
+`9749040` alternated with both in the same way, on a new build of the corpus (8,263 MiB). It has two runs, because the time limit of the measurement ended before its third.
+The virtual cores waited 152, 2 and 11 s for the hypervisor in the rounds of the old programs, and 78 and 42 s in those of `9749040`.
+
+| Measure | `bfb00e7` | `ff33910` | `9749040` |
+|---|---|---|---|
+| Net ratio, isolated with bases: first pass, settled | | | 4.47, 5.34 |
+| The same without a base | 2.86, 3.42 | 2.85, 3.41 | 2.74, 3.41 |
+| The same in one domain | 4.69, 6.15 | 4.68, 6.13 | 4.66, 6.09 |
+| CPU-s to evict and settle a GiB, with bases | | | 30.3, 27.1 |
+| The same without a base | 46.3, 39.6, 41.8 | 42.6, 38.6, 38.2 | 40.2, 35.2 |
+| Storm on 16 cores, GiB/s, with bases | | | 2.62, 2.69 |
+| The same without a base | 1.54, 1.91, 1.85 | 2.09, 2.54, 2.57 | 2.46, 2.43 |
+| The same in one domain | 1.42, 1.78, 1.75 | 2.57, 3.21, 3.05 | 2.83, 3.15 |
+| 200 VMs, idle host: mean access time above the floor, µs | 141, 124, 114 | 140, 111, 128 | 68, 66 |
+| The same, p99 | 496, 434, 422 | 498, 383, 440 | 291, 274 |
+| The same in a storm, p99 from arrival | 2,408, 1,008, 1,114 | 1,573, 1,352, 1,155 | 618, 618 |
+| 16 random readers, 16 cores: thousands of faults/s | | 17.5, 18.1, 15.2 | 78.3, 67.7 |
+
+The other rows ran only with `9749040`. The two spikes ran at the same time, on 8 cores each.
+
+| Measure | `9749040` | Its floor |
+|---|---|---|
+| A storm on 10 cores: p99 from arrival, µs | 1,679, 3,178 | 827, 754 |
+| 1,000 VMs, uniform, at the full rate: access p99, µs | 5,439, 4,882 | 614, 737 |
+| 1,000 VMs, Zipf: thousands of reads/s | 161, 161 | |
+| The same, access p99, µs | 1,737, 1,679 | 389, 475 |
+| One reader in order, MiB/s | 468, 451 | |
+| The slowest other count | 557, 491 | |
+| A spike at 1.7 times the budget: p99, ms | 0.92, 0.72 | |
+| The same with the service dead | 0.64, 0.51 | |
+| Beside a disk of 200 IOPS: p99, ms | 0.21, 0.26 | 0.14, 0.21 without disk faults |
+
+A spike of `cc657b1` on pieces of `/usr` without a base, also on 8 reserved cores, had 1.20, 2.39 and 0.75 ms. So the limit of 2 ms does not hold for every content.
+
 ## Against KSM and zram
 
 Three runs of the `peer` row at `0adec85`, on 8 cores of shared hosts, one domain:
