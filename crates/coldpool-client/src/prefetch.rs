@@ -109,6 +109,10 @@ impl Prefetcher {
         level >= threshold
     }
 
+    pub fn has_high_rate(&self, now: Instant) -> bool {
+        self.drain_time.is_some_and(|time| time > now + 16 * STALL_INTERVAL)
+    }
+
     /// The number of workers that the windows can keep busy.
     pub fn count_useful_workers(&self, worker_limit: usize) -> usize {
         self.active_windows.len() + self.count_claimable_windows(worker_limit)

@@ -9,6 +9,8 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{io, ptr};
 
+use crate::experiment::get_parameter;
+
 const STACK_SIZE: usize = 512 << 10;
 
 /// Spawns a thread that receives none of the host program's signals and aborts the process if it panics:
@@ -172,13 +174,39 @@ fn request_scheduling(nice: Option<i32>, slice_nanoseconds: u64) {
 
 /// Returns whether the kernel accepted the parameters.
 fn set_scheduling(nice: i32, slice_nanoseconds: u64) -> bool {
+    set_policy(libc::SCHED_OTHER, nice, slice_nanoseconds)
+}
+
+fn update_policy(policy: (i32, i32, u64)) {
+    thread_local!(static CURRENT: std::cell::Cell<(i32, i32, u64)> = const { std::cell::Cell::new((0, 0, 0)) });
+    if CURRENT.replace(policy) != policy {
+        set_policy(policy.0, policy.1, policy.2);
+    }
+}
+
+/// Parameter 0: nice above -20. 1: slice above 100 µs. 2: `SCHED_FIFO`.
+pub fn update_fault_policy() {
+    update_policy((get_parameter(2), get_parameter(0) - 20, (100 + get_parameter(1)) as u64 * 1000));
+}
+
+/// Parameter 6: slice of client threads in ms. 7: nice. 8: policy of encoders. 9: policy of client threads.
+fn update_background_policy() {
+    thread_local!(static IS_ENCODER: bool = thread::current().name() == Some("coldpool-encode"));
+    update_policy(if IS_ENCODER.with(|value| *value) {
+        (get_parameter(8), get_parameter(7), 10_000_000)
+    } else {
+        (get_parameter(9), get_parameter(7), get_parameter(6) as u64 * 1_000_000)
+    });
+}
+
+fn set_policy(policy: i32, nice: i32, slice_nanoseconds: u64) -> bool {
     let attributes = libc::sched_attr {
         size: 0,
-        sched_policy: libc::SCHED_OTHER.cast_unsigned(),
+        sched_policy: policy.cast_unsigned(),
         // Threads that this one spawns get the default parameters.
         sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
         sched_nice: nice,
-        sched_priority: 0,
+        sched_priority: u32::from(policy == libc::SCHED_FIFO),
         sched_runtime: slice_nanoseconds,
         sched_deadline: 0,
         sched_period: 0,
@@ -210,10 +238,14 @@ impl Yielder {
     pub fn yield_if_due(&mut self) {
         let start = Instant::now();
         if start >= self.next_yield {
-            thread::yield_now();
+            update_background_policy();
+            // Parameter 10: 1 never delays a yield, 2 never yields.
+            if get_parameter(10) != 2 {
+                thread::yield_now();
+            }
             let duration = start.elapsed();
             self.next_yield =
-                start + duration + if duration > Self::LONG_YIELD { duration / 4 } else { Self::INTERVAL };
+                start + duration + if duration > Self::LONG_YIELD && get_parameter(10) == 0 { duration / 4 } else { Self::INTERVAL };
         }
     }
 }

@@ -55,6 +55,8 @@ impl Pager {
     fn needs_worker(&mut self, kind: WorkerKind, now: Instant) -> bool {
         let [fault_count, disk_fault_count] = self.faults.count_outstanding();
         let useful_count = match kind {
+            // Parameter 4: further fault workers start only above 1,000 refaults/s.
+            WorkerKind::Fault if coldpool_linux::experiment::get_parameter(4) == 1 && !self.prefetcher.has_high_rate(now) => 1,
             WorkerKind::Fault => fault_count.min(self.workers.cpu_count).min(MAX_FAULT_WORKER_COUNT),
             WorkerKind::Disk => disk_fault_count,
             WorkerKind::Readahead => {

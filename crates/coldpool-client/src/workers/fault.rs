@@ -9,6 +9,7 @@ use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 use std::{io, iter, thread};
 
+use coldpool_linux::experiment::get_parameter;
 use coldpool_linux::mapping::collapse_huge_pages;
 use coldpool_linux::thread::request_low_latency;
 use coldpool_linux::userfaultfd::{Event, MAX_EVENTS_PER_READ};
@@ -114,7 +115,9 @@ impl FaultWorker {
         request_low_latency();
         let mut idle_time = Instant::now();
         while !self.shared.is_shut_down() {
-            let should_spin = idle_time.elapsed() < SPIN_DURATION;
+            coldpool_linux::thread::update_fault_policy();
+            // Parameter 3: 1 never polls, 2 polls without yielding.
+            let should_spin = idle_time.elapsed() < SPIN_DURATION && get_parameter(3) != 1;
             let wake_time = self.resolve_faults();
             idle_time = Instant::now();
             if !self.wait_for_work(wake_time, should_spin.then_some(idle_time + SPIN_DURATION)) {
@@ -135,7 +138,13 @@ impl FaultWorker {
             if poller.wait_for_event(Some(Duration::ZERO)) {
                 return true;
             }
-            thread::yield_now();
+            if get_parameter(3) != 2 {
+                thread::yield_now();
+            }
+        }
+        // Parameter 5: one short sleep, in µs.
+        if get_parameter(5) > 0 && poller.wait_for_event(Some(Duration::from_micros(get_parameter(5) as u64))) {
+            return true;
         }
         poller.wait_for_event(self.idle_timeout)
     }

@@ -53,6 +53,34 @@ pub fn describe_runs(floor: &LoadRun, coldpool: &LoadRun) -> Record {
     }
 }
 
+/// Selects each variant of `COLDPOOL_VARIANTS`, such as `0=20,3=1`, and prints what `measure` returns.
+pub fn run_variants(mut measure: impl FnMut(Handler) -> Result<String>) -> Result<bool> {
+    use std::sync::atomic::Ordering::Relaxed;
+    let Ok(variants) = std::env::var("COLDPOOL_VARIANTS") else { return Ok(false) };
+    let parameters = *coldpool_linux::experiment::PARAMETERS;
+    for variant in variants.split_whitespace() {
+        for (index, value) in variant.split(',').filter_map(|pair| pair.split_once('=')) {
+            parameters[index.parse::<usize>()?].store(value.parse()?, Relaxed);
+        }
+        println!("@{variant} {}", measure(if variant.starts_with("floor") { Handler::Floor } else { Handler::Coldpool })?);
+        parameters.iter().for_each(|parameter| parameter.store(0, Relaxed));
+    }
+    Ok(true)
+}
+
+impl LoadRun {
+    pub fn summarize(&self) -> String {
+        let report = &self.report;
+        format!(
+            "{:.0}k {} {} {}",
+            report.read_count as f64 / report.elapsed.as_secs_f64() / 1e3,
+            report.access_latency.get_mean().as_micros(),
+            report.access_latency.get_percentile(99.0).as_micros(),
+            report.arrival_latency.get_percentile(99.0).as_micros()
+        )
+    }
+}
+
 pub struct FaultLoad {
     pub testbed: Testbed,
     floor_fleet: Fleet,

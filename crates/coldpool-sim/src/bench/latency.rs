@@ -61,6 +61,13 @@ pub fn measure(environment: &Environment) -> Result<Section> {
         let mut host =
             Host { load, storm_fleet, busy_fleet, phase_duration: environment.arguments.phase_duration };
 
+        if super::fault_load::run_variants(|handler| {
+            host.load.testbed.fleet.evict_all(OPERATION_TIMEOUT)?;
+            let (run, throughput) = host.run_phase(Phase::Storm, handler)?;
+            Ok(format!("{} {throughput:.2}", run.summarize()))
+        })? {
+            anyhow::bail!("the variants have run");
+        }
         for (phase, phase_name) in PHASES {
             if is_brief && !matches!(phase, Phase::Idle | Phase::Storm) {
                 continue;
