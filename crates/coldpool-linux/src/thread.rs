@@ -131,9 +131,9 @@ pub fn request_low_latency() {
 }
 
 /// Gives the calling thread a weight between that of ordinary threads and of [`request_low_latency`], if permitted,
-/// and a short time slice.
-pub fn request_high_priority() {
-    request_scheduling(Some(-10), 200_000);
+/// and a short time slice. Returns whether the weight was permitted.
+pub fn request_high_priority() -> bool {
+    request_scheduling(Some(-10), 200_000)
 }
 
 /// Gives the calling thread a long time slice, so that threads with the default one preempt it when they wake.
@@ -163,11 +163,13 @@ impl Drop for PriorityBoost {
     }
 }
 
-/// Keeps the present nice value unless `nice` is given and permitted.
-fn request_scheduling(nice: Option<i32>, slice_nanoseconds: u64) {
-    if !nice.is_some_and(|nice| set_scheduling(nice, slice_nanoseconds)) {
+/// Keeps the present nice value unless `nice` is given and permitted, and returns whether it is.
+fn request_scheduling(nice: Option<i32>, slice_nanoseconds: u64) -> bool {
+    let is_permitted = nice.is_some_and(|nice| set_scheduling(nice, slice_nanoseconds));
+    if !is_permitted {
         set_scheduling(rustix::process::getpriority_process(None).unwrap_or(0), slice_nanoseconds);
     }
+    is_permitted
 }
 
 /// Returns whether the kernel accepted the parameters.

@@ -49,7 +49,7 @@ impl Segments {
             writers: HashMap::new(),
             inotify: inotify::init(inotify::CreateFlags::CLOEXEC | inotify::CreateFlags::NONBLOCK)?,
             watches: HashMap::new(),
-            encoders: Workers::new("coldpool-encode"),
+            encoders: Workers::with_idle_priority("coldpool-encode"),
             closers: Workers::new("coldpool-free"),
             sealer: BlockingThread::spawn("coldpool-seal")?,
             mailbox,

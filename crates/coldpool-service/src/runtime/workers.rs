@@ -5,6 +5,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use coldpool_linux::idle_priority::IdlePriority;
 use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::thread::{PriorityBoost, request_long_slice, spawn_critical_thread};
 use coldpool_linux::waker::Waker;
@@ -67,13 +68,25 @@ struct Queue {
 pub struct Workers {
     thread_name: &'static str,
     queue: Arc<(Mutex<Queue>, Condvar)>,
+    idle_priority: Arc<IdlePriority>,
+    uses_idle_priority: bool,
 }
 
 impl Workers {
     pub fn new(thread_name: &'static str) -> Self {
-        let workers = Self { thread_name, queue: Arc::default() };
+        let workers = Self {
+            thread_name,
+            queue: Arc::default(),
+            idle_priority: Arc::default(),
+            uses_idle_priority: false,
+        };
         workers.set_max_thread_count(1);
         workers
+    }
+
+    /// A pool for CPU-bound tasks, which give way to guests.
+    pub fn with_idle_priority(thread_name: &'static str) -> Self {
+        Self { uses_idle_priority: true, ..Self::new(thread_name) }
     }
 
     pub fn set_max_thread_count(&self, count: usize) {
@@ -83,6 +96,7 @@ impl Workers {
     /// While `is_urgent`, tasks run at a higher priority than guests.
     pub fn set_urgent(&self, is_urgent: bool) {
         self.queue.0.lock().is_urgent = is_urgent;
+        self.idle_priority.set_urgent(is_urgent);
     }
 
     pub fn get_thread_count(&self) -> usize {
@@ -134,15 +148,23 @@ impl Workers {
     pub fn spawn_if_needed(&self) {
         let mut queue = self.queue.0.lock();
         if queue.tasks.len() > queue.idle_count && queue.thread_count < queue.max_thread_count {
-            let shared_queue = self.queue.clone();
-            let spawn =
-                |buffer| spawn_critical_thread(self.thread_name, move || run_worker(&shared_queue, buffer));
+            let workers = self.clone();
+            let spawn = |buffer| spawn_critical_thread(self.thread_name, move || workers.run_thread(buffer));
             queue.thread_count += usize::from(MappedArray::new(GROUP_PAGES).and_then(spawn).is_ok());
         }
     }
+
+    fn run_thread(&self, buffer: MappedArray<Page>) {
+        let body = || run_worker(&self.queue, &self.idle_priority, buffer);
+        if self.uses_idle_priority { self.idle_priority.run_thread(body) } else { body() }
+    }
 }
 
-fn run_worker((queue, condition): &(Mutex<Queue>, Condvar), mut buffer: MappedArray<Page>) {
+fn run_worker(
+    (queue, condition): &(Mutex<Queue>, Condvar),
+    idle_priority: &IdlePriority,
+    mut buffer: MappedArray<Page>,
+) {
     request_long_slice();
 
     let mut queue = queue.lock();
@@ -152,7 +174,7 @@ fn run_worker((queue, condition): &(Mutex<Queue>, Condvar), mut buffer: MappedAr
             parking_lot::MutexGuard::unlocked(&mut queue, || {
                 // A boost resets the time slice, and guests that wake must still preempt the worker.
                 let boost = is_urgent.then(PriorityBoost::begin).inspect(|_| request_long_slice());
-                task(&mut buffer);
+                idle_priority.run_task(|| task(&mut buffer));
                 if let Some(boost) = boost {
                     drop(boost);
                     request_long_slice();
