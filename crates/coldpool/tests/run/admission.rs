@@ -68,6 +68,18 @@ fn a_budget_without_capacity_for_a_connection_ends_a_vm_only_in_the_mode_on() ->
 }
 
 #[test]
+fn a_vm_that_starts_without_the_service_joins_although_its_estimate_fills_the_budget() -> Result<()> {
+    let mut pool = Pool::start(96 * MIB)?;
+    pool.service.kill();
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all(&format!("{ADVISE}; set_size 128; map_private"))?;
+    pool.service.restart()?;
+    pool.wait_for_mebibytes(VM_NAME, 16, 0)?;
+    assert_eq!(pool.service.get_status()?.unknown_client_bytes, 0);
+    Ok(())
+}
+
+#[test]
 fn later_ram_that_does_not_fit_runs_unpooled() -> Result<()> {
     let mut pool = Pool::start(96 * MIB)?;
     let mut program = Program::spawn(&pool, VM_NAME, &[])?;
