@@ -43,9 +43,9 @@ Earlier runs on `696b44d`, `548bf81` and `e18d5c3` checked over 200 million read
 
 ### Findings
 
-| Finding | State at `9749040` |
+| Finding | State |
 |---|---|
-| **A VM that starts while the service is down can lock itself and all new VMs out.** The service charges it as an unknown client. If that fills the budget, it refuses the VM's first `Hello`, which alone would remove the charge. Reproduced with a QEMU of 300 MiB and a budget of 512 MiB | Open |
+| **A VM that starts while the service is down can lock itself and all new VMs out.** The service charges it as an unknown client. If that fills the budget, it refuses the VM's first `Hello`, which alone would remove the charge. Reproduced with a QEMU of 300 MiB and a budget of 512 MiB | Fixed in `31f103c` |
 | A postcopy destination on a full host stayed unpooled, though charged, for over a minute. By the source, admission does not credit the requester's own unpooled memory | Open; seen once |
 | In `large`, a pass over 4 GiB exceeded 120 s, once with the service and once without. Two earlier runs did too. No access in those runs took over 3.8 s; the slow disk and saturated cores are the likely cause | Open; not traced |
 | `coldpool_evict_range` returned 306 for 300 pages. By the source, a page that returns from the disk is counted again | Open; seen once |

@@ -71,7 +71,7 @@ Three more runs, of `e18d5c3`, all missed, with 1.256, 1.268 and 1.272: those of
 | Build | Overcommit | Runs | Pool, mean | Pool, peak | Spilled, % of the budget |
 |---|--:|--:|---|---|---|
 | `9749040` | 1.4 | 10 | 1.09 to 1.14 | 1.17 to 1.23 in eight, **1.256, 1.261** | At most 0.073 |
-| `9749040` | 1.7 | 8 | 1.06 to 1.08 | 1.11 to 1.14 | At most 0.018 in seven, **0.20** |
+| `9749040` | 1.7 | 9 | 1.06 to 1.08 | 1.11 to 1.14 | At most 0.018 in eight, **0.20** |
 | `f50f967`, at 14% and 300 ms | 1.7 | 6 | 1.06 to 1.08 | 1.12 to 1.15 | At most 0.008 |
 
 If kept copies count as garbage, the peaks at 1.4 are 1.18 to 1.30, and three exceed 1.25. Neither tolerance meets both targets in every run, and the peak's target is at the roofline above.

@@ -10,7 +10,7 @@ Every other benchmark evicts a dump on command and reads it at random. None show
 every value. Each pooled guest has its own service and its release's packaged configuration, and with 0.2 a base, of which it is charged a 25th. Memory comes from the kernel.
 
 Controls and builds ran side by side on 12 cores of a machine that was often saturated by other work. The load affects all alike, so compare within a run; absolute times mean little.
-The 90-minute run was made once, and a timeout cut off its final read of all values; every read before that was correct. Its 0.2 build is `7c514a9`, with a zstd base; [a second run](#detecting-scans) has the present idle policy.
+The 90-minute run was made once, and a timeout cut off its final read of all values; every read before that was correct. Its 0.2 build is `7c514a9`, with a zstd base; [a later run](#rechecks) has the present idle policy.
 
 ## Ninety minutes
 
@@ -66,8 +66,45 @@ Thirty guests ran for 90 minutes on 18 cores, from which the hypervisor took abo
 The decay is gone at 5 requests/s. That costs 95 faults/s instead of 52, five points of CPU under TCG, and a request p99 of 118 ms instead of 105. Counting prefetched pages is within the noise, and had only one guest per rate.
 
 **The saving still decays at 100 requests/s**, also without any longer period, so the guess that the backoff was the only cause is wrong. These guests kept 95% of a core busy, and took 22 to 33 faults/s in all.
-The probable cause is the [limit on a busy guest's loss](idle-detection.md#one-limit-on-the-loss): at the fault cost of this machine, it lets fine probes find cold pages more slowly than the Zipf tail brings them back.
-That is not traced. `1154485` above did not decay in an hour on another machine, so the next run needs reserved cores, and a variant without that limit.
+
+## Rechecks
+
+A trace of each burst showed where the [limit on a busy guest's loss](idle-detection.md#one-limit-on-the-loss) went. On the loaded machine a fault cost about 1 ms. Coarse probes of hot chunks then took 1.0 to 1.3 points
+of a limit of 1.25% to 1.4%, and left fine probes 0 to 2 faults/s. The first suspect, a `madvise` of 6 ms in the fault thread, turned out to be the first touch of a huge page. Three changes followed:
+
+| Change | Idea | Gain by itself, simulated |
+|---|---|---|
+| A reserve (`a779802`) | Fine probes that find cold pages get at least half of the limit | 19% of the scattered pages leave in an hour instead of 6%, at a handling time of 1 ms. None under Zipf reads |
+| One recheck (`f75e699`) | A restored page was cold once, so probe such pages by themselves | Under Zipf reads beside many hot chunks, the evicted share falls from 80% to 74% in an hour, instead of from 54% to 28% |
+| **Two rechecks (`87e0923`)** | A rarely used page fails one by chance, and then waits for a probe of all pages | From 83% to 81% |
+
+The simulation also showed that bursts which start early exceeded the limit, with 63 in 45 thresholds and a loss of 2.05%; `06996f1` deducts the overlap. Two bitmaps take a chunk's metadata to 616 bytes,
+so a page is now charged 26 bytes instead of 25. Letting each refault pay for a probe fault was not built, because it gives up the limit on slow hosts.
+
+Mean host RAM in MiB at 100 requests/s, for minutes 15 to 30 and 75 to 90. Each pair of the second column is from its own machine with 8 shared cores, where a fault cost 130 to 600 µs. The guests of the last column shared the loaded machine.
+
+| Build | Three machines | The loaded machine |
+|---|---|---|
+| `ff33910` | 923, 992; 940, 986; 934, 992 | 988, 978 |
+| Scans (`696b44d`) | 896, 933; 925, 938; 910, 937 | 949, 947 |
+| The reserve | 909, 941; 921, 943; 919, 940 | 952, 971 |
+| One recheck | 900, 904; 927, 902; 915, 913 | 966, 935; 949, 937; 932, 907 |
+| Two rechecks, without `06996f1` and started later | 894, 906; 854, 867; 892, 912 | |
+
+So the older policy decayed far less than in the run above, and on the loaded machine not at all. There, guests had probably been evicted while they waited for 29 others to boot, and then rose to their steady state.
+The reserve gains nothing on these guests. It stays for the starvation that the trace showed. Rechecks save about 30 MiB.
+
+`87e0923` then ran on three more machines with 6 shared cores. Every value was verified in all of these runs.
+
+| Build | 0 requests/s | 5 | 100 |
+|---|---|---|---|
+| `ff33910` | 530, 539; 531, 542; 542, 549 | 723, 805; 770, 841; 752, 817 | 955, 995; 939, 994; 953, 995 |
+| `87e0923` | 491, 482; 485, 478; 494, 493 | 682, 696; 714, 722; 672, 686 | 887, 909; 857, 883; 905, 920 |
+
+**A rise of 8 to 26 MiB remains under traffic**, against 40 to 82. At 5 requests/s it ends by minute 45; at 100 it does not clearly end. The guests' data does not seem to grow: an eviction at minute 90
+stored 214 to 266 MiB at any rate, though up to 120 MiB had already returned. They take 76 to 96 faults/s, so the next suspect is the limit of 80 probe faults/s. Request p99 is 2 to 8 ms above `ff33910`'s.
+
+Twelve runs of `coldpool-sim idle --throughput` on `9749040`, with scattered and unaligned layouts, lost 0.1% to 1.3%.
 
 ## Read-only passes
 

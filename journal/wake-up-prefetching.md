@@ -68,6 +68,8 @@ All ran side by side on 32 reserved cores with Linux 6.18, in three runs of `--r
 The control uses about 1,180 MiB, and `ff33910` 641. The target of a half holds in every wake-up without neighbors. The whole chunk comes near a quarter, but gives up two fifths of the saving that remains,
 and only fine probes regain it. Memory is the purpose of the pool, so no neighbors are queued.
 
+Nine wake-ups of `9749040` on 8 shared cores gave 0.31 (0.21 to 1.10) for the keys, and 0.40 (0.26 to 0.67) for the scan.
+
 ## Wrong guesses and open problems
 
 - **"Prefetching only uses idle cores."** Its workers have the guest's priority and count the cores of their affinity mask. On saturated cores they take the vCPU's time, and the scan is up to 2.7 times
