@@ -39,6 +39,9 @@ killed or paused a VM 238 times, and changed a base 27 times. **Five runs report
 | QEMU 7.2 with TCG | 5 precopy and 5 postcopy migrations, 8 of them with the service killed or paused: 12.7 million reads |
 | KVM in the emulated host | One precopy, and one postcopy with the service killed: 249,000 reads. In a third run the full host refused the destination |
 
+Nine more runs on `31f103c`, started by the author of that fix, included QEMU, KVM and the three disk failures. They checked 100 million reads, none wrong, and peaked at 97.7% of the budget.
+Two reported symptoms of documented findings below, and were not traced: an overcommit of 2.003, and absent pages after a `restore`.
+
 Earlier runs on `696b44d`, `548bf81` and `e18d5c3` checked over 200 million reads, none wrong. Their longest access with a failed disk took 20.2 s.
 
 ### Findings
