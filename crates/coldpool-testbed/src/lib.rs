@@ -9,6 +9,7 @@ mod guest;
 mod guest_memory;
 pub mod history;
 pub mod host_memory;
+mod known_issue;
 mod latency;
 mod launcher;
 mod page_layout;
@@ -25,6 +26,7 @@ pub use content::{ContentMix, ContentSource, PageClass, SyntheticContent, load_d
 pub use fleet::Fleet;
 pub use guest::{FillReport, Guest, PageState};
 pub use host_memory::{MemoryUsage, count_descriptors, get_cpu_time, measure_memory};
+pub use known_issue::expect_failure;
 pub use latency::LatencyDistribution;
 pub use launcher::{ChildProcess, Launcher, kill_children, run_interruptibly};
 pub use page_layout::{PageLayout, ReadOrder};
