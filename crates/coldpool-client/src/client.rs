@@ -1,5 +1,6 @@
 //! The public interface.
 
+mod pages;
 mod regions;
 
 use std::ops::Range;
@@ -12,17 +13,20 @@ use std::time::{Duration, Instant};
 use coldpool_linux::kernel::{UnsafeKernel, get_kernel};
 use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::memory_map::MemoryMapFile;
+use coldpool_linux::private_descriptors::reserve_standard_streams;
+use coldpool_linux::signals::block_signals;
+use coldpool_linux::sync::Mutex;
 use coldpool_linux::thread::{DescriptorKeeper, ObservedThread};
 use coldpool_linux::userfaultfd::FaultScope;
 use coldpool_protocol::{ClientStatistics, EvictionMode, MAX_MESSAGE_SIZE, VmName, get_marker_thread_name};
 use coldpool_segment::PAGE_SIZE;
-use parking_lot::Mutex;
 
 pub use self::regions::ReleaseLimits;
 use crate::addresses::{Addresses, intersect};
-use crate::control::{ControlThread, Request};
+use crate::control::{ControlThread, Inheritance, Request};
 use crate::endpoint::Endpoint;
 use crate::error::{Context, Error};
+use crate::pager::Pager;
 use crate::restorer::restore_range;
 use crate::shared::{Shared, UNPINNED_IO_MESSAGE};
 use crate::supervisor::{SupervisorRequest, spawn_supervisor};
@@ -116,6 +120,17 @@ impl Client {
 
     /// Opens every descriptor and thread that the client needs, and connects in the background.
     pub fn start(options: ClientOptions) -> Result<Self, Error> {
+        Self::start_with_inheritance(options, Inheritance::default())
+    }
+
+    /// Call it before a `fork` whose child will pool a copy of this VM's memory.
+    pub fn get_inheritance(&self) -> Result<Inheritance, Error> {
+        self.call(|reply| Request::GetInheritance { reply })
+    }
+
+    /// Like [`Self::start`], for such a child. It stays isolated if its parent was, and keeps the operator's settings.
+    pub fn start_with_inheritance(options: ClientOptions, inheritance: Inheritance) -> Result<Self, Error> {
+        let _standard_streams = reserve_standard_streams();
         if rustix::param::page_size() != PAGE_SIZE {
             return Err(Error::PageSize(rustix::param::page_size()));
         }
@@ -140,8 +155,9 @@ impl Client {
         // After an error, the sender must be dropped before `client`, which waits for the supervisor.
         let (supervisor, supervisor_requests) = mpsc::channel();
         let channel = (requests, request_receiver);
-        let control =
+        let mut control =
             ControlThread::new(shared.clone(), endpoint, options.vm_name, channel, supervisor.clone());
+        control.apply_inheritance(inheritance)?;
         client.supervisor =
             Some(spawn_supervisor(shared.clone(), supervisor_requests).context("start a thread")?);
         let observe_thread = |thread| drop(supervisor.send(SupervisorRequest::Observe(thread)));
@@ -199,6 +215,7 @@ impl Client {
 
     /// Brings every page of `addresses` back into RAM. Needs no service unless the allowance is too small.
     pub fn restore_range(&self, addresses: Range<usize>) -> Result<(), Error> {
+        let _signals = block_signals();
         self.split_by_region(addresses)?.iter().try_for_each(|range| restore_range(&self.shared, range))
     }
 
@@ -209,21 +226,26 @@ impl Client {
 
     /// The registered regions, in address order. A forked child has none.
     pub fn get_regions(&self) -> Vec<Range<usize>> {
-        self.check_process().map_or(Vec::new(), |()| self.shared.pager.lock().table.get_region_ranges())
+        self.inspect_pager(|pager| pager.table.get_region_ranges())
     }
 
     pub fn get_statistics(&self) -> ClientStatistics {
-        self.check_process()
-            .map_or(ClientStatistics::default(), |()| self.shared.pager.lock().get_statistics())
+        self.inspect_pager(Pager::get_statistics)
     }
 
     /// The resident memory that also has a stored copy, because it may only have been read.
     pub fn get_kept_bytes(&self) -> usize {
-        self.check_process().map_or(0, |()| self.shared.pager.lock().table.get_counts().kept * PAGE_SIZE)
+        self.inspect_pager(|pager| pager.table.get_counts().kept * PAGE_SIZE)
     }
 
     pub fn is_connected(&self) -> bool {
         self.shared.is_connected()
+    }
+
+    /// When the service last sent a message, or a registration last made progress without it.
+    pub fn get_silence_start(&self) -> Instant {
+        let _signals = block_signals();
+        self.shared.silence_start.lock().unwrap_or_else(Instant::now)
     }
 
     /// The mode that the service set last.
@@ -233,7 +255,7 @@ impl Client {
 
     /// Whether a fault waits because the allowance is used up.
     pub fn is_waiting_for_memory(&self) -> bool {
-        self.check_process().is_ok() && self.shared.pager.lock().get_memory_wait_start().is_some()
+        self.inspect_pager(|pager| pager.get_memory_wait_start().is_some())
     }
 
     /// Call it for a new descriptor, before any transfer. If that descriptor does direct I/O without pinning
@@ -242,7 +264,7 @@ impl Client {
     pub fn admit_descriptor(&self, descriptor: BorrowedFd<'_>, timeout: Duration) -> Result<(), Error> {
         const POLL_INTERVAL: Duration = Duration::from_millis(1);
         self.check_process()?;
-        let start_time = Instant::now();
+        let (_signals, start_time) = (block_signals(), Instant::now());
         let descriptors = self.shared.descriptors.lock();
         if !descriptors.is_unpinned_direct_io(descriptor) {
             return Ok(());
@@ -281,6 +303,12 @@ impl Client {
         if std::process::id() == self.pid { Ok(()) } else { Err(Error::Forked) }
     }
 
+    /// Calls `inspect` under the pager's lock. Returns the default in a forked child.
+    fn inspect_pager<T: Default>(&self, inspect: impl FnOnce(&Pager) -> T) -> T {
+        let _signals = block_signals();
+        self.check_process().map_or(T::default(), |()| inspect(&self.shared.pager.lock()))
+    }
+
     fn check_range(&self, addresses: &Addresses) -> Result<(), Error> {
         self.check_process()?;
         if addresses.is_empty()
@@ -304,6 +332,7 @@ impl Client {
 
     fn send(&self, request: Request) -> Result<(), Error> {
         self.check_process()?;
+        let _signals = block_signals();
         self.requests.send(request).map_err(|_| Error::NotConnected)?;
         self.shared.control_waker.wake();
         Ok(())

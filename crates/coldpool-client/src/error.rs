@@ -8,6 +8,7 @@ use coldpool_linux::kernel::UnsafeKernel;
 use coldpool_linux::memory_map::UnsupportedMapping;
 use coldpool_linux::userfaultfd::OpenError;
 use coldpool_protocol::{Refusal, RefusalReason};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
 use crate::{MAX_REGION_BYTES, MAX_REGIONS};
@@ -103,9 +104,15 @@ impl<T, E: Into<io::Error>> Context<T> for Result<T, E> {
     }
 }
 
-/// Writes a `coldpool:` line to standard error, bypassing the lock that a faulting thread may hold.
-pub(crate) fn print_error(message: impl std::fmt::Display) {
-    let _ = rustix::io::write(rustix::stdio::stderr(), format!("coldpool: {message}\n").as_bytes());
+/// Writes a `coldpool:` line to standard error, bypassing the lock that a faulting thread may hold. Callers hold
+/// locks too, so the line is dropped if standard error is full or has no reader.
+pub fn print_error(message: impl std::fmt::Display) {
+    let mut descriptors = [PollFd::from_borrowed_fd(rustix::stdio::stderr(), PollFlags::OUT)];
+    if poll(&mut descriptors, Some(&Timespec::default())).is_err()
+        || descriptors[0].revents() == PollFlags::OUT
+    {
+        let _ = rustix::io::write(rustix::stdio::stderr(), format!("coldpool: {message}\n").as_bytes());
+    }
 }
 
 /// Stops the process when continuing could show the guest wrong bytes.

@@ -164,6 +164,8 @@ impl GuestMemory {
         if self.cancellation.0.load(Ordering::SeqCst) {
             return Err(Error::Cancelled);
         }
+        // Parts of a mapping that get their first page separately never merge again, and `mremap` refuses them.
+        let _ = self.handles.guest_faults.probe_registration(get_page_range(self.addresses.start));
         let attach = || {
             // SAFETY: the advice does not change the content of memory. Without it, a child would read zeros.
             unsafe { advise(self.get_addresses(), Advice::LinuxDontFork) }
@@ -326,6 +328,8 @@ impl GuestMemory {
         let move_pages = || {
             // SAFETY: the range was adopted, and an access to a moved page waits until the client returns it.
             retry_with_one_page(addresses, |source| unsafe {
+                // An unseen call may have replaced the mapping. A page that left the new one would read as zeros.
+                self.handles.guest_faults.probe_registration(source.clone())?;
                 self.handles.staging_faults.move_pages_checked(destination, source, &self.handles.pagemap)
             })
         };

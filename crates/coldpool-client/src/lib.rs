@@ -39,7 +39,8 @@ pub use client::{Client, ClientOptions, FailureAction, MAX_REGION_BYTES, MAX_REG
 pub use coldpool_linux::userfaultfd::FaultScope;
 pub use coldpool_protocol::footprint::Footprint;
 pub use coldpool_protocol::{ClientStatistics, EvictionMode, VmName};
-pub use error::Error;
+pub use control::Inheritance;
+pub use error::{Error, print_error};
 pub use guest_memory::Cancellation;
 #[cfg(feature = "vm-memory")]
 pub use vm_memory::PooledMemory;

@@ -180,7 +180,12 @@ impl Region {
             self.chunks.push(chunks[0].clone());
         }
         self.entries = head_entries;
-        let mut tail = Self { memory: self.memory.split_off(address), restore_count: 0, entries, chunks };
+        let mut tail = Self {
+            memory: self.memory.split_off(address),
+            restore_count: self.restore_count,
+            entries,
+            chunks,
+        };
         self.recount_chunk(address - PAGE_SIZE);
         tail.recount_chunk(address);
         Ok(tail)

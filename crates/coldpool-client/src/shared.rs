@@ -8,10 +8,10 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::direct_io::DescriptorDirectory;
 use coldpool_linux::process::generate_random;
+use coldpool_linux::sync::{Condvar, Mutex, MutexGuard};
 use coldpool_linux::thread::Yielder;
 use coldpool_linux::waker::Waker;
 use coldpool_protocol::EvictionMode;
-use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::descriptor_limit::raise_descriptor_limit;
 use crate::error::{Context, Error};
@@ -47,6 +47,8 @@ pub struct Shared {
     pub descriptors: Mutex<DescriptorDirectory>,
     /// As the service last set it.
     pub eviction_mode: Mutex<EvictionMode>,
+    /// Since when the service has sent nothing. `None` while an admission works without it.
+    pub silence_start: Mutex<Option<Instant>>,
     is_connected: AtomicBool,
     is_shut_down: AtomicBool,
 }
@@ -69,6 +71,7 @@ impl Shared {
             spill_condition: Condvar::new(),
             descriptors: Mutex::new(open_descriptors()?),
             eviction_mode: Mutex::default(),
+            silence_start: Mutex::new(Some(Instant::now())),
             is_connected: AtomicBool::new(false),
             is_shut_down: AtomicBool::new(false),
         })

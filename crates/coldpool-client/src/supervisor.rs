@@ -9,6 +9,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use coldpool_linux::program_exit::ProgramExitMonitor;
 use coldpool_linux::thread::{ObservedThread, ThreadStatus, spawn_critical_thread};
 
 use crate::error::abort_process;
@@ -30,16 +31,22 @@ pub fn spawn_supervisor(
     shared: Arc<Shared>,
     requests: Receiver<SupervisorRequest>,
 ) -> io::Result<JoinHandle<()>> {
+    let exit_monitor = ProgramExitMonitor::open()?;
     let (sender, receiver) = mpsc::channel::<ObservedThread>();
     let guard = spawn_critical_thread("coldpool-guard", move || {
         receiver.iter().for_each(|mut supervisor| abort_if_killed(supervisor.join()));
     })?;
-    let _ =
-        sender.send(ObservedThread::spawn("coldpool-watch", move || supervise_threads(&shared, &requests))?);
+    let _ = sender.send(ObservedThread::spawn("coldpool-watch", move || {
+        supervise_threads(&shared, &requests, &exit_monitor)
+    })?);
     Ok(guard)
 }
 
-fn supervise_threads(shared: &Arc<Shared>, requests: &Receiver<SupervisorRequest>) {
+fn supervise_threads(
+    shared: &Arc<Shared>,
+    requests: &Receiver<SupervisorRequest>,
+    exit_monitor: &ProgramExitMonitor,
+) {
     let mut threads = Vec::new();
     loop {
         match requests.recv_timeout(CHECK_INTERVAL) {
@@ -56,6 +63,10 @@ fn supervise_threads(shared: &Arc<Shared>, requests: &Receiver<SupervisorRequest
             status == ThreadStatus::Running
         });
         shared.handles.check_userfaultfd();
+        if exit_monitor.has_program_exited() {
+            // Exit handlers can fault and close the client, so they get a thread that counts as the program's.
+            let _ = std::thread::Builder::new().spawn(|| std::process::exit(0));
+        }
     }
 }
 

@@ -73,7 +73,13 @@ impl<B: Bitmap> PooledMemory<B> {
         release: fn(&Client, Range<usize>) -> Result<(), Error>,
     ) -> Result<(), Error> {
         while let Some((_, mapping)) = self.regions.last() {
-            release(&self.client, get_host_addresses(mapping))?;
+            // The client may have split the region, or released it already.
+            let addresses = get_host_addresses(mapping);
+            for region in
+                self.client.get_regions().into_iter().filter(|region| addresses.contains(&region.start))
+            {
+                release(&self.client, region)?;
+            }
             self.regions.pop();
         }
         Ok(())

@@ -2,10 +2,16 @@
 
 use std::fs::File;
 use std::io;
+use std::mem::ManuallyDrop;
 use std::ops::Range;
+use std::sync::OnceLock;
 
 use linux_raw_sys::general as kernel;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::{Errno, fcntl_dupfd_cloexec};
 use rustix::ioctl::{Opcode, opcode};
+
+use crate::sync::Mutex;
 
 const PAGEMAP_SCAN: Opcode = opcode::read_write::<kernel::pm_scan_arg>(b'f', 16);
 
@@ -17,12 +23,80 @@ pub struct PageRun {
     pub is_zero_page: bool,
 }
 
-pub struct Pagemap(File);
+/// The descriptor that [`reserve_pagemap`] has opened.
+struct Reservation {
+    pid: u32,
+    file: ManuallyDrop<File>,
+    identity: (u64, u64),
+}
+
+static RESERVATION: Mutex<Option<Reservation>> = Mutex::new(None);
+
+impl Reservation {
+    /// Returns `None` if the program has closed the descriptor.
+    fn get_file(&self) -> Option<&File> {
+        Some(&*self.file).filter(|file| read_identity(file) == Some(self.identity))
+    }
+}
+
+fn read_identity(file: &File) -> Option<(u64, u64)> {
+    rustix::fs::fstat(file).ok().map(|status| (status.st_dev, status.st_ino))
+}
+
+/// Opens the pagemap for a later client. A process that has changed its uid is not dumpable, and then only root can
+/// open its pagemap. Libraries call this when they are loaded, and in a forked child.
+pub extern "C" fn reserve_pagemap() {
+    /// Above the descriptors that programs and shell scripts expect to be free.
+    const MIN_NUMBER: i32 = 100;
+    let Some(mut reservation) = RESERVATION.try_lock() else { return };
+    if let Some(previous) = reservation.take().filter(|previous| previous.get_file().is_some()) {
+        drop(ManuallyDrop::into_inner(previous.file));
+    }
+    if let Ok(file) = open_by_path().and_then(|file| fcntl_dupfd_cloexec(file, MIN_NUMBER)).map(File::from)
+        && let Some(identity) = read_identity(&file)
+    {
+        *reservation = Some(Reservation { pid: std::process::id(), file: ManuallyDrop::new(file), identity });
+    }
+}
+
+fn open_by_path() -> Result<File, Errno> {
+    rustix::fs::open(c"/proc/self/pagemap", OFlags::CLOEXEC, Mode::empty()).map(File::from)
+}
+
+fn duplicate_reservation() -> Option<File> {
+    let reservation = RESERVATION.lock();
+    reservation
+        .as_ref()
+        .filter(|reservation| reservation.pid == std::process::id())?
+        .get_file()?
+        .try_clone()
+        .ok()
+}
+
+pub struct Pagemap(OnceLock<File>);
 
 impl Pagemap {
-    /// The descriptor stays usable after `chroot` and a change of uid.
+    /// The descriptor stays usable after `chroot` and a change of uid. Without permission, each query tries again.
     pub fn open() -> io::Result<Self> {
-        File::open("/proc/self/pagemap").map(Self)
+        let pagemap = Self(OnceLock::new());
+        match pagemap.get_file() {
+            Err(error) if error.kind() != io::ErrorKind::PermissionDenied => Err(error),
+            _ => Ok(pagemap),
+        }
+    }
+
+    fn get_file(&self) -> io::Result<&File> {
+        const DENIAL: &str = "the process is not dumpable, so it cannot open /proc/self/pagemap; pool memory \
+                              before changing the uid, or call prctl(PR_SET_DUMPABLE, 1)";
+        if let Some(file) = self.0.get() {
+            return Ok(file);
+        }
+        let file = match open_by_path() {
+            Err(Errno::ACCESS) => duplicate_reservation()
+                .ok_or_else(|| io::Error::new(io::ErrorKind::PermissionDenied, DENIAL))?,
+            result => result?,
+        };
+        Ok(self.0.get_or_init(|| file))
     }
 
     /// Calls `visit` for the pages of `addresses` that are in RAM or in swap, in address order.
@@ -49,7 +123,7 @@ impl Pagemap {
                 category_anyof_mask: (kernel::PAGE_IS_PRESENT | kernel::PAGE_IS_SWAPPED).into(),
                 return_mask: (kernel::PAGE_IS_HUGE | kernel::PAGE_IS_PFNZERO).into(),
             };
-            let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.0);
+            let descriptor = std::os::fd::AsRawFd::as_raw_fd(self.get_file()?);
             // SAFETY: the call writes only `request` and at most `vec_len` elements of `runs`.
             let result = unsafe { libc::ioctl(descriptor, PAGEMAP_SCAN as _, &raw mut request) };
             let run_count = usize::try_from(result).map_err(|_| io::Error::last_os_error())?;

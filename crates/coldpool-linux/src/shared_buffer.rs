@@ -10,6 +10,7 @@ use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 use crate::mapping::{MappedRange, advise};
 use crate::memfd::create_memfd;
+use crate::private_descriptors::make_private;
 
 const SIZE_SEALS: SealFlags = SealFlags::SHRINK.union(SealFlags::GROW);
 
@@ -22,7 +23,7 @@ pub struct SharedBuffer {
 impl SharedBuffer {
     /// The buffer costs no RAM until it is written.
     pub fn new(name: &str, length: usize) -> io::Result<Self> {
-        let file = create_memfd(name)?;
+        let file = File::from(make_private(create_memfd(name)?.into()));
         file.set_len(length as u64)?;
         let protection = ProtFlags::READ | ProtFlags::WRITE;
         let range = MappedRange::map_file(&file, 0..length, protection, MapFlags::SHARED)?;

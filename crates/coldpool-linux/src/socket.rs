@@ -61,6 +61,11 @@ impl AsFd for PacketListener {
 pub struct PacketSocket(OwnedFd);
 
 impl PacketSocket {
+    /// See [`crate::private_descriptors::make_private`].
+    pub fn into_private(self) -> Self {
+        Self(crate::private_descriptors::make_private(self.0))
+    }
+
     pub fn connect(path: &Path) -> io::Result<Self> {
         let socket = create_socket()?;
         net::connect(&socket, &SocketAddrUnix::new(path)?)?;

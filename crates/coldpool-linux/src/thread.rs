@@ -1,6 +1,5 @@
 //! Threads that coexist with a host program and with latency-critical work.
 
-use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::thread::JoinHandleExt;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,26 +8,20 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{io, ptr};
 
+use crate::program_exit::run_as_library_thread;
+use crate::signals::block_signals;
+
 const STACK_SIZE: usize = 512 << 10;
 
 /// Spawns a thread that receives none of the host program's signals and aborts the process if it panics:
 /// without it, guest threads could wait forever.
 pub fn spawn_critical_thread(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
-    let mut all_signals = MaybeUninit::uninit();
-    let mut previous_mask = MaybeUninit::uninit();
-    // SAFETY: `sigfillset` initializes `all_signals`, and `pthread_sigmask` initializes `previous_mask`.
-    unsafe {
-        libc::sigfillset(all_signals.as_mut_ptr());
-        libc::pthread_sigmask(libc::SIG_SETMASK, all_signals.as_ptr(), previous_mask.as_mut_ptr());
-    }
-    let handle = thread::Builder::new().name(name.into()).stack_size(STACK_SIZE).spawn(|| {
-        if std::panic::catch_unwind(std::panic::AssertUnwindSafe(body)).is_err() {
+    let _signals = block_signals();
+    thread::Builder::new().name(name.into()).stack_size(STACK_SIZE).spawn(|| {
+        if std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run_as_library_thread(body))).is_err() {
             std::process::abort();
         }
-    });
-    // SAFETY: `previous_mask` was initialized above.
-    unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, previous_mask.as_ptr(), ptr::null_mut()) };
-    handle
+    })
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

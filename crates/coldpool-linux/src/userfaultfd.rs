@@ -23,6 +23,7 @@ const WAKE: Opcode = opcode::read::<kernel::uffdio_range>(UFFDIO, 0x02);
 const COPY: Opcode = opcode::read_write::<kernel::uffdio_copy>(UFFDIO, 0x03);
 const ZEROPAGE: Opcode = opcode::read_write::<kernel::uffdio_zeropage>(UFFDIO, 0x04);
 const MOVE: Opcode = opcode::read_write::<kernel::uffdio_move>(UFFDIO, 0x05);
+const CONTINUE: Opcode = opcode::read_write::<kernel::uffdio_continue>(UFFDIO, 0x07);
 const POISON: Opcode = opcode::read_write::<kernel::uffdio_poison>(UFFDIO, 0x08);
 const API: Opcode = opcode::read_write::<kernel::uffdio_api>(UFFDIO, 0x3F);
 const COPY_MODE_DONTWAKE: u64 = 1;
@@ -105,6 +106,17 @@ impl Userfaultfd {
         let mut request = kernel::uffdio_register { range: convert_range(addresses), mode, ioctls: 0 };
         // SAFETY: REGISTER takes a `uffdio_register`; the caller vouches for the range.
         unsafe { self.call::<REGISTER, _>(&mut request) }
+    }
+
+    /// Fails with `ENOENT` unless the anonymous `addresses` lie in one mapping that a userfaultfd has registered.
+    /// In either case the kernel gives that mapping its `anon_vma`, as a first write would.
+    pub fn probe_registration(&self, addresses: Range<usize>) -> Result<(), Errno> {
+        let mut request = kernel::uffdio_continue { range: convert_range(addresses), mode: 0, mapped: 0 };
+        // SAFETY: CONTINUE takes a `uffdio_continue`, and the kernel refuses it for anonymous memory.
+        match unsafe { self.call::<CONTINUE, _>(&mut request) } {
+            Err(Errno::NOENT) => Err(Errno::NOENT),
+            _ => Ok(()),
+        }
     }
 
     /// Stops trapping `addresses` and wakes their waiters. Missing pages then read as zeros.

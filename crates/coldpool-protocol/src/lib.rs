@@ -5,6 +5,7 @@
 mod capabilities;
 mod channel;
 pub mod footprint;
+mod identity;
 pub mod launch;
 mod message;
 mod name;
@@ -16,6 +17,7 @@ pub use channel::{
     Channel, MAX_MESSAGE_SIZE, PROTOCOL_VERSION, ProtocolError, Received, decode_message, decode_packet,
     encode_message,
 };
+pub use identity::derive_identity;
 pub use message::*;
 pub use name::{DomainName, MAX_NAME_LENGTH, NameError, VmName};
 pub use statistics::{ClientStatistics, ExtendedStatistics, LatencyHistogram};

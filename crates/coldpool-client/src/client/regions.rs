@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::memory_map::MappingProperties;
+use coldpool_linux::signals::block_signals;
 
 use super::{Client, MAX_REGION_BYTES, MAX_REGIONS};
 use crate::addresses::{Addresses, get_page_range, intersect};
@@ -50,7 +51,7 @@ impl Client {
         let mut memory_map = self.memory_map.lock();
         self.check_decline(&addresses)?;
         let regions = {
-            let _serialized = self.removal_lock.lock();
+            let _serialized = self.lock_removals();
             self.get_regions()
         };
         if regions.iter().any(|region| !intersect(region, &addresses).is_empty()) {
@@ -84,7 +85,7 @@ impl Client {
     pub fn split_region(&self, address: usize) -> Result<(), Error> {
         let page = get_page_range(address);
         self.check_range(&page)?;
-        let _serialized = self.removal_lock.lock();
+        let _serialized = self.lock_removals();
         let regions = self.get_regions();
         if !regions.iter().any(|region| region.start < address && address < region.end) {
             return Err(Error::NotRegistered(page));
@@ -97,10 +98,10 @@ impl Client {
 
     /// Returns `None` unless `addresses` is exactly one region.
     pub fn get_region_properties(&self, addresses: &Range<usize>) -> Option<MappingProperties> {
-        self.check_process().ok()?;
-        let pager = self.shared.pager.lock();
-        let region = pager.table.get_region(addresses.start)?;
-        (region.get_addresses() == *addresses).then_some(region.memory.properties)
+        self.inspect_pager(|pager| {
+            let region = pager.table.get_region(addresses.start)?;
+            (region.get_addresses() == *addresses).then_some(region.memory.properties)
+        })
     }
 
     /// Tells the client of `MADV_HUGEPAGE`, `MADV_NOHUGEPAGE` or `MADV_DONTFORK` on the region at `addresses`.
@@ -179,17 +180,23 @@ impl Client {
         if self.check_process().is_err() {
             return unmap();
         }
-        let _serialized = self.removal_lock.lock();
+        let _serialized = self.lock_removals();
         let mut pager = self.shared.pager.lock();
         let removed_regions = pager.unmap_regions(&addresses, unmap);
         self.shared.unlock(pager);
         removed_regions.is_some()
     }
 
+    /// Also blocks signals, so the holder may take the pager's lock.
+    fn lock_removals(&self) -> impl Sized {
+        let signals = block_signals();
+        (self.removal_lock.lock(), signals)
+    }
+
     /// Checks that `addresses` is a region, which it stays until the guard is dropped.
-    fn lock_region(&self, addresses: &Addresses) -> Result<impl Drop, Error> {
+    fn lock_region(&self, addresses: &Addresses) -> Result<impl Sized, Error> {
         self.check_range(addresses)?;
-        let guard = self.removal_lock.lock();
+        let guard = self.lock_removals();
         if self.get_regions().contains(addresses) {
             Ok(guard)
         } else {

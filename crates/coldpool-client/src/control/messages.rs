@@ -2,7 +2,9 @@
 
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::time::Instant;
 
+use coldpool_linux::private_descriptors::make_private;
 use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
 use coldpool_linux::thread::{Yielder, spawn_critical_thread};
 use coldpool_protocol::{
@@ -48,6 +50,8 @@ impl ControlThread {
 
     fn handle_input(&mut self, input: Input, buffer: &mut [u8]) {
         let Ok(Received { message, descriptors, .. }) = input else { return self.close_connection() };
+        let descriptors: Vec<_> = descriptors.into_iter().map(make_private).collect();
+        *self.shared.silence_start.lock() = Some(Instant::now());
         let shared = Arc::clone(&self.shared);
         let Some(connection) = self.session.get_established_connection() else {
             return self.handle_first_message(message, descriptors);
@@ -241,7 +245,7 @@ impl ControlThread {
             client_id,
             domain_id,
             is_isolated,
-            _ledger_record: record,
+            _ledger_record: Some(record),
         });
         if !membership.is_some_and(|membership| self.session.establish_connection(membership, capabilities)) {
             return self.close_connection();

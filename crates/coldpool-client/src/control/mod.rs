@@ -8,6 +8,7 @@ mod clean_pages;
 mod connection;
 mod eviction_job;
 mod idle_tracker;
+mod inheritance;
 mod messages;
 mod pressure;
 mod publisher;
@@ -31,6 +32,7 @@ use self::admission::Admission;
 use self::clean_pages::CleanPageClock;
 use self::eviction_job::{EvictionJob, JobOrigin};
 use self::idle_tracker::IdleTracker;
+pub use self::inheritance::Inheritance;
 use self::pressure::PressureReclaim;
 use self::publisher::Publisher;
 use self::relocation::Relocator;
@@ -63,6 +65,9 @@ pub enum Request {
         ranges: Vec<Addresses>,
         deadline: Option<Instant>,
         reply: SyncSender<usize>,
+    },
+    GetInheritance {
+        reply: SyncSender<Inheritance>,
     },
     SetIdleThreshold(Option<Duration>),
     SetUnpooledMemory {
@@ -143,6 +148,7 @@ impl ControlThread {
                 .advance(&self.shared, self.idle_tracker.as_ref().map(IdleTracker::get_threshold));
             self.advance_reclaim();
             self.advance_admission();
+            self.update_silence_start();
             self.advance_idle_tracker();
             self.advance_segment_release();
             self.advance_pressure_reclaim();
@@ -165,6 +171,7 @@ impl ControlThread {
                 self.session.retry_now();
                 self.begin_explicit_eviction(JobOrigin::Caller { deadline, reply }, ranges);
             }
+            Request::GetInheritance { reply } => _ = reply.send(self.get_inheritance()),
             Request::SetIdleThreshold(threshold) => {
                 self.settings.idle_threshold = threshold;
                 self.shared.pager.lock().mark_changed();
@@ -221,6 +228,12 @@ impl ControlThread {
             Some(result) => admission.finish(&Arc::clone(&self.shared), result, || self.send_report()),
             None => self.admission = Some(admission),
         }
+    }
+
+    fn update_silence_start(&self) {
+        let is_working = self.admission.as_ref().is_some_and(|admission| admission.get_deadline().is_none());
+        let mut silence_start = self.shared.silence_start.lock();
+        *silence_start = (!is_working).then(|| silence_start.unwrap_or_else(Instant::now));
     }
 
     fn advance_idle_tracker(&mut self) {

@@ -5,9 +5,9 @@
 use std::io;
 
 use coldpool_linux::shared_buffer::SharedBuffer;
+use coldpool_linux::sync::MutexGuard;
 use coldpool_protocol::footprint::{PUBLICATION_MARGIN, count_reservable_pages};
 use coldpool_segment::{PAGE_SIZE, get_max_segment_size};
-use parking_lot::MutexGuard;
 
 use crate::pager::Pager;
 use crate::shared::Shared;

@@ -30,13 +30,13 @@ pub struct Membership {
     /// No other VM may see this one's pages.
     pub is_isolated: bool,
     /// The lock on this description tells a restarted service that the client is alive, even if paused.
-    pub _ledger_record: OwnedFd,
+    pub _ledger_record: Option<OwnedFd>,
 }
 
 pub struct Session {
     endpoint: Endpoint,
     vm_name: VmName,
-    membership: Option<Membership>,
+    pub membership: Option<Membership>,
     pub bases: BaseTable,
     /// Present from `Hello` on; see [`Self::get_established_connection`].
     pub connection: Option<Connection>,
@@ -116,7 +116,7 @@ impl Session {
         }
         self.next_attempt_time = now + RECONNECT_INTERVAL;
         match self.endpoint.connect() {
-            Ok(socket) => self.send_hello(shared, Connection::new(Channel::new(socket))),
+            Ok(socket) => self.send_hello(shared, Connection::new(Channel::new(socket.into_private()))),
             Err(cause) => {
                 let path = self.endpoint.get_path().to_owned();
                 let copy_cause =

@@ -4,9 +4,9 @@ use coldpool_protocol::footprint::SPILL_BATCH_PAGES;
 use std::ops::Range;
 use std::time::Instant;
 
+use coldpool_linux::sync::MutexGuard;
 use coldpool_linux::userfaultfd::Event;
 use coldpool_segment::PAGE_SIZE;
-use parking_lot::MutexGuard;
 
 use super::Pager;
 use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, get_page_range, iterate_pages, split_aligned};

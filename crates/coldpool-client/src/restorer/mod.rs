@@ -53,22 +53,28 @@ fn needs_loading(state: PageState) -> bool {
 /// Keeps eviction away from a region for as long as the guard exists.
 pub struct RestoreGuard<'a> {
     shared: &'a Shared,
-    address: usize,
+    /// The whole region, each of whose parts inherits its `restore_count` in a split.
+    addresses: Addresses,
 }
 
 impl<'a> RestoreGuard<'a> {
     pub fn new(shared: &'a Shared, address: usize) -> Self {
-        if let Some(region) = shared.pager.lock().table.get_region_mut(address) {
+        let addresses = shared.pager.lock().table.get_region_mut(address).map_or(0..0, |region| {
             region.restore_count += 1;
-        }
-        Self { shared, address }
+            region.get_addresses()
+        });
+        Self { shared, addresses }
     }
 }
 
 impl Drop for RestoreGuard<'_> {
     fn drop(&mut self) {
-        if let Some(region) = self.shared.pager.lock().table.get_region_mut(self.address) {
-            region.restore_count = region.restore_count.saturating_sub(1);
+        let mut pager = self.shared.pager.lock();
+        for part in pager.table.get_region_ranges().iter().filter(|part| self.addresses.contains(&part.start))
+        {
+            if let Some(region) = pager.table.get_region_mut(part.start) {
+                region.restore_count = region.restore_count.saturating_sub(1);
+            }
         }
     }
 }

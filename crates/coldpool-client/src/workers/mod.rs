@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
+use coldpool_linux::sync::MutexGuard;
 use coldpool_linux::thread::ObservedThread;
-use parking_lot::MutexGuard;
 
 pub use self::fault::FaultPoller;
 use self::fault::FaultWorker;

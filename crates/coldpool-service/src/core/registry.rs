@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+pub use coldpool_protocol::derive_identity;
 use coldpool_protocol::{
     Capabilities, ClientId, ClientStatistics, DomainName, ExtendedStatistics, Refusal, RefusalReason, Report,
     ReportExtension, ServiceMessage, VmName,
@@ -37,13 +38,6 @@ impl Scope {
     pub fn is_private(&self) -> bool {
         matches!(self.key, ScopeKey::Private(_))
     }
-}
-
-/// The identity of an isolated client's scope. It reveals nothing of `id`, which only that client knows.
-pub fn derive_identity(id: ClientId) -> DomainId {
-    let input = [b"coldpool isolated scope".as_slice(), &id.0.to_le_bytes()].concat();
-    let digest = ring::digest::digest(&ring::digest::SHA256, &input);
-    DomainId(u128::from_le_bytes(*digest.as_ref().first_chunk().expect("SHA-256 has 32 bytes")))
 }
 
 pub struct Domain {

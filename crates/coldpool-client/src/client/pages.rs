@@ -1,0 +1,64 @@
+//! Stands in for the kernel's calls on single pages, which know nothing of staged and evicted ones.
+
+use std::iter;
+use std::ops::Range;
+
+use coldpool_linux::signals::block_signals;
+use coldpool_linux::thread::Yielder;
+
+use super::Client;
+use crate::addresses::{Addresses, CHUNK_SIZE, intersect, split_aligned};
+use crate::page_state::PageState;
+use crate::pager::Pager;
+
+fn list_runs(pager: &Pager, chunk: &Addresses, predicate: impl Fn(PageState) -> bool) -> Vec<Addresses> {
+    let find_run = |start| pager.table.find_run(&(start..chunk.end), &predicate);
+    iter::successors(find_run(chunk.start), |run| find_run(run.end)).collect()
+}
+
+fn is_populated(state: PageState) -> bool {
+    !matches!(state, PageState::Unpopulated | PageState::Discarding)
+}
+
+impl Client {
+    /// Returns the runs of registered pages in `addresses` that have been touched, whether or not they are in RAM.
+    /// `mincore` and the pagemap omit those that are not, so a sparse snapshot adds these runs to their answer.
+    pub fn iterate_populated_pages(&self, addresses: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+        self.iterate_runs(addresses, is_populated)
+    }
+
+    /// Like [`Self::iterate_populated_pages`], without the evicted pages of zeros.
+    pub fn iterate_data_pages(&self, addresses: Range<usize>) -> impl Iterator<Item = Range<usize>> {
+        self.iterate_runs(addresses, |state| is_populated(state) && !state.is_unmapped_zeros())
+    }
+
+    /// Does for the registered pages of `addresses` what reclaim does after `MADV_FREE`: drops their content, unless
+    /// a transfer may still write to them.
+    pub fn drop_unpinned_pages(&self, addresses: Range<usize>) {
+        let (_signals, mut yielder) = (block_signals(), Yielder::default());
+        for chunk in self.iterate_chunks(addresses) {
+            // The kernel refuses to move a pinned page.
+            let may_drop_staged = self.shared.check_direct_io().is_ok()
+                && self.shared.run_step(&mut yielder, |pager| pager.stage_range(&chunk))
+                && self.shared.check_direct_io().is_ok();
+            self.shared.run_step(&mut yielder, |pager| {
+                let may_drop = |state: PageState| state.is_stored() || may_drop_staged && state.is_staged();
+                list_runs(pager, &chunk, may_drop).iter().for_each(|run| pager.discard_range(run));
+            });
+        }
+    }
+
+    fn iterate_runs(
+        &self,
+        addresses: Addresses,
+        predicate: fn(PageState) -> bool,
+    ) -> impl Iterator<Item = Addresses> {
+        self.iterate_chunks(addresses)
+            .flat_map(move |chunk| self.inspect_pager(|pager| list_runs(pager, &chunk, predicate)))
+    }
+
+    fn iterate_chunks(&self, addresses: Addresses) -> impl Iterator<Item = Addresses> {
+        let overlaps = self.get_regions().into_iter().map(move |region| intersect(&region, &addresses));
+        overlaps.flat_map(|overlap| split_aligned(&overlap, CHUNK_SIZE))
+    }
+}

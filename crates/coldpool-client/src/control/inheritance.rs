@@ -1,0 +1,44 @@
+//! What the client of a forked child takes over from its parent's, since it has the same guest pages.
+
+use coldpool_linux::process::generate_random;
+use coldpool_protocol::{ClientId, VmPolicy, derive_identity};
+use coldpool_segment::DomainId;
+
+use super::ControlThread;
+use super::session::Membership;
+use crate::error::{Context, Error};
+
+/// A VM's trust domain and the operator's settings for it. The default is that of a new VM.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Inheritance {
+    domain_id: Option<DomainId>,
+    is_isolated: bool,
+    policy: VmPolicy,
+    is_drained: bool,
+}
+
+impl ControlThread {
+    pub(super) fn get_inheritance(&self) -> Inheritance {
+        Inheritance {
+            domain_id: self.session.get_domain_id(),
+            is_isolated: self.session.membership.as_ref().is_some_and(|membership| membership.is_isolated),
+            policy: self.settings.get_policy(&self.shared.pager.lock()),
+            is_drained: self.settings.is_drained,
+        }
+    }
+
+    /// The child connects like a client whose ledger record was lost. No release of the service lets such a client
+    /// share with any domain but the one that it names.
+    pub fn apply_inheritance(&mut self, inheritance: Inheritance) -> Result<(), Error> {
+        let Inheritance { domain_id, is_isolated, policy, is_drained } = inheritance;
+        self.settings.apply_policy(&mut self.shared.pager.lock(), policy);
+        self.settings.is_drained = is_drained;
+        if let Some(domain_id) = domain_id {
+            let client_id = ClientId(generate_random().context("generate a client ID")?);
+            let domain_id = if is_isolated { derive_identity(client_id) } else { domain_id };
+            self.session.membership =
+                Some(Membership { client_id, domain_id, is_isolated, _ledger_record: None });
+        }
+        Ok(())
+    }
+}
