@@ -16,8 +16,10 @@ impl Capabilities {
     pub const EXTENDED_CONTROL: Self = Self(1);
     /// An isolated client counts its segments against its own allowance, and frees them without the service.
     pub const OWNED_SEGMENTS: Self = Self(1 << 1);
+    /// `AdmissionPending`.
+    pub const ADMISSION_PROGRESS: Self = Self(1 << 2);
     /// What this build's service implements.
-    pub const ALL: Self = Self::EXTENDED_CONTROL.union(Self::OWNED_SEGMENTS);
+    pub const ALL: Self = Self::EXTENDED_CONTROL.union(Self::OWNED_SEGMENTS).union(Self::ADMISSION_PROGRESS);
 
     pub const fn union(self, other: Self) -> Self {
         Self(self.0 | other.0)

@@ -180,6 +180,8 @@ pub enum ServiceMessage {
         id: SegmentId,
         is_retired: bool,
     },
+    /// The verdict on `Admit` will follow. It is repeated until then, so that the service does not pass for hung.
+    AdmissionPending,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -93,6 +93,8 @@ impl ControlThread {
                 self.begin_reclaim(bytes, ReclaimKind::ByCompression)
             }
             ServiceMessage::ReclaimUncovered { bytes } => self.begin_reclaim(bytes, ReclaimKind::Uncovered),
+            // Like every message, it has moved `silence_start`.
+            ServiceMessage::AdmissionPending => {}
             ServiceMessage::Admitted => self.handle_verdict(Ok(())),
             ServiceMessage::AdmissionRefused(refusal) => self.handle_verdict(Err(refusal)),
             ServiceMessage::Credit { page_count, needs_segment_reservation } => {

@@ -15,7 +15,9 @@ use crate::endpoint::Endpoint;
 use crate::error::Error;
 use crate::shared::Shared;
 
-const CAPABILITIES: Capabilities = Capabilities::EXTENDED_CONTROL.union(Capabilities::OWNED_SEGMENTS);
+const CAPABILITIES: Capabilities = Capabilities::EXTENDED_CONTROL
+    .union(Capabilities::OWNED_SEGMENTS)
+    .union(Capabilities::ADMISSION_PROGRESS);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
 /// A refusal is unlikely to end soon, and the service logs each one.
 const REFUSED_RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
