@@ -1,11 +1,13 @@
 //! The inputs of a base: disk images, directories and RAM dumps.
 
 use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use coldpool_segment::{PAGE_SIZE, Page};
 use indicatif::ProgressBar;
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, ResolveFlags, StatxFlags};
 use walkdir::WalkDir;
 
 use super::disk::{open_qcow2_disk, open_raw_disk};
@@ -17,15 +19,15 @@ const ADVICE: &str = "expected a raw or qcow2 disk image, a directory or a RAM d
 pub enum PublicInput {
     /// A disk image or a RAM dump.
     Image(PageFile),
-    /// The path and size of each regular file. They are opened one at a time.
-    Directory(Vec<(PathBuf, u64)>),
+    /// A directory, and the path and size of each regular file in it. They are opened one at a time.
+    Directory(PathBuf, Vec<(PathBuf, u64)>),
 }
 
 impl PublicInput {
     pub fn open(path: &Path, scratch_directory: &Path) -> anyhow::Result<Self> {
         let metadata = path.metadata()?;
         if metadata.is_dir() {
-            return list_files(path).map(Self::Directory);
+            return Ok(Self::Directory(path.to_owned(), list_files(path)?));
         }
         ensure!(metadata.is_file(), "not a regular file; {ADVICE}");
         let file = File::open(path)?;
@@ -40,7 +42,7 @@ impl PublicInput {
     pub fn get_size(&self) -> u64 {
         match self {
             Self::Image(file) => file.get_size() as u64,
-            Self::Directory(files) => {
+            Self::Directory(_, files) => {
                 files.iter().map(|(_, size)| size.next_multiple_of(PAGE_SIZE as u64)).sum()
             }
         }
@@ -61,22 +63,39 @@ impl PublicInput {
         };
         match self {
             Self::Image(file) => visit_file(file),
-            Self::Directory(files) => files.iter().try_for_each(|(path, size)| {
-                let open_file = || PageFile::new(path, File::open(path)?, std::iter::once(0..*size));
+            Self::Directory(directory, files) => files.iter().try_for_each(|(path, size)| {
+                let open_file =
+                    || PageFile::new(path, open_listed_file(directory, path)?, std::iter::once(0..*size));
                 visit_file(&open_file().with_context(|| path.display().to_string())?)
             }),
         }
     }
 }
 
-/// Follows no symbolic link and enters no other file system, since either could lead to the host's own files.
+/// Follows no symbolic link and enters no other mount or subvolume, since each could lead to the host's own files.
 fn list_files(directory: &Path) -> anyhow::Result<Vec<(PathBuf, u64)>> {
-    let mut files = Vec::new();
-    for entry in WalkDir::new(directory).same_file_system(true).sort_by_file_name() {
-        let entry = entry?;
-        if entry.file_type().is_file() {
-            files.push((entry.path().to_owned(), entry.metadata()?.len()));
+    let get_status =
+        |path: &Path, flags| rustix::fs::statx(CWD, path, flags, StatxFlags::MNT_ID | StatxFlags::SIZE);
+    let (mount_id, mut files) = (get_status(directory, AtFlags::empty())?.stx_mnt_id, Vec::new());
+    let mut entries = WalkDir::new(directory).sort_by_file_name().min_depth(1).into_iter();
+    let device = directory.metadata()?.dev();
+    while let Some(entry) = entries.next().transpose()? {
+        let status = get_status(entry.path(), AtFlags::SYMLINK_NOFOLLOW)
+            .with_context(|| entry.path().display().to_string())?;
+        let is_mount_point = status.stx_mnt_id != mount_id;
+        if entry.file_type().is_dir() && (is_mount_point || entry.metadata()?.dev() != device) {
+            entries.skip_current_dir();
+        } else if entry.file_type().is_file() && !is_mount_point {
+            files.push((entry.into_path(), status.stx_size));
         }
     }
     Ok(files)
+}
+
+/// Fails if a part of `path` has become a symbolic link or a mount point since [`list_files`].
+fn open_listed_file(directory: &Path, path: &Path) -> anyhow::Result<File> {
+    let (root, relative_path) = (File::open(directory)?, path.strip_prefix(directory)?);
+    let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
+    let resolve_flags = ResolveFlags::NO_XDEV | ResolveFlags::NO_SYMLINKS;
+    Ok(rustix::fs::openat2(root, relative_path, flags, Mode::empty(), resolve_flags)?.into())
 }

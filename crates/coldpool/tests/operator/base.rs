@@ -17,11 +17,11 @@ const SECTOR_SIZE: u32 = 512;
 /// Not a multiple of the page size.
 const PARTITION_SECTOR: u32 = 63;
 
-fn run_base(directory: &Path, arguments: &str) -> Outcome {
+pub fn run_base(directory: &Path, arguments: &str) -> Outcome {
     run_command(Command::new(PROGRAM).current_dir(directory).arg("base").args(arguments.split(' ')))
 }
 
-fn run_qemu_img(directory: &Path, arguments: &str) {
+pub fn run_qemu_img(directory: &Path, arguments: &str) {
     run_command(Command::new("qemu-img").current_dir(directory).args(arguments.split(' '))).assert_success();
 }
 
