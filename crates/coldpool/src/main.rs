@@ -4,6 +4,7 @@ mod commands;
 mod config;
 mod estimate;
 mod input;
+mod log_queue;
 mod metrics;
 mod operation;
 mod progress;
@@ -13,7 +14,7 @@ mod text_table;
 mod units;
 mod vm_process;
 
-use std::io;
+use std::io::{self, Write};
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -79,7 +80,7 @@ fn main() -> ExitCode {
         // The reader of standard output, such as `head`, has what it needs.
         Err(error) if is_broken_pipe(&error) => ExitCode::FAILURE,
         Err(error) => {
-            eprintln!("coldpool: {error:#}");
+            let _ = writeln!(io::stderr(), "coldpool: {error:#}");
             ExitCode::FAILURE
         }
     }

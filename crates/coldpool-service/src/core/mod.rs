@@ -142,8 +142,6 @@ pub struct Core {
     compaction: Compaction,
     spill_disk: SpillDisk,
     hello_deadlines: Deadlines<ConnectionKey>,
-    /// A client without capabilities takes its spill file only in the handshake, which therefore waits for it.
-    waiting_hellos: BTreeMap<ConnectionKey, Hello>,
     has_unfinished_work: bool,
 }
 
@@ -167,12 +165,15 @@ impl Core {
             compaction: Compaction::default(),
             spill_disk: SpillDisk::default(),
             hello_deadlines: Deadlines::default(),
-            waiting_hellos: BTreeMap::new(),
             has_unfinished_work: true,
         };
         core.apply_setup(setup);
         core.membership = Membership::recover(inheritance.records, inheritance.processes, &mut core.context);
         core
+    }
+
+    pub fn get_config(&self) -> &Config {
+        &self.context.config
     }
 
     /// When [`Self::advance`] must be called even if no event arrives.
@@ -395,7 +396,6 @@ impl Core {
             self.compaction.end_session(client, context.now);
         }
         self.hello_deadlines.remove(key);
-        self.waiting_hellos.remove(&key);
         self.spill_disk.forget_connection(key);
         context.outbox.push_action(Action::Disconnect { connection: key, refusal });
     }
@@ -505,30 +505,16 @@ impl Core {
         message: ClientMessage,
         evidence: Evidence,
     ) -> Result<(), Refusal> {
-        let (ClientMessage::Hello { vm_name, encodings, previous_state }, Evidence::Process(memory), false) =
-            (message, evidence, self.waiting_hellos.contains_key(&connection))
+        let (ClientMessage::Hello { vm_name, encodings, previous_state }, Evidence::Process(memory)) =
+            (message, evidence)
         else {
             return check_protocol(false, "the first message must be Hello");
         };
         self.hello_deadlines.remove(connection);
         let hello = Hello { vm_name, announcement: encodings, previous_state, memory };
-        let spill_policy = self.spill_disk.get_policy(&self.context);
-        if spill_policy.is_none()
-            || Capabilities::from_announcement(encodings).contains(Capabilities::EXTENDED_CONTROL)
-        {
-            return self.accept_hello(connection, hello, spill_policy);
-        }
-        self.waiting_hellos.insert(connection, hello);
-        self.spill_disk.request_file(connection, &mut self.context);
-        Ok(())
-    }
-
-    fn accept_hello(
-        &mut self,
-        connection: ConnectionKey,
-        hello: Hello,
-        spill_policy: Option<SpillPolicy>,
-    ) -> Result<(), Refusal> {
+        let is_extended = Capabilities::from_announcement(encodings).contains(Capabilities::EXTENDED_CONTROL);
+        // With a spill file, the client of release 0.1.0 gives up its allowance even if it cannot spill.
+        let spill_policy = self.spill_disk.get_policy(&self.context).filter(|_| is_extended);
         if let (Some(state), Some(socket)) =
             (&hello.previous_state, self.context.registry.get_connection(connection))
             && let Some(client) = find_returning_client(state, socket.domain, &self.context)?
@@ -536,9 +522,7 @@ impl Core {
         {
             self.disconnect(session.connection, None);
         }
-        if spill_policy.is_none()
-            && Capabilities::from_announcement(hello.announcement).contains(Capabilities::EXTENDED_CONTROL)
-        {
+        if spill_policy.is_none() && is_extended {
             self.spill_disk.remember_connection(connection);
         }
         self.membership.accept_hello(connection, hello, spill_policy, &mut self.context)
@@ -546,11 +530,7 @@ impl Core {
 
     fn deliver_spill_file(&mut self, connection: ConnectionKey, result: Result<SpillPolicy, String>) {
         let phase = self.context.registry.get_connection(connection).map(|connection| connection.phase);
-        if let Some(hello) = self.waiting_hellos.remove(&connection) {
-            if let Err(refusal) = self.accept_hello(connection, hello, result.ok()) {
-                self.disconnect(connection, Some(refusal));
-            }
-        } else if let Some(Phase::Established(client)) = phase
+        if let Some(Phase::Established(client)) = phase
             && self
                 .context
                 .registry

@@ -100,16 +100,12 @@ impl Service {
                 let result = self.bases.close_copy(id, |file| self.segments.watch_deletion(file, key));
                 return self.report_unwatched_file(key, result);
             }
-            Action::LogSkippedBase { path, error } => {
-                self.log.thread.submit(move || log_skipped_base(&path, &error))
-            }
+            Action::LogSkippedBase { path, error } => log_skipped_base(&path, &error),
             Action::Rewrite(rewrite) => return self.begin_rewrite(*rewrite),
             Action::CancelRewrite(round) => self.cancellations.get(&round)?.store(true, Ordering::Relaxed),
             Action::Log { domain, text } => self.log.write_vm_line(domain, text),
             Action::LogRefusal { domain, pid, count, refusal } => {
-                self.log
-                    .thread
-                    .submit(move || tracing::info!(%domain, pid, count, %refusal, "refusing a request"));
+                tracing::info!(%domain, pid, count, %refusal, "refusing a request");
             }
         }
         None

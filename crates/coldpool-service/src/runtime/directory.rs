@@ -11,6 +11,7 @@ use coldpool_linux::socket::PacketListener;
 use coldpool_protocol::{DomainName, EvictionMode, paths};
 use coldpool_segment::DomainId;
 
+use super::socket_access::restrict_socket;
 use crate::config::{ConfigError, DomainConfig};
 
 #[derive(Debug, thiserror::Error)]
@@ -93,12 +94,13 @@ impl RuntimeDirectory {
             fs::write(path, format!("{id}\n")).map(|()| id)
         })?;
         let socket_path = paths::get_domain_socket_path(&self.path, &config.name);
-        Ok((id, bind_socket(&socket_path, get_socket_mode(config), PacketListener::bind)?))
+        let listener = bind_socket(&socket_path, 0o600, PacketListener::bind)?;
+        self.update_socket_mode(config).map(|()| (id, listener))
     }
 
     pub fn update_socket_mode(&self, config: &DomainConfig) -> Result<(), StartError> {
         let path = paths::get_domain_socket_path(&self.path, &config.name);
-        set_up(&path, |path| fs::set_permissions(path, Permissions::from_mode(get_socket_mode(config))))
+        set_up(&path, |path| restrict_socket(path, config))
     }
 
     /// The domains that have a directory.
@@ -129,11 +131,6 @@ impl RuntimeDirectory {
     fn get_mode_path(&self) -> PathBuf {
         self.path.join("eviction-mode")
     }
-}
-
-/// File permissions cannot express a list of users, so `SO_PEERCRED` alone guards an open domain.
-fn get_socket_mode(config: &DomainConfig) -> u32 {
-    if config.is_closed() { 0o600 } else { 0o666 }
 }
 
 fn create_directory(path: &Path, mode: u32) -> io::Result<()> {

@@ -98,12 +98,10 @@ impl Service {
                 Vec::new()
             }
             OperatorRequest::SetEvictionMode(mode) => {
-                self.log.thread.submit(move || {
-                    tracing::info!(
-                        mode = mode.map(tracing::field::display),
-                        "the operator set the eviction mode"
-                    )
-                });
+                tracing::info!(
+                    mode = mode.map(tracing::field::display),
+                    "the operator set the eviction mode"
+                );
                 result = self.runtime_directory.write_mode_override(mode);
                 self.core.set_mode_override(mode)
             }

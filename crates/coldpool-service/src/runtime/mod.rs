@@ -1,11 +1,12 @@
 //! Connects the core to the kernel: the event loop, sockets, files, `/proc` and workers.
 //!
-//! The loop's own calls go to tmpfs, `/proc` and non-blocking sockets. Whatever can wait for a disk, a peer or a
-//! reader of the log runs on another thread.
+//! The loop's own calls go to tmpfs, `/proc` and non-blocking sockets. Whatever can wait for a disk or a peer runs on
+//! another thread. The `tracing` subscriber must not block.
 
 mod actions;
 mod bases;
 mod directory;
+mod domains;
 mod handle;
 mod input;
 mod ledger;
@@ -15,6 +16,7 @@ mod rewrite;
 mod segment_file;
 mod segment_writer;
 mod segments;
+mod socket_access;
 mod sockets;
 mod spill;
 mod workers;
@@ -32,16 +34,20 @@ use std::time::{Duration, Instant};
 use coldpool_linux::process::{configure_allocator, generate_random, trim_allocator};
 use coldpool_linux::thread::request_high_priority;
 use coldpool_linux::waker::Waker;
-use coldpool_protocol::{MAX_MESSAGE_SIZE, RoundId};
+use coldpool_protocol::{DomainName, MAX_MESSAGE_SIZE, RoundId};
 use coldpool_segment::DomainId;
 use crossbeam_channel::Receiver;
 use rustix::buffer::spare_capacity;
 use rustix::event::{Timespec, epoll};
-use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit};
+use rustix::fs::Mode;
+use rustix::process::{
+    DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit, umask,
+};
 
 use self::bases::{BaseFiles, inspect_bases, log_skipped_base};
 use self::directory::RuntimeDirectory;
 pub use self::directory::StartError;
+use self::domains::{delete_closed_domains, open_domains};
 pub use self::handle::ServiceHandle;
 use self::ledger::Ledger;
 use self::log::Log;
@@ -68,6 +74,8 @@ pub fn configure_process() -> io::Result<()> {
     set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    // Other users must not connect between `bind` and `chmod`, or write a ledger record.
+    umask(umask(Mode::empty()) | Mode::WGRP | Mode::WOTH);
     configure_allocator();
     Ok(())
 }
@@ -141,7 +149,7 @@ impl Service {
         let mailbox = Mailbox { sender, waker: Arc::new(Waker::new()?) };
         let (mut sockets, segments) =
             (Sockets::new(DELETION_TOKEN, mailbox.clone())?, Segments::new(mailbox.clone())?);
-        let (operator_listener, log) = (runtime_directory.bind_operator_socket()?, Log::new()?);
+        let operator_listener = runtime_directory.bind_operator_socket()?;
         let sources = [
             (MAILBOX_TOKEN, mailbox.waker.as_fd()),
             (OPERATOR_TOKEN, operator_listener.as_fd()),
@@ -151,7 +159,8 @@ impl Service {
             epoll::add(&sockets.epoll, descriptor, epoll::EventData::new_u64(token), epoll::EventFlags::IN)
                 .map_err(io::Error::from)?;
         }
-        let identities = open_domains(&checked.config, &runtime_directory, &mut sockets, &segments, &log)?;
+        let identities = open_domains(&checked.config.domains, &[], &runtime_directory, &mut sockets)?;
+        segments.set_worker_count(checked.config.get_worker_count());
         let ledger = Ledger::new(runtime_directory.create_ledger_directory()?);
         let (markers, processes) =
             Markers::discover(runtime_directory.get_path(), &checked.config.domains, &identities);
@@ -180,7 +189,7 @@ impl Service {
             bases,
             spill_directory,
             spill_closer: Workers::new("coldpool-close"),
-            log,
+            log: Log::default(),
             operator_listener,
             handle: ServiceHandle(mailbox),
             callbacks,
@@ -198,6 +207,8 @@ impl Service {
     pub fn run(mut self) -> io::Result<()> {
         // Every client waits for this one thread, which busy guests and their fault threads would starve.
         request_high_priority();
+        // Only a start that has succeeded may make a removal permanent.
+        delete_closed_domains(&self.runtime_directory, &self.sockets);
         let (mut events, mut buffer) = (Vec::with_capacity(64), vec![0; MAX_MESSAGE_SIZE]);
         let (mut retry_time, mut needs_trim) = (Duration::ZERO, false);
         while !self.is_stopping {
@@ -246,56 +257,21 @@ impl Service {
         if std::path::absolute(&checked.config.runtime_directory)? != self.runtime_directory.get_path() {
             return Err(StartError::RuntimeDirectoryChanged);
         }
-        let identities = open_domains(
-            &checked.config,
-            &self.runtime_directory,
-            &mut self.sockets,
-            &self.segments,
-            &self.log,
-        )?;
+        let (directory, domains) = (&self.runtime_directory, &checked.config.domains);
+        // A new domain must not get the identity that a failed deletion has left.
+        let is_new = |name: &&DomainName| self.sockets.find_listening_domain(name).is_none();
+        domains
+            .iter()
+            .map(|domain| &domain.name)
+            .filter(is_new)
+            .try_for_each(|name| directory.remove_domain(name))?;
+        let result = open_domains(domains, &self.core.get_config().domains, directory, &mut self.sockets);
+        delete_closed_domains(directory, &self.sockets);
+        let identities = result?;
+        self.segments.set_worker_count(checked.config.get_worker_count());
         let setup;
         (setup, self.spill_directory) = checked.build_setup(identities);
         self.dispatch(Event::Reconfigured(Box::new(setup)));
         Ok(())
     }
-}
-
-/// Makes the sockets and the threads match `config`, and returns the identities of its domains.
-fn open_domains(
-    config: &Config,
-    directory: &RuntimeDirectory,
-    sockets: &mut Sockets,
-    segments: &Segments,
-    log: &Log,
-) -> Result<Vec<DomainId>, StartError> {
-    // Everything that is likely to fail comes before the first change.
-    let mut entries = Vec::new();
-    for domain in &config.domains {
-        entries.push(match sockets.find_listening_domain(&domain.name) {
-            Some(id) => (id, None),
-            None => directory.open_domain(domain).map(|(id, listener)| (id, Some(listener)))?,
-        });
-    }
-    let identities: Vec<_> = entries.iter().map(|(id, _)| *id).collect();
-    config.domains.iter().try_for_each(|domain| directory.update_socket_mode(domain))?;
-    for (name, (id, listener)) in config.domains.iter().map(|domain| domain.name.clone()).zip(entries) {
-        if let Some(listener) = listener {
-            sockets.add_domain(id, name.clone(), listener)?;
-            log.thread.submit(move || tracing::info!(domain = %name, "listening"));
-        }
-    }
-    sockets.retain_domains(&identities);
-    for name in
-        directory.list_domains().into_iter().filter(|name| sockets.find_listening_domain(name).is_none())
-    {
-        let result = directory.remove_domain(&name);
-        log.thread.submit(move || match result {
-            Ok(()) => tracing::info!(domain = %name, "removing the domain"),
-            Err(error) => tracing::warn!(domain = %name, %error, "cannot delete the removed domain"),
-        });
-    }
-    [&segments.encoders, &segments.closers]
-        .into_iter()
-        .for_each(|workers| workers.set_max_thread_count(config.get_worker_count()));
-    Ok(identities)
 }

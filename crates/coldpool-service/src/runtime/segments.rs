@@ -56,6 +56,10 @@ impl Segments {
         })
     }
 
+    pub fn set_worker_count(&self, count: usize) {
+        [&self.encoders, &self.closers].into_iter().for_each(|workers| workers.set_max_thread_count(count));
+    }
+
     pub fn get_file(&self, key: SegmentKey) -> Option<&Arc<SegmentFile>> {
         self.files.get(&key)
     }

@@ -26,7 +26,7 @@ const MAX_EVENTS_PER_TURN: usize = 64;
 /// Stands for the listener among the keys of connections.
 pub const LISTENER_KEY: ConnectionKey = ConnectionKey(0);
 
-struct Domain {
+pub struct Domain {
     name: DomainName,
     epoll: OwnedFd,
     /// Its key in the main epoll instance.
@@ -100,16 +100,20 @@ impl Sockets {
         &self.domains[&id].name
     }
 
-    pub fn add_domain(&mut self, id: DomainId, name: DomainName, listener: PacketListener) -> io::Result<()> {
+    /// Does the part of [`Self::add_domain`] that can fail. Dropping the result undoes it.
+    pub fn prepare_domain(&mut self, name: DomainName, listener: PacketListener) -> io::Result<Domain> {
         self.last_key += 1;
         let (epoll, token) = (epoll::create(epoll::CreateFlags::CLOEXEC)?, self.last_key);
         epoll::add(&epoll, &listener, EventData::new_u64(LISTENER_KEY.0), EventFlags::IN)?;
         epoll::add(&self.epoll, &epoll, EventData::new_u64(token), EventFlags::IN)?;
         let closer = Workers::new("coldpool-close");
-        self.domains
-            .insert(id, Domain { name, epoll, token, listener: Some(listener), closer, closing_count: 0 });
-        self.tokens.insert(token, id);
-        Ok(())
+        Ok(Domain { name, epoll, token, listener: Some(listener), closer, closing_count: 0 })
+    }
+
+    pub fn add_domain(&mut self, id: DomainId, domain: Domain) {
+        tracing::info!(domain = %domain.name, "listening");
+        self.tokens.insert(domain.token, id);
+        self.domains.insert(id, domain);
     }
 
     /// Stops listening for all other domains. Their connections stay.

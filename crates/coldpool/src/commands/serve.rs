@@ -2,16 +2,18 @@
 
 use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::thread;
 
 use anyhow::{Context, anyhow, ensure};
 use coldpool_service::{Config, Service, ServiceHandle, SpillConfig};
 use sd_notify::NotifyState;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use tracing::level_filters::LevelFilter;
 
 use crate::config::{Settings, describe_config};
+use crate::log_queue::LogQueue;
 use crate::metrics;
 
 /// Run the service in the foreground
@@ -41,17 +43,27 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
         config.check_bases()?;
         return Ok(writeln!(io::stdout(), "{:#}", describe_config(&config, metrics_settings))?);
     }
+    // With a handler, a write beyond RLIMIT_FSIZE fails instead of ending the process.
+    signal_hook::flag::register(SIGXFSZ, Arc::default())?;
+    let log_queue = LogQueue::spawn()?;
+    let writer = log_queue.clone();
     tracing_subscriber::fmt()
         .with_max_level(arguments.log_level)
-        .with_writer(io::stderr)
+        .with_writer(move || writer.clone())
         .with_ansi(io::stderr().is_terminal())
         .with_target(false)
         .init();
+    let result = run_service(arguments, settings, config);
+    log_queue.drain_lines();
+    result
+}
+
+fn run_service(arguments: Arguments, settings: Settings, config: Config) -> anyhow::Result<()> {
     coldpool_service::configure_process().context("cannot configure the process")?;
     // Installed before the sockets exist, so that a signal to a service that answers is never fatal.
     let signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
     let service = Service::start(config)?;
-    if let Some(metrics_settings) = metrics_settings {
+    if let Some(metrics_settings) = settings.get_metrics_settings() {
         metrics::start_endpoint(metrics_settings, service.get_handle())
             .with_context(|| format!("cannot listen on metrics_address {}", metrics_settings.address))?;
     }

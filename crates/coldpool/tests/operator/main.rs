@@ -1,6 +1,7 @@
 //! Runs the operator's subcommands against real services and stand-in VMs.
 
 mod base;
+mod base_inputs;
 mod capacity;
 mod configuration;
 mod doctor;
@@ -10,6 +11,8 @@ mod isolation;
 mod lifecycle;
 mod metrics;
 mod packaging;
+mod service_faults;
+mod socket_access;
 mod status;
 mod support;
 mod terminal;

@@ -50,6 +50,8 @@ fn visit_batches<T>(mut items: impl Iterator<Item = T>, mut visit: impl FnMut(&[
 /// index in the low ones.
 struct Keys {
     files: Vec<Option<IndexedFile>>,
+    /// The entries of each file. Memory errors can change its fingerprints, which then no longer lead to all of them.
+    entry_counts: Vec<AtomicUsize>,
     /// Keys the hash, so that a guest cannot aim its pages at one bucket.
     seed: u64,
 }
@@ -58,6 +60,7 @@ impl Keys {
     fn add_file(&mut self, file: IndexedFile) -> usize {
         let file_index = self.files.iter().position(Option::is_none).unwrap_or(self.files.len());
         self.files.resize(self.files.len().max(file_index + 1), None);
+        self.entry_counts.resize_with(self.files.len(), AtomicUsize::default);
         self.files[file_index] = Some(file);
         file_index
     }
@@ -97,17 +100,24 @@ impl Keys {
 
     /// Returns how many of the pages kept a location in another file.
     fn insert_pages(&self, file_index: usize, shards: &mut [Shard], should_replace: bool) -> usize {
-        let mut duplicate_count = 0;
+        let (mut duplicate_count, mut entry_count) = (0, 0);
         self.visit_pages(file_index, shards, |shard, hash, location| {
             match shard.find_slot(self, hash, self.get_fingerprint(location)) {
-                Some(slot) if should_replace => shard.table.set_value(slot, location),
+                Some(slot) if should_replace => {
+                    let previous_index = (shard.table.get_value(slot) >> PAGE_BITS) as usize;
+                    self.entry_counts[previous_index].fetch_sub(1, Ordering::Relaxed);
+                    shard.table.set_value(slot, location);
+                    entry_count += 1;
+                }
                 Some(_) => duplicate_count += 1,
                 None => {
                     shard.reserve(self, 1);
                     shard.table.insert(hash, location);
+                    entry_count += 1;
                 }
             }
         });
+        self.entry_counts[file_index].fetch_add(entry_count, Ordering::Relaxed);
         duplicate_count
     }
 }
@@ -129,10 +139,12 @@ impl Shard {
     }
 
     /// The headroom above `page_count` differs by shard, so that the shards do not all rehash together.
+    /// Drops the entries of removed files.
     fn resize(&mut self, keys: &Keys, page_count: usize) {
         let headroom = page_count * (SHARD_COUNT + self.index) / (4 * SHARD_COUNT);
         let (mut table, mut fingerprints) = (Table::with_capacity(page_count + headroom), Vec::new());
-        visit_batches(self.table.iterate_values(), |locations| {
+        let is_open = |location: &u32| keys.files[(location >> PAGE_BITS) as usize].is_some();
+        visit_batches(self.table.iterate_values().filter(is_open), |locations| {
             // A loop that does nothing but read the fingerprints overlaps its cache misses.
             fingerprints.extend(locations.iter().map(|location| keys.get_fingerprint(*location)));
             for (location, fingerprint) in locations.iter().zip(fingerprints.drain(..)) {
@@ -151,7 +163,7 @@ pub struct Index {
 impl Index {
     pub fn new(seed: u64) -> Self {
         let shards = array::from_fn(|index| Shard { index, table: Table::default() });
-        Self { keys: Keys { files: Vec::new(), seed }, shards }
+        Self { keys: Keys { files: Vec::new(), entry_counts: Vec::new(), seed }, shards }
     }
 
     fn find_page(&self, fingerprint: Fingerprint, encodings: EncodingSet) -> Option<Location> {
@@ -215,12 +227,17 @@ impl Index {
     pub fn remove_segment(&mut self, key: SegmentKey) {
         let is_file = |file: &Option<IndexedFile>| file.as_ref().is_some_and(|file| file.0 == key);
         let Some(file_index) = self.keys.files.iter().position(is_file) else { return };
+        let mut entry_count = std::mem::take(self.keys.entry_counts[file_index].get_mut());
         self.keys.visit_pages(file_index, &mut self.shards, |shard, hash, location| {
             if let Some(slot) = shard.table.find(hash, |other| other == location) {
                 shard.table.remove(hash, slot);
+                entry_count -= 1;
             }
         });
         self.keys.files[file_index] = None;
+        if entry_count > 0 {
+            self.shards.iter_mut().for_each(|shard| shard.resize(&self.keys, shard.table.get_entry_count()));
+        }
     }
 
     /// Returns the memory of the shards that are less than half full.

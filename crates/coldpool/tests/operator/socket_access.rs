@@ -1,0 +1,82 @@
+//! Who can reach a domain's socket, and what a client of release 0.1.0 gets from it.
+
+use std::io::ErrorKind;
+use std::os::unix::fs::PermissionsExt;
+use std::{fs, thread};
+
+use anyhow::{Context, Result, bail};
+use coldpool_linux::socket::PacketSocket;
+use coldpool_protocol::{Channel, ClientMessage, MAX_MESSAGE_SIZE, PreviousState, Received, ServiceMessage};
+use coldpool_segment::EncodingSet;
+use coldpool_sim::{ServiceProcess, wait_until};
+use rustix::thread::{Gid, Uid, set_thread_gid, set_thread_groups, set_thread_uid};
+
+use crate::support::{MIB, TIMEOUT, start_packaged_service, start_service_from_config};
+
+const MEMBER: u32 = 61_001;
+const NON_MEMBER: u32 = 61_002;
+
+/// Whether the kernel lets a thread with these credentials enter the backlog of domain `a`.
+fn can_connect(service: &ServiceProcess, [uid, gid, supplementary_gid]: [u32; 3]) -> bool {
+    let socket_path = service.get_socket_path("a");
+    let connect = move || {
+        set_thread_groups(&[Gid::from_raw(supplementary_gid)]).unwrap();
+        set_thread_gid(Gid::from_raw(gid)).unwrap();
+        set_thread_uid(Uid::from_raw(uid)).unwrap();
+        let result = PacketSocket::connect(&socket_path);
+        result.inspect_err(|error| assert_eq!(error.kind(), ErrorKind::PermissionDenied)).is_ok()
+    };
+    thread::spawn(connect).join().unwrap()
+}
+
+#[test]
+fn user_who_may_not_join_cannot_reach_the_socket() -> Result<()> {
+    let build_config = |budget_mib, key| format!("budget = '{budget_mib}M'\n[[domain]]\nname = 'a'\n{key}");
+    let mut service = start_service_from_config(&build_config(100, format!("users = [{MEMBER}]")))?;
+    fs::set_permissions(service.get_runtime_directory(), PermissionsExt::from_mode(0o755))?;
+    let credentials = [
+        [MEMBER, NON_MEMBER, NON_MEMBER],
+        [NON_MEMBER, MEMBER, NON_MEMBER],
+        [NON_MEMBER, NON_MEMBER, MEMBER],
+        [NON_MEMBER, 0, NON_MEMBER],
+    ];
+    assert_eq!(credentials.map(|ids| can_connect(&service, ids)), [true, false, false, false]);
+    for (budget_mib, key, expected) in [
+        (101, format!("groups = [{MEMBER}, {MEMBER}]"), [false, true, true, false]),
+        (102, String::new(), [false; 4]),
+        (103, format!("users = [{NON_MEMBER}]"), [false, true, true, true]),
+    ] {
+        service.reload_config(&build_config(budget_mib, key))?;
+        service.wait_for_status(TIMEOUT, |status| status.budget_bytes == budget_mib * MIB)?;
+        assert_eq!(credentials.map(|ids| can_connect(&service, ids)), expected);
+    }
+    Ok(())
+}
+
+/// That client reports its full size as its minimum only while it has no spill file.
+#[test]
+fn client_of_release_0_1_0_gets_no_spill_file() -> Result<()> {
+    let (mut service, _spill_directory) = start_packaged_service(&[])?;
+    let (mut previous_state, mut ledger_records) = (None, Vec::new());
+    for _ in 0..2 {
+        let mut channel = Channel::new(PacketSocket::connect(&service.get_socket_path("default"))?);
+        let (vm_name, encodings, mut response) = ("vm".parse()?, EncodingSet::REQUIRED, None);
+        channel.enqueue(&ClientMessage::Hello { vm_name, encodings, previous_state }, Vec::new());
+        channel.flush()?;
+        wait_until(TIMEOUT, "the handshake", || {
+            response = channel.receive(&mut vec![0; MAX_MESSAGE_SIZE])?;
+            Ok(response.is_some())
+        })?;
+        let Received { message, descriptors, .. } = response.context("no response")?;
+        let ServiceMessage::LegacyHandshakeResponse { client_id, domain_id, spill_floor_bytes, .. } = message
+        else {
+            bail!("the response is {message:?}");
+        };
+        assert_eq!((spill_floor_bytes, descriptors.len()), (None, 1));
+        ledger_records.extend(descriptors);
+        previous_state =
+            Some(PreviousState { client_id, domain_id, allowance_bytes: 0, segments: Vec::new() });
+        service.restart()?;
+    }
+    Ok(())
+}
