@@ -3,14 +3,17 @@
 #![allow(unsafe_code)]
 
 use std::ffi::{CStr, OsStr, c_char, c_int, c_void};
-use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 use std::{fmt, process, ptr};
 
-use ::coldpool_client::{Client, ClientOptions, Error};
+use ::coldpool_client::{Client, ClientOptions, Error, print_error};
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static CONSTRUCTOR: extern "C" fn() = coldpool_linux::pagemap::reserve_pagemap;
 
 /// A connection to one trust domain, and the regions that it manages.
 #[expect(non_camel_case_types, reason = "the name in C")]
@@ -23,7 +26,7 @@ const INVALID_ARGUMENT: Errno = Errno(libc::EINVAL);
 
 /// An errno cannot name a remedy or the kind of mapping, so the message goes to standard error.
 fn report_error(message: impl fmt::Display, errno: c_int) -> Errno {
-    let _ = writeln!(io::stderr(), "coldpool: {message}");
+    print_error(message);
     Errno(errno)
 }
 

@@ -44,8 +44,14 @@ fn read_identity(file: &File) -> Option<(u64, u64)> {
 }
 
 /// Opens the pagemap for a later client. A process that has changed its uid is not dumpable, and then only root can
-/// open its pagemap. Libraries call this when they are loaded, and in a forked child.
+/// open its pagemap. Libraries call this when they are loaded.
 pub extern "C" fn reserve_pagemap() {
+    renew_reservation();
+    // SAFETY: the handler takes no arguments and is async-signal-safe.
+    unsafe { libc::pthread_atfork(None, None, Some(renew_reservation)) };
+}
+
+extern "C" fn renew_reservation() {
     /// Above the descriptors that programs and shell scripts expect to be free.
     const MIN_NUMBER: i32 = 100;
     let Some(mut reservation) = RESERVATION.try_lock() else { return };

@@ -1,8 +1,11 @@
-//! Keeps the host program's signal handlers out of a thread.
+//! Keeps the host program's signal handlers out of a thread, and its dispositions as they were.
 
 use std::marker::PhantomData;
 use std::mem::MaybeUninit;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::ptr;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Blocks all signals in the calling thread until it is dropped. A handler can touch an evicted page or change a
 /// mapping, which deadlocks if the thread that it interrupts holds a lock of the client.
@@ -26,5 +29,34 @@ impl Drop for BlockedSignals {
     fn drop(&mut self) {
         // SAFETY: the call only reads the mask.
         unsafe { libc::pthread_sigmask(libc::SIG_SETMASK, &raw const self.previous_mask, ptr::null_mut()) };
+    }
+}
+
+static WAS_SIGPIPE_IGNORED: AtomicBool = AtomicBool::new(false);
+
+/// Runs before Rust's runtime, which ignores `SIGPIPE`.
+#[used]
+#[unsafe(link_section = ".init_array")]
+static CONSTRUCTOR: extern "C" fn() = record_sigpipe_disposition;
+
+extern "C" fn record_sigpipe_disposition() {
+    let mut action = MaybeUninit::<libc::sigaction>::zeroed();
+    // SAFETY: the call only writes `action`, for which zeros are valid.
+    let action = unsafe {
+        libc::sigaction(libc::SIGPIPE, ptr::null(), action.as_mut_ptr());
+        action.assume_init()
+    };
+    WAS_SIGPIPE_IGNORED.store(action.sa_sigaction == libc::SIG_IGN, Ordering::Relaxed);
+}
+
+/// Gives `command` the disposition of `SIGPIPE` with which this process started, instead of the default one.
+pub fn inherit_sigpipe_disposition(command: &mut Command) {
+    let disposition = if WAS_SIGPIPE_IGNORED.load(Ordering::Relaxed) { libc::SIG_IGN } else { libc::SIG_DFL };
+    // SAFETY: the closure makes one system call, which installs no handler.
+    unsafe {
+        command.pre_exec(move || {
+            libc::signal(libc::SIGPIPE, disposition);
+            Ok(())
+        });
     }
 }

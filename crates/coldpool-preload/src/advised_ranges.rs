@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use coldpool_client::Cancellation;
 
 /// Lets a sequence of changes to a mapping finish before it is registered again.
-const CHANGE_DELAY: Duration = Duration::from_millis(50);
+pub const CHANGE_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum State {
@@ -18,6 +18,8 @@ pub enum State {
     Pending { due_time: Instant, reason: Option<String> },
     /// Only a change to the mapping can make the range poolable.
     Unsupported { reason: String },
+    /// The program's own userfaultfd has the range. No call reports that it is closed, so that is checked at `due_time`.
+    Yielded { due_time: Instant },
     /// The program advised `MADV_UNMERGEABLE`.
     OptedOut,
 }
@@ -35,6 +37,10 @@ impl State {
         Self::Pending { due_time: Instant::now() + delay, reason: Some(reason.to_string()) }
     }
 
+    pub fn new_yielded(delay: Duration) -> Self {
+        Self::Yielded { due_time: Instant::now() + delay }
+    }
+
     /// Whether the client has the range, or has been offered it.
     pub fn is_with_client(&self) -> bool {
         matches!(self, Self::Pooled | Self::Registering(_))
@@ -44,6 +50,7 @@ impl State {
     pub fn get_reason(&self) -> Option<&str> {
         match self {
             Self::Pending { reason: Some(reason), .. } | Self::Unsupported { reason } => Some(reason),
+            Self::Yielded { .. } => Some("another userfaultfd manages the mapping"),
             _ => None,
         }
     }
@@ -66,16 +73,17 @@ pub fn are_overlapping(first: &Range<usize>, second: &Range<usize>) -> bool {
 impl AdvisedRanges {
     /// Adds the parts of `addresses` that no range covers, and returns them.
     pub fn fill_gaps(&mut self, addresses: &Range<usize>, state: &State) -> Vec<Range<usize>> {
-        let gaps = self.find_gaps(addresses);
+        let gaps = self.find_gaps(addresses, |_| true);
         self.0.extend(gaps.iter().cloned().map(|addresses| AdvisedRange { addresses, state: state.clone() }));
         self.0.sort_by_key(|range| range.addresses.start);
         gaps
     }
 
-    fn find_gaps(&self, addresses: &Range<usize>) -> Vec<Range<usize>> {
+    /// Returns the parts of `addresses` outside the ranges whose state `is_selected`.
+    pub fn find_gaps(&self, addresses: &Range<usize>, is_selected: fn(&State) -> bool) -> Vec<Range<usize>> {
         let mut gaps = Vec::new();
         let mut start = addresses.start;
-        for range in self.iterate_overlapping(addresses) {
+        for range in self.iterate_overlapping(addresses).filter(|range| is_selected(&range.state)) {
             gaps.push(start..range.addresses.start);
             start = range.addresses.end;
         }
@@ -124,6 +132,10 @@ impl AdvisedRanges {
         self.0.iter().filter_map(AdvisedRange::get_due_time).min()
     }
 
+    pub fn has_due_range(&self) -> bool {
+        self.get_next_due_time().is_some_and(|due_time| due_time <= Instant::now())
+    }
+
     pub fn sum_unpooled_bytes(&self) -> usize {
         self.iterate_unpooled().map(|range| range.addresses.len()).sum()
     }
@@ -141,7 +153,10 @@ impl AdvisedRanges {
 
 impl AdvisedRange {
     pub fn get_due_time(&self) -> Option<Instant> {
-        if let State::Pending { due_time, .. } = self.state { Some(due_time) } else { None }
+        match self.state {
+            State::Pending { due_time, .. } | State::Yielded { due_time } => Some(due_time),
+            _ => None,
+        }
     }
 }
 

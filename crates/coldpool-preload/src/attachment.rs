@@ -4,17 +4,18 @@ use std::ffi::c_void;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use coldpool_client::{Cancellation, Client, ReleaseLimits};
+use coldpool_client::{Cancellation, Client, Inheritance, ReleaseLimits};
 use rustix::io::Errno;
 use rustix::mm::{MsyncFlags, msync};
 
-use crate::advised_ranges::{AdvisedRange, AdvisedRanges, State, are_overlapping};
+use crate::advised_ranges::{AdvisedRange, AdvisedRanges, CHANGE_DELAY, State, are_overlapping};
 use crate::connection::{Connection, REFUSED_RETRY_DELAY, RegistrationOutcome};
-use crate::print_warning;
 use crate::range_filter::ADVISED_FILTER;
 use crate::restriction::Restriction;
+use crate::startup::end_startup;
+use crate::{ALL_ADDRESSES, print_warning};
 
 /// What a release does about pages for which the service grants no memory in time. They count as unpooled
 /// memory afterwards in either case.
@@ -28,6 +29,9 @@ pub enum Shortage {
 
 /// The largest ROM or video RAM. A VM at its allowance has no memory even for one page.
 const SMALL_RELEASE_BYTES: usize = 16 << 20;
+
+/// Lets a new daemon fork again and close its descriptors before it gets a client.
+const DAEMON_DELAY: Duration = Duration::from_secs(1);
 
 /// Advice that changes a mapping without a need to release it.
 #[derive(Clone, Copy)]
@@ -52,6 +56,12 @@ pub struct Attachment {
     pub restrictions: Vec<Restriction>,
     /// Until when the call that holds the lock may wait for the service.
     pub deadline: Option<Instant>,
+    /// The addresses of the calls that run without the lock. Nothing there is registered until they return.
+    changing_ranges: Vec<Range<usize>>,
+    /// In a forked child, what its client takes over.
+    inheritance: Option<Inheritance>,
+    /// The process is a forked child that has left its parent's session.
+    pub is_daemon: bool,
     /// QEMU advises its RAM twice and then each ROM, and every refusal names other sizes.
     has_printed_reason: bool,
 }
@@ -63,13 +73,15 @@ impl Attachment {
             connection: None,
             restrictions: Vec::new(),
             deadline: None,
+            changing_ranges: Vec::new(),
+            inheritance: None,
+            is_daemon: false,
             has_printed_reason: false,
         }
     }
 
-    /// Handles `MADV_MERGEABLE`. Pooled parts of `addresses` stay as they are.
+    /// Handles `MADV_MERGEABLE` on inserted `addresses`. Their pooled parts stay as they are.
     pub fn opt_in(&mut self, addresses: &Range<usize>) {
-        self.insert_range(addresses, &State::new_due());
         for range in self.ranges.split_around(addresses) {
             if let State::OptedOut | State::Pending { reason: None, .. } = range.state {
                 range.state = State::new_due();
@@ -84,16 +96,32 @@ impl Attachment {
         Ok(())
     }
 
-    /// Adds the mapped parts of `addresses` that are not advised yet.
-    pub fn insert_range(&mut self, addresses: &Range<usize>, state: &State) {
+    /// Adds the parts of `addresses` that are not advised yet, and returns them. [`Self::end_change`] must follow for each.
+    pub fn begin_insertion(&mut self, addresses: &Range<usize>, state: &State) -> Vec<Range<usize>> {
         let gaps = self.ranges.fill_gaps(addresses, state);
-        if !gaps.is_empty() {
-            self.store_filter();
-            // A call that passed the filter earlier could change the mappings after they are registered.
-            ADVISED_FILTER.wait_for_unlocked_calls();
-        }
-        for gap in gaps.iter().filter(|gap| check_mapped(gap).is_err()) {
-            self.ranges.remove_ranges(gap);
+        self.changing_ranges.extend_from_slice(&gaps);
+        self.store_filter();
+        gaps
+    }
+
+    /// Forgets the unpooled ranges that overlap `addresses` and are not wholly mapped.
+    pub fn remove_unmapped_ranges(&mut self, addresses: &Range<usize>) {
+        self.ranges.0.retain(|range| {
+            !are_overlapping(&range.addresses, addresses)
+                || range.state.is_with_client()
+                || check_mapped(&range.addresses).is_ok()
+        });
+        self.store_filter();
+    }
+
+    /// Releases `addresses`, and keeps them unpooled until [`Self::end_change`].
+    pub fn begin_change(&mut self, addresses: &Range<usize>, shortage: Shortage) -> Result<(), Errno> {
+        self.release_range(addresses, shortage).map(|()| self.changing_ranges.push(addresses.clone()))
+    }
+
+    pub fn end_change(&mut self, addresses: &Range<usize>) {
+        if let Some(index) = self.changing_ranges.iter().position(|range| range == addresses) {
+            self.changing_ranges.swap_remove(index);
         }
     }
 
@@ -114,6 +142,9 @@ impl Attachment {
         self.release_range(addresses, Shortage::Fail)?;
         let removed_ranges = self.ranges.remove_ranges(addresses);
         self.store_filter();
+        if !removed_ranges.is_empty() {
+            end_startup();
+        }
         Ok(removed_ranges)
     }
 
@@ -128,6 +159,9 @@ impl Attachment {
         self.isolate_range(addresses, Shortage::Fail)?;
         let remaining_ranges = self.ranges.0.iter().map(|range| range.addresses.clone());
         let remaining_ranges = remaining_ranges.filter(|range| !are_overlapping(range, addresses));
+        // The range may hold the only evidence that the guest has run.
+        end_startup();
+        self.store_filter();
         let mut result = Err(Errno::INVAL);
         let unmap = || {
             result = call();
@@ -230,24 +264,28 @@ impl Attachment {
                 Errno::from_raw_os_error(error.get_errno())
             })?;
         }
-        self.ranges.0[index].state = State::new_changed();
+        self.ranges.0[index].state = match state {
+            State::Yielded { .. } => State::new_yielded(CHANGE_DELAY),
+            _ => State::new_changed(),
+        };
         Ok(())
     }
 
     /// Returns the next range that is due. [`Self::finish_registration`] must follow.
     pub fn begin_registration(&mut self) -> Option<Registration> {
-        let now = Instant::now();
-        let is_due = |range: &AdvisedRange| range.get_due_time().is_some_and(|due_time| due_time <= now);
         self.restrictions.retain(Restriction::is_active);
-        while let Some(index) = self.ranges.0.iter().position(is_due) {
-            let connection =
-                match self.connection.clone().map_or_else(|| Connection::open().map(Arc::new), Ok) {
-                    Ok(connection) => self.connection.insert(connection).clone(),
-                    Err(error) => {
-                        self.set_state(index, State::Unsupported { reason: error.to_string() });
-                        continue;
-                    }
-                };
+        while let Some(index) = self.find_due_range(|state| matches!(state, State::Pending { .. })) {
+            let connection = match self
+                .connection
+                .clone()
+                .map_or_else(|| Connection::open(self.inheritance).map(Arc::new), Ok)
+            {
+                Ok(connection) => self.connection.insert(connection).clone(),
+                Err(error) => {
+                    self.set_state(index, State::Unsupported { reason: error.to_string() });
+                    continue;
+                }
+            };
             let addresses = self.ranges.0[index].addresses.clone();
             match self.restrictions.iter().find(|other| are_overlapping(&other.addresses, &addresses)) {
                 Some(Restriction { reason, descriptor: None, .. }) => {
@@ -264,6 +302,48 @@ impl Attachment {
             }
         }
         None
+    }
+
+    /// Returns the next yielded range that is due for a check, and schedules the check after it.
+    pub fn begin_recheck(&mut self) -> Option<(Option<Arc<Connection>>, Range<usize>)> {
+        let index = self.find_due_range(|state| matches!(state, State::Yielded { .. }))?;
+        self.ranges.0[index].state = State::new_yielded(REFUSED_RETRY_DELAY);
+        Some((self.connection.clone(), self.ranges.0[index].addresses.clone()))
+    }
+
+    /// Notes that the program has registered the released `addresses` with a userfaultfd.
+    pub fn begin_yield(&mut self, addresses: &Range<usize>) {
+        for range in self.ranges.split_around(addresses).filter(|range| range.get_due_time().is_some()) {
+            range.state = State::new_yielded(CHANGE_DELAY);
+        }
+    }
+
+    pub fn end_yield(&mut self, addresses: &Range<usize>) {
+        for range in self.ranges.split_around(addresses) {
+            if let State::Yielded { .. } = range.state {
+                range.state = State::new_due();
+            }
+        }
+    }
+
+    /// Returns the index and the due time of each range that has one and is not changing.
+    fn iterate_due_times(&self) -> impl Iterator<Item = (usize, Instant)> {
+        self.ranges.0.iter().enumerate().filter_map(|(index, range)| {
+            let is_changing =
+                self.changing_ranges.iter().any(|other| are_overlapping(other, &range.addresses));
+            range.get_due_time().filter(|_| !is_changing).map(|due_time| (index, due_time))
+        })
+    }
+
+    pub fn get_next_due_time(&self) -> Option<Instant> {
+        self.iterate_due_times().map(|(_, due_time)| due_time).min()
+    }
+
+    fn find_due_range(&self, is_selected: fn(&State) -> bool) -> Option<usize> {
+        let now = Instant::now();
+        let mut due_indexes =
+            self.iterate_due_times().filter_map(|(index, time)| (time <= now).then_some(index));
+        due_indexes.find(|index| is_selected(&self.ranges.0[*index].state))
     }
 
     /// Ignores the outcome on a cancelled registration, whose canceller has set the state.
@@ -308,36 +388,39 @@ impl Attachment {
     }
 
     /// Restores the regions that the program expects a child to inherit, since a child has no fault handler.
-    pub fn prepare_fork(&mut self) {
-        self.cancel_registrations(&(0..usize::MAX));
-        let mut has_released_region = false;
+    /// Returns the child's attachment, whose ranges own no allocation. [`Self::end_change`] must follow for all addresses.
+    pub fn prepare_fork(&mut self) -> Self {
+        self.cancel_registrations(&ALL_ADDRESSES);
+        self.changing_ranges.push(ALL_ADDRESSES);
         for index in 0..self.ranges.0.len() {
             let addresses = &self.ranges.0[index].addresses;
             let properties = self.get_client().and_then(|client| client.get_region_properties(addresses));
             if properties.is_some_and(|properties| properties.is_inherited) {
                 // `fork` cannot be made to fail from here. A region that stays pooled is unmapped in the child.
-                has_released_region |= self.release_region(index, Shortage::Overdraw).is_ok();
+                let _ = self.release_region(index, Shortage::Overdraw);
             }
         }
-        // A daemonizing child would otherwise keep the parent's connection and ledger record open.
-        self.connection.take_if(|connection| {
-            has_released_region
-                && Arc::strong_count(connection) == 1
-                && connection.client.get_regions().is_empty()
-        });
-    }
-
-    /// Starts afresh in a forked child, with the ranges that it has inherited.
-    pub fn reset_in_child(&mut self) {
-        // The client's threads do not exist here, and its userfaultfds act on the parent.
-        mem::forget(self.connection.take());
-        self.ranges.0.retain(|range| check_mapped(&range.addresses).is_ok());
-        for range in self.ranges.0.iter_mut().filter(|range| range.state != State::OptedOut) {
-            range.state = State::new_changed();
+        let copy_range = |range: &AdvisedRange| AdvisedRange {
+            addresses: range.addresses.clone(),
+            state: if range.state == State::OptedOut { State::OptedOut } else { State::new_changed() },
+        };
+        Self {
+            ranges: AdvisedRanges(self.ranges.0.iter().map(copy_range).collect()),
+            restrictions: self.restrictions.clone(),
+            inheritance: self.get_client().map_or(self.inheritance, |client| client.get_inheritance().ok()),
+            is_daemon: self.is_daemon && self.connection.is_none(),
+            ..Self::new()
         }
     }
 
-    fn get_client(&self) -> Option<&Client> {
+    pub fn resume_in_daemon(&mut self) {
+        self.is_daemon = true;
+        for range in self.ranges.0.iter_mut().filter(|range| matches!(range.state, State::Pending { .. })) {
+            range.state = State::Pending { due_time: Instant::now() + DAEMON_DELAY, reason: None };
+        }
+    }
+
+    pub fn get_client(&self) -> Option<&Client> {
         self.connection.as_ref().map(|connection| &connection.client)
     }
 }

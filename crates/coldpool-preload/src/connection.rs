@@ -1,16 +1,17 @@
 //! The client of this process, and one attempt to register a range with it.
 
-use std::env;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use coldpool_client::{Cancellation, Client, ClientOptions, Error, FailureAction, FaultScope};
-use coldpool_linux::memory_map::MemoryMapFile;
-use coldpool_protocol::{EvictionMode, launch};
+use coldpool_client::{Cancellation, Client, ClientOptions, Error, FailureAction, FaultScope, Inheritance};
+use coldpool_linux::memory_map::{MemoryMapFile, UnsupportedMapping};
+use coldpool_linux::private_descriptors::reserve_standard_streams;
+use coldpool_protocol::EvictionMode;
 
 use crate::advised_ranges::State;
+use crate::launch_options::get_launch_options;
 
 const DISCONNECTED_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Longer, because each attempt reads the memory map and counts as a refusal.
@@ -37,29 +38,39 @@ pub struct Connection {
 
 impl Connection {
     /// Does not wait for the service.
-    pub fn open() -> Result<Self, Box<dyn std::error::Error>> {
-        let read_variable = |name| env::var(name).map_err(|error| format!("{name}: {error}"));
-        let socket_path = env::var_os(launch::SOCKET_VARIABLE).unwrap_or_default();
-        let mut options = ClientOptions::new(socket_path, read_variable(launch::VM_NAME_VARIABLE)?.parse()?);
+    pub fn open(parent: Option<Inheritance>) -> Result<Self, Box<dyn std::error::Error>> {
+        let _standard_streams = reserve_standard_streams();
+        let launch_options = get_launch_options().ok_or("the program was not started by coldpool run")?;
+        let mut options =
+            ClientOptions::new(&launch_options.socket_path, launch_options.vm_name.clone()?.parse()?);
         // QEMU handles SIGBUS, and may forward it to the guest and carry on.
         options.failure_action = FailureAction::TerminateProcess;
         options.preserves_holes = true;
-        let idle_threshold = Duration::from_millis(read_variable(launch::IDLE_THRESHOLD_VARIABLE)?.parse()?);
+        let idle_threshold = Duration::from_millis(launch_options.idle_threshold_ms.clone()?.parse()?);
 
-        let (client, denial_reason) = match Client::start(options.clone()) {
+        let inheritance = parent.unwrap_or_default();
+        let (client, denial_reason) = match Client::start_with_inheritance(options.clone(), inheritance) {
             Ok(client) => (client, None),
             Err(error) => {
                 options.fault_scope = FaultScope::UserModeOnly;
-                (Client::start(options)?, Some(error.to_string()))
+                (Client::start_with_inheritance(options, inheritance)?, Some(error.to_string()))
             }
         };
-        client.set_idle_threshold(Some(idle_threshold))?;
+        if parent.is_none() {
+            client.set_idle_threshold(Some(idle_threshold))?;
+        }
         let memory_map = Mutex::new(MemoryMapFile::open()?);
         Ok(Self { client, memory_map, denial_reason, has_awaited_service: AtomicBool::new(false) })
     }
 
     pub fn lock_memory_map(&self) -> MutexGuard<'_, MemoryMapFile> {
         self.memory_map.lock().expect("a panic under the lock aborts the process")
+    }
+
+    /// Whether all of `addresses`, which are not pooled, still have a userfaultfd as their only obstacle.
+    pub fn has_other_userfaultfd(&self, addresses: &Range<usize>) -> bool {
+        let inspection = self.lock_memory_map().inspect_prefix(addresses.clone());
+        inspection.is_ok_and(|prefix| prefix == (addresses.end, Err(UnsupportedMapping::Userfaultfd)))
     }
 
     /// Waits for the service. Whoever changes the mappings at `addresses` meanwhile sets `cancellation` first.
@@ -81,6 +92,9 @@ impl Connection {
         let inspection = self.lock_memory_map().inspect_prefix(addresses.clone());
         let end = match inspection {
             Ok((end, Ok(_))) => end,
+            Ok((end, Err(UnsupportedMapping::Userfaultfd))) => {
+                return create_outcome(end, State::new_yielded(REFUSED_RETRY_DELAY));
+            }
             Ok((end, Err(cause))) => {
                 return create_outcome(end, State::Unsupported { reason: cause.to_string() });
             }

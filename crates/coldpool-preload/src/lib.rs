@@ -9,14 +9,26 @@
 mod advised_ranges;
 mod attachment;
 mod connection;
+mod fork;
 mod interposers;
+mod launch_options;
 mod process_state;
 mod range_filter;
 mod restriction;
+mod startup;
 
-use std::fmt;
-use std::io::{self, Write};
+use std::ops::Range;
 
-fn print_warning(message: fmt::Arguments<'_>) {
-    let _ = io::stderr().write_all(format!("coldpool: {message}\n").as_bytes());
+use coldpool_client::print_error as print_warning;
+
+const ALL_ADDRESSES: Range<usize> = 0..usize::MAX;
+
+#[used]
+#[unsafe(link_section = ".init_array")]
+static CONSTRUCTOR: extern "C" fn() = initialize_library;
+
+extern "C" fn initialize_library() {
+    if launch_options::get_launch_options().is_some() {
+        coldpool_linux::pagemap::reserve_pagemap();
+    }
 }

@@ -1,116 +1,156 @@
-//! The one [`Attachment`] of the process: its lock, its registration thread and its `fork` handlers.
+//! The one [`Attachment`] of the process: its lock and its registration thread.
+//!
+//! No code of the program runs under the lock, and the holder waits for none: signals are blocked meanwhile.
 
-use std::cell::Cell;
-use std::env;
-use std::mem::{self, ManuallyDrop};
+use std::cell::UnsafeCell;
 use std::ops::Range;
-use std::sync::mpsc::{self, RecvTimeoutError, Sender};
-use std::sync::{Once, RwLock, RwLockReadGuard, RwLockWriteGuard};
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Mutex, RwLock, RwLockWriteGuard};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
+use coldpool_linux::signals::block_signals;
 use coldpool_linux::thread::spawn_critical_thread;
-use coldpool_protocol::launch;
 
+use crate::advised_ranges::State;
 use crate::attachment::Attachment;
-use crate::print_warning;
 use crate::range_filter::ADVISED_FILTER;
+use crate::startup::await_admission;
+use crate::{fork, print_warning};
 
-/// How long the first advice waits for the service. The promised limit is 2 s.
-const FIRST_ADVICE_TIMEOUT: Duration = Duration::from_millis(1800);
-/// How long any later call waits for the service. One that queues behind another stays under the promised 100 ms.
+/// How long a call of a running VM waits for the service. One that queues behind another stays under the promised 100 ms.
 pub const SERVICE_TIMEOUT: Duration = Duration::from_millis(40);
+const UNPOISONED: &str = "a panic under the lock aborts the process";
 
 struct ProcessState {
     attachment: Attachment,
     /// Runs while a registration is pending.
     registration_thread: Option<Thread>,
     is_awaiting_service: bool,
-    has_seen_advice: bool,
     /// Advising threads. Each is notified of a refusal for lack of capacity, and is disconnected once nothing is due.
     waiters: Vec<Sender<()>>,
 }
 
-/// Discards hold it for reading. A discard that is in progress while a mapping is split is cut short before Linux 6.17.
-static STATE: RwLock<ProcessState> = RwLock::new(ProcessState {
-    attachment: Attachment::new(),
-    registration_thread: None,
-    is_awaiting_service: false,
-    has_seen_advice: false,
-    waiters: Vec::new(),
-});
-
-thread_local! {
-    /// The lock, from the handler before `fork` to the one after it.
-    static FORK_GUARD: Cell<Option<ManuallyDrop<RwLockWriteGuard<'static, ProcessState>>>> = const { Cell::new(None) };
+struct Locks {
+    /// Discards hold it for reading. A discard that is in progress while a mapping is split is cut short before Linux 6.17.
+    state: RwLock<ProcessState>,
+    /// Serializes the insertion of ranges. Lock it before `state`.
+    insertion: Mutex<()>,
 }
 
-fn lock_for_reading() -> RwLockReadGuard<'static, ProcessState> {
-    STATE.read().expect("a panic under the lock aborts the process")
+impl Locks {
+    const fn new(attachment: Attachment) -> Self {
+        let state = ProcessState {
+            attachment,
+            registration_thread: None,
+            is_awaiting_service: false,
+            waiters: Vec::new(),
+        };
+        Self { state: RwLock::new(state), insertion: Mutex::new(()) }
+    }
+}
+
+struct ReplaceableLocks(UnsafeCell<Locks>);
+
+// SAFETY: `Locks` is `Sync`, and is replaced only while the process has one thread.
+unsafe impl Sync for ReplaceableLocks {}
+
+static STATE: ReplaceableLocks = ReplaceableLocks(UnsafeCell::new(Locks::new(Attachment::new())));
+
+/// Leaks the previous state, whose locks and client belong to threads of the parent.
+///
+/// # Safety
+/// The process has one thread, which holds none of the locks.
+pub unsafe fn replace_state(attachment: Attachment) {
+    // SAFETY: the caller's guarantee excludes other references.
+    unsafe { STATE.0.get().write(Locks::new(attachment)) };
+}
+
+fn get_locks() -> &'static Locks {
+    fork::finish_fork_in_child();
+    fork::register_handlers();
+    // SAFETY: see `replace_state`.
+    unsafe { &*STATE.0.get() }
 }
 
 fn lock_for_writing() -> RwLockWriteGuard<'static, ProcessState> {
-    static FORK_HANDLERS: Once = Once::new();
-    // SAFETY: the handlers take no arguments, and a preloaded library is never unloaded.
-    FORK_HANDLERS.call_once(|| unsafe {
-        libc::pthread_atfork(Some(prepare_fork), Some(finish_fork_in_parent), Some(finish_fork_in_child));
-    });
     let deadline = Instant::now() + SERVICE_TIMEOUT;
-    let mut state = STATE.write().expect("a panic under the lock aborts the process");
+    let mut state = get_locks().state.write().expect(UNPOISONED);
     state.attachment.deadline = Some(deadline);
     state
 }
 
-/// Calls `inspect` while no other thread changes the attachment or an advised mapping.
+/// Calls `inspect` while no other thread changes the attachment or a pooled mapping.
 pub fn inspect_attachment<T>(inspect: impl FnOnce(&Attachment) -> T) -> T {
-    inspect(&lock_for_reading().attachment)
+    let _signals = block_signals();
+    inspect(&get_locks().state.read().expect(UNPOISONED).attachment)
 }
 
 /// Calls `update` under the lock, and leaves the registrations that it makes due to the background.
 pub fn update_attachment<T>(update: impl FnOnce(&mut Attachment) -> T) -> T {
+    update_state(|state| update(&mut state.attachment))
+}
+
+fn update_state<T>(update: impl FnOnce(&mut ProcessState) -> T) -> T {
+    let _signals = block_signals();
     let mut state = lock_for_writing();
-    let result = update(&mut state.attachment);
+    let result = update(&mut state);
     state.finish_update();
     result
 }
 
-/// Handles `MADV_MERGEABLE`. Ends the process if its first advice is refused for lack of capacity.
-pub fn advise_range(addresses: &Range<usize>) {
-    let start = Instant::now();
-    let mut state = lock_for_writing();
-    let is_first = !mem::replace(&mut state.has_seen_advice, true);
-    state.attachment.opt_in(addresses);
-    let is_due =
-        state.attachment.ranges.get_next_due_time().is_some_and(|due_time| due_time <= Instant::now());
-    let (sender, refusals) = mpsc::channel();
-    // QEMU advises a dozen ROMs, which would each time out on a hung service.
-    let waiter = (is_due && !state.is_awaiting_service).then_some(sender);
-    state.waiters.extend(waiter);
-    state.finish_update();
-    drop(state);
-    let timeout = if is_first { FIRST_ADVICE_TIMEOUT } else { SERVICE_TIMEOUT };
-    match refusals.recv_timeout(timeout.saturating_sub(start.elapsed())) {
-        Ok(()) if is_first && env::var_os(launch::ALLOW_UNPOOLED_VARIABLE).is_none() => {
-            print_warning(format_args!(
-                "the VM does not fit and cannot start; with --allow-unpooled it would run outside the pool"
-            ));
-            // SAFETY: the call ends the process. Exit handlers would run in the middle of the program's own call.
-            unsafe { libc::_exit(launch::OUT_OF_CAPACITY_EXIT_STATUS) }
-        }
-        Err(RecvTimeoutError::Timeout) if is_first => {
-            print_warning(format_args!(
-                "the service did not answer within {timeout:?}; the VM joins the pool later"
-            ));
-        }
-        _ => {}
+/// Adds the mapped parts of `addresses` that are not advised yet.
+pub fn insert_range(addresses: &Range<usize>, range_state: &State) {
+    insert_and_update(addresses, range_state, |_| {});
+}
+
+fn insert_and_update<T>(
+    addresses: &Range<usize>,
+    range_state: &State,
+    update: impl FnOnce(&mut ProcessState) -> T,
+) -> T {
+    let _signals = block_signals();
+    let _serialized = get_locks().insertion.lock().expect(UNPOISONED);
+    let gaps = lock_for_writing().attachment.begin_insertion(addresses, range_state);
+    if !gaps.is_empty() {
+        // A call that passed the filter earlier could change the mappings after they are registered.
+        ADVISED_FILTER.wait_for_unlocked_calls();
     }
+    update_state(|state| {
+        for gap in &gaps {
+            state.attachment.end_change(gap);
+            state.attachment.remove_unmapped_ranges(gap);
+        }
+        update(state)
+    })
+}
+
+/// Handles `MADV_MERGEABLE`. Ends a starting VM that is refused for lack of capacity.
+pub fn advise_range(addresses: &Range<usize>) {
+    let (start, (sender, refusals)) = (Instant::now(), mpsc::channel());
+    let timeout = insert_and_update(addresses, &State::new_due(), |state| {
+        fork::end_dormancy();
+        state.attachment.opt_in(addresses);
+        let is_registering = |state: &State| matches!(state, State::Registering(_));
+        let ranges = &state.attachment.ranges;
+        if ranges.has_due_range()
+            || ranges.iterate_overlapping(addresses).any(|range| is_registering(&range.state))
+        {
+            state.waiters.push(sender);
+        }
+        // QEMU advises a dozen ROMs, which would each time out on a hung service.
+        if state.is_awaiting_service { Duration::ZERO } else { SERVICE_TIMEOUT }
+    });
+    await_admission(&refusals, start, timeout);
 }
 
 impl ProcessState {
     fn finish_update(&mut self) {
         self.attachment.store_filter();
         self.attachment.report_unpooled_memory();
-        if self.attachment.ranges.get_next_due_time().is_none() {
+        if fork::is_dormant()
+            || self.attachment.ranges.get_next_due_time().is_none() && self.waiters.is_empty()
+        {
             return;
         }
         match &self.registration_thread {
@@ -142,36 +182,25 @@ fn run_registration_loop() {
             }
             continue;
         }
-        state.waiters.clear();
-        let Some(due_time) = state.attachment.ranges.get_next_due_time() else {
+        if let Some((connection, addresses)) = state.attachment.begin_recheck() {
+            drop(state);
+            let is_yielded =
+                connection.is_some_and(|connection| connection.has_other_userfaultfd(&addresses));
+            state = lock_for_writing();
+            if !is_yielded {
+                state.attachment.end_yield(&addresses);
+            }
+            continue;
+        }
+        if !state.attachment.ranges.has_due_range() {
+            state.waiters.clear();
+        }
+        let Some(due_time) = state.attachment.get_next_due_time() else {
             state.registration_thread = None;
             return;
         };
         drop(state);
         thread::park_timeout(due_time.saturating_duration_since(Instant::now()));
         state = lock_for_writing();
-    }
-}
-
-extern "C" fn prepare_fork() {
-    let mut state = lock_for_writing();
-    state.attachment.prepare_fork();
-    FORK_GUARD.set(Some(ManuallyDrop::new(state)));
-}
-
-extern "C" fn finish_fork_in_parent() {
-    if let Some(mut state) = FORK_GUARD.take().map(ManuallyDrop::into_inner) {
-        state.finish_update();
-    }
-}
-
-extern "C" fn finish_fork_in_child() {
-    if let Some(mut state) = FORK_GUARD.take().map(ManuallyDrop::into_inner) {
-        (state.registration_thread, state.is_awaiting_service) = (None, false);
-        // A thread that does not exist here may hold the lock of a channel.
-        mem::forget(mem::take(&mut state.waiters));
-        ADVISED_FILTER.reset_in_child();
-        state.attachment.reset_in_child();
-        state.finish_update();
     }
 }

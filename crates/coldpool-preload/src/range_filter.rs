@@ -5,14 +5,13 @@
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
-use std::thread;
+use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicUsize};
 use std::time::Duration;
+use std::{ptr, slice, thread};
 
 use crate::advised_ranges::are_overlapping;
+use crate::fork::finish_fork_in_child;
 
-/// Ranges beyond this many share the last slot, which then also matches the gaps between them.
-const CAPACITY: usize = 1024;
 const CALL_POLL_INTERVAL: Duration = Duration::from_micros(50);
 
 /// The advised ranges. Only the holder of the library's lock changes them.
@@ -23,16 +22,21 @@ pub struct UnlockedCall<'a>(&'a AtomicUsize);
 
 impl Drop for UnlockedCall<'_> {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, SeqCst);
+        // A forked child can reset the count during a call.
+        let _ = self.0.fetch_update(SeqCst, SeqCst, |count| count.checked_sub(1));
     }
 }
 
-/// A sequence lock around a fixed array.
+type Slot = [AtomicUsize; 2];
+
+/// A sequence lock around an array that only grows.
 pub struct RangeFilter {
     /// Odd while a store is in progress.
     version: AtomicUsize,
     length: AtomicUsize,
-    slots: [[AtomicUsize; 2]; CAPACITY],
+    /// An outgrown array is leaked, since a reader may still search it.
+    slots: AtomicPtr<Slot>,
+    capacity: AtomicUsize,
     is_unmapping: AtomicBool,
     /// Selects the element of `call_counts` in which new calls are counted.
     epoch: AtomicUsize,
@@ -41,11 +45,11 @@ pub struct RangeFilter {
 
 impl RangeFilter {
     pub const fn new() -> Self {
-        let slots = [const { [AtomicUsize::new(0), AtomicUsize::new(0)] }; CAPACITY];
         Self {
             version: AtomicUsize::new(0),
             length: AtomicUsize::new(0),
-            slots,
+            slots: AtomicPtr::new(ptr::dangling_mut()),
+            capacity: AtomicUsize::new(0),
             is_unmapping: AtomicBool::new(false),
             epoch: AtomicUsize::new(0),
             call_counts: [const { AtomicUsize::new(0) }; 2],
@@ -57,26 +61,41 @@ impl RangeFilter {
     }
 
     /// Replaces the content with `ranges`, which are in address order. The caller excludes other writers.
-    pub fn store_ranges(&self, ranges: impl Iterator<Item = Range<usize>>) {
-        self.version.fetch_add(1, SeqCst);
-        let mut length = 0;
-        for range in ranges {
-            if length < CAPACITY {
-                self.slots[length][0].store(range.start, SeqCst);
-                length += 1;
-            }
-            self.slots[length - 1][1].store(range.end, SeqCst);
+    pub fn store_ranges(&self, ranges: impl Iterator<Item = Range<usize>> + Clone) {
+        let stored_ranges = self.get_slots().iter().map(|[start, end]| start.load(SeqCst)..end.load(SeqCst));
+        if stored_ranges.clone().eq(ranges.clone()) {
+            return;
         }
+        let length = ranges.clone().count();
+        if length > self.capacity.load(SeqCst) {
+            let mut slots: Vec<Slot> =
+                stored_ranges.map(|range| [range.start.into(), range.end.into()]).collect();
+            slots.resize_with(2 * length, Slot::default);
+            self.slots.store(slots.leak().as_mut_ptr(), SeqCst);
+            self.capacity.store(2 * length, SeqCst);
+        }
+        self.version.fetch_add(1, SeqCst);
         self.length.store(length, SeqCst);
+        for ([start, end], range) in self.get_slots().iter().zip(ranges) {
+            start.store(range.start, SeqCst);
+            end.store(range.end, SeqCst);
+        }
         self.version.fetch_add(1, SeqCst);
     }
 
+    fn get_slots(&self) -> &[Slot] {
+        let length = self.length.load(SeqCst);
+        // SAFETY: an array for `length` slots was stored before that length, later ones are larger, and none is freed.
+        unsafe { slice::from_raw_parts(self.slots.load(SeqCst), length) }
+    }
+
     /// Calls `unmap`, and stores `remaining_ranges` if it returns true. Any thread can reuse the unmapped addresses
-    /// at once, and must not find them in the filter. Neither argument may allocate.
+    /// at once, and must not find them in the filter. Neither argument may allocate, and the filter must have held
+    /// as many ranges before.
     pub fn store_after_unmapping(
         &self,
         unmap: impl FnOnce() -> bool,
-        remaining_ranges: impl Iterator<Item = Range<usize>>,
+        remaining_ranges: impl Iterator<Item = Range<usize>> + Clone,
     ) -> bool {
         self.is_unmapping.store(true, SeqCst);
         let is_unmapped = unmap();
@@ -108,9 +127,12 @@ impl RangeFilter {
         }
     }
 
-    /// Forgets the calls of the threads that a forked child does not have.
+    /// Forgets the calls of the threads that a forked child does not have, and the content if one was changing it.
     pub fn reset_in_child(&self) {
         self.call_counts.iter().for_each(|count| count.store(0, SeqCst));
+        if self.is_unmapping.swap(false, SeqCst) | !self.version.swap(0, SeqCst).is_multiple_of(2) {
+            self.length.store(0, SeqCst);
+        }
     }
 
     pub fn may_overlap(&self, addresses: &Range<usize>) -> bool {
@@ -118,6 +140,7 @@ impl RangeFilter {
             return false;
         }
         while self.is_unmapping.load(SeqCst) {
+            finish_fork_in_child();
             thread::sleep(CALL_POLL_INTERVAL);
         }
         self.search_slots(addresses)
@@ -126,12 +149,13 @@ impl RangeFilter {
     fn search_slots(&self, addresses: &Range<usize>) -> bool {
         loop {
             let version = self.version.load(SeqCst);
-            let slots = &self.slots[..self.length.load(SeqCst)];
+            let slots = self.get_slots();
             let index = slots.partition_point(|[_, end]| end.load(SeqCst) <= addresses.start);
             let candidate = slots.get(index).map(|[start, end]| start.load(SeqCst)..end.load(SeqCst));
             if version.is_multiple_of(2) && version == self.version.load(SeqCst) {
                 return candidate.is_some_and(|candidate| are_overlapping(&candidate, addresses));
             }
+            finish_fork_in_child();
             thread::yield_now();
         }
     }
@@ -163,13 +187,14 @@ mod tests {
     }
 
     #[test]
-    fn ranges_beyond_the_capacity_still_match() {
+    fn thousands_of_ranges_match_and_their_gaps_do_not() {
+        const RANGE_COUNT: usize = 2048;
         let filter = RangeFilter::new();
-        let ranges = (0..2 * CAPACITY).map(|index| 10 * index..10 * index + 5);
+        let ranges = (0..RANGE_COUNT).map(|index| 10 * index..10 * index + 5);
         filter.store_ranges(ranges.clone());
-        assert!(ranges.into_iter().all(|range| filter.may_overlap(&range)));
-        assert!(!filter.may_overlap(&(5..10)));
-        assert!(!filter.may_overlap(&(20 * CAPACITY..usize::MAX)));
+        assert!(ranges.clone().all(|range| filter.may_overlap(&range)));
+        assert!(!ranges.into_iter().any(|range| filter.may_overlap(&(range.end..range.end + 5))));
+        assert!(!filter.may_overlap(&(10 * RANGE_COUNT..usize::MAX)));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::os::fd::{BorrowedFd, RawFd};
 
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct Restriction {
     pub addresses: Range<usize>,
     pub reason: String,

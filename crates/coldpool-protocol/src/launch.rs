@@ -5,7 +5,7 @@ pub const SOCKET_VARIABLE: &str = "COLDPOOL_RUN_SOCKET";
 pub const VM_NAME_VARIABLE: &str = "COLDPOOL_RUN_VM_NAME";
 /// Milliseconds; 0 turns idle eviction off.
 pub const IDLE_THRESHOLD_VARIABLE: &str = "COLDPOOL_RUN_IDLE_MS";
-/// If set, a VM whose first guest RAM is refused for lack of capacity runs outside the pool.
+/// If set, a starting VM whose guest RAM is refused for lack of capacity runs outside the pool.
 pub const ALLOW_UNPOOLED_VARIABLE: &str = "COLDPOOL_RUN_ALLOW_UNPOOLED";
 
 /// `EX_TEMPFAIL`, with which such a VM ends otherwise.

@@ -7,6 +7,7 @@ use std::{iter, slice};
 
 use rustix::io::Errno;
 
+use super::residency::prepare_pagemap;
 use super::set_errno;
 use crate::print_warning;
 use crate::process_state::{SERVICE_TIMEOUT, inspect_attachment};
@@ -35,9 +36,13 @@ fn close_descriptor(descriptor: c_int) {
 /// # Safety
 /// `path` is a C string unless the call failed.
 unsafe fn finish_open(descriptor: c_int, path: *const c_char, flags: c_int) -> c_int {
+    if descriptor < 0 {
+        return descriptor;
+    }
     // SAFETY: the caller's guarantee.
-    let is_vhost_scsi = || unsafe { CStr::from_ptr(path) }.to_bytes().ends_with(b"vhost-scsi");
-    if descriptor < 0 || flags & libc::O_DIRECT == 0 && !is_vhost_scsi() || admit_descriptor(descriptor) {
+    let path = unsafe { CStr::from_ptr(path) };
+    let needs_admission = flags & libc::O_DIRECT != 0 || path.to_bytes().ends_with(b"vhost-scsi");
+    if (!needs_admission || admit_descriptor(descriptor)) && prepare_pagemap(descriptor, path).is_ok() {
         return descriptor;
     }
     close_descriptor(descriptor);
@@ -66,6 +71,27 @@ interpose_open! {
     __open_2 | __open64_2 => ([]);
     __openat_2 | __openat64_2 => ([directory]);
 }
+
+macro_rules! interpose_fopen {
+    ($($name:ident),*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(path: *const c_char, mode: *const c_char) -> *mut libc::FILE {
+            type Fopen = unsafe extern "C" fn(*const c_char, *const c_char) -> *mut libc::FILE;
+            // SAFETY: the symbol has this signature. If it succeeds, `path` is a C string and `stream` is open.
+            unsafe {
+                let stream = get_next_function!($name: Fopen)(path, mode);
+                if stream.is_null() || prepare_pagemap(libc::fileno(stream), CStr::from_ptr(path)).is_ok() {
+                    return stream;
+                }
+                libc::fclose(stream);
+            }
+            set_errno(Errno::NOMEM);
+            std::ptr::null_mut()
+        }
+    )*};
+}
+
+interpose_fopen!(fopen, fopen64);
 
 type Fcntl = unsafe extern "C" fn(c_int, c_int, c_long) -> c_int;
 

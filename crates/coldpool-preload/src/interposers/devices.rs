@@ -16,26 +16,20 @@ use linux_raw_sys::ioctl::{
 use rustix::io::Errno;
 use rustix::ioctl::{Opcode, opcode};
 
-use super::{change_mappings, get_pages, return_integer};
+use super::{add_restriction, change_mappings, get_pages, return_integer};
+use crate::ALL_ADDRESSES;
 use crate::attachment::Shortage;
-use crate::process_state::{inspect_attachment, update_attachment};
+use crate::process_state::update_attachment;
+use crate::range_filter::ADVISED_FILTER;
 use crate::restriction::{DescriptorIdentity, Restriction};
+use crate::startup::end_startup;
 
 const UFFDIO_MOVE: Opcode = opcode::read_write::<uffdio_move>(0xAA, 0x05);
 const IOMMU_IOAS_ALLOC: Opcode = opcode::none(b';', 0x81);
 const IOMMU_IOAS_MAP: Opcode = opcode::none(b';', 0x85);
 const VDUSE_IOTLB_REG_UMEM: Opcode = opcode::write::<[u64; 6]>(0x81, 0x18);
+const KVM_RUN: Opcode = opcode::none(0xAE, 0x80);
 const KVM_MEMORY_ENCRYPT_REG_REGION: Opcode = opcode::read::<[u64; 2]>(0xAE, 0xBB);
-
-/// A device can be given any RAM at any time, also through `write`.
-const ALL_ADDRESSES: Range<usize> = 0..usize::MAX;
-
-fn add_restriction(restriction: Restriction, shortage: Shortage) -> Result<(), Errno> {
-    if inspect_attachment(|attachment| attachment.restrictions.contains(&restriction)) {
-        return Ok(());
-    }
-    update_attachment(|attachment| attachment.add_restriction(restriction, shortage))
-}
 
 /// Keeps `addresses` out of the pool while `descriptor` is open.
 fn prepare_pinning(
@@ -61,6 +55,7 @@ fn is_vdpa_device(descriptor: c_int) -> bool {
 #[expect(clippy::cast_possible_truncation, reason = "requests have 32 bits, and addresses fit a usize")]
 unsafe extern "C" fn ioctl(descriptor: c_int, request: c_ulong, argument: *mut c_void) -> c_int {
     let call = forward_call!(SYS_ioctl, descriptor, request.cast_signed(), argument);
+    // A device can be given any RAM at any time, also through `write`.
     let pin_memory = |interface, shortage| {
         prepare_pinning(descriptor, ALL_ADDRESSES, interface, shortage).and_then(|()| call())
     };
@@ -72,7 +67,12 @@ unsafe extern "C" fn ioctl(descriptor: c_int, request: c_ulong, argument: *mut c
         UFFDIO_REGISTER | UFFDIO_UNREGISTER if !argument.is_null() => {
             // SAFETY: the argument of both requests starts with a `uffdio_range`.
             let range = unsafe { argument.cast::<uffdio_range>().read_unaligned() };
-            release_range(range.start, range.len)
+            let pages = get_pages(range.start as *const c_void, range.len as usize);
+            release_range(range.start, range.len).inspect(|_| {
+                if request as Opcode == UFFDIO_REGISTER && ADVISED_FILTER.may_overlap(&pages) {
+                    update_attachment(|attachment| attachment.begin_yield(&pages));
+                }
+            })
         }
         UFFDIO_MOVE if !argument.is_null() => {
             // SAFETY: this is the type of the request's argument.
@@ -87,6 +87,10 @@ unsafe extern "C" fn ioctl(descriptor: c_int, request: c_ulong, argument: *mut c
         VHOST_SET_OWNER if is_vdpa_device(descriptor) => pin_memory("vDPA", Shortage::Fail),
         VDUSE_IOTLB_REG_UMEM => pin_memory("VDUSE", Shortage::Fail),
         KVM_MEMORY_ENCRYPT_REG_REGION => pin_memory("SEV", Shortage::Overdraw),
+        KVM_RUN => {
+            end_startup();
+            call()
+        }
         request => call().and_then(|result| {
             // SAFETY: the kernel has accepted the argument.
             if unsafe { offers_nested_virtualization(request, argument) }

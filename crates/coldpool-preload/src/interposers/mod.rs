@@ -30,6 +30,9 @@ mod devices;
 mod exec;
 mod heap;
 mod mappings;
+mod processes;
+mod residency;
+mod unmapping;
 
 use std::ffi::{c_int, c_long, c_void};
 use std::ops::Range;
@@ -40,8 +43,9 @@ use rustix::io::Errno;
 use rustix::param::page_size;
 
 use crate::attachment::{Attachment, Shortage};
-use crate::process_state::update_attachment;
+use crate::process_state::{inspect_attachment, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
+use crate::restriction::Restriction;
 
 type CallResult = Result<c_long, Errno>;
 
@@ -79,14 +83,26 @@ fn dispatch_call<F: FnOnce() -> CallResult>(
 }
 
 /// Makes a call that changes the properties of the mappings at `addresses`, with none of them pooled.
+/// It runs without the lock, since `mlock` waits for the handler of the program's own userfaultfd.
 fn change_mappings(
     addresses: Range<usize>,
     shortage: Shortage,
     call: impl FnOnce() -> CallResult,
 ) -> CallResult {
-    dispatch_call(&[&addresses], call, |attachment, call| {
-        attachment.release_range(&addresses, shortage).and_then(|()| call())
-    })
+    if let Some(_unlocked_call) = ADVISED_FILTER.begin_unlocked_call(&[&addresses]) {
+        return call();
+    }
+    update_attachment(|attachment| attachment.begin_change(&addresses, shortage))?;
+    let result = call();
+    update_attachment(|attachment| attachment.end_change(&addresses));
+    result
+}
+
+fn add_restriction(restriction: Restriction, shortage: Shortage) -> Result<(), Errno> {
+    if inspect_attachment(|attachment| attachment.restrictions.contains(&restriction)) {
+        return Ok(());
+    }
+    update_attachment(|attachment| attachment.add_restriction(restriction, shortage))
 }
 
 /// A function that this library precedes in the lookup order.

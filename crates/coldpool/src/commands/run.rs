@@ -2,21 +2,24 @@
 
 use std::env;
 use std::ffi::{OsStr, OsString};
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::IntoRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use coldpool_linux::memfd::{SealedFile, create_memfd};
-use coldpool_protocol::{VmName, launch};
+use coldpool_linux::signals::inherit_sigpipe_disposition;
+use coldpool_protocol::{MAX_NAME_LENGTH, VmName, launch};
 use elf::ElfStream;
 use elf::endian::AnyEndian;
-use rustix::fs::Mode;
+use rustix::fs::{Mode, StatVfsMountFlags};
 use rustix::io::FdFlags;
+use rustix::process::{getegid, geteuid, getgid, getuid};
 
 use crate::units::parse_duration;
 
@@ -35,8 +38,8 @@ const MIN_LIBRARY_DESCRIPTOR: i32 = 100;
 ///
 /// Pools the memory that the program advises MADV_MERGEABLE, as QEMU does for guest RAM. The program must
 /// be dynamically linked. It replaces this process, and starts even if the service is down or hung.
-/// If the service has no capacity for the first guest RAM, the program ends with exit status 75. Other memory that
-/// cannot be pooled is charged to the budget, and `coldpool status` gives the reason.
+/// If the service has no capacity for the RAM with which the guest starts, the program ends with exit status 75. Other
+/// memory that cannot be pooled is charged to the budget, and `coldpool status` gives the reason.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Socket of the trust domain
@@ -48,7 +51,7 @@ pub struct Arguments {
     /// Evict pages that were neither read nor written for this long; 0s evicts only on request
     #[arg(long, value_name = "DURATION", default_value = "120s", value_parser = parse_duration)]
     idle_threshold: Duration,
-    /// Run outside the pool, and beyond the budget, if the service has no capacity for the VM
+    /// Run outside the pool, and beyond the budget, if the service has no capacity for the VM or the program gains privileges
     #[arg(long)]
     allow_unpooled: bool,
     /// The program and its arguments
@@ -60,18 +63,29 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     let (program, program_arguments) = arguments.command_line.split_first().context("PROGRAM is missing")?;
     let vm_name = match arguments.name {
         Some(name) => name,
-        None => {
-            derive_vm_name(program, program_arguments).parse().context("cannot derive a name; pass --name")?
-        }
+        None => make_valid_name(&derive_vm_name(program, program_arguments))
+            .parse()
+            .context("cannot derive a name; pass --name")?,
     };
     if is_statically_linked(program) == Some(true) {
         eprintln!("coldpool: {program:?} is statically linked, so it runs outside the pool and its budget");
+    }
+    if gains_privileges(program) == Some(true) {
+        let problem = format!(
+            "{program:?} is set-user-ID, set-group-ID or has file capabilities, so the loader ignores LD_PRELOAD"
+        );
+        ensure!(
+            arguments.allow_unpooled,
+            "{problem}; give it ambient capabilities instead, or pass --allow-unpooled"
+        );
+        eprintln!("coldpool: {problem}, and it runs outside the pool and its budget");
     }
     let mut preload_list = provide_library().context("cannot provide the preload library")?.into_os_string();
     if let Some(other_libraries) = env::var_os("LD_PRELOAD") {
         preload_list.extend([OsStr::new(":"), &other_libraries]);
     }
     let mut command = Command::new(program);
+    inherit_sigpipe_disposition(&mut command);
     if arguments.allow_unpooled {
         command.env(launch::ALLOW_UNPOOLED_VARIABLE, "1");
     } else {
@@ -94,12 +108,35 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
 /// Reads `-name web` or libvirt's `-name guest=web,debug-threads=on`, in which `,,` stands for a comma.
 fn derive_vm_name(program: &OsStr, arguments: &[OsString]) -> String {
     let is_name_option = |[option, _]: &&[OsString; 2]| option == "-name" || option == "--name";
-    let Some([_, value]) = arguments.array_windows().find(is_name_option) else {
-        return Path::new(program).file_name().unwrap_or(program).to_string_lossy().into();
-    };
-    let value = value.to_string_lossy().replace(",,", "\0");
+    let value = arguments.array_windows().find(is_name_option).map(|[_, value]| value.to_string_lossy());
+    let value = value.unwrap_or_default().replace(",,", "\0");
     let guest_name = value.split(',').find_map(|option| option.strip_prefix("guest="));
-    guest_name.or(value.split(',').next()).unwrap_or_default().replace('\0', ",")
+    match guest_name.or(value.split(',').next()).unwrap_or_default() {
+        "" => Path::new(program).file_name().unwrap_or(program).to_string_lossy().into(),
+        name => name.replace('\0', ","),
+    }
+}
+
+/// Replaces the characters that a VM's name cannot have, and cuts it at the limit. QEMU accepts any name.
+fn make_valid_name(name: &str) -> String {
+    let is_invalid = |character: char| character.to_string().parse::<VmName>().is_err();
+    let mut name = name.replace(is_invalid, "\u{fffd}");
+    name.truncate(name.floor_char_boundary(MAX_NAME_LENGTH));
+    name
+}
+
+/// Whether the kernel will start `program` in secure-execution mode. Returns `None` if it cannot be found.
+fn gains_privileges(program: &OsStr) -> Option<bool> {
+    let path = which::which(program).ok()?;
+    let metadata = fs::metadata(&path).ok()?;
+    let may_gain = !rustix::fs::statvfs(&path).ok()?.f_flag.contains(StatVfsMountFlags::NOSUID);
+    let may_change_id = may_gain && rustix::thread::no_new_privs() != Ok(true);
+    let has_mode = |mode| may_change_id && Mode::from_raw_mode(metadata.mode()).contains(mode);
+    let uid = if has_mode(Mode::SUID) { metadata.uid() } else { geteuid().as_raw() };
+    let gid = if has_mode(Mode::SGID | Mode::XGRP) { metadata.gid() } else { getegid().as_raw() };
+    let has_capabilities =
+        may_gain && rustix::fs::getxattr(&path, "security.capability", &mut [0; 64]).is_ok();
+    Some(uid != getuid().as_raw() || gid != getgid().as_raw() || has_capabilities && !getuid().is_root())
 }
 
 /// Returns `None` for a script, and for a program that cannot be found or read.
@@ -140,11 +177,18 @@ mod tests {
             ("-m 1G -name", "qemu"),
             ("-name web -m 1G", "web"),
             ("--name web", "web"),
+            ("-name guest=,debug-threads=on", "qemu"),
             ("-name web,debug-threads=on", "web"),
             ("-name debug-threads=on,guest=web,,1", "web,1"),
         ] {
             let arguments: Vec<_> = arguments.split(' ').map(OsString::from).collect();
             assert_eq!(derive_vm_name("/usr/bin/qemu".as_ref(), &arguments), expected_name);
         }
+    }
+
+    #[test]
+    fn a_name_that_only_qemu_accepts_is_made_valid() {
+        assert_eq!(make_valid_name("web\t1"), "web\u{fffd}1");
+        assert_eq!(make_valid_name(&"é".repeat(200)), "é".repeat(127));
     }
 }

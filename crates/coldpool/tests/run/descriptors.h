@@ -6,8 +6,6 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
-static int device = -1;
-
 static int register_umem(char *start, size_t length) {
     struct xdp_umem_reg request = {.addr = (uintptr_t)start, .len = length, .chunk_size = 4096};
     device = socket(AF_XDP, SOCK_RAW, 0);

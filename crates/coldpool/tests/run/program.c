@@ -31,6 +31,7 @@ enum { HUGETLB = PRIVATE | MAP_HUGETLB | MAP_NORESERVE };
 static char *memory;
 static size_t size = 16 * MIB;
 static uint64_t seed;
+static int device = -1;
 
 static uint64_t get_expected_word(char *address) {
     uint64_t index = (uint64_t)(address - memory);
@@ -83,7 +84,7 @@ static int move_memory(size_t new_length) {
 }
 
 static int register_userfaultfd(char *start, size_t length) {
-    int descriptor = syscall(SYS_userfaultfd, 0);
+    int descriptor = device = syscall(SYS_userfaultfd, 0);
     struct uffdio_api api = {.api = UFFD_API};
     struct uffdio_register request = {{(uintptr_t)start, length}, UFFDIO_REGISTER_MODE_MISSING, 0};
     return ioctl(descriptor, UFFDIO_API, &api) < 0 ? -1 : ioctl(descriptor, UFFDIO_REGISTER, &request);
@@ -121,6 +122,10 @@ static void survive_sigbus(int number) {
 
 #include "descriptors.h"
 #include "races.h"
+#include "children.h"
+#include "deadlocks.h"
+#include "host_process.h"
+#include "plain_memory.h"
 
 static int execute_command(char *line) {
     char name[32], text[256] = "";
@@ -183,6 +188,32 @@ static int execute_command(char *line) {
     COMMAND("run_helper", run_helper(offset));
     COMMAND("prepare_race", prepare_race(offset));
     COMMAND("run_race", run_race());
+    COMMAND("map_untouched", (memory = mmap(NULL, size, READ_WRITE, PRIVATE, -1, 0)) == MAP_FAILED ? -1 : 0);
+    COMMAND("preallocate", madvise(memory, size, MADV_POPULATE_WRITE));
+    COMMAND("run_child", run_child(text));
+    COMMAND("leave_child", leave_child());
+    COMMAND("continue_in_child", continue_in_child());
+    COMMAND("setsid", setsid());
+    COMMAND("verify_in_threads", verify_in_threads());
+    COMMAND("add_fork_handlers", add_fork_handlers());
+    COMMAND("split_memory", split_memory(offset));
+    COMMAND("unmap_during_signals", unmap_during_signals(start, length));
+    COMMAND("serve_own_faults", serve_own_faults(start, length));
+    COMMAND("fill_standard_error", fill_standard_error());
+    COMMAND("close_standard_error", close(STDERR_FILENO));
+    COMMAND("reopen_standard_error", (errno = EBUSY, open("/dev/null", O_WRONLY) == STDERR_FILENO ? 0 : -1));
+    COMMAND("exit_thread", (pthread_exit(NULL), 0));
+    COMMAND("clearenv", clearenv());
+    COMMAND("closefrom", (closefrom(3), 0));
+    COMMAND("drop_privileges", drop_privileges());
+    COMMAND("pin_buffer", pin_buffer(start, length));
+    COMMAND("read_into_buffer", read_into_buffer(start, length));
+    COMMAND("map_arena", fill_memory(mmap(arena, size, READ_WRITE, FIXED, -1, 0)));
+    COMMAND("disable_huge_pages", prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0));
+    COMMAND("map_break", map_break());
+    COMMAND("replace_memory", replace_memory(text));
+    COMMAND("check_populated", check_populated(start, length, value));
+    COMMAND("grow", (memory = mremap(memory, size, 2 * size, MREMAP_MAYMOVE)) == MAP_FAILED ? -1 : 0);
 #ifdef __x86_64__
     COMMAND("copy_with_vcpu", copy_with_vcpu(memory, size, (size_t)value * MIB, offset * MIB, length));
     COMMAND("set_cpuid", SET_CPUID(KVM_SET_CPUID, kvm_cpuid, kvm_cpuid_entry, device, offset, length / MIB));

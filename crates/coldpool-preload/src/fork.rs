@@ -1,0 +1,114 @@
+//! What happens around a `fork`.
+//!
+//! The parent restores the regions that the child inherits, and keeps its client. No lock is held across the call,
+//! because the program's own handlers run there, so the child replaces the library's state with a prepared copy.
+//!
+//! The child is dormant: it has no thread and no connection, so it can still enter a namespace or close all of its
+//! descriptors. It pools what it has inherited once it advises memory, starts a thread or becomes a daemon.
+
+use std::cell::Cell;
+use std::mem::ManuallyDrop;
+use std::process;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+
+use crate::attachment::Attachment;
+use crate::process_state::{replace_state, update_attachment};
+use crate::range_filter::ADVISED_FILTER;
+use crate::{ALL_ADDRESSES, startup};
+
+/// The pid of this process while it is dormant, and otherwise 0. A child of `vfork` shares the variable.
+static DORMANT_PID: AtomicU32 = AtomicU32::new(0);
+static HAS_HANDLERS: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    /// From the handler before `fork` to the one after it.
+    static PENDING_FORK: Cell<Option<ManuallyDrop<PendingFork>>> = const { Cell::new(None) };
+}
+
+pub struct PendingFork {
+    parent_pid: u32,
+    child_attachment: Attachment,
+}
+
+impl PendingFork {
+    /// Returns `None` if the library has no state yet.
+    pub fn begin() -> Option<Self> {
+        HAS_HANDLERS.load(Ordering::SeqCst).then(|| Self {
+            parent_pid: process::id(),
+            child_attachment: update_attachment(Attachment::prepare_fork),
+        })
+    }
+
+    pub fn finish_in_parent(self) {
+        update_attachment(|attachment| attachment.end_change(&ALL_ADDRESSES));
+    }
+
+    /// Does not use the allocator, whose locks only `fork` itself resets.
+    ///
+    /// # Safety
+    /// The process is the new child, and has one thread.
+    pub unsafe fn finish_in_child(self) {
+        let mut attachment = self.child_attachment;
+        ADVISED_FILTER.reset_in_child();
+        // Another thread may have removed a range since the copy was made.
+        attachment.ranges.0.retain(|range| ADVISED_FILTER.may_overlap(&range.addresses));
+        attachment.remove_unmapped_ranges(&ALL_ADDRESSES);
+        if !attachment.ranges.0.is_empty() {
+            startup::end_startup();
+        }
+        DORMANT_PID.store(process::id(), Ordering::SeqCst);
+        // SAFETY: the caller's guarantee.
+        unsafe { replace_state(attachment) };
+    }
+}
+
+/// Waits for the first use of the library's state, so that an allocator's handlers are older and run inside these.
+pub fn register_handlers() {
+    if !HAS_HANDLERS.swap(true, Ordering::SeqCst) {
+        // SAFETY: the handlers take no arguments, and a preloaded library is never unloaded.
+        unsafe {
+            libc::pthread_atfork(Some(prepare_fork), Some(finish_fork_in_parent), Some(finish_fork_in_child))
+        };
+    }
+}
+
+pub fn is_dormant() -> bool {
+    DORMANT_PID.load(Ordering::SeqCst) != 0
+}
+
+/// Returns whether this process was dormant.
+pub fn end_dormancy() -> bool {
+    is_dormant() && DORMANT_PID.compare_exchange(process::id(), 0, Ordering::SeqCst, Ordering::SeqCst).is_ok()
+}
+
+pub fn resume_in_daemon() {
+    if end_dormancy() {
+        update_attachment(Attachment::resume_in_daemon);
+    }
+}
+
+extern "C" fn prepare_fork() {
+    PENDING_FORK.set(PendingFork::begin().map(ManuallyDrop::new));
+}
+
+extern "C" fn finish_fork_in_parent() {
+    if let Some(fork) = PENDING_FORK.take() {
+        ManuallyDrop::into_inner(fork).finish_in_parent();
+    }
+}
+
+/// Does nothing except once in a new child. Call it before any wait for another thread, since a handler of the
+/// program can run before the library's.
+pub extern "C" fn finish_fork_in_child() {
+    match PENDING_FORK.take() {
+        Some(fork) if fork.parent_pid != process::id() => {
+            let is_daemon = fork.child_attachment.is_daemon;
+            // SAFETY: the pid has changed, and `fork` has yet to return.
+            unsafe { ManuallyDrop::into_inner(fork).finish_in_child() };
+            if is_daemon {
+                resume_in_daemon();
+            }
+        }
+        fork => PENDING_FORK.set(fork),
+    }
+}

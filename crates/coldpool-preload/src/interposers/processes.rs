@@ -1,0 +1,126 @@
+//! The functions that create a child without the handlers of `fork`, and those that end a child's dormancy.
+
+use std::ffi::{c_int, c_void};
+
+use coldpool_linux::private_descriptors::close_private_descriptors;
+use libc::pid_t;
+use rustix::io::Errno;
+
+use super::{get_errno, return_integer, set_errno};
+use crate::fork::{PendingFork, end_dormancy, resume_in_daemon};
+use crate::process_state::update_attachment;
+
+/// # Safety
+/// The process is a new child that was created with the `clone` flags `flags`.
+unsafe fn finish_in_child(fork: Option<PendingFork>, flags: c_int) {
+    let Some(fork) = fork else { return };
+    // SAFETY: the caller's guarantee. The parent keeps using a shared descriptor table.
+    unsafe {
+        fork.finish_in_child();
+        if flags & libc::CLONE_FILES == 0 {
+            close_private_descriptors();
+        }
+    }
+}
+
+fn finish_in_parent(fork: Option<PendingFork>) {
+    let errno = get_errno();
+    fork.into_iter().for_each(PendingFork::finish_in_parent);
+    if errno != 0 {
+        set_errno(Errno::from_raw_os_error(errno));
+    }
+}
+
+/// # Safety
+/// `call` returns 0 only in a new child that has a copy of the address space and the `clone` flags `flags`.
+pub(super) unsafe fn fork_process(flags: c_int, call: impl FnOnce() -> pid_t) -> pid_t {
+    let fork = PendingFork::begin();
+    let pid = call();
+    match pid {
+        // SAFETY: the caller's guarantee.
+        0 => unsafe { finish_in_child(fork, flags) },
+        _ => finish_in_parent(fork),
+    }
+    pid
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn _Fork() -> pid_t {
+    // SAFETY: the symbol has this signature, and forks.
+    unsafe { fork_process(0, || get_next_function!(_Fork: unsafe extern "C" fn() -> pid_t)()) }
+}
+
+type ChildFunction = unsafe extern "C" fn(*mut c_void) -> c_int;
+
+struct ChildStart {
+    fork: Option<PendingFork>,
+    flags: c_int,
+    function: ChildFunction,
+    argument: *mut c_void,
+}
+
+unsafe extern "C" fn start_child(start: *mut c_void) -> c_int {
+    // SAFETY: `clone` below passes a `ChildStart`, of which this new process has its own copy.
+    unsafe {
+        let ChildStart { fork, flags, function, argument } = start.cast::<ChildStart>().read();
+        finish_in_child(fork, flags);
+        function(argument)
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn clone(
+    function: Option<ChildFunction>,
+    stack: *mut c_void,
+    flags: c_int,
+    argument: *mut c_void,
+    parent_thread_id: *mut pid_t,
+    thread_storage: *mut c_void,
+    child_thread_id: *mut pid_t,
+) -> c_int {
+    type CloneFunction =
+        unsafe extern "C" fn(Option<ChildFunction>, *mut c_void, c_int, *mut c_void, ...) -> c_int;
+    // SAFETY: the symbol has this signature, and the other arguments are the caller's.
+    let call = |function, argument| unsafe {
+        let next_clone = get_next_function!(clone: CloneFunction);
+        next_clone(function, stack, flags, argument, parent_thread_id, thread_storage, child_thread_id)
+    };
+    let Some(function) = function.filter(|_| flags & libc::CLONE_VM == 0) else {
+        return call(function, argument);
+    };
+    let mut start = ChildStart { fork: PendingFork::begin(), flags, function, argument };
+    let pid = call(Some(start_child), (&raw mut start).cast());
+    finish_in_parent(start.fork);
+    pid
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn daemon(keeps_directory: c_int, keeps_streams: c_int) -> c_int {
+    type Daemon = unsafe extern "C" fn(c_int, c_int) -> c_int;
+    // SAFETY: the symbol has this signature.
+    let result = unsafe { get_next_function!(daemon: Daemon)(keeps_directory, keeps_streams) };
+    if result == 0 {
+        resume_in_daemon();
+    }
+    result
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn setsid() -> pid_t {
+    return_integer((forward_call!(SYS_setsid))().inspect(|_| resume_in_daemon()))
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn pthread_create(
+    thread: *mut c_void,
+    attributes: *const c_void,
+    function: *const c_void,
+    argument: *mut c_void,
+) -> c_int {
+    type Create = unsafe extern "C" fn(*mut c_void, *const c_void, *const c_void, *mut c_void) -> c_int;
+    if end_dormancy() {
+        update_attachment(|_| {});
+    }
+    // SAFETY: the symbol takes four pointers, which are the caller's.
+    unsafe { get_next_function!(pthread_create: Create)(thread, attributes, function, argument) }
+}

@@ -1,0 +1,62 @@
+/* The commands of program.c that create child processes. */
+
+static int verify_memory(void *unused) {
+    (void)unused;
+    return verify_range(memory, size, 0) != 0;
+}
+
+static void *verify_in_thread(void *unused) {
+    return verify_memory(unused) ? memory : NULL;
+}
+
+static int verify_in_threads(void) {
+    pthread_t threads[4];
+    void *failure;
+    int result = 0;
+    for (int index = 0; index < 4; index++) CHECK(pthread_create(&threads[index], NULL, verify_in_thread, NULL) == 0);
+    for (int index = 0; index < 4; index++) result |= pthread_join(threads[index], &failure) || failure ? -1 : 0;
+    errno = EBADMSG;
+    return result;
+}
+
+/* The pause is longer than any after which the library registers a range. */
+static int confine_child(void) {
+    usleep(200000);
+    return unshare(CLONE_THREAD) < 0 || (closefrom(3), verify_memory(NULL));
+}
+
+/* Pools the inherited memory, and lets several threads fault on it whenever some has been found idle. */
+static int pool_in_child(void) {
+    alarm(120);
+    madvise(memory, size, MADV_MERGEABLE);
+    for (int round = 0; round < 3; round++) {
+        if (usleep(100000), verify_in_threads() < 0) return 1;
+    }
+    return 0;
+}
+
+static int run_child(const char *kind) {
+    static _Alignas(16) char stack[MIB];
+    int status;
+    pid_t pid = strcmp(kind, "clone") == 0 ? clone(verify_memory, stack + MIB, SIGCHLD, NULL)
+              : strcmp(kind, "_Fork") == 0 ? _Fork() : fork();
+    if (pid == 0 && strcmp(kind, "confined") == 0) _exit(confine_child());
+    if (pid == 0) _exit(strcmp(kind, "pooling") == 0 ? pool_in_child() : verify_memory(NULL));
+    errno = ECHILD;
+    return pid > 0 && waitpid(pid, &status, 0) == pid && status == 0 ? 0 : -1;
+}
+
+/* The child lives until the test closes the socket. */
+static int leave_child(void) {
+    char byte;
+    pid_t parent_pid = getpid(), pid = fork();
+    while (pid == 0 && getppid() == parent_pid) usleep(10000);
+    if (pid == 0) _exit(read(STDIN_FILENO, &byte, 1));
+    return pid;
+}
+
+static int continue_in_child(void) {
+    pid_t pid = fork();
+    if (pid > 0) _exit(0);
+    return pid;
+}

@@ -1,0 +1,42 @@
+//! The library holds no lock while the program's own code runs, or while a call waits for it.
+
+use anyhow::Result;
+
+use crate::pool::{MIB, Pool};
+use crate::program::{ADVISE, Program, VM_NAME};
+
+#[test]
+fn more_ranges_than_regions_can_surround_the_heap_of_the_client() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_evicted(&format!("{ADVISE}; map_arena; mergeable 0 16"))?;
+    program.execute_all("split_memory 1100; verify 9 7; munmap 0 9")?;
+    pool.wait_for_mebibytes(VM_NAME, 23, 0).map(drop)
+}
+
+#[test]
+fn a_signal_handler_can_fault_and_discard_during_a_change_of_mappings() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    program.execute_all("verify 10 6; unmap_during_signals 4 12; verify 1 3")
+}
+
+#[test]
+fn fork_handlers_that_precede_the_first_advice_can_change_mappings() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_evicted(&format!("add_fork_handlers; {ADVISE}"))?;
+    program.execute_all("verify_in_child 0 16; verify 0 16")?;
+    pool.wait_for_mebibytes(VM_NAME, 16, 0).map(drop)
+}
+
+#[test]
+fn the_handler_of_another_userfaultfd_can_change_mappings_while_a_call_waits_for_it() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    program.execute_all("serve_own_faults 15 1; verify 0 15")
+}
+
+#[test]
+fn a_vm_with_a_full_standard_error_starts_without_the_service_and_joins_later() -> Result<()> {
+    let mut pool = Pool::start(256 * MIB)?;
+    pool.service.kill();
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all(&format!("fill_standard_error; {ADVISE}; dontneed 0 1"))?;
+    pool.service.restart()?;
+    pool.wait_for_mebibytes(VM_NAME, 16, 0).map(drop)
+}

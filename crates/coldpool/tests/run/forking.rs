@@ -1,0 +1,81 @@
+//! What a VM keeps when it forks, and what its child gets.
+
+use anyhow::Result;
+use coldpool_operator::OperatorRequest;
+use coldpool_protocol::{VmCommand, VmPolicy};
+use coldpool_sim::ServiceSpec;
+
+use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};
+use crate::program::{ADVISE, Program, VM_NAME};
+
+fn build_config(budget_mebibytes: usize, isolates_vms: bool) -> String {
+    format!("budget = '{budget_mebibytes}MiB'\n[[domain]]\nname = 'test'\nisolate_vms = {isolates_vms}")
+}
+
+#[test]
+fn a_vm_and_its_daemon_keep_the_isolation_and_the_settings() -> Result<()> {
+    let mut pool =
+        Pool::start_with(PROGRAM_PATH.as_ref(), ServiceSpec::from_config(&build_config(256, true)))?;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all(ADVISE)?;
+    let pid = pool.wait_for_mebibytes(VM_NAME, 16, 0)?.pid;
+    let policy = VmPolicy { idle_threshold_ms: Some(77_000), min_resident_bytes: Some(MIB) };
+    pool.service.send_request(&OperatorRequest::SetVmPolicy { pid, policy })?;
+    pool.service.send_request(&OperatorRequest::CommandVm { pid, command: VmCommand::Restore })?;
+    pool.wait_for_vm(VM_NAME, |vm| vm.is_drained && !vm.is_command_pending)?;
+    pool.service.reload_config(&build_config(300, false))?;
+    pool.service.wait_for_status(TIMEOUT, |status| status.budget_bytes == 300 * MIB)?;
+
+    // The smaller size marks the reports that follow the fork.
+    for (commands, mebibytes) in [("verify_in_child 0 16; munmap 15 1", 15), ("daemonize; munmap 14 1", 14)] {
+        program.execute_all(commands)?;
+        let vm = pool.wait_for_mebibytes(VM_NAME, mebibytes, 0)?;
+        assert_eq!((vm.is_isolated, vm.is_drained, vm.policy), (true, true, policy), "{commands}");
+    }
+    pool.evict_vm(VM_NAME, 8 * MIB)?;
+    program.execute_all("verify 0 14")
+}
+
+#[test]
+fn a_child_that_runs_no_fork_handlers_inherits_evicted_pages() -> Result<()> {
+    for function in ["_Fork", "clone"] {
+        let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
+        program.execute_all(&format!("run_child {function}"))?;
+        pool.wait_for_mebibytes(VM_NAME, 16, 0)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_child_has_one_thread_and_can_close_all_descriptors() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    program.execute_all("run_child confined")
+}
+
+#[test]
+fn a_child_pools_its_memory_once_it_starts_a_thread_or_becomes_a_daemon() -> Result<()> {
+    for commands in ["verify_in_threads", "setsid", "mergeable 0 1"] {
+        let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
+        program.execute_all(&format!("continue_in_child; munmap 15 1; set_size 15; {commands}"))?;
+        pool.wait_for_mebibytes(VM_NAME, 15, 0)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn children_pool_their_memory_while_the_threads_of_the_parent_wait_for_locks() -> Result<()> {
+    let mut pool = Pool::start_with_spill_directory(256 * MIB)?;
+    pool.idle_threshold = "20ms";
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all(&format!("{ADVISE}; dontfork 0 16; {ADVISE}"))?;
+    (0..12).try_for_each(|_| program.execute_all("verify_in_threads; run_child pooling"))
+}
+
+#[test]
+fn a_vm_is_uncharged_at_its_exit_although_its_child_lives() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_evicted("map_private; dontfork 0 16; mergeable 0 16")?;
+    program.execute_all("leave_child")?;
+    program.process.kill();
+    let is_empty = |status: &coldpool_operator::HostStatus| status.domains[0].vms.is_empty();
+    pool.service.wait_for_status(TIMEOUT, is_empty).map(drop)
+}

@@ -1,0 +1,60 @@
+/* The commands of program.c that pin, replace or inspect pages. */
+
+#include <dlfcn.h>
+#include <linux/io_uring.h>
+#include <sys/shm.h>
+
+static int ring;
+static struct io_uring_params ring_parameters;
+
+static int pin_buffer(char *start, size_t length) {
+    ring = syscall(SYS_io_uring_setup, 1, &ring_parameters);
+    return ring < 0 ? -1 : syscall(SYS_io_uring_register, ring, IORING_REGISTER_BUFFERS, &(struct iovec){start, length}, 1);
+}
+
+/* Writes the pattern to a file, and reads it through the pinned pages. */
+static int read_into_buffer(char *start, size_t length) {
+    FILE *file = tmpfile();
+    for (char *address = start; address < start + length; address += 8) fwrite(&(uint64_t){get_expected_word(address)}, 8, 1, file);
+    fflush(file);
+    struct io_uring_sqe request = {.opcode = IORING_OP_READ_FIXED, .fd = fileno(file), .addr = (uintptr_t)start, .len = length};
+    memcpy(mmap(NULL, PAGE, READ_WRITE, MAP_SHARED, ring, IORING_OFF_SQES), &request, sizeof request);
+    char *rings = mmap(NULL, PAGE, READ_WRITE, MAP_SHARED, ring, IORING_OFF_SQ_RING);
+    ++*(atomic_uint *)(rings + ring_parameters.sq_off.tail);
+    if (syscall(SYS_io_uring_enter, ring, 1, 1, IORING_ENTER_GETEVENTS, NULL, 0) < 0) return -1;
+    errno = EIO;
+    return ((struct io_uring_cqe *)(rings + ring_parameters.cq_off.cqes))->res == (int)length ? 0 : -1;
+}
+
+static int map_break(void) {
+    sbrk(-(uintptr_t)sbrk(0) % PAGE);
+    return fill_memory(sbrk(size));
+}
+
+/* Removes the memory with the named function, and puts a new private mapping at its address. */
+static int replace_memory(const char *function) {
+    if (strcmp(function, "shmat") == 0) {
+        int id = shmget(IPC_PRIVATE, size, 0600), is_attached = shmat(id, memory, SHM_REMAP) == memory;
+        CHECK(shmctl(id, IPC_RMID, NULL) == 0 && is_attached && shmdt(memory) == 0);
+    } else if (strcmp(function, "unseen") == 0) {
+        int (*unmap)(void *, size_t) = dlsym(dlopen("libc.so.6", RTLD_NOW), "munmap");
+        CHECK(unmap(memory, size) == 0);
+    } else {
+        CHECK(sbrk(0) == memory + size);
+        CHECK(strcmp(function, "brk") == 0 ? brk(memory) == 0 : sbrk(-size) == memory + size);
+    }
+    return mmap(memory, size, READ_WRITE, PRIVATE | MAP_FIXED_NOREPLACE, -1, 0) == memory ? 0 : -1;
+}
+
+/* Checks that exactly the given part of the memory is populated, with mincore or with the pagemap. */
+static int check_populated(char *start, size_t length, int uses_pagemap) {
+    FILE *pagemap = uses_pagemap ? fopen("/proc/self/pagemap", "r") : NULL;
+    CHECK(!uses_pagemap || fseek(pagemap, (uintptr_t)memory / PAGE * 8, SEEK_SET) == 0);
+    for (char *page = memory; page < memory + size; page += PAGE) {
+        uint64_t entry = 0;
+        unsigned char residency = 0;
+        CHECK(pagemap ? fread(&entry, 8, 1, pagemap) == 1 : mincore(page, PAGE, &residency) == 0);
+        if ((entry >> 62 || residency) != (start <= page && page < start + length)) return errno = EBADMSG, -1;
+    }
+    return pagemap ? fclose(pagemap) : 0;
+}

@@ -1,0 +1,49 @@
+//! A VM starts only if all of its memory backends fit.
+
+use std::process::Stdio;
+
+use anyhow::Result;
+use coldpool_sim::wait_until;
+
+use crate::pool::{MIB, Pool, TIMEOUT};
+use crate::program::{Program, VM_NAME};
+
+const ADD_BACKEND: &str = "set_size 32; map_untouched; mergeable 0 32";
+
+#[test]
+fn a_guest_whose_second_backend_does_not_fit_ends_with_status_75() -> Result<()> {
+    for preallocation in ["off", "on"] {
+        let pool = Pool::start(96 * MIB)?;
+        let nodes = ["first", "second"].map(|id| {
+            format!(
+                "-object memory-backend-ram,id={id},size=64M,prealloc={preallocation} -numa node,memdev={id}"
+            )
+        });
+        let options =
+            format!("qemu-system-x86_64 -accel tcg -display none -nic none -m 128M {}", nodes.join(" "));
+        let arguments =
+            pool.build_run_arguments(VM_NAME).into_iter().chain(options.split(' ').map(Into::into));
+        let mut process = pool.launcher.spawn_process(arguments, Stdio::null())?;
+        wait_until(TIMEOUT, "QEMU to exit", || Ok(process.poll_exit()?.is_some()))?;
+        assert_eq!(process.wait_for_exit()?.code(), Some(75), "{}", process.read_log());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_refusal_ends_a_vm_only_until_its_memory_has_held_data() -> Result<()> {
+    for (commands, has_started) in [("preallocate", false), ("fill", true), ("fill; munmap 0 32", true)] {
+        let mut pool = Pool::start(128 * MIB)?;
+        let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+        program.execute_all(&format!("{ADD_BACKEND}; {ADD_BACKEND}; {commands}"))?;
+        pool.evict_vm(VM_NAME, 0)?;
+        let result = program.execute_all("set_size 128; map_untouched; mergeable 0 128");
+        assert_eq!(result.is_ok(), has_started, "{commands}");
+        if has_started {
+            pool.wait_for_unpooled_reason(VM_NAME, "budget")?;
+        } else {
+            assert_eq!(program.process.wait_for_exit()?.code(), Some(75));
+        }
+    }
+    Ok(())
+}
