@@ -13,6 +13,8 @@ use crate::status::HostStatus;
 
 /// How long either side waits for the other.
 pub const OPERATOR_TIMEOUT: Duration = Duration::from_millis(1800);
+/// A reload reads every base.
+const RELOAD_TIMEOUT: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -34,6 +36,8 @@ pub enum OperatorRequest {
     Compact,
     /// Overrides the configured mode until the host restarts; `None` removes the override.
     SetEvictionMode(Option<EvictionMode>),
+    /// Applies the configuration file, and is answered once that has succeeded or failed.
+    Reload,
 }
 
 /// The status after the request took effect, or why it did not.
@@ -67,7 +71,8 @@ pub fn send_request(
 
 fn exchange_messages(path: &Path, request: &OperatorRequest) -> io::Result<OperatorResponse> {
     let mut stream: UnixStream = coldpool_linux::socket::connect_stream(path)?;
-    stream.set_read_timeout(Some(OPERATOR_TIMEOUT))?;
+    let timeout = if matches!(request, OperatorRequest::Reload) { RELOAD_TIMEOUT } else { OPERATOR_TIMEOUT };
+    stream.set_read_timeout(Some(timeout))?;
     stream.write_all(&serde_json::to_vec(request)?)?;
     stream.shutdown(Shutdown::Write)?;
     Ok(serde_json::from_reader(BufReader::new(stream))?)

@@ -9,6 +9,7 @@ use std::time::Duration;
 use coldpool_linux::spill_directory::{SpillDirectoryError, create_spill_file};
 use coldpool_protocol::{DomainName, EvictionMode};
 use coldpool_segment::{Base, BaseError, MAX_BASES};
+use serde::{Deserialize, Serialize};
 
 /// A worker's page buffer, fast encoder, decoder and stack.
 const WORKER_BYTES: usize = 3 << 19;
@@ -156,7 +157,7 @@ impl DomainConfig {
 }
 
 /// Disk space that reservations leave free.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FreeFloor {
     Bytes(usize),
     /// Of the file system's size, from 0 to 1.
@@ -168,8 +169,10 @@ pub(crate) fn scale_bytes(bytes: usize, factor: f64) -> usize {
     (bytes as f64 * factor) as usize
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SpillConfig {
+    /// The helper process gets it as an argument, because serde refuses a path that is not UTF-8.
+    #[serde(skip)]
     pub directory: PathBuf,
     pub free_floor: FreeFloor,
     /// Limit on the guests' total size, as a multiple of the budget. Without it, only the disk limits that size.

@@ -14,4 +14,6 @@ pub use self::config::{
     Config, ConfigError, DomainConfig, FreeFloor, MAX_DOMAINS, MIN_BUDGET_BYTES, SpillConfig,
 };
 pub use self::core::MAX_INDEX_BYTES_PER_PAGE;
-pub use self::runtime::{Service, ServiceHandle, StartError, configure_process};
+pub use self::runtime::{
+    SPILL_HELPER_COMMAND, Service, ServiceHandle, StartError, configure_process, run_spill_helper,
+};

@@ -134,9 +134,8 @@ impl Settings {
         let domains = domains.unwrap_or(&default_domains).iter().map(|domain| {
             domain.resolve_config(budget_bytes).with_context(|| format!("domain {}", domain.name))
         });
-        let runtime_directory = self.runtime_dir.as_deref().unwrap_or(Path::new(DEFAULT_RUNTIME_DIRECTORY));
         let defaults = Config::new(
-            std::path::absolute(runtime_directory)?,
+            std::path::absolute(self.get_runtime_directory())?,
             budget_bytes,
             domains.collect::<Result<_, _>>()?,
         );
@@ -150,6 +149,10 @@ impl Settings {
         };
         config.validate()?;
         Ok(config)
+    }
+
+    pub fn get_runtime_directory(&self) -> &Path {
+        self.runtime_dir.as_deref().unwrap_or(Path::new(DEFAULT_RUNTIME_DIRECTORY))
     }
 
     pub fn get_metrics_settings(&self) -> Option<MetricsSettings> {

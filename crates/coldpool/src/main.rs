@@ -15,6 +15,7 @@ mod units;
 mod vm_process;
 
 use std::io::{self, Write};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -44,6 +45,7 @@ enum Command {
     Resume(commands::vm::Arguments),
     Compact(commands::compact::Arguments),
     Mode(commands::mode::Arguments),
+    Reload(commands::reload::Arguments),
     Doctor(commands::doctor::Arguments),
     Estimate(commands::estimate::Arguments),
     Base(commands::base::Arguments),
@@ -53,6 +55,11 @@ enum Command {
     /// Run a stand-in VM that its parent drives over standard input
     #[command(hide = true)]
     StandInVm,
+    /// Make the calls on the spill disk for the service on standard input
+    #[command(hide = true, name = coldpool_service::SPILL_HELPER_COMMAND)]
+    SpillHelper {
+        directory: PathBuf,
+    },
 }
 
 fn main() -> ExitCode {
@@ -68,12 +75,16 @@ fn main() -> ExitCode {
         Command::Resume(arguments) => commands::vm::execute(VmCommand::Resume, arguments),
         Command::Compact(arguments) => commands::compact::execute(arguments),
         Command::Mode(arguments) => commands::mode::execute(arguments),
+        Command::Reload(arguments) => commands::reload::execute(arguments),
         Command::Doctor(arguments) => commands::doctor::execute(arguments),
         Command::Estimate(arguments) => commands::estimate::execute(arguments),
         Command::Base(arguments) => commands::base::execute(arguments),
         Command::Demo(arguments) => commands::demo::execute(arguments),
         Command::Generate(arguments) => commands::generate::execute(arguments),
         Command::StandInVm => coldpool_testbed::run_vm_process(),
+        Command::SpillHelper { directory } => {
+            coldpool_service::run_spill_helper(&directory).map_err(Into::into)
+        }
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

@@ -89,6 +89,10 @@ impl Bases {
         self.files = files;
     }
 
+    pub fn get_files(&self) -> &BTreeMap<PathBuf, Result<BaseInfo, String>> {
+        &self.files
+    }
+
     /// The memory that `infos` need beside what is charged already.
     pub fn count_missing_bytes(&self, infos: impl Iterator<Item = BaseInfo>) -> usize {
         let is_missing = |info: &BaseInfo| {

@@ -176,6 +176,11 @@ impl Core {
         &self.context.config
     }
 
+    /// The `bases` of the latest [`Setup`].
+    pub fn get_base_files(&self) -> &BTreeMap<PathBuf, Result<BaseInfo, String>> {
+        self.context.bases.get_files()
+    }
+
     /// When [`Self::advance`] must be called even if no event arrives.
     pub fn get_deadline(&self) -> Option<Time> {
         let now = self.context.now;

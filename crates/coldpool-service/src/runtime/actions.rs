@@ -1,6 +1,5 @@
 //! Executes the core's actions.
 
-use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -56,9 +55,10 @@ impl Service {
             }
             Action::Disconnect { connection, refusal } => {
                 self.sockets.end_connection(connection, refusal);
-                let spill_files = self.sockets.remove_closed_connection(connection)?;
-                spill_files.into_iter().for_each(|file| self.close_spill_file(file));
-                return Some(Event::SocketClosed(connection));
+                return self
+                    .sockets
+                    .remove_closed_connection(connection)
+                    .then_some(Event::SocketClosed(connection));
             }
             Action::CheckClient { client, id, pid } => {
                 if !self.ledger.is_locked(id).unwrap_or_else(|| is_process_running(pid)) {
@@ -146,37 +146,27 @@ impl Service {
             Attachment::Base(id) => self.bases.get_file(id).ok_or(io::ErrorKind::NotFound)?.reopen(),
             Attachment::SpillFile => {
                 let connection = self.sockets.get_connection(key).ok_or(io::ErrorKind::NotConnected)?;
-                let duplicate =
-                    connection.new_spill_file.as_ref().ok_or(io::ErrorKind::NotFound)?.try_clone()?;
-                let earlier_file =
-                    std::mem::replace(&mut connection.sent_spill_file, connection.new_spill_file.take());
-                self.close_spill_file(earlier_file);
-                Ok(duplicate.into())
+                let file = connection.new_spill_file.take().ok_or(io::ErrorKind::NotFound)?;
+                Ok(connection.sent_spill_file.insert(file).file.try_clone()?.into())
             }
         }
     }
 
-    fn check_spill_disk(&self, connection: Option<ConnectionKey>, should_create: bool) {
-        let (Some(directory), mailbox) = (&self.spill_directory, self.handle.0.clone()) else { return };
+    fn check_spill_disk(&mut self, connection: Option<ConnectionKey>, should_create: bool) {
+        let (Some(directory), mailbox) = (&mut self.spill_directory, self.handle.0.clone()) else { return };
         directory.check(should_create, move |result| {
             mailbox.post(move |service| {
-                let (status, mut file) = result
+                let (status, file) = result
                     .map(|(status, file)| (Ok(status), file))
                     .unwrap_or_else(|error| (Err(error), None));
                 if let Some(connection) = connection.and_then(|key| service.sockets.get_connection(key)) {
-                    std::mem::swap(&mut connection.new_spill_file, &mut file);
+                    connection.new_spill_file = file;
                 }
-                service.close_spill_file(file);
                 let result = status.map_err(|error| error.to_string());
                 result.as_ref().err().into_iter().for_each(|error| service.log.warn_once(error.clone()));
                 service.dispatch(Event::SpillDiskChecked { connection, result });
             });
         });
-    }
-
-    /// The last close of a spill file waits for its disk.
-    pub(super) fn close_spill_file(&self, file: Option<File>) {
-        file.into_iter().for_each(|file| self.spill_closer.submit(|_| drop(file)));
     }
 
     pub(super) fn report_deletions(&mut self) {

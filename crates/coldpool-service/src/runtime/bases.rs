@@ -1,6 +1,6 @@
 //! The files of the public bases. Loading and hashing them happens on threads of their own.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -10,7 +10,6 @@ use coldpool_segment::{Base, BaseError, SegmentId, SegmentSource};
 
 use super::segment_file::{SegmentFile, measure_own_file};
 use super::workers::{Mailbox, Workers};
-use crate::Config;
 use crate::core::{BaseInfo, Event};
 
 struct Copy {
@@ -27,7 +26,7 @@ pub struct BaseFiles {
     mailbox: Mailbox,
 }
 
-fn describe_base(base: &Base<impl SegmentSource>) -> BaseInfo {
+pub fn describe_base(base: &Base<impl SegmentSource>) -> BaseInfo {
     let header = base.get_header();
     let (digest, size, page_count) = (header.get_digest(), header.get_size(), header.get_page_count());
     BaseInfo { id: header.get_id(), digest, size, page_count }
@@ -35,13 +34,6 @@ fn describe_base(base: &Base<impl SegmentSource>) -> BaseInfo {
 
 fn get_copy_id(base: &Base<SealedFile>) -> SegmentId {
     SegmentId(base.get_source().get_inode_number())
-}
-
-/// Reads the header of each configured base.
-pub fn inspect_bases(config: &Config) -> BTreeMap<PathBuf, Result<BaseInfo, String>> {
-    let inspect = |path: &Path| Base::open_file(path).map(|base| describe_base(&base));
-    let paths = config.list_base_paths().into_iter();
-    paths.map(|path| (path.clone(), inspect(path).map_err(|error| error.to_string()))).collect()
 }
 
 impl BaseFiles {

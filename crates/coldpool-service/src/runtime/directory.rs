@@ -18,6 +18,8 @@ use crate::config::{ConfigError, DomainConfig};
 pub enum StartError {
     #[error(transparent)]
     Config(#[from] ConfigError),
+    #[error("{0}")]
+    SpillDirectory(String),
     #[error("another service is already running on runtime directory {}", .0.display())]
     AlreadyRunning(PathBuf),
     #[error("socket path {} exceeds the kernel's limit of 107 bytes", .0.display())]

@@ -2,7 +2,7 @@
 
 use std::io::{self, BufReader, Read, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 
 use coldpool_operator::{OPERATOR_TIMEOUT, OperatorRequest, OperatorResponse};
 use coldpool_protocol::ServiceMessage;
@@ -14,11 +14,16 @@ use crate::core::StatusBuilder;
 
 const MAX_REQUEST_SIZE: u64 = 4096;
 
+pub(super) type ReloadHandler = Arc<dyn Fn() -> Result<(), String> + Send + Sync>;
+
 #[derive(Clone)]
 pub struct ServiceHandle(pub(super) Mailbox);
 
 impl ServiceHandle {
     pub fn execute(&self, request: OperatorRequest) -> OperatorResponse {
+        if matches!(request, OperatorRequest::Reload) {
+            self.call(|service| Ok(service.reload_handler.clone()))?()?;
+        }
         let is_summary = matches!(request, OperatorRequest::GetSummary);
         let (mut request, mut builder, mut is_complete) = (Some(request), StatusBuilder::default(), false);
         while !is_complete {
@@ -35,8 +40,8 @@ impl ServiceHandle {
 
     /// Applies `config` without disturbing any VM. After an error the previous one stays in force.
     pub fn reconfigure(&self, config: Config) -> Result<(), String> {
-        config.check_bases().map_err(|error| error.to_string())?;
-        let checked = CheckedConfig::new(config).map_err(|error| error.to_string())?;
+        let current_bases = self.call(|service| Ok(service.core.get_base_files().clone()))?;
+        let checked = CheckedConfig::new(config, Some(current_bases)).map_err(|error| error.to_string())?;
         self.call(|service| {
             let result = service
                 .core
@@ -86,7 +91,7 @@ impl Service {
     fn execute_request(&mut self, request: OperatorRequest) -> Result<(), String> {
         let mut result = Ok(());
         let actions = match request {
-            OperatorRequest::GetStatus | OperatorRequest::GetSummary => Vec::new(),
+            OperatorRequest::GetStatus | OperatorRequest::GetSummary | OperatorRequest::Reload => Vec::new(),
             OperatorRequest::CommandVm { pid, command } => {
                 self.core.command_vm(pid, &ServiceMessage::Command(command))?
             }

@@ -57,13 +57,13 @@ impl Service {
 
     pub(super) fn advance_output(&mut self, key: ConnectionKey) {
         if self.sockets.flush_connection(key) {
-            let spill_file =
-                self.sockets.get_connection(key).and_then(|connection| connection.sent_spill_file.take());
-            self.close_spill_file(spill_file);
+            self.sockets
+                .get_connection(key)
+                .into_iter()
+                .for_each(|connection| connection.sent_spill_file = None);
             self.dispatch(Event::OutputRead(key));
         }
-        if let Some(spill_files) = self.sockets.remove_closed_connection(key) {
-            spill_files.into_iter().for_each(|file| self.close_spill_file(file));
+        if self.sockets.remove_closed_connection(key) {
             self.dispatch(Event::SocketClosed(key));
         }
     }

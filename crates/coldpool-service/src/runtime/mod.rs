@@ -4,6 +4,7 @@
 //! another thread. The `tracing` subscriber must not block.
 
 mod actions;
+mod base_inspection;
 mod bases;
 mod directory;
 mod domains;
@@ -19,6 +20,7 @@ mod segments;
 mod socket_access;
 mod sockets;
 mod spill;
+mod spill_helper;
 mod workers;
 
 use std::collections::{BTreeMap, HashMap};
@@ -44,20 +46,23 @@ use rustix::process::{
     DumpableBehavior, Resource, Rlimit, getrlimit, set_dumpable_behavior, setrlimit, umask,
 };
 
-use self::bases::{BaseFiles, inspect_bases, log_skipped_base};
+use self::base_inspection::{inspect_bases, is_disk_failure};
+use self::bases::{BaseFiles, log_skipped_base};
 use self::directory::RuntimeDirectory;
 pub use self::directory::StartError;
 use self::domains::{delete_closed_domains, open_domains};
+use self::handle::ReloadHandler;
 pub use self::handle::ServiceHandle;
 use self::ledger::Ledger;
 use self::log::Log;
 use self::processes::Markers;
 use self::segments::Segments;
 use self::sockets::Sockets;
-use self::spill::SpillDirectory;
+use self::spill::{SpillDirectory, SpillError};
+pub use self::spill_helper::{SPILL_HELPER_COMMAND, run_spill_helper};
 use self::workers::{Callback, Mailbox, Workers};
-use crate::Config;
 use crate::core::{BaseInfo, Core, Event, Inheritance, Setup, SpillDiskStatus};
+use crate::{Config, ConfigError};
 
 /// The service stays below this many descriptors, whatever its limit allows.
 const MAX_DESCRIPTORS: usize = 19_900;
@@ -84,23 +89,42 @@ pub fn configure_process() -> io::Result<()> {
 struct CheckedConfig {
     config: Config,
     spill_directory: Option<SpillDirectory>,
-    spill_status: Option<Result<SpillDiskStatus, String>>,
+    spill_status: Option<Result<SpillDiskStatus, SpillError>>,
     bases: BTreeMap<PathBuf, Result<BaseInfo, String>>,
 }
 
 impl CheckedConfig {
-    fn new(config: Config) -> Result<Self, StartError> {
+    /// `current_bases` is `None` at a start, which skips an unusable base. A reload fails instead, unless that base is
+    /// configured already and only its disk has failed.
+    fn new(
+        config: Config,
+        current_bases: Option<BTreeMap<PathBuf, Result<BaseInfo, String>>>,
+    ) -> Result<Self, StartError> {
         config.validate()?;
+        let mut bases = BTreeMap::new();
+        for (path, result) in inspect_bases(&config, current_bases.is_some())? {
+            let result = match (result, &current_bases) {
+                (Err(cause), Some(current_bases)) => match current_bases.get(&path) {
+                    Some(result) if is_disk_failure(&cause) => result.clone(),
+                    _ => return Err(ConfigError::BaseUnusable { path, cause }.into()),
+                },
+                (result, _) => result.map_err(|error| error.to_string()),
+            };
+            bases.insert(path.clone(), result.inspect_err(|error| log_skipped_base(&path, error)));
+        }
         let (spill_directory, spill_status) =
             config.spill.as_ref().map(SpillDirectory::open).transpose()?.unzip();
-        if let Some(Err(error)) = &spill_status {
-            tracing::warn!("admitting no more guest memory than the budget: {error}");
-        }
-        let bases = inspect_bases(&config);
-        for (path, error) in bases.iter().filter_map(|(path, result)| Some((path, result.as_ref().err()?))) {
-            log_skipped_base(path, error);
-        }
         Ok(Self { config, spill_directory, spill_status, bases })
+    }
+
+    /// Fails if the spill directory has an error that `is_fatal`.
+    fn check_spill_directory(&self, is_fatal: impl FnOnce(&SpillError) -> bool) -> Result<(), StartError> {
+        let Some(Err(error)) = &self.spill_status else { return Ok(()) };
+        if is_fatal(error) {
+            return Err(StartError::SpillDirectory(error.to_string()));
+        }
+        tracing::warn!("admitting no more guest memory than the budget: {error}");
+        Ok(())
     }
 
     fn build_setup(self, identities: Vec<DomainId>) -> (Setup, Option<SpillDirectory>) {
@@ -110,7 +134,7 @@ impl CheckedConfig {
             Setup {
                 config: self.config,
                 identities,
-                spill_status: self.spill_status,
+                spill_status: self.spill_status.map(|result| result.map_err(|error| error.text)),
                 descriptor_limit,
                 bases: self.bases,
             },
@@ -129,7 +153,7 @@ pub struct Service {
     segments: Segments,
     bases: BaseFiles,
     spill_directory: Option<SpillDirectory>,
-    spill_closer: Workers,
+    reload_handler: ReloadHandler,
     log: Log,
     operator_listener: UnixListener,
     handle: ServiceHandle,
@@ -143,7 +167,7 @@ pub struct Service {
 impl Service {
     /// Locks the runtime directory, accounts for the clients of an earlier service, and listens.
     pub fn start(config: Config) -> Result<Self, StartError> {
-        let checked = CheckedConfig::new(config)?;
+        let checked = CheckedConfig::new(config, None)?;
         let runtime_directory = RuntimeDirectory::lock(&checked.config.runtime_directory)?;
         let (sender, callbacks) = crossbeam_channel::unbounded();
         let mailbox = Mailbox { sender, waker: Arc::new(Waker::new()?) };
@@ -169,6 +193,10 @@ impl Service {
             processes,
             mode_override: runtime_directory.read_mode_override(),
         };
+        // Running VMs need the service more than a disk, and a disk that is unmounted looks like a wrong path.
+        let has_clients = !inheritance.records.is_empty()
+            || inheritance.processes.values().any(|process| process.estimate.is_some());
+        checked.check_spill_directory(|error| error.is_configuration_error && !has_clients)?;
         if !inheritance.records.is_empty() {
             tracing::info!(
                 client_count = inheritance.records.len(),
@@ -188,7 +216,7 @@ impl Service {
             segments,
             bases,
             spill_directory,
-            spill_closer: Workers::new("coldpool-close"),
+            reload_handler: Arc::new(|| Err("this service has no configuration to reload".to_owned())),
             log: Log::default(),
             operator_listener,
             handle: ServiceHandle(mailbox),
@@ -201,6 +229,11 @@ impl Service {
 
     pub fn get_handle(&self) -> ServiceHandle {
         self.handle.clone()
+    }
+
+    /// `handler` serves [`coldpool_operator::OperatorRequest::Reload`], off the event loop.
+    pub fn set_reload_handler(&mut self, handler: impl Fn() -> Result<(), String> + Send + Sync + 'static) {
+        self.reload_handler = Arc::new(handler);
     }
 
     /// Serves until [`ServiceHandle::shut_down`].
@@ -231,7 +264,7 @@ impl Service {
             if self.start_time.elapsed() >= retry_time {
                 retry_time = self.start_time.elapsed() + RETRY_INTERVAL;
                 self.sockets.list_stalled_connections().into_iter().for_each(|key| self.advance_output(key));
-                [&self.segments.encoders, &self.segments.closers, &self.bases.workers, &self.spill_closer]
+                [&self.segments.encoders, &self.segments.closers, &self.bases.workers]
                     .into_iter()
                     .for_each(Workers::spawn_if_needed);
                 if self.segments.encoders.get_thread_count() == 0 && std::mem::take(&mut needs_trim) {
@@ -257,6 +290,11 @@ impl Service {
         if std::path::absolute(&checked.config.runtime_directory)? != self.runtime_directory.get_path() {
             return Err(StartError::RuntimeDirectoryChanged);
         }
+        let get_spill_target =
+            |config: &Config| config.spill.clone().map(|spill| (spill.directory, spill.is_thin));
+        checked.check_spill_directory(|_| {
+            get_spill_target(&checked.config) != get_spill_target(self.core.get_config())
+        })?;
         let (directory, domains) = (&self.runtime_directory, &checked.config.domains);
         // A new domain must not get the identity that a failed deletion has left.
         let is_new = |name: &&DomainName| self.sockets.find_listening_domain(name).is_none();

@@ -4,8 +4,8 @@
 //! whatever a peer can influence is closed on a thread of its domain. Each domain has an epoll instance of its own,
 //! which leaves the main one while that thread is behind.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 
@@ -16,6 +16,7 @@ use rustix::buffer::spare_capacity;
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, EventData, EventFlags};
 
+use super::spill::SpillFile;
 use super::workers::{Mailbox, Workers};
 use crate::core::{ConnectionKey, Event, SegmentKey};
 
@@ -49,9 +50,9 @@ pub struct Connection {
     pub has_failed: bool,
     /// The identity and the segments of the unanswered `FetchSegments`.
     pub fetch: Option<(DomainId, Vec<(SegmentId, SegmentKey)>)>,
-    pub new_spill_file: Option<File>,
+    pub new_spill_file: Option<SpillFile>,
     /// Kept until the peer has read its duplicate, so that the event loop is never the last to close it.
-    pub sent_spill_file: Option<File>,
+    pub sent_spill_file: Option<SpillFile>,
 }
 
 impl Connection {
@@ -263,17 +264,17 @@ impl Sockets {
     }
 
     /// The kernel counts a descriptor against this uid until the peer reads or drops it, so an ended connection is
-    /// kept, and counted, until then. Returns its spill files if it is gone now.
-    pub fn remove_closed_connection(&mut self, key: ConnectionKey) -> Option<[Option<File>; 2]> {
-        let connection = self.connections.get(&key)?;
+    /// kept, and counted, until then. Returns whether it is gone now.
+    pub fn remove_closed_connection(&mut self, key: ConnectionKey) -> bool {
+        let Entry::Occupied(entry) = self.connections.entry(key) else { return false };
+        let connection = entry.get();
         if !connection.is_closing || connection.has_unread_descriptors && connection.has_unread_output() {
-            return None;
+            return false;
         }
-        let Connection { channel, domain, new_spill_file, sent_spill_file, .. } =
-            self.connections.remove(&key)?;
+        let Connection { channel, domain, .. } = entry.remove();
         self.stalled_connections.remove(&key);
         self.close_socket(domain, channel);
-        Some([new_spill_file, sent_spill_file])
+        true
     }
 
     /// Closing a connection or a listener also closes the descriptors that are queued in it.

@@ -8,6 +8,7 @@ pub mod doctor;
 pub mod estimate;
 pub mod generate;
 pub mod mode;
+pub mod reload;
 pub mod run;
 pub mod serve;
 pub mod set;

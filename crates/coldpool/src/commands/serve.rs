@@ -2,10 +2,11 @@
 
 use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::thread;
 
 use anyhow::{Context, anyhow, ensure};
+use coldpool_operator::OperatorRequest;
 use coldpool_service::{Config, Service, ServiceHandle, SpillConfig};
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
@@ -18,8 +19,8 @@ use crate::metrics;
 
 /// Run the service in the foreground
 ///
-/// SIGHUP reloads the configuration file; an invalid file changes nothing. SIGTERM and SIGINT stop the
-/// service. VMs keep running while it is stopped and reconnect when it starts again.
+/// `coldpool reload` or SIGHUP reloads the configuration file; an invalid file changes nothing. SIGTERM and SIGINT
+/// stop the service. VMs keep running while it is stopped and reconnect when it starts again.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// TOML file that replaces the options from --runtime-dir on
@@ -62,15 +63,18 @@ fn run_service(arguments: Arguments, settings: Settings, config: Config) -> anyh
     coldpool_service::configure_process().context("cannot configure the process")?;
     // Installed before the sockets exist, so that a signal to a service that answers is never fatal.
     let signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
-    let service = Service::start(config)?;
+    let mut service = Service::start(config)?;
     if let Some(metrics_settings) = settings.get_metrics_settings() {
         metrics::start_endpoint(metrics_settings, service.get_handle())
             .with_context(|| format!("cannot listen on metrics_address {}", metrics_settings.address))?;
     }
+    let (handle, settings) = (service.get_handle(), Mutex::new(settings));
+    service.set_reload_handler(move || {
+        let mut settings = settings.lock().unwrap_or_else(PoisonError::into_inner);
+        report_reload(reload_config(&handle, &arguments, &mut settings))
+    });
     let handle = service.get_handle();
-    thread::Builder::new()
-        .name("signals".into())
-        .spawn(move || handle_signals(signals, &handle, &arguments, settings))?;
+    thread::Builder::new().name("signals".into()).spawn(move || handle_signals(signals, &handle))?;
     notify_service_manager(NotifyState::Ready);
     Ok(service.run()?)
 }
@@ -85,24 +89,25 @@ fn load_config(arguments: &Arguments) -> anyhow::Result<(Settings, Config)> {
     }
 }
 
-fn handle_signals(
-    mut signals: Signals,
-    handle: &ServiceHandle,
-    arguments: &Arguments,
-    mut settings: Settings,
-) {
+fn report_reload(result: anyhow::Result<()>) -> Result<(), String> {
+    let result =
+        result.map_err(|error| format!("the reload failed and the configuration is unchanged: {error:#}"));
+    notify_service_manager(NotifyState::Status(match &result {
+        Ok(()) => {
+            tracing::info!("reloaded the configuration");
+            "reloaded the configuration"
+        }
+        Err(error) => {
+            tracing::error!("{error}");
+            "the last reload failed; see the log"
+        }
+    }));
+    result
+}
+
+fn handle_signals(mut signals: Signals, handle: &ServiceHandle) {
     for _ in signals.forever().take_while(|signal| *signal == SIGHUP) {
-        let outcome = match reload_config(handle, arguments, &mut settings) {
-            Ok(()) => {
-                tracing::info!("reloaded the configuration");
-                "reloaded the configuration"
-            }
-            Err(error) => {
-                tracing::error!("the reload failed and the configuration is unchanged: {error:#}");
-                "the last reload failed; see the log"
-            }
-        };
-        notify_service_manager(NotifyState::Status(outcome));
+        let _ = handle.execute(OperatorRequest::Reload);
     }
     tracing::info!("stopping; VMs keep their pages");
     notify_service_manager(NotifyState::Stopping);

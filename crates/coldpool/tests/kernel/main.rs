@@ -25,6 +25,7 @@ mod pinned_pages;
 mod prefetching;
 mod privileges;
 mod regions;
+mod restart_with_failed_disk;
 mod segment_reservations;
 mod spill_failures;
 mod spilling;

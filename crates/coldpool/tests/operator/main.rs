@@ -11,6 +11,7 @@ mod isolation;
 mod lifecycle;
 mod metrics;
 mod packaging;
+mod reload;
 mod service_faults;
 mod socket_access;
 mod status;
