@@ -300,10 +300,9 @@ impl BudgetModel {
                 consume(&mut bounds.output_reservation_count)?;
                 let mut outbox = Outbox::default();
                 let reservation = budget
-                    .begin_output_reservation(ClientKey(0), SEGMENT_BYTES, &mut outbox)
+                    .begin_output_reservation(ClientKey(0), SEGMENT_BYTES, SEGMENT_BYTES, &mut outbox)
                     .filter(|reservation| reservation.get_amount() > 0)?;
-                budget.end_output_reservation(ClientKey(0));
-                budget.release([reservation]);
+                budget.end_output_reservation(reservation);
                 self.rebalance(host, outbox);
             }
             Step::Publish(0) => {
@@ -486,9 +485,8 @@ fn reservations_do_not_accumulate_beside_an_unknown_client() {
             ..Usage::default()
         };
         budget.apply_report(client, usage, 0, false, Duration::ZERO, &mut outbox).unwrap();
-        let reservation = budget.begin_output_reservation(client, SEGMENT_BYTES, &mut outbox);
-        budget.end_output_reservation(client);
-        budget.release(reservation);
+        let reservation = budget.begin_output_reservation(client, SEGMENT_BYTES, SEGMENT_BYTES, &mut outbox);
+        reservation.into_iter().for_each(|loan| budget.end_output_reservation(loan));
         budget.rebalance(Duration::ZERO, 100, &mut outbox);
     }
     assert_eq!(budget.get_allowance_bytes(client), 8 * MIB);

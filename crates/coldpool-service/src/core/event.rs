@@ -293,8 +293,9 @@ pub struct Rewrite {
     pub encodings: EncodingSet,
     /// The copies that the outputs may refer to.
     pub bases: Vec<SegmentId>,
-    /// A source must be replaced even if that takes more memory.
-    pub may_grow: bool,
+    /// Set if a source must be replaced even if that takes more memory: by how much the outputs may exceed the sources
+    /// that they free. The pages that do not fit then stay where they are.
+    pub max_growth_bytes: Option<usize>,
     /// Output `n` has this key plus `n`.
     pub first_key: SegmentKey,
     pub max_output_count: usize,

@@ -52,6 +52,8 @@ pub struct Membership {
     recovery_deadline: Option<Time>,
     deferred_admissions: BTreeMap<ClientKey, MemoryNeeds>,
     polls: Deadlines<Poll>,
+    /// When each client that awaits a verdict is next told that the service is working on it.
+    progress_times: Deadlines<ClientKey>,
 }
 
 impl Membership {
@@ -113,7 +115,12 @@ impl Membership {
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
-        self.polls.get_earliest().into_iter().chain(self.recovery_deadline).min()
+        self.polls
+            .get_earliest()
+            .into_iter()
+            .chain(self.progress_times.get_earliest())
+            .chain(self.recovery_deadline)
+            .min()
     }
 
     pub fn advance(&mut self, context: &mut Context) {
@@ -129,6 +136,12 @@ impl Membership {
                 Poll::Process(pid) => Action::CheckProcess(pid),
                 Poll::UnpooledMemory(client) => Action::MeasureProcess { client, pid: get_pid(client) },
             });
+        }
+        while let Some(client) = self.progress_times.pop_expired(context.now) {
+            if self.deferred_admissions.contains_key(&client) || context.budget.is_admission_pending(client) {
+                context.outbox.send(client, ServiceMessage::AdmissionPending);
+                self.progress_times.set(client, context.now + POLL_INTERVAL);
+            }
         }
         let is_complete = self.estimates.is_empty()
             && !context.registry.has_unreported_clients()
@@ -302,6 +315,10 @@ impl Membership {
     }
 
     pub fn request_admission(&mut self, client: ClientKey, needs: MemoryNeeds, context: &mut Context) {
+        let session = context.registry.get_session(client);
+        if session.is_some_and(|session| session.capabilities.contains(Capabilities::ADMISSION_PROGRESS)) {
+            self.progress_times.set_earliest(client, context.now + POLL_INTERVAL);
+        }
         if let Err(refusal) = context.registry.check_membership(client) {
             context.outbox.send(client, ServiceMessage::AdmissionRefused(refusal));
         } else if self.is_recovering() {
@@ -314,38 +331,30 @@ impl Membership {
 
     /// Follows a report of `bytes` of unpooled memory that differs from the last.
     pub fn update_unpooled_memory(&mut self, client: ClientKey, bytes: usize, context: &mut Context) {
-        if bytes > context.budget.get_unpooled_bytes(client) {
+        context.budget.report_unpooled_memory(client, bytes, context.now, &mut context.outbox);
+        if bytes > 0 || context.budget.get_unpooled_bytes(client) > 0 {
             context
                 .outbox
                 .push_action(Action::MeasureProcess { client, pid: context.registry.get_client(client).pid });
-        } else {
-            self.polls.remove(Poll::UnpooledMemory(client));
-            context.budget.set_unpooled_bytes(client, bytes, &mut context.outbox);
         }
     }
 
-    /// Charges the client's unpooled memory as far as it is resident, or within a quota.
+    /// Charges the client's unpooled memory by the RAM of its process that is neither pooled nor charged to a sibling.
     pub fn charge_unpooled_memory(&mut self, key: ClientKey, memory: ProcessMemory, context: &mut Context) {
         let Context { registry, budget, outbox, now, .. } = context;
-        let Some((client, (report, _))) =
-            registry.get_clients().get(&key).and_then(|client| Some((client, client.report.as_ref()?)))
-        else {
-            return;
-        };
+        let Some(client) = registry.get_clients().get(&key) else { return };
         budget.raise_claim_limit(key, memory.claim_limit_bytes);
-        let charged_bytes = registry
-            .list_process_clients(client.pid)
-            .into_iter()
-            .map(|key| budget.get_unpooled_bytes(key))
-            .sum();
-        let available_bytes = budget
-            .get_available_quota_bytes(client.scope.domain, 0)
-            .unwrap_or(if memory.is_hidden { usize::MAX } else { 0 })
-            .max(memory.resident_bytes.saturating_sub(charged_bytes));
-        let claimed_bytes = report.unpooled_bytes.min(budget.get_claim_limit_bytes(key));
-        let bytes = claimed_bytes.min(budget.get_unpooled_bytes(key).saturating_add(available_bytes));
-        budget.set_unpooled_bytes(key, bytes, outbox);
-        match bytes < claimed_bytes {
+        let get_charged_bytes = |sibling| {
+            let report = registry.get_client(sibling).report.as_ref();
+            let pooled_bytes = report.map_or(0, |(report, _)| report.statistics.resident_bytes);
+            pooled_bytes.min(budget.get_claim_limit_bytes(sibling))
+                + if sibling == key { 0 } else { budget.get_unpooled_bytes(sibling) }
+        };
+        let charged_bytes =
+            registry.list_process_clients(client.pid).into_iter().map(get_charged_bytes).sum();
+        let resident_bytes =
+            if memory.is_hidden { usize::MAX } else { memory.resident_bytes.saturating_sub(charged_bytes) };
+        match budget.charge_unpooled_memory(key, resident_bytes, outbox) {
             true => self.polls.set(Poll::UnpooledMemory(key), *now + 5 * POLL_INTERVAL),
             false => self.polls.remove(Poll::UnpooledMemory(key)),
         }
@@ -354,6 +363,7 @@ impl Membership {
     /// The client stays charged for as long as it holds its ledger record.
     pub fn end_session(&mut self, client: ClientKey, context: &mut Context) {
         self.deferred_admissions.remove(&client);
+        self.progress_times.remove(client);
         self.polls.set(Poll::Client(client), context.now);
         context.budget.end_session(client);
         context.store.cancel_fetch(client, &mut context.budget);

@@ -3,6 +3,8 @@
 use coldpool_protocol::MemoryNeeds;
 use coldpool_protocol::footprint::{Footprint, PUBLICATION_MARGIN};
 
+use super::unpooled::UnpooledMemory;
+
 /// Allowances move in steps of at least this size, unless a smaller one completes a claim.
 pub const MIN_TRANSFER_BYTES: usize = 256 << 10;
 /// The least that a growing client is expected to need next.
@@ -82,6 +84,8 @@ pub struct Reclaim {
     pub returned_bytes: usize,
     /// The client is planned around until it answers.
     pub is_overdue: bool,
+    /// It has been overdue for so long that admission no longer counts on it.
+    pub is_stalled: bool,
 }
 
 /// State that ends with the connection.
@@ -107,7 +111,7 @@ pub struct Account {
     pub allowance_bytes: usize,
     /// Allowance that the client gave up for a publication in progress, and will mostly get back.
     pub segment_reservation_bytes: usize,
-    pub unpooled_bytes: usize,
+    pub unpooled: UnpooledMemory,
     /// Bound on every byte count that the client reports.
     pub claim_limit_bytes: usize,
     /// What admission has confirmed. A higher minimum or size that the client merely reports binds nobody.
@@ -126,6 +130,26 @@ impl Account {
         self.session.as_ref().and_then(|session| Some((session, session.usage?)))
     }
 
+    /// The reported minimum, as far as the client holds it or admission has confirmed it.
+    pub fn get_minimum_bytes(&self) -> usize {
+        let Some((session, usage)) = self.get_usage() else { return 0 };
+        usage
+            .minimum_bytes
+            .min(self.admitted_minimum_bytes.max(self.get_held_bytes()))
+            .max(session.requested_minimum_bytes.unwrap_or(0))
+    }
+
+    /// What no reclaim can take within the time of an admission. A client that is briefly slow, or has turned out to
+    /// use its allowance, can still spill.
+    pub fn get_unreclaimable_bytes(&self) -> usize {
+        let is_reclaimable = self.get_usage().is_some_and(|(session, usage)| {
+            !usage.is_spill_failed
+                && session.declined_kind != Some(ReclaimKind::Spilling)
+                && session.reclaim.is_none_or(|reclaim| !reclaim.is_stalled)
+        });
+        if is_reclaimable { self.get_minimum_bytes() } else { self.compute_claims()[Level::Minimum as usize] }
+    }
+
     pub fn compute_claims(&self) -> Claims {
         let held_bytes = self.get_held_bytes();
         let Some((session, usage)) = self.get_usage() else { return Level::ALL.map(|_| held_bytes) };
@@ -133,10 +157,7 @@ impl Account {
         let is_unreclaimable = is_overdue
             || usage.is_spill_failed
             || session.declined_kind.is_some_and(|kind| kind != ReclaimKind::Compression);
-        let minimum_bytes = usage
-            .minimum_bytes
-            .min(self.admitted_minimum_bytes.max(held_bytes))
-            .max(session.requested_minimum_bytes.unwrap_or(0));
+        let minimum_bytes = self.get_minimum_bytes();
         let minimum_bytes = match (is_unreclaimable, session.requested_minimum_bytes) {
             (true, Some(_)) => minimum_bytes.max(held_bytes),
             (true, None) => held_bytes,

@@ -9,6 +9,7 @@ use coldpool_segment::{DomainId, PAGE_SIZE};
 use super::account::Level;
 use super::planner::AllowancePlanner;
 use super::pool::{Standing, Total};
+use super::unpooled::UnpooledMemory;
 use super::{Budget, CLIENT_BYTES, Timer};
 use crate::config::MAX_BYTES;
 use crate::core::{ClientKey, Outbox, Time};
@@ -40,6 +41,9 @@ struct Request {
     demand_bytes: usize,
     /// The minimums of the other clients of the same process.
     sibling_bytes: usize,
+    /// The client's unpooled charge that ends with the admission, and the part of it that becomes allowance.
+    released_bytes: usize,
+    joining_bytes: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -63,26 +67,35 @@ impl Budget {
             || request.minimum_bytes + request.sibling_bytes
                 <= self.limits.budget_bytes / client_count.min(MAX_SHARE_COUNT);
         let get_kept_bytes = |standing: &Standing| match may_displace {
-            true => standing.claims[Level::Minimum as usize],
+            true => standing.get_total(Total::Unreclaimable),
             false => standing.get_total(Total::Occupied),
         };
+        let get_capacity =
+            |planner: &AllowancePlanner<'_>| planner.add_balance(request.released_bytes).get_capacity();
         let has_capacity = |planner: &AllowancePlanner<'_>, bytes| {
-            get_kept_bytes(&planner.pool.sums) - get_kept_bytes(own) + bytes <= planner.get_capacity()
+            get_kept_bytes(&planner.pool.sums) - get_kept_bytes(own) + bytes <= get_capacity(planner)
         };
+        // Memory that is resident and charged already can only shrink in the pool. Unpooled VMs that together exceed a
+        // limit must not keep each other out.
+        let is_join = request.joining_bytes > 0
+            && request.minimum_bytes <= own.claims[Level::Minimum as usize] + request.joining_bytes;
+        let unpooled_bytes = self.host.get_total(Total::Unpooled);
+        let ignored_bytes = if is_join { unpooled_bytes } else { request.released_bytes };
+        let capacity_bytes = host.add_balance(ignored_bytes).get_capacity();
         let get_others = |total| self.host.get_total(total) - own.get_total(total);
-        let guest_bytes =
-            get_others(Total::Guests) + self.host.get_total(Total::Unpooled) + request.region_bytes;
+        let guest_bytes = get_others(Total::Guests) + unpooled_bytes - ignored_bytes + request.region_bytes;
         let uncovered_bytes = (get_others(Total::Coverage) + request.demand_bytes + connection_bytes)
-            .checked_sub(host.get_capacity() + 1);
+            .checked_sub(capacity_bytes + 1);
         // Clients keep up to an eighth more disk space than they need, and what is withheld is not theirs.
-        let disk_bytes = uncovered_bytes.map_or(0, |bytes| (bytes + host.get_capacity() / 64) / 8 * 9);
+        let disk_bytes = uncovered_bytes.map_or(0, |bytes| (bytes + capacity_bytes / 64) / 8 * 9);
         let is_growth = request.region_bytes > own.get_total(Total::Guests);
-        if self
-            .get_quota_planner(request.domain)
-            .is_some_and(|quota| !has_capacity(&quota, request.minimum_bytes))
+        if !is_join
+            && self
+                .get_quota_planner(request.domain)
+                .is_some_and(|quota| !has_capacity(&quota, request.minimum_bytes))
         {
             Err(Shortage::Quota)
-        } else if !has_capacity(&host, request.minimum_bytes + connection_bytes) {
+        } else if !is_join && !has_capacity(&host, request.minimum_bytes + connection_bytes) {
             Err(Shortage::Budget)
         } else if is_growth && guest_bytes > self.limits.max_guest_bytes {
             Err(Shortage::Overcommit)
@@ -120,7 +133,7 @@ impl Budget {
     /// Refuses a new client whose connection alone would exceed the budget.
     pub fn check_new_client(&self) -> Result<(), Refusal> {
         let host = self.get_host_planner();
-        let needed_bytes = self.host.sums.claims[Level::Minimum as usize] + CLIENT_BYTES;
+        let needed_bytes = host.get_minimum_bytes() + CLIENT_BYTES;
         // A host that is over its budget for another reason must still hear of unpooled memory.
         let is_exactly_full = (1..=CLIENT_BYTES).contains(&needed_bytes.saturating_sub(host.get_capacity()));
         if is_exactly_full {
@@ -130,6 +143,24 @@ impl Budget {
         }
     }
 
+    /// Refuses a publication once segments and minimums have nearly filled a limit. The client then spills instead.
+    pub fn check_segment_headroom(&self, client: ClientKey) -> Result<(), Refusal> {
+        let (domain, account) = &self.accounts[&client];
+        // A client that cannot spill keeps its pages in RAM in any case, and compressed ones take less.
+        if account.get_usage().is_some_and(|(_, usage)| usage.minimum_bytes == usage.demand_bytes) {
+            return Ok(());
+        }
+        let is_full = |planner: AllowancePlanner<'_>| self.get_segment_headroom(*domain, &planner) == 0;
+        let (reason, limit) = if self.get_quota_planner(*domain).is_some_and(is_full) {
+            (RefusalReason::Quota, "the domain's quota")
+        } else if is_full(self.get_host_planner()) {
+            (RefusalReason::Budget, "the host budget")
+        } else {
+            return Ok(());
+        };
+        Err(reason.with_detail(format_args!("{limit} is full of memory that cannot be spilled")))
+    }
+
     /// The largest VM that `domain` would admit now.
     pub fn get_admissible_bytes(&self, domain: DomainId, owns_segments: bool) -> usize {
         let spill_limit_bytes =
@@ -137,8 +168,16 @@ impl Budget {
         find_largest_size(MAX_BYTES, |region_bytes| {
             let MemoryNeeds { minimum_bytes, demand_bytes, .. } =
                 Footprint::new(region_bytes, owns_segments).get_needs(spill_limit_bytes);
-            let request =
-                Request { domain, client: None, minimum_bytes, region_bytes, demand_bytes, sibling_bytes: 0 };
+            let request = Request {
+                domain,
+                client: None,
+                minimum_bytes,
+                region_bytes,
+                demand_bytes,
+                sibling_bytes: 0,
+                released_bytes: 0,
+                joining_bytes: 0,
+            };
             self.check_request(&request).is_ok()
         })
     }
@@ -164,6 +203,9 @@ impl Budget {
             region_bytes: estimate_region_bytes(usage.demand_bytes, session.owns_segments),
             demand_bytes: usage.demand_bytes,
             sibling_bytes: others.map(|standing| standing.claims[Level::Minimum as usize]).sum(),
+            released_bytes: account.unpooled.get_unreported_bytes(),
+            joining_bytes: (account.unpooled.funded_bytes.saturating_sub(account.unpooled.reported_bytes))
+                .min(usage.used_bytes.saturating_sub(account.get_held_bytes())),
         };
         if let Err(shortage) = self.check_request(&request) {
             let bytes = if matches!(shortage, Shortage::Quota | Shortage::Budget) {
@@ -182,6 +224,16 @@ impl Budget {
         self.update_session(client, |session| {
             (session.usage, session.requested_minimum_bytes) = (Some(usage), Some(usage.minimum_bytes));
         });
+        self.update_unpooled_memory(client, outbox, UnpooledMemory::release_unreported_bytes);
+        self.grant(client, request.joining_bytes, outbox);
+    }
+
+    pub fn is_admission_pending(&self, client: ClientKey) -> bool {
+        self.accounts[&client]
+            .1
+            .session
+            .as_ref()
+            .is_some_and(|session| session.requested_minimum_bytes.is_some())
     }
 
     /// Admits the waiting clients that hold what they use, and all that hold their minimum if no more is coming.

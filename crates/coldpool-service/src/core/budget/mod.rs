@@ -9,8 +9,10 @@
 mod account;
 mod admission;
 mod descriptors;
+mod loans;
 mod planner;
 mod pool;
+mod unpooled;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,8 +22,11 @@ use coldpool_segment::DomainId;
 
 pub use self::account::Usage;
 use self::account::{Account, Level, MIN_TRANSFER_BYTES, Reclaim, ReclaimKind, Session};
+use self::loans::Debt;
+pub use self::loans::{Growth, Loan};
 use self::planner::AllowancePlanner;
 use self::pool::{Pool, Standing, Total};
+use self::unpooled::UnpooledMemory;
 use super::deadlines::Deadlines;
 use super::{ClientKey, Outbox, Time, check_protocol};
 
@@ -33,6 +38,8 @@ const CLIENT_BYTES: usize = 24 << 10;
 const SEGMENT_BYTES: usize = 4 << 10;
 /// A client that takes longer to make progress with a reclaim, or has just declined one, is planned around.
 const RECLAIM_TIMEOUT: Duration = Duration::from_millis(500);
+/// A reclaim that has been overdue for this long is taken for that of a paused client.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Resource {
@@ -48,6 +55,8 @@ pub enum Resource {
     Working,
     /// Bytes that are charged as a segment or an allowance, but that the working reserve covers until a round ends.
     Borrowed,
+    /// Bytes by which the rounds in progress may enlarge segments.
+    Growth,
     /// Estimated bytes of the clients that have no ledger record, and have not reconnected.
     UnknownClients,
     /// Bytes of the indexes.
@@ -100,6 +109,7 @@ enum Timer {
     Reclaim,
     FullShare,
     Admission,
+    Join,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -115,6 +125,7 @@ pub struct Budget {
     accounts: BTreeMap<ClientKey, (DomainId, Account)>,
     /// The clients that wait for admission and hold their minimum.
     admissible_clients: BTreeSet<ClientKey>,
+    debts: BTreeMap<DomainId, Debt>,
     deadlines: Deadlines<(Timer, ClientKey)>,
 }
 
@@ -179,10 +190,9 @@ impl Budget {
         unpooled_bytes: usize,
     ) {
         let admitted_region_bytes = (allowance_bytes == 0).then_some(0);
-        let account =
-            Account { allowance_bytes, unpooled_bytes, admitted_region_bytes, ..Account::default() };
+        let account = Account { allowance_bytes, admitted_region_bytes, ..Account::default() };
         self.accounts.insert(client, (domain, account));
-        self.update_account(client, |_| ());
+        self.recover_unpooled_memory(client, unpooled_bytes);
     }
 
     pub fn close_account(&mut self, client: ClientKey) {
@@ -221,14 +231,6 @@ impl Budget {
         });
     }
 
-    pub fn set_unpooled_bytes(&mut self, client: ClientKey, bytes: usize, outbox: &mut Outbox) {
-        if self.update_account(client, |account| std::mem::replace(&mut account.unpooled_bytes, bytes))
-            != Some(bytes)
-        {
-            outbox.changed_records.insert(client);
-        }
-    }
-
     pub fn apply_report(
         &mut self,
         client: ClientKey,
@@ -252,7 +254,10 @@ impl Budget {
             let reclaim = session.reclaim.as_mut()?;
             reclaim.returned_bytes += returned_bytes;
             if !answers_reclaim {
-                return (returned_bytes >= MIN_TRANSFER_BYTES).then_some(true);
+                let has_progress = returned_bytes >= MIN_TRANSFER_BYTES;
+                reclaim.is_overdue &= !has_progress;
+                reclaim.is_stalled &= !has_progress;
+                return has_progress.then_some(true);
             }
             session.declined_kind =
                 (reclaim.returned_bytes < reclaim.bytes.div_ceil(2)).then_some(reclaim.kind);
@@ -292,47 +297,21 @@ impl Budget {
         self.grant(client, refund_bytes.min(bytes), outbox);
     }
 
-    /// Extends the client's allowance by `bytes` of new segments beside the ones that they replace, until
-    /// [`Self::end_output_reservation`]. Returns `None` while the working reserve cannot cover that.
-    pub fn begin_output_reservation(
-        &mut self,
-        client: ClientKey,
-        bytes: usize,
-        outbox: &mut Outbox,
-    ) -> Option<Charge> {
-        let (domain, account) = self.accounts.get(&client)?;
-        // The guest keeps running, so the client needs more memory than it last reported.
-        let missing_bytes = (account.get_usage()?.1.used_bytes + 2 * bytes)
-            .saturating_sub(account.allowance_bytes)
-            .min(bytes);
-        // Nothing is reclaimed for the estimate of unknown clients, so a reservation beyond it would never be returned.
-        let is_repayable = self.get_unknown_client_bytes() == 0
-            || self.get_committed_bytes() + missing_bytes <= self.limits.budget_bytes;
-        let missing_bytes = if is_repayable { missing_bytes } else { 0 };
-        let domain = Some(*domain).filter(|_| missing_bytes <= self.get_available_working_bytes())?;
-        self.update_session(client, |session| session.output_reservation_bytes = bytes);
-        self.grant(client, missing_bytes, outbox);
-        Some(self.charge(domain, Resource::Borrowed, missing_bytes))
-    }
-
-    pub fn end_output_reservation(&mut self, client: ClientKey) {
-        self.update_session(client, |session| session.output_reservation_bytes = 0);
-    }
-
     pub fn get_deadline(&self) -> Option<Time> {
         self.deadlines.get_earliest()
     }
 
     /// Handles timeouts, and makes up to `max_step_count` grants and reclaims. Returns whether more may be due.
     pub fn rebalance(&mut self, now: Time, max_step_count: usize, outbox: &mut Outbox) -> bool {
+        self.update_debts();
         while let Some((timer, client)) = self.deadlines.pop_expired(now) {
             match timer {
-                Timer::Reclaim => drop(self.update_session(client, |session| {
-                    session.declined_kind = None;
-                    session.reclaim.iter_mut().for_each(|reclaim| reclaim.is_overdue = true);
-                })),
+                Timer::Reclaim => self.expire_reclaim(client, now),
                 Timer::FullShare if !self.admissible_clients.contains(&client) => {}
                 Timer::FullShare | Timer::Admission => self.finish_admission(client, outbox),
+                Timer::Join => {
+                    self.update_unpooled_memory(client, outbox, UnpooledMemory::release_unreported_bytes)
+                }
             }
         }
         let is_unfinished = (0..max_step_count).all(|_| self.run_step(now, outbox));
@@ -340,6 +319,18 @@ impl Budget {
             self.advance_admissions(outbox);
         }
         is_unfinished
+    }
+
+    fn expire_reclaim(&mut self, client: ClientKey, now: Time) {
+        let is_stalled = self.update_session(client, |session| {
+            session.declined_kind = None;
+            let reclaim = session.reclaim.as_mut()?;
+            reclaim.is_stalled = std::mem::replace(&mut reclaim.is_overdue, true);
+            Some(reclaim.is_stalled)
+        });
+        if is_stalled.flatten() == Some(false) {
+            self.deadlines.set((Timer::Reclaim, client), now + STALL_TIMEOUT);
+        }
     }
 
     /// Returns false if there is nothing to do.
@@ -381,7 +372,8 @@ impl Budget {
     ) {
         let bytes = bytes.min(self.get_allowance_bytes(client));
         self.update_session(client, |session| {
-            session.reclaim = Some(Reclaim { kind, bytes, returned_bytes: 0, is_overdue: false });
+            session.reclaim =
+                Some(Reclaim { kind, bytes, returned_bytes: 0, is_overdue: false, is_stalled: false });
             session.declined_kind = None;
         });
         self.deadlines.set((Timer::Reclaim, client), now + RECLAIM_TIMEOUT);
@@ -435,27 +427,30 @@ impl Budget {
     fn get_host_planner(&self) -> AllowancePlanner<'_> {
         AllowancePlanner {
             pool: &self.host,
-            balance: self.limits.budget_bytes.cast_signed() - self.get_committed_bytes().cast_signed(),
+            balance: self.limits.budget_bytes.cast_signed() - self.get_required_bytes().cast_signed(),
             borrowed_bytes: self.get_reserve_use().saturating_sub(self.limits.reserve_bytes),
             unknown_bytes: self.get_unknown_client_bytes(),
-            unverified_bytes: self.host.get_total(Total::Unpooled),
+            unverified_bytes: self.host.get_total(Total::Unfunded),
             can_spill: self.limits.can_spill,
         }
     }
 
     fn get_quota_planner(&self, domain: DomainId) -> Option<AllowancePlanner<'_>> {
         let Domain { quota_bytes, pool } = &self.domains[&domain];
-        let committed_bytes =
-            pool.get_committed_bytes() - pool.get_charge(Resource::Borrowed).min(pool.get_committed_bytes());
         Some(AllowancePlanner {
             pool,
             balance: (*quota_bytes)?.min(self.limits.budget_bytes).cast_signed()
-                - committed_bytes.cast_signed(),
+                - pool.get_unborrowed_bytes().cast_signed(),
             borrowed_bytes: 0,
             unknown_bytes: pool.get_charge(Resource::UnknownClients),
             unverified_bytes: 0,
             can_spill: self.limits.can_spill,
         })
+    }
+
+    /// The limits that apply to `domain`: its quota, if any, and the budget.
+    fn iterate_planners(&self, domain: DomainId) -> impl Iterator<Item = AllowancePlanner<'_>> {
+        self.get_quota_planner(domain).into_iter().chain([self.get_host_planner()])
     }
 
     fn get_reserve_use(&self) -> usize {
@@ -471,6 +466,11 @@ impl Budget {
     }
 
     pub fn get_committed_bytes(&self) -> usize {
+        self.get_required_bytes() - self.get_debt_bytes()
+    }
+
+    /// The committed memory beside a working reserve that no debt occupies.
+    fn get_required_bytes(&self) -> usize {
         self.host.get_committed_bytes()
             + self.base_bytes
             + self.get_service_bytes()
@@ -480,7 +480,7 @@ impl Budget {
     }
 
     pub fn is_within_limit(&self) -> bool {
-        self.get_committed_bytes() <= self.limits.budget_bytes
+        self.get_required_bytes() <= self.limits.budget_bytes
     }
 
     /// Memory that the clients can give up without compressing or spilling.
@@ -491,18 +491,6 @@ impl Budget {
     /// RAM that VMs can still take before any of them spills.
     pub fn get_available_bytes(&self) -> usize {
         self.get_host_planner().get_capacity().saturating_sub(self.host.get_total(Total::Used))
-    }
-
-    /// Memory that may be charged as `Working`: the unused reserve, and half of the free budget.
-    pub fn get_available_working_bytes(&self) -> usize {
-        let AllowancePlanner { balance, unknown_bytes, unverified_bytes, .. } = self.get_host_planner();
-        // A small deficit is an output reservation that a client has yet to return. Withholding the reserve cannot end a
-        // larger one, but the work that it pays for can.
-        let overdraft_bytes =
-            Some(0_usize.saturating_add_signed(-balance).saturating_sub(unknown_bytes + unverified_bytes))
-                .filter(|bytes| *bytes <= self.limits.reserve_bytes);
-        self.limits.reserve_bytes.saturating_sub(self.get_reserve_use() + overdraft_bytes.unwrap_or(0))
-            + balance.max(0).cast_unsigned() / 2
     }
 
     /// Memory that `domain` may add in segments that no allowance covers.
@@ -530,12 +518,6 @@ impl Budget {
             || host.get_deficit(Level::Imminent).cast_signed() > host.get_projected_balance().max(0)
     }
 
-    /// Whether a VM is waiting for memory that compaction has borrowed.
-    pub fn is_borrowed_memory_needed(&self) -> bool {
-        let host = self.get_host_planner();
-        host.borrowed_bytes > 0 && host.get_deficit(Level::Imminent).cast_signed() > host.balance.max(0)
-    }
-
     pub fn get_unknown_client_bytes(&self) -> usize {
         self.host.get_charge(Resource::UnknownClients)
     }
@@ -550,10 +532,6 @@ impl Budget {
 
     pub fn get_allowance_bytes(&self, client: ClientKey) -> usize {
         self.accounts[&client].1.allowance_bytes
-    }
-
-    pub fn get_unpooled_bytes(&self, client: ClientKey) -> usize {
-        self.accounts[&client].1.unpooled_bytes
     }
 
     pub fn get_claim_limit_bytes(&self, client: ClientKey) -> usize {

@@ -21,7 +21,7 @@ pub struct AllowancePlanner<'a> {
     pub borrowed_bytes: usize,
     /// An estimate for clients whose allowances were within the budget, so it only prevents grants.
     pub unknown_bytes: usize,
-    /// Unpooled memory. It is a claim, so it takes only headroom.
+    /// Unpooled memory that is untouched or beyond its quota, and did not fit. It takes only headroom.
     pub unverified_bytes: usize,
     pub can_spill: bool,
 }
@@ -40,9 +40,30 @@ impl AllowancePlanner<'_> {
         self.balance + returning_bytes.cast_signed() - refund_bytes.cast_signed()
     }
 
+    /// The planner for `bytes` more of free memory.
+    pub fn add_balance(&self, bytes: usize) -> Self {
+        Self { balance: self.balance + bytes.cast_signed(), ..*self }
+    }
+
     /// What all clients together can hold.
     pub fn get_capacity(&self) -> usize {
         self.pool.get_total(Total::Held).saturating_add_signed(self.get_projected_balance())
+    }
+
+    /// What is left of the capacity beside `kept_bytes`, without the unpooled memory that takes only headroom.
+    pub fn get_fundable_bytes(&self, kept_bytes: usize) -> usize {
+        (self.pool.get_total(Total::Held) + self.pool.get_total(Total::Unfunded))
+            .saturating_add_signed(self.get_projected_balance())
+            .saturating_sub(kept_bytes)
+    }
+
+    pub fn get_minimum_bytes(&self) -> usize {
+        self.pool.get_total(Total::Unreclaimable)
+    }
+
+    /// What is committed beyond the limit.
+    pub fn get_overdraft_bytes(&self) -> usize {
+        get_shortfall(0, self.balance)
     }
 
     pub fn get_deficit(&self, level: Level) -> usize {
@@ -77,7 +98,9 @@ impl AllowancePlanner<'_> {
         let deficit = self.pool.get_standing(client)?.deficits[level as usize];
         let urgent_level = if self.can_spill { Level::Imminent } else { Level::Minimum };
         let withheld_bytes = if level > urgent_level { self.get_withheld_bytes() } else { 0 };
-        let free_bytes = usize::try_from(self.balance).ok()?.checked_sub(withheld_bytes)?;
+        // A claim gets what is compressed or spilled for it, so grants and reclaims ignore the same memory.
+        let ignored_bytes = if level <= urgent_level && self.can_spill { self.unverified_bytes } else { 0 };
+        let free_bytes = ignored_bytes.checked_add_signed(self.balance)?.checked_sub(withheld_bytes)?;
         let bytes = if level < Level::Demand || self.get_deficit(level) <= free_bytes {
             deficit
         } else if free_bytes >= MIN_TRANSFER_BYTES.max(withheld_bytes / 4) {

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use coldpool_protocol::footprint::Footprint;
+use coldpool_protocol::footprint::{Footprint, RESIDENT_FLOOR};
 
 use super::Resource;
 use super::account::{Account, Claims, Level, MIN_TRANSFER_BYTES, ReclaimKind};
@@ -17,6 +17,12 @@ pub enum Total {
     Allowances,
     Held,
     Unpooled,
+    /// The part of `Unpooled` that takes only headroom.
+    Unfunded,
+    /// What the connected clients keep however much they spill.
+    Floor,
+    /// What the clients keep however long an admission waits.
+    Unreclaimable,
     Used,
     /// What the clients keep unless one is made to spill.
     Occupied,
@@ -59,7 +65,9 @@ impl Standing {
         let mut set_total = |total: Total, value: usize| standing.totals[total as usize] = value;
         set_total(Total::Allowances, account.allowance_bytes);
         set_total(Total::Held, held_bytes);
-        set_total(Total::Unpooled, account.unpooled_bytes);
+        set_total(Total::Unreclaimable, account.get_unreclaimable_bytes());
+        set_total(Total::Unpooled, account.unpooled.get_charged_bytes());
+        set_total(Total::Unfunded, account.unpooled.get_charged_bytes() - account.unpooled.funded_bytes);
         set_total(Total::Occupied, used_bytes.min(held_bytes).max(minimum_bytes));
         set_total(Total::DisconnectedCount, account.session.is_none().into());
         let Some((session, usage)) = account.get_usage() else {
@@ -74,6 +82,8 @@ impl Standing {
         set_total(Total::Guests, region_bytes);
         set_total(Total::Coverage, usage.demand_bytes.min(admitted_bytes));
         set_total(Total::Used, usage.used_bytes);
+        // A client's segments can take a part of its resident floor, so its minimum can exceed its allowance.
+        set_total(Total::Floor, usage.minimum_bytes.min(account.get_minimum_bytes() + RESIDENT_FLOOR));
         set_total(Total::Spilled, usage.spilled_bytes);
         set_total(Total::SpillReserved, usage.spill_reserved_bytes);
         set_total(Total::BlockedCount, usage.is_blocked.into());
@@ -172,6 +182,15 @@ impl Pool {
             + self.get_charge(Resource::Segments)
             + self.get_charge(Resource::Reserved)
             + self.get_charge(Resource::UnknownClients)
+    }
+
+    /// The committed memory that the working reserve does not cover.
+    pub fn get_unborrowed_bytes(&self) -> usize {
+        self.get_committed_bytes().saturating_sub(self.get_charge(Resource::Borrowed))
+    }
+
+    pub fn get_segment_bytes(&self) -> usize {
+        self.get_charge(Resource::Segments) + self.get_charge(Resource::OwnedSegments)
     }
 
     /// The best candidate for a reclaim of `kind`, and the number of candidates.

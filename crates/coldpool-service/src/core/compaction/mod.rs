@@ -312,6 +312,9 @@ fn plan_round(
     context: &Context,
 ) -> Option<Plan> {
     let Selection { sources: mut candidates, tolerance, garbage_bytes, .. } = selection;
+    if context.budget.is_at_debt_limit(scope.domain) {
+        return None;
+    }
     let (profile, reserve_bytes) =
         (candidates.first()?.profile, context.config.get_compaction_reserve_bytes());
     // The rest is left to the publications of isolated VMs.

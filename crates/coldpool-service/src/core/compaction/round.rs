@@ -8,7 +8,7 @@ use coldpool_segment::{CompressionProfile, EncodingSet, MAX_SEGMENT_PAGES, PageI
 
 use super::score::Tolerance;
 use super::selection::{Candidate, Reason, compute_bonus};
-use crate::core::budget::{Charge, Resource};
+use crate::core::budget::{Charge, Growth, Loan, Resource};
 use crate::core::publication::build_references;
 use crate::core::registry::{Scope, ScopeKey};
 use crate::core::store::{MAX_SEGMENTS_FOR_SHARING, Origin, Segment};
@@ -111,7 +111,12 @@ pub struct Round {
     is_cancelled: bool,
     memory: Charge,
     descriptors: Charge,
+    growth: Option<Growth>,
+    /// Covers the outputs of a scope without an owner.
     reservation: Option<Charge>,
+    loan: Option<Loan>,
+    /// The sources whose live pages all have a new location, and their sizes.
+    replaced_sources: Vec<(SegmentKey, usize)>,
 }
 
 impl Round {
@@ -157,7 +162,10 @@ impl Round {
             is_cancelled: false,
             memory: budget.charge(plan.scope.domain, Resource::Working, plan.memory_bytes),
             descriptors: budget.charge(plan.scope.domain, Resource::Descriptors, 0),
+            growth: None,
             reservation: None,
+            loan: None,
+            replaced_sources: Vec::new(),
             plan,
         }
     }
@@ -274,9 +282,15 @@ impl Round {
                 self.begin_rewrite(context);
             }
         } else if let Phase::ReservingOutput(owner) = self.phase {
-            self.reservation =
-                context.budget.begin_output_reservation(owner, self.output_bytes, &mut context.outbox);
-            match self.reservation {
+            let covered_bytes = self.replaced_sources.iter().map(|(_, size)| size).sum::<usize>()
+                + self.growth.as_ref().map_or(0, Growth::get_paid_bytes);
+            self.loan = context.budget.begin_output_reservation(
+                owner,
+                self.output_bytes,
+                covered_bytes,
+                &mut context.outbox,
+            );
+            match self.loan {
                 Some(_) => self.begin_relocation(context),
                 None if is_late => self.begin_closing(context),
                 None => {}
@@ -356,6 +370,12 @@ impl Round {
         // The store charges the copies of owned sources now that they are open.
         let max_output_bytes = self.plan.memory_bytes.saturating_sub(planning_bytes);
         budget.resize(&mut self.memory, self.plan.memory_bytes.saturating_sub(copy_bytes));
+        let owner = match self.plan.scope.key {
+            ScopeKey::Private(owner) if self.plan.scope.is_owned => Some(owner),
+            _ => None,
+        };
+        self.growth =
+            may_grow.then(|| budget.reserve_growth(self.plan.scope.domain, owner, max_output_bytes));
         let needed_count =
             2 * (max_output_bytes / self.plan.max_segment_bytes + page_count / (MAX_SEGMENT_PAGES / 4) + 1);
         let max_output_count = needed_count.min(budget.get_free_descriptor_count());
@@ -369,7 +389,7 @@ impl Round {
             profile,
             encodings,
             bases,
-            may_grow,
+            max_growth_bytes: self.growth.as_ref().map(Growth::get_limit_bytes),
             first_key: self.first_output_key,
             max_output_count,
             max_output_bytes,
@@ -400,6 +420,10 @@ impl Round {
                 Err(RewriteError::NoSizeGain) => Outcome::NoSizeGain,
                 Err(RewriteError::Failed(_)) => Outcome::Failed,
                 Ok(_) => {
+                    let is_replaced = self.growth.is_none()
+                        || (source.bitmaps.keys().flat_map(|holder| source.iterate_references(*holder, 0)))
+                            .all(|page| source.targets[page].is_some());
+                    self.replaced_sources.extend(is_replaced.then_some((source.key, size)));
                     self.sources.push(source);
                     continue;
                 }
@@ -428,6 +452,9 @@ impl Round {
         };
         context.budget.resize(&mut self.memory, self.sources.iter().map(get_bytes).sum());
         context.budget.resize(&mut self.descriptors, 0);
+        if let Some(growth) = &mut self.growth {
+            context.budget.limit_growth(growth, self.output_bytes);
+        }
         match scope.key {
             ScopeKey::Private(owner) if scope.is_owned && !self.sources.is_empty() => {
                 // The owner must be able to free its sources, and their memory pays for the reservation.
@@ -489,9 +516,15 @@ impl Round {
 
     fn begin_closing(&mut self, context: &mut Context) {
         let is_complete = matches!(&self.phase, Phase::Relocating { cursors, .. } if cursors.is_empty());
+        let has_progress = self.outputs.iter().any(|key| is_held(*key, context));
         for source in std::mem::take(&mut self.sources) {
             context.store.record_garbage(source.key, usize::MAX, true);
-            self.outcomes.push((source.key, if is_complete { Outcome::Relocated } else { Outcome::Failed }));
+            let outcome = match self.replaced_sources.iter().any(|(key, _)| *key == source.key) {
+                true if is_complete => Outcome::Relocated,
+                false if is_complete && has_progress => Outcome::Postponed,
+                _ => Outcome::Failed,
+            };
+            self.outcomes.push((source.key, outcome));
         }
         self.outcomes.extend(self.outputs.iter().map(|key| (*key, Outcome::Kept)));
         std::mem::take(&mut self.pinned_keys).into_iter().for_each(|key| context.store.unpin_segment(key));
@@ -500,11 +533,27 @@ impl Round {
     }
 
     pub fn release(self, context: &mut Context) {
-        if let ScopeKey::Private(owner) = self.plan.scope.key {
-            context.budget.end_output_reservation(owner);
+        let paid_bytes = self.growth.as_ref().map_or(0, Growth::get_paid_bytes);
+        context.budget.release([self.memory, self.descriptors]);
+        if let Some(mut growth) = self.growth {
+            context.budget.limit_growth(&mut growth, 0);
         }
-        context.budget.release([self.memory, self.descriptors].into_iter().chain(self.reservation));
+        if let Some(loan) = self.loan {
+            context.budget.end_output_reservation(loan);
+        }
+        if let Some(reservation) = self.reservation {
+            // A holder that has not moved keeps the source beside the outputs.
+            let freed_sources = self.replaced_sources.iter().filter(|(key, _)| !is_held(*key, context));
+            let outputs = self.outputs.iter().filter_map(|key| context.store.get_segment(*key));
+            let retained_bytes = (outputs.map(|segment| segment.size).sum::<usize>())
+                .saturating_sub(freed_sources.map(|(_, size)| size).sum::<usize>() + paid_bytes);
+            context.budget.release_borrowed_memory(reservation, retained_bytes);
+        }
     }
+}
+
+fn is_held(key: SegmentKey, context: &Context) -> bool {
+    context.store.get_segment(key).is_some_and(|segment| !segment.holders.is_empty())
 }
 
 /// Sends the holder its next moves out of `source`, or advances `cursor` to the next source.

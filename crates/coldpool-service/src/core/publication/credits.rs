@@ -228,6 +228,7 @@ fn check_publication(client: ClientKey, context: &Context) -> Result<(), Refusal
     } else if scope.is_owned && get_held_bytes() > budget.get_allowance_bytes(client) {
         Err(RefusalReason::Budget.with_detail("the client's segments exceed its allowance"))
     } else {
-        budget.check_publication_descriptors(scope.domain)
+        budget.check_publication_descriptors(scope.domain)?;
+        budget.check_segment_headroom(client)
     }
 }

@@ -22,6 +22,8 @@ use crate::core::{Location, Rewrite, RewriteError, RewriteSource, Score, Segment
 
 /// The pages of one task. Publications wait for the workers meanwhile.
 const TASK_PAGES: usize = 1024;
+/// A round that copies only a part of its pages arranges as many as would fit at this compression ratio.
+const MAX_EXPECTED_RATIO: usize = 8;
 
 pub struct RewriteBases {
     pub for_reading: Vec<Arc<Base>>,
@@ -42,6 +44,9 @@ struct Job {
 struct Outputs {
     segments: Vec<Output>,
     total_bytes: usize,
+    max_bytes: usize,
+    /// A group did not fit, so some pages have no new location.
+    is_truncated: bool,
 }
 
 struct Output {
@@ -88,11 +93,17 @@ pub fn run_rewrite(
         .zip(&choices)
         .map(|(file, is_chosen)| get_bytes(file) * usize::from(*is_chosen))
         .sum();
-    let outputs = match copy_pages(&job, pages, &mut sources, workers) {
+    let result = match job.rewrite.max_growth_bytes {
+        Some(growth_bytes) => {
+            copy_growing_pages(&job, pages, (source_bytes, growth_bytes), &mut sources, workers)
+        }
+        None => copy_pages(&job, pages, job.rewrite.max_output_bytes, &mut sources, workers),
+    };
+    let outputs = match result {
         // Dense blocks have fewer pages where they would be slow to decode, so some content grows.
         Ok(files)
             if job.rewrite.profile == CompressionProfile::Dense
-                && !job.rewrite.may_grow
+                && job.rewrite.max_growth_bytes.is_none()
                 && files.iter().map(get_bytes).sum::<usize>() > source_bytes =>
         {
             Err(RewriteError::NoSizeGain)
@@ -131,14 +142,43 @@ fn assess_source(
     (source, pages)
 }
 
-/// Writes `pages` into new segments, and sets their targets in `sources`.
+/// Copies all `pages` if that takes at most `growth_bytes` more than the `source_bytes` that it frees, and otherwise
+/// those that fit into `growth_bytes`. Without its base, one source can exceed the memory of any round.
+fn copy_growing_pages(
+    job: &Arc<Job>,
+    mut pages: Vec<LivePage>,
+    (source_bytes, growth_bytes): (usize, usize),
+    sources: &mut [RewriteSource],
+    workers: &Workers,
+) -> io::Result<Vec<SegmentFile>> {
+    let max_bytes = job.rewrite.max_output_bytes.min(source_bytes + growth_bytes);
+    if growth_bytes < max_bytes.min(source_bytes + 2 * GROUP_PAGES * PAGE_SIZE) {
+        let result = copy_pages(job, pages.clone(), max_bytes, sources, workers);
+        if !job.outputs.lock().is_truncated {
+            return result;
+        }
+        for LivePage { location, .. } in &pages {
+            sources[location.source_index as usize].targets[location.page.to_usize()] = None;
+        }
+    }
+    let mut remaining_count = MAX_EXPECTED_RATIO * growth_bytes / PAGE_SIZE + GROUP_PAGES;
+    pages.retain(|page| {
+        remaining_count -= usize::from(remaining_count > 0 && !job.is_base_page(page.location));
+        remaining_count > 0
+    });
+    copy_pages(job, pages, growth_bytes, sources, workers)
+}
+
+/// Writes `pages` into up to `max_bytes` of new segments, and sets their targets in `sources`.
 fn copy_pages(
     job: &Arc<Job>,
     pages: Vec<LivePage>,
+    max_bytes: usize,
     sources: &mut [RewriteSource],
     workers: &Workers,
 ) -> io::Result<Vec<SegmentFile>> {
     let Rewrite { profile, max_task_count, should_group_by_holder, may_mix_holders, .. } = job.rewrite;
+    *job.outputs.lock() = Outputs { max_bytes, ..Outputs::default() };
     let arrange = move |pages, _: &mut [Page]| Ok(Layout::new(pages, should_group_by_holder));
     let Layout { pages, duplicates } = workers.map([pages], 1, arrange)?.remove(0);
     let shared = job.clone();
@@ -241,7 +281,9 @@ impl Job {
             PageReader::default(),
         );
         let mut targets = Vec::new();
-        for blocks in blocks.chunks(GROUP_PAGES / pages_per_block) {
+        for blocks in
+            blocks.chunks(GROUP_PAGES / pages_per_block).take_while(|_| !self.outputs.lock().is_truncated)
+        {
             let locations: Vec<_> = blocks
                 .iter()
                 .filter(|block| self.find_whole_block(block).is_none())
@@ -263,8 +305,11 @@ impl Job {
                     }
                 }
             }
-            let (writer, key, first_block_index) =
-                self.allocate_blocks(part_index, blocks.len(), group.get_byte_count())?;
+            let Some((writer, key, first_block_index)) =
+                self.allocate_blocks(part_index, blocks.len(), group.get_byte_count())?
+            else {
+                break;
+            };
             writer.write_group(first_block_index, &mut group)?;
             for (block_index, block) in (first_block_index..).zip(blocks) {
                 let indexes =
@@ -276,12 +321,13 @@ impl Job {
     }
 
     /// Reserves space for a group whose size is now known, so that no output passes a limit whatever its content.
+    /// Returns `None` if the group is left to a later round.
     fn allocate_blocks(
         &self,
         part_index: usize,
         block_count: usize,
         block_bytes: usize,
-    ) -> io::Result<(Arc<SegmentWriter>, SegmentKey, usize)> {
+    ) -> io::Result<Option<(Arc<SegmentWriter>, SegmentKey, usize)>> {
         let (rewrite, outputs) = (&self.rewrite, &mut *self.outputs.lock());
         let pages_per_block = rewrite.profile.get_pages_per_block();
         let bytes = block_bytes
@@ -297,12 +343,15 @@ impl Job {
         let bytes = bytes + if index.is_none() { 2 * PAGE_SIZE } else { 0 };
         let index = index.unwrap_or(outputs.segments.len());
         outputs.total_bytes += bytes;
-        if outputs.total_bytes > rewrite.max_output_bytes || index >= rewrite.max_output_count {
+        outputs.is_truncated |= outputs.total_bytes > outputs.max_bytes || index >= rewrite.max_output_count;
+        if outputs.is_truncated && rewrite.max_growth_bytes.is_some() && !outputs.segments.is_empty() {
+            return Ok(None);
+        } else if outputs.is_truncated {
             return Err(io::Error::other(format!(
                 "{} bytes in {} new segments exceed the reserved {} bytes or {} descriptors",
                 outputs.total_bytes,
                 index + 1,
-                rewrite.max_output_bytes,
+                outputs.max_bytes,
                 rewrite.max_output_count
             )));
         }
@@ -312,10 +361,10 @@ impl Job {
         }
         let output = &mut outputs.segments[index];
         (output.block_count, output.bytes) = (output.block_count + block_count, output.bytes + bytes);
-        Ok((
+        Ok(Some((
             output.writer.clone(),
             SegmentKey(rewrite.first_key.0 + index as u64),
             output.block_count - block_count,
-        ))
+        )))
     }
 }

@@ -1,5 +1,6 @@
 //! What the tests share: process isolation, a VM inside the test process, and mock peers.
 
+mod configured_host;
 mod disk;
 mod host;
 mod isolation;
@@ -24,6 +25,7 @@ use coldpool_operator::{DomainStatus, HostStatus};
 use coldpool_service::{Config, Service, ServiceHandle};
 pub use coldpool_sim::PAGE_SIZE;
 use coldpool_sim::{Launcher, ServiceProcess, ServiceSpec};
+pub use configured_host::*;
 pub use disk::*;
 pub use host::*;
 pub use isolation::*;

@@ -1,0 +1,200 @@
+//! The memory that compaction and publication may take, for the time of a round and for good.
+//!
+//! The working reserve covers a round's outputs beside its sources. What a finished round has left in use is a debt of
+//! its domain, which occupies the reserve until reclaims have paid it.
+
+use coldpool_segment::DomainId;
+
+use super::account::Level;
+use super::planner::AllowancePlanner;
+use super::pool::Total;
+use super::{Budget, Charge, Resource};
+use crate::core::{ClientKey, Outbox};
+
+/// Segments and minimums leave this fraction of the segments' size to resident pages. A VM that cannot spill is funded
+/// from that, and so is a debt.
+const SEGMENT_MARGIN_DIVISOR: usize = 16;
+/// A domain whose debt reaches this fraction of its quota gets no round.
+const MAX_DEBT_DIVISOR: usize = 8;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Debt {
+    bytes: usize,
+    /// The domain's committed memory at which the debt is paid.
+    baseline_bytes: usize,
+}
+
+/// Allowance that an isolated VM has got for the outputs of a round.
+#[must_use]
+#[derive(Debug)]
+pub struct Loan {
+    client: ClientKey,
+    previous_allowance_bytes: usize,
+    charge: Charge,
+}
+
+impl Loan {
+    pub fn get_amount(&self) -> usize {
+        self.charge.amount
+    }
+}
+
+/// By how much the outputs of a round may exceed the sources that they free.
+#[must_use]
+pub struct Growth {
+    limit: Charge,
+    /// Free memory for the part that the owner's allowance does not cover.
+    payment: Charge,
+}
+
+impl Growth {
+    pub fn get_limit_bytes(&self) -> usize {
+        self.limit.amount
+    }
+
+    pub fn get_paid_bytes(&self) -> usize {
+        self.payment.amount
+    }
+}
+
+impl Budget {
+    /// Extends the client's allowance for `output_bytes` of new segments, until [`Self::end_output_reservation`].
+    /// `covered_bytes` of them replace other segments or are paid for. Returns `None` while the working reserve is
+    /// too small.
+    pub fn begin_output_reservation(
+        &mut self,
+        client: ClientKey,
+        output_bytes: usize,
+        covered_bytes: usize,
+        outbox: &mut Outbox,
+    ) -> Option<Loan> {
+        let (domain, account) = self.accounts.get(&client)?;
+        let (domain, usage, allowance_bytes) = (*domain, account.get_usage()?.1, account.allowance_bytes);
+        // The guest keeps running, so the client needs more memory than it last reported.
+        let missing_bytes =
+            (usage.used_bytes + 2 * output_bytes).saturating_sub(allowance_bytes).min(output_bytes);
+        // A client returns nothing below its minimum, so other clients must be able to return that part.
+        let retained_bytes = (usage.minimum_bytes + output_bytes)
+            .saturating_sub(allowance_bytes + covered_bytes)
+            .min(missing_bytes);
+        let can_repay = |planner: AllowancePlanner<'_>| match planner.unknown_bytes {
+            0 => retained_bytes <= planner.get_capacity().saturating_sub(planner.get_minimum_bytes()),
+            // Nothing is reclaimed for the estimate of unknown clients.
+            _ => missing_bytes.cast_signed() <= planner.balance,
+        };
+        let loan_bytes = if self.iterate_planners(domain).all(can_repay) { missing_bytes } else { 0 };
+        if loan_bytes > self.get_available_working_bytes() {
+            return None;
+        }
+        self.update_session(client, |session| session.output_reservation_bytes = output_bytes);
+        self.grant(client, loan_bytes, outbox);
+        let charge = self.charge(domain, Resource::Borrowed, loan_bytes);
+        Some(Loan { client, previous_allowance_bytes: allowance_bytes, charge })
+    }
+
+    pub fn end_output_reservation(&mut self, Loan { client, previous_allowance_bytes, charge }: Loan) {
+        self.update_session(client, |session| session.output_reservation_bytes = 0);
+        let allowance_bytes = self.accounts.get(&client).map_or(0, |(_, account)| account.allowance_bytes);
+        self.release_borrowed_memory(charge, allowance_bytes.saturating_sub(previous_allowance_bytes));
+    }
+
+    /// Ends a charge of [`Resource::Borrowed`], of which `retained_bytes` are still in use.
+    pub fn release_borrowed_memory(&mut self, charge: Charge, retained_bytes: usize) {
+        let (domain, retained_bytes) = (charge.domain, retained_bytes.min(charge.amount));
+        self.update_debts();
+        self.release([charge]);
+        let committed_bytes = self.domains[&domain].pool.get_unborrowed_bytes();
+        let debt = self.debts.entry(domain).or_default();
+        debt.bytes += retained_bytes;
+        debt.baseline_bytes = committed_bytes.saturating_sub(debt.bytes);
+        self.update_debts();
+    }
+
+    /// A debt falls with its domain's memory, and with the deficit.
+    pub(super) fn update_debts(&mut self) {
+        let mut debts = std::mem::take(&mut self.debts);
+        debts.retain(|domain, debt| {
+            let deficit_bytes =
+                self.iterate_planners(*domain).map(|planner| planner.get_overdraft_bytes()).max();
+            let excess_bytes =
+                self.domains[domain].pool.get_unborrowed_bytes().saturating_sub(debt.baseline_bytes);
+            debt.bytes = debt.bytes.min(excess_bytes).min(deficit_bytes.unwrap_or(0));
+            debt.bytes > 0
+        });
+        self.debts = debts;
+    }
+
+    /// The part of the working reserve that debts occupy.
+    pub(super) fn get_debt_bytes(&self) -> usize {
+        let debt_bytes: usize = self.debts.values().map(|debt| debt.bytes).sum();
+        debt_bytes
+            .min(self.get_host_planner().get_overdraft_bytes())
+            .min(self.limits.reserve_bytes.saturating_sub(self.get_reserve_use()))
+    }
+
+    /// Whether earlier rounds have left `domain` so far beyond its quota that it must not borrow more.
+    pub fn is_at_debt_limit(&self, domain: DomainId) -> bool {
+        let debt = self.debts.get(&domain).zip(self.get_quota_planner(domain));
+        let debt_bytes = debt.map_or(0, |(debt, quota)| debt.bytes.min(quota.get_overdraft_bytes()));
+        self.domains[&domain].quota_bytes.is_some_and(|bytes| debt_bytes > bytes / MAX_DEBT_DIVISOR)
+    }
+
+    /// Memory that may be charged as `Working`: the unused reserve, and half of the free budget.
+    pub fn get_available_working_bytes(&self) -> usize {
+        let host = self.get_host_planner();
+        let explained_bytes = host.unknown_bytes + self.host.get_total(Total::Unpooled);
+        // A small deficit can be a debt from before a restart. Withholding the reserve cannot end a larger one, but the
+        // work that it pays for can.
+        let overdraft_bytes = Some(host.get_overdraft_bytes().saturating_sub(explained_bytes))
+            .filter(|bytes| *bytes <= self.limits.reserve_bytes);
+        let occupied_bytes = self.get_reserve_use() + overdraft_bytes.unwrap_or(0).max(self.get_debt_bytes());
+        self.limits.reserve_bytes.saturating_sub(occupied_bytes) + host.balance.max(0).cast_unsigned() / 2
+    }
+
+    /// Whether a VM is waiting for memory that compaction has borrowed.
+    pub fn is_borrowed_memory_needed(&self) -> bool {
+        let host = self.get_host_planner();
+        host.borrowed_bytes > 0 && host.get_deficit(Level::Imminent).cast_signed() > host.balance.max(0)
+    }
+
+    /// What `domain` may add in segments, which cannot be spilled, under the limit of `planner`.
+    ///
+    /// Half of the margin depends on the domain's own segments, so the domain with the most stops first.
+    pub(super) fn get_segment_headroom(&self, domain: DomainId, planner: &AllowancePlanner<'_>) -> usize {
+        let segment_bytes =
+            planner.pool.get_segment_bytes().midpoint(self.domains[&domain].pool.get_segment_bytes());
+        let kept_bytes = planner.pool.get_total(Total::Floor) + segment_bytes / SEGMENT_MARGIN_DIVISOR;
+        planner.add_balance(planner.unknown_bytes).get_fundable_bytes(kept_bytes)
+    }
+
+    /// Reserves a growth of up to `max_bytes`, for which only free memory and the unused allowance of `owner` pay.
+    pub fn reserve_growth(&mut self, domain: DomainId, owner: Option<ClientKey>, max_bytes: usize) -> Growth {
+        let account = owner.and_then(|owner| self.accounts.get(&owner)).map(|(_, account)| account);
+        let usage = account.and_then(|account| Some((account.allowance_bytes, account.get_usage()?.1)));
+        let unused_bytes = usage.map_or(0, |(bytes, usage)| bytes.saturating_sub(usage.used_bytes));
+        let has_fixed_minimum = usage.is_some_and(|(_, usage)| usage.minimum_bytes == usage.demand_bytes);
+        let get_limit_bytes = |planner: AllowancePlanner<'_>| {
+            let free_bytes = usize::try_from(planner.balance).map_or(0, |bytes| bytes + unused_bytes);
+            let promised_bytes =
+                planner.pool.get_charge(Resource::Growth) + planner.pool.get_charge(Resource::Borrowed);
+            match has_fixed_minimum {
+                true => free_bytes,
+                false => {
+                    free_bytes.min(self.get_segment_headroom(domain, &planner).saturating_sub(promised_bytes))
+                }
+            }
+        };
+        let bytes = self.iterate_planners(domain).map(get_limit_bytes).fold(max_bytes, usize::min);
+        Growth {
+            limit: self.charge(domain, Resource::Growth, bytes),
+            payment: self.charge(domain, Resource::Reserved, bytes.saturating_sub(unused_bytes)),
+        }
+    }
+
+    /// Lowers `growth` to at most `bytes`. Zero releases it.
+    pub fn limit_growth(&mut self, growth: &mut Growth, bytes: usize) {
+        for charge in [&mut growth.limit, &mut growth.payment] {
+            self.resize(charge, charge.amount.min(bytes));
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Charges guest memory that is outside the pool, and turns that charge into allowance when the memory joins.
+//!
+//! Such memory cannot be refused or limited. Pooled VMs give up memory that they use only for the part that the kernel
+//! shows to be resident, and that is within its domain's quota.
+
+use std::time::Duration;
+
+use super::planner::AllowancePlanner;
+use super::pool::Total;
+use super::{Budget, Timer};
+use crate::core::{ClientKey, Outbox, Time};
+
+/// A client stops reporting a range before it asks for its admission, and may wait for a spill file in between.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct UnpooledMemory {
+    /// The size that the client reports.
+    pub reported_bytes: usize,
+    /// The part of it that is charged even while it is untouched.
+    pub reserved_bytes: usize,
+    /// What the last measurement found in RAM. It exceeds `reported_bytes` for [`JOIN_TIMEOUT`] after that has fallen.
+    pub resident_bytes: usize,
+    /// The part of the charge for which other VMs compress and spill.
+    pub funded_bytes: usize,
+}
+
+impl UnpooledMemory {
+    pub fn get_charged_bytes(&self) -> usize {
+        self.reserved_bytes.max(self.resident_bytes)
+    }
+
+    /// The charge for memory that the client has stopped reporting.
+    pub fn get_unreported_bytes(&self) -> usize {
+        self.resident_bytes.saturating_sub(self.reported_bytes)
+    }
+
+    pub fn release_unreported_bytes(&mut self) {
+        self.resident_bytes -= self.get_unreported_bytes();
+        self.funded_bytes = self.funded_bytes.min(self.get_charged_bytes());
+    }
+}
+
+impl Budget {
+    /// Charges the `bytes` of a ledger record until the client reports.
+    pub(super) fn recover_unpooled_memory(&mut self, client: ClientKey, bytes: usize) {
+        let funded_bytes = bytes.min(self.get_fundable_quota_bytes(client));
+        self.update_account(client, |account| {
+            account.unpooled = UnpooledMemory {
+                reported_bytes: bytes,
+                reserved_bytes: bytes,
+                resident_bytes: 0,
+                funded_bytes,
+            }
+        });
+    }
+
+    /// What the client's domain has left of its quota if all its clients fall to their minimums.
+    fn get_fundable_quota_bytes(&self, client: ClientKey) -> usize {
+        let quota = self.get_quota_planner(self.accounts[&client].0);
+        quota.map_or(usize::MAX, |quota| quota.get_fundable_bytes(quota.get_minimum_bytes()))
+    }
+
+    /// Follows a report of `bytes` of unpooled memory. [`Self::charge_unpooled_memory`] must follow.
+    pub fn report_unpooled_memory(
+        &mut self,
+        client: ClientKey,
+        bytes: usize,
+        now: Time,
+        outbox: &mut Outbox,
+    ) {
+        let unpooled = self.accounts[&client].1.unpooled;
+        if bytes < unpooled.reported_bytes.min(unpooled.resident_bytes) {
+            self.deadlines.set((Timer::Join, client), now + JOIN_TIMEOUT);
+        }
+        self.update_unpooled_memory(client, outbox, |unpooled| {
+            (unpooled.reported_bytes, unpooled.reserved_bytes) = (bytes, unpooled.reserved_bytes.min(bytes));
+        });
+    }
+
+    /// `resident_bytes` is the RAM of the client's process that nothing else is charged for. Returns whether the
+    /// process must be measured again.
+    pub fn charge_unpooled_memory(
+        &mut self,
+        client: ClientKey,
+        resident_bytes: usize,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let (domain, account) = &self.accounts[&client];
+        let (previous, host) = (account.unpooled, self.get_host_planner());
+        let claimed_bytes = previous.reported_bytes.min(account.claim_limit_bytes);
+        let quota_limit_bytes = previous.funded_bytes.saturating_add(self.get_fundable_quota_bytes(client));
+        let get_surplus_bytes = |planner: AllowancePlanner<'_>| {
+            planner.get_fundable_bytes(planner.pool.get_total(Total::Occupied))
+        };
+        let surplus_bytes = self.get_quota_planner(*domain).map_or(usize::MAX, get_surplus_bytes);
+        let fitting_bytes = previous.funded_bytes + surplus_bytes.min(get_surplus_bytes(host));
+        // Like an admission, a size that fits is reserved whole. A larger one may be invented, so it needs a quota.
+        let reserved_bytes = match self.get_available_quota_bytes(*domain, 0) {
+            _ if claimed_bytes <= fitting_bytes => claimed_bytes,
+            Some(bytes) => claimed_bytes.min(previous.get_charged_bytes() + bytes),
+            None => 0,
+        };
+        self.update_unpooled_memory(client, outbox, |unpooled| {
+            unpooled.reserved_bytes = previous.reserved_bytes.max(reserved_bytes);
+            unpooled.resident_bytes = resident_bytes.min(claimed_bytes.max(previous.resident_bytes));
+            unpooled.funded_bytes = unpooled.resident_bytes.min(quota_limit_bytes).max(fitting_bytes);
+        });
+        claimed_bytes > 0 || self.get_unpooled_bytes(client) > 0
+    }
+
+    pub(super) fn update_unpooled_memory(
+        &mut self,
+        client: ClientKey,
+        outbox: &mut Outbox,
+        update: impl FnOnce(&mut UnpooledMemory),
+    ) {
+        let has_changed = self.update_account(client, |account| {
+            let unpooled = &mut account.unpooled;
+            let previous_bytes = unpooled.get_charged_bytes();
+            update(unpooled);
+            unpooled.funded_bytes = unpooled.funded_bytes.min(unpooled.get_charged_bytes());
+            unpooled.get_charged_bytes() != previous_bytes
+        });
+        outbox.changed_records.extend((has_changed == Some(true)).then_some(client));
+    }
+
+    pub fn get_unpooled_bytes(&self, client: ClientKey) -> usize {
+        self.accounts[&client].1.unpooled.get_charged_bytes()
+    }
+}

@@ -1,0 +1,98 @@
+//! Memory outside the pool is charged once, pooled VMs free memory for it, and it can always join.
+
+use coldpool_client::Client;
+use coldpool_operator::HostStatus;
+use coldpool_testbed::{Guest, PageClass};
+
+use crate::support::*;
+
+/// Reports all of `guest` as unpooled, and returns once the service has measured it.
+fn connect_unpooled_vm(host: &mut ConfiguredHost, guest: Guest) -> Result<LocalVm> {
+    let expected_bytes = host.service.get_status()?.usage.unpooled_bytes + guest.get_page_count() * PAGE_SIZE;
+    let vm =
+        LocalVm { client: Client::connect(create_options(&host.service.get_socket_path(DOMAIN)))?, guest };
+    vm.client.set_unpooled_memory(vm.get_region().len(), "it is locked")?;
+    host.service.wait_for_status(TIMEOUT, |status| status.usage.unpooled_bytes == expected_bytes)?;
+    Ok(vm)
+}
+
+fn create_resident_guest(seed: u64, size_mib: usize) -> Result<Guest> {
+    create_filled_guest(&create_vm_spec(seed, size_mib * MIB / PAGE_SIZE))
+}
+
+fn is_within_budget(status: &HostStatus) -> bool {
+    status.committed_bytes <= status.budget_bytes
+}
+
+#[test]
+fn pooled_vms_spill_for_resident_unpooled_memory_and_admission_continues() {
+    run_isolated(|| {
+        let mut host = ConfiguredHost::start(HostConfig::new(160))?;
+        let mut pooled_vm = host.start_filled_vm(DOMAIN, 1, 128, PageClass::Random)?;
+        let _unpooled_vm = connect_unpooled_vm(&mut host, create_resident_guest(2, 64)?)?;
+        host.start_filled_vm(DOMAIN, 3, 32, PageClass::Random)?.verify_all()?;
+        host.service.wait_for_status(TIMEOUT, is_within_budget)?;
+        pooled_vm.verify_all().map(drop)
+    });
+}
+
+#[test]
+fn unpooled_vms_that_exceed_the_budget_all_join_the_pool() {
+    run_isolated(|| {
+        let mut host = ConfiguredHost::start(HostConfig { max_overcommit: Some(2), ..HostConfig::new(128) })?;
+        let connect_vm = |seed| connect_unpooled_vm(&mut host, create_resident_guest(seed, 80)?);
+        let vms = (0..3).map(connect_vm).collect::<Result<Vec<_>>>()?;
+        for vm in &vms {
+            vm.client.set_unpooled_memory(0, "")?;
+            vm.register_region(vm.get_region())?;
+        }
+        host.service.wait_for_status(TIMEOUT, |status| {
+            is_within_budget(status) && status.usage.unpooled_bytes == 0
+        })?;
+        for vm in &vms {
+            report_progress();
+            vm.verify_all()?;
+            vm.client.discard_region(vm.get_region())?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn unpooled_memory_beyond_its_quota_makes_no_other_domain_spill() {
+    run_isolated(|| {
+        let mut host = ConfiguredHost::start(HostConfig { quota_mib: Some(16), ..HostConfig::new(256) })?;
+        let _vm = host.start_filled_vm(OTHER_DOMAIN, 1, 96, PageClass::Random)?;
+        let _unpooled_vm = connect_unpooled_vm(&mut host, create_resident_guest(2, 192)?)?;
+        let _new_vm = host.attach_vm(OTHER_DOMAIN, 3, 16)?;
+        // The unpooled memory has taken what was free, so the new VM's minimum may come from the first VM.
+        let status = host.service.get_status()?;
+        assert!(status.usage.statistics.spilled_bytes < 32 * MIB, "{status:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn no_vm_is_admitted_into_untouched_unpooled_memory() {
+    run_isolated(|| {
+        let mut host =
+            ConfiguredHost::start(HostConfig { lacks_spill_directory: true, ..HostConfig::new(256) })?;
+        let _vm = connect_unpooled_vm(&mut host, Guest::new(&create_vm_spec(1, 160 * MIB / PAGE_SIZE))?)?;
+        let error = host.attach_vm(OTHER_DOMAIN, 2, 160).err().expect("the VM was admitted");
+        assert!(format!("{error:#}").contains("the host budget"), "{error:#}");
+        host.attach_vm(OTHER_DOMAIN, 2, 48).map(drop)
+    });
+}
+
+#[test]
+fn pooled_pages_are_not_charged_as_untouched_unpooled_memory() {
+    run_isolated(|| {
+        let mut host = ConfiguredHost::start(HostConfig::new(256))?;
+        let vm = LocalVm::connect(&host.service.get_socket_path(DOMAIN), 128 * MIB / PAGE_SIZE)?;
+        let _address_space = map_address_space()?;
+        vm.client.set_unpooled_memory(1024 * MIB, "it is shared")?;
+        let status = host.service.wait_for_status(TIMEOUT, |status| status.usage.unpooled_bytes > 0)?;
+        assert!(status.usage.used_bytes < 200 * MIB, "{status:?}");
+        Ok(())
+    });
+}
