@@ -136,9 +136,8 @@ impl GuestMemory {
         handles: Arc<KernelHandles>,
     ) -> Result<Self, Error> {
         let addresses = range.0;
-        let mut staging =
+        let staging =
             Mapping::with_huge_page_offset(addresses.len(), addresses.start).context("map a staging area")?;
-        staging.unlock_and_clear().context("unlock the staging area")?;
         staging.set_huge_pages(false);
         staging.exclude_from_core_dumps().context("exclude the staging area from core dumps")?;
         // SAFETY: the advice does not change the content of memory.

@@ -1,5 +1,8 @@
 //! Mappings that unmap on drop.
 
+mod allocator;
+mod placement;
+
 use std::ffi::c_void;
 use std::io;
 use std::marker::PhantomData;
@@ -7,9 +10,13 @@ use std::ops::{Deref, DerefMut, Range};
 use std::os::fd::AsFd;
 use std::{ptr, slice};
 
-use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous, munlock, munmap};
+use rustix::mm::{
+    Advice, MapFlags, MprotectFlags, ProtFlags, madvise, mmap, mmap_anonymous, mprotect, munlock, munmap,
+};
 use zerocopy::FromBytes;
 
+pub use self::allocator::MappingAllocator;
+use self::placement::place_mapping;
 use crate::HUGE_PAGE_SIZE;
 use crate::kernel::bugs::PAGE_TABLE_RECLAIM_FLUSH;
 use crate::kernel::split_to_avoid;
@@ -24,10 +31,11 @@ impl MappedRange {
         protection: ProtFlags,
         flags: MapFlags,
     ) -> io::Result<Self> {
-        // SAFETY: the kernel chooses an unused address.
-        let pointer =
-            unsafe { mmap(ptr::null_mut(), offsets.len(), protection, flags, file, offsets.start as u64) }?;
-        Ok(Self(pointer as usize..pointer as usize + offsets.len()))
+        // SAFETY: without `MAP_FIXED`, the kernel maps only unused addresses.
+        place_mapping(offsets.len(), |address, placement| unsafe {
+            mmap(address, offsets.len(), protection, flags | placement, &file, offsets.start as u64)
+        })
+        .map(Self)
     }
 
     pub(crate) fn get_addresses(&self) -> Range<usize> {
@@ -61,20 +69,31 @@ pub struct Mapping(MappedRange);
 
 impl Mapping {
     pub fn new(length: usize) -> io::Result<Self> {
-        let length = length.max(1).next_multiple_of(rustix::param::page_size());
-        let flags = MapFlags::PRIVATE | MapFlags::NORESERVE;
-        // SAFETY: the kernel chooses an unused address.
-        let pointer =
-            unsafe { mmap_anonymous(ptr::null_mut(), length, ProtFlags::READ | ProtFlags::WRITE, flags) }?;
-        Ok(Self(MappedRange(pointer as usize..pointer as usize + length)))
+        Self::with_protection(length, ProtFlags::READ | ProtFlags::WRITE)
     }
 
-    /// Maps `length` bytes that start `offset` bytes past a huge page boundary.
+    fn with_protection(length: usize, protection: ProtFlags) -> io::Result<Self> {
+        let length = length.max(1).next_multiple_of(rustix::param::page_size());
+        // SAFETY: without `MAP_FIXED`, the kernel maps only unused addresses.
+        let addresses = place_mapping(length, |address, placement| unsafe {
+            mmap_anonymous(address, length, protection, MapFlags::PRIVATE | MapFlags::NORESERVE | placement)
+        })?;
+        Ok(Self(MappedRange(addresses)))
+    }
+
+    /// Maps `length` bytes that start `offset` bytes past a huge page boundary. An earlier `mlockall(MCL_FUTURE)`
+    /// neither locks nor populates them, because they are inaccessible until they are unlocked.
     pub fn with_huge_page_offset(length: usize, offset: usize) -> io::Result<Self> {
-        let Self(mut head) = Self::new(length + HUGE_PAGE_SIZE)?;
+        let Self(mut head) = Self::with_protection(length + HUGE_PAGE_SIZE, ProtFlags::empty())?;
         let start = head.0.start + offset.wrapping_sub(head.0.start) % HUGE_PAGE_SIZE;
         let _tail = head.split_off(start + length);
-        Ok(Self(head.split_off(start)))
+        let mapping = Self(head.split_off(start));
+        // SAFETY: the range is the new mapping, which nothing uses yet.
+        unsafe {
+            munlock(start as *mut c_void, length)?;
+            mprotect(start as *mut c_void, length, MprotectFlags::READ | MprotectFlags::WRITE)?;
+        }
+        Ok(mapping)
     }
 
     pub fn get_addresses(&self) -> Range<usize> {
@@ -96,16 +115,6 @@ impl Mapping {
 
     pub fn exclude_from_core_dumps(&self) -> io::Result<()> {
         self.0.exclude_from_core_dumps()
-    }
-
-    /// Undoes the effect of an earlier `mlockall(MCL_FUTURE)` on this mapping, and frees its pages.
-    pub fn unlock_and_clear(&mut self) -> io::Result<()> {
-        let addresses = self.get_addresses();
-        // SAFETY: the range is this mapping, and `&mut self` excludes references into it.
-        unsafe {
-            munlock(addresses.start as *mut c_void, addresses.len())?;
-            advise(addresses, Advice::LinuxDontNeed)
-        }
     }
 }
 

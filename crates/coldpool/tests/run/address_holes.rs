@@ -1,0 +1,33 @@
+//! The library's own memory stays out of the addresses that a single-threaded program has unmapped.
+
+use anyhow::{Result, ensure};
+use procfs::process::Process;
+
+use crate::pool::{MIB, Pool};
+use crate::program::{Program, VM_NAME};
+
+fn list_mappings(program: &Program) -> Result<Vec<(u64, u64)>> {
+    let maps = Process::new(program.process.get_pid().cast_signed())?.maps()?;
+    Ok(maps.into_iter().map(|map| map.address).collect())
+}
+
+/// Counts the unmapped ranges of exactly `mebibytes`.
+fn count_holes(program: &Program, mebibytes: usize) -> Result<usize> {
+    let is_hole = |pair: &&[(u64, u64)]| pair[1].0.wrapping_sub(pair[0].1) == (mebibytes * MIB) as u64;
+    Ok(list_mappings(program)?.windows(2).filter(is_hole).count())
+}
+
+#[test]
+fn evicted_pages_survive_map_fixed_into_holes_of_their_range() -> Result<()> {
+    const HOLE_COUNT: usize = 20;
+    let mut pool = Pool::start(512 * MIB)?;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all("set_size 128; map_private; mergeable 0 128")?;
+    pool.evict_vm(VM_NAME, 128 * MIB)?;
+    let offsets = || (0..HOLE_COUNT).map(|index| 1 + 4 * index);
+    offsets().try_for_each(|offset| program.execute_all(&format!("munmap {offset} 3")))?;
+    let hole_count = count_holes(&program, 3)?;
+    ensure!(hole_count >= HOLE_COUNT, "only {hole_count} of {HOLE_COUNT} holes are empty");
+    offsets().try_for_each(|offset| program.execute_all(&format!("map_fixed {offset} 3")))?;
+    program.execute_all("verify 0 1; verify 80 48")
+}
