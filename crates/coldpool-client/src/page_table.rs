@@ -179,6 +179,7 @@ impl Region {
             chunks[0].probe = ChunkProbe::new(Instant::now());
             self.chunks.push(chunks[0].clone());
         }
+        self.chunks.shrink_to_fit();
         self.entries = head_entries;
         let mut tail = Self {
             memory: self.memory.split_off(address),
@@ -272,13 +273,15 @@ impl PageTable {
         self.get_region(addresses.start).map(|region| region.iterate_states(addresses)).into_iter().flatten()
     }
 
-    /// Like [`Region::find_run`], in the region that contains the start of `addresses`.
+    /// Like [`Region::find_run`], in the first region that has such a run. A split may have divided `addresses`.
     pub fn find_run(
         &self,
         addresses: &Addresses,
         predicate: impl Fn(PageState) -> bool,
     ) -> Option<Addresses> {
-        self.get_region(addresses.start)?.find_run(addresses, predicate)
+        (self.regions[self.find_index(addresses.start)..].iter())
+            .take_while(|region| region.get_addresses().start < addresses.end)
+            .find_map(|region| region.find_run(addresses, &predicate))
     }
 
     /// Returns the longest prefix of `addresses` that has one state and lies in one chunk, unless it is empty.

@@ -204,18 +204,10 @@ impl Batch {
     }
 }
 
-/// Frees the staging behind `addresses`, which are ascending and may belong to adjacent regions.
+/// Frees the staging behind `addresses`, which lie in one chunk.
 fn free_step(pager: &mut Pager, addresses: &[usize]) {
     const { assert!(CHUNK_SIZE.is_multiple_of(COMMIT_STEP_SIZE)) };
-    let get_region_start = |pager: &Pager, address: &usize| {
-        pager.table.get_region(*address).map(|region| region.get_addresses().start)
-    };
-    let mut remaining = addresses;
-    while let [first, ..] = remaining {
-        let region_start = get_region_start(pager, first);
-        let count =
-            remaining.iter().take_while(|address| get_region_start(pager, address) == region_start).count();
-        pager.free_unused_staging(&(*first..get_page_range(remaining[count - 1]).end));
-        remaining = &remaining[count..];
+    if let (Some(first), Some(last)) = (addresses.iter().min(), addresses.iter().max()) {
+        pager.free_unused_staging(&(*first..last + PAGE_SIZE));
     }
 }

@@ -179,10 +179,22 @@ impl Pager {
         self.table.get_region(run.start).expect("a staged page is registered").memory.get_staged_pages(run)
     }
 
-    /// Frees the staging area behind the pages of `addresses` that are no longer staged.
+    /// Frees the staging area behind the pages of `addresses` that are no longer staged. A caller that has released
+    /// the lock since it chose `addresses` may find them split among several regions.
     pub fn free_unused_staging(&mut self, addresses: &Addresses) {
-        let Some(region) = self.table.get_region_mut(addresses.start) else { return };
-        let chunk = region.get_chunk_range(addresses.start);
+        let mut remaining = addresses.clone();
+        while let Some(region) = self.table.find_next_region(remaining.start)
+            && let overlap = intersect(&region.get_addresses(), &remaining)
+            && !overlap.is_empty()
+        {
+            let chunk = region.get_chunk_range(overlap.start);
+            remaining.start = chunk.end;
+            self.free_unused_staging_in_chunk(addresses, chunk);
+        }
+    }
+
+    fn free_unused_staging_in_chunk(&mut self, addresses: &Addresses, chunk: Addresses) {
+        let region = self.get_region_mut(chunk.start);
         if region.get_chunk(chunk.start).counts.staged == 0 {
             // Covering the whole chunk also frees the kernel's page table (Linux 6.14).
             return region.memory.free_staged_pages(&chunk);
