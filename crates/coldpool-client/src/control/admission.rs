@@ -16,7 +16,7 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// The request waits for a spill file, which lowers the minimum, and for the answer to a reclaim.
+    /// The request waits for a spill file, which lowers the minimum, and for the verdict on an earlier one.
     Preparing,
     AwaitingVerdict,
     AwaitingSpillSpace,
@@ -93,8 +93,10 @@ impl Admission {
             }
             (_, None) => Some(Err(self.cover_error.take().unwrap_or(Error::NotConnected))),
             _ if self.deadline <= Instant::now() => Some(Err(Error::NotConnected)),
-            (Phase::Preparing, Some(connection)) if !connection.is_awaiting_spill_file => {
-                self.phase = Phase::AwaitingVerdict;
+            (Phase::Preparing, Some(connection))
+                if !connection.is_awaiting_spill_file && !connection.is_awaiting_verdict =>
+            {
+                (self.phase, connection.is_awaiting_verdict) = (Phase::AwaitingVerdict, true);
                 let needs = pager.get_needs();
                 drop(pager);
                 connection.send(&ClientMessage::Admit { needs });

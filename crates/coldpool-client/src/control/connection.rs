@@ -16,6 +16,9 @@ pub struct Connection {
     /// The service has a spill directory, and no request for a file is outstanding.
     pub may_request_spill_file: bool,
     pub is_awaiting_spill_file: bool,
+    /// An `Admit` has no answer yet, possibly of a registration that timed out. A verdict names no request, and the
+    /// service merges requests, so only one may be outstanding.
+    pub is_awaiting_verdict: bool,
     /// From the first message of a delivery to its last, the segments that it has brought.
     pub delivered_segments: Option<Vec<SegmentId>>,
     pub finished_command_count: u64,
@@ -32,6 +35,7 @@ impl Connection {
             lacks_isolation: false,
             may_request_spill_file: false,
             is_awaiting_spill_file: false,
+            is_awaiting_verdict: false,
             delivered_segments: None,
             finished_command_count: 0,
             command_error: None,

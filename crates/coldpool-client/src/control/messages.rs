@@ -174,6 +174,7 @@ impl ControlThread {
     }
 
     fn handle_verdict(&mut self, verdict: Result<(), Refusal>) {
+        self.session.connection.iter_mut().for_each(|connection| connection.is_awaiting_verdict = false);
         if let Some(admission) = &mut self.admission {
             admission.handle_verdict(&self.shared, verdict);
         }
