@@ -1,8 +1,9 @@
 //! `coldpool base`: builds and inspects public bases.
 
 use std::collections::HashSet;
-use std::fs::{File, Permissions};
+use std::fs::{self, File, Permissions};
 use std::io::{self, BufWriter, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
@@ -12,6 +13,7 @@ use coldpool_segment::{
     PAGE_SIZE, Page, find_fill_pattern,
 };
 use rayon::prelude::*;
+use rustix::fs::{AtFlags, CWD, linkat};
 use serde::Serialize;
 
 use crate::input::PublicInput;
@@ -95,15 +97,25 @@ fn build_base(output_path: &Path, input_paths: &[PathBuf], codec: BaseCodec) -> 
         PublicInput::open(path, output_directory).with_context(|| path.display().to_string())
     };
     let inputs = input_paths.iter().map(open_input).collect::<anyhow::Result<Vec<_>>>()?;
-    let output = tempfile::Builder::new()
-        .prefix(".coldpool-base")
-        .permissions(Permissions::from_mode(0o644))
-        .tempfile_in(output_directory)
-        .with_context(describe_output)?;
-    let header = write_base(&inputs, codec, output.as_file(), &describe_output())?;
-    output.as_file().sync_all().with_context(describe_output)?;
-    output.persist(output_path).with_context(describe_output)?;
+    let output = tempfile::tempfile_in(output_directory).with_context(describe_output)?;
+    let header = write_base(&inputs, codec, &output, &describe_output())?;
+    persist_file(&output, output_directory, output_path).with_context(describe_output)?;
     Ok(header)
+}
+
+/// Atomically replaces `path` in `directory` with the unnamed `file`, of which an interrupted build leaves nothing.
+fn persist_file(file: &File, directory: &Path, path: &Path) -> io::Result<()> {
+    file.set_permissions(Permissions::from_mode(0o644))?;
+    file.sync_all()?;
+    let temporary_directory = tempfile::Builder::new().prefix(".coldpool-base").tempdir_in(directory)?;
+    let (source, link) =
+        (format!("/proc/self/fd/{}", file.as_raw_fd()), temporary_directory.path().join("base"));
+    // A file system without O_TMPFILE, such as NFS, cannot link the file.
+    if linkat(CWD, &source, CWD, &link, AtFlags::SYMLINK_FOLLOW).is_err() {
+        fs::copy(source, &link)?;
+        File::open(&link)?.sync_all()?;
+    }
+    fs::rename(link, path)
 }
 
 /// Writes the first occurrence of each page that needs storage. `output_context` describes a failed write.

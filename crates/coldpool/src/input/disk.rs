@@ -1,22 +1,35 @@
 //! Finds the pages of a disk image as a guest's page cache holds them: aligned to the start of each partition.
 
 use std::fs::File;
+use std::io::{Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Output, Stdio};
 
 use anyhow::{Context, ensure};
-use gptman::GPT;
+use gptman::GPTHeader;
 use mbrman::MBR;
+use serde::Deserialize;
 
 use super::PageFile;
 
 const MBR_SECTOR_SIZE: u32 = 512;
+const MAX_GPT_ENTRY_COUNT: u32 = 1 << 16;
 const QCOW2_BACKING_FILE_OFFSET: Range<usize> = 8..16;
 /// The low byte of `incompatible_features`, which version 2 lacks.
 const QCOW2_FEATURES_OFFSET: usize = 79;
 const QCOW2_EXTERNAL_DATA_FILE: u8 = 1 << 2;
+/// `qemu-img check` found unused clusters, which harm no data.
+const LEAK_EXIT_CODE: i32 = 3;
+
+/// An entry of `qemu-img map`.
+#[derive(Deserialize)]
+struct ImageExtent {
+    data: bool,
+    offset: Option<u64>,
+    length: u64,
+}
 
 pub fn open_raw_disk(path: &Path, file: File) -> anyhow::Result<PageFile> {
     let mut byte_ranges = find_partitions(&file);
@@ -26,13 +39,37 @@ pub fn open_raw_disk(path: &Path, file: File) -> anyhow::Result<PageFile> {
     PageFile::new(path, file, byte_ranges)
 }
 
-fn find_partitions(mut file: &File) -> Vec<Range<u64>> {
-    if let Ok(table) = GPT::find_from(&mut file) {
-        let get_offset = |sector: u64| sector.saturating_mul(table.sector_size);
-        let partitions = table.iter().map(|(_, entry)| entry).filter(|entry| entry.is_used());
+/// Unlike `GPT::read_from`, this neither panics nor exhausts the memory on a malformed table.
+fn find_gpt_partitions(
+    mut file: &File,
+    sector_size: u64,
+    header_position: SeekFrom,
+) -> Option<Vec<Range<u64>>> {
+    file.seek(header_position).ok()?;
+    let sector_count = file.metadata().ok()?.len() / sector_size;
+    let header = GPTHeader::read_from(&mut file).ok().filter(|header| {
+        header.number_of_partition_entries <= MAX_GPT_ENTRY_COUNT
+            && header.size_of_partition_entry == 128
+            && header.partition_entry_lba < sector_count
+    })?;
+    let get_offset = |sector: u64| sector.saturating_mul(sector_size);
+    let partitions =
+        header.read_partitions(&mut file, sector_size).ok()?.into_iter().filter(|entry| entry.is_used());
+    Some(
         partitions
             .map(|entry| get_offset(entry.starting_lba)..get_offset(entry.ending_lba.saturating_add(1)))
-            .collect()
+            .collect(),
+    )
+}
+
+fn find_partitions(mut file: &File) -> Vec<Range<u64>> {
+    // The header is in the second sector, and its backup in the last.
+    let find_table = |sector_size: u32| {
+        let positions = [SeekFrom::Start(sector_size.into()), SeekFrom::End(-i64::from(sector_size))];
+        positions.into_iter().find_map(|position| find_gpt_partitions(file, sector_size.into(), position))
+    };
+    if let Some(partitions) = [512, 4096].into_iter().find_map(find_table) {
+        partitions
     } else if let Ok(table) = MBR::read_from(&mut file, MBR_SECTOR_SIZE) {
         let get_bytes = |sector_count: u32| u64::from(sector_count) * u64::from(MBR_SECTOR_SIZE);
         let partitions =
@@ -58,14 +95,44 @@ pub fn open_qcow2_disk(path: &Path, file: File, scratch_directory: &Path) -> any
         "the image has a backing file or an external data file; if that is public too, \
          merge them with `qemu-img convert`"
     );
+    check_qcow2_completeness(&file).context("the image is truncated or damaged")?;
     let raw_file = tempfile::tempfile_in(scratch_directory)
         .with_context(|| format!("cannot create a temporary file in {}", scratch_directory.display()))?;
-    let output = Command::new("qemu-img")
-        .args(["convert", "-f", "qcow2", "-O", "raw", "/dev/stdin", "/dev/stdout"])
-        .stdin(file)
-        .stdout(raw_file.try_clone()?)
+    run_qemu_img("convert", &file, &["-O", "raw", "/dev/stdout"], raw_file.try_clone()?.into())?;
+    open_raw_disk(path, raw_file)
+}
+
+/// `qemu-img convert` reads the tables and clusters beyond the end of the file as zeros.
+fn check_qcow2_completeness(file: &File) -> anyhow::Result<()> {
+    run_qemu_img("check", file, &[], Stdio::null())?;
+    // That check accepts a last cluster that is incomplete.
+    let extents: Vec<ImageExtent> =
+        serde_json::from_slice(&run_qemu_img("map", file, &["--output=json"], Stdio::piped())?)?;
+    let ends =
+        extents.iter().filter(|extent| extent.data).filter_map(|extent| Some(extent.offset? + extent.length));
+    let (size, end) = (file.metadata()?.len(), ends.max().unwrap_or(0));
+    ensure!(end <= size, "it has {size} bytes, but its tables imply {end}");
+    Ok(())
+}
+
+fn run_qemu_img(
+    subcommand: &str,
+    image: &File,
+    arguments: &[&str],
+    output: Stdio,
+) -> anyhow::Result<Vec<u8>> {
+    let Output { status, stdout, stderr } = Command::new("qemu-img")
+        .args([subcommand, "-f", "qcow2", "/dev/stdin"])
+        .args(arguments)
+        .stdin(image.try_clone()?)
+        .stdout(output)
         .output()
         .context("cannot run qemu-img, which reads qcow2 images; Debian's package is qemu-utils")?;
-    ensure!(output.status.success(), "qemu-img failed: {}", String::from_utf8_lossy(&output.stderr).trim());
-    open_raw_disk(path, raw_file)
+    let errors = String::from_utf8_lossy(&stderr);
+    ensure!(
+        matches!(status.code(), Some(0 | LEAK_EXIT_CODE)),
+        "qemu-img failed: {}",
+        errors.lines().next().unwrap_or_default()
+    );
+    Ok(stdout)
 }

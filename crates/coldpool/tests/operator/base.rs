@@ -42,7 +42,7 @@ fn create_disk(path: PathBuf, content: &[u8]) -> Result<(File, u32)> {
     Ok((file, u32::try_from(content.len())? / SECTOR_SIZE))
 }
 
-fn write_gpt_disk(path: PathBuf, content: &[u8]) -> Result<()> {
+pub fn write_gpt_disk(path: PathBuf, content: &[u8]) -> Result<()> {
     let (mut file, sector_count) = create_disk(path, content)?;
     let mut table = GPT::new_from(&mut file, SECTOR_SIZE.into(), [1; 16])?;
     table[1] = GPTPartitionEntry {

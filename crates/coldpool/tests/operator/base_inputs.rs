@@ -1,14 +1,17 @@
 //! What `coldpool base build` must leave out or refuse.
 
-use std::fs;
-use std::process::Command;
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::process::{Command, Stdio};
 
 use anyhow::Result;
 use coldpool_segment::PAGE_SIZE;
+use coldpool_sim::{Launcher, wait_until};
+use gptman::GPT;
 
-use crate::base::run_base;
+use crate::base::{run_base, run_qemu_img, write_gpt_disk};
 use crate::estimate::generate_random_bytes;
-use crate::support::{PROGRAM, run_command};
+use crate::support::{MIB, PROGRAM, TIMEOUT, run_command};
 
 #[test]
 fn nothing_that_is_mounted_into_a_directory_enters_the_base() -> Result<()> {
@@ -24,5 +27,71 @@ fn nothing_that_is_mounted_into_a_directory_enters_the_base() -> Result<()> {
     let arguments = ["--mount", "sh", "-c", script, PROGRAM];
     run_command(Command::new("unshare").args(arguments).current_dir(&directory)).assert_success();
     assert_eq!(run_base(directory.path(), "info --json image.base").parse_json()["page_count"], 1);
+    Ok(())
+}
+
+#[test]
+fn truncated_qcow2_image_is_refused() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    fs::write(directory.path().join("disk.raw"), generate_random_bytes(2 * MIB + PAGE_SIZE)?)?;
+    run_qemu_img(directory.path(), "convert -f raw -O qcow2 disk.raw disk.qcow2");
+    let build_base = || run_base(directory.path(), "build --output image.base disk.qcow2");
+    build_base().assert_success();
+    let image = File::options().write(true).open(directory.path().join("disk.qcow2"))?;
+    // The first cut lies within the only page of the last cluster.
+    for length in [image.metadata()?.len().next_multiple_of(64 << 10) - (62 << 10), 1 << 20] {
+        image.set_len(length)?;
+        build_base().assert_failure("truncated");
+    }
+    Ok(())
+}
+
+#[test]
+fn killed_build_leaves_no_file() -> Result<()> {
+    let (input_directory, output_directory) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    // Each link is read anew, so the build would take minutes.
+    let input_path = input_directory.path().join("file");
+    fs::write(&input_path, generate_random_bytes(32 * MIB)?)?;
+    (0..10_000)
+        .try_for_each(|index| fs::hard_link(&input_path, input_path.with_extension(index.to_string())))?;
+    let output_option = format!("--output={}/image.base", output_directory.path().display());
+    let arguments = ["base", "build", &output_option, &input_directory.path().to_string_lossy()];
+    let mut build = Launcher::new(PROGRAM).spawn_process(arguments, Stdio::null())?;
+    wait_until(TIMEOUT, "the output file", || {
+        let mut targets = fs::read_dir(format!("/proc/{}/fd", build.get_pid()))?
+            .flat_map(|entry| entry?.path().read_link());
+        Ok(targets.any(|target| target.starts_with(&output_directory)))
+    })?;
+    build.kill();
+    assert_eq!(fs::read_dir(&output_directory)?.count(), 0);
+    Ok(())
+}
+
+#[test]
+fn base_is_readable_whatever_the_umask() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    fs::write(directory.path().join("ram"), generate_random_bytes(PAGE_SIZE)?)?;
+    let arguments = ["-c", "umask 077; \"$0\" base build --output image.base ram", PROGRAM];
+    run_command(Command::new("sh").args(arguments).current_dir(&directory)).assert_success();
+    assert_eq!(directory.path().join("image.base").metadata()?.mode() & 0o777, 0o644);
+    Ok(())
+}
+
+#[test]
+fn malformed_gpt_header_is_replaced_by_its_backup() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let path = directory.path().join("gpt.raw");
+    write_gpt_disk(path.clone(), &generate_random_bytes(2 * PAGE_SIZE)?)?;
+    let mut file = File::options().read(true).write(true).open(path)?;
+    let mut header = GPT::find_from(&mut file)?.header;
+    header.number_of_partition_entries = u32::MAX;
+    for (offset, value) in [(16, header.generate_crc32_checksum()), (80, u32::MAX)] {
+        file.write_all_at(&value.to_le_bytes(), 512 + offset)?;
+    }
+    assert!(
+        run_base(directory.path(), "build --output image.base gpt.raw")
+            .assert_success()
+            .contains(" 2 distinct pages")
+    );
     Ok(())
 }
