@@ -19,5 +19,5 @@ pub use channel::{
 };
 pub use identity::derive_identity;
 pub use message::*;
-pub use name::{DomainName, MAX_NAME_LENGTH, NameError, VmName};
+pub use name::{DomainName, MAX_NAME_LENGTH, NameError, VmName, is_control_character};
 pub use statistics::{ClientStatistics, ExtendedStatistics, LatencyHistogram};

@@ -74,10 +74,13 @@ define_name!(
     NameError::DomainCharacter
 );
 
+/// Includes the characters that change the layout of the surrounding text.
+pub fn is_control_character(character: char) -> bool {
+    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+}
+
 fn is_valid_vm_name(text: &str) -> bool {
-    let is_layout_control =
-        |character| matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
-    !text.chars().any(|character| character.is_control() || is_layout_control(character))
+    !text.contains(is_control_character)
 }
 
 fn is_valid_domain_name(text: &str) -> bool {

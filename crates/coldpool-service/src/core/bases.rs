@@ -1,7 +1,8 @@
 //! The public bases: which are configured, which copies of them are in RAM, and which clients hold those.
 //!
 //! A copy is a sealed memfd, named by its inode number. Encoders use only the current copy of a configured base. Any
-//! other copy is retired: its holders close it once no segment needs it, and it is charged until then.
+//! other copy is retired: its holders close it once no segment needs it, and it is charged until then. A current
+//! copy is retired too for the holders whose domain does not use it.
 //!
 //! What encoders use follows from the configuration alone. A client's copy can spare a restarted service the loading,
 //! but only if it hashes to the digest of the configured file.
@@ -10,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use coldpool_operator::{BaseState, BaseStatus};
-use coldpool_protocol::{ClientId, HeldSegment, ServiceMessage};
+use coldpool_protocol::{ClientId, HeldSegment, Refusal, RefusalReason, RoundId, ServiceMessage};
 use coldpool_segment::{BaseId, DomainId, MAX_BASES, PAGE_SIZE, SegmentId};
 
 use super::budget::Budget;
@@ -22,6 +23,8 @@ use super::{Action, Attachment, BaseDigest, BaseInfo, ClientKey, Outbox, Output,
 pub const MAX_BASE_COPIES: usize = 2 * MAX_BASES;
 /// The domain of every base record. Release 0.1.0 charges a file once per domain, so this makes it once per host.
 const RECORD_DOMAIN: DomainId = DomainId(0);
+/// Release 0.1.0 lists a base record as a VM, which must not have the name of the real one.
+const RECORD_NAME: &str = "public-bases";
 
 /// Maps a client's identifier to that of the ledger record that lists its bases, and back.
 pub fn get_base_record_id(id: ClientId) -> ClientId {
@@ -63,12 +66,33 @@ struct Copy {
     info: Option<BaseInfo>,
     state: CopyState,
     is_retired: bool,
-    holders: BTreeSet<ClientKey>,
+    holders: BTreeMap<ClientKey, Holder>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Holder {
+    /// What the client was last told.
+    is_retired: bool,
+    /// The client has sent or received the copy on its present connection, and has not released it since.
+    is_confirmed: bool,
+}
+
+/// Work whose output may refer to bases.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum EncodingJob {
+    Publication(SegmentKey),
+    Round(RoundId),
 }
 
 #[derive(Default)]
 pub struct Bases {
     files: BTreeMap<PathBuf, Result<BaseInfo, String>>,
+    /// The paths of the domains without a list of their own.
+    default_paths: Vec<PathBuf>,
+    /// Some holders have yet to hear that their copy is retired, or no longer is.
+    has_outdated_holders: bool,
+    /// These stay open even without a holder.
+    pinned_copies: BTreeMap<EncodingJob, BTreeSet<SegmentId>>,
     stages: BTreeMap<BaseDigest, (BaseInfo, Stage)>,
     copies: BTreeMap<SegmentId, Copy>,
     /// The sizes of loads in progress, whether or not they are still configured.
@@ -79,14 +103,18 @@ pub struct Bases {
 
 impl Bases {
     /// Replaces the configured bases. Those that were skipped get another attempt.
-    pub fn configure(&mut self, files: BTreeMap<PathBuf, Result<BaseInfo, String>>) {
+    pub fn configure(
+        &mut self,
+        files: BTreeMap<PathBuf, Result<BaseInfo, String>>,
+        default_paths: Vec<PathBuf>,
+    ) {
         let mut old_stages = std::mem::take(&mut self.stages);
         for info in files.values().flatten() {
             let kept =
                 old_stages.remove(&info.digest).filter(|(_, stage)| !matches!(stage, Stage::Skipped(_)));
             self.stages.entry(info.digest).or_insert(kept.unwrap_or((*info, Stage::Pending)));
         }
-        self.files = files;
+        (self.files, self.default_paths, self.has_outdated_holders) = (files, default_paths, true);
     }
 
     pub fn get_files(&self) -> &BTreeMap<PathBuf, Result<BaseInfo, String>> {
@@ -122,9 +150,22 @@ impl Bases {
         paths.iter().filter_map(find_copy).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    /// Whether a copy of `base` is open, and all such copies are retired.
-    pub fn is_retired(&self, base: BaseId) -> bool {
-        self.find_copy(base).is_some_and(|id| self.copies[&id].is_retired)
+    /// Whether a copy of `base` is open, and all such copies are retired for `client`.
+    pub fn is_retired(&self, base: BaseId, client: ClientKey, registry: &Registry) -> bool {
+        self.find_copy(base).is_some_and(|id| self.is_copy_retired(id, client, registry))
+    }
+
+    fn is_copy_retired(&self, id: SegmentId, client: ClientKey, registry: &Registry) -> bool {
+        let (copy, domain) =
+            (&self.copies[&id], &registry.get_domains()[&registry.get_client(client).scope.domain]);
+        let paths = domain.config.bases.as_ref().unwrap_or(&self.default_paths);
+        let mut infos = paths.iter().filter_map(|path| self.files.get(path)).flatten();
+        copy.is_retired || copy.info.is_some_and(|info| !infos.any(|other| other.digest == info.digest))
+    }
+
+    /// Whether a segment that refers to `bases` can be delivered now.
+    pub fn can_deliver(&self, bases: &[BaseId]) -> bool {
+        bases.iter().all(|base| self.find_copy(*base).is_some())
     }
 
     /// Returns an open copy of `base`, the current one if there is one.
@@ -135,62 +176,73 @@ impl Bases {
         copies.min_by_key(|(_, copy)| copy.is_retired).map(|(id, _)| *id)
     }
 
-    /// Sends the client those of `bases` that it lacks. It refuses a segment whose base the service lacks too.
+    /// Sends the client those of `bases` that it may lack. It can close a retired copy at any moment.
     pub fn deliver_bases(
         &mut self,
         client: ClientKey,
-        bases: impl Iterator<Item = BaseId>,
+        bases: &BTreeSet<BaseId>,
         registry: &Registry,
         outbox: &mut Outbox,
-    ) {
-        for id in bases.filter_map(|base| self.find_copy(base)).collect::<Vec<_>>() {
-            if self.copies.get_mut(&id).is_some_and(|copy| copy.holders.insert(client)) {
+    ) -> Result<(), Refusal> {
+        let ids: Option<Vec<_>> = bases.iter().map(|base| self.find_copy(*base)).collect();
+        for id in
+            ids.ok_or_else(|| RefusalReason::Internal.with_detail("a base of the answer is not loaded"))?
+        {
+            let holder = self.get_holder(id, client);
+            if !std::mem::replace(&mut holder.is_confirmed, true) || holder.is_retired {
                 self.write_record(client, registry, outbox);
                 self.announce_copy(client, id, Some(Attachment::Base(id)), registry, outbox);
             }
         }
+        Ok(())
+    }
+
+    fn get_holder(&mut self, id: SegmentId, client: ClientKey) -> &mut Holder {
+        self.copies.get_mut(&id).expect("the copy exists").holders.entry(client).or_default()
     }
 
     fn announce_copy(
-        &self,
+        &mut self,
         client: ClientKey,
         id: SegmentId,
         file: Option<Attachment>,
         registry: &Registry,
         outbox: &mut Outbox,
     ) {
+        let is_retired = self.is_copy_retired(id, client, registry);
+        self.get_holder(id, client).is_retired = is_retired;
         let record = Attachment::LockedRecord(get_base_record_id(registry.get_client(client).id));
-        let message = ServiceMessage::Base { id, is_retired: self.copies[&id].is_retired };
+        let message = ServiceMessage::Base { id, is_retired };
         outbox.outputs.push(Output::Message(client, message, [record].into_iter().chain(file).collect()));
     }
 
     fn write_record(&self, key: ClientKey, registry: &Registry, outbox: &mut Outbox) {
         let client = registry.get_client(key);
-        let copies = self.copies.iter().filter(|(_, copy)| copy.holders.contains(&key));
+        let copies = self.copies.iter().filter(|(_, copy)| copy.holders.contains_key(&key));
         let record = Record {
             domain_id: RECORD_DOMAIN,
-            domain_name: "public-bases".parse().expect("the name is valid"),
-            vm_name: client.name.clone(),
+            domain_name: RECORD_NAME.parse().expect("the name is valid"),
+            vm_name: RECORD_NAME.parse().expect("the name is valid"),
             pid: 0,
             allowance_bytes: 0,
             unpooled_bytes: 0,
             segments: copies.map(|(id, copy)| HeldSegment { id: *id, size: copy.size }).collect(),
+            extension: None,
         };
         let connection = client.session.as_ref().map(|session| session.connection);
         outbox.push_action(Action::WriteRecord { id: get_base_record_id(client.id), record, connection });
     }
 
     fn declare_copy(&mut self, id: SegmentId, size: usize) -> &mut Copy {
-        let (state, holders) = (CopyState::Recorded, BTreeSet::new());
+        let (state, holders) = (CopyState::Recorded, BTreeMap::new());
         self.copies.entry(id).or_insert(Copy { size, info: None, state, is_retired: false, holders })
     }
 
     /// Charges the copies in a client's base record.
     pub fn recover_record(&mut self, client: ClientKey, record: &Record) {
-        record
-            .segments
-            .iter()
-            .for_each(|held| _ = self.declare_copy(held.id, held.size).holders.insert(client));
+        record.segments.iter().for_each(|held| {
+            _ = self.declare_copy(held.id, held.size).holders.insert(client, Holder::default())
+        });
     }
 
     /// Replaces what the client holds with the `files` that it has sent after a handshake.
@@ -212,24 +264,50 @@ impl Bases {
                 (copy.size, copy.info, copy.state) = (info.size, Some(*info), CopyState::Verifying);
                 outbox.push_action(Action::VerifyBase(*id));
             }
-            if copy.is_retired {
+            copy.holders.insert(client, Holder { is_retired: false, is_confirmed: true });
+            if self.is_copy_retired(*id, client, registry) {
                 store.mark_obsolete_segments(client, info.id);
             }
-            copy.holders.insert(client)
+            true
         });
         self.write_record(client, registry, outbox);
         files.into_iter().for_each(|(id, _)| self.announce_copy(client, id, None, registry, outbox));
     }
 
     /// Does nothing unless `id` names a copy that the client holds.
+    pub fn record_release(&mut self, client: ClientKey, id: SegmentId) {
+        if let Some(holder) = self.copies.get_mut(&id).and_then(|copy| copy.holders.get_mut(&client)) {
+            holder.is_confirmed = false;
+        }
+    }
+
+    /// A copy that was sent on the ended connection may never have arrived.
+    pub fn end_session(&mut self, client: ClientKey) {
+        let holders = self.copies.values_mut().filter_map(|copy| copy.holders.get_mut(&client));
+        holders.for_each(|holder| holder.is_confirmed = false);
+    }
+
+    /// Follows a `Release`. If that crossed a delivery, the client has the copy again, and a segment that needs it.
     pub fn remove_holder(
         &mut self,
         client: ClientKey,
-        id: SegmentId,
         registry: &Registry,
+        store: &Store,
         outbox: &mut Outbox,
     ) {
-        if self.copies.get_mut(&id).is_some_and(|copy| copy.holders.remove(&client)) {
+        let list_copies = |is_confirmed| {
+            let has_state = move |copy: &Copy| {
+                copy.holders.get(&client).is_some_and(|holder| holder.is_confirmed == is_confirmed)
+            };
+            self.copies.iter().filter(move |(_, copy)| has_state(copy))
+        };
+        let is_needed = |info: BaseInfo| {
+            !list_copies(true).any(|(_, copy)| copy.info == Some(info))
+                && store.iterate_holdings(client).any(|(_, segment)| segment.base_ids.contains(&info.id))
+        };
+        let released = list_copies(false).filter(|(_, copy)| !copy.info.is_some_and(is_needed));
+        for id in released.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.copies.entry(id).and_modify(|copy| _ = copy.holders.remove(&client));
             self.write_record(client, registry, outbox);
         }
     }
@@ -255,6 +333,20 @@ impl Bases {
         }
     }
 
+    /// Keeps the copies with which `action` encodes pages open until [`Self::unpin_copies`].
+    pub fn pin_copies(&mut self, action: &Action) {
+        let (job, ids) = match action {
+            Action::Encode { segment, bases, .. } => (EncodingJob::Publication(*segment), bases),
+            Action::Rewrite(rewrite) => (EncodingJob::Round(rewrite.round), &rewrite.bases),
+            _ => return,
+        };
+        self.pinned_copies.entry(job).or_default().extend(ids);
+    }
+
+    pub fn unpin_copies(&mut self, job: EncodingJob) {
+        self.pinned_copies.remove(&job);
+    }
+
     pub fn record_deletion(&mut self, key: SegmentKey) {
         self.pending_deletions.remove(&key);
     }
@@ -269,7 +361,10 @@ impl Bases {
         outbox: &mut Outbox,
     ) {
         for id in self.copies.keys().copied().collect::<Vec<_>>() {
-            self.advance_copy(id, registry, store, outbox);
+            self.advance_copy(id, store, outbox);
+        }
+        if std::mem::take(&mut self.has_outdated_holders) {
+            self.update_holders(registry, store, outbox);
         }
         budget.set_base_bytes(self.get_total_bytes());
         for digest in self.stages.keys().copied().filter(|_| may_load).collect::<Vec<_>>() {
@@ -278,7 +373,23 @@ impl Bases {
         }
     }
 
-    fn advance_copy(&mut self, id: SegmentId, registry: &Registry, store: &mut Store, outbox: &mut Outbox) {
+    fn update_holders(&mut self, registry: &Registry, store: &mut Store, outbox: &mut Outbox) {
+        let holders = self.copies.iter().flat_map(|(id, copy)| {
+            copy.holders
+                .iter()
+                .filter_map(|(client, holder)| Some((*id, copy.info?.id, *client, holder.is_retired)))
+        });
+        for (id, base, client, was_retired) in holders.collect::<Vec<_>>() {
+            if self.is_copy_retired(id, client, registry) != was_retired {
+                if !was_retired {
+                    store.mark_obsolete_segments(client, base);
+                }
+                self.announce_copy(client, id, None, registry, outbox);
+            }
+        }
+    }
+
+    fn advance_copy(&mut self, id: SegmentId, store: &mut Store, outbox: &mut Outbox) {
         let copy = self.copies.get_mut(&id).expect("the key was just listed");
         if let (Some(info), CopyState::Open | CopyState::Damaged, false) =
             (copy.info, copy.state, copy.is_retired)
@@ -288,13 +399,16 @@ impl Bases {
                 Some((_, Stage::Current(_))) | None => copy.is_retired = true,
                 Some((_, stage)) => return *stage = Stage::Current(id),
             }
-            for holder in copy.holders.clone() {
-                store.mark_obsolete_segments(holder, info.id);
-                self.announce_copy(holder, id, None, registry, outbox);
-            }
+            self.has_outdated_holders = true;
         }
         let copy = &self.copies[&id];
-        if copy.holders.is_empty() && copy.state != CopyState::Verifying {
+        let is_pinned = || {
+            self.pinned_copies.values().any(|ids| ids.contains(&id))
+                || copy
+                    .info
+                    .is_some_and(|info| self.find_copy(info.id) == Some(id) && store.is_base_pinned(info.id))
+        };
+        if copy.holders.is_empty() && copy.state != CopyState::Verifying && !is_pinned() {
             if copy.state != CopyState::Recorded {
                 let key = store.allocate_keys(1);
                 self.pending_deletions.insert(key, copy.size);

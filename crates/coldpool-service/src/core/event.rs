@@ -262,6 +262,19 @@ pub struct Record {
     pub unpooled_bytes: usize,
     /// Without those that the allowance covers.
     pub segments: Vec<HeldSegment>,
+    /// `None` in a record of release 0.1.0 or 0.2.0.
+    #[serde(skip)]
+    pub extension: Option<RecordExtension>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RecordExtension {
+    /// The identity of the domain that the client joined, which a later domain of that name does not have.
+    pub domain: DomainId,
+    /// The identity in the headers of its segments.
+    pub scope_identity: DomainId,
+    /// The admitted size of its guest.
+    pub region_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

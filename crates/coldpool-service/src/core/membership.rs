@@ -17,7 +17,7 @@ use super::deadlines::Deadlines;
 use super::registry::{Phase, derive_identity};
 use super::{
     Action, Attachment, ClientKey, ConnectionKey, Context, EarlierProcess, Output, ProcessMemory, Record,
-    Time, check_protocol,
+    RecordExtension, Time, check_protocol,
 };
 use crate::DomainConfig;
 
@@ -41,6 +41,7 @@ enum Poll {
     Client(ClientKey),
     Process(u32),
     UnpooledMemory(ClientKey),
+    ExcessClaim(ClientKey),
 }
 
 #[derive(Default)]
@@ -48,6 +49,8 @@ pub struct Membership {
     earlier_processes: BTreeMap<u32, EarlierProcess>,
     /// The estimates for the processes whose clients are not accounted for yet.
     estimates: BTreeMap<u32, Charge>,
+    /// The allowance that each earlier client claims beyond its quota, and the part of that which it uses.
+    excess_claims: BTreeMap<ClientKey, (usize, Charge)>,
     /// Until then, or until every known client is back, nothing is granted.
     recovery_deadline: Option<Time>,
     deferred_admissions: BTreeMap<ClientKey, MemoryNeeds>,
@@ -77,6 +80,7 @@ impl Membership {
         for (id, record) in records {
             let shared_identity = Some(record.domain_id).filter(|identity| *identity != derive_identity(id));
             let domain = shared_identity
+                .or(record.extension.map(|extension| extension.domain))
                 .or_else(|| context.registry.find_domain(&record.domain_name))
                 .unwrap_or(record.domain_id);
             if !context.registry.get_domains().contains_key(&domain) {
@@ -89,6 +93,10 @@ impl Membership {
             }
             let key = context.registry.add_client(id, domain, shared_identity, record.vm_name, record.pid);
             context.budget.open_account(key, domain, record.allowance_bytes, record.unpooled_bytes);
+            record
+                .extension
+                .iter()
+                .for_each(|extension| context.registry.set_scope_identity(key, extension.scope_identity));
             let scope = context.registry.get_client(key).scope;
             context.store.set_holdings(key, scope, &record.segments, context.now, &mut context.budget);
             membership.identify_clients(record.pid, 1, context);
@@ -134,7 +142,9 @@ impl Membership {
                     pid: get_pid(client),
                 },
                 Poll::Process(pid) => Action::CheckProcess(pid),
-                Poll::UnpooledMemory(client) => Action::MeasureProcess { client, pid: get_pid(client) },
+                Poll::UnpooledMemory(client) | Poll::ExcessClaim(client) => {
+                    Action::MeasureProcess { client, pid: get_pid(client) }
+                }
             });
         }
         while let Some(client) = self.progress_times.pop_expired(context.now) {
@@ -163,7 +173,7 @@ impl Membership {
         }
     }
 
-    /// Answers `hello`. `spill_policy` is that of the connection's spill file, if the client takes one in the handshake.
+    /// Answers `hello`. `spill_policy` is `None` if the client gets no spill file.
     pub fn accept_hello(
         &mut self,
         connection: ConnectionKey,
@@ -191,7 +201,11 @@ impl Membership {
         });
         check_protocol(state.segments.len() <= MAX_HELD_SEGMENTS, "previous_state has too many segments")?;
         let key = match context.registry.find_client(state.client_id) {
-            Some(key) => key,
+            Some(key) => {
+                // The record may have a pid of another namespace.
+                self.identify_clients(pid, (context.registry.get_client(key).pid != pid).into(), context);
+                key
+            }
             None => {
                 context.registry.check_process_clients(pid)?;
                 // Only its connection ends the estimate for a VM that started while the service was down.
@@ -243,7 +257,6 @@ impl Membership {
                 *now,
             );
         }
-        let mut attachments = vec![Attachment::LockedRecord(client_id)];
         let response = if is_extended {
             ServiceMessage::HandshakeResponse {
                 client_id,
@@ -253,15 +266,15 @@ impl Membership {
                 spill_policy,
             }
         } else {
-            attachments.extend(spill_policy.map(|_| Attachment::SpillFile));
-            let (spill_floor_bytes, is_spill_thin) = (
-                spill_policy.map(|policy| policy.free_floor_bytes),
-                spill_policy.is_some_and(|policy| policy.is_thin),
-            );
-            ServiceMessage::LegacyHandshakeResponse { client_id, domain_id, spill_floor_bytes, is_spill_thin }
+            ServiceMessage::LegacyHandshakeResponse {
+                client_id,
+                domain_id,
+                spill_floor_bytes: None,
+                is_spill_thin: false,
+            }
         };
         outbox.changed_records.insert(key);
-        outbox.outputs.push(Output::Message(key, response, attachments));
+        outbox.outputs.push(Output::Message(key, response, vec![Attachment::LockedRecord(client_id)]));
         context.outbox.send(key, ServiceMessage::SetEvictionMode(context.get_eviction_mode()));
         context.log_client_event(key, "a VM connected");
         Ok(())
@@ -272,15 +285,17 @@ impl Membership {
     ///
     /// An allowance includes untouched pages, so the kernel cannot confirm it. But only a client that ran before
     /// this service did can have one that the service does not know. Its domain was within the quota, apart from the
-    /// outputs of the compaction rounds that the earlier service did not finish.
+    /// outputs of the compaction rounds that the earlier service did not finish. A quota that was lowered since
+    /// leaves an excess claim.
     fn limit_previous_state(
-        &self,
+        &mut self,
         key: ClientKey,
         domain: DomainId,
         state: &mut PreviousState,
         memory: ProcessMemory,
-        context: &Context,
+        context: &mut Context,
     ) {
+        let has_excess_claim = self.remove_excess_claim(key, context);
         let Context { registry, budget, store, .. } = context;
         let (client, allowance_bytes) = (registry.get_client(key), budget.get_allowance_bytes(key));
         let is_claim_accepted = memory.is_hidden
@@ -294,7 +309,15 @@ impl Membership {
                 siblings.map(|key| budget.get_allowance_bytes(key) + budget.get_unpooled_bytes(key)).sum();
             available_bytes = available_bytes.min(memory.resident_bytes.saturating_sub(charged_bytes));
         }
-        state.allowance_bytes = state.allowance_bytes.min(allowance_bytes.saturating_add(available_bytes));
+        let excess_bytes =
+            state.allowance_bytes.saturating_sub(allowance_bytes.saturating_add(available_bytes));
+        state.allowance_bytes -= excess_bytes;
+        if (is_claim_accepted || has_excess_claim) && excess_bytes > 0 {
+            self.excess_claims
+                .insert(key, (excess_bytes, budget.charge(domain, Resource::UnknownClients, 0)));
+            self.polls.set(Poll::ExcessClaim(key), context.now + POLL_INTERVAL);
+            context.outbox.push_action(Action::MeasureProcess { client: key, pid: client.pid });
+        }
         available_bytes -= state.allowance_bytes.saturating_sub(allowance_bytes);
         // The service learns the real size of a segment when it fetches the file.
         let size_limit = (memory.claim_limit_bytes / state.segments.len().max(1))
@@ -312,6 +335,24 @@ impl Membership {
                 available_bytes -= size.next_multiple_of(PAGE_SIZE);
             }
         }
+    }
+
+    /// Charges the client's excess claim as far as its process and its verified segments occupy RAM.
+    pub fn charge_excess_claim(&mut self, key: ClientKey, memory: ProcessMemory, context: &mut Context) {
+        let Some((claimed_bytes, charge)) = self.excess_claims.get_mut(&key) else { return };
+        let segments = context
+            .store
+            .iterate_holdings(key)
+            .filter(|(_, segment)| segment.scope.is_owned && segment.content.is_some());
+        let used_bytes = memory.resident_bytes + segments.map(|(_, segment)| segment.size).sum::<usize>();
+        let charged_bytes = context.budget.get_allowance_bytes(key) + context.budget.get_unpooled_bytes(key);
+        context.budget.resize(charge, used_bytes.saturating_sub(charged_bytes).min(*claimed_bytes));
+    }
+
+    /// Returns whether the client had one.
+    fn remove_excess_claim(&mut self, key: ClientKey, context: &mut Context) -> bool {
+        self.polls.remove(Poll::ExcessClaim(key));
+        self.excess_claims.remove(&key).map(|(_, charge)| context.budget.release([charge])).is_some()
     }
 
     pub fn request_admission(&mut self, client: ClientKey, needs: MemoryNeeds, context: &mut Context) {
@@ -388,6 +429,7 @@ impl Membership {
         context.store.set_holdings(key, client.scope, &[], context.now, &mut context.budget);
         context.bases.remove_client(key);
         context.log_client_event(key, "a VM left");
+        self.remove_excess_claim(key, context);
         context.budget.close_account(key);
         context.registry.remove_client(key);
         [Poll::Client(key), Poll::UnpooledMemory(key)].into_iter().for_each(|poll| self.polls.remove(poll));
@@ -421,5 +463,10 @@ pub fn build_record(key: ClientKey, context: &Context) -> Record {
         allowance_bytes: context.budget.get_allowance_bytes(key),
         unpooled_bytes: context.budget.get_unpooled_bytes(key),
         segments: holdings.map(|(_, segment)| HeldSegment { id: segment.id, size: segment.size }).collect(),
+        extension: Some(RecordExtension {
+            domain: client.scope.domain,
+            scope_identity: client.scope.identity,
+            region_bytes: 0,
+        }),
     }
 }

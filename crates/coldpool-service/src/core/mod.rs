@@ -15,19 +15,19 @@ mod spill_disk;
 mod status;
 mod store;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use coldpool_protocol::{
     Capabilities, ClientId, ClientMessage, EvictionMode, MAX_HELD_SEGMENTS, MAX_REASON_LENGTH, Refusal,
-    RefusalReason, Report, ReportExtension, ServiceMessage, SpillPolicy,
+    RefusalReason, Report, ReportExtension, ServiceMessage, SpillPolicy, is_control_character,
 };
 use coldpool_segment::{DomainId, SegmentId};
 
-use self::bases::Bases;
 pub use self::bases::get_base_record_id;
+use self::bases::{Bases, EncodingJob};
 use self::budget::{Budget, Limits, Usage};
 use self::compaction::Compaction;
 pub use self::compaction::{Score, Tolerance};
@@ -41,8 +41,8 @@ use self::spill_disk::SpillDisk;
 pub use self::status::StatusBuilder;
 use self::store::Store;
 pub use self::store::{MAX_INDEX_BYTES_PER_PAGE, iterate_pages};
-use crate::Config;
 use crate::config::scale_bytes;
+use crate::{Config, DomainConfig};
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// Work that can be in proportion to the clients is done this many steps at a time, between the sockets' turns.
@@ -69,6 +69,8 @@ pub struct Setup {
 pub struct Inheritance {
     pub records: Vec<(ClientId, Record)>,
     pub processes: BTreeMap<u32, EarlierProcess>,
+    /// The removed domains that `processes` refer to.
+    pub removed_domains: Vec<(DomainId, DomainConfig)>,
     pub mode_override: Option<EvictionMode>,
 }
 
@@ -105,12 +107,12 @@ impl Context {
         let new_keys = store.check_delivery(client, keys)?;
         let base_ids =
             new_keys.iter().filter_map(|key| store.get_segment(*key)).flat_map(|segment| &segment.base_ids);
-        let base_ids: Vec<_> = base_ids.copied().collect();
-        bases.deliver_bases(client, base_ids.iter().copied(), registry, outbox);
+        let base_ids: BTreeSet<_> = base_ids.copied().collect();
+        bases.deliver_bases(client, &base_ids, registry, outbox)?;
         let ids = store.deliver_segments(client, keys, &new_keys, outbox);
         base_ids
             .into_iter()
-            .filter(|id| bases.is_retired(*id))
+            .filter(|id| bases.is_retired(*id, client, registry))
             .for_each(|id| store.mark_obsolete_segments(client, id));
         Ok(ids)
     }
@@ -168,6 +170,9 @@ impl Core {
             has_unfinished_work: true,
         };
         core.apply_setup(setup);
+        for (id, domain) in inheritance.removed_domains {
+            core.context.registry.set_domain(id, domain, true, &mut core.context.budget);
+        }
         core.membership = Membership::recover(inheritance.records, inheritance.processes, &mut core.context);
         core
     }
@@ -268,6 +273,7 @@ impl Core {
             Event::ClientExited(client) => self.membership.remove_client(client, context),
             Event::ProcessExited(pid) => self.membership.identify_clients(pid, usize::MAX, context),
             Event::ProcessMeasured { client, memory } => {
+                self.membership.charge_excess_claim(client, memory, context);
                 self.membership.charge_unpooled_memory(client, memory, context)
             }
             Event::SpillDiskChecked { connection, result } => {
@@ -275,6 +281,7 @@ impl Core {
             }
             Event::Encoded(segment) => self.publication.finish_encoding(segment),
             Event::Sealed { segment, result } => {
+                context.bases.unpin_copies(EncodingJob::Publication(segment));
                 self.publication.finish_segment(segment, result.map(Some), context)
             }
             Event::SegmentClosed(segment) => context.store.finish_closing(segment, &mut context.budget),
@@ -286,6 +293,7 @@ impl Core {
             Event::BaseVerified { id, is_intact } => context.bases.finish_verification(id, is_intact),
             Event::SegmentCorrupt(segment) => context.store.mark_corrupt(segment, &mut context.budget),
             Event::Rewritten { round, sources, outputs } => {
+                context.bases.unpin_copies(EncodingJob::Round(round));
                 self.compaction.finish_rewrite(round, sources, outputs, context)
             }
         }
@@ -358,7 +366,7 @@ impl Core {
     fn apply_setup(&mut self, Setup { config, identities, spill_status, descriptor_limit, bases }: Setup) {
         // Each base can have a retired copy beside its current one.
         let descriptor_limit = descriptor_limit.saturating_sub(2 * bases.len());
-        self.context.bases.configure(bases);
+        self.context.bases.configure(bases, config.bases.clone());
         let Context { registry, budget, .. } = &mut self.context;
         let max_overcommit = config.spill.as_ref().and_then(|spill| spill.max_overcommit);
         budget.set_limits(Limits {
@@ -397,6 +405,7 @@ impl Core {
         refusal.iter().for_each(|refusal| context.count_refusal(domain, pid, refusal));
         if let Phase::Established(client) = context.registry.close_connection(key, refusal.as_ref()) {
             self.membership.end_session(client, context);
+            context.bases.end_session(client);
             self.publication.end_session(client, context);
             self.compaction.end_session(client, context.now);
         }
@@ -463,8 +472,9 @@ impl Core {
                 let held_count = context.store.count_holdings(client);
                 for id in segments {
                     context.store.remove_holder(client, id);
-                    context.bases.remove_holder(client, id, &context.registry, &mut context.outbox);
+                    context.bases.record_release(client, id);
                 }
+                context.bases.remove_holder(client, &context.registry, &context.store, &mut context.outbox);
                 let is_recorded = !context.registry.get_client(client).scope.is_owned;
                 context.outbox.changed_records.extend(
                     (is_recorded && context.store.count_holdings(client) < held_count).then_some(client),
@@ -527,8 +537,9 @@ impl Core {
         {
             self.disconnect(session.connection, None);
         }
-        if spill_policy.is_none() && is_extended {
-            self.spill_disk.remember_connection(connection);
+        if is_extended {
+            self.spill_disk
+                .add_connection(connection, spill_policy.is_none() || hello.previous_state.is_some());
         }
         self.membership.accept_hello(connection, hello, spill_policy, &mut self.context)
     }
@@ -565,7 +576,7 @@ impl Core {
             [&mut report.unpooled_reason, &mut extension.eviction_blocker, &mut extension.command_error]
         {
             check_protocol(text.len() <= MAX_REASON_LENGTH, "a text of the report is too long")?;
-            *text = text.replace(char::is_control, " ");
+            *text = text.replace(is_control_character, " ");
         }
         let usage = Usage {
             region_bytes: report.statistics.region_bytes,
@@ -585,6 +596,9 @@ impl Core {
         )?;
         for (id, count) in std::mem::take(&mut report.dropped_references) {
             context.store.record_dropped_references(client, id, count);
+        }
+        if context.registry.get_client(client).report.is_none() {
+            self.spill_disk.update_capacity(context);
         }
         let previous_report = context.registry.get_client(client).report.as_ref();
         if previous_report.is_none_or(|(previous, _)| previous.unpooled_bytes != report.unpooled_bytes) {
@@ -611,7 +625,10 @@ impl Core {
         while !context.outbox.outputs.is_empty() {
             for output in std::mem::take(&mut context.outbox.outputs) {
                 match output {
-                    Output::Action(action) => actions.push(action),
+                    Output::Action(action) => {
+                        context.bases.pin_copies(&action);
+                        actions.push(action)
+                    }
                     Output::Message(client, message, attachments) => {
                         actions.extend(address_message(client, message, attachments, context))
                     }

@@ -327,6 +327,12 @@ impl Registry {
         key
     }
 
+    /// Applies the `identity` of a ledger record.
+    pub fn set_scope_identity(&mut self, key: ClientKey, identity: DomainId) {
+        let client = self.get_client_mut(key);
+        client.is_isolated &= std::mem::replace(&mut client.scope.identity, identity) == identity;
+    }
+
     pub fn remove_client(&mut self, key: ClientKey) {
         let Some(client) = self.clients.remove(&key) else { return };
         self.client_keys.remove(&client.id);

@@ -1,16 +1,21 @@
 //! Has spill files created off the event loop, and answers in time even if the disk has failed or hangs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::time::Duration;
 
 use coldpool_protocol::SpillPolicy;
 
 use super::deadlines::Deadlines;
 use super::{Action, ConnectionKey, Context, SpillDiskStatus, Time};
+use crate::config::MAX_BYTES;
 
 /// A disk that takes longer for one operation counts as failed until it answers again.
 pub const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 const MEASUREMENT_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// Unrequested files wait while this many checks are in progress, because a timeout includes the time in the queue.
+const MAX_CHECK_COUNT: usize = 4;
 
 /// A connection that waited for a spill file, and whether that file now exists.
 pub type Answer = (ConnectionKey, Result<SpillPolicy, String>);
@@ -25,8 +30,13 @@ pub struct SpillDisk {
     deadlines: Deadlines<Option<ConnectionKey>>,
     /// The connections that get a file as soon as there is one.
     refused_connections: BTreeSet<ConnectionKey>,
+    /// Those that take spill files.
+    connections: BTreeSet<ConnectionKey>,
+    /// The directory and the policy of the latest successful check.
+    settings: Option<(PathBuf, SpillPolicy)>,
     /// The periodic check creates a file.
     is_probing: bool,
+    next_probe_time: Time,
     answers: Vec<Answer>,
 }
 
@@ -36,8 +46,10 @@ impl SpillDisk {
     }
 
     pub fn get_policy(&self, context: &Context) -> Option<SpillPolicy> {
-        let unknown = SpillPolicy { free_floor_bytes: 0, is_thin: context.config.spill.as_ref()?.is_thin };
-        Some(self.status.clone().and_then(Result::ok).map_or(unknown, |status| status.policy))
+        // Until the floor is known, reservations hold but cannot grow.
+        let free_floor_bytes =
+            self.settings.as_ref().map_or(MAX_BYTES, |(_, policy)| policy.free_floor_bytes);
+        Some(SpillPolicy { free_floor_bytes, is_thin: context.config.spill.as_ref()?.is_thin })
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
@@ -46,7 +58,8 @@ impl SpillDisk {
 
     /// Starts over with another configuration, of which `status` is the first check.
     pub fn reset(&mut self, status: Option<Result<SpillDiskStatus, String>>, context: &mut Context) {
-        self.checks.remove(&None);
+        // A check that hangs on the earlier disk must not keep its connection from the new one.
+        self.checks.retain(|connection, is_awaited| connection.is_some() && *is_awaited);
         self.deadlines.set(None, context.now + MEASUREMENT_INTERVAL);
         self.set_status(status, context);
     }
@@ -66,11 +79,20 @@ impl SpillDisk {
         self.refused_connections.insert(connection);
     }
 
+    /// The connection gets a file unrequested whenever the directory or the policy changes. `is_outdated` says
+    /// that it may have missed such a change.
+    pub fn add_connection(&mut self, connection: ConnectionKey, is_outdated: bool) {
+        self.connections.insert(connection);
+        self.refused_connections.extend(is_outdated.then_some(connection));
+    }
+
     pub fn forget_connection(&mut self, connection: ConnectionKey) {
+        self.connections.remove(&connection);
         self.refused_connections.remove(&connection);
     }
 
     fn begin_check(&mut self, connection: Option<ConnectionKey>, should_create: bool, context: &mut Context) {
+        connection.iter().for_each(|key| _ = self.refused_connections.remove(key));
         self.checks.insert(connection, true);
         self.deadlines.set(connection, context.now + DISK_TIMEOUT);
         context.outbox.push_action(Action::CheckSpillDisk { connection, should_create });
@@ -99,18 +121,24 @@ impl SpillDisk {
         }
     }
 
-    fn set_status(&mut self, status: Option<Result<SpillDiskStatus, String>>, context: &mut Context) {
+    /// Adds the latest free space to the reservations that the clients have reported by now.
+    pub fn update_capacity(&self, context: &mut Context) {
         let get_unreserved_bytes = |status: SpillDiskStatus| match status.policy.is_thin {
             true => isize::MAX,
             false => status.free_bytes.cast_signed().saturating_sub_unsigned(status.policy.free_floor_bytes),
         };
-        context.budget.set_spill_space(status.clone().and_then(Result::ok).map(get_unreserved_bytes));
-        self.status = status;
-        if let Some(Ok(_)) = self.status {
-            std::mem::take(&mut self.refused_connections)
-                .into_iter()
-                .for_each(|key| self.request_file(key, context));
+        context.budget.set_spill_space(self.status.clone().and_then(Result::ok).map(get_unreserved_bytes));
+    }
+
+    fn set_status(&mut self, status: Option<Result<SpillDiskStatus, String>>, context: &mut Context) {
+        if let (Some(Ok(status)), Some(config)) = (&status, &context.config.spill) {
+            let settings = Some((config.directory.clone(), status.policy));
+            if std::mem::replace(&mut self.settings, settings) != self.settings {
+                self.refused_connections.extend(&self.connections);
+            }
         }
+        self.status = status;
+        self.update_capacity(context);
     }
 
     /// Handles timeouts, and returns the answers that are ready.
@@ -122,10 +150,21 @@ impl SpillDisk {
                 self.answers.extend(connection.map(|key| (key, Err(error.clone()))));
                 self.set_status(context.config.spill.as_ref().map(|_| Err(error)), context);
             } else if context.config.spill.is_some() {
-                // Only a new file shows that a failed disk works again.
-                self.is_probing = self.get_error().is_some();
+                // Only a new file shows whether the disk works: a file system that is shut down still reports its size.
+                self.is_probing = self.get_error().is_some() || self.next_probe_time <= context.now;
+                if self.is_probing {
+                    self.next_probe_time = context.now + PROBE_INTERVAL;
+                }
                 self.begin_check(None, self.is_probing, context);
             }
+        }
+        // A check in progress may be one of earlier settings.
+        while self.status.as_ref().is_some_and(Result::is_ok)
+            && self.checks.values().filter(|is_awaited| **is_awaited).count() < MAX_CHECK_COUNT
+            && let Some(&key) =
+                self.refused_connections.iter().find(|key| !self.checks.contains_key(&Some(**key)))
+        {
+            self.begin_check(Some(key), true, context);
         }
         std::mem::take(&mut self.answers)
     }

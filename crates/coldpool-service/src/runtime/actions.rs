@@ -12,6 +12,7 @@ use super::Service;
 use super::bases::log_skipped_base;
 use super::processes::{is_process_running, measure_process};
 use super::rewrite::{RewriteBases, run_rewrite};
+use super::segment_file::reopen_file;
 use crate::core::{
     Action, Attachment, ConnectionKey, Event, Rewrite, RewriteError, SegmentKey, get_base_record_id,
 };
@@ -141,9 +142,9 @@ impl Service {
         match attachment {
             Attachment::LockedRecord(id) => self.ledger.lock_record(id),
             Attachment::Segment(segment) => {
-                self.segments.get_file(segment).ok_or(io::ErrorKind::NotFound)?.file.reopen()
+                reopen_file(&self.segments.get_file(segment).ok_or(io::ErrorKind::NotFound)?.file)
             }
-            Attachment::Base(id) => self.bases.get_file(id).ok_or(io::ErrorKind::NotFound)?.reopen(),
+            Attachment::Base(id) => reopen_file(self.bases.get_file(id).ok_or(io::ErrorKind::NotFound)?),
             Attachment::SpillFile => {
                 let connection = self.sockets.get_connection(key).ok_or(io::ErrorKind::NotConnected)?;
                 let file = connection.new_spill_file.take().ok_or(io::ErrorKind::NotFound)?;

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, lchown};
 use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
 
@@ -11,7 +11,7 @@ use coldpool_linux::socket::PacketListener;
 use coldpool_protocol::{DomainName, EvictionMode, paths};
 use coldpool_segment::DomainId;
 
-use super::socket_access::restrict_socket;
+use super::socket_access::{read_socket_policy, restrict_socket};
 use crate::config::{ConfigError, DomainConfig};
 
 #[derive(Debug, thiserror::Error)]
@@ -53,6 +53,7 @@ impl RuntimeDirectory {
         let lock_path = path.join("lock");
         let lock = set_up(&lock_path, |path| {
             let file = File::create(path)?;
+            inherit_owner(path);
             file.set_permissions(Permissions::from_mode(0o600)).map(|()| file)
         })?;
         match lock.try_lock() {
@@ -60,8 +61,9 @@ impl RuntimeDirectory {
             Err(TryLockError::WouldBlock) => return Err(StartError::AlreadyRunning(path)),
             Err(TryLockError::Error(cause)) => return Err(StartError::File { path: lock_path, cause }),
         }
-        set_up(&paths::get_domains_directory(&path), |path| create_directory(path, 0o711))?;
+        set_up(&paths::get_domains_directory(&path), |path| create_subdirectory(path, 0o711))?;
         let directory = Self { path, _lock: lock };
+        set_up(&directory.get_removed_directory(), |path| create_subdirectory(path, 0o700))?;
         // The file gets its block now, so that the mode can change even when the file system is full.
         let _ = directory.write_mode_override(directory.read_mode_override());
         Ok(directory)
@@ -72,7 +74,7 @@ impl RuntimeDirectory {
     }
 
     pub fn create_ledger_directory(&self) -> Result<PathBuf, StartError> {
-        set_up(&self.path.join("ledger"), |path| create_directory(path, 0o700).map(|()| path.to_owned()))
+        set_up(&self.path.join("ledger"), |path| create_subdirectory(path, 0o700).map(|()| path.to_owned()))
     }
 
     pub fn bind_operator_socket(&self) -> Result<UnixListener, StartError> {
@@ -85,7 +87,7 @@ impl RuntimeDirectory {
     /// Creates the domain's directory and socket, and returns its identity, which is new if the directory is.
     pub fn open_domain(&self, config: &DomainConfig) -> Result<(DomainId, PacketListener), StartError> {
         let directory = paths::get_domain_directory(&self.path, &config.name);
-        set_up(&directory, |path| create_directory(path, 0o711))?;
+        set_up(&directory, |path| create_subdirectory(path, 0o711))?;
         let id = set_up(&directory.join("identity"), |path| {
             if let Some(id) =
                 fs::read_to_string(path).ok().and_then(|text| u128::from_str_radix(text.trim(), 16).ok())
@@ -93,7 +95,9 @@ impl RuntimeDirectory {
                 return Ok(DomainId(id));
             }
             let id = DomainId(generate_random()?);
-            fs::write(path, format!("{id}\n")).map(|()| id)
+            fs::write(path, format!("{id}\n"))?;
+            inherit_owner(path);
+            Ok(id)
         })?;
         let socket_path = paths::get_domain_socket_path(&self.path, &config.name);
         let listener = bind_socket(&socket_path, 0o600, PacketListener::bind)?;
@@ -107,15 +111,37 @@ impl RuntimeDirectory {
 
     /// The domains that have a directory.
     pub fn list_domains(&self) -> Vec<DomainName> {
-        let entries = fs::read_dir(paths::get_domains_directory(&self.path)).into_iter().flatten().flatten();
-        entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect()
+        list_domain_names(&paths::get_domains_directory(&self.path))
+    }
+
+    /// The removed domains that may still have VMs, and those that are about to be removed because `domains` lacks them.
+    pub fn list_removed_domains(&self, domains: &[DomainConfig]) -> Vec<DomainConfig> {
+        let directory = self.get_removed_directory();
+        let removed =
+            list_domain_names(&directory).into_iter().map(|name| (directory.join(name.as_str()), name));
+        let names =
+            self.list_domains().into_iter().filter(|name| domains.iter().all(|domain| domain.name != *name));
+        let unlisted = names.map(|name| (paths::get_domain_socket_path(&self.path, &name), name));
+        removed.chain(unlisted).map(|(path, name)| read_socket_policy(&path, name)).collect()
+    }
+
+    pub fn forget_removed_domain(&self, name: &DomainName) {
+        let _ = fs::remove_file(self.get_removed_directory().join(name.as_str()));
+    }
+
+    fn get_removed_directory(&self) -> PathBuf {
+        self.path.join("removed-domains")
     }
 
     /// Deletes the domain's identity, so that a later domain of the same name is a different one.
     pub fn remove_domain(&self, name: &DomainName) -> Result<(), StartError> {
         let directory = paths::get_domain_directory(&self.path, name);
         set_up(&directory.join("identity"), remove_file)?;
-        set_up(&paths::get_domain_socket_path(&self.path, name), remove_file)?;
+        // The socket's name and ACL let a service without a ledger find the domain's VMs, which cannot reconnect.
+        let new_path = self.get_removed_directory().join(name.as_str());
+        set_up(&paths::get_domain_socket_path(&self.path, name), |path| {
+            ignore_absence(fs::rename(path, new_path))
+        })?;
         // The directory stays if the operator has put something there or mounted it elsewhere.
         let _ = fs::remove_dir(directory);
         Ok(())
@@ -127,6 +153,7 @@ impl RuntimeDirectory {
 
     pub fn write_mode_override(&self, mode: Option<EvictionMode>) -> io::Result<()> {
         let file = File::options().write(true).create(true).truncate(false).open(self.get_mode_path())?;
+        inherit_owner(&self.get_mode_path());
         file.write_all_at(format!("{:16}", serde_json::to_string(&mode)?).as_bytes(), 0)
     }
 
@@ -135,14 +162,34 @@ impl RuntimeDirectory {
     }
 }
 
+fn list_domain_names(directory: &Path) -> Vec<DomainName> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect()
+}
+
+/// Gives `path` to the owner of its directory, so that a service of that user can follow one of root.
+pub fn inherit_owner(path: &Path) {
+    if let Some(Ok(parent)) = path.parent().map(fs::metadata) {
+        // Only root is permitted to.
+        let _ = lchown(path, Some(parent.uid()), None);
+    }
+}
+
+fn create_subdirectory(path: &Path, mode: u32) -> io::Result<()> {
+    create_directory(path, mode).map(|()| inherit_owner(path))
+}
+
 fn create_directory(path: &Path, mode: u32) -> io::Result<()> {
     fs::create_dir_all(path)?;
     fs::set_permissions(path, Permissions::from_mode(mode))
 }
 
 fn remove_file(path: &Path) -> io::Result<()> {
-    fs::remove_file(path)
-        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    ignore_absence(fs::remove_file(path))
+}
+
+fn ignore_absence(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
 }
 
 fn bind_socket<T>(

@@ -4,7 +4,7 @@
 //! service knows which records still count, even those of paused clients.
 //!
 //! A record is `version (u16) | postcard(write time, Record) | XXH3-64 of the preceding bytes`, little-endian.
-//! Bytes after the checksum are left over from a longer record and mean nothing.
+//! Its extension and a second such checksum may follow. Later bytes are left over from a longer record and mean nothing.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read};
@@ -14,8 +14,10 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use coldpool_protocol::ClientId;
+use serde::de::DeserializeOwned;
 use twox_hash::XxHash3_64;
 
+use super::directory::inherit_owner;
 use crate::core::Record;
 
 const LEDGER_VERSION: u16 = 1;
@@ -28,12 +30,26 @@ fn encode_record(write_time: Duration, record: &Record) -> Vec<u8> {
     let mut bytes = postcard::to_extend(&(write_time, record), LEDGER_VERSION.to_le_bytes().to_vec())
         .expect("a record is serializable");
     bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
+    if let Some(extension) = &record.extension {
+        bytes = postcard::to_extend(extension, bytes).expect("an extension is serializable");
+        bytes.extend(XxHash3_64::oneshot(&bytes).to_le_bytes());
+    }
     bytes
 }
 
 fn decode_record(bytes: &[u8]) -> Option<(Duration, Record)> {
-    let (entry, rest) = postcard::take_from_bytes(bytes.strip_prefix(&LEDGER_VERSION.to_le_bytes())?).ok()?;
-    rest.starts_with(&XxHash3_64::oneshot(&bytes[..bytes.len() - rest.len()]).to_le_bytes()).then_some(entry)
+    let ((write_time, record), rest) =
+        take_checked_value(bytes, bytes.strip_prefix(&LEDGER_VERSION.to_le_bytes())?)?;
+    Some((
+        write_time,
+        Record { extension: take_checked_value(bytes, rest).map(|(value, _)| value), ..record },
+    ))
+}
+
+/// Decodes the start of `suffix`, if the checksum of all preceding `bytes` follows it. Also returns the rest.
+fn take_checked_value<'a, T: DeserializeOwned>(bytes: &[u8], suffix: &'a [u8]) -> Option<(T, &'a [u8])> {
+    let (value, rest) = postcard::take_from_bytes(suffix).ok()?;
+    Some((value, rest.strip_prefix(&XxHash3_64::oneshot(&bytes[..bytes.len() - rest.len()]).to_le_bytes())?))
 }
 
 fn get_unix_time() -> Duration {
@@ -81,10 +97,12 @@ impl Ledger {
             };
             if self.is_locked(id) != Some(true) {
                 self.remove_record(id);
-            } else if let Some(record) = self.read_record(id)? {
+            } else if let Some(record) = self.read_record(id).unwrap_or_default() {
                 records.push((id, record));
             } else {
-                tracing::warn!("ignoring a ledger record that is damaged, stale or of another version");
+                tracing::warn!(
+                    "ignoring a ledger record that is unreadable, damaged, stale or of another version"
+                );
             }
         }
         Ok(records)
@@ -109,9 +127,19 @@ impl Ledger {
                 .custom_flags(flags)
                 .open(self.get_path(id))
         };
-        // The directory may have been deleted under the running service.
-        let file = open()
-            .or_else(|_| fs::DirBuilder::new().mode(0o700).create(&self.directory).and_then(|()| open()))?;
+        let file = open().or_else(|error| {
+            match error.kind() {
+                // The directory was deleted under the running service.
+                io::ErrorKind::NotFound => fs::DirBuilder::new().mode(0o700).create(&self.directory)?,
+                // A service of another user wrote the record. The handshake gives the client a lock on the new one.
+                io::ErrorKind::PermissionDenied => fs::remove_file(self.get_path(id))?,
+                _ => return Err(error),
+            }
+            open()
+        })?;
+        if file.metadata()?.len() == 0 {
+            inherit_owner(&self.get_path(id));
+        }
         write_current_record(&file, record, get_unix_time)
     }
 
@@ -159,6 +187,7 @@ mod tests {
             allowance_bytes: 1 << 30,
             unpooled_bytes: 4096,
             segments: vec![HeldSegment { id: SegmentId(9), size: 100 }],
+            extension: None,
         }
     }
 
@@ -167,6 +196,24 @@ mod tests {
         let expected = include_bytes!("../../../../tests/fixtures/ledger/v1.bin");
         assert_eq!(encode_record(WRITE_TIME, &build_record()), expected);
         assert_eq!(decode_record(expected), Some((WRITE_TIME, build_record())));
+    }
+
+    #[test]
+    fn extension_follows_version_1_and_ends_when_an_older_release_rewrites_the_record() {
+        let extension = Some(crate::core::RecordExtension {
+            domain: DomainId(1),
+            scope_identity: DomainId(2),
+            region_bytes: 3,
+        });
+        let record = Record { extension, ..build_record() };
+        let mut bytes = encode_record(WRITE_TIME, &record);
+        assert!(bytes.starts_with(&encode_record(WRITE_TIME, &build_record())));
+        assert_eq!(decode_record(&bytes), Some((WRITE_TIME, record)));
+
+        let later_time = WRITE_TIME + Duration::from_secs(1);
+        let older_bytes = encode_record(later_time, &build_record());
+        bytes[..older_bytes.len()].copy_from_slice(&older_bytes);
+        assert_eq!(decode_record(&bytes), Some((later_time, build_record())));
     }
 
     #[test]

@@ -186,11 +186,24 @@ impl Service {
         let identities = open_domains(&checked.config.domains, &[], &runtime_directory, &mut sockets)?;
         segments.set_worker_count(checked.config.get_worker_count());
         let ledger = Ledger::new(runtime_directory.create_ledger_directory()?);
-        let (markers, processes) =
-            Markers::discover(runtime_directory.get_path(), &checked.config.domains, &identities);
+        let assign_identity = |domain| Ok((DomainId(generate_random()?), domain));
+        let mut removed_domains = runtime_directory
+            .list_removed_domains(&checked.config.domains)
+            .into_iter()
+            .map(assign_identity)
+            .collect::<io::Result<Vec<_>>>()?;
+        let domains = checked.config.domains.iter().zip(&identities);
+        let domains = domains.chain(removed_domains.iter().map(|(id, domain)| (domain, id)));
+        let (markers, processes) = Markers::discover(runtime_directory.get_path(), domains);
+        let has_process =
+            |id| processes.values().any(|process| process.estimate.is_some_and(|(domain, _)| domain == id));
+        for (_, domain) in removed_domains.extract_if(.., |(id, _)| !has_process(*id)) {
+            runtime_directory.forget_removed_domain(&domain.name);
+        }
         let inheritance = Inheritance {
             records: ledger.load_records()?,
             processes,
+            removed_domains,
             mode_override: runtime_directory.read_mode_override(),
         };
         // Running VMs need the service more than a disk, and a disk that is unmounted looks like a wrong path.

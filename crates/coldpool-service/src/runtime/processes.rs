@@ -9,7 +9,8 @@ use std::path::{Path, PathBuf};
 
 use coldpool_protocol::{MARKER_THREAD_PREFIX, get_marker_thread_name, paths};
 use coldpool_segment::DomainId;
-use procfs::process::{Process, Status};
+use procfs::FromRead;
+use procfs::process::Status;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
@@ -24,39 +25,42 @@ type Marker = (PathBuf, String);
 pub struct Markers(HashMap<u32, Vec<Marker>>);
 
 fn list_markers(pid: u32) -> Vec<Marker> {
-    let tasks = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     let read_marker = |path| {
         let name = fs::read_to_string(&path).ok()?;
         name.starts_with(MARKER_THREAD_PREFIX).then_some((path, name))
     };
-    tasks.map(|task| task.path().join("comm")).filter_map(read_marker).collect()
+    iterate_threads(pid).map(|directory| directory.join("comm")).filter_map(read_marker).collect()
 }
 
 impl Markers {
-    pub fn discover(
+    /// Of several `domains` with one name, a process counts for the first that allows it.
+    pub fn discover<'a>(
         runtime_directory: &Path,
-        domains: &[DomainConfig],
-        identities: &[DomainId],
+        domains: impl Iterator<Item = (&'a DomainConfig, &'a DomainId)>,
     ) -> (Self, BTreeMap<u32, EarlierProcess>) {
         let get_marker = |domain: &DomainConfig| {
             get_marker_thread_name(&paths::get_domain_socket_path(runtime_directory, &domain.name))
         };
-        let domains: HashMap<_, _> =
-            domains.iter().zip(identities).map(|entry| (get_marker(entry.0) + "\n", entry)).collect();
+        let mut domains_by_marker = HashMap::<_, Vec<_>>::new();
+        domains
+            .for_each(|entry| domains_by_marker.entry(get_marker(entry.0) + "\n").or_default().push(entry));
         // The private writable mappings include each region twice, so they exceed the allowance.
         let estimate_charge = |pid: u32, (_, name): &Marker| {
-            let (status, (domain, identity)) = (read_status(pid)?, domains[name]);
+            let status = read_status(pid)?;
+            let groups = [&status.groups[..], &[status.egid]].concat();
             // Any process can take the name, so only those that could have joined are believed.
-            let is_allowed = is_privileged(status.euid)
-                || domain.allows_user(status.euid, &[&status.groups[..], &[status.egid]].concat());
-            is_allowed.then_some((*identity, convert_kibibytes(status.vmdata)?))
+            let is_allowed = |domain: &DomainConfig| {
+                is_privileged(status.euid) || domain.allows_user(status.euid, &groups)
+            };
+            let (_, identity) = domains_by_marker[name].iter().find(|(domain, _)| is_allowed(domain))?;
+            Some((**identity, convert_kibibytes(status.vmdata)?))
         };
         let (mut own_markers, mut processes) = (Self::default(), BTreeMap::new());
         let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
         for pid in entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
             let mut markers = list_markers(pid);
             let mut process = EarlierProcess { client_count: markers.len(), ..EarlierProcess::default() };
-            markers.retain(|(_, name)| domains.contains_key(name));
+            markers.retain(|(_, name)| domains_by_marker.contains_key(name));
             process.estimate = markers.first().and_then(|marker| estimate_charge(pid, marker));
             if process.estimate.is_some() {
                 process.unknown_client_count = markers.len();
@@ -94,11 +98,25 @@ pub fn measure_process(pid: u32) -> ProcessMemory {
 }
 
 pub fn is_process_running(pid: u32) -> bool {
-    read_status(pid).is_some_and(|status| status.vmsize.is_some())
+    read_status(pid).is_some()
 }
 
+/// Returns the status of a thread that has an address space. The main thread loses its own if it exits first.
 fn read_status(pid: u32) -> Option<Status> {
-    Process::new(pid.try_into().ok()?).ok()?.status().ok()
+    let read_thread_status = |directory: PathBuf| {
+        // The kernel can cut the thread's name within a character.
+        let bytes = fs::read(directory.join("status")).ok()?;
+        Status::from_read(String::from_utf8_lossy(&bytes).as_bytes())
+            .ok()
+            .filter(|status| status.vmsize.is_some())
+    };
+    read_thread_status(format!("/proc/{pid}").into())
+        .or_else(|| iterate_threads(pid).find_map(read_thread_status))
+}
+
+/// Yields the directory of each thread.
+fn iterate_threads(pid: u32) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().map(|task| task.path())
 }
 
 fn convert_kibibytes(kibibytes: Option<u64>) -> Option<usize> {

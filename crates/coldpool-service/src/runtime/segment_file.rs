@@ -13,6 +13,7 @@ use coldpool_segment::{
 };
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
+use super::processes::is_privileged;
 use crate::core::{SegmentInfo, iterate_pages};
 
 pub struct SegmentFile {
@@ -62,15 +63,23 @@ impl SegmentView<'_> {
     }
 }
 
-/// Returns the RAM that `file` occupies. A file that another user made could change its mode, and mapping a sparse
+/// Returns the RAM that `file` occupies. No service has made a file of an unprivileged other user, and mapping a sparse
 /// one would allocate, so both are refused.
 pub fn measure_own_file(file: &SealedFile) -> io::Result<usize> {
     let metadata = file.get_file().metadata()?;
     let allocated_bytes = usize::try_from(metadata.blocks() * 512).map_err(io::Error::other)?;
-    if metadata.uid() != rustix::process::geteuid().as_raw() || allocated_bytes < file.get_size() {
+    if !is_privileged(metadata.uid()) || allocated_bytes < file.get_size() {
         return Err(io::Error::other("the file is sparse or belongs to another user"));
     }
     Ok(allocated_bytes)
+}
+
+/// Returns a new description of `file`, or a duplicate if a service of root made it, whose files only root can open.
+pub fn reopen_file(file: &SealedFile) -> io::Result<OwnedFd> {
+    file.reopen().or_else(|error| match error.kind() {
+        io::ErrorKind::PermissionDenied => Ok(file.get_file().try_clone()?.into()),
+        _ => Err(error),
+    })
 }
 
 impl SegmentFile {
@@ -91,7 +100,7 @@ impl SegmentFile {
     pub fn reopen(descriptor: &OwnedFd) -> Option<SealedFile> {
         // Closing even a duplicate of any other kind of file can block.
         let duplicate = get_fixed_size(descriptor).and_then(|_| descriptor.try_clone().ok())?;
-        SealedFile::verify(SealedFile::verify(duplicate).ok()?.reopen().ok()?).ok()
+        SealedFile::verify(reopen_file(&SealedFile::verify(duplicate).ok()?).ok()?).ok()
     }
 
     pub fn describe(self: &Arc<Self>) -> SegmentInfo {

@@ -7,11 +7,13 @@ use std::io;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+use coldpool_protocol::DomainName;
 use rustix::fs::XattrFlags;
 
 use crate::DomainConfig;
 
 // From `linux/posix_acl.h` and `linux/posix_acl_xattr.h`.
+const ACL_ATTRIBUTE: &str = "system.posix_acl_access";
 const ACL_VERSION: u32 = 2;
 const ACL_USER_OBJ: u16 = 0x01;
 const ACL_USER: u16 = 0x02;
@@ -27,8 +29,24 @@ pub fn restrict_socket(path: &Path, config: &DomainConfig) -> io::Result<()> {
         // This also clears the mask of an earlier ACL.
         return fs::set_permissions(path, Permissions::from_mode(0o600));
     }
-    rustix::fs::setxattr(path, "system.posix_acl_access", &encode_acl(config), XattrFlags::empty())
+    rustix::fs::setxattr(path, ACL_ATTRIBUTE, &encode_acl(config), XattrFlags::empty())
         .map_err(|errno| io::Error::other(format!("cannot set a POSIX ACL for users and groups: {errno}")))
+}
+
+/// Returns a domain with the users and groups that [`restrict_socket`] has last allowed on `path`.
+pub fn read_socket_policy(path: &Path, name: DomainName) -> DomainConfig {
+    let mut bytes = vec![0; 64 << 10];
+    let length = rustix::fs::getxattr(path, ACL_ATTRIBUTE, &mut bytes).unwrap_or(0);
+    let entries = bytes.get(size_of_val(&ACL_VERSION)..length).unwrap_or_default().as_chunks::<8>().0;
+    let list_ids = |tag: u16| {
+        let entries = entries.iter().filter(|entry| entry.starts_with(&tag.to_le_bytes()));
+        entries.map(|[_, _, _, _, id @ ..]| u32::from_le_bytes(*id)).collect()
+    };
+    DomainConfig {
+        allowed_uids: list_ids(ACL_USER),
+        allowed_gids: list_ids(ACL_GROUP),
+        ..DomainConfig::new(name)
+    }
 }
 
 fn encode_acl(config: &DomainConfig) -> Vec<u8> {

@@ -83,6 +83,10 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
             }
         };
         outcomes.push(("configuration", outcome));
+        if let Ok((config, _)) = &config {
+            outcomes
+                .extend(config.check_bases().err().map(|error| ("bases", Err(describe_base_problem(error)))));
+        }
         directories = config.ok().map(|(config, _)| (config.runtime_directory, config.spill));
     }
     if let Some((runtime_directory, spill)) = directories {
@@ -218,6 +222,10 @@ fn check_spill_directory(spill: &SpillConfig) -> Outcome {
     }
 }
 
+fn describe_base_problem(symptom: impl Display) -> Problem {
+    Severity::Failure.with_remedy(symptom, "rebuild the base or remove it from the configuration, and reload")
+}
+
 fn check_service(runtime_directory: &Path) -> Outcome {
     match send_request(runtime_directory, &OperatorRequest::GetStatus) {
         Ok(status) if status.version == env!("CARGO_PKG_VERSION") => check_host_status(&status),
@@ -245,6 +253,10 @@ fn check_host_status(status: &HostStatus) -> Outcome {
     } else if let Some(error) = &status.spill_error {
         Err(Severity::Failure
             .with_remedy(error, "repair the disk, or set spill_dir to another one and reload"))
+    } else if let Some((path, error)) =
+        status.bases.iter().find_map(|base| base.path.as_ref().zip(base.error.as_ref()))
+    {
+        Err(describe_base_problem(format!("base {path} is skipped: {error}")))
     } else if sharing_vm_count > 0 {
         Err(Severity::Warning.with_remedy(
             format!("VMs that attached before isolate_vms was set and still share pages: {sharing_vm_count}"),

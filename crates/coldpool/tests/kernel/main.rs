@@ -29,6 +29,7 @@ mod regions;
 mod restart_with_failed_disk;
 mod segment_reservations;
 mod spill_failures;
+mod spill_settings;
 mod spilling;
 mod support;
 mod unpooled_memory;

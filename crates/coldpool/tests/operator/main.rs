@@ -1,6 +1,7 @@
 //! Runs the operator's subcommands against real services and stand-in VMs.
 
 mod base;
+mod base_delivery;
 mod base_inputs;
 mod capacity;
 mod configuration;
@@ -11,6 +12,7 @@ mod isolation;
 mod lifecycle;
 mod metrics;
 mod packaging;
+mod recovery;
 mod reload;
 mod service_faults;
 mod socket_access;

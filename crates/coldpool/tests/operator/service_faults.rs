@@ -15,7 +15,7 @@ use rustix::process::Signal;
 use crate::support::{MIB, PROGRAM, TIMEOUT, evict_vm, start_service, start_service_from_config, start_vm};
 
 /// The service starts after the shell command `setup`.
-fn create_shell_launcher(setup: &str) -> Launcher {
+pub fn create_shell_launcher(setup: &str) -> Launcher {
     let script = format!("{setup}; exec \"$0\" \"$@\"");
     Launcher { wrapper: ["bash", "-c", &script].map(Into::into).into(), ..Launcher::new(PROGRAM) }
 }

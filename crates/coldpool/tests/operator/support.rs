@@ -99,7 +99,7 @@ pub fn start_packaged_service(replacements: &[(&str, &str)]) -> Result<(ServiceP
     Ok((start_service_from_config(&text)?, spill_directory))
 }
 
-fn create_vm_spec(name: &str, size_bytes: usize) -> VmSpec {
+pub fn create_vm_spec(name: &str, size_bytes: usize) -> VmSpec {
     VmSpec::new(name, size_bytes, ContentSource::Synthetic(SyntheticContent::new(1)))
 }
 
@@ -119,7 +119,7 @@ pub fn start_vm_from_file(service: &ServiceProcess, path: PathBuf, size_bytes: u
     start_vm_with_spec(service, "a", &spec)
 }
 
-fn start_vm_with_spec(service: &ServiceProcess, domain: &str, spec: &VmSpec) -> Result<VmHandle> {
+pub fn start_vm_with_spec(service: &ServiceProcess, domain: &str, spec: &VmSpec) -> Result<VmHandle> {
     let mut vm = VmHandle::spawn(&Launcher::new(PROGRAM), spec)?;
     vm.attach(service.get_socket_path(domain))?;
     vm.fill()?;

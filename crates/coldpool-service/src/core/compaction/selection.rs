@@ -133,6 +133,7 @@ pub fn select_sources(
         if history.is_claimed || segment.holders.is_empty() {
             continue;
         }
+        let is_reachable = is_reachable && store.count_scopes(segment) == 1;
         unreachable_keys.extend((!is_reachable && history.requested_bytes > 0).then_some(key));
         has_waiting_segments |= !is_reachable || !is_ready;
         scope_bytes += if is_reachable { segment.size } else { 0 };

@@ -193,6 +193,14 @@ impl Publication {
             return vec![None; request.fingerprints.len()];
         }
         let mut matches = context.store.find_pages(scope.key, &request.fingerprints, encodings);
+        // After a restart, a segment is indexed before its bases are verified.
+        let lacks_base = |key| {
+            context
+                .store
+                .get_segment(key)
+                .is_some_and(|segment| !context.bases.can_deliver(&segment.base_ids))
+        };
+        matches.iter_mut().for_each(|entry| _ = entry.take_if(|(key, _)| lacks_base(*key)));
         let open_segments = self.open_segments.get(&scope.key).into_iter().flatten();
         for segment in
             open_segments.filter(|segment| !scope.is_private() && encodings.contains_all(segment.encodings))

@@ -6,6 +6,7 @@
 //! The service keeps the files of a shared scope open. It opens one of a private scope only while a publication or
 //! a round pins it, and has no index for that scope: a paused service must not keep alive what a client frees.
 
+mod common_files;
 mod fetching;
 mod index;
 
@@ -16,6 +17,7 @@ use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
 use coldpool_protocol::{HeldSegment, MAX_HELD_SEGMENTS, Refusal, RefusalReason, ServiceMessage};
 use coldpool_segment::{BaseId, EncodingSet, Fingerprint, PAGE_SIZE, SegmentId};
 
+use self::common_files::CommonFiles;
 use self::fetching::Fetch;
 use self::index::Index;
 pub use self::index::{MAX_INDEX_BYTES_PER_PAGE, iterate_pages};
@@ -99,9 +101,11 @@ impl Segment {
         self.add_garbage(page_count);
     }
 
-    fn recharge(&mut self, scope: Scope, size: usize, budget: &mut Budget) {
+    fn recharge(&mut self, scope: Scope, size: usize, common_files: &mut CommonFiles, budget: &mut Budget) {
+        common_files.remove_segment(self, budget);
         (self.scope, self.size) = (scope, size.next_multiple_of(PAGE_SIZE));
-        let old_charges = std::mem::replace(&mut self.charges, charge_segment(scope, self.size, budget));
+        let size = if common_files.add_segment(self, budget) { 0 } else { self.size };
+        let old_charges = std::mem::replace(&mut self.charges, charge_segment(scope, size, budget));
         budget.release(old_charges);
     }
 }
@@ -126,6 +130,7 @@ pub struct Store {
     holdings: BTreeMap<ClientKey, BTreeMap<SegmentId, SegmentKey>>,
     /// The clients with more than [`MAX_SEGMENTS_FOR_SHARING`].
     clients_near_descriptor_limit: BTreeSet<(ScopeKey, ClientKey)>,
+    common_files: CommonFiles,
     indexes: BTreeMap<ScopeKey, SharedIndex>,
     unindexed_scopes: BTreeSet<ScopeKey>,
     /// A pinned segment stays open. A key may be pinned before its segment is sealed.
@@ -173,6 +178,17 @@ impl Store {
 
     pub fn count_holdings(&self, client: ClientKey) -> usize {
         self.holdings.get(&client).map_or(0, BTreeMap::len)
+    }
+
+    /// The number of scopes that hold the file of `segment`. Rewriting it for one of several frees nothing.
+    pub fn count_scopes(&self, segment: &Segment) -> usize {
+        self.common_files.count_scopes(segment)
+    }
+
+    /// Whether a segment that may be about to be delivered refers to `base`.
+    pub fn is_base_pinned(&self, base: BaseId) -> bool {
+        let mut segments = self.pin_counts.keys().filter_map(|key| self.segments.get(key));
+        segments.any(|segment| segment.base_ids.contains(&base))
     }
 
     pub fn is_holder(&self, client: ClientKey, key: SegmentKey) -> bool {
@@ -230,23 +246,27 @@ impl Store {
     ) -> &mut Segment {
         self.keys.insert((scope.key, id), key);
         self.changed_segments.insert(key);
-        self.segments.entry(key).or_insert_with(|| Segment {
-            scope,
-            id,
-            size: 0,
-            origin: Origin::Recovery,
-            creation_time: now,
-            holders: BTreeSet::new(),
-            content: None,
-            garbage_bytes: usize::MAX,
-            has_duplicates: false,
-            is_corrupt: false,
-            base_ids: Vec::new(),
-            is_obsolete: false,
-            file: None,
-            is_watched: false,
-            query_time: None,
-            charges: charge_segment(scope, 0, budget),
+        self.segments.entry(key).or_insert_with(|| {
+            let segment = Segment {
+                scope,
+                id,
+                size: 0,
+                origin: Origin::Recovery,
+                creation_time: now,
+                holders: BTreeSet::new(),
+                content: None,
+                garbage_bytes: usize::MAX,
+                has_duplicates: false,
+                is_corrupt: false,
+                base_ids: Vec::new(),
+                is_obsolete: false,
+                file: None,
+                is_watched: false,
+                query_time: None,
+                charges: charge_segment(scope, 0, budget),
+            };
+            self.common_files.add_segment(&segment, budget);
+            segment
         })
     }
 
@@ -280,7 +300,7 @@ impl Store {
         let SegmentInfo { size, encodings, is_recompressed, fingerprints, base_ids, .. } = info;
         let segment = self.segments.get_mut(&key).expect("the segment is declared");
         let (scope, page_count) = (segment.scope, iterate_pages((*fingerprints).as_ref()).count());
-        segment.recharge(scope, size, budget);
+        segment.recharge(scope, size, &mut self.common_files, budget);
         segment.base_ids = base_ids;
         segment.content = Some(Content {
             page_count,
@@ -325,8 +345,13 @@ impl Store {
         while page_count < max_thread_count * INDEXED_PAGES_PER_THREAD
             && let Some((key, count)) = shared.pending.pop_first()
         {
-            if let Some(Segment { file: Some(file), content: Some(content), is_corrupt: false, .. }) =
-                self.segments.get(&key)
+            if let Some(Segment {
+                file: Some(file),
+                content: Some(content),
+                is_corrupt: false,
+                is_obsolete: false,
+                ..
+            }) = self.segments.get(&key)
             {
                 files.push((key, content.encodings, file.fingerprints.clone()));
             }
@@ -357,9 +382,16 @@ impl Store {
         for HeldSegment { id, size } in held_segments {
             let known_key = self.keys.get(&(scope.key, *id)).copied();
             let key = known_key.unwrap_or_else(|| self.allocate_keys(1));
-            let segment = self.declare_segment(key, scope, *id, now, budget);
-            if known_key.is_none() || segment.scope != scope {
-                segment.recharge(scope, known_key.map_or(*size, |_| segment.size), budget);
+            self.declare_segment(key, scope, *id, now, budget);
+            if let Some(segment) =
+                self.segments.get_mut(&key).filter(|segment| known_key.is_none() || segment.scope != scope)
+            {
+                segment.recharge(
+                    scope,
+                    known_key.map_or(*size, |_| segment.size),
+                    &mut self.common_files,
+                    budget,
+                );
             }
             self.add_holder(client, key);
         }
@@ -419,6 +451,12 @@ impl Store {
         for key in self.holdings.get(&client).into_iter().flat_map(BTreeMap::values) {
             let segment = self.segments.get_mut(key).expect("a held segment exists");
             segment.is_obsolete |= segment.content.is_none() || segment.base_ids.contains(&base);
+            // A match would give the base to further clients.
+            if segment.is_obsolete
+                && let Some(shared) = self.indexes.get_mut(&segment.scope.key)
+            {
+                shared.index.remove_segment(*key);
+            }
             self.changed_scopes.insert(segment.scope.key);
         }
     }
@@ -485,8 +523,10 @@ impl Store {
                 if self.keys.get(&(scope.key, segment.id)) == Some(&key) {
                     self.keys.remove(&(scope.key, segment.id));
                 }
+                let is_last = self.common_files.count_scopes(&segment) == 1;
+                self.common_files.remove_segment(&segment, budget);
                 budget.release(segment.charges);
-                if segment.is_watched {
+                if segment.is_watched && is_last {
                     self.pending_deletions.insert(key, budget.charge(scope.domain, Resource::Segments, size));
                 }
             }

@@ -1,0 +1,104 @@
+//! The service and its running VMs agree on the spill settings after a reload or a restart.
+
+use coldpool_protocol::{Capabilities, ClientId, ClientMessage, PreviousState, ServiceMessage, SpillPolicy};
+use coldpool_segment::{DomainId, EncodingSet};
+use coldpool_testbed::{ServiceProcess, ServiceSpec, VmHandle};
+
+use crate::support::*;
+
+fn format_config(disk: &LoopDisk, floor_mib: usize) -> String {
+    format!(
+        "budget = '256M'\nspill_dir = {:?}\nspill_free_floor = '{floor_mib}M'",
+        disk.root.get_spill_directory()
+    )
+}
+
+fn start_service_on(disk: &LoopDisk, floor_mib: usize) -> Result<ServiceProcess> {
+    ServiceProcess::start(&create_launcher(), ServiceSpec::from_config(&format_config(disk, floor_mib)))
+}
+
+/// Connects like a client that has a spill file, and returns the policy of the handshake.
+fn reconnect_peer(service: &ServiceProcess, id: u128) -> Result<(Peer<ServiceMessage>, SpillPolicy)> {
+    let mut peer = connect_peer(&service.get_socket_path("default"))?;
+    let state = PreviousState {
+        client_id: ClientId(id),
+        domain_id: DomainId(1),
+        allowance_bytes: 0,
+        segments: Vec::new(),
+    };
+    peer.send_message(&create_hello(
+        Capabilities::EXTENDED_CONTROL.announce_with(EncodingSet::SUPPORTED),
+        Some(state),
+    ))?;
+    let policy = peer.receive_until(|message, _| match message {
+        ServiceMessage::HandshakeResponse { spill_policy, .. } => spill_policy,
+        _ => None,
+    })?;
+    Ok((peer, policy))
+}
+
+fn wait_for_file(peer: &Peer<ServiceMessage>, disk: &LoopDisk, floor_mib: usize) -> Result<()> {
+    let device = rustix::fs::stat(disk.root.get_spill_directory())?.st_dev;
+    peer.receive_until(|message, files| {
+        let has_floor = matches!(message, ServiceMessage::SpillFile(Ok(policy)) if policy.free_floor_bytes == floor_mib * MIB);
+        (has_floor && rustix::fs::fstat(&files[0]).unwrap().st_dev == device).then_some(())
+    })
+}
+
+#[test]
+fn running_vm_gets_a_new_floor_and_a_new_directory() -> Result<()> {
+    let disks = [LoopDisk::create("ext4")?, LoopDisk::create("ext4")?];
+    let mut service = start_service_on(&disks[0], 100)?;
+    let (peer, _) = reconnect_peer(&service, 1)?;
+    for disk in &disks {
+        service.reload_config(&format_config(disk, 200))?;
+        wait_for_file(&peer, disk, 200)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn floor_holds_after_a_start_with_a_hung_disk() -> Result<()> {
+    let disk = LoopDisk::create("ext4")?;
+    disk.root.freeze()?;
+    let service = start_service_on(&disk, 100)?;
+    let (peer, policy) = reconnect_peer(&service, 1)?;
+    assert!(policy.free_floor_bytes >= 100 * MIB, "{policy:?}");
+    disk.root.thaw()?;
+    wait_for_file(&peer, &disk, 100)
+}
+
+#[test]
+fn reservations_count_as_capacity_directly_after_a_restart() -> Result<()> {
+    let disk = LoopDisk::create("ext4")?;
+    let mut service = start_service_on(&disk, 1)?;
+    let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(1, 850 * MIB / PAGE_SIZE))?;
+    vm.attach(service.get_socket_path("default"))?;
+    for _ in 0..3 {
+        service.restart()?;
+        let status = service
+            .wait_for_status(TIMEOUT, |status| status.usage.statistics.spill_reserved_bytes > 512 * MIB)?;
+        assert!(status.admissible_bytes >= 16 * MIB, "{} bytes are admissible", status.admissible_bytes);
+    }
+    Ok(())
+}
+
+#[test]
+fn every_request_that_times_out_gets_a_file_once_the_disk_answers() -> Result<()> {
+    let disk = LoopDisk::create("ext4")?;
+    let service = start_service_on(&disk, 100)?;
+    let mut peers = (1..5).map(|id| Ok(reconnect_peer(&service, id)?.0)).collect::<Result<Vec<_>>>()?;
+    disk.root.freeze()?;
+    peers.iter_mut().try_for_each(|peer| peer.send_message(&ClientMessage::RequestSpillFile))?;
+    for peer in &mut peers {
+        // A file from before the freeze can answer the request.
+        while peer.receive_until(|message, _| match message {
+            ServiceMessage::SpillFile(answer) => Some(answer.is_ok()),
+            _ => None,
+        })? {
+            peer.send_message(&ClientMessage::RequestSpillFile)?;
+        }
+    }
+    disk.root.thaw()?;
+    peers.iter().try_for_each(|peer| wait_for_file(peer, &disk, 100))
+}

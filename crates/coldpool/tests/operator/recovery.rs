@@ -1,0 +1,167 @@
+//! What a restarted service knows of VMs after their ledger, domain, user or namespace has changed.
+
+use std::fs;
+use std::os::unix::fs::{chown, symlink};
+use std::process::Command;
+
+use anyhow::Result;
+use coldpool_sim::host_memory::list_segment_inodes;
+use coldpool_sim::{Launcher, ServiceProcess, ServiceSpec, VmHandle, wait_until};
+
+use crate::service_faults::create_shell_launcher;
+use crate::support::*;
+
+const LARGE_VM_BYTES: usize = 96 * MIB;
+
+/// The budget has capacity for one VM of [`LARGE_VM_BYTES`]. Domain `b` always exists.
+fn create_spec(domain_keys: Option<&str>) -> ServiceSpec {
+    let domain = domain_keys.map_or(String::new(), |keys| format!("[[domain]]\nname = 'a'\n{keys}"));
+    ServiceSpec::from_config(&format!("budget = '176M'\n[[domain]]\nname = 'b'\n{domain}"))
+}
+
+fn start_domain(keys: &str) -> Result<ServiceProcess> {
+    ServiceProcess::start(&Launcher::new(PROGRAM), create_spec(Some(keys)))
+}
+
+fn restart_without(service: &mut ServiceProcess, directories: &[&str]) -> Result<()> {
+    service.kill();
+    directories.iter().try_for_each(|name| fs::remove_dir_all(service.get_runtime_directory().join(name)))?;
+    service.restart()
+}
+
+fn start_large_vm(service: &ServiceProcess, launcher: &Launcher) -> Result<VmHandle> {
+    let mut vm = VmHandle::spawn(launcher, &create_vm_spec("large", LARGE_VM_BYTES))?;
+    vm.attach(service.get_socket_path("a"))?;
+    Ok(vm)
+}
+
+#[track_caller]
+fn assert_budget_is_full(service: &ServiceProcess) {
+    let error = spawn_vm("late", LARGE_VM_BYTES).unwrap().attach(service.get_socket_path("b")).unwrap_err();
+    assert!(format!("{error:#}").contains("the host budget has no capacity"), "{error:#}");
+}
+
+#[test]
+fn paused_vm_whose_name_is_cut_within_a_character_is_charged_without_a_ledger() -> Result<()> {
+    let (mut service, directory) = (start_domain("")?, tempfile::tempdir()?);
+    let program = directory.path().join("\u{e9}".repeat(8));
+    symlink(PROGRAM, &program)?;
+    let mut vm = start_large_vm(&service, &Launcher::new(program))?;
+    vm.pause()?;
+    restart_without(&mut service, &["ledger"])?;
+    assert_budget_is_full(&service);
+    Ok(())
+}
+
+#[test]
+fn vm_of_a_removed_domain_is_charged_without_a_ledger_until_it_exits() -> Result<()> {
+    let mut service = start_domain("")?;
+    let vm = start_large_vm(&service, &Launcher::new(PROGRAM))?;
+    service.spec = create_spec(None);
+    for _ in 0..2 {
+        restart_without(&mut service, &["ledger"])?;
+        assert_budget_is_full(&service);
+    }
+    drop(vm);
+    service.wait_for_status(TIMEOUT, |status| status.admissible_bytes >= LARGE_VM_BYTES).map(drop)
+}
+
+#[test]
+fn vm_beyond_a_lowered_quota_is_charged_without_a_ledger_as_it_grows() -> Result<()> {
+    let mut service = start_domain("")?;
+    let mut vm = start_large_vm(&service, &Launcher::new(PROGRAM))?;
+    service.spec = create_spec(Some("quota = '8M'"));
+    restart_without(&mut service, &["ledger"])?;
+    service.wait_for_recovery(1, TIMEOUT)?;
+    vm.fill()?;
+    service.wait_for_status(TIMEOUT, |status| status.committed_bytes >= LARGE_VM_BYTES)?;
+    assert_budget_is_full(&service);
+    Ok(())
+}
+
+/// Returns two evicted VMs of domain `a` that hold the same segments.
+fn start_sharing_vms(service: &mut ServiceProcess) -> Result<[VmHandle; 2]> {
+    let vms = [start_vm(service, "a", "first")?, start_vm(service, "a", "second")?];
+    vms.iter().for_each(|vm| evict_vm(service, vm));
+    assert_eq!(list_segment_inodes(vms[0].get_pid())?, list_segment_inodes(vms[1].get_pid())?);
+    Ok(vms)
+}
+
+#[test]
+fn shared_segments_are_charged_once_and_not_copied_without_a_runtime_directory() -> Result<()> {
+    let mut service = start_domain("")?;
+    let mut vms = start_sharing_vms(&mut service)?;
+    let object_bytes = service.get_status()?.usage.object_bytes;
+    for directories in [&["ledger", "domains"][..], &[]] {
+        restart_without(&mut service, directories)?;
+        service.wait_for_recovery(2, TIMEOUT)?;
+        assert_eq!(service.compact(TIMEOUT)?.usage.object_bytes, object_bytes);
+    }
+    vms.iter_mut().try_for_each(|vm| vm.verify_all().map(drop))?;
+    drop(vms);
+    service.wait_for_status(TIMEOUT, |status| status.usage.object_bytes == 0).map(drop)
+}
+
+#[test]
+fn isolated_vm_of_a_removed_domain_joins_no_later_one_through_a_restart() -> Result<()> {
+    let mut service = start_domain("isolate_vms = true")?;
+    let mut vm = start_vm(&service, "a", "vm")?;
+    for domain_keys in [None, Some("isolate_vms = true")] {
+        service.spec = create_spec(domain_keys);
+        service.restart()?;
+    }
+    let status = service.wait_for_recovery(1, TIMEOUT)?;
+    assert!(status.domains.iter().all(|domain| domain.is_removed || domain.vms.is_empty()));
+    run_against(&service, &["evict", "vm"]).assert_failure("domain was removed");
+    vm.verify_all().map(drop)
+}
+
+#[test]
+fn vm_is_charged_once_after_the_service_has_left_its_pid_namespace() -> Result<()> {
+    let wrapper = ["unshare", "--pid", "--mount-proc", "--kill-child"].map(Into::into).into();
+    let mut service =
+        ServiceProcess::start(&Launcher { wrapper, ..Launcher::new(PROGRAM) }, create_spec(Some("")))?;
+    let _vm = start_vm(&service, "a", "vm")?;
+    service.kill();
+    let lock = fs::File::open(service.get_runtime_directory().join("lock"))?;
+    wait_until(TIMEOUT, "the exit of the namespace", || Ok(lock.try_lock().is_ok()))?;
+    lock.unlock()?;
+    service.launcher = Launcher::new(PROGRAM);
+    service.restart()?;
+    assert_eq!(service.wait_for_recovery(1, TIMEOUT)?.unknown_client_bytes, 0);
+    Ok(())
+}
+
+#[test]
+fn unprivileged_service_takes_over_the_vms_and_segments_of_one_of_root() -> Result<()> {
+    const SERVICE_UID: u32 = 61_001;
+    // That user may be unable to reach the build directory.
+    let script =
+        format!("exec setpriv --reuid={SERVICE_UID} --pdeathsig=keep /proc/self/fd/9 \"$@\" 9<\"$0\"");
+    let launchers = [create_shell_launcher("umask 077"), create_shell_launcher(&script)];
+    let mut service = ServiceProcess::start(&launchers[0], create_spec(None))?;
+    service.kill();
+    run_command(
+        Command::new("chown").args(["-R", &SERVICE_UID.to_string()]).arg(service.get_runtime_directory()),
+    )
+    .assert_success();
+    service.spec = create_spec(Some(""));
+    service.restart()?;
+    let mut vms = Vec::from(start_sharing_vms(&mut service)?);
+    // Release 0.2.0 left its records to root.
+    let record = fs::read_dir(service.get_runtime_directory().join("ledger"))?.next().unwrap()?;
+    chown(record.path(), Some(0), None)?;
+
+    service.launcher = launchers[1].clone();
+    service.restart()?;
+    service.wait_for_recovery(2, TIMEOUT)?;
+    vms.push(start_vm(&service, "a", "third")?);
+    evict_vm(&service, &vms[2]);
+    assert_eq!(list_segment_inodes(vms[2].get_pid())?, list_segment_inodes(vms[0].get_pid())?);
+    for vm in &mut vms {
+        vm.verify_all()?;
+        vm.fill()?;
+        evict_vm(&service, vm);
+    }
+    Ok(())
+}
