@@ -21,7 +21,10 @@ use crate::text_table::format_bytes;
 use crate::units::{Amount, get_host_memory_bytes, parse_duration, parse_overcommit_factor};
 
 const MAX_FILE_BYTES: usize = 4 << 20;
-const DEFAULT_DOMAIN: &str = "default";
+pub const DEFAULT_DOMAIN: &str = "default";
+
+pub trait AccountErrorHandler: FnMut(anyhow::Error) -> anyhow::Result<()> {}
+impl<T: FnMut(anyhow::Error) -> anyhow::Result<()>> AccountErrorHandler for T {}
 
 #[derive(Clone, clap::Args, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -121,6 +124,14 @@ impl Settings {
     /// Applies the defaults, and looks up accounts and the totals that percentages refer to.
     /// Validates everything but the spill directory, because a call on a hung disk would never return.
     pub fn resolve_config(&self) -> anyhow::Result<Config> {
+        self.resolve_config_with(Err)
+    }
+
+    /// Leaves out each user or group whose failed lookup `handle_account_error` accepts.
+    pub fn resolve_config_with(
+        &self,
+        mut handle_account_error: impl AccountErrorHandler,
+    ) -> anyhow::Result<Config> {
         let host_bytes = get_host_memory_bytes();
         let budget_bytes = self.budget.context("budget is missing")?.resolve_bytes(host_bytes);
         ensure!(
@@ -132,7 +143,9 @@ impl Settings {
         let default_domains = [DomainSettings { isolate_vms: Some(true), ..parse_domain(DEFAULT_DOMAIN)? }];
         let domains = self.domains.as_deref().filter(|domains| !domains.is_empty());
         let domains = domains.unwrap_or(&default_domains).iter().map(|domain| {
-            domain.resolve_config(budget_bytes).with_context(|| format!("domain {}", domain.name))
+            domain
+                .resolve_config(budget_bytes, &mut handle_account_error)
+                .with_context(|| format!("domain {}", domain.name))
         });
         let defaults = Config::new(
             std::path::absolute(self.get_runtime_directory())?,
@@ -192,13 +205,17 @@ impl Settings {
 }
 
 impl DomainSettings {
-    fn resolve_config(&self, budget_bytes: usize) -> anyhow::Result<DomainConfig> {
+    fn resolve_config(
+        &self,
+        budget_bytes: usize,
+        mut handle_error: impl AccountErrorHandler,
+    ) -> anyhow::Result<DomainConfig> {
         let find_uid = |name: &str| Ok(User::from_name(name)?.map(|user| user.uid.as_raw()));
         let find_gid = |name: &str| Ok(Group::from_name(name)?.map(|group| group.gid.as_raw()));
         Ok(DomainConfig {
             name: self.name.clone(),
-            allowed_uids: resolve_accounts("user", &self.users, find_uid)?,
-            allowed_gids: resolve_accounts("group", &self.groups, find_gid)?,
+            allowed_uids: resolve_accounts("user", &self.users, find_uid, &mut handle_error)?,
+            allowed_gids: resolve_accounts("group", &self.groups, find_gid, handle_error)?,
             quota_bytes: self.quota.map(|quota| quota.resolve_bytes(budget_bytes)),
             isolate_vms: self.isolate_vms.unwrap_or(false),
             bases: self.bases.clone(),
@@ -252,12 +269,17 @@ fn resolve_accounts(
     kind: &str,
     accounts: &[Scalar],
     find_id: impl Fn(&str) -> nix::Result<Option<u32>>,
+    mut handle_error: impl AccountErrorHandler,
 ) -> anyhow::Result<Vec<u32>> {
     let resolve_account = |name: String| match name.parse() {
         Ok(id) => Ok(id),
         Err(_) => find_id(&name)?.with_context(|| format!("{kind} {name:?} does not exist")),
     };
-    accounts.iter().map(Scalar::to_text).map(resolve_account).collect()
+    let mut ids = Vec::new();
+    for account in accounts {
+        resolve_account(account.to_text()).map(|id| ids.push(id)).or_else(&mut handle_error)?;
+    }
+    Ok(ids)
 }
 
 fn parse_domain(name: &str) -> Result<DomainSettings, NameError> {

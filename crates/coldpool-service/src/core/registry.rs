@@ -204,17 +204,23 @@ impl Registry {
             .with_detail(format_args!("uid {} may not join domain {}", peer.uid, config.name)))
     }
 
-    /// The connections that the present policy would not have accepted.
+    /// The connections that the present policy would not have accepted. That of a private scope stays, because its
+    /// VM needs grants and can reach no other VM's pages.
     pub fn list_forbidden_connections(&self) -> Vec<(ConnectionKey, Refusal)> {
         let check = |(key, connection): (&ConnectionKey, &Connection)| {
             Some((*key, self.check_permission(connection.domain, &connection.peer).err()?))
         };
-        self.connections.iter().filter_map(check).collect()
+        let is_private = |connection: &Connection| matches!(connection.phase, Phase::Established(key) if self.get_client(key).scope.is_private());
+        self.connections.iter().filter(|(_, connection)| !is_private(connection)).filter_map(check).collect()
     }
 
-    /// Refuses a client whose domain is gone. Its segments must never meet those of a successor with the same name.
+    /// Refuses a client whose permission or domain is gone. Its segments must never meet those of a successor with the same name.
     pub fn check_membership(&self, key: ClientKey) -> Result<(), Refusal> {
-        let Client { scope, is_isolated, .. } = self.get_client(key);
+        let Client { scope, is_isolated, session, .. } = self.get_client(key);
+        if let Some(connection) = session.as_ref().and_then(|session| self.get_connection(session.connection))
+        {
+            self.check_permission(connection.domain, &connection.peer)?;
+        }
         if !self.domains[&scope.domain].is_removed && (*is_isolated || scope.identity == scope.domain) {
             return Ok(());
         }

@@ -6,6 +6,7 @@ use std::sync::{Arc, mpsc};
 
 use coldpool_operator::{OPERATOR_TIMEOUT, OperatorRequest, OperatorResponse};
 use coldpool_protocol::ServiceMessage;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::workers::Mailbox;
 use super::{CheckedConfig, Service};
@@ -21,14 +22,26 @@ pub struct ServiceHandle(pub(super) Mailbox);
 
 impl ServiceHandle {
     pub fn execute(&self, request: OperatorRequest) -> OperatorResponse {
+        self.execute_for_peer(request, None)
+    }
+
+    /// Drops `request` if `peer` has given up waiting, because it would override that operator's later commands.
+    fn execute_for_peer(
+        &self,
+        request: OperatorRequest,
+        mut peer: Option<Arc<UnixStream>>,
+    ) -> OperatorResponse {
         if matches!(request, OperatorRequest::Reload) {
             self.call(|service| Ok(service.reload_handler.clone()))?()?;
         }
         let is_summary = matches!(request, OperatorRequest::GetSummary);
         let (mut request, mut builder, mut is_complete) = (Some(request), StatusBuilder::default(), false);
         while !is_complete {
-            let request = request.take();
+            let (request, peer) = (request.take(), peer.take());
             (is_complete, builder) = self.call(move |service| {
+                if peer.is_some_and(|peer| has_hung_up(&peer)) {
+                    return Err("the connection is closed".to_owned());
+                }
                 request.map_or(Ok(()), |request| service.execute_request(request))?;
                 Ok((service.core.extend_status(&mut builder), builder))
             })?;
@@ -71,20 +84,25 @@ impl ServiceHandle {
             let handle = self.clone();
             let _ = std::thread::Builder::new()
                 .name("coldpool-status".into())
-                .spawn(move || handle.serve_operator(&stream));
+                .spawn(move || handle.serve_operator(Arc::new(stream)));
         }
     }
 
     /// Answers the one request of an operator's connection.
-    fn serve_operator(&self, mut stream: &UnixStream) -> io::Result<()> {
+    fn serve_operator(&self, peer: Arc<UnixStream>) -> io::Result<()> {
+        let mut stream = &*peer;
         stream.set_read_timeout(Some(OPERATOR_TIMEOUT))?;
         stream.set_write_timeout(Some(OPERATOR_TIMEOUT))?;
         let request = serde_json::from_reader(BufReader::new(stream.take(MAX_REQUEST_SIZE)));
         let response = request
             .map_err(|error| format!("malformed request: {error}"))
-            .and_then(|request| self.execute(request));
+            .and_then(|request| self.execute_for_peer(request, Some(peer.clone())));
         stream.write_all(&serde_json::to_vec(&response)?)
     }
+}
+
+fn has_hung_up(stream: &UnixStream) -> bool {
+    poll(&mut [PollFd::new(stream, PollFlags::HUP)], Some(&Timespec::default())) == Ok(1)
 }
 
 impl Service {

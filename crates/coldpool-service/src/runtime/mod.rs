@@ -161,6 +161,7 @@ pub struct Service {
     /// The request of the `Publish` that the core is handling.
     request: Option<File>,
     cancellations: HashMap<RoundId, Arc<AtomicBool>>,
+    has_earlier_clients: bool,
     is_stopping: bool,
 }
 
@@ -207,9 +208,9 @@ impl Service {
             mode_override: runtime_directory.read_mode_override(),
         };
         // Running VMs need the service more than a disk, and a disk that is unmounted looks like a wrong path.
-        let has_clients = !inheritance.records.is_empty()
+        let has_earlier_clients = !inheritance.records.is_empty()
             || inheritance.processes.values().any(|process| process.estimate.is_some());
-        checked.check_spill_directory(|error| error.is_configuration_error && !has_clients)?;
+        checked.check_spill_directory(|error| error.is_configuration_error && !has_earlier_clients)?;
         if !inheritance.records.is_empty() {
             tracing::info!(
                 client_count = inheritance.records.len(),
@@ -236,8 +237,14 @@ impl Service {
             callbacks,
             request: None,
             cancellations: HashMap::new(),
+            has_earlier_clients,
             is_stopping: false,
         })
+    }
+
+    /// Whether VMs were running when the service started.
+    pub fn has_earlier_clients(&self) -> bool {
+        self.has_earlier_clients
     }
 
     pub fn get_handle(&self) -> ServiceHandle {

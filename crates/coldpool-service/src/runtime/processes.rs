@@ -97,8 +97,9 @@ pub fn measure_process(pid: u32) -> ProcessMemory {
     }
 }
 
+/// Whether process `pid` runs a client. The pid alone may have been reused.
 pub fn is_process_running(pid: u32) -> bool {
-    read_status(pid).is_some()
+    !list_markers(pid).is_empty()
 }
 
 /// Returns the status of a thread that has an address space. The main thread loses its own if it exits first.

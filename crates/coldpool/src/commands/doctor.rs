@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::fs;
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
@@ -10,11 +11,14 @@ use coldpool_linux::kernel::bugs::Guard;
 use coldpool_linux::kernel::{VERSION_VARIABLE, get_kernel};
 use coldpool_linux::userfaultfd::{FaultScope, OpenError, Userfaultfd};
 use coldpool_operator::{HostStatus, OperatorError, OperatorRequest, send_request};
+use coldpool_protocol::DomainName;
+use coldpool_protocol::paths::get_domain_socket_path;
 use coldpool_segment::PAGE_SIZE;
 use coldpool_service::SpillConfig;
+use rustix::fs::Access;
 use rustix::process::{Resource, getrlimit, getuid};
 
-use crate::config::Settings;
+use crate::config::{DEFAULT_DOMAIN, Settings};
 use crate::service_address::DEFAULT_RUNTIME_DIRECTORY;
 use crate::text_table::format_bytes;
 
@@ -69,6 +73,7 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
         ("/proc", check_process_visibility()),
     ]);
     let mut directories = Some((arguments.runtime_dir, arguments.spill_dir.map(SpillConfig::new)));
+    let mut domain_names = None;
     if let Some(path) = &arguments.config {
         let config =
             Settings::read_file(path).and_then(|settings| Ok((settings.resolve_config()?, settings)));
@@ -84,6 +89,7 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
         };
         outcomes.push(("configuration", outcome));
         if let Ok((config, _)) = &config {
+            domain_names = Some(config.domains.iter().map(|domain| domain.name.clone()).collect());
             outcomes
                 .extend(config.check_bases().err().map(|error| ("bases", Err(describe_base_problem(error)))));
         }
@@ -91,7 +97,13 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     }
     if let Some((runtime_directory, spill)) = directories {
         outcomes.push(("runtime directory", check_runtime_directory(&runtime_directory)));
+        let is_vm_user = runtime_directory
+            .metadata()
+            .is_ok_and(|directory| ![0, directory.uid()].contains(&getuid().as_raw()));
+        outcomes
+            .extend(is_vm_user.then(|| ("domains", check_domain_access(&runtime_directory, domain_names))));
         let spill_outcome = match (&spill, &arguments.config) {
+            (Some(_), Some(_)) if is_vm_user => Ok("not checked, since only the service opens it".to_owned()),
             (Some(spill), _) => check_spill_directory(spill),
             (None, Some(_)) => Ok("none, so guest memory cannot exceed the budget".to_owned()),
             (None, None) => Ok("not checked without --config or --spill-dir".to_owned()),
@@ -220,6 +232,22 @@ fn check_spill_directory(spill: &SpillConfig) -> Outcome {
             "use a directory on a local ext4 or XFS disk that the service's user may write to",
         )),
     }
+}
+
+/// Without `names`, only the default domain is known.
+fn check_domain_access(runtime_directory: &Path, names: Option<Vec<DomainName>>) -> Outcome {
+    let (uid, severity) =
+        (getuid().as_raw(), if names.is_some() { Severity::Failure } else { Severity::Warning });
+    let mut names = names.unwrap_or_else(|| DEFAULT_DOMAIN.parse().into_iter().collect());
+    names.retain(|name| {
+        rustix::fs::access(get_domain_socket_path(runtime_directory, name), Access::WRITE_OK).is_ok()
+    });
+    if names.is_empty() {
+        let subject = if severity == Severity::Failure { "any domain" } else { "the domain default" };
+        let remedy = "add the user or its group to a domain's users or groups, and reload";
+        return Err(severity.with_remedy(format!("uid {uid} cannot connect to {subject}"), remedy));
+    }
+    Ok(format!("uid {uid} may join {}", names.iter().map(DomainName::as_str).collect::<Vec<_>>().join(", ")))
 }
 
 fn describe_base_problem(symptom: impl Display) -> Problem {

@@ -13,7 +13,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use tracing::level_filters::LevelFilter;
 
-use crate::config::{Settings, describe_config};
+use crate::config::{AccountErrorHandler, Settings, describe_config};
 use crate::log_queue::LogQueue;
 use crate::metrics;
 
@@ -37,9 +37,9 @@ pub struct Arguments {
 }
 
 pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
-    let (settings, config) = load_config(&arguments)?;
-    let metrics_settings = settings.get_metrics_settings();
     if arguments.check {
+        let (settings, config) = load_config(&arguments, Err)?;
+        let metrics_settings = settings.get_metrics_settings();
         config.spill.as_ref().map(SpillConfig::check_directory).transpose()?;
         config.check_bases()?;
         return Ok(writeln!(io::stdout(), "{:#}", describe_config(&config, metrics_settings))?);
@@ -54,19 +54,30 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
         .with_ansi(io::stderr().is_terminal())
         .with_target(false)
         .init();
-    let result = run_service(arguments, settings, config);
+    let result = run_service(arguments);
     log_queue.drain_lines();
     result
 }
 
-fn run_service(arguments: Arguments, settings: Settings, config: Config) -> anyhow::Result<()> {
+fn run_service(arguments: Arguments) -> anyhow::Result<()> {
+    let mut host_errors = Vec::new();
+    let (settings, config) = load_config(&arguments, |error| {
+        host_errors.push(error);
+        Ok(())
+    })?;
     coldpool_service::configure_process().context("cannot configure the process")?;
     // Installed before the sockets exist, so that a signal to a service that answers is never fatal.
     let signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
     let mut service = Service::start(config)?;
     if let Some(metrics_settings) = settings.get_metrics_settings() {
-        metrics::start_endpoint(metrics_settings, service.get_handle())
-            .with_context(|| format!("cannot listen on metrics_address {}", metrics_settings.address))?;
+        let result = metrics::start_endpoint(metrics_settings, service.get_handle())
+            .with_context(|| format!("cannot listen on metrics_address {}", metrics_settings.address));
+        host_errors.extend(result.err());
+    }
+    // The host can change under a valid file, and running VMs need the service more than an account or a port.
+    for error in host_errors {
+        ensure!(service.has_earlier_clients(), error);
+        tracing::error!("starting anyway, because VMs are running: {error:#}");
     }
     let (handle, settings) = (service.get_handle(), Mutex::new(settings));
     service.set_reload_handler(move || {
@@ -79,8 +90,13 @@ fn run_service(arguments: Arguments, settings: Settings, config: Config) -> anyh
     Ok(service.run()?)
 }
 
-fn load_config(arguments: &Arguments) -> anyhow::Result<(Settings, Config)> {
-    let resolve_settings = |settings: Settings| settings.resolve_config().map(|config| (settings, config));
+fn load_config(
+    arguments: &Arguments,
+    handle_account_error: impl AccountErrorHandler,
+) -> anyhow::Result<(Settings, Config)> {
+    let resolve_settings = |settings: Settings| {
+        settings.resolve_config_with(handle_account_error).map(|config| (settings, config))
+    };
     match &arguments.config {
         Some(path) => {
             Settings::read_file(path).and_then(resolve_settings).with_context(|| path.display().to_string())
@@ -119,7 +135,7 @@ fn reload_config(
     arguments: &Arguments,
     current: &mut Settings,
 ) -> anyhow::Result<()> {
-    let (settings, config) = load_config(arguments)?;
+    let (settings, config) = load_config(arguments, Err)?;
     ensure!(
         settings.get_metrics_settings() == current.get_metrics_settings(),
         "a change of metrics_address or metrics_detailed needs a restart"

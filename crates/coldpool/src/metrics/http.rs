@@ -25,11 +25,21 @@ pub struct MetricsSettings {
     pub is_detailed: bool,
 }
 
+/// If it returns an error of `bind`, the endpoint keeps trying.
 pub fn start_endpoint(settings: MetricsSettings, service: ServiceHandle) -> io::Result<()> {
-    let listener = TcpListener::bind(settings.address)?;
-    tracing::info!("serving metrics at http://{}/metrics", listener.local_addr()?);
+    let bind_listener = move || {
+        let listener = TcpListener::bind(settings.address)?;
+        tracing::info!("serving metrics at http://{}/metrics", listener.local_addr()?);
+        io::Result::Ok(listener)
+    };
+    let mut listener = None;
+    let result = bind_listener().map(|bound_listener| listener = Some(bound_listener));
     thread::Builder::new().name("metrics".into()).spawn(move || {
-        for connection in listener.incoming() {
+        while listener.is_none() {
+            thread::sleep(TIMEOUT);
+            listener = bind_listener().ok();
+        }
+        for connection in listener.iter().flat_map(TcpListener::incoming) {
             match connection.map(|stream| answer_request(&stream, &service, settings)) {
                 Ok(Ok(())) => {}
                 Ok(Err(error)) => tracing::debug!("a metrics request failed: {error}"),
@@ -38,7 +48,7 @@ pub fn start_endpoint(settings: MetricsSettings, service: ServiceHandle) -> io::
             }
         }
     })?;
-    Ok(())
+    result
 }
 
 fn answer_request(

@@ -212,6 +212,27 @@ fn descriptors_whose_close_blocks_cannot_stop_another_domain() {
 }
 
 #[test]
+fn known_issue_descriptor_whose_close_blocks_stops_admission_on_its_socket() {
+    run_isolated(|| {
+        let (mut service, listener) = (start_service()?, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?);
+        let client = MockClient::connect(&service.get_socket_path(DOMAIN))?;
+        let mut descriptors = (0..200).map(|_| create_sealed_file(&[])).collect::<Result<Vec<_>>>()?;
+        descriptors.push(create_lingering_socket(&listener)?);
+        service.pause()?;
+        let process = procfs::process::Process::new(service.get_process().get_pid().cast_signed())?;
+        wait_until(TIMEOUT, "the pause", || Ok(process.stat()?.state == 'T'))?;
+        client.peer.get_socket().send_packet(b"malformed", &descriptors)?;
+        drop(descriptors);
+        service.resume()?;
+        receive_refusal(&client.peer)?;
+        let mut peer = connect_peer(&service.get_socket_path(DOMAIN))?;
+        peer.send_message(&create_hello(EncodingSet::SUPPORTED, None))?;
+        let result = wait_until(TIMEOUT / 30, "the handshake", || Ok(ioctl_fionread(peer.get_socket())? > 0));
+        coldpool_testbed::expect_failure("waiting for the handshake", result)
+    });
+}
+
+#[test]
 fn client_that_rewrites_its_request_during_the_encoding_misleads_no_other_vm() -> Result<()> {
     let mut host = Host::start()?;
     let guest = create_filled_guest(&create_vm_spec(2, BYSTANDER_PAGE_COUNT))?;

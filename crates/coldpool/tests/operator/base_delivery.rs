@@ -106,7 +106,7 @@ fn base_whose_ledger_record_could_not_be_written_is_sent_later() -> Result<()> {
 
 #[test]
 fn base_that_is_removed_during_a_round_comes_with_its_outputs() -> Result<()> {
-    let (_directory, path) = build_image_base(VM_BYTES)?;
+    let (_directory, path) = build_image_base(128 * MIB)?;
     let text = "budget = '2G'\nencoder_threads = 1";
     let mut service = start_service_from_config(text)?;
     let content = ContentSource::Synthetic(SyntheticContent { image_seed: 1, ..SyntheticContent::new(1) });

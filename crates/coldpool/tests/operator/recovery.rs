@@ -4,11 +4,13 @@ use std::fs;
 use std::os::unix::fs::{chown, symlink};
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use coldpool_sim::host_memory::list_segment_inodes;
 use coldpool_sim::{Launcher, ServiceProcess, ServiceSpec, VmHandle, wait_until};
+use coldpool_testbed::expect_failure;
 
 use crate::service_faults::create_shell_launcher;
+use crate::socket_access::create_user_launcher;
 use crate::support::*;
 
 const LARGE_VM_BYTES: usize = 96 * MIB;
@@ -135,10 +137,7 @@ fn vm_is_charged_once_after_the_service_has_left_its_pid_namespace() -> Result<(
 #[test]
 fn unprivileged_service_takes_over_the_vms_and_segments_of_one_of_root() -> Result<()> {
     const SERVICE_UID: u32 = 61_001;
-    // That user may be unable to reach the build directory.
-    let script =
-        format!("exec setpriv --reuid={SERVICE_UID} --pdeathsig=keep /proc/self/fd/9 \"$@\" 9<\"$0\"");
-    let launchers = [create_shell_launcher("umask 077"), create_shell_launcher(&script)];
+    let launchers = [create_shell_launcher("umask 077"), create_user_launcher(SERVICE_UID)];
     let mut service = ServiceProcess::start(&launchers[0], create_spec(None))?;
     service.kill();
     run_command(
@@ -164,4 +163,30 @@ fn unprivileged_service_takes_over_the_vms_and_segments_of_one_of_root() -> Resu
         evict_vm(&service, vm);
     }
     Ok(())
+}
+
+#[test]
+fn process_without_a_client_is_not_charged_for_having_the_pid_of_a_lost_record() -> Result<()> {
+    let mut service = start_domain("")?;
+    let mut vm = start_vm(&service, "a", "vm")?;
+    let record_path = fs::read_dir(service.get_runtime_directory().join("ledger"))?.next().unwrap()?.path();
+    // The service cannot create the record again through this link.
+    let link_path = service.get_runtime_directory().join("link");
+    symlink("missing/record", &link_path)?;
+    fs::rename(link_path, record_path)?;
+    vm.execute::<()>(&coldpool_sim::Command::Detach)?;
+    service.wait_for_status(TIMEOUT, |status| find_vm(status, &vm).is_none()).map(drop)
+}
+
+#[test]
+fn known_issue_vm_of_a_removed_domain_is_not_charged_without_a_runtime_directory() -> Result<()> {
+    let mut service = start_domain("")?;
+    let _vm = start_large_vm(&service, &Launcher::new(PROGRAM))?;
+    service.spec = create_spec(None);
+    restart_without(&mut service, &["ledger", "domains"])?;
+    let check_charge = || {
+        ensure!(service.get_status()?.committed_bytes >= LARGE_VM_BYTES, "the VM is not charged");
+        Ok(())
+    };
+    expect_failure("the VM is not charged", check_charge())
 }

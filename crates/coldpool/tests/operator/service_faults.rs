@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
@@ -12,7 +12,9 @@ use coldpool_sim::{Launcher, ServiceProcess, ServiceSpec, wait_until};
 use coldpool_testbed::build_base;
 use rustix::process::Signal;
 
-use crate::support::{MIB, PROGRAM, TIMEOUT, evict_vm, start_service, start_service_from_config, start_vm};
+use crate::support::{
+    MIB, PROGRAM, TIMEOUT, evict_vm, run_against, start_service, start_service_from_config, start_vm,
+};
 
 /// The service starts after the shell command `setup`.
 pub fn create_shell_launcher(setup: &str) -> Launcher {
@@ -86,7 +88,8 @@ fn reload_that_exhausts_the_descriptors_leaves_no_socket_and_no_permission_behin
 #[test]
 fn failed_start_removes_no_domain() -> Result<()> {
     let mut service = start_service_from_config("budget = '1G'\ndomain = [{name = 'a'}]")?;
-    let (vm, listener) = (start_vm(&service, "a", "vm")?, TcpListener::bind("127.0.0.1:0")?);
+    let identity_path = service.get_socket_path("a").with_file_name("identity");
+    let (identity, listener) = (fs::read(&identity_path)?, TcpListener::bind("127.0.0.1:0")?);
     let text = format!("budget = '1G'\nmetrics_address = '{}'", listener.local_addr()?);
     let valid_spec = std::mem::replace(&mut service.spec, ServiceSpec::from_config(&text));
     service.restart_without_waiting()?;
@@ -94,8 +97,7 @@ fn failed_start_removes_no_domain() -> Result<()> {
 
     service.spec = valid_spec;
     service.restart()?;
-    service.wait_for_recovery(1, TIMEOUT)?;
-    evict_vm(&service, &vm);
+    assert_eq!(fs::read(&identity_path)?, identity);
     Ok(())
 }
 
@@ -118,4 +120,38 @@ fn damaged_fingerprints_leave_no_entry_in_the_index() -> Result<()> {
     let mut vm = start_vm(&service, "a", "same-content")?;
     evict_vm(&service, &vm);
     vm.verify_all().map(drop)
+}
+
+#[test]
+fn service_with_vms_starts_despite_a_deleted_user_and_a_busy_port() -> Result<()> {
+    let mut service = start_service_from_config("budget = '1G'\ndomain = [{name = 'a'}]")?;
+    let vm = start_vm(&service, "a", "vm")?;
+    // No other test uses this address, so the port stays free once it is released.
+    let listener = TcpListener::bind("127.0.0.2:0")?;
+    let address = listener.local_addr()?;
+    let domains = "domain = [{name = 'a', users = ['no-such-user']}]";
+    service.spec =
+        ServiceSpec::from_config(&format!("budget = '1G'\nmetrics_address = '{address}'\n{domains}"));
+    service.restart()?;
+    service.wait_for_recovery(1, TIMEOUT)?;
+    evict_vm(&service, &vm);
+    drop(listener);
+    wait_until(TIMEOUT, "the metrics endpoint", || Ok(service.read_log().contains("serving metrics")))?;
+    TcpStream::connect(address)?;
+    assert!(service.read_log().contains("\"no-such-user\" does not exist"));
+    Ok(())
+}
+
+#[test]
+fn command_that_timed_out_is_not_executed_later() -> Result<()> {
+    let mut service = start_service(&[])?;
+    service.pause()?;
+    let process = procfs::process::Process::new(service.get_process().get_pid().cast_signed())?;
+    wait_until(TIMEOUT, "the pause", || Ok(process.stat()?.state == 'T'))?;
+    run_against(&service, &["mode", "observe"]).assert_failure("does not answer");
+    service.resume()?;
+    run_against(&service, &["mode", "off"]).assert_success();
+    wait_until(TIMEOUT, "the log line", || Ok(service.read_log().contains("mode=off")))?;
+    assert!(!service.read_log().contains("observe"), "{}", service.read_log());
+    Ok(())
 }

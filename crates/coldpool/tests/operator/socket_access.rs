@@ -2,16 +2,18 @@
 
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, bail};
 use coldpool_linux::socket::PacketSocket;
 use coldpool_protocol::{Channel, ClientMessage, MAX_MESSAGE_SIZE, PreviousState, Received, ServiceMessage};
 use coldpool_segment::EncodingSet;
-use coldpool_sim::{ServiceProcess, wait_until};
+use coldpool_sim::{Launcher, ServiceProcess, VmHandle, VmSpec, wait_until};
 use rustix::thread::{Gid, Uid, set_thread_gid, set_thread_groups, set_thread_uid};
 
-use crate::support::{MIB, TIMEOUT, start_packaged_service, start_service_from_config};
+use crate::service_faults::create_shell_launcher;
+use crate::support::*;
 
 const MEMBER: u32 = 61_001;
 const NON_MEMBER: u32 = 61_002;
@@ -77,6 +79,53 @@ fn client_of_release_0_1_0_gets_no_spill_file() -> Result<()> {
         previous_state =
             Some(PreviousState { client_id, domain_id, allowance_bytes: 0, segments: Vec::new() });
         service.restart()?;
+    }
+    Ok(())
+}
+
+/// Runs the program through a descriptor, because `uid` may be unable to reach the build directory.
+pub fn create_user_launcher(uid: u32) -> Launcher {
+    create_shell_launcher(&format!(
+        "exec setpriv --reuid={uid} --pdeathsig=keep /proc/self/fd/9 \"$@\" 9<\"$0\""
+    ))
+}
+
+#[test]
+fn isolated_vm_of_a_removed_user_can_be_restored_but_a_sharing_one_is_disconnected() -> Result<()> {
+    for isolate_vms in [true, false] {
+        let text = format!("budget = '1G'\n[[domain]]\nname = 'a'\nisolate_vms = {isolate_vms}");
+        let mut service = start_service_from_config(&format!("{text}\nusers = [{MEMBER}]"))?;
+        fs::set_permissions(service.get_runtime_directory(), PermissionsExt::from_mode(0o755))?;
+        let spec = VmSpec { uses_user_mode_faults: true, ..create_vm_spec("vm", VM_BYTES) };
+        let mut vm = VmHandle::spawn(&create_user_launcher(MEMBER), &spec)?;
+        vm.attach(service.get_socket_path("a"))?;
+        vm.fill()?;
+        evict_vm(&service, &vm);
+        service.reload_config(&text)?;
+        wait_until(TIMEOUT, "the reload", || Ok(service.read_log().contains("reloaded")))?;
+        assert_eq!(service.get_status()?.usage.client_count, usize::from(isolate_vms));
+        if isolate_vms {
+            run_against(&service, &["restore", "vm"]).assert_success();
+            vm.fill()?;
+            run_against(&service, &["evict", "vm"]).assert_failure("may not join");
+        }
+        vm.verify_all()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn doctor_tells_a_user_whether_a_domain_is_open() -> Result<()> {
+    let (service, _spill_directory) =
+        start_packaged_service(&[("#users = [\"root\", 64055]", &format!("users = [{MEMBER}]"))])?;
+    fs::set_permissions(service.get_runtime_directory(), PermissionsExt::from_mode(0o755))?;
+    let config_option = format!("--config={}/coldpool.toml", service.get_runtime_directory().display());
+    for (uid, expected_text) in [(MEMBER, "ok    domains"), (NON_MEMBER, "FAIL  domains")] {
+        let mut doctor =
+            create_user_launcher(uid).spawn_process(["doctor", &config_option], Stdio::null())?;
+        doctor.wait_for_exit()?;
+        let output = doctor.read_log();
+        assert!(output.contains(expected_text) && output.contains("ok    spill directory"), "{output}");
     }
     Ok(())
 }
