@@ -76,6 +76,20 @@ int64_t coldpool_evict_range(struct coldpool_client *client,
                              uint32_t timeout_ms);
 
 /**
+ * Sets the byte of `vector` to 1 for each registered page of the page-aligned range that has been touched.
+ *
+ * To `mincore` and the pagemap, a staged or evicted page looks untouched. A program that selects pages with them,
+ * as a sparse snapshot does, calls this afterwards on their result.
+ *
+ * # Safety
+ * `client` is open, and `vector` has one writable byte for each page of the range.
+ */
+int coldpool_mark_populated_pages(struct coldpool_client *client,
+                                  void *address,
+                                  size_t length,
+                                  uint8_t *vector);
+
+/**
  * Evicts in the background every page that was neither read nor written for `idle_ms`.
  *
  * 0, the default, turns this off.

@@ -7,9 +7,10 @@ use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
-use std::{fmt, process, ptr};
+use std::{fmt, process, ptr, slice};
 
 use ::coldpool_client::{Client, ClientOptions, Error, print_error};
+use coldpool_segment::PAGE_SIZE;
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -154,6 +155,33 @@ pub unsafe extern "C" fn coldpool_evict_range(
         |client: &Client, range| Ok(client.evict_range(range, timeout)?.try_into().unwrap_or(i64::MAX));
     // SAFETY: the caller's guarantee.
     unsafe { call_on_range(client, address, length, evict_range) }
+}
+
+/// Sets the byte of `vector` to 1 for each registered page of the page-aligned range that has been touched.
+///
+/// To `mincore` and the pagemap, a staged or evicted page looks untouched. A program that selects pages with them,
+/// as a sparse snapshot does, calls this afterwards on their result.
+///
+/// # Safety
+/// `client` is open, and `vector` has one writable byte for each page of the range.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coldpool_mark_populated_pages(
+    client: *mut coldpool_client,
+    address: *mut c_void,
+    length: usize,
+    vector: *mut u8,
+) -> c_int {
+    if vector.is_null() {
+        return -libc::EINVAL;
+    }
+    // SAFETY: the caller's guarantees.
+    unsafe {
+        call_on_range(client, address, length, |client, range| {
+            client
+                .mark_populated_pages(range, slice::from_raw_parts_mut(vector, length / PAGE_SIZE))
+                .map(|()| 0)
+        })
+    }
 }
 
 /// Evicts in the background every page that was neither read nor written for `idle_ms`.

@@ -65,6 +65,11 @@ int main(int argc, char **argv) {
     EXPECT(coldpool_set_idle_threshold(client, UINT32_MAX), 0);
     EXPECT(coldpool_set_idle_threshold(client, 0), 0);
     EXPECT(coldpool_evict_range(client, memory, SIZE, 30000), PAGE_COUNT);
+    unsigned char vector[PAGE_COUNT + 1] = {0};
+    EXPECT(coldpool_mark_populated_pages(client, memory, SIZE, NULL), -EINVAL);
+    EXPECT(coldpool_mark_populated_pages(client, memory + 1, PAGE_SIZE, vector), -EINVAL);
+    EXPECT(coldpool_mark_populated_pages(client, memory, SIZE + PAGE_SIZE, vector), 0);
+    EXPECT(strnlen((char *)vector, sizeof vector), PAGE_COUNT);
     EXPECT(coldpool_discard_region(client, memory, PAGE_SIZE), -EINVAL);
     EXPECT(coldpool_unregister_region(client, memory, 2 * SIZE), -EINVAL);
     EXPECT(coldpool_unregister_region(client, memory, SIZE), 0);

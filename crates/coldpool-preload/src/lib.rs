@@ -28,6 +28,7 @@ const ALL_ADDRESSES: Range<usize> = 0..usize::MAX;
 static CONSTRUCTOR: extern "C" fn() = initialize_library;
 
 extern "C" fn initialize_library() {
+    interposers::get_next_syscall();
     if launch_options::get_launch_options().is_some() {
         coldpool_linux::pagemap::reserve_pagemap();
     }

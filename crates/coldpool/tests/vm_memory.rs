@@ -70,3 +70,55 @@ fn a_shared_region_is_refused_and_none_stays_registered() -> Result<()> {
     assert_eq!(client.get_regions(), []);
     Ok(())
 }
+
+#[test]
+fn memory_is_unregistered_after_the_client_has_released_or_split_its_regions() -> Result<()> {
+    let (_service, client) = start_service()?;
+    let memory =
+        GuestMemoryMmap::<()>::from_ranges(&[LOW_ADDRESS, HIGH_ADDRESS].map(|base| (base, REGION_SIZE)))?;
+    let mut pooled_memory = PooledMemory::register(client.clone(), &memory)?;
+    let regions = client.get_regions();
+    client.unregister_region(regions[0].clone())?;
+    client.split_region(regions[1].start + PAGE_SIZE)?;
+    pooled_memory.unregister()?;
+    assert_eq!(client.get_regions(), []);
+    Ok(())
+}
+
+/// Expects `check` to fail with `symptom` on the address of a written and evicted page.
+fn expect_failure_on_evicted_page(symptom: &str, check: fn(usize) -> Result<()>) -> Result<()> {
+    let (_service, client) = start_service()?;
+    let memory = GuestMemoryMmap::<()>::from_ranges(&[(LOW_ADDRESS, PAGE_SIZE)])?;
+    memory.write_slice(&[1], LOW_ADDRESS)?;
+    let _pooled_memory = PooledMemory::register(client.clone(), &memory)?;
+    let region = client.get_regions().remove(0);
+    assert_eq!(client.evict_range(region.clone(), TIMEOUT)?, 1);
+    coldpool_testbed::expect_failure(symptom, check(region.start))
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn known_issue_mincore_omits_an_evicted_page() -> Result<()> {
+    expect_failure_on_evicted_page("looks untouched", |address| {
+        let mut residency = 0;
+        // SAFETY: the call writes only `residency`.
+        assert_eq!(unsafe { libc::mincore(address as *mut _, PAGE_SIZE, &raw mut residency) }, 0);
+        anyhow::ensure!(residency == 1, "the page looks untouched");
+        Ok(())
+    })
+}
+
+#[test]
+#[allow(unsafe_code)]
+fn known_issue_a_futex_call_cannot_write_to_an_evicted_page() -> Result<()> {
+    expect_failure_on_evicted_page("Bad address", |address| {
+        let (operation, other_word) =
+            (libc::FUTEX_OP(libc::FUTEX_OP_SET, 2, libc::FUTEX_OP_CMP_EQ, 0), 0_u32);
+        let command = libc::FUTEX_WAKE_OP | libc::FUTEX_PRIVATE_FLAG;
+        // SAFETY: the call writes only the word at `address`, to which no reference points.
+        let result = unsafe {
+            libc::syscall(libc::SYS_futex, &raw const other_word, command, 0, 0, address, operation)
+        };
+        if result < 0 { Err(std::io::Error::last_os_error().into()) } else { Ok(()) }
+    })
+}

@@ -5,9 +5,11 @@ use std::ops::Range;
 
 use coldpool_linux::signals::block_signals;
 use coldpool_linux::thread::Yielder;
+use coldpool_segment::PAGE_SIZE;
 
 use super::Client;
 use crate::addresses::{Addresses, CHUNK_SIZE, intersect, split_aligned};
+use crate::error::Error;
 use crate::page_state::PageState;
 use crate::pager::Pager;
 
@@ -21,13 +23,17 @@ fn is_populated(state: PageState) -> bool {
 }
 
 impl Client {
-    /// Returns the runs of registered pages in `addresses` that have been touched, whether or not they are in RAM.
-    /// `mincore` and the pagemap omit those that are not, so a sparse snapshot adds these runs to their answer.
-    pub fn iterate_populated_pages(&self, addresses: Range<usize>) -> impl Iterator<Item = Range<usize>> {
-        self.iterate_runs(addresses, is_populated)
+    /// Sets the byte of `vector`, which has one per page of `addresses`, to 1 for each registered page that has been
+    /// touched. `mincore` and the pagemap omit those that are not mapped, so a sparse snapshot calls this after them.
+    pub fn mark_populated_pages(&self, addresses: Range<usize>, vector: &mut [u8]) -> Result<(), Error> {
+        self.check_range(&addresses)?;
+        for run in self.iterate_runs(addresses.clone(), is_populated) {
+            vector[(run.start - addresses.start) / PAGE_SIZE..][..run.len() / PAGE_SIZE].fill(1);
+        }
+        Ok(())
     }
 
-    /// Like [`Self::iterate_populated_pages`], without the evicted pages of zeros.
+    /// Returns the runs of registered pages in `addresses` that are not known to hold zeros.
     pub fn iterate_data_pages(&self, addresses: Range<usize>) -> impl Iterator<Item = Range<usize>> {
         self.iterate_runs(addresses, |state| is_populated(state) && !state.is_unmapped_zeros())
     }

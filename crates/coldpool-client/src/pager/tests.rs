@@ -229,3 +229,15 @@ fn resumed_fault_gets_the_freed_memory_or_keeps_its_spill_deadline() {
     assert!(pager.begin_next_fault().is_none());
     assert_eq!(pager.spill.get_next_deadline(start_time), deadline);
 }
+
+#[test]
+fn restore_protects_both_parts_of_a_split_region_until_it_ends() {
+    let (shared, mapping) = create_shared(2);
+    let parts = [mapping.get_addresses().start, mapping.get_addresses().start + CHUNK_SIZE];
+    let get_counts = || parts.map(|part| shared.pager.lock().table.get_region(part).unwrap().restore_count);
+    let guard = crate::restorer::RestoreGuard::new(&shared, parts[1]);
+    shared.pager.lock().split_region(parts[1]).unwrap();
+    assert_eq!(get_counts(), [1, 1]);
+    drop(guard);
+    assert_eq!(get_counts(), [0, 0]);
+}

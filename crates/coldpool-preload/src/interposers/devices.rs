@@ -10,8 +10,8 @@ use coldpool_linux::kernel::get_kernel;
 use coldpool_linux::kvm::offers_nested_virtualization;
 use linux_raw_sys::general::{uffdio_move, uffdio_range};
 use linux_raw_sys::ioctl::{
-    UFFDIO_REGISTER, UFFDIO_UNREGISTER, VFIO_IOMMU_MAP_DMA, VFIO_SET_IOMMU, VHOST_SET_OWNER,
-    VHOST_VDPA_GET_DEVICE_ID,
+    UFFDIO_REGISTER, UFFDIO_UNREGISTER, VFIO_IOMMU_MAP_DMA, VFIO_SET_IOMMU, VHOST_SCSI_SET_ENDPOINT,
+    VHOST_SET_OWNER, VHOST_VDPA_GET_DEVICE_ID,
 };
 use rustix::io::Errno;
 use rustix::ioctl::{Opcode, opcode};
@@ -53,7 +53,7 @@ fn is_vdpa_device(descriptor: c_int) -> bool {
 
 #[unsafe(no_mangle)]
 #[expect(clippy::cast_possible_truncation, reason = "requests have 32 bits, and addresses fit a usize")]
-unsafe extern "C" fn ioctl(descriptor: c_int, request: c_ulong, argument: *mut c_void) -> c_int {
+pub(super) unsafe extern "C" fn ioctl(descriptor: c_int, request: c_ulong, argument: *mut c_void) -> c_int {
     let call = forward_call!(SYS_ioctl, descriptor, request.cast_signed(), argument);
     // A device can be given any RAM at any time, also through `write`.
     let pin_memory = |interface, shortage| {
@@ -85,6 +85,8 @@ unsafe extern "C" fn ioctl(descriptor: c_int, request: c_ulong, argument: *mut c
         IOMMU_IOAS_ALLOC => pin_memory("iommufd", Shortage::Fail),
         IOMMU_IOAS_MAP => pin_memory("iommufd", Shortage::Overdraw),
         VHOST_SET_OWNER if is_vdpa_device(descriptor) => pin_memory("vDPA", Shortage::Fail),
+        // The client recognizes this device only by the usual name of its node.
+        VHOST_SCSI_SET_ENDPOINT => pin_memory("vhost-scsi", Shortage::Overdraw),
         VDUSE_IOTLB_REG_UMEM => pin_memory("VDUSE", Shortage::Fail),
         KVM_MEMORY_ENCRYPT_REG_REGION => pin_memory("SEV", Shortage::Overdraw),
         KVM_RUN => {

@@ -13,7 +13,7 @@ use crate::process_state::{advise_range, inspect_attachment};
 use crate::range_filter::ADVISED_FILTER;
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn madvise(address: *mut c_void, length: usize, advice: c_int) -> c_int {
+pub(super) unsafe extern "C" fn madvise(address: *mut c_void, length: usize, advice: c_int) -> c_int {
     let call = forward_call!(SYS_madvise, address, length, advice);
     let pages = get_pages(address, length);
     let apply_advice = |advice| {
@@ -85,7 +85,7 @@ fn free_pages(attachment: &Attachment, pages: &Range<usize>) -> CallResult {
 macro_rules! interpose_mapping_change {
     ($($name:ident($($argument:ident: $type:ty),*) => $number:ident;)*) => {$(
         #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name(address: *const c_void, length: usize $(, $argument: $type)*) -> c_int {
+        pub(super) unsafe extern "C" fn $name(address: *const c_void, length: usize $(, $argument: $type)*) -> c_int {
             let call = forward_call!($number, address, length $(, $argument)*);
             return_integer(change_mappings(get_pages(address, length), Shortage::Fail, call))
         }
@@ -102,11 +102,11 @@ interpose_mapping_change! {
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn mlockall(flags: c_int) -> c_int {
+pub(super) unsafe extern "C" fn mlockall(flags: c_int) -> c_int {
     return_integer(change_mappings(0..usize::MAX, Shortage::Fail, forward_call!(SYS_mlockall, flags)))
 }
 
 #[unsafe(no_mangle)]
-unsafe extern "C" fn munlockall() -> c_int {
+pub(super) unsafe extern "C" fn munlockall() -> c_int {
     return_integer(change_mappings(0..usize::MAX, Shortage::Fail, forward_call!(SYS_munlockall)))
 }

@@ -8,7 +8,7 @@
 macro_rules! forward_call {
     ($number:ident $(, $argument:expr)*) => {
         // SAFETY: the program asked for this call with these arguments.
-        || match unsafe { libc::syscall(libc::$number $(, $argument as libc::c_long)*) } {
+        || match unsafe { super::get_next_syscall()(libc::$number $(, $argument as libc::c_long)*) } {
             -1 => Err(rustix::io::Errno::from_raw_os_error(super::get_errno())),
             result => Ok(result),
         }
@@ -28,10 +28,12 @@ macro_rules! get_next_function {
 mod descriptors;
 mod devices;
 mod exec;
+mod futexes;
 mod heap;
 mod mappings;
 mod processes;
 mod residency;
+mod system_calls;
 mod unmapping;
 
 use std::ffi::{c_int, c_long, c_void};
@@ -42,6 +44,7 @@ use std::sync::atomic::{AtomicPtr, Ordering};
 use rustix::io::Errno;
 use rustix::param::page_size;
 
+pub use self::system_calls::get_next_syscall;
 use crate::attachment::{Attachment, Shortage};
 use crate::process_state::{inspect_attachment, update_attachment};
 use crate::range_filter::ADVISED_FILTER;

@@ -2,7 +2,7 @@
 //! staged or evicted page looks untouched.
 
 use std::ffi::{CStr, c_int, c_void};
-use std::{fs, process};
+use std::{fs, process, slice};
 
 use rustix::io::Errno;
 use rustix::param::page_size;
@@ -22,13 +22,10 @@ pub(super) unsafe extern "C" fn mincore(address: *mut c_void, length: usize, vec
     }
     return_integer(inspect_attachment(|attachment| {
         call()?;
-        for run in
-            attachment.get_client().iter().flat_map(|client| client.iterate_populated_pages(pages.clone()))
-        {
+        if let Some(client) = attachment.get_client() {
             // SAFETY: the kernel has just written one byte of `vector` for each page of `pages`.
-            unsafe {
-                vector.add((run.start - pages.start) / page_size()).write_bytes(1, run.len() / page_size())
-            };
+            let vector = unsafe { slice::from_raw_parts_mut(vector, pages.len() / page_size()) };
+            client.mark_populated_pages(pages.clone(), vector).map_err(|_| Errno::INVAL)?;
         }
         Ok(0)
     }))

@@ -39,6 +39,7 @@ static int run_child(const char *kind) {
     static _Alignas(16) char stack[MIB];
     int status;
     pid_t pid = strcmp(kind, "clone") == 0 ? clone(verify_memory, stack + MIB, SIGCHLD, NULL)
+              : strcmp(kind, "syscall") == 0 ? syscall(SYS_clone, SIGCHLD, NULL, NULL, NULL, NULL)
               : strcmp(kind, "_Fork") == 0 ? _Fork() : fork();
     if (pid == 0 && strcmp(kind, "confined") == 0) _exit(confine_child());
     if (pid == 0) _exit(strcmp(kind, "pooling") == 0 ? pool_in_child() : verify_memory(NULL));

@@ -38,7 +38,7 @@ fn a_vm_and_its_daemon_keep_the_isolation_and_the_settings() -> Result<()> {
 
 #[test]
 fn a_child_that_runs_no_fork_handlers_inherits_evicted_pages() -> Result<()> {
-    for function in ["_Fork", "clone"] {
+    for function in ["_Fork", "clone", "syscall"] {
         let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
         program.execute_all(&format!("run_child {function}"))?;
         pool.wait_for_mebibytes(VM_NAME, 16, 0)?;
@@ -68,7 +68,13 @@ fn children_pool_their_memory_while_the_threads_of_the_parent_wait_for_locks() -
     pool.idle_threshold = "20ms";
     let mut program = Program::spawn(&pool, VM_NAME, &[])?;
     program.execute_all(&format!("{ADVISE}; dontfork 0 16; {ADVISE}"))?;
-    (0..12).try_for_each(|_| program.execute_all("verify_in_threads; run_child pooling"))
+    for _ in 0..12 {
+        // The faults start workers, which then wait on condition variables.
+        pool.wait_for_mebibytes(VM_NAME, 32, 0)?;
+        pool.evict_vm(VM_NAME, 0)?;
+        program.execute_all("verify_in_threads; run_child pooling")?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -10,6 +10,7 @@ const VFIO_IOMMU_MAP_DMA: u32 = 0x3b71;
 const IOMMU_IOAS_ALLOC: u32 = 0x3b81;
 const IOMMU_IOAS_MAP: u32 = 0x3b85;
 const VHOST_SET_OWNER: u32 = 0xaf01;
+const VHOST_SCSI_SET_ENDPOINT: u32 = 0x40e8_af40;
 
 #[test]
 fn af_xdp_pins_evicted_and_untouched_pages() -> Result<()> {
@@ -30,6 +31,7 @@ fn a_dma_device_keeps_present_and_later_ram_unpooled_until_it_is_closed() -> Res
         (IOMMU_IOAS_ALLOC, "iommufd"),
         (IOMMU_IOAS_MAP, "iommufd"),
         (VHOST_SET_OWNER, "vDPA"),
+        (VHOST_SCSI_SET_ENDPOINT, "vhost-scsi"),
     ] {
         let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
         program.execute_all(&format!("open_device; emulate_device; control_device {request}"))?;

@@ -1,6 +1,5 @@
 /* The commands of program.c that pin, replace or inspect pages. */
 
-#include <dlfcn.h>
 #include <linux/io_uring.h>
 #include <sys/shm.h>
 
@@ -37,13 +36,19 @@ static int replace_memory(const char *function) {
         int id = shmget(IPC_PRIVATE, size, 0600), is_attached = shmat(id, memory, SHM_REMAP) == memory;
         CHECK(shmctl(id, IPC_RMID, NULL) == 0 && is_attached && shmdt(memory) == 0);
     } else if (strcmp(function, "unseen") == 0) {
-        int (*unmap)(void *, size_t) = dlsym(dlopen("libc.so.6", RTLD_NOW), "munmap");
-        CHECK(unmap(memory, size) == 0);
+        CHECK(call_kernel(SYS_munmap, memory, size) == 0);
+    } else if (strcmp(function, "syscall") == 0) {
+        CHECK(syscall(SYS_munmap, memory, size) == 0);
     } else {
         CHECK(sbrk(0) == memory + size);
         CHECK(strcmp(function, "brk") == 0 ? brk(memory) == 0 : sbrk(-size) == memory + size);
     }
     return mmap(memory, size, READ_WRITE, PRIVATE | MAP_FIXED_NOREPLACE, -1, 0) == memory ? 0 : -1;
+}
+
+static int move_to_arena(long (*call)(long, ...)) {
+    memory = (char *)call(SYS_mremap, memory, size, size, MREMAP_MAYMOVE | MREMAP_FIXED, arena);
+    return memory == arena ? 0 : -1;
 }
 
 /* Checks that exactly the given part of the memory is populated, with mincore or with the pagemap. */

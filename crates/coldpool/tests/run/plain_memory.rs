@@ -15,7 +15,8 @@ fn madv_free_drops_all_pages_but_the_pinned_ones() -> Result<()> {
 
 #[test]
 fn new_memory_at_the_address_of_advised_memory_is_not_evicted() -> Result<()> {
-    for (mapping, function) in [("break", "sbrk"), ("break", "brk"), ("arena", "shmat"), ("arena", "unseen")]
+    for (mapping, function) in
+        [("break", "sbrk"), ("break", "brk"), ("arena", "shmat"), ("arena", "syscall"), ("arena", "unseen")]
     {
         let mut pool = Pool::start(256 * MIB)?;
         let mut program = Program::spawn(&pool, VM_NAME, &[])?;
@@ -29,6 +30,12 @@ fn new_memory_at_the_address_of_advised_memory_is_not_evicted() -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[test]
+fn mremap_through_syscall_carries_evicted_pages() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    program.execute_all("move_to_arena syscall; verify 0 16")
 }
 
 #[test]

@@ -124,6 +124,7 @@ static void survive_sigbus(int number) {
 #include "races.h"
 #include "children.h"
 #include "deadlocks.h"
+#include "futexes.h"
 #include "host_process.h"
 #include "plain_memory.h"
 
@@ -213,6 +214,11 @@ static int execute_command(char *line) {
     COMMAND("map_break", map_break());
     COMMAND("replace_memory", replace_memory(text));
     COMMAND("check_populated", check_populated(start, length, value));
+    COMMAND("move_to_arena", move_to_arena(strcmp(text, "unseen") == 0 ? call_kernel : syscall));
+    COMMAND("increment_futex", increment_futex(start));
+    COMMAND("lock_pi_futex", syscall(SYS_futex, start, FUTEX_LOCK_PI_PRIVATE, 0, NULL));
+    COMMAND("lock_robust_mutex", lock_robust_mutex(start));
+    COMMAND("recover_robust_mutex", recover_robust_mutex(start));
     COMMAND("grow", (memory = mremap(memory, size, 2 * size, MREMAP_MAYMOVE)) == MAP_FAILED ? -1 : 0);
 #ifdef __x86_64__
     COMMAND("copy_with_vcpu", copy_with_vcpu(memory, size, (size_t)value * MIB, offset * MIB, length));

@@ -2,6 +2,7 @@
  * system calls, on a twin that is never advised. Each thread owns a slice of both, so the two must stay equal whatever
  * the interleaving. One more thread makes calls that change no content on any part of the advised memory. */
 
+#include <dlfcn.h>
 #include <pthread.h>
 #include <stdatomic.h>
 
@@ -14,12 +15,19 @@ static char *const arena = (char *)(1UL << 38), *const twin = (char *)(1UL << 38
 static int compares_presence;
 static atomic_int finished_slice_count;
 
+/* The C library's own `syscall`, which the preload library does not see. */
+static long (*call_kernel)(long, ...);
+
+__attribute__((constructor)) static void find_syscall(void) {
+    call_kernel = dlsym(dlopen("libc.so.6", RTLD_NOW), "syscall");
+}
+
 #define CHECK(condition) \
     ((condition) ? (void)0 : (dprintf(2, "races.h:%d: %s failed, errno %d\n", __LINE__, #condition, errno), _exit(1)))
 
 /* Calls the C library's `function` on the arena and its system call on the twin, and compares their success. */
 #define CALL_ON_BOTH(function, offset, ...) \
-    CHECK(((long)function(arena + (offset), __VA_ARGS__) == -1) == (syscall(SYS_##function, twin + (offset), __VA_ARGS__) == -1))
+    CHECK(((long)function(arena + (offset), __VA_ARGS__) == -1) == (call_kernel(SYS_##function, twin + (offset), __VA_ARGS__) == -1))
 
 /* Page index and count of a range within `page_count` pages. Short ranges are the most frequent. */
 static size_t choose_range(unsigned *state, size_t page_count, size_t *length) {
@@ -45,7 +53,7 @@ static void compare_content(size_t offset, size_t length) {
 
 /* Does what postcopy migration does: a userfaultfd of the program must see exactly the twin's missing pages. */
 static void compare_missing_pages(size_t offset, size_t length) {
-    int descriptor = syscall(SYS_userfaultfd, UFFD_USER_MODE_ONLY);
+    int descriptor = call_kernel(SYS_userfaultfd, UFFD_USER_MODE_ONLY);
     struct uffdio_api api = {.api = UFFD_API};
     struct uffdio_register requests[] = {
         {{(uintptr_t)arena + offset, length}, UFFDIO_REGISTER_MODE_MISSING, 0},
@@ -78,7 +86,7 @@ static void move_page(size_t source, size_t destination) {
     int flags = MREMAP_MAYMOVE | MREMAP_FIXED;
     if (source == destination) return;
     CHECK(mremap(arena + source, PAGE, PAGE, flags, arena + destination) != MAP_FAILED);
-    CHECK(syscall(SYS_mremap, twin + source, (size_t)PAGE, (size_t)PAGE, flags, twin + destination) != -1);
+    CHECK(call_kernel(SYS_mremap, twin + source, (size_t)PAGE, (size_t)PAGE, flags, twin + destination) != -1);
     map_both(source, PAGE);
 }
 
@@ -91,9 +99,9 @@ static void run_step(unsigned *state, size_t slice_offset) {
     case 7 ... 8:
         /* Every second page, as at the start of postcopy. Some discards bypass the C library. */
         for (size_t end = offset + length; offset < end; offset += 2 * PAGE) {
-            if (length / PAGE % 2) syscall(SYS_madvise, arena + offset, (size_t)PAGE, MADV_DONTNEED);
+            if (length / PAGE % 2) call_kernel(SYS_madvise, arena + offset, (size_t)PAGE, MADV_DONTNEED);
             else madvise(arena + offset, PAGE, MADV_DONTNEED);
-            syscall(SYS_madvise, twin + offset, (size_t)PAGE, MADV_DONTNEED);
+            call_kernel(SYS_madvise, twin + offset, (size_t)PAGE, MADV_DONTNEED);
         }
         return;
     case 9:

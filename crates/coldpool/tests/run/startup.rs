@@ -1,8 +1,13 @@
 //! A VM starts only if all of its memory backends fit.
 
 use std::process::Stdio;
+use std::time::Duration;
+use std::{fs, thread};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use coldpool_linux::socket::PacketListener;
+use coldpool_protocol::{Capabilities, Channel, ClientId, RefusalReason, ServiceMessage};
+use coldpool_segment::DomainId;
 use coldpool_sim::wait_until;
 
 use crate::pool::{MIB, Pool, TIMEOUT};
@@ -45,5 +50,41 @@ fn a_refusal_ends_a_vm_only_until_its_memory_has_held_data() -> Result<()> {
             assert_eq!(program.process.wait_for_exit()?.code(), Some(75));
         }
     }
+    Ok(())
+}
+
+#[test]
+fn a_vm_waits_for_more_than_2_s_for_a_service_that_announces_its_verdict() -> Result<()> {
+    let mut pool = Pool::start(96 * MIB)?;
+    pool.service.kill();
+    let socket_path = pool.service.get_socket_path("test");
+    fs::remove_file(&socket_path)?;
+    let (listener, mut socket) = (PacketListener::bind(&socket_path)?, None);
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    let vm_thread = thread::spawn(move || {
+        assert!(program.execute_all(ADD_BACKEND).is_err(), "the VM started");
+        program.process.wait_for_exit()
+    });
+    wait_until(TIMEOUT, "the VM to connect", || {
+        socket = listener.accept().ok();
+        Ok(socket.is_some())
+    })?;
+    let mut channel = Channel::new(socket.context("no connection")?);
+    let response = ServiceMessage::HandshakeResponse {
+        client_id: ClientId(1),
+        domain_id: DomainId(1),
+        capabilities: Capabilities::EXTENDED_CONTROL.union(Capabilities::ADMISSION_PROGRESS),
+        is_isolated: false,
+        spill_policy: None,
+    };
+    channel.enqueue(&response, vec![tempfile::tempfile()?.into()]);
+    for _ in 0..60 {
+        channel.enqueue(&ServiceMessage::AdmissionPending, Vec::new());
+        channel.flush()?;
+        thread::sleep(Duration::from_millis(50));
+    }
+    channel.enqueue(&ServiceMessage::AdmissionRefused(RefusalReason::Budget.with_detail("full")), Vec::new());
+    channel.flush()?;
+    assert_eq!(vm_thread.join().unwrap()?.code(), Some(75));
     Ok(())
 }

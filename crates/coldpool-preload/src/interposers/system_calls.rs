@@ -1,0 +1,71 @@
+//! The C library's `syscall`, through which a program can make the same calls as with the functions of their names.
+
+use std::ffi::{c_int, c_long};
+
+use super::devices::ioctl;
+use super::futexes::call_futex;
+use super::mappings::{madvise, mlock, mlock2, mlockall, mprotect, munlock, munlockall, pkey_mprotect};
+use super::processes::fork_process;
+use super::unmapping::{mmap, mremap, munmap, shmat, shmdt};
+
+type Syscall = unsafe extern "C" fn(c_long, ...) -> c_long;
+
+/// The first call takes the loader's lock, so the library's constructor makes it.
+pub fn get_next_syscall() -> Syscall {
+    // SAFETY: the symbol has this signature.
+    unsafe { get_next_function!(syscall: Syscall) }
+}
+
+/// Returns the `clone` flags of a system call that creates a process or a thread.
+///
+/// # Safety
+/// `argument` is valid as the first argument of system call `number`.
+#[expect(clippy::cast_possible_truncation, reason = "the flags of interest are in the lower half")]
+unsafe fn get_clone_flags(number: c_long, argument: c_long) -> Option<c_int> {
+    match number {
+        #[cfg(target_arch = "x86_64")]
+        libc::SYS_fork => Some(0),
+        libc::SYS_clone => Some(argument as c_int),
+        // SAFETY: a `clone_args` starts with the flags.
+        libc::SYS_clone3 => unsafe { (argument as *const u64).as_ref() }.map(|flags| *flags as c_int),
+        _ => None,
+    }
+}
+
+#[unsafe(no_mangle)]
+#[expect(clippy::cast_possible_truncation, reason = "the kernel truncates the arguments too")]
+unsafe extern "C" fn syscall(
+    number: c_long,
+    first: c_long,
+    second: c_long,
+    third: c_long,
+    fourth: c_long,
+    fifth: c_long,
+    sixth: c_long,
+) -> c_long {
+    // SAFETY: the program asked for this call, and each function has the contract of its system call.
+    unsafe {
+        let call = || get_next_syscall()(number, first, second, third, fourth, fifth, sixth);
+        match number {
+            libc::SYS_futex => call_futex(second as _, sixth as _, [first as _, fifth as _], call),
+            libc::SYS_ioctl => ioctl(first as _, second as _, third as _).into(),
+            libc::SYS_madvise => madvise(first as _, second as _, third as _).into(),
+            libc::SYS_mlock => mlock(first as _, second as _).into(),
+            libc::SYS_mlock2 => mlock2(first as _, second as _, third as _).into(),
+            libc::SYS_mlockall => mlockall(first as _).into(),
+            libc::SYS_mmap => mmap(first as _, second as _, third as _, fourth as _, fifth as _, sixth) as _,
+            libc::SYS_mprotect => mprotect(first as _, second as _, third as _).into(),
+            libc::SYS_mremap => mremap(first as _, second as _, third as _, fourth as _, fifth as _) as _,
+            libc::SYS_munlock => munlock(first as _, second as _).into(),
+            libc::SYS_munlockall => munlockall().into(),
+            libc::SYS_munmap => munmap(first as _, second as _).into(),
+            libc::SYS_pkey_mprotect => pkey_mprotect(first as _, second as _, third as _, fourth as _).into(),
+            libc::SYS_shmat => shmat(first as _, second as _, third as _) as _,
+            libc::SYS_shmdt => shmdt(first as _).into(),
+            _ => match get_clone_flags(number, first) {
+                Some(flags) if flags & libc::CLONE_VM == 0 => fork_process(flags, || call() as _).into(),
+                _ => call(),
+            },
+        }
+    }
+}
