@@ -134,15 +134,19 @@ pub unsafe fn advise(addresses: Range<usize>, advice: Advice) -> io::Result<()> 
     }
 }
 
+/// An OR with 0: the futex operation of [`unshare_page`], which the preload library lets fail.
+pub const UNSHARE_OPERATION: i32 = libc::FUTEX_OP_OR << 28;
+
 /// Causes a write fault on the page at `address`, which ends its sharing with a forked child.
 ///
 /// Unlike `MADV_POPULATE_WRITE`, this fails at a missing page of a registered range instead of waiting for the
 /// userfaultfd to fill it: the kernel does not let a futex operation wait there.
 pub fn unshare_page(address: usize) {
-    let operation = libc::FUTEX_OP(libc::FUTEX_OP_OR, 0, libc::FUTEX_OP_CMP_EQ, 0);
     let (command, unused_word) = (libc::FUTEX_WAKE_OP | libc::FUTEX_PRIVATE_FLAG, 0_u32);
     // SAFETY: an atomic OR with 0 does not change the content of memory, and futex waiters allow spurious wake-ups.
-    unsafe { libc::syscall(libc::SYS_futex, &raw const unused_word, command, 0, 0, address, operation) };
+    unsafe {
+        libc::syscall(libc::SYS_futex, &raw const unused_word, command, 0, 0, address, UNSHARE_OPERATION)
+    };
 }
 
 /// Asks for huge pages wherever whole ones fit into `elements`. A kernel without them ignores that.

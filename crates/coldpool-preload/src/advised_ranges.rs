@@ -18,8 +18,9 @@ pub enum State {
     Pending { due_time: Instant, reason: Option<String> },
     /// Only a change to the mapping can make the range poolable.
     Unsupported { reason: String },
-    /// The program's own userfaultfd has the range. No call reports that it is closed, so that is checked at `due_time`.
-    Yielded { due_time: Instant },
+    /// The program's own userfaultfd has the range. No call reports that it is closed, so that is checked at `due_time`,
+    /// after a `delay` that doubles each time.
+    Yielded { due_time: Instant, delay: Duration },
     /// The program advised `MADV_UNMERGEABLE`.
     OptedOut,
 }
@@ -38,7 +39,7 @@ impl State {
     }
 
     pub fn new_yielded(delay: Duration) -> Self {
-        Self::Yielded { due_time: Instant::now() + delay }
+        Self::Yielded { due_time: Instant::now() + delay, delay }
     }
 
     /// Whether the client has the range, or has been offered it.
@@ -154,7 +155,7 @@ impl AdvisedRanges {
 impl AdvisedRange {
     pub fn get_due_time(&self) -> Option<Instant> {
         match self.state {
-            State::Pending { due_time, .. } | State::Yielded { due_time } => Some(due_time),
+            State::Pending { due_time, .. } | State::Yielded { due_time, .. } => Some(due_time),
             _ => None,
         }
     }

@@ -307,7 +307,9 @@ impl Attachment {
     /// Returns the next yielded range that is due for a check, and schedules the check after it.
     pub fn begin_recheck(&mut self) -> Option<(Option<Arc<Connection>>, Range<usize>)> {
         let index = self.find_due_range(|state| matches!(state, State::Yielded { .. }))?;
-        self.ranges.0[index].state = State::new_yielded(REFUSED_RETRY_DELAY);
+        if let State::Yielded { delay, .. } = self.ranges.0[index].state {
+            self.ranges.0[index].state = State::new_yielded(REFUSED_RETRY_DELAY.min(2 * delay));
+        }
         Some((self.connection.clone(), self.ranges.0[index].addresses.clone()))
     }
 

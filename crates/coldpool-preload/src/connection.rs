@@ -10,7 +10,7 @@ use coldpool_linux::memory_map::{MemoryMapFile, UnsupportedMapping};
 use coldpool_linux::private_descriptors::reserve_standard_streams;
 use coldpool_protocol::EvictionMode;
 
-use crate::advised_ranges::State;
+use crate::advised_ranges::{CHANGE_DELAY, State};
 use crate::launch_options::get_launch_options;
 
 const DISCONNECTED_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -93,7 +93,7 @@ impl Connection {
         let end = match inspection {
             Ok((end, Ok(_))) => end,
             Ok((end, Err(UnsupportedMapping::Userfaultfd))) => {
-                return create_outcome(end, State::new_yielded(REFUSED_RETRY_DELAY));
+                return create_outcome(end, State::new_yielded(CHANGE_DELAY));
             }
             Ok((end, Err(cause))) => {
                 return create_outcome(end, State::Unsupported { reason: cause.to_string() });

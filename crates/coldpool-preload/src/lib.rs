@@ -23,6 +23,10 @@ use coldpool_client::print_error as print_warning;
 
 const ALL_ADDRESSES: Range<usize> = 0..usize::MAX;
 
+/// No large block may land in a range that the program has unmapped and will map again.
+#[global_allocator]
+static ALLOCATOR: coldpool_linux::mapping::MappingAllocator = coldpool_linux::mapping::MappingAllocator;
+
 #[used]
 #[unsafe(link_section = ".init_array")]
 static CONSTRUCTOR: extern "C" fn() = initialize_library;

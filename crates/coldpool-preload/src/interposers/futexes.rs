@@ -3,6 +3,7 @@
 
 use std::ffi::{c_int, c_long, c_void};
 
+use coldpool_linux::mapping::UNSHARE_OPERATION;
 use libc::{pthread_mutex_t, pthread_mutexattr_t};
 use rustix::io::Errno;
 
@@ -21,12 +22,7 @@ pub(super) fn call_futex(
     /// An eviction can come between the mapping and the call, but another argument can also be the cause.
     const MAX_RETRY_COUNT: usize = 16;
     let words = match command & libc::FUTEX_CMD_MASK {
-        // The client's `unshare_page`, which changes nothing and must not wait.
-        libc::FUTEX_WAKE_OP
-            if operation == libc::FUTEX_OP(libc::FUTEX_OP_OR, 0, libc::FUTEX_OP_CMP_EQ, 0) =>
-        {
-            &[]
-        }
+        libc::FUTEX_WAKE_OP if operation == UNSHARE_OPERATION => &[],
         libc::FUTEX_LOCK_PI | libc::FUTEX_LOCK_PI2 | libc::FUTEX_TRYLOCK_PI | libc::FUTEX_UNLOCK_PI => {
             &words[..1]
         }

@@ -6,6 +6,7 @@ mod deadlocks;
 mod forking;
 mod host_process;
 mod interposition;
+mod kernel_accesses;
 mod kvm;
 mod nested_virtualization;
 mod pinning;

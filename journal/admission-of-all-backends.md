@@ -1,0 +1,34 @@
+# Only the first memory backend was admitted before the start
+
+## Symptom
+
+An independent model tester of QEMU guests started a guest with two NUMA nodes that `capacity` had refused. The host then
+used 980 MiB of a budget of 512.
+
+## Cause
+
+Only the process's first advice could end the VM, and it waited for 1.8 s whatever the service did. A second backend counted
+as a hotplug, and so did RAM whose admission needed a slow reclaim.
+
+## Fix
+
+Ending a running guest is worse than exceeding the budget, so the library needs evidence that the guest has not run. A
+refusal now ends the VM for as long as all advised memory is untouched or holds only zeros, none has been unmapped, and no
+vCPU has entered KVM. The memory is examined only after a refusal or a slow answer, the smallest range first, so that a
+running guest's firmware ends the search.
+
+These were considered and rejected. Parsing QEMU's `-m` miscounts with `merge=off` and serves no other VMM. `KVM_RUN` alone
+misses TCG. A time limit fails with preallocation, and so does asking only whether pages were touched.
+
+A starting VM waits for as long as the service sends something every 1.8 s. The service repeats `AdmissionPending` until its
+verdict.
+
+## Cost
+
+One message and one capability. A start can take as long as the reclaim that funds it. A guest is also refused if only its
+video RAM or a ROM does not fit. Preallocated memory that cannot be pooled counts as data, so RAM that is advised after it is
+still treated as a hotplug.
+
+## Tests
+
+The three tests of `tests/run/startup.rs` fail on c2a0c93.

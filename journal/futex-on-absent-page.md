@@ -1,0 +1,31 @@
+# The kernel could not write to a futex on an absent page
+
+## Symptom
+
+An independent model tester of `coldpool run` found that `FUTEX_LOCK_PI` and `FUTEX_WAKE_OP` gave `EFAULT` on an evicted or
+untouched page, and that a robust mutex on an evicted page stayed locked after its owner's exit.
+
+## Cause
+
+In the kernel's futex code, `fault_in_user_writeable` calls `fixup_user_fault` without allowing a retry. `handle_userfault`
+returns `VM_FAULT_SIGBUS` for a fault without `FAULT_FLAG_ALLOW_RETRY`, and for any fault of a task with `PF_EXITING`, which
+covers the robust list. It queues no event in either case, so no handler can help.
+
+## Fix
+
+Under `run`, a futex call through `syscall` that fails this way is repeated after the page is mapped. The C library makes the
+calls for a mutex internally, so `pthread_mutex_init` takes the page of a robust or priority-inheritance mutex out of the
+pool.
+
+That leaves mutexes that were initialized before the advice, and programs on the C or Rust API. A guest's own futexes never
+reach the host's kernel.
+
+## Cost
+
+The address of such a mutex is never pooled again.
+
+## Tests
+
+`futex_calls_write_to_evicted_and_untouched_pages` and `a_robust_mutex_is_released_when_its_owner_exits_after_an_eviction` in
+`tests/run/kernel_accesses.rs` fail on c2a0c93. `known_issue_a_robust_mutex_that_precedes_the_advice_stays_locked` and
+`known_issue_a_futex_call_cannot_write_to_an_evicted_page` show what remains.
