@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 #[serde(default)]
 pub struct HostStatus {
     pub version: String,
+    /// Random, and different for each start of the service.
+    pub instance_id: u32,
     pub eviction_mode: EvictionMode,
     pub budget_bytes: usize,
     /// Allowances, segments, service memory and reserves: what the budget is checked against. Unused budget is
@@ -132,6 +134,8 @@ pub struct VmStatus {
 pub struct Usage {
     /// Connected clients.
     pub client_count: usize,
+    /// Clients that have not reported to this service. Their statistics are unknown, and count as zero.
+    pub unreported_client_count: usize,
     /// RAM in use: guest pages, the clients' overhead, unpooled memory and segments.
     pub used_bytes: usize,
     /// RAM of segments.

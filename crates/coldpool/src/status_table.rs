@@ -49,6 +49,13 @@ pub struct Baseline {
 }
 
 impl Baseline {
+    /// Returns `None` if a client's first report has since added the counts of its whole life.
+    fn get_comparable_usage(&self, scope: &Scope, current: &Usage) -> Option<&Usage> {
+        self.usages
+            .get(scope)
+            .filter(|usage| usage.unreported_client_count <= current.unreported_client_count)
+    }
+
     pub fn new(status: &HostStatus, age: Duration) -> Self {
         let mut usages = HashMap::from([(Scope::Host, status.usage.clone())]);
         for domain in &status.domains {
@@ -140,7 +147,7 @@ impl<'a> StatusTable<'a> {
 
     fn add_row(&mut self, scope: Scope, usage: &Usage, notes: Vec<Option<String>>) {
         let statistics = &usage.statistics;
-        let (fault_figure, latency) = self.measure_faults(&scope, statistics);
+        let (fault_figure, latency) = self.measure_faults(&scope, usage);
         let format_quantile =
             |quantile| latency.get_quantile(quantile).map_or("-".to_owned(), |bound| format!("{bound:.0?}"));
         let sign = if usage.get_saved_bytes() < 0 { "-" } else { "" };
@@ -175,10 +182,11 @@ impl<'a> StatusTable<'a> {
     }
 
     /// Returns the count or rate of refaults, unless the baseline lacks `scope`, and their latencies.
-    fn measure_faults(&self, scope: &Scope, current: &ClientStatistics) -> (Option<i128>, LatencyHistogram) {
+    fn measure_faults(&self, scope: &Scope, usage: &Usage) -> (Option<i128>, LatencyHistogram) {
+        let current = &usage.statistics;
         let mut latency = current.refault_latency.clone();
         let Some(baseline) = self.baseline else { return (Some(current.refault_count.into()), latency) };
-        let Some(earlier) = baseline.usages.get(scope).map(|usage| &usage.statistics) else {
+        let Some(earlier) = baseline.get_comparable_usage(scope, usage).map(|usage| &usage.statistics) else {
             return (None, LatencyHistogram::default());
         };
         // The counters of a domain and of the host can fall when the service restarts.
@@ -198,7 +206,7 @@ impl<'a> StatusTable<'a> {
         let Some(baseline) = self.baseline else {
             return format!("{:.2}s", get_stall_time(usage).as_secs_f64());
         };
-        baseline.usages.get(scope).map_or("-".to_owned(), |earlier| {
+        baseline.get_comparable_usage(scope, usage).map_or("-".to_owned(), |earlier| {
             let stall_time = get_stall_time(usage).saturating_sub(get_stall_time(earlier));
             format!("{:.1}%", 100.0 * stall_time.div_duration_f64(baseline.age.max(Duration::from_millis(1))))
         })

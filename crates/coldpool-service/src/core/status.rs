@@ -52,6 +52,7 @@ impl StatusBuilder {
 
 fn add_usage(total: &mut Usage, usage: &Usage) {
     total.client_count += usage.client_count;
+    total.unreported_client_count += usage.unreported_client_count;
     total.used_bytes += usage.used_bytes;
     total.object_bytes += usage.object_bytes;
     total.unreported_object_bytes += usage.unreported_object_bytes;
@@ -92,6 +93,8 @@ impl Core {
             .collect();
         HostStatus {
             version: env!("CARGO_PKG_VERSION").to_owned(),
+            // The runtime sets it.
+            instance_id: 0,
             eviction_mode: context.get_eviction_mode(),
             budget_bytes: context.config.budget_bytes,
             committed_bytes: budget.get_committed_bytes(),
@@ -158,7 +161,7 @@ impl Core {
             name: client.name.clone(),
             pid: client.pid,
             is_connected: session.is_some(),
-            is_isolated: client.scope.is_private(),
+            is_isolated: client.is_isolated,
             policy: extension.policy,
             is_drained: report.is_drained,
             is_command_pending: session
@@ -172,6 +175,7 @@ impl Core {
             command_error: keep_text(&extension.command_error),
             usage: Usage {
                 client_count: session.is_some().into(),
+                unreported_client_count: client.report.is_none().into(),
                 used_bytes: budget.get_used_bytes(key).saturating_sub(owned_bytes)
                     + unpooled_bytes
                     + object_bytes,

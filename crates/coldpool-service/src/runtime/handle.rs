@@ -4,7 +4,7 @@ use std::io::{self, BufReader, Read, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::{Arc, mpsc};
 
-use coldpool_operator::{OPERATOR_TIMEOUT, OperatorRequest, OperatorResponse};
+use coldpool_operator::{HostStatus, OPERATOR_TIMEOUT, OperatorRequest, OperatorResponse};
 use coldpool_protocol::ServiceMessage;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -36,17 +36,18 @@ impl ServiceHandle {
         }
         let is_summary = matches!(request, OperatorRequest::GetSummary);
         let (mut request, mut builder, mut is_complete) = (Some(request), StatusBuilder::default(), false);
+        let mut instance_id = 0;
         while !is_complete {
             let (request, peer) = (request.take(), peer.take());
-            (is_complete, builder) = self.call(move |service| {
+            (is_complete, builder, instance_id) = self.call(move |service| {
                 if peer.is_some_and(|peer| has_hung_up(&peer)) {
                     return Err("the connection is closed".to_owned());
                 }
                 request.map_or(Ok(()), |request| service.execute_request(request))?;
-                Ok((service.core.extend_status(&mut builder), builder))
+                Ok((service.core.extend_status(&mut builder), builder, service.instance_id))
             })?;
         }
-        let mut status = builder.finish();
+        let mut status = HostStatus { instance_id, ..builder.finish() };
         status.domains.iter_mut().filter(|_| is_summary).for_each(|domain| domain.vms.clear());
         Ok(status)
     }

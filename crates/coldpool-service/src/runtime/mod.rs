@@ -146,6 +146,7 @@ impl CheckedConfig {
 pub struct Service {
     core: Core,
     start_time: Instant,
+    instance_id: u32,
     runtime_directory: RuntimeDirectory,
     ledger: Ledger,
     markers: Markers,
@@ -223,6 +224,7 @@ impl Service {
         Ok(Self {
             core: Core::new(setup, inheritance, generate_random()?),
             start_time: Instant::now(),
+            instance_id: generate_random()?,
             runtime_directory,
             ledger,
             markers,

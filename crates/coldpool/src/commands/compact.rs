@@ -19,13 +19,18 @@ pub struct Arguments {
 pub fn execute(Arguments { options }: Arguments) -> anyhow::Result<()> {
     let status = options.service.send_request(&OperatorRequest::Compact)?;
     let size_before = format_bytes(status.usage.object_bytes);
+    let instance_id = status.instance_id;
     let status = options.wait_for_completion("compacting", status, |status| {
+        anyhow::ensure!(
+            status.instance_id == instance_id,
+            "the service restarted during the compaction; repeat the command"
+        );
         Ok(Some(status.compaction.requested_bytes).filter(|byte_count| *byte_count > 0))
     })?;
     writeln!(io::stdout(), "stored {size_before} before, {} now", format_bytes(status.usage.object_bytes))?;
     anyhow::ensure!(
         status.compaction.skipped_bytes == 0,
-        "{} were not compacted: a VM that holds them is paused or disconnected, or the budget has no capacity",
+        "{} were not compacted: a VM that holds them is paused, is disconnected or lost its ledger record, or the budget has no capacity",
         format_bytes(status.compaction.skipped_bytes)
     );
     Ok(())

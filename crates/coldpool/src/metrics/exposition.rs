@@ -124,10 +124,10 @@ impl Collector for StatusCollector {
         // Histograms and refusals per VM would more than double the number of series.
         writer.write_definitions("vm", VM_METRICS, &vms)?;
         let usages: Vec<_> = vms.iter().map(|(labels, vm)| (labels.clone(), &vm.usage)).collect();
-        writer.write_definitions("vm", USAGE_METRICS, &usages)?;
+        writer.write_vm_usage(USAGE_METRICS, &usages)?;
         if self.is_detailed {
             writer.write_definitions("vm", DETAILED_VM_METRICS, &vms)?;
-            writer.write_definitions("vm", DETAILED_USAGE_METRICS, &usages)?;
+            writer.write_vm_usage(DETAILED_USAGE_METRICS, &usages)?;
         }
         Ok(())
     }
@@ -149,6 +149,23 @@ impl FamilyWriter<'_> {
         });
         self.write_family(&format!("{scope}_refusals"), Counter, "Refused requests.", refusals)?;
         self.write_latencies(&format!("{scope}_refault_latency_seconds"), usages)
+    }
+
+    /// Omits the counters of a VM that has not reported, because a zero would look like a reset.
+    fn write_vm_usage(
+        &mut self,
+        definitions: &[Definition<Usage>],
+        usages: &[(Labels, &Usage)],
+    ) -> fmt::Result {
+        let reported: Vec<_> =
+            usages.iter().filter(|(_, usage)| usage.unreported_client_count == 0).cloned().collect();
+        definitions.chunks(1).try_for_each(|definition| {
+            self.write_definitions(
+                "vm",
+                definition,
+                if matches!(definition[0].1, Counter) { &reported } else { usages },
+            )
+        })
     }
 
     fn write_definitions<T>(

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, Write};
 use std::net::TcpStream;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
 use coldpool_sim::{ServiceProcess, wait_until};
@@ -152,4 +152,30 @@ fn promtool_accepts_the_alerts_and_the_queries_of_the_dashboard() -> Result<()> 
     command.args(["check", "rules", "--lint=none"]).arg(rule_file.path());
     run_command(command.arg(get_packaging_path("monitoring/alerts.yml"))).assert_success();
     Ok(())
+}
+
+#[test]
+fn first_report_after_a_restart_is_no_burst_of_faults() -> Result<()> {
+    let mut service = start_service(&[ENDPOINT_OPTION])?;
+    let mut vm = start_vm(&service, "a", "vm")?;
+    evict_vm(&service, &vm);
+    vm.verify_all()?;
+    vm.pause()?;
+    service.restart()?;
+    let has_counter = |service: &ServiceProcess| {
+        anyhow::Ok(
+            scrape_metrics(service)?.keys().any(|series| series.starts_with("coldpool_vm_refaults_total")),
+        )
+    };
+    assert!(!has_counter(&service)?);
+
+    let option = format!("--runtime-dir={}", service.get_runtime_directory().display());
+    let mut command = service.launcher.spawn_process(["status", "--interval=2s", &option], Stdio::null())?;
+    // Any timing must give the same result, but this one puts the report into the interval.
+    std::thread::sleep(TIMEOUT / 120);
+    vm.resume()?;
+    assert!(command.wait_for_exit()?.success());
+    let table = command.read_log();
+    assert!(table.split_whitespace().all(|cell| !cell.ends_with('%') || cell == "0.0%"), "{table}");
+    wait_until(TIMEOUT, "the counter", || has_counter(&service))
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::{chown, symlink};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use anyhow::{Result, ensure};
 use coldpool_sim::host_memory::list_segment_inodes;
@@ -189,4 +189,40 @@ fn known_issue_vm_of_a_removed_domain_is_not_charged_without_a_runtime_directory
         Ok(())
     };
     expect_failure("the VM is not charged", check_charge())
+}
+
+#[test]
+fn vms_that_share_segments_are_not_shown_as_isolated_without_a_ledger() -> Result<()> {
+    let mut service = start_domain("")?;
+    let mut vms = start_sharing_vms(&mut service)?;
+    service.spec = create_spec(Some("isolate_vms = true"));
+    restart_without(&mut service, &["ledger"])?;
+    service.wait_for_recovery(2, TIMEOUT)?;
+    let count_notes = |service: &ServiceProcess| {
+        run_against(service, &["status"]).assert_success().matches("NOT ISOLATED").count()
+    };
+    assert_eq!(count_notes(&service), 2);
+    vms[0].pause()?;
+    service.restart()?;
+    assert_eq!(count_notes(&service), 2);
+    Ok(())
+}
+
+#[test]
+fn compact_fails_if_a_restart_drops_its_request() -> Result<()> {
+    let mut service = start_domain("")?;
+    let mut vm = start_vm(&service, "a", "vm")?;
+    evict_vm(&service, &vm);
+    // The round waits for the paused VM, and the paused command misses the time without a service.
+    vm.pause()?;
+    let option = format!("--runtime-dir={}", service.get_runtime_directory().display());
+    let mut command = service.launcher.spawn_process(["compact", &option], Stdio::null())?;
+    service.wait_for_status(TIMEOUT, |status| {
+        status.compaction.requested_bytes + status.compaction.skipped_bytes > 0
+    })?;
+    command.pause()?;
+    service.restart()?;
+    command.resume()?;
+    assert_eq!(command.wait_for_exit()?.code(), Some(1), "{}", command.read_log());
+    Ok(())
 }
