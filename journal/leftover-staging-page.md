@@ -4,7 +4,7 @@
 
 In one of six long rounds, an undamaged VM aborted: `UFFDIO_MOVE` into its staging area gave `EEXIST` for a page in the
 `Resident` state. The VM used huge pages on a host with a spill directory, the page was number 20 of its chunk, and 2,000 other
-processes were starting. The kernel had migrated no page. No read had been wrong. The cause is not known.
+processes were starting. The kernel had migrated no page. No read had been wrong. The cause is not known; [a later bug](staging-pages-after-a-split.md) may explain it.
 
 ## Guesses
 

@@ -88,7 +88,10 @@ pub enum PageState {
     Spilled(SpillLocation),
     /// Discarded by the guest, but the kernel may not have dropped it yet. Staging it would let the old
     /// content survive the discard.
-    Discarding,
+    Discarding {
+        /// No discard has covered the page since the present grace period began.
+        is_in_grace_period: bool,
+    },
     /// Could not be restored; an access raises `SIGBUS`.
     Poisoned,
 }
@@ -134,6 +137,10 @@ pub enum Transition {
     },
     /// A discard event was read. The kernel drops a mapped page at some later time.
     Discard,
+    /// The client is about to wait for every `madvise` call in progress.
+    BeginGracePeriod,
+    /// Those calls have returned, so a page that is still mapped was written since, or only freed lazily.
+    EndGracePeriod,
     Poison,
 }
 
@@ -173,12 +180,14 @@ impl PageState {
             (Kept(_), Transition::Forget | Transition::Restore) => Resident,
             (StagedKept(_), Transition::Forget) => Staged,
             (Filled([0, 0, 0, 0]), Transition::MapZeros) => ZeroMapped { was_filled: true },
-            (Unpopulated | Zeroed | Resident | Kept(_) | Discarding, Transition::MapZeros) => {
+            (Unpopulated | Zeroed | Resident | Kept(_) | Discarding { .. }, Transition::MapZeros) => {
                 ZeroMapped { was_filled: false }
             }
             (ZeroMapped { was_filled: true }, Transition::UnmapZeros) => Filled([0; 4]),
             (ZeroMapped { was_filled: false }, Transition::UnmapZeros) => Zeroed,
-            (Resident | Kept(_) | ZeroMapped { .. } | Discarding, Transition::FindAbsent) => Unpopulated,
+            (Resident | Kept(_) | ZeroMapped { .. } | Discarding { .. }, Transition::FindAbsent) => {
+                Unpopulated
+            }
             (Resident | ZeroMapped { .. }, Transition::Stage) => Staged,
             (Staged | StagedKept(_), Transition::Publish(ticket)) => Publishing(ticket),
             (Publishing(current), Transition::Abort(ticket)) if current == ticket => Staged,
@@ -194,8 +203,12 @@ impl PageState {
                 *state.get_segment_location_mut()? = to;
                 state
             }
-            (Resident | Kept(_) | ZeroMapped { .. } | Discarding, Transition::Discard) => Discarding,
+            (Resident | Kept(_) | ZeroMapped { .. } | Discarding { .. }, Transition::Discard) => {
+                Discarding { is_in_grace_period: false }
+            }
             (_, Transition::Discard) => Unpopulated,
+            (Discarding { .. }, Transition::BeginGracePeriod) => Discarding { is_in_grace_period: true },
+            (Discarding { is_in_grace_period: true }, Transition::EndGracePeriod) => Resident,
             (_, Transition::Poison) => Poisoned,
             _ => return None,
         })
@@ -208,7 +221,7 @@ impl PageState {
             | Self::Resident
             | Self::Kept(_)
             | Self::ZeroMapped { .. }
-            | Self::Discarding => FaultAction::InstallZeros,
+            | Self::Discarding { .. } => FaultAction::InstallZeros,
             Self::Staged | Self::StagedKept(_) | Self::Publishing(_) => FaultAction::Unstage,
             Self::Evicted { location, checksum } => FaultAction::Decode { location, checksum },
             Self::Filled(pattern) => FaultAction::InstallPattern(pattern),
@@ -248,7 +261,10 @@ impl PageState {
     /// The page counts against the allowance.
     pub fn is_charged(self) -> bool {
         self.is_staged()
-            || matches!(self, Self::Resident | Self::Kept(_) | Self::ZeroMapped { .. } | Self::Discarding)
+            || matches!(
+                self,
+                Self::Resident | Self::Kept(_) | Self::ZeroMapped { .. } | Self::Discarding { .. }
+            )
     }
 
     pub fn is_zero_mapped(self) -> bool {
@@ -291,7 +307,7 @@ impl PageState {
             Self::Kept(copy) => pack_copy(12, copy),
             Self::StagedKept(copy) => pack_copy(14, copy),
             Self::Spilled(location) => (6, location.slot, location.generation),
-            Self::Discarding => (7, 0, 0),
+            Self::Discarding { is_in_grace_period } => (7, 0, is_in_grace_period.into()),
             Self::Zeroed => (8, 0, 0),
             Self::Poisoned => (9, 0, 0),
             Self::ZeroMapped { was_filled } => (10, 0, was_filled.into()),
@@ -313,7 +329,7 @@ impl PageState {
             4 => Self::Evicted { location, checksum: low },
             5 => Self::Filled(low.to_ne_bytes()),
             6 => Self::Spilled(SpillLocation { slot: middle, generation: low }),
-            7 => Self::Discarding,
+            7 => Self::Discarding { is_in_grace_period: low != 0 },
             8 => Self::Zeroed,
             10 => Self::ZeroMapped { was_filled: low != 0 },
             12 => Self::Kept(StoredCopy::Segment { location, checksum: low }),
@@ -349,7 +365,7 @@ mod tests {
             PageState::Evicted { location, checksum: u32::MAX },
             PageState::Filled([0xff, 0, 1, 0x80]),
             PageState::Spilled(SpillLocation { slot: spill_slot, generation: u32::MAX }),
-            PageState::Discarding,
+            PageState::Discarding { is_in_grace_period: true },
             PageState::Zeroed,
             PageState::Poisoned,
         ] {

@@ -38,7 +38,7 @@ impl PageCounts {
             PageState::StagedKept(_) => [&mut self.staged, &mut self.kept].into_iter().for_each(add),
             PageState::Kept(_) => add(&mut self.kept),
             PageState::ZeroMapped { .. } => add(&mut self.zero_mapped),
-            PageState::Discarding => add(&mut self.discarding),
+            PageState::Discarding { .. } => add(&mut self.discarding),
             PageState::Evicted { .. } => add(&mut self.evicted),
             PageState::Filled(_) => add(&mut self.filled),
             PageState::Spilled(_) => add(&mut self.spilled),

@@ -10,6 +10,7 @@ use coldpool_linux::direct_io::DescriptorDirectory;
 use coldpool_linux::process::generate_random;
 use coldpool_linux::sync::{Condvar, Mutex, MutexGuard};
 use coldpool_linux::thread::Yielder;
+use coldpool_linux::thread_states::ThreadDirectory;
 use coldpool_linux::waker::Waker;
 use coldpool_protocol::EvictionMode;
 
@@ -45,6 +46,8 @@ pub struct Shared {
     pub spill_condition: Condvar,
     /// Lock it before `pager`.
     pub descriptors: Mutex<DescriptorDirectory>,
+    /// `None` if a security policy denies it.
+    pub threads: Option<ThreadDirectory>,
     /// As the service last set it.
     pub eviction_mode: Mutex<EvictionMode>,
     /// Since when the service has sent nothing. `None` while an admission works without it.
@@ -70,6 +73,7 @@ impl Shared {
             readahead_condition: Condvar::new(),
             spill_condition: Condvar::new(),
             descriptors: Mutex::new(open_descriptors()?),
+            threads: ThreadDirectory::open().ok(),
             eviction_mode: Mutex::default(),
             silence_start: Mutex::new(Some(Instant::now())),
             is_connected: AtomicBool::new(false),

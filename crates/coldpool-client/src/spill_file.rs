@@ -32,16 +32,29 @@ pub enum SpillError {
 /// Exists only in this process, for as long as the writer or a slot uses it.
 type Key = Arc<MappedBox<LessSafeKey>>;
 
+/// What many slots have in common.
+struct Storage {
+    key: Key,
+    file: Arc<File>,
+}
+
 #[derive(Clone)]
 struct Slot {
-    key: Key,
+    storage: Arc<Storage>,
     tag: Tag,
 }
 
 const _: () = assert!(size_of::<Option<Slot>>() + size_of::<u32>() == SPILL_SLOT_OVERHEAD);
 
 pub struct SpillFile {
+    /// Takes all writes.
     file: Arc<File>,
+    /// The prefix of `file` that has disk space.
+    pub allocated_bytes: usize,
+    /// A page stays in the file to which it was written, until it returns.
+    replaced_files: Vec<Arc<File>>,
+    /// That of the newest slot in `file`.
+    storage: Option<Arc<Storage>>,
     /// The last entry is in use.
     slots: Vec<Option<Slot>>,
     /// The unused indexes of `slots`, and possibly some beyond its length.
@@ -51,7 +64,25 @@ pub struct SpillFile {
 
 impl SpillFile {
     pub fn new(file: File) -> Self {
-        Self { file: Arc::new(file), slots: Vec::new(), free_slots: BinaryHeap::new(), used_count: 0 }
+        Self {
+            file: Arc::new(file),
+            allocated_bytes: 0,
+            replaced_files: Vec::new(),
+            storage: None,
+            slots: Vec::new(),
+            free_slots: BinaryHeap::new(),
+            used_count: 0,
+        }
+    }
+
+    pub fn replace_file(&mut self, file: File, allocated_bytes: usize) {
+        self.replaced_files.push(std::mem::replace(&mut self.file, Arc::new(file)));
+        (self.allocated_bytes, self.storage) = (allocated_bytes, None);
+    }
+
+    /// Returns the replaced files that no slot and no read uses. Closing them waits for their disks.
+    pub fn take_unused_files(&mut self) -> Vec<Arc<File>> {
+        self.replaced_files.extract_if(.., |file| Arc::strong_count(file) == 1).collect()
     }
 
     pub fn get_file(&self) -> Arc<File> {
@@ -68,8 +99,11 @@ impl SpillFile {
     }
 
     /// Takes the lowest free slot, so that the file can shrink again.
-    fn allocate_slot(&mut self, key: Key) -> u32 {
-        let slot = Some(Slot { key, tag: [0; MAX_TAG_LEN].into() });
+    fn allocate_slot(&mut self, key: &Key) -> u32 {
+        self.storage.take_if(|storage| !Arc::ptr_eq(&storage.key, key));
+        let create_storage = || Arc::new(Storage { key: key.clone(), file: self.file.clone() });
+        let storage = self.storage.get_or_insert_with(create_storage).clone();
+        let slot = Some(Slot { storage, tag: [0; MAX_TAG_LEN].into() });
         self.used_count += 1;
         if let Some(Reverse(index)) = self.free_slots.pop()
             && let Some(entry) = self.slots.get_mut(index as usize)
@@ -98,13 +132,12 @@ impl SpillFile {
     /// `location` must hold the guest page at `address`.
     pub fn plan_read(&self, address: usize, location: SpillLocation) -> SpillRead {
         let slot = self.slots[location.slot as usize].clone().expect("the slot of a spilled page is in use");
-        SpillRead { file: self.file.clone(), address, location, slot }
+        SpillRead { address, location, slot }
     }
 }
 
 /// All that is needed to read one page. If its slot is reused meanwhile, authentication fails.
 pub struct SpillRead {
-    file: Arc<File>,
     address: usize,
     location: SpillLocation,
     slot: Slot,
@@ -117,7 +150,7 @@ impl SpillRead {
 
     /// Reads the ciphertext of this slot and the following ones. `pages` must be page-aligned.
     pub fn read_slots(&self, pages: &mut [Page]) -> io::Result<()> {
-        read_slots(&self.file, self.location, pages)
+        read_slots(&self.slot.storage.file, self.location, pages)
     }
 
     /// `page` must be page-aligned.
@@ -129,7 +162,8 @@ impl SpillRead {
     /// Decrypts `page`, which [`Self::read_slots`] has read.
     pub fn decrypt_page(&self, page: &mut Page) -> Result<(), SpillError> {
         let (nonce, address) = (build_nonce(self.location), Aad::from(self.address.to_le_bytes()));
-        let result = self.slot.key.open_in_place_separate_tag(nonce, address, self.slot.tag, page, 0..);
+        let result =
+            self.slot.storage.key.open_in_place_separate_tag(nonce, address, self.slot.tag, page, 0..);
         result.map(drop).map_err(|_| SpillError::Authentication)
     }
 }
@@ -167,12 +201,17 @@ impl SpillWriter {
     /// Copies `page`, the content of the guest page at `address`, into the batch, and allocates its slot.
     pub fn add_page(&mut self, spill_file: &mut SpillFile, address: usize, page: &Page) {
         let location =
-            SpillLocation { slot: spill_file.allocate_slot(self.key.clone()), generation: self.generation };
+            SpillLocation { slot: spill_file.allocate_slot(&self.key), generation: self.generation };
         self.buffer[self.pages.len()] = *page;
         self.pages.push((address, location, [0; MAX_TAG_LEN].into()));
     }
 
     pub fn write_batch(&mut self, file: &File) -> io::Result<()> {
+        self.write_batch_with(|bytes, offset| file.write_all_at(bytes, offset))
+    }
+
+    /// Encrypts the batch, and calls `write_run` with the bytes and the offset of each run of slots.
+    pub fn write_batch_with(&mut self, write_run: impl Fn(&[u8], u64) -> io::Result<()>) -> io::Result<()> {
         for ((address, location, tag), page) in self.pages.iter_mut().zip(self.buffer.iter_mut()) {
             *tag = self
                 .key
@@ -183,7 +222,7 @@ impl SpillWriter {
         self.pages.chunk_by(|first, second| first.1.slot + 1 == second.1.slot).try_for_each(|run| {
             let run_pages =
                 ciphertext.split_off(..run.len()).expect("the buffer holds one page per location");
-            file.write_all_at(run_pages.as_flattened(), get_offset(run[0].1))
+            write_run(run_pages.as_flattened(), get_offset(run[0].1))
         })
     }
 
@@ -198,9 +237,9 @@ impl SpillWriter {
     }
 
     /// Tests the disk with a write at `offset`, where no slot is in use.
-    pub fn write_test_page(&mut self, file: &File, offset: usize) -> io::Result<()> {
+    pub fn write_test_page(&mut self, file: &File, offset: u64) -> io::Result<()> {
         self.buffer[0].fill(0);
-        file.write_all_at(&self.buffer[0], offset as u64)
+        file.write_all_at(&self.buffer[0], offset)
     }
 }
 

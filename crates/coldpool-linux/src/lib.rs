@@ -21,6 +21,7 @@ pub mod socket;
 pub mod spill_directory;
 pub mod sync;
 pub mod thread;
+pub mod thread_states;
 pub mod userfaultfd;
 pub mod waker;
 

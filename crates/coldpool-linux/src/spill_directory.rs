@@ -1,4 +1,4 @@
-//! Creates spill files, on the file systems where a reservation guarantees that later writes find space.
+//! What spill files need from a file system: a reservation that later writes can rely on, and writes during a freeze.
 
 use std::fs::File;
 use std::io;
@@ -6,8 +6,10 @@ use std::path::Path;
 
 use linux_raw_sys::general as kernel;
 use rustix::fs::{IFlags, Mode, OFlags};
+use rustix::mm::{Advice, MapFlags, MsyncFlags, ProtFlags};
 
 use crate::direct_io::PINNING_FILE_SYSTEMS;
+use crate::mapping::{MappedRange, advise};
 
 #[derive(Debug, thiserror::Error)]
 pub enum SpillDirectoryError {
@@ -16,6 +18,10 @@ pub enum SpillDirectoryError {
     /// Elsewhere `fallocate` may reserve nothing, and the open file would stop its client from evicting.
     #[error("its file system (type {0:#x}) is not ext4, XFS, btrfs or F2FS")]
     UnsupportedFileSystem(u32),
+    #[error(
+        "it is on btrfs, where a balance or a snapshot voids reserved space; use ext4, XFS or F2FS, or set spill_thin"
+    )]
+    UnreliableReservation,
     #[error("cannot create an O_TMPFILE | O_DIRECT file in it: {0}")]
     Io(#[from] io::Error),
 }
@@ -28,6 +34,44 @@ pub fn create_spill_file(directory: &Path) -> Result<File, SpillDirectoryError> 
         kernel::TMPFS_MAGIC | kernel::RAMFS_MAGIC => Err(SpillDirectoryError::InMemory),
         magic if PINNING_FILE_SYSTEMS.contains(&magic) => Ok(open_temporary_file(directory, magic)?),
         magic => Err(SpillDirectoryError::UnsupportedFileSystem(magic)),
+    }
+}
+
+/// Fails if space that is allocated in `directory` can be missing at a later write. Blocks while the disk hangs.
+pub fn check_reservation_support(directory: &Path) -> Result<(), SpillDirectoryError> {
+    match u32::try_from(rustix::fs::statfs(directory).map_err(io::Error::from)?.f_type) {
+        Ok(kernel::BTRFS_SUPER_MAGIC) => Err(SpillDirectoryError::UnreliableReservation),
+        _ => Ok(()),
+    }
+}
+
+/// Writes whole pages within the length of `file` to its disk without `write`, and leaves none in the page cache.
+pub fn write_through_mapping(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    // Writing back a larger block or folio could undo a direct write to a neighbouring page.
+    if rustix::fs::fstatvfs(file)?.f_frsize > rustix::param::page_size() as u64 {
+        return Err(io::ErrorKind::Unsupported.into());
+    }
+    let start = usize::try_from(offset).map_err(io::Error::other)?;
+    let protection = ProtFlags::READ | ProtFlags::WRITE;
+    let mapping = MappedRange::map_file(file, start..start + bytes.len(), protection, MapFlags::SHARED)?;
+    let source = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
+    let destination = libc::iovec { iov_base: mapping.as_ptr().cast(), iov_len: bytes.len() };
+    // SAFETY: the calls read `bytes` and write only `mapping`, into which no reference points.
+    unsafe {
+        // Without readahead, each folio is one page.
+        advise(mapping.get_addresses(), Advice::Random)?;
+        // Where a store would raise `SIGBUS`, the kernel's copy is short.
+        let length =
+            libc::process_vm_writev(libc::gettid(), &raw const source, 1, &raw const destination, 1, 0);
+        let result = rustix::mm::msync(destination.iov_base, bytes.len(), MsyncFlags::SYNC);
+        drop(mapping);
+        rustix::fs::fadvise(
+            file,
+            offset,
+            (bytes.len() as u64).try_into().ok(),
+            rustix::fs::Advice::DontNeed,
+        )?;
+        if length.cast_unsigned() == bytes.len() { Ok(result?) } else { Err(io::ErrorKind::WriteZero.into()) }
     }
 }
 

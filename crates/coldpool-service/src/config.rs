@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use coldpool_linux::spill_directory::{SpillDirectoryError, create_spill_file};
+use coldpool_linux::spill_directory::{SpillDirectoryError, check_reservation_support, create_spill_file};
 use coldpool_protocol::{DomainName, EvictionMode};
 use coldpool_segment::{Base, BaseError, MAX_BASES};
 use serde::{Deserialize, Serialize};
@@ -205,7 +205,12 @@ impl SpillConfig {
     }
 
     pub fn check_directory(&self) -> Result<(), ConfigError> {
-        create_spill_file(&self.directory).map(drop).map_err(|cause| self.describe_error(cause))
+        let result = create_spill_file(&self.directory).and_then(|_| self.check_reservation_support());
+        result.map_err(|cause| self.describe_error(cause))
+    }
+
+    pub(crate) fn check_reservation_support(&self) -> Result<(), SpillDirectoryError> {
+        if self.is_thin { Ok(()) } else { check_reservation_support(&self.directory) }
     }
 
     pub(crate) fn describe_error(&self, cause: SpillDirectoryError) -> ConfigError {

@@ -19,7 +19,7 @@ fn list_runs(pager: &Pager, chunk: &Addresses, predicate: impl Fn(PageState) -> 
 }
 
 fn is_populated(state: PageState) -> bool {
-    !matches!(state, PageState::Unpopulated | PageState::Discarding)
+    !matches!(state, PageState::Unpopulated | PageState::Discarding { .. })
 }
 
 impl Client {

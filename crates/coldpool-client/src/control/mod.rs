@@ -6,6 +6,7 @@ mod base_table;
 mod batch;
 mod clean_pages;
 mod connection;
+mod discard_tracker;
 mod eviction_job;
 mod idle_tracker;
 mod inheritance;
@@ -30,6 +31,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use self::admission::Admission;
 use self::clean_pages::CleanPageClock;
+use self::discard_tracker::DiscardTracker;
 use self::eviction_job::{EvictionJob, JobOrigin};
 use self::idle_tracker::IdleTracker;
 pub use self::inheritance::Inheritance;
@@ -98,6 +100,7 @@ pub struct ControlThread {
     spill_supply: SpillSupply,
     idle_tracker: Option<IdleTracker>,
     clean_page_clock: CleanPageClock,
+    discard_tracker: DiscardTracker,
     pressure_reclaim: PressureReclaim,
     publisher: Publisher,
     relocator: Relocator,
@@ -124,6 +127,7 @@ impl ControlThread {
             spill_supply: SpillSupply::new(supervisor),
             idle_tracker: None,
             clean_page_clock: CleanPageClock::default(),
+            discard_tracker: DiscardTracker::default(),
             pressure_reclaim: PressureReclaim::default(),
             publisher: Publisher::default(),
             relocator: Relocator::default(),
@@ -146,6 +150,7 @@ impl ControlThread {
             self.spill_supply.check_spill_space(&self.shared, self.session.get_established_connection());
             self.clean_page_clock
                 .advance(&self.shared, self.idle_tracker.as_ref().map(IdleTracker::get_threshold));
+            self.discard_tracker.advance(&self.shared);
             self.advance_reclaim();
             self.advance_admission();
             self.update_silence_start();
@@ -344,6 +349,7 @@ impl ControlThread {
             self.admission.as_ref().and_then(Admission::get_deadline),
             self.idle_tracker.as_ref().map(IdleTracker::get_next_deadline),
             self.clean_page_clock.get_next_deadline(),
+            self.discard_tracker.get_next_deadline(),
             self.segment_releaser.get_next_deadline(),
             self.pressure_reclaim.get_next_deadline(),
             self.publisher.get_next_deadline(),

@@ -3,37 +3,49 @@
 use std::fs::File;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use coldpool_linux::thread::ObservedThread;
+use coldpool_linux::thread::{ObservedThread, spawn_critical_thread};
 use coldpool_protocol::{ClientMessage, SpillPolicy};
 
 use super::connection::Connection;
 use crate::shared::Shared;
 use crate::spill_file::{SpillFile, SpillWriter};
-use crate::spill_thread::run_spill_thread;
+use crate::spill_thread::{SPILL_THREAD_NAME, get_stall_deadline, run_spill_thread, spill_during_freeze};
 use crate::supervisor::SupervisorRequest;
 
 /// How often an active VM looks for descriptors that the program has opened or closed without telling the client.
 const DIRECT_IO_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How soon a thread is started again that could not start or has ended.
+const THREAD_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct SpillSupply {
     supervisor: Sender<SupervisorRequest>,
     next_check_time: Instant,
     next_deadline: Option<Instant>,
+    /// The spill thread could not start, so no file is requested before then.
+    request_time: Option<Instant>,
+    freeze_thread: Option<JoinHandle<()>>,
 }
 
 impl SpillSupply {
     pub fn new(supervisor: Sender<SupervisorRequest>) -> Self {
-        Self { supervisor, next_check_time: Instant::now(), next_deadline: None }
+        Self {
+            supervisor,
+            next_check_time: Instant::now(),
+            next_deadline: None,
+            request_time: None,
+            freeze_thread: None,
+        }
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
         self.next_deadline
     }
 
-    /// The first file becomes the spill file. The spill thread closes a later one, or replaces a failed one with it.
-    pub fn accept_file(&self, shared: &Arc<Shared>, file: File, policy: SpillPolicy) {
+    /// The first file becomes the spill file. The spill thread closes a later one, or moves to it.
+    pub fn accept_file(&mut self, shared: &Arc<Shared>, file: File, policy: SpillPolicy) {
         let mut pager = shared.pager.lock();
         pager.spill.policy = Some(policy);
         if pager.spill_file.is_some() {
@@ -42,7 +54,7 @@ impl SpillSupply {
         drop(pager);
         let thread_shared = Arc::clone(shared);
         let spawn_thread = |writer| {
-            ObservedThread::spawn("coldpool-spill", move || run_spill_thread(&thread_shared, writer))
+            ObservedThread::spawn(SPILL_THREAD_NAME, move || run_spill_thread(&thread_shared, writer))
         };
         let thread = SpillWriter::new().and_then(spawn_thread);
         let mut pager = shared.pager.lock();
@@ -52,7 +64,10 @@ impl SpillSupply {
                 pager.spill_file = Some(SpillFile::new(file));
                 pager.record_spill_recovery();
             }
-            Err(error) => pager.spill.error = format!("cannot start the spill thread: {error}"),
+            Err(error) => {
+                pager.spill.error = format!("cannot start the spill thread: {error}");
+                self.request_time = Some(Instant::now() + THREAD_RETRY_INTERVAL);
+            }
         }
     }
 
@@ -62,8 +77,14 @@ impl SpillSupply {
         let mut pager = shared.pager.lock();
         pager.check_disk_timeout(now);
         let needs_check = pager.allowance.has_unpinned_io() || !pager.has_full_allowance();
-        let needs_file = pager.needs_spill_file();
+        self.request_time.take_if(|time| *time <= now);
+        let needs_file = pager.needs_spill_file() && self.request_time.is_none();
+        let unused_files = pager.spill_file.as_mut().map_or(Vec::new(), SpillFile::take_unused_files);
         drop(pager);
+        if !unused_files.is_empty() {
+            // Their disk may hang, while the spill thread's works.
+            let _ = spawn_critical_thread("coldpool-close", || drop(unused_files));
+        }
         if needs_check && self.next_check_time <= now {
             self.next_check_time = now + DIRECT_IO_CHECK_INTERVAL;
             let _ = shared.check_direct_io();
@@ -77,16 +98,27 @@ impl SpillSupply {
     }
 
     /// Ends each turn of the event loop, since any of its steps may have given the spill thread a task.
-    pub fn wake_spill_thread(&mut self, shared: &Shared) {
+    pub fn wake_spill_thread(&mut self, shared: &Arc<Shared>) {
         let now = Instant::now();
         let pager = shared.pager.lock();
         let has_task = pager.plan_spill_task(now, shared.is_connected()).is_some();
         let check_time = pager.allowance.has_unpinned_io().then_some(self.next_check_time);
+        let stall_time = get_stall_deadline(&pager);
+        let is_stalled = stall_time.is_some_and(|time| time <= now);
+        let stall_check_time = if is_stalled { Some(now + THREAD_RETRY_INTERVAL) } else { stall_time };
+        let disk_deadline = pager.get_disk_deadline(has_task.then_some(now));
         self.next_deadline =
-            pager.get_disk_deadline(has_task.then_some(now)).into_iter().chain(check_time).min();
+            [disk_deadline, check_time, stall_check_time, self.request_time].into_iter().flatten().min();
         shared.unlock(pager);
         if has_task {
             shared.spill_condition.notify_one();
+        }
+        if is_stalled && self.freeze_thread.as_ref().is_none_or(JoinHandle::is_finished) {
+            let shared = Arc::clone(shared);
+            let spawn_thread = |writer| {
+                spawn_critical_thread("coldpool-freeze", move || spill_during_freeze(&shared, writer))
+            };
+            self.freeze_thread = SpillWriter::new().and_then(spawn_thread).ok();
         }
     }
 }

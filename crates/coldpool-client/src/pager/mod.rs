@@ -30,6 +30,7 @@ use self::faults::FaultQueue;
 pub use self::faults::{FaultTask, FaultWork};
 pub use self::huge_pages::allocate_huge_page;
 use self::memory_limit::MemoryWaiters;
+use self::regions::UnconfirmedDiscard;
 pub use self::restoring::{InstallError, RestoreError, RestorePlan};
 use self::spilling::SpillState;
 pub use self::spilling::{SpillBatch, SpillTask, UNSPILL_BATCH_PAGES};
@@ -64,7 +65,7 @@ pub struct Pager {
     /// The size of a region that is being released beyond the allowance. So many charged bytes do not count.
     pub exempt_bytes: usize,
     /// Ranges outside the regions whose discard was reported, and whose pages the kernel may have yet to drop.
-    unconfirmed_discards: Vec<Addresses>,
+    unconfirmed_discards: Vec<UnconfirmedDiscard>,
     buffer_bytes: usize,
     /// Use at which the client asks for a larger allowance.
     pressure_threshold_bytes: usize,

@@ -10,6 +10,12 @@ use crate::guest_memory::GuestMemory;
 use crate::page_state::{PageState, Transition};
 use crate::page_table::{Chunk, Region};
 
+pub struct UnconfirmedDiscard {
+    addresses: Addresses,
+    /// As for [`PageState::Discarding`].
+    is_in_grace_period: bool,
+}
+
 impl Region {
     /// Whether the `Unpopulated` page at `address` may be mapped although nothing has touched it.
     ///
@@ -40,11 +46,13 @@ impl Pager {
             (chunk.was_populated, chunk.has_seen_discard) = (true, preserves_holes);
             self.apply_to_range(&part, Transition::Install);
         }
-        let is_overlapping = |discard: &mut Addresses| !intersect(discard, &addresses).is_empty();
-        for discard in self.unconfirmed_discards.extract_if(.., is_overlapping).collect::<Vec<_>>() {
+        let is_overlapping =
+            |discard: &mut UnconfirmedDiscard| !intersect(&discard.addresses, &addresses).is_empty();
+        let discards = self.unconfirmed_discards.extract_if(.., is_overlapping);
+        for discard in discards.map(|discard| discard.addresses).collect::<Vec<_>>() {
             self.discard_in_region(&intersect(&discard, &addresses));
-            let outer_parts = [discard.start..addresses.start, addresses.end..discard.end];
-            self.unconfirmed_discards.extend(outer_parts.into_iter().filter(|part| !part.is_empty()));
+            self.discard_outside_regions(discard.start..addresses.start);
+            self.discard_outside_regions(addresses.end..discard.end);
         }
         self.mark_changed();
         Ok(())
@@ -86,9 +94,11 @@ impl Pager {
             self.confirm_discards(chunk.start);
         }
         let mut remaining = addresses.clone();
-        while let Some(run) = self.table.find_run(&remaining, |state| state == PageState::Discarding) {
+        while let Some(run) =
+            self.table.find_run(&remaining, |state| matches!(state, PageState::Discarding { .. }))
+        {
             remaining.start = run.end;
-            self.unconfirmed_discards.push(run);
+            self.discard_outside_regions(run);
         }
         Ok(self.forget_region(addresses))
     }
@@ -115,7 +125,26 @@ impl Pager {
 
     /// For `addresses` whose content is gone, so that no discard in progress has anything left to drop.
     pub fn forget_discards(&mut self, addresses: &Addresses) {
-        self.unconfirmed_discards.retain(|discard| intersect(discard, addresses) != *discard);
+        self.unconfirmed_discards
+            .retain(|discard| intersect(&discard.addresses, addresses) != discard.addresses);
+    }
+
+    pub fn has_unconfirmed_discards(&self) -> bool {
+        self.table.get_counts().discarding > 0 || !self.unconfirmed_discards.is_empty()
+    }
+
+    pub fn begin_grace_period_outside_regions(&mut self) {
+        self.unconfirmed_discards.iter_mut().for_each(|discard| discard.is_in_grace_period = true);
+    }
+
+    pub fn end_grace_period_outside_regions(&mut self) {
+        self.unconfirmed_discards.retain(|discard| !discard.is_in_grace_period);
+    }
+
+    fn discard_outside_regions(&mut self, addresses: Addresses) {
+        if !addresses.is_empty() {
+            self.unconfirmed_discards.push(UnconfirmedDiscard { addresses, is_in_grace_period: false });
+        }
     }
 
     /// A stream must not outlive its region: other regions may divide the same addresses differently.
@@ -138,8 +167,7 @@ impl Pager {
             let region = self.table.find_next_region(remaining.start).map(Region::get_addresses);
             let overlap = intersect(&remaining, &region.unwrap_or(remaining.end..remaining.end));
             // The event was raised before a region was removed.
-            let gap = remaining.start..overlap.start.min(remaining.end);
-            self.unconfirmed_discards.extend((!gap.is_empty()).then_some(gap));
+            self.discard_outside_regions(remaining.start..overlap.start.min(remaining.end));
             self.discard_in_region(&overlap);
             remaining.start = overlap.end;
         }

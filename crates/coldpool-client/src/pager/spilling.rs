@@ -36,7 +36,7 @@ const FIRST_TICKET: u64 = 1 << 59;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SpillTask {
-    /// Close the unused files that the service sent. The last close of a file writes to its disk.
+    /// Close or adopt the files that the service sent. The last close of a file writes to its disk.
     CloseOfferedFiles,
     /// Find out whether a full or failed disk is usable again.
     Retry,
@@ -50,7 +50,7 @@ pub enum SpillTask {
 #[derive(Default)]
 pub struct SpillState {
     pub policy: Option<SpillPolicy>,
-    /// Files that the service sent after the first. One may replace a failed file that holds no page.
+    /// Files that the service sent after the first. The last one may replace it.
     pub offered_files: Vec<File>,
     /// Why the status is `Full` or `Failed`.
     pub error: String,
@@ -140,13 +140,16 @@ pub struct SpillBatch {
 
 impl Pager {
     pub fn plan_spill_task(&self, now: Instant, is_connected: bool) -> Option<SpillTask> {
-        self.spill_file.as_ref()?;
+        let needs_allocation = self.spill_file.as_ref()?.allocated_bytes
+            < self.allowance.get_reserved_spill_bytes()
+            && self.spill.policy.is_some_and(|policy| !policy.is_thin)
+            && self.allowance.get_spill_status() == SpillStatus::Usable;
         let target_bytes = self.allowance.get_spill_target(&self.get_footprint());
         if self.spill.offered_files.len() > usize::from(self.can_replace_spill_file()) {
             Some(SpillTask::CloseOfferedFiles)
         } else if self.spill.disk_retry_time.is_some_and(|time| time <= now) {
             Some(SpillTask::Retry)
-        } else if target_bytes != self.allowance.get_reserved_spill_bytes() {
+        } else if target_bytes != self.allowance.get_reserved_spill_bytes() || needs_allocation {
             Some(SpillTask::Resize)
         } else if self.should_spill(now, is_connected) {
             Some(SpillTask::WriteBatch)
@@ -252,7 +255,6 @@ impl Pager {
 
     fn can_replace_spill_file(&self) -> bool {
         self.allowance.get_spill_status() == SpillStatus::Failed
-            && self.spill_file.as_ref().is_some_and(|spill_file| spill_file.get_used_count() == 0)
     }
 
     pub fn can_spill(&self) -> bool {
@@ -270,8 +272,13 @@ impl Pager {
     }
 
     fn count_free_slots(&self) -> usize {
+        if self.allowance.get_usable_spill_bytes() == 0 { 0 } else { self.count_reserved_free_slots() }
+    }
+
+    /// The free slots, even while the disk counts as failed.
+    pub fn count_reserved_free_slots(&self) -> usize {
         let used_count = self.spill_file.as_ref().map_or(0, SpillFile::get_used_count);
-        (self.allowance.get_usable_spill_bytes() / PAGE_SIZE).saturating_sub(used_count)
+        (self.allowance.get_reserved_spill_bytes() / PAGE_SIZE).saturating_sub(used_count)
     }
 
     /// Stops counting on more disk space, or with `Failed` on any, until a retry succeeds.
@@ -314,7 +321,7 @@ impl Pager {
             return None;
         }
         let states = self.table.get_region(chunk.start)?.iterate_states(&chunk);
-        let page_count = SPILL_BATCH_PAGES.min(self.count_free_slots());
+        let page_count = SPILL_BATCH_PAGES.min(self.count_reserved_free_slots());
         let pages: Vec<_> = states.filter(|(_, state)| state.is_staged()).take(page_count).collect();
         let ticket = Ticket(FIRST_TICKET + self.spill.batch_count);
         self.spill.batch_count += 1;

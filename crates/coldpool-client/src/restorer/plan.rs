@@ -123,7 +123,8 @@ impl Loader {
                         read.read_page(content)
                     } else {
                         *content = self.slots[read.get_slot() - read_slots.start];
-                        read.decrypt_page(content)
+                        // The read may have been in another file than this slot.
+                        read.decrypt_page(content).or_else(|_| read.read_page(content))
                     };
                     result.err().map(LoadError::from)
                 }

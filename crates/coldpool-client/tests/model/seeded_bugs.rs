@@ -60,7 +60,7 @@ impl SeededBug {
             | (Self::CommitStagedPage, Staged, Transition::Commit { location, checksum, .. }) => {
                 Some(Evicted { location, checksum })
             }
-            (Self::StageDiscardingPage, Discarding, Transition::Stage) => Some(Staged),
+            (Self::StageDiscardingPage, Discarding { .. }, Transition::Stage) => Some(Staged),
             (Self::UnchargeBeforeZap, Resident, Transition::Discard) => Some(Unpopulated),
             (Self::KeepStoredPageOnDiscard, _, Transition::Discard) if state.is_stored() => Some(state),
             (Self::RelocateAnyLocation, Evicted { checksum, .. }, Transition::Relocate { to, .. }) => {

@@ -64,6 +64,7 @@ pub type Check<E, F = File> = Result<(SpillDiskStatus, Option<F>), E>;
 
 /// Runs in the helper process.
 pub fn check_directory(config: &SpillConfig, should_create: bool) -> Check<SpillDirectoryError> {
+    config.check_reservation_support()?;
     let file = should_create.then(|| create_spill_file(&config.directory)).transpose()?;
     let disk = rustix::fs::statvfs(&config.directory).map_err(io::Error::from)?;
     let policy = SpillPolicy { free_floor_bytes: config.get_free_floor_bytes()?, is_thin: config.is_thin };

@@ -39,7 +39,7 @@ fn attach_untouched_vm(service: &ServiceProcess, page_count: usize) -> Result<Lo
     )
 }
 
-fn write_and_verify(vm: &LocalVm) -> Result<()> {
+pub fn write_and_verify(vm: &LocalVm) -> Result<()> {
     vm.rewrite_pages(vm.get_all_pages())?;
     vm.verify_all()?;
     Ok(vm.client.discard_region(vm.get_region())?)
@@ -110,19 +110,19 @@ fn start_vm_at_minimum(disk: &DiskRoot) -> Result<(MockService, LocalVm)> {
     Ok((service, vm))
 }
 
-fn receive_report_with(service: &MockService, is_expected: impl Fn(&Report) -> bool) -> Result<()> {
+pub fn receive_report_with(service: &MockService, is_expected: impl Fn(&Report) -> bool) -> Result<()> {
     service.peer.receive_until(|message, _| match message {
         ClientMessage::Report(report) => is_expected(&report).then_some(()),
         _ => None,
     })
 }
 
-fn needs_full_size(report: &Report) -> bool {
+pub fn needs_full_size(report: &Report) -> bool {
     report.needs.minimum_bytes == report.needs.demand_bytes
 }
 
 /// Calls `body` in a child process, with a new disk.
-fn run_with_disk(body: impl FnOnce(&DiskRoot) -> Result<()>) -> Result<()> {
+pub fn run_with_disk(body: impl FnOnce(&DiskRoot) -> Result<()>) -> Result<()> {
     run_if_child(|locator| body(&DiskRoot::open(locator)?));
     let disk = LoopDisk::create("ext4")?;
     spawn_child(&disk.root.get_locator()).assert_success();
@@ -280,27 +280,6 @@ fn idle_vm_reports_its_lower_minimum_once_a_full_disk_has_space_again() -> Resul
         drop(filler);
         receive_report_with(&service, |report| !needs_full_size(report))
     })
-}
-
-#[test]
-fn reservation_on_btrfs_covers_rewrites_on_a_full_disk() -> Result<()> {
-    let disk = LoopDisk::create("btrfs")?;
-    let config = format!(
-        "budget = \"64MiB\"\nspill_dir = {:?}\nspill_free_floor = \"0B\"\n",
-        disk.root.get_spill_directory()
-    );
-    let mut service = ServiceProcess::start(&create_launcher(), ServiceSpec::from_config(&config))?;
-    let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(1, 2 * PAGE_COUNT))?;
-    vm.attach(service.get_socket_path("default"))?;
-    service.kill();
-    let rewrite = Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Random };
-    vm.execute::<()>(&rewrite)?;
-    let _filler = disk.root.fill()?;
-    for start in vm.get_all_pages().chain(vm.get_all_pages()).step_by(4096) {
-        vm.send_command(&Command::Rewrite { pages: start..start + 4096, class: PageClass::Random })?;
-        vm.receive_reply::<()>(TIMEOUT)?;
-    }
-    Ok(())
 }
 
 #[test]

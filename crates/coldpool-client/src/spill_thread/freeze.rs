@@ -1,0 +1,53 @@
+//! Spills while the spill thread waits for a freeze of its file system that waits for this process.
+//!
+//! A freeze stops new `write` calls, waits for those in progress, and only then stops writes through mappings. The
+//! program's `write` from guest memory can need a fault, and that fault a spill, which therefore uses a mapping.
+//! On a file system that is frozen completely, such a write would wait with the mmap lock, so it is the last resort.
+
+use std::fs::File;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use coldpool_linux::spill_directory::write_through_mapping;
+
+use super::{SPILL_THREAD_NAME, write_batch};
+use crate::pager::Pager;
+use crate::shared::Shared;
+use crate::spill_file::SpillWriter;
+
+/// How long a fault first waits for a grant, and for the spill thread's call.
+const STALL_DURATION: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_micros(200);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// When [`spill_during_freeze`] should start, if a fault and a disk call both last until then.
+pub fn get_stall_deadline(pager: &Pager) -> Option<Instant> {
+    Some(pager.spill.call_start_time?.max(pager.get_memory_wait_start()?) + STALL_DURATION)
+}
+
+/// Returns with the spill thread's call, or once it has not been needed for [`STALL_DURATION`].
+pub fn spill_during_freeze(shared: &Shared, mut writer: SpillWriter) {
+    let (call_start_time, mut write_time) = (shared.pager.lock().spill.call_start_time, Instant::now());
+    while write_time.elapsed() < STALL_DURATION {
+        let pager = shared.pager.lock();
+        if call_start_time.is_none() || pager.spill.call_start_time != call_start_time {
+            return;
+        }
+        let is_short = pager.get_memory_wait_start().is_some() && pager.count_reserved_free_slots() > 0;
+        drop(pager);
+        if !is_short {
+            thread::sleep(POLL_INTERVAL);
+            continue;
+        }
+        let write_pages = |writer: &mut SpillWriter, file: &File| {
+            writer.write_batch_with(|bytes, offset| write_through_mapping(file, bytes, offset))
+        };
+        if shared.threads.as_ref().is_some_and(|threads| threads.may_fault_block_freeze(SPILL_THREAD_NAME))
+            && write_batch(shared, &mut writer, write_pages).unwrap_or(false)
+        {
+            write_time = Instant::now();
+        } else {
+            thread::sleep(RETRY_INTERVAL);
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! Finds out through `/proc/self/task` what the other threads of this process wait for.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
+use std::os::fd::OwnedFd;
+
+use rustix::fs::{Dir, Mode, OFlags};
+
+use crate::directory::open_confined_directory;
+
+/// Parts of the names of the kernel functions in which a call waits for a freeze. Inlining decides which is shown.
+const FREEZE_FUNCTIONS: [&str; 5] = ["percpu_", "start_write", "vfs_write", "vfs_fallocate", "ftruncate"];
+
+pub struct ThreadDirectory(OwnedFd);
+
+impl ThreadDirectory {
+    /// The descriptor stays usable after `chroot` and a change of uid.
+    pub fn open() -> io::Result<Self> {
+        open_confined_directory("/proc/self/task".as_ref(), OFlags::RDONLY).map(Self)
+    }
+
+    /// A listing can skip threads if one that it has shown exits meanwhile.
+    fn list_threads(&self) -> io::Result<BTreeSet<u32>> {
+        let entries = Dir::read_from(&self.0)?.collect::<Result<Vec<_>, _>>()?;
+        Ok(entries.iter().filter_map(|entry| entry.file_name().to_str().ok()?.parse().ok()).collect())
+    }
+
+    fn read_file(&self, thread: u32, name: &str) -> io::Result<String> {
+        let flags = OFlags::RDONLY | OFlags::CLOEXEC;
+        let mut file =
+            File::from(rustix::fs::openat(&self.0, format!("{thread}/{name}"), flags, Mode::empty())?);
+        let mut bytes = Vec::with_capacity(2048);
+        file.read_to_end(&mut bytes)?;
+        // The kernel can cut a thread's name inside a UTF-8 character.
+        Ok(String::from_utf8_lossy(&bytes).into_owned())
+    }
+
+    /// The system call in which `thread` waits, -1 for none, or `None` if it runs. A process that is not dumpable
+    /// may not read it.
+    fn get_system_call(&self, thread: u32) -> io::Result<Option<libc::c_long>> {
+        Ok(self.read_file(thread, "syscall")?.split(' ').next().and_then(|number| number.parse().ok()))
+    }
+
+    fn is_in_userfault(&self, thread: u32) -> bool {
+        self.read_file(thread, "wchan").is_ok_and(|function| function == "handle_userfault")
+    }
+
+    /// Whether the thread called `name` waits for the freeze of a file system, which may in turn wait for a system
+    /// call that faults. A load, a store and a vCPU's `ioctl` hold no lock of a file system.
+    pub fn may_fault_block_freeze(&self, name: &str) -> bool {
+        let waits_for_freeze = |thread: &u32| {
+            self.read_file(*thread, "comm").is_ok_and(|text| text.trim_end() == name)
+                && self
+                    .read_file(*thread, "wchan")
+                    .is_ok_and(|function| FREEZE_FUNCTIONS.iter().any(|part| function.contains(part)))
+        };
+        let faults_in_call = |thread: &u32| {
+            self.is_in_userfault(*thread)
+                && !matches!(self.get_system_call(*thread), Ok(None | Some(-1 | libc::SYS_ioctl)))
+        };
+        let threads = self.list_threads().unwrap_or_default();
+        threads.iter().any(waits_for_freeze) && threads.iter().any(faults_in_call)
+    }
+
+    /// Returns the user time of `thread`, or `None` if it is certainly not inside `madvise`. There, a thread runs or
+    /// sleeps uninterruptibly.
+    fn inspect_thread(&self, thread: u32) -> io::Result<Option<UserTime>> {
+        let status = match self.read_file(thread, "status") {
+            Err(error) if matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH)) => {
+                return Ok(None);
+            }
+            result => result?,
+        };
+        let get_field = |name| status.lines().find_map(|line| line.strip_prefix(name)).unwrap_or("").trim();
+        // `/proc` can belong to an outer pid namespace.
+        let own_id = get_field("NSpid:").split('\t').next_back().and_then(|id| id.parse().ok());
+        let own_id: libc::pid_t = own_id.ok_or(ErrorKind::InvalidData)?;
+        // An io_uring worker shows the system call that created it.
+        let is_in_other_call = || {
+            !get_field("Name:").starts_with("iou-")
+                && self
+                    .get_system_call(thread)
+                    .unwrap_or(None)
+                    .is_some_and(|number| ![libc::SYS_madvise, libc::SYS_process_madvise].contains(&number))
+        };
+        if get_field("State:").starts_with(['S', 'T', 't', 'Z', 'X'])
+            || own_id == rustix::thread::gettid().as_raw_pid()
+            || get_field("State:").starts_with('D') && (self.is_in_userfault(thread) || is_in_other_call())
+        {
+            return Ok(None);
+        }
+        get_user_time(own_id).map(Some)
+    }
+}
+
+/// Seconds and nanoseconds.
+type UserTime = (libc::time_t, libc::c_long);
+
+/// Unlike the scaled figure in `/proc`, this clock advances only while the thread is in user or guest mode.
+fn get_user_time(thread_id: libc::pid_t) -> io::Result<UserTime> {
+    const CPUCLOCK_VIRT: libc::clockid_t = 1;
+    const CPUCLOCK_PERTHREAD_MASK: libc::clockid_t = 4;
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call writes only `time`.
+    match unsafe {
+        libc::clock_gettime(!thread_id << 3 | CPUCLOCK_PERTHREAD_MASK | CPUCLOCK_VIRT, &raw mut time)
+    } {
+        0 => Ok((time.tv_sec, time.tv_nsec)),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
+/// Ends once every `madvise` call that was in progress at its beginning has returned.
+pub struct GracePeriod {
+    /// The threads that have yet to be seen outside `madvise`, with their first user time.
+    threads: BTreeMap<u32, Option<UserTime>>,
+}
+
+impl GracePeriod {
+    /// Returns `None` if the threads cannot be listed completely now.
+    pub fn begin(directory: &ThreadDirectory) -> Option<Self> {
+        let threads = directory.list_threads().ok()?;
+        let is_complete = threads.is_subset(&directory.list_threads().ok()?);
+        is_complete.then(|| Self { threads: threads.into_iter().map(|thread| (thread, None)).collect() })
+    }
+
+    pub fn has_ended(&mut self, directory: &ThreadDirectory) -> bool {
+        self.threads.retain(|thread, first_time| match directory.inspect_thread(*thread) {
+            Ok(time) => time.is_some_and(|time| time <= *first_time.get_or_insert(time)),
+            Err(_) => true,
+        });
+        self.threads.is_empty()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+    use std::time::Duration;
+
+    use rustix::event::{PollFd, PollFlags, poll};
+    use rustix::mm::Advice;
+
+    use super::*;
+    use crate::mapping::{Mapping, advise};
+    use crate::userfaultfd::{FaultScope, Userfaultfd};
+
+    #[test]
+    fn grace_period_lasts_until_a_discard_in_progress_returns() {
+        let (directory, mapping) = (ThreadDirectory::open().unwrap(), Mapping::new(1).unwrap());
+        let userfaultfd = Userfaultfd::open_with_events(FaultScope::UserModeOnly).unwrap();
+        let addresses = mapping.get_addresses();
+        // SAFETY: nothing accesses the mapping.
+        let discard = unsafe {
+            userfaultfd.register(addresses.clone()).unwrap();
+            thread::spawn(|| advise(addresses, Advice::LinuxDontNeed))
+        };
+        poll(&mut [PollFd::new(&userfaultfd, PollFlags::IN)], None).unwrap();
+        let mut period = (0..1000).find_map(|_| GracePeriod::begin(&directory)).unwrap();
+        let mut poll_period = |_| {
+            thread::sleep(Duration::from_millis(10));
+            period.has_ended(&directory)
+        };
+        assert!(!(0..30).any(&mut poll_period));
+        userfaultfd.read_events(&mut Vec::new()).unwrap();
+        discard.join().unwrap().unwrap();
+        assert!((0..6000).any(poll_period));
+    }
+}

@@ -1,0 +1,33 @@
+# A freeze of the spill file system deadlocked the VM
+
+Found by an independent model tester of QEMU guests.
+
+## Symptom
+
+`fsfreeze` of a file system with both the spill files and a disk image never returned, and the VM hung.
+
+## Cause
+
+A freeze blocks new `write` calls and waits for those in progress. QEMU's write from guest memory faulted, the fault waited for a spill,
+and the spill's write waited for the freeze.
+
+## Fix
+
+A freeze stops writes through mappings only later. If a disk call and a fault have both waited for 1 s, a temporary thread writes batches to
+reserved slots through a shared mapping, with `msync`, and drops their page cache.
+
+| Rejected | Why |
+|---|---|
+| Always write through a mapping | Each write would first read its page, and `fallocate` would still block the spill thread. |
+| Copy with plain stores | A disk error would raise `SIGBUS`. `process_vm_writev` returns it. |
+| Use the mapping whenever a call hangs | On a hung or completely frozen disk the copy waits with the mmap lock, and a grant no longer helps the VM. |
+
+So the thread writes only while `/proc/self/task` shows the spill thread waiting for a freeze, and another thread faulting in a system call.
+
+Such a freeze takes a second longer, plus the time to finish the writes. Nothing shows whether a freeze is complete. If it is, and a system call
+has had no memory for a second, the VM can wait for the thaw although a grant arrives earlier.
+File systems with blocks above 4 KiB are left out, because their writeback could undo a direct write to a neighbouring slot.
+
+## Test
+
+`spill_reservations::freeze_completes_while_a_write_to_the_spill_file_system_faults`
