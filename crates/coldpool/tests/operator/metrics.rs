@@ -92,6 +92,7 @@ fn three_hundred_vms_need_under_3000_series_and_every_metric_is_available_on_req
 
     service.spec.extra_arguments.push("--metrics-detailed".into());
     service.restart()?;
+    service.wait_for_status(TIMEOUT, |status| status.usage.unreported_client_count == 0)?;
     let samples = scrape_metrics(&service)?;
     let list_metrics = |prefix: &str| -> BTreeSet<_> {
         samples.keys().filter_map(|series| series.strip_prefix(prefix)?.split('{').next()).collect()
