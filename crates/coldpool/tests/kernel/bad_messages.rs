@@ -132,3 +132,15 @@ fn second_service_on_one_runtime_directory_is_refused_and_changes_nothing() -> R
     assert!(!host.service.get_socket_path("third").exists());
     host.check_recovery()
 }
+
+#[test]
+fn layout_characters_of_a_reason_do_not_reach_the_status() -> Result<()> {
+    let mut service = start_service()?;
+    let mut client = MockClient::connect(&service.get_socket_path(DOMAIN))?;
+    let report = coldpool_protocol::Report { unpooled_reason: "a\u{202e}b".to_owned(), ..Default::default() };
+    client.peer.send_message(&ClientMessage::Report(Box::new(report)))?;
+    let status =
+        service.wait_for_status(TIMEOUT, |status| status.domains[0].vms[0].unpooled_reason.is_some())?;
+    assert_eq!(status.domains[0].vms[0].unpooled_reason.as_deref(), Some("a b"));
+    Ok(())
+}

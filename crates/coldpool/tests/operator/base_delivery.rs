@@ -22,6 +22,13 @@ fn build_image_base(size_bytes: usize) -> Result<(TempDir, PathBuf)> {
     Ok((directory, path))
 }
 
+fn start_service_with_base(size_bytes: usize) -> Result<(ServiceProcess, TempDir)> {
+    let (directory, path) = build_image_base(size_bytes)?;
+    let mut service = start_service(&[&format!("--base={}", path.display())])?;
+    service.wait_for_bases()?;
+    Ok((service, directory))
+}
+
 /// Returns a VM of domain `a`, all of whose pages are in the base.
 fn start_image_vm(service: &ServiceProcess) -> Result<VmHandle> {
     let content = SyntheticContent {
@@ -29,7 +36,7 @@ fn start_image_vm(service: &ServiceProcess) -> Result<VmHandle> {
         mix: ContentMix::only(PageClass::Shared),
         ..SyntheticContent::new(1)
     };
-    start_vm_with_spec(service, "a", &VmSpec::new("vm", VM_BYTES, ContentSource::Synthetic(content)))
+    start_vm_with_spec(service, "a", &VmSpec::new("image-vm", VM_BYTES, ContentSource::Synthetic(content)))
 }
 
 fn has_base(vm: &VmHandle) -> Result<bool> {
@@ -83,9 +90,7 @@ fn count_rejected_deliveries(vm: &mut VmHandle) -> Result<u64> {
 
 #[test]
 fn base_whose_ledger_record_could_not_be_written_is_sent_later() -> Result<()> {
-    let (_directory, path) = build_image_base(VM_BYTES)?;
-    let mut service = start_service(&[&format!("--base={}", path.display())])?;
-    service.wait_for_bases()?;
+    let (mut service, _directory) = start_service_with_base(VM_BYTES)?;
     let (mut vm, ledger) = (start_image_vm(&service)?, service.get_runtime_directory().join("ledger"));
     let client_id =
         u128::from_str_radix(&fs::read_dir(&ledger)?.next().unwrap()?.file_name().to_string_lossy(), 16)?;
@@ -132,9 +137,7 @@ fn base_that_is_removed_during_a_round_comes_with_its_outputs() -> Result<()> {
 
 #[test]
 fn restarted_service_shares_no_segment_before_its_base_is_verified() -> Result<()> {
-    let (_directory, path) = build_image_base(384 * MIB)?;
-    let mut service = start_service(&[&format!("--base={}", path.display())])?;
-    service.wait_for_bases()?;
+    let (mut service, _directory) = start_service_with_base(384 * MIB)?;
     let (holder, mut vm) = (start_image_vm(&service)?, start_image_vm(&service)?);
     evict_vm(&service, &holder);
     service.restart()?;
@@ -142,4 +145,19 @@ fn restarted_service_shares_no_segment_before_its_base_is_verified() -> Result<(
     assert_eq!(vm.evict_all(TIMEOUT)?, vm.get_page_count());
     assert_eq!(count_rejected_deliveries(&mut vm)?, 0);
     vm.verify_all().map(drop)
+}
+
+/// Release 0.1.0 would take it for a second VM of that name.
+#[test]
+fn base_record_does_not_have_the_name_of_its_vm() -> Result<()> {
+    let (service, _directory) = start_service_with_base(VM_BYTES)?;
+    let vm = start_image_vm(&service)?;
+    evict_vm(&service, &vm);
+    let records = fs::read_dir(service.get_runtime_directory().join("ledger"))?
+        .flat_map(|entry| fs::read(entry?.path()));
+    let mut has_name: Vec<_> =
+        records.map(|bytes| String::from_utf8_lossy(&bytes).contains("image-vm")).collect();
+    has_name.sort_unstable();
+    assert_eq!(has_name, [false, true]);
+    Ok(())
 }
