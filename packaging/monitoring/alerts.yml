@@ -25,6 +25,14 @@ groups:
           summary: The spill directory on {{ $labels.instance }} is unusable.
           description: "`coldpool doctor` shows the cause. Until it is repaired, the host admits no VM that would need the disk."
 
+      - alert: ColdpoolVmWaitsForMemory
+        expr: coldpool_host_waiting_vms > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} VMs on {{ $labels.instance }} wait for memory."
+          description: "`coldpool status` names them and the cause. Repair the spill disk, raise the budget, or stop another VM."
+
       - alert: ColdpoolOverBudget
         expr: coldpool_host_used_bytes > coldpool_host_budget_bytes
         for: 5m

@@ -15,8 +15,12 @@ const MAX_SPILL_BYTES: usize = MAX_SPILL_SLOTS * PAGE_SIZE;
 const MIN_GUEST_BYTES: usize = RESIDENT_FLOOR / 4;
 
 /// The lowest allowance with which faults proceed beside the present buffers and segments, which cannot be spilled.
+/// It includes the metadata of the pages that have yet to be spilled.
 fn get_fault_floor(footprint: &Footprint) -> usize {
-    Footprint { charged_bytes: MIN_GUEST_BYTES.min(footprint.region_bytes), ..*footprint }.get_used_bytes()
+    let charged_bytes = MIN_GUEST_BYTES.min(footprint.region_bytes);
+    let floor =
+        Footprint { charged_bytes, spill_slot_count: footprint.get_max_spill_slot_count(), ..*footprint };
+    floor.get_used_bytes().min(footprint.get_demand_bytes())
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -98,7 +102,11 @@ impl AllowanceController {
         let needs = footprint.get_needs(spill_limit_bytes);
         let charged_bytes = self.min_resident_bytes.min(footprint.region_bytes);
         let protected_bytes = Footprint { charged_bytes, buffer_bytes: 0, ..footprint }.get_used_bytes();
-        MemoryNeeds { minimum_bytes: protected_bytes.clamp(needs.minimum_bytes, needs.demand_bytes), ..needs }
+        // The service may admit the region and then never answer a request that it holds.
+        let admission_bytes = self.pending_region.map_or(0, |_| get_fault_floor(&footprint));
+        let minimum_bytes =
+            protected_bytes.max(admission_bytes).clamp(needs.minimum_bytes, needs.demand_bytes);
+        MemoryNeeds { minimum_bytes, ..needs }
     }
 
     pub fn get_min_resident_bytes(&self) -> usize {
@@ -118,9 +126,8 @@ impl AllowanceController {
 
     /// The allowance below which [`Self::is_covered`] would not hold, or spilling could not serve a fault.
     fn get_covered_floor(&self, footprint: &Footprint) -> usize {
-        self.add_pending_region(footprint)
-            .get_floor_bytes(self.get_usable_spill_bytes())
-            .max(get_fault_floor(footprint))
+        let footprint = self.add_pending_region(footprint);
+        footprint.get_floor_bytes(self.get_usable_spill_bytes()).max(get_fault_floor(&footprint))
     }
 
     /// What buffers may add, even if all other memory is free.
@@ -128,7 +135,7 @@ impl AllowanceController {
         if self.bytes >= footprint.get_demand_bytes() {
             return usize::MAX;
         }
-        self.bytes.saturating_sub(get_fault_floor(footprint))
+        self.bytes.saturating_sub(get_fault_floor(&self.add_pending_region(footprint)))
     }
 
     /// Counts a region of `bytes` in the needs until [`Self::end_admission`].

@@ -121,6 +121,8 @@ pub struct VmStatus {
     pub eviction_refusal: Option<String>,
     /// Why the VM saves nothing, or nothing more, whatever the cause.
     pub eviction_blocker: Option<String>,
+    /// Set while the VM's faults wait for memory that spilling does not free.
+    pub memory_wait_reason: Option<String>,
     /// Why the last finished command was incomplete.
     pub command_error: Option<String>,
     /// `object_bytes` is the VM's share: each segment's size divided among its holders.

@@ -26,6 +26,8 @@ pub const CHUNK_BYTES_PER_PAGE: usize = 2;
 const PAGE_OVERHEAD: usize = CHUNK_BYTES_PER_PAGE + 24;
 /// Guest memory that even the lowest allowance keeps resident.
 pub const RESIDENT_FLOOR: usize = 4 << 20;
+/// Holds two of the largest requests of a Linux guest.
+const MAX_PIN_RESERVE: usize = 8 << 20;
 /// The buffers of two readahead workers.
 const MIN_BUFFER_LIMIT: usize = 2 << 20;
 /// The largest request, and the buffers of eight readahead workers.
@@ -55,7 +57,7 @@ pub struct Footprint {
     pub region_bytes: usize,
     /// Guest pages in RAM.
     pub charged_bytes: usize,
-    /// The request buffer and readahead buffers; at most [`Self::get_buffer_limit`].
+    /// The request buffer and readahead buffers; at most [`Self::get_buffer_limit`] when they were allocated.
     pub buffer_bytes: usize,
     /// Spill slots whose metadata is allocated.
     pub spill_slot_count: usize,
@@ -96,18 +98,44 @@ impl Footprint {
         FIXED_OVERHEAD + PUBLICATION_MARGIN + metadata_bytes
     }
 
+    fn get_guest_bytes(&self) -> usize {
+        self.charged_bytes + self.owned_segment_bytes.unwrap_or(0)
+    }
+
+    /// The allowance that faults leave free, so that one thread can finish its direct I/O when all resident pages
+    /// are pinned.
+    pub fn get_pin_reserve(&self) -> usize {
+        (self.region_bytes / 64).min(MAX_PIN_RESERVE)
+    }
+
     /// Includes the publication margin.
+    pub fn get_allocated_bytes(&self) -> usize {
+        self.get_overhead() + self.get_guest_bytes() + self.buffer_bytes
+    }
+
+    /// [`Self::get_allocated_bytes`] and the pin reserve, as far as the guest can still grow.
     pub fn get_used_bytes(&self) -> usize {
-        self.get_overhead() + self.charged_bytes + self.buffer_bytes + self.owned_segment_bytes.unwrap_or(0)
+        let growth_bytes = self.region_bytes.saturating_sub(self.get_guest_bytes());
+        self.get_allocated_bytes() + self.get_pin_reserve().min(growth_bytes)
     }
 
     /// The most that [`Self::get_used_bytes`] can become without spilling more.
     ///
-    /// Owned segments add only the size of one. A segment takes more than the pages that it stands for only if
-    /// it is sparse, and the client then frees it by restoring those pages.
+    /// The removal of a region can leave owned segments that exceed the VM's size. They count until they are freed.
     pub fn get_demand_bytes(&self) -> usize {
-        let segment_bytes = self.owned_segment_bytes.map_or(0, |_| get_segment_limit(self.region_bytes));
-        self.get_overhead() + self.region_bytes + self.get_buffer_limit() + segment_bytes
+        self.get_steady_demand() + self.get_segment_headroom().min(0).unsigned_abs()
+    }
+
+    /// Owned segments add only the size of one. A segment takes more than the pages that it stands for only if
+    /// it is sparse, and the client then frees it by restoring those pages. Segments and buffers can date from a
+    /// time when the VM had more regions, and therefore higher limits.
+    fn get_steady_demand(&self) -> usize {
+        let segment_limit = get_segment_limit(self.region_bytes).max(self.largest_segment_bytes);
+        let segment_bytes = self.owned_segment_bytes.map_or(0, |_| segment_limit);
+        self.get_overhead()
+            + self.region_bytes
+            + self.get_buffer_limit().max(self.buffer_bytes)
+            + segment_bytes
     }
 
     /// What the client may add before it must free an owned segment, for which it keeps the size of the largest.
@@ -115,8 +143,8 @@ impl Footprint {
         if self.owned_segment_bytes.unwrap_or(0) == 0 {
             return isize::MAX;
         }
-        let committed_bytes = self.get_used_bytes() + self.spilled_bytes + self.largest_segment_bytes;
-        self.get_demand_bytes().cast_signed() - committed_bytes.cast_signed()
+        let committed_bytes = self.get_allocated_bytes() + self.spilled_bytes + self.largest_segment_bytes;
+        self.get_steady_demand().cast_signed() - committed_bytes.cast_signed()
     }
 
     /// Size of the spill file that makes `allowance_bytes` safe.
@@ -125,21 +153,28 @@ impl Footprint {
             0 => 0,
             // A spilled page frees all of its size but its metadata, and a fault spills before it frees a slot.
             shortfall => {
-                (shortfall.div_ceil(PAGE_SIZE - SPILL_SLOT_OVERHEAD) + 2 * SPILL_BATCH_PAGES) * PAGE_SIZE
+                let page_count =
+                    (shortfall + self.get_pin_reserve()).div_ceil(PAGE_SIZE - SPILL_SLOT_OVERHEAD);
+                (page_count + 2 * SPILL_BATCH_PAGES) * PAGE_SIZE
             }
         }
+    }
+
+    /// The number of spill slots once all pages are spilled.
+    pub fn get_max_spill_slot_count(&self) -> usize {
+        self.spill_slot_count.max(self.region_bytes / PAGE_SIZE)
     }
 
     /// The lowest allowance with which the client can run while the service is down, given a spill file of
     /// `spill_bytes`.
     pub fn get_floor_bytes(&self, spill_bytes: usize) -> usize {
-        let spill_slot_count = self.region_bytes / PAGE_SIZE;
-        let floor_bytes = Self { charged_bytes: RESIDENT_FLOOR, buffer_bytes: 0, spill_slot_count, ..*self }
-            .get_used_bytes();
+        let spill_slot_count = self.get_max_spill_slot_count();
+        let floor = Self { charged_bytes: RESIDENT_FLOOR, buffer_bytes: 0, spill_slot_count, ..*self };
+        let floor_bytes = floor.get_allocated_bytes() + self.get_pin_reserve();
         let spillable_pages = (spill_bytes / PAGE_SIZE).saturating_sub(2 * SPILL_BATCH_PAGES);
-        let uncovered_bytes = self
-            .get_demand_without_spill()
-            .saturating_sub(spillable_pages * (PAGE_SIZE - SPILL_SLOT_OVERHEAD));
+        let covered_bytes =
+            (spillable_pages * (PAGE_SIZE - SPILL_SLOT_OVERHEAD)).saturating_sub(self.get_pin_reserve());
+        let uncovered_bytes = self.get_demand_without_spill().saturating_sub(covered_bytes);
         floor_bytes.max(uncovered_bytes).min(self.get_demand_bytes())
     }
 

@@ -268,6 +268,7 @@ fn list_vm_notes(vm: &VmStatus, domain: &DomainStatus) -> Vec<Option<String>> {
         // A VM keeps the isolation that its domain had when it attached.
         (vm.is_isolated != domain.isolate_vms)
             .then(|| if vm.is_isolated { "isolated" } else { "NOT ISOLATED" }.to_owned()),
+        vm.memory_wait_reason.as_ref().map(|reason| format!("WAITING FOR MEMORY ({reason})")),
         (!vm.is_connected).then(|| "disconnected".to_owned()),
         vm.is_drained.then(|| "drained".to_owned()),
         vm.is_command_pending.then(|| "command pending".to_owned()),

@@ -195,8 +195,36 @@ fn corrupt_or_failed_spill_read_stops_that_vm_alone() {
     }
 }
 
+/// Sends `command`. Returns true once the VM has reported a wait for memory, and false if it replies instead.
+fn is_command_blocked(vm: &mut VmHandle, command: &Command) -> bool {
+    vm.send_command(command).unwrap();
+    let mut has_reply = false;
+    coldpool_sim::wait_until(HANG_TIMEOUT, "a reply or the report of a wait", || {
+        has_reply = match vm.receive_reply::<()>(Duration::from_millis(100)) {
+            Err(error) if matches!(error.downcast_ref(), Some(VmError::Timeout(_))) => false,
+            result => result.map(|()| true)?,
+        };
+        Ok(has_reply || vm.read_log().contains("coldpool: the guest waits for memory"))
+    })
+    .unwrap();
+    !has_reply
+}
+
+/// Checks that the budget has held, and that the blocked `vm` continues with all of its bytes under a larger one.
+fn resume_with_larger_budget(host: &mut Host, vm: &mut VmHandle) {
+    host.monitor.measure_bytes();
+    host.monitor.get_report().unwrap();
+    host.kill_service();
+    host.service.spec.budget_bytes = 256 * MIB;
+    host.monitor.watch_service(&host.service);
+    host.restart_service().unwrap();
+    vm.receive_reply::<()>(HANG_TIMEOUT).unwrap();
+    vm.verify_all().unwrap();
+    host.monitor.get_report().unwrap();
+}
+
 #[test]
-fn thin_spilling_reserves_no_disk_and_a_failed_write_stops_that_vm_alone() {
+fn thin_spilling_reserves_no_disk_and_a_failed_write_blocks_that_vm_alone() {
     let mut host = Host::start(&create_environment(), 48 * MIB, true).unwrap();
     // With this floor, any reservation would fail.
     host.service.spec.extra_arguments.extend(["--spill-thin".into(), "--spill-free-floor=100%".into()]);
@@ -207,32 +235,21 @@ fn thin_spilling_reserves_no_disk_and_a_failed_write_stops_that_vm_alone() {
     let limit = Rlimit { current: Some(4 * MIB as u64), maximum: None };
     prlimit(Pid::from_raw(fleet[0].get_pid().cast_signed()), Resource::Fsize, limit).unwrap();
     let rewrite = Command::Rewrite { pages: fleet[0].get_all_pages(), class: PageClass::Random };
-    fleet[0].execute::<()>(&rewrite).unwrap_err();
-    faults::check_reported_stop(&mut fleet[0]).unwrap();
+    assert!(is_command_blocked(&mut fleet[0], &rewrite));
     spill_random_pages(&mut fleet[1]);
     fleet[1].verify_all().unwrap();
-    host.monitor.get_report().unwrap();
+    resume_with_larger_budget(&mut host, &mut fleet[0]);
 }
 
 #[test]
-fn vm_whose_resident_pages_are_all_pinned_fails_instead_of_hanging() {
+fn vm_whose_resident_pages_are_all_pinned_waits_within_the_budget() {
     let mut host = Host::start(&create_environment(), 48 * MIB, true).unwrap();
     let mut vm = host.attach_vm(create_vm_spec(0, 96 * MIB)).unwrap();
     spill_random_pages(&mut vm);
     host.kill_service();
     // The kernel keeps the pins of a buffer's first pages while it faults on the next.
-    let first_refused_page = vm.get_all_pages().step_by(256).find(|start| {
-        vm.send_command(&Command::Pin { pages: *start..start + 256 }).unwrap();
-        let error = vm.receive_reply::<()>(HANG_TIMEOUT).err();
-        let is_timeout = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(VmError::Timeout(_)));
-        assert!(!error.as_ref().is_some_and(is_timeout), "the VM hangs");
-        error.is_some()
-    });
-    let pinned_pages = 0..first_refused_page.expect("the VM pinned twice the budget");
-    assert!(vm.read_log().contains("coldpool: cannot restore the page"), "{}", vm.read_log());
-    host.monitor.measure_bytes();
-    host.monitor.get_report().unwrap();
-    vm.execute::<usize>(&Command::Verify { pages: pinned_pages }).unwrap();
-    vm.verify_all().unwrap_err();
-    faults::check_reported_stop(&mut vm).unwrap();
+    let mut commands =
+        vm.get_all_pages().step_by(256).map(|start| Command::Pin { pages: start..start + 256 });
+    assert!(commands.any(|command| is_command_blocked(&mut vm, &command)), "the VM pinned twice the budget");
+    resume_with_larger_budget(&mut host, &mut vm);
 }

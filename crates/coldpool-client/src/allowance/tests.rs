@@ -29,7 +29,7 @@ fn allowance_falls_only_after_the_spill_file_has_grown() {
     assert_eq!(controller.take_report(), (0, false));
     assert_eq!(run_reclaim(&mut controller, 512 * MIB, ReclaimKind::Unused), (512 * MIB, true));
     assert!(controller.is_covered(&FOOTPRINT));
-    assert!(controller.get_reserved_spill_bytes() < 520 * MIB);
+    assert!(controller.get_reserved_spill_bytes() < 520 * MIB + FOOTPRINT.get_pin_reserve());
 }
 
 #[test]
@@ -103,4 +103,17 @@ fn pending_region_reserves_spill_space_only_after_its_grant() {
     assert!(!controller.is_covered(&empty));
     controller.set_reserved_spill_bytes(controller.get_spill_target(&empty));
     assert!(controller.is_covered(&empty));
+}
+
+#[test]
+fn buffers_leave_memory_for_faults_once_all_pages_are_spilled() {
+    let (mut controller, empty) = (AllowanceController::default(), Footprint::new(1024 * MIB, false));
+    controller.add_grant(empty.get_needs(MAX_SPILL_BYTES).minimum_bytes);
+    let spilled = Footprint {
+        charged_bytes: MIN_GUEST_BYTES,
+        buffer_bytes: controller.get_buffer_capacity(&empty),
+        spill_slot_count: empty.region_bytes / PAGE_SIZE,
+        ..empty
+    };
+    assert!(spilled.buffer_bytes > 0 && spilled.get_used_bytes() <= controller.get_bytes());
 }

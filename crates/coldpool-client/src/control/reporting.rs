@@ -11,27 +11,47 @@ use coldpool_segment::SegmentId;
 use super::ControlThread;
 use super::idle_tracker::list_chunks;
 use crate::allowance::SpillStatus;
+use crate::error::print_error;
 use crate::pager::Pager;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const PRESSURE_REPORT_INTERVAL: Duration = Duration::from_millis(10);
 /// A page under `MADV_FREE` can stay `Discarding` indefinitely, so it is not looked for often.
 const DISCARD_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A fault that has waited this long for memory is reported on standard error, whatever the cause.
+const LONG_WAIT_DURATION: Duration = Duration::from_secs(5);
 
 pub struct Reporter {
     last_report_time: Instant,
+    /// When a wait for memory that is on standard error was last seen.
+    long_wait_time: Option<Instant>,
+    pin_reserve_deadline: Option<Instant>,
     pub unpooled_bytes: usize,
     pub unpooled_reason: String,
 }
 
 impl Default for Reporter {
     fn default() -> Self {
-        Self { last_report_time: Instant::now(), unpooled_bytes: 0, unpooled_reason: String::new() }
+        Self {
+            last_report_time: Instant::now(),
+            long_wait_time: None,
+            pin_reserve_deadline: None,
+            unpooled_bytes: 0,
+            unpooled_reason: String::new(),
+        }
     }
 }
 
 impl ControlThread {
     pub(super) fn get_report_deadline(&self) -> Option<Instant> {
+        let wait_end_time = self.reporter.long_wait_time.map(|time| time + LONG_WAIT_DURATION);
+        [self.get_next_report_time(), wait_end_time, self.reporter.pin_reserve_deadline]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    fn get_next_report_time(&self) -> Option<Instant> {
         let pager = self.shared.pager.lock();
         let interval = if pager.has_unreported_pressure() {
             PRESSURE_REPORT_INTERVAL
@@ -47,15 +67,29 @@ impl ControlThread {
         Some(self.reporter.last_report_time + interval)
     }
 
-    pub(super) fn report_if_due(&mut self) {
-        let mut pager = self.shared.pager.lock();
-        pager.record_blocked_time(Instant::now());
+    /// Reports the start and the end of a long wait for memory on standard error, which needs no service.
+    fn monitor_memory_waits(&mut self) {
+        let (mut pager, now) = (self.shared.pager.lock(), Instant::now());
+        pager.remove_stale_waiters();
+        self.reporter.pin_reserve_deadline = pager.expire_pin_reserve_owner(now);
+        let description = has_long_wait(&pager).then(|| describe_block(&pager)).flatten();
         self.shared.unlock(pager);
+        if let Some(description) = description {
+            if self.reporter.long_wait_time.replace(now).is_none() {
+                print_error(description);
+            }
+        } else if self.reporter.long_wait_time.take_if(|time| *time + LONG_WAIT_DURATION <= now).is_some() {
+            print_error("the guest has memory again");
+        }
+    }
+
+    pub(super) fn report_if_due(&mut self) {
+        self.monitor_memory_waits();
         if self.shared.pager.lock().has_unreported_failure() {
             self.send_report();
             self.shared.pager.lock().finish_failure_report();
         }
-        if self.get_report_deadline().is_some_and(|deadline| deadline <= Instant::now()) {
+        if self.get_next_report_time().is_some_and(|deadline| deadline <= Instant::now()) {
             self.confirm_discards();
             let (now, mut yielder) = (Instant::now(), Yielder::default());
             while self.shared.run_step(&mut yielder, |pager| {
@@ -158,12 +192,26 @@ impl ControlThread {
     }
 }
 
-/// Returns `None` unless faults wait for memory that only the service can give.
+fn has_long_wait(pager: &Pager) -> bool {
+    pager.get_oldest_wait_start().is_some_and(|time| time.elapsed() >= LONG_WAIT_DURATION)
+        || pager.get_pin_overdraft() > 0
+}
+
+/// Returns `None` unless the guest needs memory that spilling cannot give, or has not given for a long time.
 fn describe_block(pager: &Pager) -> Option<String> {
-    let describe = || {
-        format!("the guest waits for the service to grant memory: {}", pager.describe_missing_spill_space())
+    let cause = if let overdraft_bytes @ 1.. = pager.get_pin_overdraft() {
+        format!("pinned pages exceed it by {overdraft_bytes} bytes")
+    } else if pager.is_blocked() {
+        pager.describe_missing_spill_space()
+    } else if !has_long_wait(pager) {
+        return None;
+    } else if pager.is_awaiting_segment_release() {
+        "a segment must be freed first".to_owned()
+    } else {
+        "spilling is too slow".to_owned()
     };
-    pager.is_blocked().then(describe)
+    let allowance_bytes = pager.allowance.get_bytes();
+    Some(format!("the guest waits for memory beyond its allowance of {allowance_bytes} bytes: {cause}"))
 }
 
 fn limit_text(text: Option<String>) -> String {

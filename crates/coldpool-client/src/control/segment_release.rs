@@ -91,7 +91,7 @@ impl Release {
             let page_count = if pager.has_allowance_for(STEP_PAGES * PAGE_SIZE) {
                 STEP_PAGES
             } else {
-                pager.get_free_bytes() / PAGE_SIZE
+                (pager.get_free_bytes().max(pager.get_available_pin_reserve()) / PAGE_SIZE).min(STEP_PAGES)
             };
             if page_count == 0 {
                 // A fault that waits for this segment makes the client spill.

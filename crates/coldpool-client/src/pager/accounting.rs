@@ -28,7 +28,13 @@ impl Pager {
 
     /// Counts the memory that restores are waiting for as in use.
     pub fn get_needs(&self) -> MemoryNeeds {
-        let needs = self.allowance.get_needs(&self.get_footprint());
+        let footprint = self.get_footprint();
+        let mut needs = self.allowance.get_needs(&footprint);
+        if self.pin_reserve.is_in_use() {
+            // The pages in the reserve must not count twice.
+            needs.used_bytes =
+                needs.used_bytes.min(self.allowance.get_bytes().max(footprint.get_allocated_bytes()));
+        }
         let used_bytes = (needs.used_bytes + self.awaited_bytes).min(needs.demand_bytes);
         MemoryNeeds { used_bytes, is_under_pressure: self.is_under_pressure(), ..needs }
     }

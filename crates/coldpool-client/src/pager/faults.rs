@@ -30,6 +30,7 @@ const PAGE_DISCARD_DURATION: Duration = Duration::from_micros(2);
 #[derive(Clone, Copy, Debug)]
 pub struct Fault {
     pub(super) address: usize,
+    pub(super) thread_id: usize,
     access: Access,
     /// When the event was read.
     event_time: Instant,
@@ -39,8 +40,6 @@ pub struct Fault {
     may_block: bool,
     /// When it first waited for memory. Others can take the memory for which it is resumed.
     pub(super) wait_start_time: Option<Instant>,
-    /// The time for which it has waited for memory that only a grant could give.
-    pub(super) blocked_duration: Duration,
 }
 
 /// The work of one fault outside the lock.
@@ -104,6 +103,13 @@ impl FaultQueue {
         [self.pending.len() + self.active.len() - disk_count, self.disk.len() + disk_count]
     }
 
+    /// Whether a fault on the page at `address` is queued or in progress.
+    pub(super) fn is_outstanding(&self, address: usize) -> bool {
+        self.pending.iter().chain(&self.disk).any(|fault| fault.address == address)
+            || self.active.iter().any(|claim| claim.addresses.contains(&address))
+            || self.deferred.iter().any(|(other, _)| *other == address)
+    }
+
     /// Wakes the waiters of `addresses` once the lock is released.
     pub fn mark_ready(&mut self, addresses: Addresses) {
         self.ready.push(addresses);
@@ -164,12 +170,12 @@ impl Pager {
                     };
                     let fault = Fault {
                         address,
+                        thread_id,
                         access,
                         event_time,
                         may_map_huge_page: true,
                         may_block: false,
                         wait_start_time: None,
-                        blocked_duration: Duration::ZERO,
                     };
                     self.faults.pending.push_back(fault);
                 }
@@ -206,6 +212,7 @@ impl Pager {
             self.faults.ready.push(get_page_range(address));
             return None;
         };
+        self.track_pin_reserve_owner(&fault);
         // Another thread, or this one before a signal, has asked for the page already.
         if self.faults.active.iter().any(|claim| claim.addresses.contains(&address) && claim.state == state) {
             return None;

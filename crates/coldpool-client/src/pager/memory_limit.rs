@@ -1,24 +1,23 @@
 //! What happens at the allowance. A fault that has no memory waits, without the lock, until a grant, compression
-//! or spilling makes some.
+//! or spilling makes some. It has no timeout, because its page is intact.
 
 use std::time::{Duration, Instant};
 
 use coldpool_protocol::footprint::Footprint;
 use coldpool_segment::PAGE_SIZE;
 
+use super::Pager;
 use super::faults::Fault;
-use super::{Pager, RestoreError};
+use super::pin_reserve::PinReserve;
+use crate::addresses::get_page_range;
 use crate::allowance::ReclaimKind;
 use crate::page_state::PageState;
 use crate::restorer::MAX_PLAN_PAGES;
 
-/// A fault that cannot spill fails after this time without a grant. A service restarts much sooner, so either
-/// the budget has no capacity or the service stays down, and a guest that stops is better than one that hangs.
-const GRANT_TIMEOUT: Duration = Duration::from_secs(20);
 /// A fault that has waited this long takes the request reserve. A small batch is better than a write to the disk.
 const REQUEST_RESERVE_TIMEOUT: Duration = Duration::from_millis(250);
-/// The control thread runs more often while a fault waits, so a longer interval means that the process was paused.
-const MAX_BLOCKED_INTERVAL: Duration = Duration::from_secs(1);
+/// Limit on [`MemoryWaiters::excess_credit_bytes`].
+const MAX_EXCESS_CREDIT: usize = 1 << 20;
 
 /// The faults that wait for memory.
 #[derive(Default)]
@@ -27,29 +26,49 @@ pub struct MemoryWaiters {
     faults: Vec<Fault>,
     /// Set while `faults` is not empty.
     start_time: Option<Instant>,
-    /// The last call of [`Pager::record_blocked_time`].
-    record_time: Option<Instant>,
     past_wait_duration: Duration,
     /// A fault has reached [`REQUEST_RESERVE_TIMEOUT`] since the last commit.
     may_use_request_reserve: bool,
     /// The control thread has been woken to free a segment.
     has_release_request: bool,
+    /// What faults may take while the VM exceeds its allowance: half of what has left RAM since.
+    excess_credit_bytes: usize,
 }
 
 impl Pager {
     /// Returns whether the page of `fault` may be mapped. If not, `fault` is resumed once memory is available.
     pub(super) fn request_page_memory(&mut self, mut fault: Fault) -> bool {
         let now = *self.growth_time.insert(Instant::now());
-        let has_available_bytes = self.has_available_bytes(PAGE_SIZE) && !self.is_allowance_used_up();
-        if !has_available_bytes
-            && self.memory_waiters.faults.iter().all(|other| other.address != fault.address)
-        {
+        let has_memory = self.has_available_bytes(PAGE_SIZE) && !self.is_allowance_used_up()
+            || self.has_segment_headroom(PAGE_SIZE) && self.borrow_page_memory(&fault);
+        if !has_memory && self.memory_waiters.faults.iter().all(|other| other.address != fault.address) {
             self.spill.begin_shortage(*fault.wait_start_time.get_or_insert(now));
             self.memory_waiters.faults.push(fault);
             self.memory_waiters.start_time.get_or_insert(now);
             self.has_wake_request = true;
         }
-        has_available_bytes
+        has_memory
+    }
+
+    /// Returns whether `fault` may have a page of the pin reserve or of the excess credit.
+    fn borrow_page_memory(&mut self, fault: &Fault) -> bool {
+        if self.pin_reserve.is_owner_fault(fault) {
+            self.memory_waiters.faults.iter().for_each(|other| self.pin_reserve.record_overlap(other));
+            return self.get_available_pin_reserve() >= PAGE_SIZE;
+        }
+        let remaining_bytes = self.memory_waiters.excess_credit_bytes.checked_sub(PAGE_SIZE);
+        self.memory_waiters.excess_credit_bytes = remaining_bytes.unwrap_or(0);
+        remaining_bytes.is_some()
+    }
+
+    /// Shares `freed_bytes` between faults and an excess, so that a VM that joins with more memory than its allowance
+    /// keeps running. The pin reserve is refilled first, or waiting transfers would pin it.
+    fn update_excess_credit(&mut self, freed_bytes: usize) {
+        let has_excess = self.get_footprint().get_used_bytes() > self.allowance.get_bytes();
+        self.memory_waiters.excess_credit_bytes = match has_excess && !self.pin_reserve.is_in_use() {
+            true => (self.memory_waiters.excess_credit_bytes + freed_bytes / 2).min(MAX_EXCESS_CREDIT),
+            false => 0,
+        };
     }
 
     /// Whether `bytes` more fit before an owned segment must be freed. The control thread is asked to free one
@@ -115,20 +134,35 @@ impl Pager {
             + self.get_memory_wait_start().map_or(Duration::ZERO, |time| time.elapsed())
     }
 
-    /// Queues the waiting faults again if memory is available, and fails those that have reached [`GRANT_TIMEOUT`]
-    /// otherwise. Returns whether it has queued one. Waking their threads instead would let other faults take
-    /// the memory first, any number of times.
+    pub(super) fn get_waiting_faults(&self) -> &[Fault] {
+        &self.memory_waiters.faults
+    }
+
+    /// When the fault that has waited for the longest time began to wait.
+    pub fn get_oldest_wait_start(&self) -> Option<Instant> {
+        self.memory_waiters.faults.iter().filter_map(|fault| fault.wait_start_time).min()
+    }
+
+    /// Queues the waiting faults for which memory is available, and returns whether it has queued one. Waking their
+    /// threads instead would let other faults take the memory first, any number of times.
     pub fn resume_waiting_faults(&mut self) -> bool {
-        if self.memory_waiters.faults.is_empty() {
+        if self.pin_reserve.is_in_use() && !self.is_allowance_used_up() {
+            self.pin_reserve = PinReserve::default();
+        }
+        if self.memory_waiters.start_time.is_none() {
             return false;
         }
-        let start_time = self.memory_waiters.faults.iter().filter_map(|fault| fault.wait_start_time).min();
         self.memory_waiters.may_use_request_reserve |=
-            start_time.is_some_and(|time| time.elapsed() >= REQUEST_RESERVE_TIMEOUT);
-        let faults = if self.is_allowance_used_up() {
-            self.fail_expired_faults()
-        } else if self.get_footprint().get_segment_headroom() >= PAGE_SIZE.cast_signed() {
+            self.get_oldest_wait_start().is_some_and(|time| time.elapsed() >= REQUEST_RESERVE_TIMEOUT);
+        let faults = if self.get_footprint().get_segment_headroom() < PAGE_SIZE.cast_signed() {
+            Vec::new()
+        } else if !self.is_allowance_used_up() || self.memory_waiters.excess_credit_bytes >= PAGE_SIZE {
             std::mem::take(&mut self.memory_waiters.faults)
+        } else if self.get_available_pin_reserve() >= PAGE_SIZE {
+            self.memory_waiters
+                .faults
+                .extract_if(.., |fault| self.pin_reserve.is_owner_fault(fault))
+                .collect()
         } else {
             Vec::new()
         };
@@ -141,44 +175,18 @@ impl Pager {
         !faults.is_empty()
     }
 
-    /// Whether faults wait for memory that only the service can give.
+    /// Wakes the waiting faults whose page has been mapped or unregistered since.
+    pub fn remove_stale_waiters(&mut self) {
+        let is_stale =
+            |fault: &mut Fault| self.table.get_state(fault.address).is_none_or(PageState::is_charged);
+        for fault in self.memory_waiters.faults.extract_if(.., is_stale) {
+            self.faults.mark_ready(get_page_range(fault.address));
+        }
+    }
+
+    /// Whether faults wait for memory that spilling cannot give.
     pub fn is_blocked(&self) -> bool {
         self.memory_waiters.start_time.is_some() && self.is_allowance_used_up() && !self.can_spill()
-    }
-
-    /// Counts the time since the last call towards the timeout of each blocked fault. A disk that hangs may still
-    /// answer, so that time does not count.
-    pub fn record_blocked_time(&mut self, now: Instant) {
-        let previous_time = self.memory_waiters.record_time.replace(now).max(self.memory_waiters.start_time);
-        if let Some(previous_time) = previous_time
-            && self.is_blocked()
-            && self.spill.call_start_time.is_none()
-        {
-            let duration = now.saturating_duration_since(previous_time).min(MAX_BLOCKED_INTERVAL);
-            self.memory_waiters.faults.iter_mut().for_each(|fault| fault.blocked_duration += duration);
-        }
-    }
-
-    /// Poisons the pages of the faults that have reached [`GRANT_TIMEOUT`], and returns those faults.
-    fn fail_expired_faults(&mut self) -> Vec<Fault> {
-        let is_expired = |fault: &mut Fault| fault.blocked_duration >= GRANT_TIMEOUT;
-        let faults: Vec<_> = self.memory_waiters.faults.extract_if(.., is_expired).collect();
-        for fault in &faults {
-            if self
-                .table
-                .get_state(fault.address)
-                .is_some_and(|state| !state.is_charged() && state != PageState::Poisoned)
-            {
-                let (allowance_bytes, cause) =
-                    (self.allowance.get_bytes(), self.describe_missing_spill_space());
-                // If the kernel is busy, the resumed fault poisons the page.
-                let _ = self.handle_restore_error(
-                    fault.address,
-                    &RestoreError::OutOfMemory { allowance_bytes, cause },
-                );
-            }
-        }
-        faults
     }
 
     /// Whether a fault or a reclaim waits for pages to leave RAM, to the disk if need be.
@@ -260,6 +268,7 @@ impl Pager {
             self.allowance.advance_reclaim(&footprint, spare_bytes);
             self.has_wake_request |= self.allowance.is_reclaim_answer_due();
         }
+        self.update_excess_credit(freed_bytes);
         self.update_shortage();
     }
 
@@ -275,6 +284,7 @@ impl Pager {
 #[cfg(test)]
 mod tests {
     use coldpool_linux::userfaultfd::Event;
+    use coldpool_protocol::footprint::SPILL_BATCH_PAGES;
 
     use super::*;
     use crate::allowance::AllowanceController;
@@ -287,28 +297,16 @@ mod tests {
         pager.begin_next_fault()
     }
 
-    /// Advances `time` in the steps of a running control thread.
-    fn record_blocked_seconds(pager: &mut Pager, time: &mut Instant, second_count: usize) {
-        for _ in 0..second_count {
-            *time += Duration::from_secs(1);
-            pager.record_blocked_time(*time);
-        }
-    }
-
     #[test]
-    fn oldest_fault_gets_a_grant_first_and_each_other_fails_at_its_own_timeout() {
+    fn oldest_fault_gets_a_grant_first_and_the_others_wait_without_a_timeout() {
         let (shared, mapping) = create_shared(1);
         let mut pager = shared.pager.lock();
         pager.allowance = AllowanceController::default();
         let used_bytes = pager.get_footprint().get_used_bytes();
         pager.allowance.add_grant(used_bytes);
         let pages = [0, 10, 20].map(|index| mapping.get_addresses().start + index * PAGE_SIZE);
-        let list_poisoned =
-            |pager: &Pager| pager.list_pages(&mapping.get_addresses(), |state| state == PageState::Poisoned);
 
         assert!(begin_write_faults(&mut pager, &pages[..2]).is_none());
-        let mut time = Instant::now() + Duration::from_secs(60);
-        record_blocked_seconds(&mut pager, &mut time, 11);
         pager.allowance.add_grant(PAGE_SIZE);
         assert!(pager.resume_waiting_faults());
         assert_eq!(
@@ -317,14 +315,38 @@ mod tests {
         );
         assert!(pager.begin_next_fault().is_none());
 
-        for (second_count, expected_pages) in
-            [(8, &pages[1..1]), (1, &pages[1..2]), (10, &pages[1..2]), (1, &pages[1..])]
-        {
-            record_blocked_seconds(&mut pager, &mut time, second_count);
-            pager.resume_waiting_faults();
-            assert_eq!(list_poisoned(&pager), expected_pages);
+        for expected_page in &pages[1..] {
+            pager.memory_waiters.faults[0].wait_start_time = Some(Instant::now() - Duration::from_secs(3600));
+            assert!(!pager.resume_waiting_faults() && pager.is_blocked());
+            pager.allowance.add_grant(PAGE_SIZE);
+            assert!(pager.resume_waiting_faults());
+            assert_eq!(pager.begin_next_fault().map(|task| task.get_address()), Some(*expected_page));
+            assert!(pager.begin_next_fault().is_none());
         }
+        assert_eq!(pager.counters.poisoned_page_count, 0);
         assert_eq!(pager.get_memory_wait_start(), None);
+    }
+
+    #[test]
+    fn faults_get_half_of_what_is_spilled_while_the_vm_exceeds_its_allowance() {
+        let (shared, mapping) = create_shared(2);
+        let mut spill_batch = crate::test_support::add_spill_file(&shared);
+        let pages: Vec<_> = crate::addresses::iterate_pages(&mapping.get_addresses()).collect();
+        let (filled_pages, absent_pages) = pages.split_at(900);
+        let mut pager = shared.pager.lock();
+        let (used_bytes, spill_bytes) = (pager.get_footprint().get_used_bytes(), pages.len() * PAGE_SIZE);
+        pager.allowance = AllowanceController::default();
+        pager.allowance.add_grant(used_bytes);
+        pager.allowance.set_reserved_spill_bytes(spill_bytes);
+        pager.record_spill_recovery();
+        filled_pages.iter().for_each(|address| crate::test_support::fill_page(&mut pager, *address));
+        assert!(begin_write_faults(&mut pager, absent_pages).is_none());
+        drop(pager);
+
+        spill_batch();
+        let mut pager = shared.pager.lock();
+        assert_eq!(std::iter::from_fn(|| pager.begin_next_fault()).count(), SPILL_BATCH_PAGES / 2);
+        assert!(pager.exceeds_allowance());
     }
 
     #[test]

@@ -8,6 +8,7 @@ mod failures;
 mod faults;
 mod huge_pages;
 mod memory_limit;
+mod pin_reserve;
 mod prefetching;
 mod regions;
 mod restoring;
@@ -30,6 +31,7 @@ use self::faults::FaultQueue;
 pub use self::faults::{FaultTask, FaultWork};
 pub use self::huge_pages::allocate_huge_page;
 use self::memory_limit::MemoryWaiters;
+use self::pin_reserve::PinReserve;
 use self::regions::UnconfirmedDiscard;
 pub use self::restoring::{InstallError, RestoreError, RestorePlan};
 use self::spilling::SpillState;
@@ -77,6 +79,7 @@ pub struct Pager {
     has_reported_pressure: bool,
     has_wake_request: bool,
     memory_waiters: MemoryWaiters,
+    pin_reserve: PinReserve,
     victim_clock: VictimClock,
     zero_pages: ZeroPageQueue,
     /// Memory that is read again within this time is not cold.
@@ -119,6 +122,7 @@ impl Pager {
             has_reported_pressure: false,
             has_wake_request: false,
             memory_waiters: MemoryWaiters::default(),
+            pin_reserve: PinReserve::default(),
             victim_clock: VictimClock::default(),
             zero_pages: ZeroPageQueue::default(),
             faults: FaultQueue::default(),

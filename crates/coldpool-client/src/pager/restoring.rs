@@ -55,8 +55,6 @@ pub enum RestoreError {
     Load(#[from] LoadError),
     #[error(transparent)]
     Install(#[from] InstallError),
-    #[error("the allowance of {allowance_bytes} bytes is used up, the service grants no more, and {cause}")]
-    OutOfMemory { allowance_bytes: usize, cause: String },
 }
 
 impl Pager {

@@ -95,6 +95,12 @@ impl SpillState {
         (self.shortage_start_time, self.victim_retry_time) = (None, None);
     }
 
+    /// Pages may have become spillable since the last search.
+    pub(super) fn repeat_victim_search(&mut self) {
+        self.victim_retry_time = self.victim_retry_time.map(|_| Instant::now());
+        self.has_wake_request = true;
+    }
+
     /// The service cannot resolve a shortage now, so none waits for it.
     pub fn begin_period(&mut self, now: Instant) {
         self.period_end_time = Some(now + SPILL_PERIOD);
@@ -237,11 +243,12 @@ impl Pager {
         let is_ahead = self.get_free_bytes() < ahead_bytes;
         (is_due && self.has_shortage() || is_ahead || self.exceeds_allowance())
             && !self.needs_clean_eviction()
+            && !self.is_pin_reserve_owner_running()
             && self.count_free_slots() > 0
             && victim_retry_time.is_none_or(|time| time <= now)
     }
 
-    /// Only a region that was populated before its registration can cause this.
+    /// Only a region that was populated before its registration, or an owner of the pin reserve, can cause this.
     pub fn exceeds_allowance(&self) -> bool {
         self.get_footprint().get_used_bytes() > self.allowance.get_bytes() + PUBLICATION_MARGIN
             && !self.has_full_allowance()
@@ -386,9 +393,10 @@ impl Pager {
         }
     }
 
-    /// No page can be spilled now, so only the service can end a shortage, and a reclaim gets nothing more.
+    /// No page can be spilled now, so faults need the pin reserve or the service, and a reclaim gets nothing more.
     pub fn record_missing_victims(&mut self) {
         self.spill.victim_retry_time = Some(Instant::now() + VICTIM_RETRY_INTERVAL);
+        self.assign_pin_reserve(Instant::now());
         self.finish_reclaim();
         self.mark_changed();
     }

@@ -48,9 +48,9 @@ impl VictimClock {
 }
 
 impl Pager {
-    /// The number of steps in which [`Self::stage_next_chunk`] visits every chunk.
+    /// The number of steps in which [`Self::stage_next_chunk`] visits every chunk that has pages in RAM.
     pub fn count_chunks(&self) -> usize {
-        self.iterate_chunks(0..usize::MAX).count()
+        self.iterate_chunks(0..usize::MAX).filter(|(_, chunk)| chunk.counts.charged > 0).count()
     }
 
     pub fn lacks_victim_candidates(&self) -> bool {

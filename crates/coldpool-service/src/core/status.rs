@@ -172,6 +172,8 @@ impl Core {
             eviction_refusal: session
                 .and_then(|session| Some(session.publication_refusal.as_ref()?.to_string())),
             eviction_blocker: self.explain_eviction_blocker(key, client, &report, &extension),
+            memory_wait_reason: keep_text(&extension.eviction_blocker)
+                .filter(|_| extension.is_blocked && session.is_some()),
             command_error: keep_text(&extension.command_error),
             usage: Usage {
                 client_count: session.is_some().into(),
@@ -220,7 +222,8 @@ impl Core {
             Some("a restore command has suspended its eviction".to_owned())
         } else {
             let refusal = session.publication_refusal.as_ref().map(Refusal::to_string);
-            refusal.or_else(|| Some(extension.eviction_blocker.clone()).filter(|text| !text.is_empty()))
+            let reason = Some(extension.eviction_blocker.clone()).filter(|text| !text.is_empty());
+            refusal.or(reason.filter(|_| !extension.is_blocked))
         }
     }
 }

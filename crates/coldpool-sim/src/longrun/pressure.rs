@@ -230,7 +230,8 @@ fn take_sample(host: &mut IsolatedHost, fresh_ratio: f64, report: &mut PressureR
     let kept_bytes: usize = host.fleet.execute_all::<usize>(|_, _| Command::GetKeptBytes)?.iter().sum();
     let ClientStatistics { region_bytes, evicted_bytes, spilled_bytes, .. } = host.sum_statistics()?;
     let (vm_count, budget_bytes) = (host.fleet.len(), status.budget_bytes);
-    let demand_bytes = vm_count * Footprint::new(region_bytes / vm_count, true).get_demand_bytes();
+    let footprint = Footprint::new(region_bytes / vm_count, true);
+    let demand_bytes = vm_count * (footprint.get_demand_bytes() + footprint.get_pin_reserve());
     let predicted_bytes = demand_bytes + status.service_bytes + budget_bytes / 128 * 3 - budget_bytes;
     let reserved_bytes = status.usage.statistics.spill_reserved_bytes as f64;
     let fresh_page_bytes = status.usage.object_bytes as f64 / fresh_ratio;

@@ -52,6 +52,7 @@ const HOST_METRICS: &[Definition<HostStatus>] = &[
     ("admissible_bytes", Gauge, "The largest VM that would be admitted.", |host| host.admissible_bytes as f64),
     ("available_bytes", Gauge, "RAM that VMs can still take before any of them spills.", |host| host.available_bytes as f64),
     ("spill_failed", Gauge, "1 while no spill file can be created.", |host| host.spill_error.is_some().into()),
+    ("waiting_vms", Gauge, "VMs whose faults wait for memory that spilling does not free.", |host| host.domains.iter().flat_map(|domain| &domain.vms).filter(|vm| vm.memory_wait_reason.is_some()).count() as f64),
     ("committed_bytes", Gauge, "Allowances, segments, service memory and reserves; near the budget at any load.", |host| host.committed_bytes as f64),
     ("service_bytes", Gauge, "Memory of the service apart from segments.", |host| host.service_bytes as f64),
     ("base_bytes", Gauge, "Memory of the public bases, including retired ones.", |host| host.base_bytes as f64),

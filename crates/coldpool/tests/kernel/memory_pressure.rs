@@ -1,5 +1,8 @@
 //! The order in which a VM at its allowance finds memory: compression first, and the disk for the coldest pages.
 
+mod memory_waits;
+mod resident_floor;
+
 use std::thread;
 
 use coldpool_protocol::{ClientMessage, EvictionMode, ServiceMessage};

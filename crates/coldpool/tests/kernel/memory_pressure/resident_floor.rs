@@ -1,0 +1,177 @@
+//! Requests, segments and pinned pages cannot be spilled. Beside them, a VM at its minimum allowance still serves
+//! every fault without the service.
+
+use std::fs::{File, OpenOptions};
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
+use std::sync::Barrier;
+use std::thread;
+
+use coldpool_linux::mapping::Mapping;
+use coldpool_protocol::{ClientMessage, ServiceMessage, SpillPolicy, VmCommand};
+use coldpool_testbed::{Guest, PageClass, VmSpec, expect_failure, measure_peak, wait_until};
+
+use crate::pinned_pages::register_buffer;
+use crate::support::*;
+
+const PAGES_PER_MIB: usize = MIB / PAGE_SIZE;
+const PAGE_COUNT: usize = 256 * PAGES_PER_MIB;
+
+fn create_spill_file() -> Result<File> {
+    Ok(tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR"))?)
+}
+
+/// Starts a VM with a spill file, which has written its first `written_count` pages.
+fn start_vm(written_count: usize, uses_huge_pages: bool) -> Result<(MockService, LocalVm)> {
+    let guest = Guest::new(&VmSpec { uses_huge_pages, ..create_vm_spec(1, PAGE_COUNT) })?;
+    let (service, vm) =
+        MockService::start_with_guest(guest, Some(create_spill_file()?), MockService::admit_region)?;
+    vm.rewrite_pages(0..written_count)?;
+    Ok((service, vm))
+}
+
+/// Lowers the allowance to its minimum, closes the connection, and returns that allowance.
+fn reclaim_and_disconnect(mut service: MockService) -> Result<usize> {
+    Ok(1024 * MIB - service.reclaim_allowance(1024 * MIB, true)?.returned_bytes)
+}
+
+/// Transfers each of `buffers` in one `pread64` or `pwrite64` of a thread of its own, at the offset of its pages.
+fn transfer_in_parallel(vm: &LocalVm, file: &File, system_call: libc::c_long, buffers: &[Range<usize>]) {
+    let barrier = Barrier::new(buffers.len());
+    thread::scope(|scope| {
+        for pages in buffers {
+            scope.spawn(|| {
+                let (addresses, offset) = (vm.guest.get_addresses(pages.clone()), pages.start * PAGE_SIZE);
+                barrier.wait();
+                // SAFETY: the buffer is guest memory, into which no reference points.
+                let length = unsafe {
+                    libc::syscall(system_call, file.as_raw_fd(), addresses.start, addresses.len(), offset)
+                };
+                assert_eq!(usize::try_from(length), Ok(addresses.len()));
+                report_progress();
+            });
+        }
+    });
+}
+
+/// Writes `buffers` to a file with `O_DIRECT` and reads them back, at the minimum allowance and without a service.
+/// Returns by how much the pages that the kernel mapped exceeded the allowance.
+fn run_direct_io(buffers: &[Range<usize>], uses_huge_pages: bool) -> Result<usize> {
+    let page_count = buffers[buffers.len() - 1].end;
+    let (service, vm) = start_vm(page_count, uses_huge_pages)?;
+    let allowance_bytes = reclaim_and_disconnect(service)?;
+    let mut options = OpenOptions::new();
+    options.read(true).write(true).custom_flags(libc::O_DIRECT | libc::O_TMPFILE);
+    let file = options.open(env!("CARGO_TARGET_TMPDIR"))?;
+    // The file system serializes writes that allocate blocks.
+    transfer_in_parallel(&vm, &file, libc::SYS_pwrite64, &create_buffers(page_count / 64, 64, 64));
+    let ((), peak_bytes) = measure_peak(
+        || Ok(count_populated_pages(vm.get_region())? * PAGE_SIZE),
+        || {
+            transfer_in_parallel(&vm, &file, libc::SYS_pwrite64, buffers);
+            transfer_in_parallel(&vm, &file, libc::SYS_pread64, buffers);
+            Ok(())
+        },
+    )?;
+    vm.verify_pages(0..page_count)?;
+    vm.client.discard_region(vm.get_region())?;
+    Ok(peak_bytes.saturating_sub(allowance_bytes))
+}
+
+fn create_buffers(buffer_count: usize, page_count: usize, page_stride: usize) -> Vec<Range<usize>> {
+    (0..buffer_count).map(|index| index * page_stride..index * page_stride + page_count).collect()
+}
+
+#[test]
+fn many_direct_transfers_finish_within_the_minimum_allowance() {
+    run_isolated(|| {
+        assert_eq!(run_direct_io(&create_buffers(256, 32, 32), false)?, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn large_direct_transfers_of_huge_pages_finish_within_the_minimum_allowance() {
+    run_isolated(|| {
+        assert_eq!(run_direct_io(&create_buffers(16, 2 * PAGES_PER_MIB, 2 * PAGES_PER_MIB), true)?, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn direct_transfers_of_overlapping_buffers_finish_within_the_minimum_allowance() {
+    run_isolated(|| {
+        assert_eq!(run_direct_io(&create_buffers(48, PAGES_PER_MIB, PAGES_PER_MIB / 2), false)?, 0);
+        Ok(())
+    });
+}
+
+/// One registration stands in for a transfer whose pages the kernel pins all at once.
+#[test]
+fn known_issue_transfer_larger_than_the_pin_reserve_exceeds_the_allowance() {
+    run_isolated(|| {
+        let pages = 0..16 * PAGES_PER_MIB;
+        let (service, vm) = start_vm(pages.end, false)?;
+        let allowance_bytes = reclaim_and_disconnect(service)?;
+        let check_allowance = || {
+            let mapped_bytes = count_populated_pages(vm.get_region())? * PAGE_SIZE;
+            anyhow::ensure!(mapped_bytes <= allowance_bytes, "{mapped_bytes} bytes exceed the allowance");
+            Ok(())
+        };
+        let ring = io_uring::IoUring::new(1)?;
+        register_buffer(&ring, vm.guest.get_addresses(pages.clone()))?;
+        expect_failure("exceed the allowance", check_allowance())?;
+        ring.submitter().unregister_buffers()?;
+        wait_until(TIMEOUT, "the end of the overdraft", || Ok(check_allowance().is_ok()))?;
+        vm.verify_pages(pages)?;
+        Ok(vm.client.discard_region(vm.get_region())?)
+    });
+}
+
+#[test]
+fn vm_spills_all_of_its_pages_beside_an_unanswered_request() {
+    run_isolated(|| {
+        let (mut service, vm) = start_vm(1, false)?;
+        // The request buffer has the size of the credit, although only one page is resident.
+        service.peer.send_message(&ServiceMessage::Command(VmCommand::Evict))?;
+        service.receive_request()?;
+        service.reclaim_allowance(1024 * MIB, true)?;
+        vm.rewrite_pages(vm.get_all_pages())?;
+        vm.get_all_pages().step_by(16).try_for_each(|index| vm.verify_pages(index..index + 1))?;
+        Ok(vm.client.discard_region(vm.get_region())?)
+    });
+}
+
+#[test]
+fn isolated_vm_frees_segments_that_are_too_large_after_an_unplug() {
+    const BOOT_PAGE_COUNT: usize = 64 * PAGES_PER_MIB;
+    run_isolated(|| {
+        let (mut service, registration) = MockService::start_isolated(BOOT_PAGE_COUNT)?;
+        let message = ServiceMessage::SpillFile(Ok(SpillPolicy { free_floor_bytes: 0, is_thin: true }));
+        service.peer.send_with_descriptors(&message, vec![create_spill_file()?.into()])?;
+        service.admit_region()?;
+        let vm = registration.join().unwrap()?;
+        let dimm = Mapping::new(1024 * MIB)?;
+        thread::scope(|scope| {
+            scope.spawn(|| vm.register_region(dimm.get_addresses()).unwrap());
+            service.admit_region()
+        })?;
+        vm.get_all_pages()
+            .step_by(2)
+            .try_for_each(|index| vm.guest.write_page(index, PageClass::Random).map(drop))?;
+        evict_with(&vm, vm.get_all_pages(), || service.serve_pages(BOOT_PAGE_COUNT))?;
+        vm.client.discard_region(dimm.get_addresses())?;
+        service.peer.send_message(&ServiceMessage::Reclaim { bytes: 2048 * MIB, may_spill: true })?;
+        service.peer.receive_until(|message, _| {
+            matches!(message, ClientMessage::ExtendedReport(report, _) if report.answers_reclaim)
+                .then_some(())
+        })?;
+        drop(service);
+        // In this order, every segment keeps live pages until the end.
+        let mut indexes = vm.get_all_pages().map(|index| index * 1021 % BOOT_PAGE_COUNT);
+        indexes.try_for_each(|index| vm.rewrite_pages(index..index + 1))?;
+        vm.verify_all()?;
+        Ok(vm.client.discard_region(vm.get_region())?)
+    });
+}
