@@ -18,7 +18,7 @@ attach meanwhile.
 
 ## Cost
 
-One descriptor, numbered from 100, in each process that loads a library.
+One descriptor in each process that loads a library. It was first numbered from 100, where bash undoes `exec 100<file`.
 
 ## Tests
 

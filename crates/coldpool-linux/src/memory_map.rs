@@ -26,6 +26,8 @@ pub enum UnsupportedMapping {
     Mergeable,
     #[error("another userfaultfd manages the mapping")]
     Userfaultfd,
+    #[error("the mapping has a protection key")]
+    ProtectionKey,
 }
 
 /// Properties of a supported range.
@@ -118,9 +120,27 @@ fn check_map(map: &MemoryMap) -> Result<(), UnsupportedMapping> {
             map.perms != MMPermissions::READ | MMPermissions::WRITE | MMPermissions::PRIVATE,
             UnsupportedMapping::Protection,
         ),
+        (
+            map.extension.map.get("ProtectionKey").is_some_and(|key| *key != 0),
+            UnsupportedMapping::ProtectionKey,
+        ),
         (flags.contains(VmFlags::LO), UnsupportedMapping::Locked),
         (flags.contains(VmFlags::MG), UnsupportedMapping::Mergeable),
         (flags.intersects(VmFlags::UM | VmFlags::UW), UnsupportedMapping::Userfaultfd),
     ];
     violations.into_iter().find(|(is_violated, _)| *is_violated).map_or(Ok(()), |(_, reason)| Err(reason))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_default_protection_key_is_supported() {
+        for (key, expected) in [(0, Ok(())), (1, Err(UnsupportedMapping::ProtectionKey))] {
+            let text = format!("1000-2000 rw-p 00000000 00:00 0 \nProtectionKey:  {key:8}\nVmFlags: rd wr\n");
+            let maps = MemoryMaps::from_buf_read(text.as_bytes()).unwrap();
+            assert_eq!(maps.iter().map(check_map).collect::<Vec<_>>(), [expected]);
+        }
+    }
 }

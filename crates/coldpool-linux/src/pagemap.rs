@@ -52,8 +52,8 @@ pub extern "C" fn reserve_pagemap() {
 }
 
 extern "C" fn renew_reservation() {
-    /// Above the descriptors that programs and shell scripts expect to be free.
-    const MIN_NUMBER: i32 = 100;
+    /// From 10 on, bash takes a close-on-exec descriptor for its own, and undoes a redirection of it.
+    const MIN_NUMBER: i32 = 3;
     let Some(mut reservation) = RESERVATION.try_lock() else { return };
     if let Some(previous) = reservation.take().filter(|previous| previous.get_file().is_some()) {
         drop(ManuallyDrop::into_inner(previous.file));

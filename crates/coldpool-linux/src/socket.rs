@@ -177,3 +177,12 @@ pub fn connect_stream(path: &Path) -> io::Result<UnixStream> {
     stream.set_nonblocking(false)?;
     Ok(stream)
 }
+
+/// Returns a socket that holds `file` in an unread message. A process that exits then releases `file` after all
+/// files of its descriptor table, because the kernel queues that release only when it releases the socket.
+pub fn hold_in_flight(file: BorrowedFd<'_>) -> io::Result<PacketSocket> {
+    let (sender, receiver) = net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SOCKET_FLAGS, None)?;
+    let receiver = PacketSocket(receiver).into_private();
+    PacketSocket(sender).send_packet(&[0], &[file.try_clone_to_owned()?])?;
+    Ok(receiver)
+}

@@ -3,7 +3,7 @@
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::thread::JoinHandleExt;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, LazyLock, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{io, ptr};
@@ -13,11 +13,32 @@ use crate::signals::block_signals;
 
 const STACK_SIZE: usize = 512 << 10;
 
+/// The size of the program's thread-local variables, which the C library takes out of each thread's stack.
+static THREAD_STORAGE_BYTES: LazyLock<usize> = LazyLock::new(|| {
+    unsafe extern "C" fn add_object(
+        object: *mut libc::dl_phdr_info,
+        _: usize,
+        sum: *mut libc::c_void,
+    ) -> i32 {
+        // SAFETY: the loader passes an object with its program headers, and `sum` is the `u64` below.
+        unsafe {
+            let headers = std::slice::from_raw_parts((*object).dlpi_phdr, (*object).dlpi_phnum.into());
+            let storage = headers.iter().find(|header| header.p_type == libc::PT_TLS);
+            *sum.cast::<u64>() += storage.map_or(0, |header| header.p_memsz + header.p_align);
+        }
+        0
+    }
+    let mut byte_count = 0_u64;
+    // SAFETY: `add_object` expects this argument.
+    unsafe { libc::dl_iterate_phdr(Some(add_object), (&raw mut byte_count).cast()) };
+    byte_count.try_into().expect("the variables fit the address space")
+});
+
 /// Spawns a thread that receives none of the host program's signals and aborts the process if it panics:
 /// without it, guest threads could wait forever.
 pub fn spawn_critical_thread(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
     let _signals = block_signals();
-    thread::Builder::new().name(name.into()).stack_size(STACK_SIZE).spawn(|| {
+    thread::Builder::new().name(name.into()).stack_size(STACK_SIZE + *THREAD_STORAGE_BYTES).spawn(|| {
         if std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run_as_library_thread(body))).is_err() {
             std::process::abort();
         }

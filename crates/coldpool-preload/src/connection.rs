@@ -8,7 +8,7 @@ use std::time::Duration;
 use coldpool_client::{Cancellation, Client, ClientOptions, Error, FailureAction, FaultScope, Inheritance};
 use coldpool_linux::memory_map::{MemoryMapFile, UnsupportedMapping};
 use coldpool_linux::private_descriptors::reserve_standard_streams;
-use coldpool_protocol::EvictionMode;
+use coldpool_protocol::{EvictionMode, RefusalReason};
 
 use crate::advised_ranges::{CHANGE_DELAY, State};
 use crate::launch_options::get_launch_options;
@@ -26,6 +26,13 @@ pub struct RegistrationOutcome {
     pub is_out_of_capacity: bool,
 }
 
+/// Whether a running service lacks memory or another resource for the VM, such as space for its ledger record.
+fn prevents_start(error: &Error) -> bool {
+    let reasons = [RefusalReason::Descriptors, RefusalReason::Internal];
+    error.is_out_of_capacity()
+        || matches!(error, Error::Refused(refusal) if reasons.contains(&refusal.reason))
+}
+
 /// The client and its descriptors, opened at the first advice: after QEMU has daemonized, and before it
 /// changes its root directory and uid.
 pub struct Connection {
@@ -38,7 +45,10 @@ pub struct Connection {
 
 impl Connection {
     /// Does not wait for the service.
-    pub fn open(parent: Option<Inheritance>) -> Result<Self, Box<dyn std::error::Error>> {
+    pub fn open(
+        parent: Option<Inheritance>,
+        has_vhost_device: bool,
+    ) -> Result<Self, Box<dyn std::error::Error>> {
         let _standard_streams = reserve_standard_streams();
         let launch_options = get_launch_options().ok_or("the program was not started by coldpool run")?;
         let mut options =
@@ -58,6 +68,9 @@ impl Connection {
         };
         if parent.is_none() {
             client.set_idle_threshold(Some(idle_threshold))?;
+        }
+        if has_vhost_device {
+            client.declare_vhost()?;
         }
         let memory_map = Mutex::new(MemoryMapFile::open()?);
         Ok(Self { client, memory_map, denial_reason, has_awaited_service: AtomicBool::new(false) })
@@ -85,7 +98,7 @@ impl Connection {
         }
         if let Err(error) = self.check_service() {
             // A service without capacity for a connection refuses it only in the mode `on`.
-            let is_out_of_capacity = error.is_out_of_capacity();
+            let is_out_of_capacity = prevents_start(&error);
             let state = State::new_retry(DISCONNECTED_RETRY_DELAY, error);
             return RegistrationOutcome { end: addresses.end, state, is_out_of_capacity };
         }
@@ -109,8 +122,8 @@ impl Connection {
         }
         // SAFETY: the program offered the range, and the interposers release it before its mapping changes.
         let result = unsafe { self.client.register_region_unless_cancelled(addresses, cancellation) };
-        let is_out_of_capacity = result.as_ref().is_err_and(Error::is_out_of_capacity)
-            && self.client.get_eviction_mode() == EvictionMode::On;
+        let is_out_of_capacity =
+            result.as_ref().is_err_and(prevents_start) && self.client.get_eviction_mode() == EvictionMode::On;
         let state = match result {
             Ok(()) => State::Pooled,
             Err(error) => match error.get_errno() {

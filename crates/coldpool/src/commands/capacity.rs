@@ -7,7 +7,7 @@ use coldpool_operator::OperatorRequest;
 use coldpool_protocol::DomainName;
 use serde_json::json;
 
-use crate::service_address::ServiceAddress;
+use crate::service_address::{ServiceAddress, is_runtime_directory_full};
 use crate::text_table::format_bytes;
 use crate::units::parse_size;
 
@@ -40,6 +40,8 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
         }
         None => status.admissible_bytes,
     };
+    let admissible_bytes =
+        if is_runtime_directory_full(&arguments.service.runtime_directory) { 0 } else { admissible_bytes };
     let text = if arguments.json {
         format!("{:#}", json!({"admissible_bytes": admissible_bytes, "available_bytes": available_bytes}))
     } else {

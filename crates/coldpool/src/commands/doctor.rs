@@ -214,7 +214,12 @@ fn check_runtime_directory(directory: &Path) -> Outcome {
     // The service creates the directory, so its nearest existing ancestor decides.
     let absolute_path = std::path::absolute(directory).unwrap_or_default();
     let file_system = absolute_path.ancestors().find_map(|path| rustix::fs::statfs(path).ok());
-    if file_system.is_some_and(|file_system| file_system.f_type == nix::libc::TMPFS_MAGIC) {
+    if crate::service_address::is_runtime_directory_full(directory) {
+        Err(Severity::Failure.with_remedy(
+            format!("the file system of {} is full, so no VM can join", directory.display()),
+            "free space on it, or enlarge it",
+        ))
+    } else if file_system.is_some_and(|file_system| file_system.f_type == nix::libc::TMPFS_MAGIC) {
         Ok(format!("{} is on tmpfs", directory.display()))
     } else {
         Err(Severity::Warning.with_remedy(

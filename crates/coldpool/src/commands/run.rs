@@ -19,7 +19,7 @@ use elf::ElfStream;
 use elf::endian::AnyEndian;
 use rustix::fs::{Mode, StatVfsMountFlags};
 use rustix::io::FdFlags;
-use rustix::process::{getegid, geteuid, getgid, getuid};
+use rustix::process::{Resource, Rlimit, getegid, geteuid, getgid, getrlimit, getuid, setrlimit};
 
 use crate::units::parse_duration;
 
@@ -157,7 +157,14 @@ fn provide_library() -> anyhow::Result<PathBuf> {
         return Ok(installed_path);
     }
     let mut file = create_memfd("libcoldpool_preload.so")?;
+    // The limit applies to a memfd too, and is meant for the program's files.
+    let (limit, size) = (getrlimit(Resource::Fsize), EMBEDDED_LIBRARY.len() as u64);
+    let maximum = limit.maximum.map(|maximum| maximum.max(size));
+    setrlimit(Resource::Fsize, Rlimit { current: maximum, maximum }).with_context(|| {
+        format!("its {size} bytes exceed RLIMIT_FSIZE; raise that, or install it as {INSTALLED_LIBRARY_PATH}")
+    })?;
     file.write_all(EMBEDDED_LIBRARY)?;
+    setrlimit(Resource::Fsize, limit)?;
     // A wrapper may change the uid before it runs the VMM.
     rustix::fs::fchmod(&file, Mode::RUSR | Mode::RGRP | Mode::ROTH)?;
     let descriptor =

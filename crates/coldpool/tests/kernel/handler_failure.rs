@@ -1,8 +1,8 @@
 //! Without its userfaultfd or its handler, a VM must stop with a message: no zeros and no hang.
 
 use std::fs::{self, File};
-use std::io::Write;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use coldpool_linux::userfaultfd::Userfaultfd;
@@ -108,23 +108,27 @@ fn has_thread_with(file_name: &str, prefix: &str) -> Result<bool> {
     Ok(paths.any(|path| fs::read_to_string(path).is_ok_and(|text| text.starts_with(prefix))))
 }
 
-/// A full pipe on standard error holds the abort back, so that only the kernel decides what the guest sees.
+/// A handler of `SIGABRT` holds the abort back, so that only the kernel decides what the guest sees.
 #[test]
 fn guest_stays_blocked_between_the_close_and_the_abort() {
+    static IS_ABORTING: AtomicBool = AtomicBool::new(false);
     run_isolated(|| {
         let vm = LocalVm::start_evicted(1)?;
-        let (pipe_reader, mut pipe_writer) = std::io::pipe()?;
-        pipe_writer.write_all(&vec![0; rustix::pipe::fcntl_getpipe_size(&pipe_writer)?])?;
-        rustix::stdio::dup2_stderr(&pipe_writer)?;
+        // SAFETY: the handler makes only an atomic store and calls `pause`.
+        unsafe {
+            signal_hook::low_level::register(libc::SIGABRT, || {
+                IS_ABORTING.store(true, Ordering::SeqCst);
+                loop {
+                    libc::pause();
+                }
+            })
+        }?;
         close_userfaultfds()?;
         let guest_thread = thread::spawn(move || (read_memory(vm.get_region()), std::mem::forget(vm)));
-        let blocked_write = format!("{} {:#x} ", libc::SYS_write, libc::STDERR_FILENO);
         let result = coldpool_sim::wait_until(TIMEOUT, "a blocked abort and a blocked fault", || {
             anyhow::ensure!(!guest_thread.is_finished(), "the guest read a page that nobody restored");
-            Ok(has_thread_with("syscall", &blocked_write)? && has_thread_with("wchan", "handle_userfault")?)
+            Ok(IS_ABORTING.load(Ordering::SeqCst) && has_thread_with("wchan", "handle_userfault")?)
         });
-        // The pipe must stay open, and a panic could not print.
-        std::mem::forget(pipe_reader);
         if let Err(error) = result {
             println!("{error:#}");
             std::process::exit(1);

@@ -45,6 +45,12 @@ static int receive_direct(const char *path) {
     return CMSG_FIRSTHDR(&message) && !(message.msg_flags & MSG_CTRUNC) ? 0 : -1;
 }
 
+static int run_helper_with_execl(void) {
+    pid_t pid = fork();
+    if (pid == 0) closefrom(3), _exit(execl("/bin/true", "true", NULL));
+    return waitpid(pid, NULL, 0);
+}
+
 /* Runs a helper as QEMU runs a network script, or with `close_flags` as GLib runs one. */
 static int run_helper(int close_flags) {
     int status;

@@ -2,9 +2,9 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use procfs::process::Process;
 
 use crate::pool::{MIB, Pool};
@@ -65,7 +65,7 @@ fn a_program_that_would_ignore_the_library_needs_allow_unpooled() -> Result<()> 
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
     let program_path = directory.path().join("true");
     // A descriptor for writing in this process could reach another test's child, and make the file busy.
-    assert!(std::process::Command::new("cp").arg("/bin/true").arg(&program_path).status()?.success());
+    assert!(Command::new("cp").arg("/bin/true").arg(&program_path).status()?.success());
     chown(&program_path, None, Some(65534))?;
     fs::set_permissions(&program_path, Permissions::from_mode(0o2755))?;
     for allows_unpooled in [false, true] {
@@ -76,4 +76,39 @@ fn a_program_that_would_ignore_the_library_needs_allow_unpooled() -> Result<()> 
         assert!(process.read_log().contains("ignores LD_PRELOAD"), "{}", process.read_log());
     }
     Ok(())
+}
+
+#[test]
+fn a_program_with_large_thread_local_variables_is_pooled() -> Result<()> {
+    let mut pool = Pool::start_with_spill_directory(256 * MIB)?;
+    let [source_path, library_path] =
+        ["large.c", "large.so"].map(|name| pool.scratch_directory.path().join(name));
+    fs::write(&source_path, "_Thread_local char large_variable[2 << 20];")?;
+    assert!(
+        Command::new("cc").args(["-shared", "-o"]).args([&library_path, &source_path]).status()?.success()
+    );
+    pool.launcher.environment.push(("LD_PRELOAD".into(), library_path.display().to_string()));
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all(ADVISE)?;
+    pool.evict_vm(VM_NAME, 16 * MIB).map(drop)
+}
+
+#[test]
+fn a_file_size_limit_and_the_descriptors_of_a_script_are_left_to_the_program() -> Result<()> {
+    let mut pool = Pool::start(256 * MIB)?;
+    pool.launcher.wrapper = vec!["prlimit".into(), "--fsize=65536:".into()];
+    let script = ["bash", "-c", "exec 101</dev/null; readlink /proc/self/fd/101; ulimit -f"].map(Into::into);
+    let arguments = pool.build_run_arguments(VM_NAME).into_iter().chain(script);
+    let mut process = pool.launcher.spawn_process(arguments, Stdio::null())?;
+    process.wait_for_exit()?;
+    assert_eq!(process.read_log(), "/dev/null\n64\n");
+    Ok(())
+}
+
+#[test]
+fn known_issue_a_helper_of_execl_that_cannot_load_the_library_prints_an_error() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    program.execute_all("run_helper_with_execl")?;
+    let log = program.process.read_log();
+    coldpool_testbed::expect_failure("cannot be preloaded", log.is_empty().then_some(()).context(log))
 }

@@ -7,7 +7,8 @@ use coldpool_sim::wait_until;
 use coldpool_testbed::expect_failure;
 use procfs::process::Process;
 
-use crate::pool::{MIB, TIMEOUT};
+use crate::pinning::VHOST_SET_OWNER;
+use crate::pool::{MIB, Pool, TIMEOUT};
 use crate::program::{ADVISE, Program, VM_NAME};
 
 #[test]
@@ -40,6 +41,12 @@ fn known_issue_a_move_that_bypasses_the_library_loses_evicted_pages() -> Result<
     expect_failure(&format!("failed with errno {}:", libc::EBADMSG), program.execute_all("verify 0 16"))
 }
 
+fn has_descriptor_with(pid: i32, expected_text: &str) -> Result<bool> {
+    let mut texts =
+        fs::read_dir(format!("/proc/{pid}/fdinfo"))?.flat_map(|entry| fs::read_to_string(entry?.path()));
+    Ok(texts.any(|text| text.contains(expected_text)))
+}
+
 /// Returns the second word of the memory of `map_arena`, which is not 0.
 #[allow(unsafe_code)]
 fn read_remote_word(pid: i32) -> Option<u64> {
@@ -61,15 +68,26 @@ fn known_issue_a_remote_read_that_outlasts_the_vm_returns_zeros() -> Result<()> 
         Ok(Process::new(pid)?.tasks()?.flat_map(|task| task?.stat()).all(|stat| stat.state == 'T'))
     })?;
     let reader = thread::spawn(move || read_remote_word(pid));
-    wait_until(TIMEOUT, "the read to fault", || {
-        let mut texts =
-            fs::read_dir(format!("/proc/{pid}/fdinfo"))?.flat_map(|entry| fs::read_to_string(entry?.path()));
-        Ok(texts.any(|text| text.contains("pending:\t1")))
-    })?;
+    wait_until(TIMEOUT, "the read to fault", || has_descriptor_with(pid, "pending:\t1"))?;
     process.kill();
     let check_word = |word| {
         ensure!(word != Some(0), "the read succeeded with zeros");
         Ok(())
     };
     expect_failure("with zeros", check_word(reader.join().unwrap()))
+}
+
+/// The device is `/dev/null`, so this checks the means by which the userfaultfd outlasts a real one.
+#[test]
+fn a_vhost_device_puts_the_userfaultfd_in_flight() -> Result<()> {
+    let pool = Pool::start(256 * MIB)?;
+    for (earlier_commands, later_commands) in [(ADVISE, "fill"), ("map_private", "mergeable 0 16")] {
+        let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+        program.execute_all(&format!("{earlier_commands}; open_device"))?;
+        let pid = program.process.get_pid().cast_signed();
+        assert_eq!(program.execute(&format!("control_device {VHOST_SET_OWNER}"))?, libc::ENOTTY);
+        program.execute_all(later_commands)?;
+        wait_until(TIMEOUT, "a descriptor in flight", || has_descriptor_with(pid, "scm_fds: 1"))?;
+    }
+    Ok(())
 }

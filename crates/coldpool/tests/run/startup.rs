@@ -8,9 +8,9 @@ use anyhow::{Context, Result};
 use coldpool_linux::socket::PacketListener;
 use coldpool_protocol::{Capabilities, Channel, ClientId, RefusalReason, ServiceMessage};
 use coldpool_segment::DomainId;
-use coldpool_sim::wait_until;
+use coldpool_sim::{Launcher, wait_until};
 
-use crate::pool::{MIB, Pool, TIMEOUT};
+use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};
 use crate::program::{Program, VM_NAME};
 
 const ADD_BACKEND: &str = "set_size 32; map_untouched; mergeable 0 32";
@@ -86,5 +86,28 @@ fn a_vm_waits_for_more_than_2_s_for_a_service_that_announces_its_verdict() -> Re
     channel.enqueue(&ServiceMessage::AdmissionRefused(RefusalReason::Budget.with_detail("full")), Vec::new());
     channel.flush()?;
     assert_eq!(vm_thread.join().unwrap()?.code(), Some(75));
+    Ok(())
+}
+
+#[test]
+fn a_full_runtime_directory_admits_no_vm() -> Result<()> {
+    // Only the script's own tmpfs is filled, and its pid namespace ends the service.
+    const SCRIPT: &str = r#"
+        mount -t tmpfs -o size=1m runtime "$1" || exit
+        "$0" serve --runtime-dir "$1" --budget 256MiB &
+        until "$0" capacity --runtime-dir "$1" --vm-size 64MiB; do sleep 0.1; done
+        head -c 2M /dev/zero >"$1/filler"
+        "$0" capacity --runtime-dir "$1" --vm-size 64MiB; echo "capacity: $?"
+        "$0" doctor --runtime-dir "$1"
+        echo quit | "$0" run --socket "$1/domains/default/pool.sock" -- \
+            qemu-system-x86_64 -accel tcg -m 64M -display none -nic none -monitor stdio; echo "run: $?"
+    "#;
+    let directory = tempfile::tempdir()?;
+    let options = ["--pid", "--kill-child", "--mount-proc", "sh", "-c", SCRIPT, PROGRAM_PATH];
+    let arguments = options.into_iter().chain(directory.path().to_str());
+    let mut process = Launcher::new("unshare").spawn_process(arguments, Stdio::null())?;
+    wait_until(TIMEOUT, "the script", || Ok(process.poll_exit()?.is_some()))?;
+    let log = process.read_log();
+    assert!(["capacity: 1", "no VM can join", "run: 75"].iter().all(|text| log.contains(text)), "{log}");
     Ok(())
 }
