@@ -65,12 +65,7 @@ A further scan before each batch and each tick of the idle tracker keeps such wa
 eviction, on base and huge pages, and checks the refusal on a FUSE mount. The loss itself was not reproduced
 with NFS, Ceph, vhost-scsi or a 6.8 kernel.
 
-## Limits
+## Later corrections
 
-The scan does not see these users of plain references:
-
-- vhost-scsi through a device node with another name;
-- on Linux 6.8, a FUSE file that its server opened with `FOPEN_DIRECT_IO` (use 6.9 or later with such mounts);
-- a transfer whose descriptor was closed or lives only in an io_uring file table;
-- a kTLS socket that receives straight into guest RAM;
-- a transfer into a staged page that returns by a copy because the program changed the region's protection.
+A transfer does not keep its descriptor, and the scan could block: see [transfer-outlives-descriptor.md](transfer-outlives-descriptor.md),
+[kernel-tls-receive.md](kernel-tls-receive.md) and [hung-file-server.md](hung-file-server.md).

@@ -168,10 +168,13 @@ impl Client {
         observe_thread(
             spawn_worker(&shared, WorkerKind::Fault, supervisor.clone()).context("start a thread")?,
         );
-        observe_thread(
-            ObservedThread::spawn("coldpool-ctl", || control.run(receive_buffer))
-                .context("start a thread")?,
-        );
+        let (result_sender, result_receiver) = mpsc::channel();
+        let run_control_thread = move || {
+            let _ = result_sender.send(shared.reopen_descriptors());
+            control.run(receive_buffer);
+        };
+        observe_thread(ObservedThread::spawn("coldpool-ctl", run_control_thread).context("start a thread")?);
+        result_receiver.recv().map_err(|_| Error::NotConnected)?.context("open /proc/thread-self/fd")?;
         Ok(client)
     }
 

@@ -1,6 +1,8 @@
 //! Every operation on guest RAM and its staging area. No Rust reference ever points at a mapped guest
 //! page; all methods take guest addresses.
 
+mod references;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{io, slice};

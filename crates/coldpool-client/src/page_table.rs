@@ -2,6 +2,7 @@
 
 use std::time::Instant;
 
+use coldpool_linux::direct_io::ScanNumber;
 use coldpool_linux::mapping::MappedArray;
 use coldpool_protocol::footprint::CHUNK_BYTES_PER_PAGE;
 use coldpool_segment::PAGE_SIZE;
@@ -61,8 +62,8 @@ pub struct Chunk {
     pub was_populated: bool,
     /// When a page last came back with its stored copy.
     pub keep_time: Instant,
-    /// Counts the returns from the staging area.
-    pub return_count: u64,
+    /// The first scan of the descriptors that began after every unchecked page of the chunk was staged.
+    pub required_scan: ScanNumber,
     pub passes: PassHistory,
     pub cluster: FaultCluster,
     pub probe: ChunkProbe,
@@ -97,7 +98,7 @@ impl Region {
             has_seen_discard: false,
             was_populated: false,
             keep_time: now,
-            return_count: 0,
+            required_scan: ScanNumber::default(),
             passes: PassHistory::default(),
             cluster: FaultCluster::new(now),
             probe: ChunkProbe::new_unscheduled(now),

@@ -23,12 +23,14 @@ use crate::workers::FaultPoller;
 use crate::{FailureAction, FaultScope};
 
 pub const UNPINNED_IO_MESSAGE: &str = "direct I/O that does not pin pages prevents spilling";
+/// How long the first scans wait for the type of a new mount, if only its file system can tell.
+const FILE_SYSTEM_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Debug, thiserror::Error)]
 pub enum DirectIoError {
     #[error("descriptor {0} does direct I/O through a file system or driver that does not pin pages")]
     Unpinned(RawFd),
-    #[error("cannot list the process's descriptors: {0}")]
+    #[error("cannot rule out direct I/O that does not pin pages: {0}")]
     Io(#[from] io::Error),
 }
 
@@ -60,8 +62,9 @@ impl Shared {
     pub fn new(fault_scope: FaultScope, failure_action: FailureAction) -> Result<Self, Error> {
         raise_descriptor_limit();
         let checksum_key = ChecksumKey(generate_random().context("generate a checksum key")?);
-        let open_descriptors = || DescriptorDirectory::open().context("open /proc/self/fd");
-        let descriptors = open_descriptors()?;
+        let open_descriptors =
+            |timeout| DescriptorDirectory::open(timeout).context("open /proc/thread-self/fd");
+        let descriptors = open_descriptors(Duration::ZERO)?;
         let handles = Arc::new(KernelHandles::open(fault_scope)?);
         Ok(Self {
             pager: Mutex::new(Pager::new(descriptors, failure_action)),
@@ -72,7 +75,7 @@ impl Shared {
             disk_condition: Condvar::new(),
             readahead_condition: Condvar::new(),
             spill_condition: Condvar::new(),
-            descriptors: Mutex::new(open_descriptors()?),
+            descriptors: Mutex::new(open_descriptors(FILE_SYSTEM_TIMEOUT)?),
             threads: ThreadDirectory::open().ok(),
             eviction_mode: Mutex::default(),
             silence_start: Mutex::new(Some(Instant::now())),
@@ -112,6 +115,12 @@ impl Shared {
         };
         self.set_unpinned_io(result.is_err());
         result
+    }
+
+    /// Makes the scans use the calling thread's `/proc` directory. That of a program's thread is empty after its exit.
+    pub fn reopen_descriptors(&self) -> io::Result<()> {
+        self.descriptors.lock().reopen()?;
+        self.pager.lock().reopen_descriptors()
     }
 
     /// Returns the previous value. The caller holds the lock of `descriptors`.

@@ -106,12 +106,11 @@ fn write_batch(
         shared.control_waker.wake();
         return Ok(false);
     };
-    // Checked after staging: a transfer that began earlier has either ended or still has its descriptor.
-    let result = if shared.check_direct_io().is_ok() {
-        let file = shared.run_step(&mut yielder, |pager| {
-            pager.copy_spill_batch(&batch, writer);
-            get_spill_file(pager).get_file()
-        });
+    let copy_batch =
+        |pager: &mut Pager| pager.copy_spill_batch(&batch, writer).then(|| get_spill_file(pager).get_file());
+    let result = if shared.check_direct_io().is_ok()
+        && let Some(file) = shared.run_step(&mut yielder, copy_batch)
+    {
         write_pages(writer, &file).map(|()| true)
     } else {
         Ok(false)

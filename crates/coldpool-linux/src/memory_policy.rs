@@ -7,6 +7,18 @@ use std::ops::Range;
 /// The largest `MAX_NUMNODES` of any kernel configuration.
 const MAX_NODE_COUNT: usize = 1024;
 
+const MPOL_MF_STRICT: usize = 1;
+const MPOL_MF_MOVE: usize = 2;
+
+/// Copies every present page of `addresses` to a new frame, and gives the range the policy `MPOL_LOCAL`.
+///
+/// Fails with `EIO` if the kernel holds an extra reference to one. No other unprivileged call shows that.
+pub fn migrate_pages(addresses: Range<usize>) -> io::Result<()> {
+    // No page is on a node of the empty mask, so none is skipped.
+    MemoryPolicy { mode: libc::MPOL_LOCAL, ..MemoryPolicy::default() }
+        .call_mbind(addresses, MPOL_MF_STRICT | MPOL_MF_MOVE)
+}
+
 /// The default value is the policy of a range that has none of its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MemoryPolicy {
@@ -38,10 +50,20 @@ impl MemoryPolicy {
 
     /// Applies the policy to future allocations in `addresses`.
     pub fn apply_to(&self, addresses: Range<usize>) -> io::Result<()> {
+        self.call_mbind(addresses, 0)
+    }
+
+    /// Undoes the change of policy and placement of [`migrate_pages`].
+    pub fn restore_placement(&self, addresses: Range<usize>) -> io::Result<()> {
+        let has_nodes = self.node_mask.iter().any(|word| *word != 0);
+        self.call_mbind(addresses, if has_nodes { MPOL_MF_MOVE } else { 0 })
+    }
+
+    fn call_mbind(&self, addresses: Range<usize>, flags: usize) -> io::Result<()> {
         let (start, length, node_mask) = (addresses.start, addresses.len(), self.node_mask.as_ptr());
-        // SAFETY: the call reads one bit fewer of `node_mask` than it is told, and changes no memory.
+        // SAFETY: the call reads one bit fewer of `node_mask` than it is told, and changes no content of memory.
         match unsafe {
-            libc::syscall(libc::SYS_mbind, start, length, self.mode, node_mask, MAX_NODE_COUNT + 1, 0_usize)
+            libc::syscall(libc::SYS_mbind, start, length, self.mode, node_mask, MAX_NODE_COUNT + 1, flags)
         } {
             0 => Ok(()),
             _ => Err(io::Error::last_os_error()),

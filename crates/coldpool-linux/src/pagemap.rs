@@ -21,6 +21,7 @@ pub struct PageRun {
     pub addresses: Range<usize>,
     pub is_huge: bool,
     pub is_zero_page: bool,
+    pub is_swapped: bool,
 }
 
 /// The descriptor that [`reserve_pagemap`] has opened.
@@ -127,7 +128,8 @@ impl Pagemap {
                 category_inverted: 0,
                 category_mask: 0,
                 category_anyof_mask: (kernel::PAGE_IS_PRESENT | kernel::PAGE_IS_SWAPPED).into(),
-                return_mask: (kernel::PAGE_IS_HUGE | kernel::PAGE_IS_PFNZERO).into(),
+                return_mask: (kernel::PAGE_IS_HUGE | kernel::PAGE_IS_PFNZERO | kernel::PAGE_IS_SWAPPED)
+                    .into(),
             };
             let descriptor = std::os::fd::AsRawFd::as_raw_fd(self.get_file()?);
             // SAFETY: the call writes only `request` and at most `vec_len` elements of `runs`.
@@ -138,6 +140,7 @@ impl Pagemap {
                     addresses: run.start as usize..run.end as usize,
                     is_huge: run.categories & u64::from(kernel::PAGE_IS_HUGE) != 0,
                     is_zero_page: run.categories & u64::from(kernel::PAGE_IS_PFNZERO) != 0,
+                    is_swapped: run.categories & u64::from(kernel::PAGE_IS_SWAPPED) != 0,
                 });
             }
             start = request.walk_end;

@@ -58,6 +58,7 @@ impl Connection {
         options.preserves_holes = true;
         let idle_threshold = Duration::from_millis(launch_options.idle_threshold_ms.clone()?.parse()?);
 
+        coldpool_linux::direct_io::declare_descriptor_reports();
         let inheritance = parent.unwrap_or_default();
         let (client, denial_reason) = match Client::start_with_inheritance(options.clone(), inheritance) {
             Ok(client) => (client, None),

@@ -48,6 +48,7 @@ impl Client {
                 && self.shared.run_step(&mut yielder, |pager| pager.stage_range(&chunk))
                 && self.shared.check_direct_io().is_ok();
             self.shared.run_step(&mut yielder, |pager| {
+                let may_drop_staged = may_drop_staged && pager.check_references(chunk.start);
                 let may_drop = |state: PageState| state.is_stored() || may_drop_staged && state.is_staged();
                 list_runs(pager, &chunk, may_drop).iter().for_each(|run| pager.discard_range(run));
             });

@@ -86,7 +86,7 @@ impl Batch {
         parts: &[Addresses],
         request: &mut SharedBuffer,
     ) -> Result<Vec<Fingerprint>, PrepareError> {
-        // Checked after staging: a transfer that began earlier has either ended or still has its descriptor.
+        // A scan after staging spares `check_references` one under the lock.
         shared.check_direct_io()?;
         let (mut fingerprints, mut yielder) = (Vec::new(), Yielder::default());
         for step in parts.iter().flat_map(|part| split_aligned(part, COPY_STEP_SIZE)) {
@@ -101,7 +101,7 @@ impl Batch {
     }
 
     fn copy_pages(&mut self, pager: &mut Pager, step: &Addresses, request: &mut [Page]) {
-        if !pager.split_staged_chunk(step.start) {
+        if !pager.split_staged_chunk(step.start) || !pager.check_references(step.start) {
             let _ = pager.unstage_range(step);
             return;
         }

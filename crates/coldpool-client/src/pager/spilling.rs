@@ -344,7 +344,11 @@ impl Pager {
     }
 
     /// Copies the pages of `batch` into `writer`. Those that repeat one word need no disk.
-    pub fn copy_spill_batch(&mut self, batch: &SpillBatch, writer: &mut SpillWriter) {
+    /// Returns false, and copies nothing, if a transfer may still write to one.
+    pub fn copy_spill_batch(&mut self, batch: &SpillBatch, writer: &mut SpillWriter) -> bool {
+        if batch.addresses.first().is_some_and(|address| !self.check_references(*address)) {
+            return false;
+        }
         let mut filled_pages = Vec::new();
         for &address in &batch.addresses {
             let (Some(region), Some(spill_file)) = (self.table.get_region(address), &mut self.spill_file)
@@ -366,6 +370,7 @@ impl Pager {
         if let Some(addresses) = get_bounds(&filled_pages) {
             self.free_unused_staging(&addresses);
         }
+        true
     }
 
     /// Frees the pages that were written and have kept their ticket. The others stay in RAM.

@@ -1,5 +1,8 @@
 //! Moves pages between a region and its staging area. Each range lies within one chunk.
 
+mod references;
+
+use coldpool_linux::direct_io::ScanNumber;
 use coldpool_linux::kernel::bugs::WHOLE_MOVE_DURING_MIGRATION;
 use coldpool_linux::kernel::get_kernel;
 use coldpool_segment::{PAGE_SIZE, Page, find_fill_pattern};
@@ -72,6 +75,7 @@ impl Pager {
 
     fn record_staged_pages(&mut self, run: &Addresses) {
         let region = self.get_region_mut(run.start);
+        region.get_chunk_mut(run.start).required_scan = ScanNumber::get_next();
         let has_zero_pages = region.get_chunk(run.start).counts.zero_mapped > 0;
         if has_zero_pages {
             for zeros in region.memory.list_staged_zero_pages(run) {
@@ -132,19 +136,16 @@ impl Pager {
     pub(super) fn unstage_run(&mut self, run: &Addresses) -> Result<usize, Errno> {
         let byte_count = match self.get_region_mut(run.start).memory.unstage_pages(run) {
             // A copy would lose what a transfer is still writing to the original page.
-            Err(Errno::AGAIN) if self.has_unpinned_direct_io() => Err(Errno::AGAIN),
+            Err(_) if self.may_be_referenced(run) => {
+                let memory = &mut self.get_region_mut(run.start).memory;
+                memory.unstage_pages(&get_page_range(run.start)).or(Err(Errno::AGAIN))
+            }
             // A pending discard or a changed protection stops a move, but not a copy.
             result => result.or_else(|_| self.get_region_mut(run.start).memory.unstage_pages_by_copy(run)),
         }?;
-        self.get_region_mut(run.start).get_chunk_mut(run.start).return_count += 1;
         let end = run.start + byte_count;
         self.apply_to_range(&(run.start..end), Transition::Install);
         Ok(end)
-    }
-
-    /// Lists the descriptors under the lock, so it is for rare cases.
-    pub fn has_unpinned_direct_io(&mut self) -> bool {
-        !matches!(self.descriptors.find_unpinned_direct_io(), Ok(None))
     }
 
     /// Lets the staged pages of a chunk return or be freed one by one. Returns false if they remain a huge page.

@@ -40,13 +40,10 @@ pub fn evict_clean_parts(
     candidates: Candidates,
 ) -> Vec<usize> {
     let mut yielder = Yielder::default();
-    let stage_part = |part: &Addresses| {
-        shared.run_step(&mut yielder, |pager| {
-            (stage_candidates(pager, part, candidates), get_return_count(pager, part.start))
-        })
-    };
-    let staged_parts: Vec<_> = parts.iter().map(stage_part).filter(|(pages, _)| !pages.is_empty()).collect();
-    // Checked after staging: a transfer that began earlier has either ended or still has its descriptor.
+    let stage_part =
+        |part: &Addresses| shared.run_step(&mut yielder, |pager| stage_candidates(pager, part, candidates));
+    let staged_parts: Vec<_> = parts.iter().map(stage_part).filter(|pages| !pages.is_empty()).collect();
+    // A scan after staging spares `check_references` one under the lock.
     if staged_parts.is_empty() || shared.check_direct_io().is_err() {
         return Vec::new();
     }
@@ -57,25 +54,17 @@ pub fn evict_clean_parts(
     };
     let mut evicted_pages = Vec::new();
     let group_length = loader.get_pages().len();
-    let groups = staged_parts
-        .iter()
-        .flat_map(|(pages, count)| pages.chunks(group_length).map(|group| (group, *count)));
-    for (group, return_count) in groups {
+    for group in staged_parts.iter().flat_map(|pages| pages.chunks(group_length)) {
         let mut comparison = shared.run_step(&mut yielder, |pager| pager.plan_comparison(group));
         loader.load_pages(&mut comparison.pages);
         shared.run_step(&mut yielder, |pager| {
-            // A page that has returned since the check could have a new transfer.
-            if get_return_count(pager, group[0]) == return_count || !pager.has_unpinned_direct_io() {
+            if pager.check_references(group[0]) {
                 evicted_pages.extend(pager.finish_comparison(comparison, loader.get_pages()));
                 pager.free_unused_staging(&(group[0]..group[group.len() - 1] + PAGE_SIZE));
             }
         });
     }
     evicted_pages
-}
-
-fn get_return_count(pager: &Pager, address: usize) -> Option<u64> {
-    pager.table.get_region(address).map(|region| region.get_chunk(address).return_count)
 }
 
 /// Returns the staged pages of `part` that have a stored copy and can be freed one by one.

@@ -5,6 +5,7 @@ use std::ffi::{CStr, c_char, c_int, c_long};
 use std::os::fd::BorrowedFd;
 use std::{iter, slice};
 
+use coldpool_linux::direct_io::report_descriptor;
 use rustix::io::Errno;
 
 use super::residency::prepare_pagemap;
@@ -15,12 +16,13 @@ use crate::range_filter::ADVISED_FILTER;
 
 /// Whether the program may keep the open `descriptor`.
 fn admit_descriptor(descriptor: c_int) -> bool {
+    // SAFETY: the program has yet to learn of the descriptor, or passed it to the interposed call.
+    let file = unsafe { BorrowedFd::borrow_raw(descriptor) };
+    report_descriptor(file);
     // A program without advised memory does not even take the lock.
     let get_connection = || inspect_attachment(|attachment| attachment.connection.clone());
     let Some(connection) = (!ADVISED_FILTER.is_empty()).then(get_connection).flatten() else { return true };
-    // SAFETY: the program has yet to learn of the descriptor, or passed it to the interposed call.
-    let result =
-        connection.client.admit_descriptor(unsafe { BorrowedFd::borrow_raw(descriptor) }, SERVICE_TIMEOUT);
+    let result = connection.client.admit_descriptor(file, SERVICE_TIMEOUT);
     result
         .inspect_err(|error| print_warning(format_args!("refused descriptor {descriptor}: {error}")))
         .is_ok()
@@ -41,7 +43,11 @@ unsafe fn finish_open(descriptor: c_int, path: *const c_char, flags: c_int) -> c
     }
     // SAFETY: the caller's guarantee.
     let path = unsafe { CStr::from_ptr(path) };
-    let needs_admission = flags & libc::O_DIRECT != 0 || path.to_bytes().ends_with(b"vhost-scsi");
+    let is_vhost_scsi = path.to_bytes().ends_with(b"vhost-scsi");
+    if is_vhost_scsi {
+        coldpool_linux::direct_io::report_unpinned_io();
+    }
+    let needs_admission = flags & libc::O_DIRECT != 0 || is_vhost_scsi;
     if (!needs_admission || admit_descriptor(descriptor)) && prepare_pagemap(descriptor, path).is_ok() {
         return descriptor;
     }

@@ -118,6 +118,9 @@ unsafe extern "C" fn setsockopt(
     value_length: libc::socklen_t,
 ) -> c_int {
     let call = forward_call!(SYS_setsockopt, descriptor, level, option, value, value_length);
+    if (level, option) == (libc::SOL_TLS, libc::TLS_RX) {
+        coldpool_linux::direct_io::report_unpinned_io();
+    }
     let is_umem = (level, option) == (libc::SOL_XDP, libc::XDP_UMEM_REG);
     if !is_umem || value.is_null() || (value_length as usize) < size_of::<libc::xdp_umem_reg_v1>() {
         return return_integer(call());

@@ -23,6 +23,7 @@ mod overlapping_batches;
 mod owned_segments;
 mod parallel_faults;
 mod pinned_pages;
+mod plain_references;
 mod prefetching;
 mod privileges;
 mod region_splits;

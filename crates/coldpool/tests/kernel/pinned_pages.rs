@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::sync::Mutex;
 use std::time::{Duration, UNIX_EPOCH};
 
 use coldpool_sim::wait_until;
@@ -25,7 +26,7 @@ fn create_disk_file(bytes: &[u8]) -> Result<NamedTempFile> {
     Ok(file)
 }
 
-fn open_direct(path: &Path) -> Result<File> {
+pub fn open_direct(path: &Path) -> Result<File> {
     Ok(OpenOptions::new().read(true).custom_flags(libc::O_DIRECT).open(path)?)
 }
 
@@ -114,10 +115,22 @@ fn pinned_pages_stay_while_their_neighbors_are_evicted() {
     });
 }
 
+/// A file system with `hangs_in_statfs` answers nothing from its first `statfs` until this is unlocked.
+pub static STATFS_LOCK: Mutex<()> = Mutex::new(());
+
 /// A file system whose root is one empty regular file.
-struct SingleFile;
+struct SingleFile {
+    hangs_in_statfs: bool,
+}
 
 impl fuser::Filesystem for SingleFile {
+    fn statfs(&self, _: &fuser::Request, _: fuser::INodeNo, reply: fuser::ReplyStatfs) {
+        if self.hangs_in_statfs {
+            drop(STATFS_LOCK.lock());
+        }
+        reply.statfs(0, 0, 0, 0, 0, 512, 255, 0);
+    }
+
     fn getattr(
         &self,
         _: &fuser::Request,
@@ -147,12 +160,16 @@ impl fuser::Filesystem for SingleFile {
 }
 
 /// Mounts over `mount_point` in a private namespace, and returns an `O_PATH` descriptor of the file.
-fn mount_fuse_file(mount_point: &Path) -> Result<(fuser::BackgroundSession, OwnedFd)> {
+pub fn mount_fuse_file(
+    mount_point: &Path,
+    hangs_in_statfs: bool,
+) -> Result<(fuser::BackgroundSession, OwnedFd)> {
     let mount = || {
         // SAFETY: the new namespace belongs to this thread and affects no descriptor.
         unsafe { rustix::thread::unshare_unsafe(UnshareFlags::NEWNS) }?;
         rustix::mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)?;
-        let session = fuser::spawn_mount(SingleFile, mount_point, &fuser::Config::default())?;
+        let session =
+            fuser::spawn_mount(SingleFile { hangs_in_statfs }, mount_point, &fuser::Config::default())?;
         Ok((session, rustix::fs::open(mount_point, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?))
     };
     std::thread::scope(|scope| scope.spawn(mount).join().unwrap())
@@ -176,7 +193,7 @@ fn eviction_stops_while_direct_io_is_open_on_a_file_system_that_may_not_pin() ->
         vm.verify_all()
     });
     let mount_point = NamedTempFile::new()?;
-    let (_session, file) = mount_fuse_file(mount_point.path())?;
+    let (_session, file) = mount_fuse_file(mount_point.path(), false)?;
     spawn_child(&format!("/proc/{}/fd/{}", std::process::id(), file.as_raw_fd())).assert_success();
     Ok(())
 }
