@@ -91,6 +91,8 @@ pub struct DomainStatus {
     /// The largest VM that this domain would admit now.
     #[serde(default)]
     pub admissible_bytes: usize,
+    /// RAM that its VMs can still take before any VM spills. Release 0.2.0 does not report it.
+    pub available_bytes: Option<usize>,
     pub segment_count: usize,
     #[serde(flatten)]
     pub usage: Usage,

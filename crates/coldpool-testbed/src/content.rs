@@ -95,7 +95,7 @@ impl SyntheticContent {
         self.mix.choose_class(&mut create_generator([0, self.image_seed, run_index, 0]))
     }
 
-    pub(crate) fn generate_page(&self, page_index: usize, class: PageClass, version: u32, page: &mut Page) {
+    pub fn generate_page(&self, page_index: usize, class: PageClass, version: u32, page: &mut Page) {
         let shared_generator = &mut create_generator([1, self.image_seed, page_index as u64, 0]);
         let private_generator = &mut create_generator([2, self.vm_seed, page_index as u64, version.into()]);
         match class {

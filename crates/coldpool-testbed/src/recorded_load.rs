@@ -82,7 +82,7 @@ fn choose_range(generator: &mut SmallRng, pages: &Range<usize>, max_length: usiz
 ///
 /// XXH3 adds up each input word and the product of the halves of that word XOR its secret. A low half
 /// equal to the secret's makes the product zero, and the two high halves cancel in the sum.
-fn write_collision(page: &mut Page, variant: u32) {
+pub fn write_collision(page: &mut Page, variant: u32) {
     const SECRET_LOW_HALVES: [u32; 2] = [0x396c_feb8, 0x2c81_017c];
     page[..8].copy_from_slice([SECRET_LOW_HALVES[0], variant].map(u32::to_le_bytes).as_flattened());
     let opposite = [SECRET_LOW_HALVES[1], variant.wrapping_neg()];

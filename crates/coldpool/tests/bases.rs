@@ -9,6 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use coldpool_operator::{BaseState, HostStatus};
 use coldpool_sim::{ContentSource, Launcher, ServiceProcess, ServiceSpec, VmHandle, VmSpec, wait_until};
+use coldpool_testbed::recorded_load::write_collision;
+use coldpool_testbed::{PAGE_SIZE, SyntheticContent};
 use tempfile::TempDir;
 use twox_hash::XxHash3_64;
 
@@ -26,13 +28,13 @@ struct Image {
 
 impl Image {
     fn build(seed: u64) -> Result<Self> {
+        Self::from_content(&generate_content(seed))
+    }
+
+    fn from_content(content: &[u8]) -> Result<Self> {
         let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
-        let hash = |index: usize| XxHash3_64::oneshot_with_seed(seed, &index.to_le_bytes()).to_le_bytes();
         fs::create_dir(directory.path().join("files"))?;
-        fs::write(
-            directory.path().join("files/content"),
-            (0..IMAGE_BYTES / 8).flat_map(hash).collect::<Vec<_>>(),
-        )?;
+        fs::write(directory.path().join("files/content"), content)?;
         let mut command = std::process::Command::new(PROGRAM_PATH);
         let output =
             command.current_dir(&directory).args(["base", "build", "--output", "base", "files"]).output()?;
@@ -53,6 +55,11 @@ impl Image {
     fn start_vm(&self, service: &ServiceProcess) -> Result<VmHandle> {
         self.start_evicted_vm(&Launcher::new(PROGRAM_PATH), service.get_socket_path("default"))
     }
+}
+
+fn generate_content(seed: u64) -> Vec<u8> {
+    let hash = |index: usize| XxHash3_64::oneshot_with_seed(seed, &index.to_le_bytes()).to_le_bytes();
+    (0..IMAGE_BYTES / 8).flat_map(hash).collect()
 }
 
 fn build_config(budget: &str, bases: &[&Path], domains: &str) -> String {
@@ -197,6 +204,79 @@ fn replaced_base_stays_charged_until_its_last_holder_has_moved_on() -> Result<()
         }
     }
     Ok(())
+}
+
+/// Evicts a VM of `image` with `old_bases`, and returns it once `new_bases` have replaced them.
+fn replace_bases(image: &Image, old_bases: &[Image], new_bases: &[Image]) -> Result<VmHandle> {
+    let [old_config, new_config] = [old_bases, new_bases].map(|images| {
+        build_config("512MiB", &images.iter().map(|image| &*image.base_path).collect::<Vec<_>>(), "")
+    });
+    let mut service = start_service(&old_config)?;
+    let mut vm = image.start_vm(&service)?;
+    service.compact(TIMEOUT)?;
+    reload_and_wait_for_bases(&mut service, &new_config, &new_bases[0])?;
+    wait_for_states(&mut service, &vec![BaseState::Loaded; new_bases.len()])?;
+    vm.verify_all()?;
+    Ok(vm)
+}
+
+fn reload_and_wait_for_bases(
+    service: &mut ServiceProcess,
+    config: &str,
+    image: &Image,
+) -> Result<HostStatus> {
+    service.reload_config(config)?;
+    service.wait_for_status(TIMEOUT, |status| {
+        status.bases.iter().any(|base| base.path.as_deref() == image.base_path.to_str())
+    })
+}
+
+#[test]
+fn vm_with_more_than_half_of_the_permitted_bases_moves_to_their_replacements() -> Result<()> {
+    let mut content = generate_content(1);
+    let image = Image::from_content(&content)?;
+    let chunk_bytes = IMAGE_BYTES.div_ceil(17).next_multiple_of(PAGE_SIZE);
+    let build_bases =
+        |content: &[u8]| content.chunks(chunk_bytes).map(Image::from_content).collect::<Result<Vec<_>>>();
+    let old_bases = build_bases(&content)?;
+    content.iter_mut().step_by(chunk_bytes).for_each(|byte| *byte ^= 1);
+    replace_bases(&image, &old_bases, &build_bases(&content)?).map(drop)
+}
+
+#[test]
+fn page_that_collides_with_one_of_the_new_base_does_not_retain_the_old_base() -> Result<()> {
+    let [old_image, new_image] = [1, 2].map(|variant| {
+        let mut content = generate_content(1);
+        write_collision(&mut content.as_chunks_mut().0[100], variant);
+        Image::from_content(&content).map(|image| [image])
+    });
+    let old_image = old_image?;
+    assert!(is_stored_as_references(&replace_bases(&old_image[0], &old_image, &new_image?)?)?);
+    Ok(())
+}
+
+#[test]
+fn pages_stay_on_a_retired_base_while_its_replacement_waits_for_memory() -> Result<()> {
+    let (image, mut content) = (Image::build(1)?, generate_content(1));
+    content.extend(generate_content(2));
+    let new_image = Image::from_content(&content)?;
+    let settings = format!("spill_dir = {:?}", image.directory.path());
+    let mut service = start_service(&build_config("512MiB", &[&image.base_path], &settings))?;
+    let mut vm = image.start_vm(&service)?;
+    let spec = VmSpec::new("idle", 1 << 30, ContentSource::Synthetic(SyntheticContent::new(1)));
+    let mut idle_vm = VmHandle::spawn(&Launcher::new(PROGRAM_PATH), &spec)?;
+    idle_vm.attach(service.get_socket_path("default"))?;
+    idle_vm.pause()?;
+    reload_and_wait_for_bases(
+        &mut service,
+        &build_config("512MiB", &[&new_image.base_path], &settings),
+        &new_image,
+    )?;
+    wait_for_states(&mut service, &[BaseState::Skipped, BaseState::Retired])?;
+    idle_vm.resume()?;
+    wait_for_states(&mut service, &[BaseState::Loaded])?;
+    assert!(is_stored_as_references(&vm)?);
+    vm.verify_all().map(drop)
 }
 
 #[test]

@@ -48,6 +48,8 @@ enum Stage {
     Reserved,
     Loading,
     Current(SegmentId),
+    /// Skipped until the budget has memory for it.
+    Deferred(String),
     Skipped(String),
 }
 
@@ -110,8 +112,9 @@ impl Bases {
     ) {
         let mut old_stages = std::mem::take(&mut self.stages);
         for info in files.values().flatten() {
-            let kept =
-                old_stages.remove(&info.digest).filter(|(_, stage)| !matches!(stage, Stage::Skipped(_)));
+            let kept = old_stages
+                .remove(&info.digest)
+                .filter(|(_, stage)| !matches!(stage, Stage::Deferred(_) | Stage::Skipped(_)));
             self.stages.entry(info.digest).or_insert(kept.unwrap_or((*info, Stage::Pending)));
         }
         (self.files, self.default_paths, self.has_outdated_holders) = (files, default_paths, true);
@@ -124,7 +127,10 @@ impl Bases {
     /// The memory that `infos` need beside what is charged already.
     pub fn count_missing_bytes(&self, infos: impl Iterator<Item = BaseInfo>) -> usize {
         let is_missing = |info: &BaseInfo| {
-            matches!(self.stages.get(&info.digest), None | Some((_, Stage::Pending | Stage::Skipped(_))))
+            matches!(
+                self.stages.get(&info.digest),
+                None | Some((_, Stage::Pending | Stage::Deferred(_) | Stage::Skipped(_)))
+            )
         };
         let sizes: BTreeMap<_, _> = infos.filter(is_missing).map(|info| (info.digest, info.size)).collect();
         sizes.into_values().map(get_charged_bytes).sum()
@@ -425,16 +431,19 @@ impl Bases {
                 .any(|copy| copy.state == CopyState::Verifying && copy.info.as_ref().is_some_and(has_digest));
         let mut paths = self.files.iter().filter(|(_, result)| result.as_ref().is_ok_and(has_digest));
         let Some(((info, stage), (path, _))) = self.stages.get_mut(&digest).zip(paths.next()) else { return };
+        let mut defer = |error: String| {
+            outbox.push_action(Action::LogSkippedBase { path: path.clone(), error: error.clone() });
+            Stage::Deferred(error)
+        };
+        let (needed_bytes, surplus_bytes) = (get_charged_bytes(info.size), budget.get_surplus_bytes());
         match stage {
             Stage::Pending if !is_arriving => {
-                *stage = match check_capacity(get_charged_bytes(info.size), budget.get_surplus_bytes()) {
-                    Ok(()) => Stage::Reserved,
-                    Err(error) => {
-                        outbox
-                            .push_action(Action::LogSkippedBase { path: path.clone(), error: error.clone() });
-                        Stage::Skipped(error)
-                    }
-                };
+                *stage = check_capacity(needed_bytes, surplus_bytes).map_or_else(defer, |()| Stage::Reserved)
+            }
+            Stage::Deferred(_) if needed_bytes <= surplus_bytes => *stage = Stage::Reserved,
+            Stage::Reserved if !budget.is_limit_reachable() => {
+                *stage =
+                    defer("VMs that are paused or cannot spill hold the memory that loading needs".to_owned())
             }
             Stage::Reserved if budget.is_within_limit() => {
                 *stage = Stage::Loading;
@@ -443,6 +452,23 @@ impl Bases {
             }
             _ => {}
         }
+    }
+
+    /// Whether a configured base waits for memory. Pages that leave a retired base meanwhile would never refer to it.
+    pub fn has_waiting_base(&self) -> bool {
+        self.stages.values().any(|(_, stage)| {
+            matches!(stage, Stage::Pending | Stage::Reserved | Stage::Loading | Stage::Deferred(_))
+        })
+    }
+
+    /// Leaves in `ids` the copies that `client` holds, and as many others as it can still take.
+    pub fn limit_new_copies(&self, client: ClientKey, ids: &mut Vec<SegmentId>) {
+        let mut held_count = self.copies.values().filter(|copy| copy.holders.contains_key(&client)).count();
+        ids.retain(|id| {
+            let is_held = self.copies[id].holders.contains_key(&client);
+            held_count += usize::from(!is_held);
+            is_held || held_count <= MAX_BASES
+        });
     }
 
     /// Whether [`Self::advance`] can start a load now.
@@ -470,7 +496,9 @@ impl Bases {
         let files = self.files.iter().map(|(path, result)| {
             let (state, error) = match result.as_ref().map(|info| &self.stages[&info.digest].1) {
                 Ok(Stage::Current(_)) => (BaseState::Loaded, None),
-                Ok(Stage::Skipped(error)) | Err(error) => (BaseState::Skipped, Some(error.clone())),
+                Ok(Stage::Deferred(error) | Stage::Skipped(error)) | Err(error) => {
+                    (BaseState::Skipped, Some(error.clone()))
+                }
                 Ok(_) => (BaseState::Loading, None),
             };
             let info = result.as_ref().ok().copied();

@@ -93,10 +93,10 @@ impl Membership {
             }
             let key = context.registry.add_client(id, domain, shared_identity, record.vm_name, record.pid);
             context.budget.open_account(key, domain, record.allowance_bytes, record.unpooled_bytes);
-            record
-                .extension
-                .iter()
-                .for_each(|extension| context.registry.set_scope_identity(key, extension.scope_identity));
+            if let Some(extension) = record.extension {
+                context.registry.set_scope_identity(key, extension.scope_identity);
+                context.budget.recover_region_bytes(key, extension.region_bytes);
+            }
             let scope = context.registry.get_client(key).scope;
             context.store.set_holdings(key, scope, &record.segments, context.now, &mut context.budget);
             membership.identify_clients(record.pid, 1, context);
@@ -200,7 +200,14 @@ impl Membership {
             segments: Vec::new(),
         });
         check_protocol(state.segments.len() <= MAX_HELD_SEGMENTS, "previous_state has too many segments")?;
-        let key = match context.registry.find_client(state.client_id) {
+        let known_key = context.registry.find_client(state.client_id);
+        let known_count = known_key.map(|key| context.store.count_holdings(key));
+        if known_count.is_none_or(|count| count < state.segments.len())
+            && !self.is_claim_accepted(pid, memory)
+        {
+            context.budget.check_claimed_segments(domain, state.segments.len() - known_count.unwrap_or(0))?;
+        }
+        let key = match known_key {
             Some(key) => {
                 // The record may have a pid of another namespace.
                 self.identify_clients(pid, (context.registry.get_client(key).pid != pid).into(), context);
@@ -280,6 +287,11 @@ impl Membership {
         Ok(())
     }
 
+    /// Whether process `pid` can have a client of an earlier service that has yet to reconnect.
+    fn is_claim_accepted(&self, pid: u32, memory: ProcessMemory) -> bool {
+        memory.is_hidden || self.earlier_processes.get(&pid).is_some_and(|process| process.client_count > 0)
+    }
+
     /// Lowers what `state` adds to the client's present charge until it fits. A false claim would take that memory
     /// from every other VM.
     ///
@@ -298,8 +310,7 @@ impl Membership {
         let has_excess_claim = self.remove_excess_claim(key, context);
         let Context { registry, budget, store, .. } = context;
         let (client, allowance_bytes) = (registry.get_client(key), budget.get_allowance_bytes(key));
-        let is_claim_accepted = memory.is_hidden
-            || self.earlier_processes.get(&client.pid).is_some_and(|process| process.client_count > 0);
+        let is_claim_accepted = self.is_claim_accepted(client.pid, memory);
         let excess_bytes = if is_claim_accepted { context.config.get_compaction_reserve_bytes() } else { 0 };
         let mut available_bytes =
             budget.get_available_quota_bytes(domain, excess_bytes).unwrap_or(usize::MAX);
@@ -395,6 +406,7 @@ impl Membership {
             registry.list_process_clients(client.pid).into_iter().map(get_charged_bytes).sum();
         let resident_bytes =
             if memory.is_hidden { usize::MAX } else { memory.resident_bytes.saturating_sub(charged_bytes) };
+        budget.set_process_resident_bytes(key, memory.resident_bytes.max(resident_bytes));
         match budget.charge_unpooled_memory(key, resident_bytes, outbox) {
             true => self.polls.set(Poll::UnpooledMemory(key), *now + 5 * POLL_INTERVAL),
             false => self.polls.remove(Poll::UnpooledMemory(key)),
@@ -466,7 +478,7 @@ pub fn build_record(key: ClientKey, context: &Context) -> Record {
         extension: Some(RecordExtension {
             domain: client.scope.domain,
             scope_identity: client.scope.identity,
-            region_bytes: 0,
+            region_bytes: context.budget.get_region_bytes(key),
         }),
     }
 }

@@ -261,6 +261,7 @@ impl Core {
                     context.registry.get_connection(connection).map(|connection| connection.phase)
                 {
                     self.compaction.record_read_output(client, now);
+                    self.spill_disk.resume_request(connection, context);
                 }
             }
             Event::Disconnected { connection, refusal } => self.disconnect(connection, refusal),
@@ -320,6 +321,36 @@ impl Core {
         }
         keys.into_iter().for_each(|key| self.context.outbox.send(key, message.clone()));
         Ok(self.take_actions())
+    }
+
+    /// Fails if `config` lowers the budget or a quota below the memory that no reclaim can free.
+    pub fn check_lowered_limits(&self, config: &Config) -> Result<(), String> {
+        let Context { config: current, budget, registry, .. } = &self.context;
+        let check_limit = |name: &str, current_bytes: usize, bytes: usize, lowest_bytes: usize| {
+            let [size, lowest_size] = [bytes, lowest_bytes].map(|bytes| bytesize::ByteSize(bytes as u64));
+            match bytes < current_bytes.min(lowest_bytes) {
+                true => Err(format!(
+                    "cannot lower {name} to {size}: {lowest_size} must stay in RAM; stop or move VMs, or remove bases, first"
+                )),
+                false => Ok(()),
+            }
+        };
+        let lowest_bytes = budget.get_lowest_budget_bytes() + config.get_working_reserve_bytes();
+        check_limit("the budget", current.budget_bytes, config.budget_bytes, lowest_bytes)?;
+        for DomainConfig { name, quota_bytes, .. } in &config.domains {
+            let Some((bytes, id)) = quota_bytes.and_then(|bytes| Some((bytes, registry.find_domain(name)?)))
+            else {
+                continue;
+            };
+            let current_bytes = registry.get_domains()[&id].config.quota_bytes.unwrap_or(usize::MAX);
+            check_limit(
+                &format!("the quota of {name}"),
+                current_bytes,
+                bytes,
+                budget.get_lowest_quota_bytes(id),
+            )?;
+        }
+        Ok(())
     }
 
     /// Fails unless the `bases` that are not loaded yet fit into a budget of `budget_bytes`.
@@ -458,6 +489,11 @@ impl Core {
                 self.handle_report(client, *report, *extension)?
             }
             ClientMessage::Admit { needs } => self.membership.request_admission(client, needs, context),
+            ClientMessage::RequestSpillFile
+                if context.registry.get_transmission_capacity(client, &context.budget) == 0 =>
+            {
+                self.spill_disk.defer_request(connection)
+            }
             ClientMessage::RequestSpillFile => self.spill_disk.request_file(connection, context),
             ClientMessage::RequestCredit { page_count } => {
                 self.publication.request_credit(client, page_count, context)?
@@ -578,7 +614,10 @@ impl Core {
             check_protocol(text.len() <= MAX_REASON_LENGTH, "a text of the report is too long")?;
             *text = text.replace(is_control_character, " ");
         }
+        let is_owner = context.registry.get_client(client).scope.is_owned;
+        let owned_segments = context.store.iterate_holdings(client).take_while(|_| is_owner);
         let usage = Usage {
+            owned_segment_bytes: owned_segments.map(|(_, segment)| segment.size).sum(),
             region_bytes: report.statistics.region_bytes,
             spilled_bytes: report.statistics.spilled_bytes,
             spill_reserved_bytes: report.statistics.spill_reserved_bytes,
@@ -594,6 +633,8 @@ impl Core {
             context.now,
             &mut context.outbox,
         )?;
+        let pid = context.registry.get_client(client).pid;
+        context.budget.confirm_minimum(client, &context.registry.list_process_clients(pid));
         for (id, count) in std::mem::take(&mut report.dropped_references) {
             context.store.record_dropped_references(client, id, count);
         }
@@ -603,6 +644,9 @@ impl Core {
         let previous_report = context.registry.get_client(client).report.as_ref();
         if previous_report.is_none_or(|(previous, _)| previous.unpooled_bytes != report.unpooled_bytes) {
             self.membership.update_unpooled_memory(client, report.unpooled_bytes, context);
+        }
+        if context.budget.needs_measurement(client) {
+            context.outbox.push_action(Action::MeasureProcess { client, pid });
         }
         context.registry.set_report(client, report, extension);
         Ok(())

@@ -37,6 +37,8 @@ pub struct SpillDisk {
     /// The periodic check creates a file.
     is_probing: bool,
     next_probe_time: Time,
+    /// The connections that get a file once they have read their earlier descriptors.
+    deferred_connections: BTreeSet<ConnectionKey>,
     answers: Vec<Answer>,
 }
 
@@ -86,7 +88,18 @@ impl SpillDisk {
         self.refused_connections.extend(is_outdated.then_some(connection));
     }
 
+    pub fn defer_request(&mut self, connection: ConnectionKey) {
+        self.deferred_connections.insert(connection);
+    }
+
+    pub fn resume_request(&mut self, connection: ConnectionKey, context: &mut Context) {
+        if self.deferred_connections.remove(&connection) {
+            self.request_file(connection, context);
+        }
+    }
+
     pub fn forget_connection(&mut self, connection: ConnectionKey) {
+        self.deferred_connections.remove(&connection);
         self.connections.remove(&connection);
         self.refused_connections.remove(&connection);
     }

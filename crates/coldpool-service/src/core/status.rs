@@ -130,6 +130,7 @@ impl Core {
             } else {
                 budget.get_admissible_bytes(id, config.isolate_vms)
             },
+            available_bytes: Some(budget.get_available_domain_bytes(id)),
             segment_count: get_charge(Resource::SegmentCount),
             usage: Usage {
                 used_bytes: object_bytes,

@@ -45,8 +45,10 @@ pub struct Host {
     start_count: u32,
     tasks: BTreeMap<(Duration, u64), Task>,
     last_key: u64,
-    /// The sum of the VMs' own allowances.
+    /// The sum of the VMs' own allowances and unpooled memory.
     allowance_bytes: usize,
+    /// What events that the service cannot refuse have put beyond the budget, until that is reclaimed.
+    excused_bytes: usize,
     /// The identities of the isolated VMs that count their segments.
     owner_identities: BTreeSet<DomainId>,
     /// The pages of the `Publish` that the core is handling.
@@ -82,6 +84,7 @@ impl Host {
             tasks: BTreeMap::new(),
             last_key: 0,
             allowance_bytes: 0,
+            excused_bytes: 0,
             owner_identities: BTreeSet::new(),
             request: Vec::new(),
         };
@@ -156,9 +159,9 @@ impl Host {
     /// Runs `update`, and sends what it has queued.
     pub fn update_vm(&mut self, index: usize, update: impl FnOnce(&mut Vm)) {
         let vm = &mut self.vms[index];
-        self.allowance_bytes -= vm.allowance.get_bytes();
+        self.allowance_bytes -= vm.allowance.get_bytes() + vm.unpooled_bytes;
         update(vm);
-        self.allowance_bytes += vm.allowance.get_bytes();
+        self.allowance_bytes += vm.allowance.get_bytes() + vm.unpooled_bytes;
         assert!(
             vm.footprint.region_bytes == 0
                 || vm.allowance.has_pending_region()
@@ -200,16 +203,30 @@ impl Host {
                 .collect(),
             ..Inheritance::default()
         };
+        self.service = Some(Service::new(Core::new(self.build_setup(), inheritance, 1)));
+        (self.start_time, self.start_count) = (self.now, self.start_count + 1);
+    }
+
+    fn build_setup(&self) -> Setup {
         let identities = (0..DOMAIN_COUNT as u128).map(DomainId).collect();
-        let setup = Setup {
+        Setup {
             config: self.config.clone(),
             identities,
             spill_status: Some(Ok(DISK)),
             descriptor_limit: 100_000,
             bases: BTreeMap::new(),
-        };
-        self.service = Some(Service::new(Core::new(setup, inheritance, 1)));
-        (self.start_time, self.start_count) = (self.now, self.start_count + 1);
+        }
+    }
+
+    pub fn lower_budget(&mut self, budget_bytes: usize) {
+        self.excused_bytes += std::mem::replace(&mut self.config.budget_bytes, budget_bytes) - budget_bytes;
+        self.dispatch(Event::Reconfigured(Box::new(self.build_setup())));
+    }
+
+    pub fn add_unpooled_memory(&mut self, index: usize, bytes: usize) {
+        self.excused_bytes += bytes;
+        self.update_vm(index, |vm| vm.unpooled_bytes += bytes);
+        self.update_vm(index, Vm::send_report);
     }
 
     pub fn get_status(&self) -> HostStatus {
@@ -252,9 +269,26 @@ impl Host {
     }
 
     /// What the VMs could use if all woke up with the service dead. The service's own memory is left out.
+    fn get_reachable_bytes(&self) -> usize {
+        self.allowance_bytes + self.kernel.file_bytes.get() - self.kernel.owned_file_bytes.get()
+    }
+
     fn check_budget(&self) {
-        let bytes = self.allowance_bytes + self.kernel.file_bytes.get() - self.kernel.owned_file_bytes.get();
-        assert!(bytes <= self.config.budget_bytes, "P5 is violated at {:?}: {bytes} bytes", self.now);
+        let bytes = self.get_reachable_bytes();
+        assert!(
+            bytes <= self.config.budget_bytes + self.excused_bytes,
+            "P5 is violated at {:?}: {bytes} bytes",
+            self.now
+        );
+    }
+
+    /// On a settled host every deficit is reclaimed, and no VM keeps a part of compaction's reserve.
+    pub fn check_working_reserve(&mut self) {
+        let bytes = self.get_reachable_bytes()
+            + self.get_status().service_bytes
+            + self.config.get_working_reserve_bytes();
+        assert!(bytes <= self.config.budget_bytes, "P5 is violated on a settled host: {bytes} bytes");
+        self.excused_bytes = 0;
     }
 
     fn run_task(&mut self, task: Task) {
@@ -406,6 +440,11 @@ impl Host {
             }
             Action::CheckProcess(pid) => {
                 return self.vms[pid as usize - 1].membership.is_none().then_some(Event::ProcessExited(pid));
+            }
+            Action::MeasureProcess { client, pid } => {
+                let memory =
+                    ProcessMemory { resident_bytes: self.vms[pid as usize - 1].unpooled_bytes, ..MEMORY };
+                return Some(Event::ProcessMeasured { client, memory });
             }
             Action::CheckSpillDisk { connection, .. } => {
                 (5000, Event::SpillDiskChecked { connection, result: Ok(DISK) })

@@ -1,6 +1,7 @@
 //! Drives the real core with thousands of simulated clients, through crashes, pauses, lost ledgers and lost
 //! messages. The seed determines the whole run.
 
+mod changed_limits;
 mod host;
 mod kernel;
 mod service;
@@ -79,6 +80,7 @@ fn check_convergence(host: &mut Host) -> HostStatus {
         host.vms.iter().map(|vm| vm.allowance.get_bytes()).sum::<usize>()
     );
     assert!(status.committed_bytes <= status.budget_bytes);
+    host.check_working_reserve();
     status
 }
 

@@ -38,6 +38,8 @@ pub struct Vm {
     pub membership: Option<(ClientId, DomainId)>,
     pub allowance: AllowanceController,
     pub footprint: Footprint,
+    /// Resident memory outside the pool.
+    pub unpooled_bytes: usize,
     pub pages: Vec<Page>,
     pub files: BTreeMap<SegmentId, Rc<File>>,
     pub dropped_counts: BTreeMap<SegmentId, usize>,
@@ -101,6 +103,7 @@ impl Vm {
             returned_bytes,
             answers_reclaim,
             dropped_references: std::mem::take(&mut self.dropped_counts).into_iter().collect(),
+            unpooled_bytes: self.unpooled_bytes,
             statistics: ClientStatistics { region_bytes, spilled_bytes, ..ClientStatistics::default() },
             ..Report::default()
         };

@@ -32,13 +32,13 @@ pub struct Arguments {
 
 pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     let status = arguments.service.send_request(&OperatorRequest::GetSummary)?;
-    let available_bytes = status.available_bytes;
-    let admissible_bytes = match &arguments.domain {
+    let (admissible_bytes, available_bytes) = match &arguments.domain {
         Some(name) => {
             let domain = status.domains.iter().find(|domain| domain.name == *name && !domain.is_removed);
-            domain.with_context(|| format!("no domain has the name {name}"))?.admissible_bytes
+            let domain = domain.with_context(|| format!("no domain has the name {name}"))?;
+            (domain.admissible_bytes, domain.available_bytes.unwrap_or(status.available_bytes))
         }
-        None => status.admissible_bytes,
+        None => (status.admissible_bytes, status.available_bytes),
     };
     let admissible_bytes =
         if is_runtime_directory_full(&arguments.service.runtime_directory) { 0 } else { admissible_bytes };

@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 mod admission;
+mod admission_limits;
 mod bad_messages;
 mod balloon;
 mod clean_pages;
@@ -12,6 +13,7 @@ mod concurrent_faults;
 mod corruption;
 mod domains;
 mod faulty_clients;
+mod faulty_domains;
 mod full_host;
 mod handler_failure;
 mod huge_pages;

@@ -3,7 +3,9 @@
 use coldpool_protocol::MemoryNeeds;
 use coldpool_protocol::footprint::{Footprint, PUBLICATION_MARGIN};
 
+use super::admission::estimate_region_bytes;
 use super::unpooled::UnpooledMemory;
+use crate::config::MAX_BYTES;
 
 /// Allowances move in steps of at least this size, unless a smaller one completes a claim.
 pub const MIN_TRANSFER_BYTES: usize = 256 << 10;
@@ -49,6 +51,8 @@ pub struct Usage {
     pub used_bytes: usize,
     pub demand_bytes: usize,
     pub region_bytes: usize,
+    /// The segments in its allowance, as the service knows them.
+    pub owned_segment_bytes: usize,
     pub spilled_bytes: usize,
     pub spill_reserved_bytes: usize,
     pub is_under_pressure: bool,
@@ -103,6 +107,8 @@ pub struct Session {
     pub requested_minimum_bytes: Option<usize>,
     /// Allowance that is reserved for the outputs of a compaction round.
     pub output_reservation_bytes: usize,
+    /// If it is blocked, it precedes the other blocked clients.
+    pub has_turn: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -118,6 +124,10 @@ pub struct Account {
     pub admitted_minimum_bytes: usize,
     /// `None` if an earlier service admitted the client, and it has yet to report its size.
     pub admitted_region_bytes: Option<usize>,
+    /// Its guest size when it was last connected, or zero if that is unknown.
+    pub last_region_bytes: usize,
+    /// The RAM of its whole process at the last measurement.
+    pub process_resident_bytes: usize,
     pub session: Option<Session>,
 }
 
@@ -128,6 +138,40 @@ impl Account {
 
     pub fn get_usage(&self) -> Option<(&Session, Usage)> {
         self.session.as_ref().and_then(|session| Some((session, session.usage?)))
+    }
+
+    /// The size of its guest, as far as that was admitted.
+    pub fn get_region_bytes(&self) -> usize {
+        let Some((session, usage)) = self.get_usage() else { return self.last_region_bytes };
+        estimate_region_bytes(usage.demand_bytes, session.owns_segments)
+            .min(self.admitted_region_bytes.unwrap_or(0))
+    }
+
+    /// The minimum that admission has confirmed, or that follows from the client's size and segments. Whatever it
+    /// holds beyond that counts as its share of the memory, even if it will not give it back.
+    pub fn get_confirmed_minimum_bytes(&self) -> usize {
+        let Some((session, usage)) = self.get_usage() else { return 0 };
+        let footprint = Footprint::new(self.get_region_bytes(), session.owns_segments);
+        let segment_bytes = Some(usage.owned_segment_bytes).filter(|bytes| *bytes <= self.get_held_bytes());
+        self.admitted_minimum_bytes
+            .max(footprint.get_needs(MAX_BYTES).minimum_bytes + segment_bytes.unwrap_or(0))
+    }
+
+    /// Whether its faults wait for a grant, and the kernel bears out the memory that it claims to use.
+    pub fn is_blocked(&self) -> bool {
+        self.get_usage().is_some_and(|(_, usage)| {
+            usage.is_blocked
+                && usage.used_bytes.saturating_sub(self.get_confirmed_minimum_bytes() + MIN_GROWTH_BYTES)
+                    <= self.process_resident_bytes
+        })
+    }
+
+    /// Whether other clients fall to their minimums for it. One that cannot spill at all needs no turn.
+    pub fn has_priority(&self) -> bool {
+        self.is_blocked()
+            && self
+                .get_usage()
+                .is_some_and(|(session, usage)| session.has_turn || usage.minimum_bytes == usage.demand_bytes)
     }
 
     /// The reported minimum, as far as the client holds it or admission has confirmed it.

@@ -10,7 +10,7 @@ use super::account::Level;
 use super::planner::AllowancePlanner;
 use super::pool::{Standing, Total};
 use super::unpooled::UnpooledMemory;
-use super::{Budget, CLIENT_BYTES, Timer};
+use super::{Budget, CLIENT_BYTES, Domain, Limits, Resource, SEGMENT_BYTES, Timer, Usage};
 use crate::config::MAX_BYTES;
 use crate::core::{ClientKey, Outbox, Time};
 
@@ -51,58 +51,124 @@ enum Shortage {
     Quota,
     Budget,
     Overcommit,
+    QuotaOvercommit,
     Disk,
 }
 
 impl Budget {
     /// Refuses what could not fit even if every other client fell to its minimum.
     fn check_request(&self, request: &Request) -> Result<(), Shortage> {
-        let (host, absent) = (self.get_host_planner(), Standing::default());
+        let (host, quota, absent) =
+            (self.get_host_planner(), self.get_quota_planner(request.domain), Standing::default());
         let own = request.client.and_then(|client| self.host.get_standing(client)).unwrap_or(&absent);
         let connection_bytes = if request.client.is_none() { CLIENT_BYTES } else { 0 };
-        // With spill space a minimum is about 1% of a VM, so a process that asks for more than an equal share
-        // may make no other VM spill.
-        let client_count = self.accounts.len() + usize::from(request.client.is_none());
-        let may_displace = !self.limits.can_spill
-            || request.minimum_bytes + request.sibling_bytes
-                <= self.limits.budget_bytes / client_count.min(MAX_SHARE_COUNT);
-        let get_kept_bytes = |standing: &Standing| match may_displace {
-            true => standing.get_total(Total::Unreclaimable),
-            false => standing.get_total(Total::Occupied),
-        };
-        let get_capacity =
-            |planner: &AllowancePlanner<'_>| planner.add_balance(request.released_bytes).get_capacity();
-        let has_capacity = |planner: &AllowancePlanner<'_>, bytes| {
-            get_kept_bytes(&planner.pool.sums) - get_kept_bytes(own) + bytes <= get_capacity(planner)
-        };
+        let is_growth = request.region_bytes > own.get_total(Total::Guests);
         // Memory that is resident and charged already can only shrink in the pool. Unpooled VMs that together exceed a
         // limit must not keep each other out.
         let is_join = request.joining_bytes > 0
             && request.minimum_bytes <= own.claims[Level::Minimum as usize] + request.joining_bytes;
-        let unpooled_bytes = self.host.get_total(Total::Unpooled);
-        let ignored_bytes = if is_join { unpooled_bytes } else { request.released_bytes };
-        let capacity_bytes = host.add_balance(ignored_bytes).get_capacity();
-        let get_others = |total| self.host.get_total(total) - own.get_total(total);
-        let guest_bytes = get_others(Total::Guests) + unpooled_bytes - ignored_bytes + request.region_bytes;
-        let uncovered_bytes = (get_others(Total::Coverage) + request.demand_bytes + connection_bytes)
-            .checked_sub(capacity_bytes + 1);
+        // A client keeps its spill file when the service loses its directory, but nothing new may depend on that.
+        let (kept_total, needed_bytes) = match self.limits.can_spill {
+            false if is_growth => (Total::Coverage, request.demand_bytes),
+            true if !self.may_displace(request) => (Total::Occupied, request.minimum_bytes),
+            _ => (Total::Unreclaimable, request.minimum_bytes),
+        };
+        let get_others =
+            |planner: &AllowancePlanner<'_>, total| planner.pool.get_total(total) - own.get_total(total);
+        let get_ignored_bytes = |planner: &AllowancePlanner<'_>| {
+            if is_join { planner.pool.get_total(Total::Unpooled) } else { request.released_bytes }
+        };
+        let get_capacity =
+            |planner: &AllowancePlanner<'_>| planner.add_balance(get_ignored_bytes(planner)).get_capacity();
+        let lacks_memory = |planner: &AllowancePlanner<'_>| {
+            let kept_bytes = get_others(planner, kept_total).max(get_others(planner, Total::Unreclaimable));
+            !is_join && kept_bytes + needed_bytes + connection_bytes > get_capacity(planner)
+        };
+        // The estimate of an unknown client is at least twice its size.
+        let is_overcommitted = |planner: &AllowancePlanner<'_>, max_guest_bytes| {
+            let unpooled_bytes = planner.pool.get_total(Total::Unpooled) - get_ignored_bytes(planner);
+            let guest_bytes = get_others(planner, Total::Guests) + unpooled_bytes + planner.unknown_bytes / 2;
+            is_growth && guest_bytes + request.region_bytes > max_guest_bytes
+        };
         // Clients keep up to an eighth more disk space than they need, and what is withheld is not theirs.
-        let disk_bytes = uncovered_bytes.map_or(0, |bytes| (bytes + capacity_bytes / 64) / 8 * 9);
-        let is_growth = request.region_bytes > own.get_total(Total::Guests);
-        if !is_join
-            && self
-                .get_quota_planner(request.domain)
-                .is_some_and(|quota| !has_capacity(&quota, request.minimum_bytes))
-        {
+        let lacks_disk_space = |planner: AllowancePlanner<'_>| {
+            let uncovered_bytes =
+                (get_others(&planner, Total::Coverage) + request.demand_bytes + connection_bytes)
+                    .checked_sub(get_capacity(&planner) + 1);
+            let foreign_bytes =
+                self.host.get_total(Total::SpillReserved) - planner.pool.get_total(Total::SpillReserved);
+            uncovered_bytes.is_some_and(|bytes| {
+                (bytes + get_capacity(&planner) / 64) / 8 * 9 + foreign_bytes > self.spill_capacity_bytes
+            })
+        };
+        if quota.as_ref().is_some_and(lacks_memory) {
             Err(Shortage::Quota)
-        } else if !is_join && !has_capacity(&host, request.minimum_bytes + connection_bytes) {
+        } else if lacks_memory(&host) {
             Err(Shortage::Budget)
-        } else if is_growth && guest_bytes > self.limits.max_guest_bytes {
+        } else if is_overcommitted(&host, self.limits.max_guest_bytes) {
             Err(Shortage::Overcommit)
-        } else if is_growth && self.limits.can_spill && disk_bytes > self.spill_capacity_bytes {
+        } else if quota
+            .is_some_and(|quota| is_overcommitted(&quota, self.get_max_guest_bytes(request.domain)))
+        {
+            Err(Shortage::QuotaOvercommit)
+        } else if is_growth
+            && self.limits.can_spill
+            && self.iterate_planners(request.domain).any(lacks_disk_space)
+        {
             Err(Shortage::Disk)
         } else {
             Ok(())
+        }
+    }
+
+    /// With spill space a minimum is about 1% of a VM, so a process that asks for more than an equal share may make no
+    /// other VM spill.
+    fn may_displace(&self, request: &Request) -> bool {
+        let client_count = self.accounts.len() + usize::from(request.client.is_none());
+        request.minimum_bytes + request.sibling_bytes
+            <= self.limits.budget_bytes / client_count.min(MAX_SHARE_COUNT)
+    }
+
+    /// A quota is overcommitted by no more than the budget, so that one domain cannot take all of `max_overcommit`.
+    fn get_max_guest_bytes(&self, domain: DomainId) -> usize {
+        let Limits { budget_bytes, max_guest_bytes, .. } = self.limits;
+        let quota_bytes = self.domains[&domain].quota_bytes.unwrap_or(budget_bytes);
+        (max_guest_bytes as u128 * quota_bytes as u128 / budget_bytes as u128)
+            .try_into()
+            .unwrap_or(usize::MAX)
+    }
+
+    /// Confirms a minimum that the client has raised in a report, if other VMs may spill for it. Otherwise that
+    /// memory competes like any other. `siblings` are the clients of the same process.
+    pub fn confirm_minimum(&mut self, client: ClientKey, siblings: &[ClientKey]) {
+        let account = &self.accounts[&client].1;
+        if let Some((_, usage)) = account.get_usage()
+            && usage.minimum_bytes > account.get_confirmed_minimum_bytes()
+            && usage.minimum_bytes
+                <= self.host.get_standing(client).map_or(0, |own| own.get_total(Total::Coverage))
+            && !usage.is_spill_failed
+            && !self.is_admission_pending(client)
+            && let request = self.build_request(client, usage, siblings)
+            && self.may_displace(&request)
+            && self.check_request(&request).is_ok()
+        {
+            self.update_account(client, |account| account.admitted_minimum_bytes = usage.minimum_bytes);
+        }
+    }
+
+    /// The request for `usage` without any new guest memory.
+    fn build_request(&self, client: ClientKey, usage: Usage, siblings: &[ClientKey]) -> Request {
+        let others =
+            siblings.iter().filter(|key| **key != client).filter_map(|key| self.host.get_standing(*key));
+        Request {
+            domain: self.accounts[&client].0,
+            client: Some(client),
+            minimum_bytes: usage.minimum_bytes,
+            region_bytes: self.get_region_bytes(client),
+            demand_bytes: usage.demand_bytes,
+            sibling_bytes: others.map(|standing| standing.claims[Level::Minimum as usize]).sum(),
+            released_bytes: 0,
+            joining_bytes: 0,
         }
     }
 
@@ -112,6 +178,7 @@ impl Budget {
             Shortage::Quota => (RefusalReason::Quota, "the domain's quota"),
             Shortage::Budget => (RefusalReason::Budget, "the host budget"),
             Shortage::Overcommit => (RefusalReason::Budget, "max_overcommit"),
+            Shortage::QuotaOvercommit => (RefusalReason::Quota, "max_overcommit times the domain's quota"),
             Shortage::Disk => (RefusalReason::Budget, "the spill directory"),
         };
         let remedy = match self.limits.can_spill {
@@ -143,14 +210,30 @@ impl Budget {
         }
     }
 
+    /// Refuses a client with `segment_count` segments that nothing bears out, if the service would then spend more than
+    /// half of the quota of `domain` on its entries. Real VMs take a fraction of that.
+    pub fn check_claimed_segments(&self, domain: DomainId, segment_count: usize) -> Result<(), Refusal> {
+        let (Domain { quota_bytes, pool }, bytes) =
+            (&self.domains[&domain], CLIENT_BYTES + segment_count * SEGMENT_BYTES);
+        match quota_bytes.is_some_and(|quota_bytes| pool.get_service_bytes() + bytes > quota_bytes / 2) {
+            true => Err(self.build_refusal(Shortage::Quota, "a client", bytes)),
+            false => Ok(()),
+        }
+    }
+
     /// Refuses a publication once segments and minimums have nearly filled a limit. The client then spills instead.
     pub fn check_segment_headroom(&self, client: ClientKey) -> Result<(), Refusal> {
         let (domain, account) = &self.accounts[&client];
-        // A client that cannot spill keeps its pages in RAM in any case, and compressed ones take less.
-        if account.get_usage().is_some_and(|(_, usage)| usage.minimum_bytes == usage.demand_bytes) {
-            return Ok(());
-        }
-        let is_full = |planner: AllowancePlanner<'_>| self.get_segment_headroom(*domain, &planner) == 0;
+        let can_spill = account.get_usage().is_none_or(|(_, usage)| usage.minimum_bytes < usage.demand_bytes);
+        // An owner that releases a segment without closing it moves it out of its allowance.
+        let may_have_leaked = account.session.as_ref().is_some_and(|session| session.owns_segments)
+            && self.get_domain_charge(*domain, Resource::Segments)
+                > self.get_domain_charge(*domain, Resource::Closing);
+        let is_full = |planner: AllowancePlanner<'_>| match can_spill {
+            true => self.get_segment_headroom(*domain, &planner) == 0,
+            // The client keeps its pages in RAM in any case, and compressed ones take less.
+            false => may_have_leaked && planner.get_fundable_bytes(planner.pool.get_total(Total::Floor)) == 0,
+        };
         let (reason, limit) = if self.get_quota_planner(*domain).is_some_and(is_full) {
             (RefusalReason::Quota, "the domain's quota")
         } else if is_full(self.get_host_planner()) {
@@ -191,21 +274,15 @@ impl Budget {
         now: Time,
         outbox: &mut Outbox,
     ) {
-        let (domain, account) = &self.accounts[&client];
+        let account = &self.accounts[&client].1;
         let Some(session) = &account.session else { return };
         let usage = session.usage.unwrap_or_default().with_needs(needs).bound(account.claim_limit_bytes);
-        let others =
-            siblings.iter().filter(|key| **key != client).filter_map(|key| self.host.get_standing(*key));
         let request = Request {
-            domain: *domain,
-            client: Some(client),
-            minimum_bytes: usage.minimum_bytes,
             region_bytes: estimate_region_bytes(usage.demand_bytes, session.owns_segments),
-            demand_bytes: usage.demand_bytes,
-            sibling_bytes: others.map(|standing| standing.claims[Level::Minimum as usize]).sum(),
             released_bytes: account.unpooled.get_unreported_bytes(),
             joining_bytes: (account.unpooled.funded_bytes.saturating_sub(account.unpooled.reported_bytes))
                 .min(usage.used_bytes.saturating_sub(account.get_held_bytes())),
+            ..self.build_request(client, usage, siblings)
         };
         if let Err(shortage) = self.check_request(&request) {
             let bytes = if matches!(shortage, Shortage::Quota | Shortage::Budget) {
@@ -226,6 +303,7 @@ impl Budget {
         });
         self.update_unpooled_memory(client, outbox, UnpooledMemory::release_unreported_bytes);
         self.grant(client, request.joining_bytes, outbox);
+        outbox.changed_records.insert(client);
     }
 
     pub fn is_admission_pending(&self, client: ClientKey) -> bool {

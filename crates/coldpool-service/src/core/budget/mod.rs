@@ -8,6 +8,7 @@
 
 mod account;
 mod admission;
+mod blocked_clients;
 mod descriptors;
 mod loans;
 mod planner;
@@ -29,6 +30,7 @@ use self::pool::{Pool, Standing, Total};
 use self::unpooled::UnpooledMemory;
 use super::deadlines::Deadlines;
 use super::{ClientKey, Outbox, Time, check_protocol};
+use crate::config::MAX_BYTES;
 
 /// The service's data, stack and kernel objects before it has any client.
 const BASE_BYTES: usize = 4 << 20;
@@ -110,6 +112,7 @@ enum Timer {
     FullShare,
     Admission,
     Join,
+    Turn,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -125,6 +128,9 @@ pub struct Budget {
     accounts: BTreeMap<ClientKey, (DomainId, Account)>,
     /// The clients that wait for admission and hold their minimum.
     admissible_clients: BTreeSet<ClientKey>,
+    blocked_clients: BTreeSet<ClientKey>,
+    /// The blocked client that has the turn, or had it last.
+    turn_client: Option<ClientKey>,
     debts: BTreeMap<DomainId, Debt>,
     deadlines: Deadlines<(Timer, ClientKey)>,
 }
@@ -195,6 +201,15 @@ impl Budget {
         self.recover_unpooled_memory(client, unpooled_bytes);
     }
 
+    /// Counts the guest size of a ledger record until the client reports.
+    pub fn recover_region_bytes(&mut self, client: ClientKey, bytes: usize) {
+        self.update_account(client, |account| account.last_region_bytes = bytes.min(MAX_BYTES));
+    }
+
+    pub fn get_region_bytes(&self, client: ClientKey) -> usize {
+        self.accounts[&client].1.get_region_bytes()
+    }
+
     pub fn close_account(&mut self, client: ClientKey) {
         self.end_session(client);
         let Some((id, _)) = self.accounts.remove(&client) else { return };
@@ -219,6 +234,7 @@ impl Budget {
     }
 
     pub fn end_session(&mut self, client: ClientKey) {
+        self.update_account(client, |account| account.last_region_bytes = account.get_region_bytes());
         self.update_account(client, |account| account.session = None);
         for timer in [Timer::Reclaim, Timer::FullShare, Timer::Admission] {
             self.deadlines.remove((timer, client));
@@ -244,11 +260,12 @@ impl Budget {
             returned_bytes <= self.get_allowance_bytes(client),
             "returned_bytes exceeds the allowance",
         )?;
-        outbox.changed_records.extend((returned_bytes > 0).then_some(client));
+        let region_bytes = self.get_region_bytes(client);
         let needs_timer = self.update_account(client, |account| {
             let usage = usage.bound(account.claim_limit_bytes);
             account.allowance_bytes -= returned_bytes;
             account.admitted_region_bytes.get_or_insert(usage.region_bytes);
+            account.admitted_minimum_bytes = account.admitted_minimum_bytes.min(usage.minimum_bytes);
             let session = account.session.as_mut()?;
             session.usage = Some(usage);
             let reclaim = session.reclaim.as_mut()?;
@@ -264,6 +281,8 @@ impl Budget {
             session.reclaim = None;
             Some(session.declined_kind.is_some())
         });
+        let has_changed = returned_bytes > 0 || region_bytes != self.get_region_bytes(client);
+        outbox.changed_records.extend(has_changed.then_some(client));
         match needs_timer.flatten() {
             Some(true) => self.deadlines.set((Timer::Reclaim, client), now + RECLAIM_TIMEOUT),
             Some(false) => self.deadlines.remove((Timer::Reclaim, client)),
@@ -309,11 +328,13 @@ impl Budget {
                 Timer::Reclaim => self.expire_reclaim(client, now),
                 Timer::FullShare if !self.admissible_clients.contains(&client) => {}
                 Timer::FullShare | Timer::Admission => self.finish_admission(client, outbox),
+                Timer::Turn => drop(self.update_session(client, |session| session.has_turn = false)),
                 Timer::Join => {
                     self.update_unpooled_memory(client, outbox, UnpooledMemory::release_unreported_bytes)
                 }
             }
         }
+        self.assign_turn(now);
         let is_unfinished = (0..max_step_count).all(|_| self.run_step(now, outbox));
         if !is_unfinished {
             self.advance_admissions(outbox);
@@ -345,6 +366,7 @@ impl Budget {
         } else if self.host.find_receiver().is_some_and(|(_, client, _)| self.refresh_standing(client)) {
             // Its quota has changed since it was queued.
         } else if let Some((client, bytes)) = self.get_host_planner().plan_grant() {
+            self.extend_turn(client, now);
             self.grant(client, bytes, outbox);
         } else if let Some((client, kind, bytes)) = self.get_host_planner().plan_reclaim() {
             self.reclaim(client, kind, bytes, now, outbox);
@@ -394,6 +416,10 @@ impl Budget {
             Some(bytes) if bytes <= account.get_held_bytes() => self.admissible_clients.insert(client),
             _ => self.admissible_clients.remove(&client),
         };
+        match account.is_blocked() {
+            true => self.blocked_clients.insert(client),
+            false => self.blocked_clients.remove(&client),
+        };
         let standing = Standing::new(account, usize::MAX);
         self.set_domain_standing(domain, client, Some(standing));
         self.refresh_standing(client);
@@ -440,7 +466,7 @@ impl Budget {
         Some(AllowancePlanner {
             pool,
             balance: (*quota_bytes)?.min(self.limits.budget_bytes).cast_signed()
-                - pool.get_unborrowed_bytes().cast_signed(),
+                - (pool.get_unborrowed_bytes() + pool.get_service_bytes()).cast_signed(),
             borrowed_bytes: 0,
             unknown_bytes: pool.get_charge(Resource::UnknownClients),
             unverified_bytes: 0,
@@ -459,10 +485,7 @@ impl Budget {
 
     /// Memory of the service apart from segments and the working reserve.
     pub fn get_service_bytes(&self) -> usize {
-        BASE_BYTES
-            + self.accounts.len() * CLIENT_BYTES
-            + self.host.get_charge(Resource::SegmentCount) * SEGMENT_BYTES
-            + self.host.get_charge(Resource::Index)
+        BASE_BYTES + self.host.get_service_bytes()
     }
 
     pub fn get_committed_bytes(&self) -> usize {
@@ -479,8 +502,24 @@ impl Budget {
             + self.limits.reserve_bytes.saturating_sub(self.get_reserve_use())
     }
 
+    /// The lowest budget that reclaims can reach, without the working reserve.
+    pub fn get_lowest_budget_bytes(&self) -> usize {
+        self.host.get_lowest_limit_bytes() + self.base_bytes + BASE_BYTES
+    }
+
+    /// The lowest quota that reclaims can reach.
+    pub fn get_lowest_quota_bytes(&self, domain: DomainId) -> usize {
+        self.domains[&domain].pool.get_lowest_limit_bytes()
+    }
+
     pub fn is_within_limit(&self) -> bool {
         self.get_required_bytes() <= self.limits.budget_bytes
+    }
+
+    /// Whether reclaims can end a deficit.
+    pub fn is_limit_reachable(&self) -> bool {
+        let host = self.get_host_planner();
+        host.get_minimum_bytes() <= host.get_capacity()
     }
 
     /// Memory that the clients can give up without compressing or spilling.
@@ -490,7 +529,12 @@ impl Budget {
 
     /// RAM that VMs can still take before any of them spills.
     pub fn get_available_bytes(&self) -> usize {
-        self.get_host_planner().get_capacity().saturating_sub(self.host.get_total(Total::Used))
+        self.get_host_planner().get_available_bytes()
+    }
+
+    /// Like [`Self::get_available_bytes`], within the quota of `domain`.
+    pub fn get_available_domain_bytes(&self, domain: DomainId) -> usize {
+        self.iterate_planners(domain).map(|planner| planner.get_available_bytes()).min().unwrap_or(0)
     }
 
     /// Memory that `domain` may add in segments that no allowance covers.

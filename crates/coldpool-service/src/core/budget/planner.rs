@@ -57,6 +57,10 @@ impl AllowancePlanner<'_> {
             .saturating_sub(kept_bytes)
     }
 
+    pub fn get_available_bytes(&self) -> usize {
+        self.get_capacity().saturating_sub(self.pool.get_total(Total::Used))
+    }
+
     pub fn get_minimum_bytes(&self) -> usize {
         self.pool.get_total(Total::Unreclaimable)
     }
@@ -85,7 +89,8 @@ impl AllowancePlanner<'_> {
         let get_half_surplus = |level| self.get_surplus(level).unwrap_or(0) / 2;
         match self.get_watermark_bytes() {
             // No client can pay for a shared segment, so one with an invented demand must not get everything.
-            _ if !self.can_spill => get_half_surplus(Level::Minimum),
+            _ if !self.can_spill => get_half_surplus(Level::Minimum)
+                .min(self.get_capacity().saturating_sub(self.pool.get_total(Total::Coverage)) / 2),
             0 => 0,
             bytes => bytes.max(MIN_WITHHELD_BYTES.min(get_half_surplus(Level::Expected))),
         }
@@ -127,8 +132,10 @@ impl AllowancePlanner<'_> {
                     (ReclaimKind::Unused, Some(Level::Demand)) => offset,
                     (ReclaimKind::Unused, Some(Level::Expected)) => {
                         let expected_bytes = self.get_deficit(Level::Expected) + self.get_withheld_bytes();
-                        let bytes =
-                            get_shortfall(expected_bytes + self.get_imbalance(victim_count), free_bytes);
+                        let bytes = get_shortfall(
+                            expected_bytes + self.get_imbalance(offset, victim_count),
+                            free_bytes,
+                        );
                         // The victims are cut to one level, and by enough to be left alone for a while.
                         let kept_bytes =
                             self.pool.get_total(Total::Unused).saturating_sub(bytes) / victim_count;
@@ -152,14 +159,15 @@ impl AllowancePlanner<'_> {
             })
     }
 
-    /// What the client with the least headroom lacks of the mean, if it has less than half of that.
-    fn get_imbalance(&self, victim_count: usize) -> usize {
+    /// What the client with the least headroom lacks of the mean, if it has less than half of that and the
+    /// victim, with `victim_offset`, has more.
+    fn get_imbalance(&self, victim_offset: usize, victim_count: usize) -> usize {
         let Some(((Some(Level::Expected), offset), client, _)) = self.pool.find_receiver() else { return 0 };
         let mean_bytes = self.pool.get_total(Total::Unused) / (victim_count + 1);
         let deficit =
             self.pool.get_standing(client).map_or(0, |standing| standing.deficits[Level::Demand as usize]);
-        let is_imbalanced =
-            self.pool.get_total(Total::Reclaiming) == 0 && 2 * offset + MIN_TRANSFER_BYTES < mean_bytes;
+        let is_imbalanced = self.pool.get_total(Total::Reclaiming) == 0
+            && 2 * offset + MIN_TRANSFER_BYTES < mean_bytes.min(victim_offset);
         if is_imbalanced { deficit.min(mean_bytes - offset) } else { 0 }
     }
 
@@ -170,13 +178,18 @@ impl AllowancePlanner<'_> {
             let surplus_bytes = self.get_surplus(Level::Minimum).unwrap_or(0);
             return shortfall_bytes.min(offset.saturating_sub(surplus_bytes / self.pool.get_client_count()));
         }
-        let receiver = self.pool.find_receiver().filter(|_| self.pool.get_total(Total::Reclaiming) == 0);
-        let Some(((Some(Level::Minimum), _), client, _)) = receiver else { return 0 };
+        let Some(((Some(Level::Minimum), receiver_offset), client, _)) = self.pool.find_receiver() else {
+            return 0;
+        };
         let Some(standing) = self.pool.get_standing(client) else { return 0 };
-        let receiver_offset = standing.get_total(Total::Held) - standing.claims[Level::Minimum as usize];
+        let missing_bytes = get_shortfall(standing.deficits[Level::Used as usize], free_bytes);
         match offset.saturating_sub(receiver_offset) / 2 {
-            ..MIN_TRANSFER_BYTES => 0,
-            bytes => bytes.min(get_shortfall(standing.deficits[Level::Used as usize], free_bytes)),
+            // Only a blocked client has this rank.
+            _ if receiver_offset == 0 => missing_bytes,
+            bytes @ MIN_TRANSFER_BYTES.. if self.pool.get_total(Total::Reclaiming) == 0 => {
+                bytes.min(missing_bytes)
+            }
+            _ => 0,
         }
     }
 }

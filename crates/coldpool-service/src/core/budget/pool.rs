@@ -6,9 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use coldpool_protocol::footprint::{Footprint, RESIDENT_FLOOR};
 
-use super::Resource;
 use super::account::{Account, Claims, Level, MIN_TRANSFER_BYTES, ReclaimKind};
-use super::admission::estimate_region_bytes;
+use super::{CLIENT_BYTES, Resource, SEGMENT_BYTES};
+
 use crate::core::ClientKey;
 
 /// A sum over the clients. All are bytes, except the counts.
@@ -23,6 +23,9 @@ pub enum Total {
     Floor,
     /// What the clients keep however long an admission waits.
     Unreclaimable,
+
+    OwnedSegments,
+    /// What the clients use, or keep without using it.
     Used,
     /// What the clients keep unless one is made to spill.
     Occupied,
@@ -70,18 +73,25 @@ impl Standing {
         set_total(Total::Unfunded, account.unpooled.get_charged_bytes() - account.unpooled.funded_bytes);
         set_total(Total::Occupied, used_bytes.min(held_bytes).max(minimum_bytes));
         set_total(Total::DisconnectedCount, account.session.is_none().into());
+        let region_bytes = account.get_region_bytes();
         let Some((session, usage)) = account.get_usage() else {
-            [Total::Used, Total::Guests, Total::Coverage]
-                .into_iter()
-                .for_each(|total| set_total(total, held_bytes));
+            let demand_bytes = Footprint::new(region_bytes, true).get_demand_bytes();
+            set_total(Total::Used, held_bytes);
+            set_total(Total::Guests, if region_bytes == 0 { held_bytes } else { region_bytes });
+            set_total(Total::Coverage, if region_bytes == 0 { held_bytes } else { demand_bytes });
             return standing;
         };
-        let region_bytes = estimate_region_bytes(usage.demand_bytes, session.owns_segments)
-            .min(account.admitted_region_bytes.unwrap_or(0));
+        let confirmed_bytes = account.get_confirmed_minimum_bytes().min(minimum_bytes);
+
+        set_total(Total::OwnedSegments, usage.owned_segment_bytes.min(held_bytes));
         let admitted_bytes = Footprint::new(region_bytes, session.owns_segments).get_demand_bytes();
         set_total(Total::Guests, region_bytes);
         set_total(Total::Coverage, usage.demand_bytes.min(admitted_bytes));
-        set_total(Total::Used, usage.used_bytes);
+        let is_overdue = session.reclaim.is_some_and(|reclaim| reclaim.is_overdue);
+        // A client without a spill file keeps its whole size, but can take the rest of that itself.
+        let kept_bytes =
+            if usage.minimum_bytes < usage.demand_bytes { account.get_minimum_bytes() } else { 0 };
+        set_total(Total::Used, usage.used_bytes.max(if is_overdue { held_bytes } else { kept_bytes }));
         // A client's segments can take a part of its resident floor, so its minimum can exceed its allowance.
         set_total(Total::Floor, usage.minimum_bytes.min(account.get_minimum_bytes() + RESIDENT_FLOOR));
         set_total(Total::Spilled, usage.spilled_bytes);
@@ -102,7 +112,10 @@ impl Standing {
             let unused = excess.or(get_rank(Level::Expected)).or(get_rank(Level::Imminent));
             set_total(Total::Unused, unused.map_or(0, |(_, bytes)| bytes));
             set_rank(ReclaimKind::Unused, unused);
-            set_rank(ReclaimKind::Spilling, get_rank(Level::Minimum));
+            set_rank(
+                ReclaimKind::Spilling,
+                get_rank(Level::Minimum).filter(|_| !account.has_priority() && !session.has_turn),
+            );
             if session.declined_kind.is_none() && !usage.is_under_pressure && !usage.is_blocked {
                 if usage.is_spill_failed {
                     let bytes = held_bytes.saturating_sub(usage.used_bytes + MIN_TRANSFER_BYTES);
@@ -117,7 +130,12 @@ impl Standing {
             let offset = held_bytes - satisfied.map_or(0, |level| claims[level as usize]);
             set_total(Total::Headroom, if satisfied == Some(Level::Expected) { offset } else { 0 });
             // A client whose guest is stopped precedes all others of its level.
-            standing.ranks[RECEIVER_QUEUE] = Some((satisfied, if usage.is_blocked { 0 } else { offset }));
+            let offset = match satisfied {
+                _ if account.has_priority() => 0,
+                Some(Level::Minimum) => 1 + held_bytes.saturating_sub(confirmed_bytes),
+                _ => offset,
+            };
+            standing.ranks[RECEIVER_QUEUE] = Some((satisfied, offset));
         }
         Self { deficits, ..standing }
     }
@@ -175,7 +193,7 @@ impl Pool {
         self.sums.get_total(total)
     }
 
-    /// What counts against a quota. The host's budget also bears the service's own memory.
+    /// The committed memory outside the service.
     pub fn get_committed_bytes(&self) -> usize {
         self.get_total(Total::Allowances)
             + self.get_total(Total::Unpooled)
@@ -190,7 +208,22 @@ impl Pool {
     }
 
     pub fn get_segment_bytes(&self) -> usize {
-        self.get_charge(Resource::Segments) + self.get_charge(Resource::OwnedSegments)
+        self.get_charge(Resource::Segments) + self.get_total(Total::OwnedSegments)
+    }
+
+    /// What the clients and their segments take of the service's own memory.
+    pub fn get_service_bytes(&self) -> usize {
+        self.get_client_count() * CLIENT_BYTES
+            + self.get_charge(Resource::SegmentCount) * SEGMENT_BYTES
+            + self.get_charge(Resource::Index)
+    }
+
+    /// The memory that remains if every client spills all that it can.
+    pub fn get_lowest_limit_bytes(&self) -> usize {
+        self.get_total(Total::Floor)
+            + self.get_total(Total::Unpooled)
+            + self.get_charge(Resource::Segments)
+            + self.get_service_bytes()
     }
 
     /// The best candidate for a reclaim of `kind`, and the number of candidates.

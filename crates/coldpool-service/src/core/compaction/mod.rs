@@ -14,7 +14,7 @@ use std::time::Duration;
 use coldpool_operator::CompactionStatus;
 use coldpool_protocol::RoundId;
 use coldpool_protocol::footprint::get_segment_limit;
-use coldpool_segment::{CompressionProfile, SegmentId, get_max_segment_size};
+use coldpool_segment::{CompressionProfile, DomainId, SegmentId, get_max_segment_size};
 
 use self::round::{Outcome, Plan, Round, get_fixed_bytes, get_source_bytes};
 pub use self::score::{Score, Tolerance};
@@ -39,6 +39,9 @@ pub struct Compaction {
     examination_times: Deadlines<ScopeKey>,
     /// Scopes that are due and wait for their turn.
     queue: VecDeque<ScopeKey>,
+    /// Scopes that wait until a round of their domain ends.
+    deferred_scopes: BTreeMap<DomainId, VecDeque<ScopeKey>>,
+    /// The scopes in `queue` and in `deferred_scopes`.
     queued_scopes: BTreeSet<ScopeKey>,
     /// The first scope in `queue` waits for the memory of an active round.
     is_waiting_for_memory: bool,
@@ -193,6 +196,13 @@ impl Compaction {
         } else {
             0
         };
+        let has_rejections = |holder: &ClientKey| {
+            let report = context.registry.get_client(*holder).report.as_ref();
+            report.is_some_and(|(report, _)| report.statistics.rejected_delivery_count > 0)
+        };
+        history.has_rejected_moves |= outcome == Outcome::Relocated
+            && history.failure_count > 1
+            && segment.is_some_and(|segment| segment.holders.iter().any(has_rejections));
         history.has_no_size_gain |= outcome == Outcome::NoSizeGain;
         (history.is_claimed, history.next_round_time) = (false, context.now + delay);
         let is_served = match outcome {
@@ -211,7 +221,7 @@ impl Compaction {
         let is_blocked = self.is_waiting_for_memory
             || self.rounds.len() >= 2 * (context.config.get_worker_count() + 1)
             || self.rounds.values().any(Round::is_reserving_output);
-        let Some(key) = self.queue.pop_front_if(|_| !is_blocked) else { return false };
+        let Some(key) = (!is_blocked).then(|| self.pop_next_scope(context)).flatten() else { return false };
         self.queued_scopes.remove(&key);
         let mut histories = self.histories.remove(&key).unwrap_or_default();
         let removed = histories
@@ -221,6 +231,21 @@ impl Compaction {
         scope.into_iter().for_each(|scope| self.examine_scope(scope, &mut histories, context));
         self.histories.extend((!histories.is_empty()).then_some((key, histories)));
         true
+    }
+
+    /// A deferred scope precedes the queue, in which it has had its turn.
+    fn pop_next_scope(&mut self, context: &Context) -> Option<ScopeKey> {
+        self.deferred_scopes.retain(|_, scopes| !scopes.is_empty());
+        let domain =
+            self.deferred_scopes.keys().copied().find(|domain| !self.is_at_round_limit(*domain, context));
+        domain.and_then(|domain| self.deferred_scopes.get_mut(&domain)).unwrap_or(&mut self.queue).pop_front()
+    }
+
+    /// Half of the rounds are kept for other domains, because isolated clients that answer slowly can each hold one.
+    fn is_at_round_limit(&self, domain: DomainId, context: &Context) -> bool {
+        let rounds = self.rounds.values().filter(|round| round.get_plan().scope.domain == domain);
+        rounds.count() > context.config.get_worker_count()
+            && context.budget.get_domain_client_count(domain) < context.registry.get_clients().len()
     }
 
     fn examine_scope(
@@ -235,6 +260,10 @@ impl Compaction {
         // The end of a round brings its scope back. Half of the rounds are kept for other scopes.
         if round_count >= if scope.is_private() { 1 } else { MAX_ROUNDS_PER_SCOPE.min(worker_count + 1) } {
             return;
+        }
+        if self.is_at_round_limit(scope.domain, context) {
+            let scopes = self.deferred_scopes.entry(scope.domain).or_default();
+            return scopes.extend(self.queued_scopes.insert(scope.key).then_some(scope.key));
         }
         // Recompression leaves most workers idle. A request waits for the scope's rounds, so that their outputs
         // are recompressed together with the rest.

@@ -18,6 +18,8 @@ use crate::core::{
 
 /// A round gives up on the holders that it waits for once none of them has made progress for this long.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
+/// What a holder gains by reading one message, so that a slow one cannot keep the round for minutes.
+const MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why a segment leaves its round.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -233,8 +235,8 @@ impl Round {
             *pending_count -= 1;
             if *pending_count == 0 {
                 pending_counts.remove(&holder);
+                self.deadline = context.now + RESPONSE_TIMEOUT;
             }
-            self.deadline = context.now + RESPONSE_TIMEOUT;
         }
     }
 
@@ -245,7 +247,7 @@ impl Round {
                 .is_some_and(|cursor| cursor.is_waiting && cursor.source_index <= self.sources.len())
         {
             ready_holders.insert(holder);
-            self.deadline = now + RESPONSE_TIMEOUT;
+            self.deadline = (self.deadline + MESSAGE_TIMEOUT).min(now + RESPONSE_TIMEOUT);
         }
     }
 
@@ -324,7 +326,7 @@ impl Round {
             } else if is_recompressed && profile == CompressionProfile::Fast && !candidate.is_content_known {
                 self.return_source(source.key, Outcome::Postponed, usize::MAX, context);
             } else {
-                source.bonus_bytes = compute_bonus(segment, profile, candidate.reason);
+                source.bonus_bytes = compute_bonus(segment, profile, candidate.reason, context);
                 planning_bytes += get_source_bytes(segment, &candidate);
                 copy_bytes += if segment.scope.is_owned { segment.size } else { 0 };
                 page_count += candidate.page_count;
@@ -334,11 +336,13 @@ impl Round {
         if sources.is_empty() {
             return self.begin_closing(context);
         }
-        let bases = context.list_bases(self.plan.scope.domain);
+        let may_deduplicate = !self.plan.candidates[0].has_rejected_moves;
+        let holders: BTreeSet<_> = sources.iter().flat_map(|source| source.bitmaps.keys().copied()).collect();
+        let mut bases = if may_deduplicate { context.list_bases(self.plan.scope.domain) } else { Vec::new() };
+        holders.iter().for_each(|holder| context.bases.limit_new_copies(*holder, &mut bases));
         let Context { store, registry, budget, .. } = context;
         let is_obsolete = |key| store.get_segment(key).is_some_and(|segment| segment.is_obsolete);
-        let may_grow = sources.iter().any(|source| is_obsolete(source.key));
-        let holders: BTreeSet<_> = sources.iter().flat_map(|source| source.bitmaps.keys().copied()).collect();
+        let may_grow = !may_deduplicate || sources.iter().any(|source| is_obsolete(source.key));
         let sessions = holders.iter().filter_map(|holder| registry.get_session(*holder));
         let encodings = sessions
             .fold(EncodingSet::SUPPORTED, |encodings, session| encodings.intersect(session.encodings));
@@ -350,7 +354,8 @@ impl Round {
             source.targets = store.find_copies(source.key, encodings);
             let mut verdicts = HashMap::new();
             let can_take = |key| {
-                !self.pinned_keys.contains(&key)
+                may_deduplicate
+                    && !self.pinned_keys.contains(&key)
                     && !is_obsolete(key)
                     && source
                         .bitmaps
@@ -389,6 +394,7 @@ impl Round {
             profile,
             encodings,
             bases,
+            may_deduplicate,
             max_growth_bytes: self.growth.as_ref().map(Growth::get_limit_bytes),
             first_key: self.first_output_key,
             max_output_count,

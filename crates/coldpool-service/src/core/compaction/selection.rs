@@ -24,6 +24,8 @@ pub struct History {
     pub requested_bytes: usize,
     /// A dense copy turned out to be no smaller.
     pub has_no_size_gain: bool,
+    /// A holder has kept the segment because a new location had other bytes, as after a collision of fingerprints.
+    pub has_rejected_moves: bool,
     /// Consecutive rounds that should have freed the segment and did not.
     pub failure_count: u32,
     pub next_round_time: Time,
@@ -47,6 +49,7 @@ pub struct Candidate {
     /// A guess, unless `is_content_known`.
     pub page_count: usize,
     pub is_content_known: bool,
+    pub has_rejected_moves: bool,
 }
 
 pub struct Selection {
@@ -71,13 +74,19 @@ pub fn choose_profile(segment: &Segment, history: &History, is_due: bool) -> Com
     }
 }
 
-pub fn compute_bonus(segment: &Segment, profile: CompressionProfile, reason: Reason) -> usize {
+pub fn compute_bonus(
+    segment: &Segment,
+    profile: CompressionProfile,
+    reason: Reason,
+    context: &Context,
+) -> usize {
     let gains_density = profile == CompressionProfile::Dense
         && !segment.content.is_some_and(|content| content.is_recompressed);
     match reason {
+        Reason::Descriptor => segment.size,
+        _ if segment.is_obsolete && context.bases.has_waiting_base() => 0,
         _ if segment.is_obsolete => segment.size,
         Reason::Garbage => 0,
-        Reason::Descriptor => segment.size,
         Reason::Age | Reason::Request if gains_density => segment.size,
         Reason::Age => 0,
         // With this, a thirty-second of garbage is enough.
@@ -157,7 +166,8 @@ pub fn select_sources(
         };
         // The operator's request gets a query, whatever the estimate says.
         let garbage_bytes = if reason == Reason::Request { size } else { segment.garbage_bytes.min(size) };
-        let score = Score { size, garbage_bytes, bonus_bytes: compute_bonus(segment, profile, reason) };
+        let score =
+            Score { size, garbage_bytes, bonus_bytes: compute_bonus(segment, profile, reason, context) };
         let page_count = segment.content.map_or(size / 1024, |content| content.page_count);
         let is_mergeable = (is_near_descriptor_limit || keys_near_descriptor_limit.contains(key))
             && can_merge(segment, page_count, max_segment_bytes);
@@ -169,6 +179,7 @@ pub fn select_sources(
                 score,
                 page_count,
                 is_content_known: segment.content.is_some(),
+                has_rejected_moves: history.has_rejected_moves,
             },
             is_mergeable,
         )
@@ -200,8 +211,9 @@ pub fn select_sources(
     sources.sort_by(|first, second| second.score.get_value().total_cmp(&first.score.get_value()));
     // Each requested segment gets one turn. Others can fail and return without end, so they must not precede it.
     sources.sort_by_key(|candidate| candidate.reason != Reason::Request);
-    let (profile, mut page_count) = (sources.first().map(|candidate| candidate.profile), 0);
-    sources.retain(|candidate| Some(candidate.profile) == profile);
+    let get_method = |candidate: &Candidate| (candidate.profile, candidate.has_rejected_moves);
+    let (method, mut page_count) = (sources.first().map(get_method), 0);
+    sources.retain(|candidate| Some(get_method(candidate)) == method);
     sources.truncate(MAX_SOURCES);
     sources.retain(|candidate| {
         page_count += candidate.page_count;

@@ -167,7 +167,9 @@ impl Publication {
             segment.encoding_count += 1;
             let (segment, identity) = (segment.key, scope.identity);
             // The retry after a mismatch depends on nothing but its own request.
-            let bases = if request.may_deduplicate { context.list_bases(scope.domain) } else { Vec::new() };
+            let mut bases =
+                if request.may_deduplicate { context.list_bases(scope.domain) } else { Vec::new() };
+            context.bases.limit_new_copies(client, &mut bases);
             context.outbox.push_action(Action::Encode {
                 segment,
                 identity,

@@ -67,12 +67,12 @@ pub struct Layout {
 
 impl Layout {
     /// `live_pages` are in source order, which is kept within each owner.
-    pub fn new(live_pages: Vec<LivePage>, should_group_by_holder: bool) -> Self {
+    pub fn new(live_pages: Vec<LivePage>, should_group_by_holder: bool, may_deduplicate: bool) -> Self {
         let mut positions = HashMap::with_capacity(live_pages.len());
         let mut layout = Self { pages: Vec::with_capacity(live_pages.len()), duplicates: Vec::new() };
         for page in live_pages {
             let position = *positions.entry(page.fingerprint).or_insert(layout.pages.len());
-            match layout.pages.get_mut(position) {
+            match layout.pages.get_mut(position).filter(|_| may_deduplicate) {
                 Some(original) => {
                     original.owner = add_owner(original.owner, page.owner);
                     layout.duplicates.push((page.location, original.location));
@@ -182,6 +182,7 @@ mod tests {
         let layout = Layout::new(
             vec![build_page(0, 5, first), build_page(1, 7, first), build_page(2, 7, second)],
             false,
+            true,
         );
         assert_eq!(layout.pages.iter().map(|page| page.location.page.0).collect::<Vec<_>>(), [1, 0]);
         assert_eq!(
@@ -197,8 +198,11 @@ mod tests {
     #[test]
     fn source_blocks_without_dead_pages_stay_whole() {
         let pages = (0..32).filter(|index| ![3, 29].contains(index));
-        let layout =
-            Layout::new(pages.map(|index| build_page(index, index, get_single_owner(1))).collect(), false);
+        let layout = Layout::new(
+            pages.map(|index| build_page(index, index, get_single_owner(1))).collect(),
+            false,
+            true,
+        );
         let blocks = plan_layout(&layout.pages, None, false).concat();
         let describe_block =
             |block: &Vec<SourcePage>| (block[0].page.0, block.len(), is_source_block(block, 8));
@@ -212,7 +216,7 @@ mod tests {
     fn whole_block_of_two_owners_is_split_only_by_a_merge() {
         let count_source_blocks = |should_group| {
             let pages = (0..16).map(|index| build_page(index, index, get_single_owner(index as u64 % 2)));
-            let blocks = plan_layout(&Layout::new(pages.collect(), should_group).pages, None, false);
+            let blocks = plan_layout(&Layout::new(pages.collect(), should_group, true).pages, None, false);
             blocks.iter().flatten().filter(|block| is_source_block(block, FAST_BLOCK_PAGES)).count()
         };
         assert_eq!([false, true].map(count_source_blocks), [2, 0]);
@@ -222,7 +226,7 @@ mod tests {
     fn large_private_groups_get_their_own_segments() {
         let pages = (0..2 * MIN_OUTPUT_PAGES)
             .map(|index| build_page(index, index, get_single_owner(index as u64 % 2)));
-        let segments = plan_layout(&Layout::new(pages.collect(), true).pages, None, false);
+        let segments = plan_layout(&Layout::new(pages.collect(), true, true).pages, None, false);
         assert_eq!(segments.len(), 2);
         for blocks in segments {
             assert_eq!(blocks.iter().flatten().count(), MIN_OUTPUT_PAGES);

@@ -177,9 +177,11 @@ fn copy_pages(
     sources: &mut [RewriteSource],
     workers: &Workers,
 ) -> io::Result<Vec<SegmentFile>> {
-    let Rewrite { profile, max_task_count, should_group_by_holder, may_mix_holders, .. } = job.rewrite;
+    let Rewrite { profile, max_task_count, should_group_by_holder, may_mix_holders, may_deduplicate, .. } =
+        job.rewrite;
     *job.outputs.lock() = Outputs { max_bytes, ..Outputs::default() };
-    let arrange = move |pages, _: &mut [Page]| Ok(Layout::new(pages, should_group_by_holder));
+    let arrange =
+        move |pages, _: &mut [Page]| Ok(Layout::new(pages, should_group_by_holder, may_deduplicate));
     let Layout { pages, duplicates } = workers.map([pages], 1, arrange)?.remove(0);
     let shared = job.clone();
     let compute_sketches = move |locations: Vec<SourcePage>, _: &mut [Page]| {

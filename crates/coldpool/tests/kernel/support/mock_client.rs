@@ -63,9 +63,11 @@ impl MockClient {
         // A service that refuses the uid may close the connection before it reads anything.
         let _ = peer.send_message(hello);
         match peer.receive_until(|message, descriptors| Some((message, descriptors)))? {
-            (ServiceMessage::LegacyHandshakeResponse { client_id, domain_id, .. }, _ledger_record) => {
-                Ok(Self { peer, client_id, domain_id, _ledger_record })
-            }
+            (
+                ServiceMessage::LegacyHandshakeResponse { client_id, domain_id, .. }
+                | ServiceMessage::HandshakeResponse { client_id, domain_id, .. },
+                _ledger_record,
+            ) => Ok(Self { peer, client_id, domain_id, _ledger_record }),
             (ServiceMessage::Refused(refusal), _) => Err(refusal.into()),
             (message, _) => bail!("the first message is {message:?}"),
         }

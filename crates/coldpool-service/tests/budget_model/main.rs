@@ -5,6 +5,8 @@
 //! whatever its peer has not read. The first VM is isolated and owns its segments. The second shares them, and has
 //! no capabilities. `tools/check-planted-bugs` shows that bugs in either half fail this test.
 
+mod progress;
+
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -20,6 +22,9 @@ const MIB: usize = 1 << 20;
 const REGION_BYTES: usize = 16 * MIB;
 /// Holds one VM whole, but not two.
 const BUDGET_BYTES: usize = 35 * MIB;
+/// Less than the minimums of both VMs.
+const LOWERED_BUDGET_BYTES: usize = 16 * MIB;
+const RESERVE_BYTES: usize = SEGMENT_BYTES;
 const SEGMENT_RESERVATION_BYTES: usize = 2 * MIB;
 const SEGMENT_BYTES: usize = MIB;
 const DOMAIN: DomainId = DomainId(1);
@@ -30,6 +35,7 @@ enum Request {
     Report { usage: Usage, returned_bytes: usize, answers_reclaim: bool },
     Admit(Usage),
     Publish,
+    Unpooled(usize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -46,8 +52,11 @@ struct Vm {
     is_connected: bool,
     requests: VecDeque<Request>,
     answers: VecDeque<Answer>,
-    /// Its allowance in the ledger.
+    /// Its allowance and its unpooled memory in the ledger.
     recorded_bytes: usize,
+    recorded_unpooled_bytes: usize,
+    /// Resident memory outside the pool, which its next admission offers.
+    unpooled_bytes: usize,
 }
 
 /// How many more times each thing may happen.
@@ -61,6 +70,9 @@ struct Bounds {
     publication_count: u8,
     output_reservation_count: u8,
     full_disk_count: u8,
+    growth_count: u8,
+    unpooled_count: u8,
+    budget_change_count: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -68,6 +80,10 @@ struct Host {
     budget: Budget,
     vms: [Vm; 2],
     segment_bytes: usize,
+    budget_bytes: usize,
+    /// The reachable memory after the last event that the service could not refuse.
+    inherited_bytes: usize,
+    has_refused_join: bool,
     bounds: Bounds,
     has_protocol_violation: bool,
 }
@@ -87,6 +103,12 @@ enum Step {
     Publish(usize),
     /// Compaction grants the first VM the allowance for a new segment, and the round ends before it is returned.
     ReserveOutput,
+    /// Like `ReserveOutput`, but the new segment replaces none, as when a base is retired.
+    GrowSegments,
+    /// Lowers the budget, or restores it.
+    ChangeBudget,
+    /// The VM reports a region's worth of resident memory outside the pool.
+    AddUnpooledMemory(usize),
     FillDisk(usize),
 }
 
@@ -94,19 +116,26 @@ struct BudgetModel {
     bounds: Bounds,
 }
 
-fn start_budget(recorded_sizes: [usize; 2], segment_bytes: usize) -> Budget {
-    let mut budget = Budget::default();
-    budget.set_limits(Limits {
-        budget_bytes: BUDGET_BYTES,
-        reserve_bytes: SEGMENT_BYTES,
+fn build_limits(budget_bytes: usize) -> Limits {
+    Limits {
+        budget_bytes,
+        reserve_bytes: RESERVE_BYTES,
         can_spill: true,
         max_guest_bytes: usize::MAX,
         ..Limits::default()
-    });
+    }
+}
+
+/// Each of `records` has an allowance and the unpooled memory.
+fn start_budget(budget_bytes: usize, records: [(usize, usize); 2], segment_bytes: usize) -> Budget {
+    let mut budget = Budget::default();
+    budget.set_limits(build_limits(budget_bytes));
     budget.set_quota(DOMAIN, None, [].into_iter());
     budget.set_spill_space(Some(isize::MAX));
     let _segments = budget.charge(DOMAIN, Resource::Segments, segment_bytes);
-    (0..).zip(recorded_sizes).for_each(|(key, bytes)| budget.open_account(ClientKey(key), DOMAIN, bytes, 0));
+    for (key, (allowance_bytes, unpooled_bytes)) in (0..).zip(records) {
+        budget.open_account(ClientKey(key), DOMAIN, allowance_bytes, unpooled_bytes);
+    }
     budget
 }
 
@@ -117,6 +146,7 @@ impl Vm {
         Usage {
             region_bytes,
             spilled_bytes,
+            owned_segment_bytes: self.footprint.owned_segment_bytes.unwrap_or(0),
             is_under_pressure: spilled_bytes > 0,
             ..Usage::default().with_needs(needs)
         }
@@ -161,6 +191,10 @@ impl Vm {
                     && self.allowance.is_covered(&self.footprint)
                 {
                     self.footprint.region_bytes = REGION_BYTES;
+                    self.footprint.charged_bytes = std::mem::take(&mut self.unpooled_bytes);
+                    self.spill_pages(
+                        self.footprint.get_used_bytes().saturating_sub(self.allowance.get_bytes()),
+                    );
                 }
                 self.allowance.end_admission();
             }
@@ -198,7 +232,16 @@ impl BudgetModel {
                     demand_bytes,
                     is_under_pressure,
                 };
+                let is_join = budget.get_unpooled_bytes(key) > 0;
                 budget.request_admission(key, needs, &[], now, &mut outbox);
+                host.has_refused_join |= is_join && !budget.is_admission_pending(key);
+            }
+            Some(Request::Unpooled(bytes)) => {
+                budget.report_unpooled_memory(key, bytes, now, &mut outbox);
+                budget.charge_unpooled_memory(key, host.vms[index].unpooled_bytes, &mut outbox);
+                if bytes > 0 {
+                    host.inherited_bytes = host.get_reachable_bytes();
+                }
             }
             Some(Request::Publish) => {
                 host.has_protocol_violation |=
@@ -219,7 +262,9 @@ impl BudgetModel {
     fn rebalance(&self, host: &mut Host, mut outbox: Outbox) {
         assert!(!host.budget.rebalance(Duration::ZERO, 100, &mut outbox), "the rebalancing does not end");
         for key in outbox.changed_records {
-            host.vms[usize::try_from(key.0).unwrap()].recorded_bytes = host.budget.get_allowance_bytes(key);
+            let vm = &mut host.vms[usize::try_from(key.0).unwrap()];
+            (vm.recorded_bytes, vm.recorded_unpooled_bytes) =
+                (host.budget.get_allowance_bytes(key), host.budget.get_unpooled_bytes(key));
         }
         for output in outbox.outputs {
             let Output::Message(key, message, _) = output else { continue };
@@ -241,13 +286,23 @@ impl BudgetModel {
         }
     }
 
+    fn deliver_messages(&self, host: &mut Host) {
+        let steps = [0, 1].map(|index| [Step::HandleRequest(index), Step::HandleAnswer(index)]).concat();
+        let is_endless = (0..200).all(|_| steps.iter().any(|step| self.apply_step(host, *step).is_some()));
+        assert!(!is_endless, "the messages do not end: {host:?}");
+    }
+
     fn apply_step(&self, host: &mut Host, step: Step) -> Option<()> {
         let consume = |count: &mut u8| count.checked_sub(1).map(|rest| *count = rest);
         let Host { vms, bounds, budget, .. } = host;
         match step {
             Step::Crash => {
                 consume(&mut bounds.crash_count)?;
-                *budget = start_budget(vms.each_ref().map(|vm| vm.recorded_bytes), host.segment_bytes);
+                *budget = start_budget(
+                    host.budget_bytes,
+                    vms.each_ref().map(|vm| (vm.recorded_bytes, vm.recorded_unpooled_bytes)),
+                    host.segment_bytes,
+                );
                 vms.iter_mut().for_each(|vm| vm.is_connected = false);
             }
             Step::Timeout => {
@@ -278,13 +333,15 @@ impl BudgetModel {
                 vm.requests.push_back(Request::Hello { allowance_bytes: vm.allowance.get_bytes() });
                 vm.is_connected = true;
                 vm.send_report();
+                vm.requests.extend((vm.unpooled_bytes > 0).then_some(Request::Unpooled(vm.unpooled_bytes)));
             }
             Step::Admit(index)
                 if vms[index].footprint.region_bytes == 0 && !vms[index].allowance.has_pending_region() =>
             {
                 consume(&mut bounds.admission_count)?;
                 let vm = &mut vms[index];
-                vm.allowance.begin_admission(REGION_BYTES, 0);
+                vm.allowance.begin_admission(REGION_BYTES, vm.unpooled_bytes);
+                vm.requests.extend((vm.unpooled_bytes > 0).then_some(Request::Unpooled(0)));
                 vm.requests.push_back(Request::Admit(vm.get_usage()));
             }
             Step::Touch(index)
@@ -305,8 +362,50 @@ impl BudgetModel {
                 budget.end_output_reservation(reservation);
                 self.rebalance(host, outbox);
             }
+            Step::GrowSegments if vms[0].answers.is_empty() && vms[0].requests.is_empty() => {
+                consume(&mut bounds.growth_count)?;
+                let (mut growth, mut outbox) =
+                    (budget.reserve_growth(DOMAIN, Some(ClientKey(0)), SEGMENT_BYTES), Outbox::default());
+                let bytes = growth.get_limit_bytes();
+                let loan = budget.begin_output_reservation(
+                    ClientKey(0),
+                    bytes,
+                    growth.get_paid_bytes(),
+                    &mut outbox,
+                )?;
+                budget.limit_growth(&mut growth, 0);
+                budget.end_output_reservation(loan);
+                let is_accepted =
+                    vms[0].footprint.get_used_bytes() + bytes <= budget.get_allowance_bytes(ClientKey(0));
+                vms[0]
+                    .footprint
+                    .owned_segment_bytes
+                    .iter_mut()
+                    .for_each(|total| *total += bytes * usize::from(is_accepted));
+                vms[0].send_report();
+                self.rebalance(host, outbox);
+            }
+            Step::ChangeBudget => {
+                consume(&mut bounds.budget_change_count)?;
+                host.budget_bytes = BUDGET_BYTES + LOWERED_BUDGET_BYTES - host.budget_bytes;
+                budget.set_limits(build_limits(host.budget_bytes));
+                host.inherited_bytes = host.get_reachable_bytes();
+                self.rebalance(host, Outbox::default());
+            }
+            Step::AddUnpooledMemory(index)
+                if vms[index].requests.is_empty()
+                    && vms[index].unpooled_bytes == 0
+                    && vms[index].is_connected
+                    && !vms.iter().any(|vm| vm.allowance.has_pending_region()) =>
+            {
+                consume(&mut bounds.unpooled_count)?;
+                vms[index].unpooled_bytes = REGION_BYTES;
+                vms[index].requests.push_back(Request::Unpooled(REGION_BYTES));
+                self.handle_request(host, index);
+            }
             Step::Publish(0) => {
                 consume(&mut bounds.publication_count)?;
+                budget.check_segment_headroom(ClientKey(0)).ok()?;
                 let vm = &mut vms[0];
                 vm.footprint.charged_bytes = vm.footprint.charged_bytes.checked_sub(2 * SEGMENT_BYTES)?;
                 vm.allowance.can_own_segment(&vm.footprint, SEGMENT_BYTES, 0).then_some(())?;
@@ -342,8 +441,13 @@ impl Host {
 
     /// What the clients could use if each read its grants and woke up with the service dead.
     fn get_reachable_bytes(&self) -> usize {
-        let vm_bytes: usize =
-            self.vms.iter().map(|vm| vm.allowance.get_bytes() + Self::get_grant_bytes(vm)).sum();
+        let get_vm_bytes = |vm: &Vm| match vm.allowance.get_bytes() + Self::get_grant_bytes(vm) {
+            // During an admission, the allowance is for the memory that joins.
+            bytes if vm.allowance.has_pending_region() => bytes.max(vm.unpooled_bytes),
+            bytes if vm.requests.contains(&Request::Publish) => bytes + SEGMENT_RESERVATION_BYTES,
+            bytes => bytes + vm.unpooled_bytes,
+        };
+        let vm_bytes: usize = self.vms.iter().map(get_vm_bytes).sum();
         vm_bytes + self.segment_bytes + self.budget.get_service_bytes()
     }
 }
@@ -358,7 +462,10 @@ impl Model for BudgetModel {
         vm.allowance.set_spill_status(SpillStatus::Usable);
         let bounds = Bounds { admission_count: self.bounds.admission_count + 1, ..self.bounds };
         let mut host = Host {
-            budget: start_budget([0, 0], 0),
+            budget: start_budget(BUDGET_BYTES, [(0, 0); 2], 0),
+            budget_bytes: BUDGET_BYTES,
+            inherited_bytes: 0,
+            has_refused_join: false,
             vms: [Vm { footprint: Footprint::new(0, true), ..vm.clone() }, vm],
             segment_bytes: 0,
             bounds,
@@ -367,17 +474,25 @@ impl Model for BudgetModel {
         [Step::Connect(0), Step::Connect(1), Step::Admit(0)]
             .into_iter()
             .for_each(|step| self.apply_step(&mut host, step).unwrap());
-        let steps = [0, 1].map(|index| [Step::HandleRequest(index), Step::HandleAnswer(index)]).concat();
-        while steps.iter().any(|step| self.apply_step(&mut host, *step).is_some()) {}
+        self.deliver_messages(&mut host);
         assert_eq!(host.vms[0].footprint.region_bytes, REGION_BYTES);
         vec![host]
     }
 
     fn actions(&self, _: &Host, steps: &mut Vec<Step>) {
         use Step::*;
-        steps.extend([Crash, Timeout, ReserveOutput]);
-        for create_step in [HandleRequest, HandleAnswer, Disconnect, Connect, Admit, Touch, Publish, FillDisk]
-        {
+        steps.extend([Crash, Timeout, ReserveOutput, GrowSegments, ChangeBudget]);
+        for create_step in [
+            HandleRequest,
+            HandleAnswer,
+            Disconnect,
+            Connect,
+            Admit,
+            Touch,
+            Publish,
+            FillDisk,
+            AddUnpooledMemory,
+        ] {
             steps.extend([0, 1].map(create_step));
         }
     }
@@ -389,7 +504,12 @@ impl Model for BudgetModel {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always("the budget holds", |_, host: &Host| host.get_reachable_bytes() <= BUDGET_BYTES),
+            Property::always("the budget holds", |_, host: &Host| {
+                host.get_reachable_bytes() <= host.budget_bytes.max(host.inherited_bytes + RESERVE_BYTES)
+            }),
+            Property::always("every deficit is reclaimed", Self::are_deficits_reclaimed),
+            Property::always("every accepted admission is funded", Self::are_admissions_answered),
+            Property::always("charged memory can always join", |_, host: &Host| !host.has_refused_join),
             Property::always("every VM is covered and within its allowance", |_, host: &Host| {
                 host.vms.iter().filter(|vm| vm.footprint.region_bytes > 0).all(|vm| {
                     vm.allowance.is_covered(&vm.footprint)
@@ -422,6 +542,9 @@ const WORKLOAD: Bounds = Bounds {
     publication_count: 0,
     output_reservation_count: 0,
     full_disk_count: 0,
+    growth_count: 0,
+    unpooled_count: 0,
+    budget_change_count: 0,
 };
 
 fn assert_properties(bounds: Bounds) {
@@ -471,10 +594,31 @@ fn budget_holds_when_the_disk_fills() {
     assert_properties(Bounds { full_disk_count: 1, publication_count: 1, timeout_count: 1, ..WORKLOAD });
 }
 
+#[test]
+fn rounds_and_publications_add_nothing_under_a_lowered_budget() {
+    assert_properties(Bounds {
+        budget_change_count: 1,
+        publication_count: 1,
+        output_reservation_count: 2,
+        ..WORKLOAD
+    });
+}
+
+#[test]
+fn segments_grow_only_into_free_memory_while_the_budget_changes() {
+    assert_properties(Bounds { budget_change_count: 2, growth_count: 2, ..WORKLOAD });
+}
+
+#[test]
+fn unpooled_memory_is_funded_and_joins() {
+    assert_properties(Bounds { unpooled_count: 2, ..WORKLOAD });
+}
+
 /// The ledger is lost, and a paused VM that may hold the rest of the budget is charged by an estimate.
 #[test]
 fn reservations_do_not_accumulate_beside_an_unknown_client() {
-    let (mut budget, client, mut outbox) = (start_budget([8 * MIB, 0], 0), ClientKey(0), Outbox::default());
+    let (mut budget, client, mut outbox) =
+        (start_budget(BUDGET_BYTES, [(8 * MIB, 0), (0, 0)], 0), ClientKey(0), Outbox::default());
     let _estimate = budget.charge(DOMAIN, Resource::UnknownClients, BUDGET_BYTES);
     budget.raise_claim_limit(client, 1 << 40);
     budget.begin_session(client, 8 * MIB, true, true);

@@ -1,0 +1,147 @@
+//! What must hold once every process has run for long enough.
+
+use std::time::Duration;
+
+use coldpool_protocol::ServiceMessage;
+use coldpool_service::core::budget::{Budget, Usage};
+use coldpool_service::core::{ClientKey, Outbox, Output};
+
+use crate::{BudgetModel, DOMAIN, Host, MIB, RESERVE_BYTES, build_limits, start_budget};
+
+/// Longer than a declined reclaim is remembered, and shorter than any other timeout.
+const RETRY_TIME: Duration = Duration::from_millis(600);
+
+impl BudgetModel {
+    /// Returns the state that an idle `host` reaches without a further event.
+    fn settle_host(&self, host: &Host) -> Option<Host> {
+        let is_idle =
+            host.vms.iter().all(|vm| vm.is_connected && vm.requests.is_empty() && vm.answers.is_empty());
+        let mut host = is_idle.then(|| host.clone())?;
+        for _ in 0..3 {
+            let mut outbox = Outbox::default();
+            host.budget.rebalance(RETRY_TIME, 0, &mut outbox);
+            self.rebalance(&mut host, outbox);
+            self.deliver_messages(&mut host);
+        }
+        Some(host)
+    }
+
+    pub fn are_admissions_answered(&self, host: &Host) -> bool {
+        self.settle_host(host).is_none_or(|host| host.vms.iter().all(|vm| !vm.allowance.has_pending_region()))
+    }
+
+    /// The whole reserve is free again, unless a deficit from elsewhere remains with every VM at its minimum.
+    pub fn are_deficits_reclaimed(&self, host: &Host) -> bool {
+        self.settle_host(host).is_none_or(|host| {
+            let is_at_minimum =
+                host.vms.iter().all(|vm| vm.allowance.get_bytes() <= vm.get_usage().minimum_bytes);
+            host.get_reachable_bytes() + RESERVE_BYTES <= host.budget_bytes
+                || is_at_minimum && host.get_reachable_bytes() <= host.inherited_bytes
+        })
+    }
+}
+
+/// Clients that return whatever is reclaimed, unless they are blocked.
+struct Clients {
+    budget: Budget,
+    usages: Vec<Usage>,
+    now: Duration,
+}
+
+impl Clients {
+    /// Each uses its allowance of `sizes_mib`, and together they fill the budget.
+    fn start(sizes_mib: [usize; 3]) -> Self {
+        let mut budget = start_budget(0, [(0, 0); 2], 0);
+        let mut usages = Vec::new();
+        for (key, bytes) in (0..).map(ClientKey).zip(sizes_mib.map(|mib| mib * MIB)) {
+            budget.open_account(key, DOMAIN, bytes, 0);
+            budget.raise_claim_limit(key, 1 << 40);
+            budget.begin_session(key, bytes, false, false);
+            budget.set_process_resident_bytes(key, bytes);
+            usages.push(Usage {
+                minimum_bytes: 8 * MIB,
+                used_bytes: bytes,
+                demand_bytes: 1 << 30,
+                ..Usage::default()
+            });
+        }
+        budget.set_limits(build_limits(budget.get_committed_bytes()));
+        let mut clients = Self { budget, usages, now: Duration::ZERO };
+        (0..3).for_each(|index| clients.send_report(index, None));
+        clients
+    }
+
+    fn send_report(&mut self, index: usize, returned_bytes: Option<usize>) {
+        let (key, bytes, outbox) =
+            (ClientKey(index as u64), returned_bytes.unwrap_or(0), &mut Outbox::default());
+        self.usages[index].used_bytes -= bytes;
+        self.budget
+            .apply_report(key, self.usages[index], bytes, returned_bytes.is_some(), self.now, outbox)
+            .unwrap();
+    }
+
+    fn block_client(&mut self, index: usize) {
+        self.usages[index].is_blocked = true;
+        self.send_report(index, None);
+    }
+
+    /// Returns the clients that get a grant at `now`, after which a client is no longer blocked.
+    fn list_receivers(&mut self, now: Duration) -> Vec<usize> {
+        self.now = now;
+        let mut receivers = Vec::new();
+        for _ in 0..20 {
+            let mut outbox = Outbox::default();
+            self.budget.rebalance(now, 100, &mut outbox);
+            for output in outbox.outputs {
+                let Output::Message(ClientKey(key), message, _) = output else { continue };
+                let index = usize::try_from(key).unwrap();
+                match message {
+                    ServiceMessage::Grant { bytes } => {
+                        receivers.push(index);
+                        self.usages[index].used_bytes += bytes;
+                        self.usages[index].is_blocked = false;
+                        self.send_report(index, None);
+                    }
+                    ServiceMessage::Reclaim { bytes, .. } => {
+                        self.send_report(index, Some(if self.usages[index].is_blocked { 0 } else { bytes }))
+                    }
+                    message => panic!("the test does not handle {message:?}"),
+                }
+            }
+        }
+        receivers
+    }
+}
+
+#[test]
+fn blocked_clients_are_funded_in_turns_by_a_smaller_client() {
+    let mut clients = Clients::start([100, 100, 40]);
+    (0..2).for_each(|index| clients.block_client(index));
+    assert_eq!(clients.list_receivers(Duration::ZERO), [0]);
+    clients.block_client(0);
+    assert_eq!(clients.list_receivers(Duration::ZERO), [0]);
+    clients.block_client(0);
+    assert_eq!(clients.list_receivers(Duration::from_secs(2)), [1]);
+}
+
+#[test]
+fn blocked_client_that_invents_its_use_gets_only_an_equal_share() {
+    let mut clients = Clients::start([100, 100, 40]);
+    clients.usages[0].used_bytes = 500 * MIB;
+    clients.block_client(0);
+    assert_eq!(clients.list_receivers(Duration::ZERO), [0_usize; 0]);
+}
+
+#[test]
+fn larger_budget_or_an_exit_produces_a_grant_for_a_blocked_client() {
+    for is_exit in [false, true] {
+        let mut clients = Clients::start([8, 8, 100]);
+        clients.block_client(2);
+        assert_eq!(clients.list_receivers(Duration::ZERO), [0_usize; 0]);
+        match is_exit {
+            true => clients.budget.close_account(ClientKey(0)),
+            false => clients.budget.set_limits(build_limits(clients.budget.get_committed_bytes() + 4096)),
+        }
+        assert_eq!(clients.list_receivers(Duration::ZERO), [2]);
+    }
+}
