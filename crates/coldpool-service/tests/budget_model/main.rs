@@ -635,3 +635,12 @@ fn reservations_do_not_accumulate_beside_an_unknown_client() {
     }
     assert_eq!(budget.get_allowance_bytes(client), 8 * MIB);
 }
+
+#[test]
+fn admissible_size_includes_the_disk_space_that_a_quota_requires() {
+    let mut budget = start_budget(1024 * MIB, [(0, 0); 2], 0);
+    budget.set_quota(DOMAIN, Some(256 * MIB), [0, 1].map(ClientKey).into_iter());
+    budget.set_spill_space(Some((128 * MIB).cast_signed()));
+    let admissible_bytes = budget.get_admissible_bytes(DOMAIN, true);
+    assert!((256 * MIB..384 * MIB).contains(&admissible_bytes), "{admissible_bytes}");
+}
