@@ -21,7 +21,7 @@ two kinds of reclaim and the handling of a hung disk. No second, smaller design 
 
 ## The model check
 
-`tests/budget_model.rs` runs the real `Budget` and `AllowanceController` with one isolated and one sharing VM. A single search with every
+`tests/budget_model` runs the real `Budget` and `AllowanceController` with one isolated and one sharing VM. A single search with every
 failure once did not end in 90 s, and is split into six of 10,000 to 450,000 states. Each must reach a state in which all of its permitted events
 have happened. Bugs were first switches in the model's own code, which proved nothing about the product. `tools/check-planted-bugs` now edits the two halves.
 
