@@ -22,12 +22,15 @@ reserved slots through a shared mapping, with `msync`, and drops their page cach
 | Copy with plain stores | A disk error would raise `SIGBUS`. `process_vm_writev` returns it. |
 | Use the mapping whenever a call hangs | On a hung or completely frozen disk the copy waits with the mmap lock, and a grant no longer helps the VM. |
 
-So the thread writes only while `/proc/self/task` shows the spill thread waiting for a freeze, and another thread faulting in a system call.
+So the thread writes only while `/proc/self/task` shows the spill thread waiting for a freeze, and another thread faulting in a system call
+that may concern the same file system.
 
-Such a freeze takes a second longer, plus the time to finish the writes. Nothing shows whether a freeze is complete. If it is, and a system call
-has had no memory for a second, the VM can wait for the thaw although a grant arrives earlier.
+Such a freeze takes a second longer, plus the time to finish the writes. Nothing shows whether a freeze is complete. If it is, and such a call
+has had no memory for a second, every `mmap` of the VM waits for the thaw although a grant arrives earlier. That is a known issue.
 File systems with blocks above 4 KiB are left out, because their writeback could undo a direct write to a neighbouring slot.
 
-## Test
+## Tests
 
-`spill_reservations::freeze_completes_while_a_write_to_the_spill_file_system_faults`
+`spill_reservations::freeze_completes_while_a_write_to_the_spill_file_system_faults`,
+`spill_reservations::grant_ends_the_wait_of_a_transfer_beside_a_frozen_spill_disk` and
+`spill_reservations::known_issue_read_from_the_frozen_spill_disk_waits_for_the_thaw_despite_a_late_grant`

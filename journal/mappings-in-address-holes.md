@@ -18,13 +18,18 @@ staging areas, buffers, and the blocks that `malloc` maps for the chunk table an
 All of them now go to an eighth of the address space in which the kernel places nothing, from a random start and with
 `MAP_FIXED_NOREPLACE`. The preload library's allocator sends blocks from 120 KiB there.
 
+With only the mappings moved, one run in six still aborted. Besides large blocks, the C library maps each thread's stack and heap. It reuses those
+of exited threads, so before the first client thread of a single-threaded program, the preload library occupies every gap and runs 28 threads
+once. A program with threads of its own cannot rely on a hole anyway. Under `RLIMIT_AS` this step is skipped.
+
 | Rejected | Why |
 |---|---|
 | Split the page table without a new mapping | It leaves all other mappings. |
 | Keep the hole reserved with `PROT_NONE` | `mincore`, `msync`, `mremap` and `MAP_FIXED_NOREPLACE` would see a mapping where the program has none. |
 
-It costs one `mmap` per large heap block, which `malloc` might have reused. That was not measured.
+It costs one `mmap` per large heap block, which `malloc` might have reused, and for a single-threaded program up to 1.8 GiB of address
+space. The time was not measured.
 
-## Test
+## Tests
 
-`address_holes::evicted_pages_survive_map_fixed_into_holes_of_their_range`
+`address_holes::*`

@@ -58,8 +58,9 @@ pub struct ClientOptions {
     pub vm_name: VmName,
     pub fault_scope: FaultScope,
     pub failure_action: FailureAction,
-    /// Maps an untouched page ahead of its access only where the kernel could too. Set it if a released region can
-    /// get another userfaultfd without being discarded first. It slows the first touches of 4 KiB pages.
+    /// Maps an untouched page ahead of its access only where the kernel could too. Clearing it speeds up
+    /// sequential first touches of 4 KiB pages (`journal/readahead.md`), but is safe only if no released region
+    /// gets another userfaultfd without being discarded first.
     pub preserves_holes: bool,
 }
 
@@ -70,7 +71,7 @@ impl ClientOptions {
             vm_name,
             fault_scope: FaultScope::Full,
             failure_action: FailureAction::RaiseSigbus,
-            preserves_holes: false,
+            preserves_holes: true,
         }
     }
 }

@@ -36,7 +36,7 @@ impl Endpoint {
 
     pub fn connect(&self) -> io::Result<PacketSocket> {
         PacketSocket::connect(&self.path).or_else(|error| {
-            if error.kind() != io::ErrorKind::NotFound || get_root_identity()? == self.root_identity {
+            if get_root_identity()? == self.root_identity {
                 return Err(error);
             }
             rustix::fs::statat(&self.directory, &self.relative_path, AtFlags::empty())?;

@@ -11,7 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use coldpool_linux::mapping::{MappedArray, MappedBox};
-use coldpool_linux::process::generate_random;
+use coldpool_linux::process::{generate_random, run_and_erase};
 use coldpool_protocol::footprint::{SPILL_BATCH_PAGES, SPILL_SLOT_OVERHEAD};
 use coldpool_segment::{PAGE_SIZE, Page};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, Tag, UnboundKey};
@@ -212,12 +212,18 @@ impl SpillWriter {
 
     /// Encrypts the batch, and calls `write_run` with the bytes and the offset of each run of slots.
     pub fn write_batch_with(&mut self, write_run: impl Fn(&[u8], u64) -> io::Result<()>) -> io::Result<()> {
-        for ((address, location, tag), page) in self.pages.iter_mut().zip(self.buffer.iter_mut()) {
-            *tag = self
-                .key
-                .seal_in_place_separate_tag(build_nonce(*location), Aad::from(address.to_le_bytes()), page)
-                .expect("a page is within the length limit of AES-GCM");
-        }
+        run_and_erase(|| {
+            for ((address, location, tag), page) in self.pages.iter_mut().zip(self.buffer.iter_mut()) {
+                *tag = self
+                    .key
+                    .seal_in_place_separate_tag(
+                        build_nonce(*location),
+                        Aad::from(address.to_le_bytes()),
+                        page,
+                    )
+                    .expect("a page is within the length limit of AES-GCM");
+            }
+        });
         let mut ciphertext = &self.buffer[..];
         self.pages.chunk_by(|first, second| first.1.slot + 1 == second.1.slot).try_for_each(|run| {
             let run_pages =

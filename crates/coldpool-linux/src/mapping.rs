@@ -20,6 +20,7 @@ use self::placement::place_mapping;
 use crate::HUGE_PAGE_SIZE;
 use crate::kernel::bugs::PAGE_TABLE_RECLAIM_FLUSH;
 use crate::kernel::split_to_avoid;
+use crate::process::run_and_erase;
 
 /// Owns a mapped address range.
 pub(crate) struct MappedRange(Range<usize>);
@@ -221,22 +222,14 @@ pub struct MappedBox<T> {
 }
 
 impl<T> MappedBox<T> {
-    /// Stores the result of `create_value`, and overwrites the copies that creating it left on the stack.
+    /// Stores the result of `create_value`, and erases the copies that creating it left behind.
     pub fn new(create_value: impl FnOnce() -> io::Result<T>) -> io::Result<Self> {
-        #[inline(never)]
-        fn write_value<T>(mapping: &Mapping, create_value: impl FnOnce() -> io::Result<T>) -> io::Result<()> {
-            // SAFETY: the mapping is page-aligned, holds `size_of::<T>()` bytes, and has no other user.
-            create_value().map(|value| unsafe { mapping.0.as_ptr().cast::<T>().write(value) })
-        }
-        #[inline(never)]
-        fn overwrite_stack() {
-            std::hint::black_box(&mut [0_u8; 32 << 10]);
-        }
         const { assert!(align_of::<T>() <= 4096) };
         let mapping = Mapping::new(size_of::<T>())?;
         mapping.exclude_from_core_dumps()?;
-        let result = write_value(&mapping, create_value);
-        overwrite_stack();
+        // SAFETY: the mapping is page-aligned, holds `size_of::<T>()` bytes, and has no other user.
+        let write_value = |value| unsafe { mapping.0.as_ptr().cast::<T>().write(value) };
+        let result = run_and_erase(|| create_value().map(write_value));
         result.map(|()| Self { mapping, value_type: PhantomData })
     }
 }

@@ -1,8 +1,19 @@
-//! Process-wide facilities: random bytes and the C allocator.
+//! Process-wide facilities: random bytes, termination and the C allocator.
+
+mod scratch;
 
 use std::io;
 
 use zerocopy::{FromBytes, IntoBytes};
+
+pub use self::scratch::run_and_erase;
+
+/// Ends the process at once, without its signal handlers and exit handlers.
+pub fn terminate_process() -> ! {
+    let _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
+    // SAFETY: the call runs no code of the process. Process 1 of a pid namespace ignores its own `SIGKILL`.
+    unsafe { libc::_exit(128 + libc::SIGKILL) }
+}
 
 /// Returns a value from the kernel's random number generator.
 pub fn generate_random<T: FromBytes + IntoBytes>() -> io::Result<T> {

@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 
 use linux_raw_sys::general as kernel;
-use rustix::fs::{IFlags, Mode, OFlags};
+use rustix::fs::{AtFlags, IFlags, Mode, OFlags, StatxFlags};
 use rustix::mm::{Advice, MapFlags, MsyncFlags, ProtFlags};
 
 use crate::direct_io::PINNING_FILE_SYSTEMS;
@@ -22,6 +22,8 @@ pub enum SpillDirectoryError {
         "it is on btrfs, where a balance or a snapshot voids reserved space; use ext4, XFS or F2FS, or set spill_thin"
     )]
     UnreliableReservation,
+    #[error("its files cannot bypass the page cache with 4096-byte writes, as on ext4 with data=journal")]
+    Buffered,
     #[error("cannot create an O_TMPFILE | O_DIRECT file in it: {0}")]
     Io(#[from] io::Error),
 }
@@ -32,8 +34,22 @@ pub fn create_spill_file(directory: &Path) -> Result<File, SpillDirectoryError> 
     let file_system = rustix::fs::statfs(directory).map_err(io::Error::from)?.f_type;
     match u32::try_from(file_system).unwrap_or(0) {
         kernel::TMPFS_MAGIC | kernel::RAMFS_MAGIC => Err(SpillDirectoryError::InMemory),
-        magic if PINNING_FILE_SYSTEMS.contains(&magic) => Ok(open_temporary_file(directory, magic)?),
+        magic if PINNING_FILE_SYSTEMS.contains(&magic) => {
+            check_direct_io(open_temporary_file(directory, magic)?)
+        }
         magic => Err(SpillDirectoryError::UnsupportedFileSystem(magic)),
+    }
+}
+
+/// A file system can accept `O_DIRECT` and buffer all the same. Spilled pages would then stay in RAM.
+fn check_direct_io(file: File) -> Result<File, SpillDirectoryError> {
+    let status =
+        rustix::fs::statx(&file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).map_err(io::Error::from)?;
+    let is_known = status.stx_mask & StatxFlags::DIOALIGN.bits() != 0;
+    if is_known && !(1..=4096).contains(&status.stx_dio_offset_align) {
+        Err(SpillDirectoryError::Buffered)
+    } else {
+        Ok(file)
     }
 }
 

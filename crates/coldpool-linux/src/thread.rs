@@ -1,5 +1,7 @@
 //! Threads that coexist with a host program and with latency-critical work.
 
+mod cache;
+
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::thread::JoinHandleExt;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,6 +10,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 use std::{io, ptr};
 
+pub use self::cache::fill_thread_caches;
 use crate::program_exit::run_as_library_thread;
 use crate::signals::block_signals;
 

@@ -5,12 +5,32 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read};
 use std::os::fd::OwnedFd;
 
-use rustix::fs::{Dir, Mode, OFlags};
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, StatxFlags};
 
 use crate::directory::open_confined_directory;
 
 /// Parts of the names of the kernel functions in which a call waits for a freeze. Inlining decides which is shown.
 const FREEZE_FUNCTIONS: [&str; 5] = ["percpu_", "start_write", "vfs_write", "vfs_fallocate", "ftruncate"];
+/// System calls that copy between memory and the descriptor in their first argument.
+const TRANSFER_CALLS: [libc::c_long; 14] = {
+    use libc::*;
+    [
+        SYS_read,
+        SYS_readv,
+        SYS_pread64,
+        SYS_preadv,
+        SYS_preadv2,
+        SYS_recvfrom,
+        SYS_recvmsg,
+        SYS_write,
+        SYS_writev,
+        SYS_pwrite64,
+        SYS_pwritev,
+        SYS_pwritev2,
+        SYS_sendto,
+        SYS_sendmsg,
+    ]
+};
 
 pub struct ThreadDirectory(OwnedFd);
 
@@ -46,9 +66,22 @@ impl ThreadDirectory {
         self.read_file(thread, "wchan").is_ok_and(|function| function == "handle_userfault")
     }
 
-    /// Whether the thread called `name` waits for the freeze of a file system, which may in turn wait for a system
-    /// call that faults. A load, a store and a vCPU's `ioctl` hold no lock of a file system.
-    pub fn may_fault_block_freeze(&self, name: &str) -> bool {
+    /// Whether `thread` reads or writes a descriptor that is not a file on `device`. An anonymous device, as that of
+    /// overlayfs, can lead to any other.
+    fn is_transfer_elsewhere(&self, thread: u32, device: u64) -> Option<bool> {
+        let text = self.read_file(thread, "syscall").ok()?;
+        let mut fields = text.split(" 0x");
+        fields.next()?.parse().ok().filter(|number| TRANSFER_CALLS.contains(number))?;
+        let path = format!("{thread}/fd/{}", u32::from_str_radix(fields.next()?, 16).ok()?);
+        let status = rustix::fs::statx(&self.0, path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
+        let is_on_other_device = status.stx_dev_major != 0
+            && rustix::fs::makedev(status.stx_dev_major, status.stx_dev_minor) != device;
+        Some(is_on_other_device || !FileType::from_raw_mode(status.stx_mode.into()).is_file())
+    }
+
+    /// Whether the thread called `name` waits for the freeze of the file system on `device`, which may in turn wait
+    /// for a system call that faults. A load, a store and a vCPU's `ioctl` hold no lock of a file system.
+    pub fn may_fault_block_freeze(&self, name: &str, device: u64) -> bool {
         let waits_for_freeze = |thread: &u32| {
             self.read_file(*thread, "comm").is_ok_and(|text| text.trim_end() == name)
                 && self
@@ -58,6 +91,7 @@ impl ThreadDirectory {
         let faults_in_call = |thread: &u32| {
             self.is_in_userfault(*thread)
                 && !matches!(self.get_system_call(*thread), Ok(None | Some(-1 | libc::SYS_ioctl)))
+                && !self.is_transfer_elsewhere(*thread, device).unwrap_or(false)
         };
         let threads = self.list_threads().unwrap_or_default();
         threads.iter().any(waits_for_freeze) && threads.iter().any(faults_in_call)

@@ -153,6 +153,7 @@ impl ProcessState {
         {
             return;
         }
+        coldpool_linux::thread::fill_thread_caches();
         match &self.registration_thread {
             Some(registration_thread) => registration_thread.unpark(),
             None => match spawn_critical_thread("coldpool-attach", run_registration_loop) {

@@ -3,9 +3,11 @@
 use std::time::{Duration, Instant};
 
 use coldpool_linux::thread::Yielder;
+use coldpool_protocol::EvictionMode;
 use coldpool_segment::PAGE_SIZE;
 
 use crate::addresses::CHUNK_PAGES;
+use crate::allowance::ReclaimKind;
 use crate::restorer::{Candidates, evict_clean_parts};
 use crate::shared::Shared;
 
@@ -15,6 +17,8 @@ const LIFETIME_THRESHOLDS: u32 = 8;
 const UNTRACKED_LIFETIME: Duration = Duration::from_secs(16);
 /// A turn evicts a chunk's worth of pages from up to this many chunks, which share one scan of the descriptors.
 const CHUNKS_PER_TURN: usize = 64;
+/// Unless the mode is `On`, a fault first waits this long for a grant, as it does before a spill.
+const GRANT_WAIT: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct CleanPageClock {
@@ -22,11 +26,20 @@ pub struct CleanPageClock {
     /// Set while pages are kept.
     next_expiry_time: Option<Instant>,
     is_evicting: bool,
+    eviction_time: Option<Instant>,
 }
 
 impl CleanPageClock {
     pub fn advance(&mut self, shared: &Shared, idle_threshold: Option<Duration>) {
+        let mode = *shared.eviction_mode.lock();
         let mut pager = shared.pager.lock();
+        // In the other modes, clean pages leave only where others would have to be spilled.
+        let may_evict = mode == EvictionMode::On
+            || !shared.is_connected()
+            || pager.allowance.get_reclaim_kind() == Some(ReclaimKind::InUse)
+            || pager.exceeds_allowance()
+            || pager.get_memory_wait_start().is_some_and(|time| time.elapsed() >= GRANT_WAIT)
+            || self.eviction_time.is_some_and(|time| time.elapsed() < 4 * GRANT_WAIT);
         pager.reuse_period = idle_threshold.unwrap_or(UNTRACKED_LIFETIME);
         let has_kept_pages = pager.table.get_counts().kept > 0;
         let mut victims: Vec<_> = (pager.iterate_chunks(self.hand..usize::MAX))
@@ -37,12 +50,12 @@ impl CleanPageClock {
             .scan(0, |page_count, (addresses, kept_count)| {
                 (std::mem::replace(page_count, *page_count + kept_count) < CHUNK_PAGES).then_some(addresses)
             })
-            .take(if pager.needs_clean_eviction() { CHUNKS_PER_TURN } else { 0 })
+            .take(if may_evict && pager.needs_clean_eviction() { CHUNKS_PER_TURN } else { 0 })
             .collect();
         drop(pager);
         self.is_evicting = !victims.is_empty();
         if let Some(chunk) = victims.last() {
-            self.hand = chunk.end;
+            (self.hand, self.eviction_time) = (chunk.end, Some(Instant::now()));
             victims.sort_unstable_by_key(|chunk| chunk.start);
             victims.dedup();
             let freed_count = evict_clean_parts(shared, None, &victims, Candidates::Unprotected).len();

@@ -100,7 +100,7 @@ impl EvictionJob {
         while self.unsearched_count > 0
             && let Some(range) = self.ranges.pop_front()
         {
-            let is_enabled = *shared.eviction_mode.lock() != EvictionMode::Off;
+            let is_enabled = *shared.eviction_mode.lock() == EvictionMode::On;
             let pager = shared.pager.lock();
             let is_evictable = is_enabled
                 && pager.count_evictable_pages() > 0

@@ -22,7 +22,7 @@ impl ControlThread {
         Inheritance {
             domain_id: self.session.get_domain_id(),
             is_isolated: self.session.membership.as_ref().is_some_and(|membership| membership.is_isolated),
-            policy: self.settings.get_policy(&self.shared.pager.lock()),
+            policy: self.settings.get_policy(),
             is_drained: self.settings.is_drained,
         }
     }

@@ -26,6 +26,7 @@ use std::sync::mpsc::{Receiver, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
 use coldpool_linux::mapping::MappedArray;
+use coldpool_linux::process::run_and_erase;
 use coldpool_protocol::{EvictionMode, MAX_MESSAGE_SIZE, VmName};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -140,7 +141,7 @@ impl ControlThread {
         assert_eq!(receive_buffer.len(), MAX_MESSAGE_SIZE);
         loop {
             self.shared.control_waker.reset();
-            self.receive_messages(&mut receive_buffer);
+            run_and_erase(|| self.receive_messages(&mut receive_buffer));
             while let Ok(request) = self.requests.try_recv() {
                 if !self.handle_request(request) {
                     return;
@@ -157,7 +158,7 @@ impl ControlThread {
             self.advance_idle_tracker();
             self.advance_segment_release();
             self.advance_pressure_reclaim();
-            self.advance_publisher();
+            run_and_erase(|| self.advance_publisher());
             self.report_if_due();
             self.spill_supply.wake_spill_thread(&self.shared);
             self.wait_for_event();
@@ -218,7 +219,9 @@ impl ControlThread {
     }
 
     fn advance_reclaim(&mut self) {
+        let mode = *self.shared.eviction_mode.lock();
         let mut pager = self.shared.pager.lock();
+        self.settings.update_protection(&mut pager, mode);
         pager.advance_reclaim(0);
         let is_answer_due = pager.allowance.is_reclaim_answer_due();
         self.shared.unlock(pager);
@@ -262,7 +265,7 @@ impl ControlThread {
             // The check visits every descriptor, which is most of a tick once all pages are evicted.
             let needs_check = self.publisher.eviction_blocker.is_some() || charged_count > 0;
             if needs_check && !self.publisher.check_staging(&self.shared, self.session.lacks_isolation())
-                || charged_count > 0 && evictable_count == 0
+                || charged_count > 0 && evictable_count == 0 && mode != EvictionMode::Observe
             {
                 return tracker.skip_tick(&self.shared);
             }

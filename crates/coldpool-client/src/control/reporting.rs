@@ -137,7 +137,7 @@ impl ControlThread {
                 is_blocked: block_reason.is_some(),
                 is_spill_failed: pager.allowance.get_spill_status() == SpillStatus::Failed,
                 owned_segment_bytes: pager.get_footprint().owned_segment_bytes.unwrap_or(0),
-                policy: self.settings.get_policy(&pager),
+                policy: self.settings.get_policy(),
                 eviction_blocker: limit_text(
                     block_reason.or(eviction_blocker).or_else(|| self.settings.describe_inactivity(&pager)),
                 ),

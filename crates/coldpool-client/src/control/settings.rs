@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use coldpool_protocol::{EvictionMode, VmPolicy};
+use coldpool_segment::PAGE_SIZE;
 
+use crate::MAX_REGION_BYTES;
 use crate::pager::Pager;
 
 #[derive(Default)]
@@ -11,6 +13,9 @@ pub struct EvictionSettings {
     pub idle_threshold: Option<Duration>,
     /// The operator's `restore` command has suspended eviction.
     pub is_drained: bool,
+    min_resident_bytes: usize,
+    /// The VM has asked for admission since the mode became `Observe`.
+    keeps_full_size: bool,
 }
 
 impl EvictionSettings {
@@ -24,22 +29,43 @@ impl EvictionSettings {
             self.idle_threshold = (milliseconds > 0).then(|| Duration::from_millis(milliseconds.into()));
         }
         if let Some(bytes) = policy.min_resident_bytes {
-            pager.allowance.set_min_resident_bytes(bytes);
+            self.min_resident_bytes = bytes;
+            self.protect_memory(pager);
         }
     }
 
-    pub fn get_policy(&self, pager: &Pager) -> VmPolicy {
+    /// Keeps reclaims from spilling a VM that was restored, or admitted only to be observed.
+    pub fn update_protection(&mut self, pager: &mut Pager, mode: EvictionMode) {
+        self.keeps_full_size =
+            mode == EvictionMode::Observe && (self.keeps_full_size || pager.allowance.has_pending_region());
+        self.protect_memory(pager);
+    }
+
+    fn protect_memory(&self, pager: &mut Pager) {
+        let counts = pager.table.get_counts();
+        let bytes = self.min_resident_bytes.max(match (self.keeps_full_size, self.is_drained) {
+            (true, _) => MAX_REGION_BYTES,
+            (false, true) => (counts.charged - counts.zero_mapped) * PAGE_SIZE + pager.awaited_bytes,
+            (false, false) => 0,
+        });
+        if bytes != pager.allowance.get_min_resident_bytes() {
+            pager.allowance.set_min_resident_bytes(bytes);
+            pager.mark_changed();
+        }
+    }
+
+    pub fn get_policy(&self) -> VmPolicy {
         let milliseconds = self.idle_threshold.map_or(0, |threshold| threshold.as_millis().max(1));
         VmPolicy {
             idle_threshold_ms: Some(milliseconds.try_into().unwrap_or(u32::MAX)),
-            min_resident_bytes: Some(pager.allowance.get_min_resident_bytes()),
+            min_resident_bytes: Some(self.min_resident_bytes),
         }
     }
 
     /// Says why a VM that is able to evict does not. The service knows of the mode and of a suspension itself.
     pub fn describe_inactivity(&self, pager: &Pager) -> Option<String> {
         let counts = pager.table.get_counts();
-        let min_resident_bytes = pager.allowance.get_min_resident_bytes();
+        let min_resident_bytes = self.min_resident_bytes;
         if min_resident_bytes > 0 && pager.count_evictable_pages() == 0 {
             return Some(format!(
                 "its resident memory is at or below its minimum of {min_resident_bytes} bytes"

@@ -185,6 +185,9 @@ impl ProbeBudget {
         cold_count: usize,
     ) {
         self.refund_faults(charged_faults as f64 - actual_faults as f64);
+        if page_count == 0 {
+            return;
+        }
         let weight = page_count as f64 / (8 * CHUNK_PAGES) as f64;
         self.touch_ratio += weight * ((actual_faults as f64 / page_count as f64).min(1.0) - self.touch_ratio);
         self.cold_ratio += weight * (cold_count as f64 / page_count as f64 - self.cold_ratio);
@@ -219,5 +222,17 @@ impl ProbeBudget {
 fn start_sweep_if_due(sweep_time: &mut Option<Instant>, now: Instant, min_interval: Duration) {
     if sweep_time.is_none_or(|time| now >= time + min_interval) {
         *sweep_time = Some(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn probe_without_pages_leaves_the_estimates_unchanged() {
+        let mut budget = ProbeBudget::default();
+        budget.record_fine_probe(0, 1, 0, 0);
+        assert_eq!((budget.touch_ratio, budget.cold_ratio), (0.5, 0.0));
     }
 }

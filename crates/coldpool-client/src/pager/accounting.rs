@@ -160,7 +160,13 @@ impl Pager {
     pub fn reset_pressure_threshold(&mut self) {
         let footprint = self.get_footprint();
         self.pressure_threshold_bytes = if self.allowance.get_bytes() < footprint.get_demand_bytes() {
-            footprint.get_used_bytes().midpoint(self.allowance.get_bytes()).min(self.allowance.get_bytes())
+            // Zero pages would otherwise raise the threshold with each report, until they fill the allowance.
+            let zero_bytes = self.table.get_counts().zero_mapped * PAGE_SIZE;
+            footprint
+                .get_used_bytes()
+                .saturating_sub(zero_bytes)
+                .midpoint(self.allowance.get_bytes())
+                .min(self.allowance.get_bytes())
         } else {
             usize::MAX
         };

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use rustix::process::{Signal, getpid, kill_process};
+use coldpool_linux::process::terminate_process;
 
 use super::Pager;
 use super::restoring::{InstallError, RestoreError};
@@ -83,7 +83,7 @@ impl Pager {
 
     fn apply_failure_action(&self) {
         if self.failure_action == FailureAction::TerminateProcess {
-            let _ = kill_process(getpid(), Signal::KILL);
+            terminate_process();
         }
     }
 }

@@ -174,7 +174,8 @@ impl Pager {
     /// Pages return only while they leave the memory that compression would otherwise have to free.
     fn can_unspill(&self) -> bool {
         let bytes = UNSPILL_BATCH_PAGES * PAGE_SIZE;
-        self.allowance.get_spill_status() != SpillStatus::Failed
+        // A disk that rejects writes may still be readable, but not for long.
+        self.spill.call_start_time.is_none_or(|time| time.elapsed() < DISK_TIMEOUT)
             // An explicit restore reads them in file order.
             && self.awaited_bytes == 0
             && (self.get_free_bytes() >= 2 * self.get_low_watermark() + bytes || self.has_full_allowance())

@@ -14,7 +14,7 @@ pub use self::clean_pages::{Candidates, evict_clean_pages, evict_clean_parts};
 pub use self::huge_pages::restore_huge_page;
 pub use self::plan::{LoadError, Loader, MAX_PLAN_PAGES, PlannedPage, Source};
 use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned};
-use crate::error::{Context, Error};
+use crate::error::{Context, Error, print_error};
 use crate::page_state::{Access, PageState, Transition};
 use crate::pager::{InstallError, Pager, RestoreError, RestorePlan};
 use crate::shared::Shared;
@@ -81,7 +81,17 @@ impl Drop for RestoreGuard<'_> {
 
 /// Brings every page of `addresses`, which lie in one region, back into RAM. Zero pages stay absent.
 pub fn restore_range(shared: &Shared, addresses: &Addresses) -> Result<(), Error> {
-    restore_range_until(shared, addresses, Instant::now() + ALLOWANCE_TIMEOUT)
+    const MAX_PASS_COUNT: usize = 4;
+    let (_guard, mut missing_bytes) = (RestoreGuard::new(shared, addresses.start), 0);
+    // A shortage can spill pages that were just restored, and a discard can keep the kernel from mapping one.
+    for _ in 0..MAX_PASS_COUNT {
+        restore_range_until(shared, addresses, Instant::now() + ALLOWANCE_TIMEOUT)?;
+        missing_bytes = count_missing_bytes(shared, addresses);
+        if missing_bytes == 0 {
+            return Ok(());
+        }
+    }
+    Err(Error::OutOfMemory(missing_bytes))
 }
 
 /// Like [`restore_range`], and waits for a larger allowance until `grant_deadline`.
@@ -91,10 +101,17 @@ pub fn restore_range_until(
     grant_deadline: Instant,
 ) -> Result<(), Error> {
     let _guard = RestoreGuard::new(shared, addresses.start);
-    let mut restore = RangeRestore::begin(shared, addresses)?;
-    restore.wait_for_memory(grant_deadline)?;
+    let mut restore = RangeRestore::begin(shared, addresses, grant_deadline)?;
+    restore.wait_for_memory(restore.estimate_growth(), grant_deadline)?;
     restore.restore_spilled_pages(addresses)?;
     split_aligned(addresses, MAX_PLAN_PAGES * PAGE_SIZE).try_for_each(|step| restore.restore_step(&step))
+}
+
+fn count_missing_bytes(shared: &Shared, addresses: &Addresses) -> usize {
+    let mut yielder = Yielder::default();
+    let count_pages =
+        |part| shared.run_step(&mut yielder, |pager| pager.list_pages(&part, needs_loading).len());
+    split_aligned(addresses, CHUNK_SIZE).map(count_pages).sum::<usize>() * PAGE_SIZE
 }
 
 /// A release beyond the allowance can restore more than the whole allowance.
@@ -109,29 +126,41 @@ struct RangeRestore<'a> {
     yielder: Yielder,
     /// Its part of [`Pager::awaited_bytes`].
     awaited_bytes: usize,
+    /// How long each group of pages waits for a larger allowance.
+    grant_timeout: Duration,
 }
 
 impl<'a> RangeRestore<'a> {
-    fn begin(shared: &'a Shared, addresses: &Addresses) -> Result<Self, Error> {
+    fn begin(shared: &'a Shared, addresses: &Addresses, grant_deadline: Instant) -> Result<Self, Error> {
         let loader =
             Loader::for_background(shared.checksum_key, MAX_PLAN_PAGES).context("map a restore buffer")?;
         let mut yielder = Yielder::default();
-        let count_missing_pages =
-            |part| shared.run_step(&mut yielder, |pager| pager.list_pages(&part, needs_loading).len());
-        let awaited_bytes =
-            split_aligned(addresses, CHUNK_SIZE).map(count_missing_pages).sum::<usize>() * PAGE_SIZE;
+        let grant_timeout = grant_deadline.saturating_duration_since(Instant::now());
+        let awaited_bytes = count_missing_bytes(shared, addresses);
         shared.run_step(&mut yielder, |pager| {
             pager.awaited_bytes += awaited_bytes;
             pager.mark_changed();
         });
-        Ok(Self { shared, loader, yielder, awaited_bytes })
+        Ok(Self { shared, loader, yielder, awaited_bytes, grant_timeout })
     }
 
-    fn wait_for_memory(&mut self, deadline: Instant) -> Result<(), Error> {
-        let bytes = self.awaited_bytes;
+    /// The awaited memory, less the share of the segments that restoring it empties.
+    fn estimate_growth(&self) -> usize {
+        let pager = self.shared.pager.lock();
+        let segment_bytes: usize =
+            pager.segments.iterate_segments().map(|segment| segment.get_file().get_size()).sum();
+        let page_bytes = segment_bytes.checked_div(pager.table.get_counts().evicted).unwrap_or(0);
+        // Only the service can turn a shared segment into allowance.
+        let is_freed = pager.segments.is_owned || self.shared.is_connected();
+        let freed_bytes =
+            if is_freed { segment_bytes.min(self.awaited_bytes / PAGE_SIZE * page_bytes) } else { 0 };
+        self.awaited_bytes.saturating_sub(freed_bytes)
+    }
+
+    fn wait_for_memory(&mut self, bytes: usize, deadline: Instant) -> Result<(), Error> {
         while bytes > 0 && !self.shared.run_step(&mut self.yielder, |pager| may_restore(pager, bytes)) {
             if Instant::now() >= deadline || !self.shared.is_connected() {
-                return Err(Error::OutOfMemory(bytes));
+                return Err(Error::OutOfMemory(self.awaited_bytes.max(bytes)));
             }
             thread::sleep(Duration::from_millis(5));
         }
@@ -166,6 +195,8 @@ impl<'a> RangeRestore<'a> {
     }
 
     fn restore_step(&mut self, step: &Addresses) -> Result<(), Error> {
+        // A batch in progress must not commit pages after they were found in RAM.
+        self.shared.run_step(&mut self.yielder, |pager| _ = pager.unstage_all(step));
         while self.restore_group(step.clone().step_by(PAGE_SIZE))? {}
         self.shared.run_step(&mut self.yielder, |pager| {
             // The caller finds the pages that stay staged.
@@ -178,7 +209,7 @@ impl<'a> RangeRestore<'a> {
 
     /// Restores the stored ones of at most [`MAX_PLAN_PAGES`] ascending `addresses`. Returns whether one was
     /// relocated during its load, and is therefore still evicted.
-    fn restore_group(&mut self, addresses: impl Iterator<Item = usize>) -> Result<bool, Error> {
+    fn restore_group(&mut self, addresses: impl Iterator<Item = usize> + Clone) -> Result<bool, Error> {
         let headroom_deadline = Instant::now() + HEADROOM_TIMEOUT;
         // The control thread frees the owned segments that the restore has emptied.
         let lacks_headroom = |pager: &mut Pager| !pager.has_segment_headroom(MAX_PLAN_PAGES * PAGE_SIZE);
@@ -188,19 +219,13 @@ impl<'a> RangeRestore<'a> {
             }
             thread::sleep(Duration::from_millis(1));
         }
-        let plan = self.shared.run_step(&mut self.yielder, |pager| {
-            let pages: Vec<_> = addresses
-                .filter(|address| pager.table.get_state(*address).is_some_and(needs_loading))
-                .collect();
-            let bytes = pages.len() * PAGE_SIZE;
-            if bytes > 0 && !may_restore(pager, bytes) {
-                return Err(Error::OutOfMemory(bytes));
+        let grant_deadline = Instant::now() + self.grant_timeout;
+        let plan = loop {
+            match self.plan_group(addresses.clone()) {
+                Ok(plan) => break plan,
+                Err(bytes) => self.wait_for_memory(bytes, grant_deadline)?,
             }
-            let received_bytes = bytes.min(self.awaited_bytes);
-            self.awaited_bytes -= received_bytes;
-            pager.awaited_bytes -= received_bytes;
-            Ok(pager.plan_restore(pages, Access::Write))
-        })?;
+        };
         let planned_states: Vec<_> = plan.pages.iter().map(|page| (page.address, page.state)).collect();
         restore_pages(self.shared, &mut self.loader, &mut self.yielder, plan, |pager, failures| {
             let Some((address, error)) = failures
@@ -212,8 +237,30 @@ impl<'a> RangeRestore<'a> {
                     matches!(state, Some(state @ PageState::Evicted { .. }) if state != *planned_state)
                 }));
             };
-            let _ = pager.handle_restore_error(*address, error);
+            // The disk may recover before the guest needs the page.
+            if !matches!(error, RestoreError::Load(LoadError::Spill(_))) {
+                let _ = pager.handle_restore_error(*address, error);
+            } else {
+                print_error(format_args!("the page at {address:#x} stays on the spill disk: {error}"));
+            }
             Err(Error::Unrestorable(*address))
+        })
+    }
+
+    /// Plans the stored ones of `addresses`, or returns their size if they do not fit.
+    fn plan_group(&mut self, addresses: impl Iterator<Item = usize>) -> Result<RestorePlan, usize> {
+        self.shared.run_step(&mut self.yielder, |pager| {
+            let pages: Vec<_> = addresses
+                .filter(|address| pager.table.get_state(*address).is_some_and(needs_loading))
+                .collect();
+            let bytes = pages.len() * PAGE_SIZE;
+            if bytes > 0 && !may_restore(pager, bytes) {
+                return Err(bytes);
+            }
+            let received_bytes = bytes.min(self.awaited_bytes);
+            self.awaited_bytes -= received_bytes;
+            pager.awaited_bytes -= received_bytes;
+            Ok(pager.plan_restore(pages, Access::Write))
         })
     }
 }

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use coldpool_linux::mapping::MappedArray;
+use coldpool_linux::process::run_and_erase;
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::{PAGE_SIZE, Page, PageIndex, PageReader, build_filled_page};
 
@@ -88,6 +89,10 @@ impl Loader {
 
     /// Loads and verifies the content of `pages`, or sets their errors. It may wait for the disk.
     pub fn load_pages(&mut self, pages: &mut [PlannedPage]) {
+        run_and_erase(|| self.load_contents(pages));
+    }
+
+    fn load_contents(&mut self, pages: &mut [PlannedPage]) {
         let mut order: Vec<usize> =
             (0..pages.len()).filter(|index| !matches!(pages[*index].source, Source::SharedZeros)).collect();
         if let [first, .., last] = order[..] {

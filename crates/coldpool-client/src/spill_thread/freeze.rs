@@ -5,12 +5,13 @@
 //! On a file system that is frozen completely, such a write would wait with the mmap lock, so it is the last resort.
 
 use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::spill_directory::write_through_mapping;
 
-use super::{SPILL_THREAD_NAME, write_batch};
+use super::{SPILL_THREAD_NAME, get_spill_file, write_batch};
 use crate::pager::Pager;
 use crate::shared::Shared;
 use crate::spill_file::SpillWriter;
@@ -28,6 +29,8 @@ pub fn get_stall_deadline(pager: &Pager) -> Option<Instant> {
 /// Returns with the spill thread's call, or once it has not been needed for [`STALL_DURATION`].
 pub fn spill_during_freeze(shared: &Shared, mut writer: SpillWriter) {
     let (call_start_time, mut write_time) = (shared.pager.lock().spill.call_start_time, Instant::now());
+    let file = get_spill_file(&mut shared.pager.lock()).get_file();
+    let Ok(device) = file.metadata().map(|metadata| metadata.dev()) else { return };
     while write_time.elapsed() < STALL_DURATION {
         let pager = shared.pager.lock();
         if call_start_time.is_none() || pager.spill.call_start_time != call_start_time {
@@ -42,7 +45,10 @@ pub fn spill_during_freeze(shared: &Shared, mut writer: SpillWriter) {
         let write_pages = |writer: &mut SpillWriter, file: &File| {
             writer.write_batch_with(|bytes, offset| write_through_mapping(file, bytes, offset))
         };
-        if shared.threads.as_ref().is_some_and(|threads| threads.may_fault_block_freeze(SPILL_THREAD_NAME))
+        if shared
+            .threads
+            .as_ref()
+            .is_some_and(|threads| threads.may_fault_block_freeze(SPILL_THREAD_NAME, device))
             && write_batch(shared, &mut writer, write_pages).unwrap_or(false)
         {
             write_time = Instant::now();

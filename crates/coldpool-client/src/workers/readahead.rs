@@ -48,7 +48,7 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
         shared.unlock_without_handoff(pager);
         match &mut finished_task {
             Some(Task::Restore(_, plan) | Task::Prefetch(_, plan)) => loader.load_pages(&mut plan.pages),
-            Some(Task::EvictClean(step)) if *shared.eviction_mode.lock() != EvictionMode::Off => {
+            Some(Task::EvictClean(step)) if *shared.eviction_mode.lock() == EvictionMode::On => {
                 evict_clean_pages(shared, Some(&mut loader), &step.addresses, Candidates::All);
             }
             _ => {}

@@ -140,6 +140,8 @@ impl VmProcess {
     fn attach(&mut self, socket_path: PathBuf) -> Result<(), VmError> {
         let vm_name = self.spec.name.parse().map_err(VmError::from_message)?;
         let mut options = ClientOptions::new(socket_path, vm_name);
+        // A stand-in VM never gives a released region to another userfaultfd.
+        options.preserves_holes = false;
         if self.spec.uses_user_mode_faults {
             options.fault_scope = FaultScope::UserModeOnly;
         }

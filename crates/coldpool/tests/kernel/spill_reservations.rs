@@ -2,14 +2,17 @@
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::thread;
+use std::time::Duration;
 
 use coldpool_linux::spill_directory::create_spill_file;
 use coldpool_protocol::{ServiceMessage, SpillPolicy};
-use coldpool_testbed::{Guest, ServiceProcess, ServiceSpec, VmHandle, wait_until};
+use coldpool_testbed::{Guest, ServiceProcess, ServiceSpec, VmHandle, expect_failure, wait_until};
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
+use rustix::process::{Resource, Rlimit, setrlimit};
 
+use crate::explicit_restores::has_thread;
 use crate::spill_failures::{needs_full_size, receive_report_with, run_with_disk, write_and_verify};
 use crate::support::*;
 
@@ -143,6 +146,28 @@ fn vm_with_spilled_pages_moves_to_another_disk_and_then_closes_the_first_file() 
 }
 
 #[test]
+fn thin_space_beyond_the_file_size_limit_covers_nothing() -> Result<()> {
+    run_with_disk(|disk| {
+        setrlimit(Resource::Fsize, Rlimit { current: Some(MIB as u64), maximum: None })?;
+        let (service, vm, _file) = start_covered_vm(disk, THIN)?;
+        assert!(vm.client.get_statistics().spill_reserved_bytes <= MIB);
+        drop(service);
+        write_and_verify(&vm)
+    })
+}
+
+#[test]
+fn directory_whose_direct_writes_are_buffered_is_refused() -> Result<()> {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let script = r#"/sbin/mkfs.ext4 -q image 16M && mkdir disk && mount -o loop,data=journal image disk &&
+        exec "$0" doctor --runtime-dir "$PWD" --spill-dir disk"#;
+    let arguments = ["--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_coldpool")];
+    let output = std::process::Command::new("unshare").args(arguments).current_dir(&directory).output()?;
+    assert!(String::from_utf8_lossy(&output.stdout).contains("cannot bypass the page cache"), "{output:?}");
+    Ok(())
+}
+
+#[test]
 fn btrfs_backs_no_overcommit_without_spill_thin() -> Result<()> {
     let disk = LoopDisk::create("btrfs")?;
     for is_thin in [false, true] {
@@ -179,6 +204,61 @@ fn reservation_on_btrfs_covers_rewrites_on_a_full_disk() -> Result<()> {
     Ok(())
 }
 
+fn write_region(vm: &LocalVm, file: &impl AsRawFd) -> isize {
+    // SAFETY: the call only reads guest memory.
+    unsafe { libc::write(file.as_raw_fd(), vm.get_region().start as _, vm.get_region().len()) }
+}
+
+/// Lets a VM read `source` into its RAM while its spill disk is frozen completely, and grants it memory after 3 s.
+/// The parent thaws the disk, because the VM's process can be unable to take its mmap lock.
+fn check_late_grant(timeout: Duration, open_source: fn(&DiskRoot) -> Result<File>) -> Result<()> {
+    run_if_child(|argument| {
+        let (marker_path, locator) = argument.split_once(' ').unwrap();
+        let disk = DiskRoot::open(locator)?;
+        let ((mut service, vm, _file), source) = (start_covered_vm(&disk, THICK)?, open_source(&disk)?);
+        let marker = File::create(marker_path)?;
+        disk.freeze()?;
+        thread::scope(|scope| {
+            let transfer = scope.spawn(|| {
+                // SAFETY: the call writes only guest memory, which holds no Rust value.
+                let length = unsafe { libc::read(source.as_raw_fd(), vm.get_region().start as _, VM_BYTES) };
+                coldpool_linux::mapping::Mapping::new(PAGE_SIZE)?;
+                marker.set_len(length.cast_unsigned() as u64)
+            });
+            wait_until(TIMEOUT, "the thread for a freeze", || has_thread("coldpool-freeze"))?;
+            marker.set_len(1)?;
+            thread::sleep(Duration::from_secs(3));
+            service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
+            Ok(transfer.join().unwrap()?)
+        })
+    });
+    let (disk, marker) = (LoopDisk::create("ext4")?, tempfile::NamedTempFile::new()?);
+    let has_length = |length| Ok(marker.as_file().metadata()?.len() >= length as u64);
+    thread::scope(|scope| {
+        let observer = scope.spawn(|| {
+            let _ = wait_until(TIMEOUT / 2, "the stall", || has_length(1));
+            let result = wait_until(timeout, "the transfer", || has_length(VM_BYTES));
+            disk.root.thaw().and(result)
+        });
+        spawn_child(&format!("{} {}", marker.path().display(), disk.root.get_locator())).assert_success();
+        observer.join().unwrap()
+    })
+}
+
+#[test]
+fn grant_ends_the_wait_of_a_transfer_beside_a_frozen_spill_disk() -> Result<()> {
+    check_late_grant(TIMEOUT, |_| Ok(File::open("/dev/urandom")?))
+}
+
+#[test]
+fn known_issue_read_from_the_frozen_spill_disk_waits_for_the_thaw_despite_a_late_grant() -> Result<()> {
+    let open_image = |disk: &DiskRoot| {
+        let image = tempfile::tempfile_in(disk.get_spill_directory())?;
+        Ok(image.write_all_at(&generate_bytes(3, VM_BYTES), 0).map(|()| image)?)
+    };
+    expect_failure("waiting for the transfer", check_late_grant(Duration::from_secs(6), open_image))
+}
+
 #[test]
 fn freeze_completes_while_a_write_to_the_spill_file_system_faults() -> Result<()> {
     run_with_disk(|disk| {
@@ -187,9 +267,7 @@ fn freeze_completes_while_a_write_to_the_spill_file_system_faults() -> Result<()
         let content = generate_bytes(3, region.len());
         write_memory(region.start, &content);
         thread::scope(|scope| {
-            // SAFETY: the call only reads guest memory.
-            let write = scope
-                .spawn(|| unsafe { libc::pwrite(image.as_raw_fd(), region.start as _, region.len(), 0) });
+            let write = scope.spawn(|| write_region(&vm, &image));
             wait_until(TIMEOUT, "the start of the write", || Ok(image.metadata()?.len() > 0))?;
             let freeze = scope.spawn(|| disk.freeze().and_then(|()| disk.thaw()));
             let result = wait_until(TIMEOUT, "the freeze", || Ok(freeze.is_finished()));
@@ -201,5 +279,25 @@ fn freeze_completes_while_a_write_to_the_spill_file_system_faults() -> Result<()
         assert!(std::fs::read(format!("/proc/self/fd/{}", image.as_raw_fd()))? == content);
         assert!(read_memory(region.clone()) == content);
         Ok(vm.client.discard_region(region)?)
+    })
+}
+
+#[test]
+fn pages_return_from_a_disk_that_rejects_writes() -> Result<()> {
+    run_with_disk(|disk| {
+        let (mut service, vm, file) = start_covered_vm(disk, THICK)?;
+        let page_count = vm.guest.get_page_count();
+        vm.rewrite_pages(0..page_count * 3 / 4)?;
+        ioctl_setflags(&file, ioctl_getflags(&file)? | IFlags::IMMUTABLE)?;
+        thread::scope(|scope| {
+            let writes = scope.spawn(|| vm.rewrite_pages(page_count * 3 / 4..page_count));
+            receive_report_with(&service, |report| {
+                needs_full_size(report) && report.statistics.spilled_bytes > 0
+            })?;
+            service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
+            writes.join().unwrap()
+        })?;
+        wait_until(TIMEOUT, "the return of the pages", || Ok(vm.client.get_statistics().spilled_bytes == 0))?;
+        vm.verify_all()
     })
 }

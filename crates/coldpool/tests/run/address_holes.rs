@@ -31,3 +31,14 @@ fn evicted_pages_survive_map_fixed_into_holes_of_their_range() -> Result<()> {
     offsets().try_for_each(|offset| program.execute_all(&format!("map_fixed {offset} 3")))?;
     program.execute_all("verify 0 1; verify 80 48")
 }
+
+#[test]
+fn stacks_and_heaps_of_the_client_threads_stay_out_of_a_large_hole() -> Result<()> {
+    let mut pool = Pool::start_with_spill_directory(512 * MIB)?;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all("set_size 200; map_private; munmap 1 167; mergeable 168 32")?;
+    pool.evict_vm(VM_NAME, 32 * MIB)?;
+    program.execute_all("verify 168 32")?;
+    ensure!(count_holes(&program, 167)? == 1, "the hole is not empty: {:x?}", list_mappings(&program)?);
+    program.execute_all("map_fixed 1 167; verify 168 32")
+}

@@ -2,6 +2,7 @@
 
 mod address_holes;
 mod admission;
+mod confinement;
 mod deadlocks;
 mod forking;
 mod host_process;

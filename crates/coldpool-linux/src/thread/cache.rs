@@ -1,0 +1,75 @@
+//! Keeps the stacks and heaps of later threads out of the ranges that a single-threaded program has unmapped.
+//!
+//! The C library lets the kernel place both, but reuses those of threads that have exited. A program with threads
+//! of its own cannot rely on such a range anyway.
+
+use std::ffi::c_char;
+use std::sync::{Arc, RwLock, mpsc};
+
+use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
+
+use super::spawn_critical_thread;
+use crate::signals::block_signals;
+
+/// More than a client ever runs at once.
+const THREAD_COUNT: usize = 28;
+/// Larger than any hole, so that it lies below all mappings.
+const MAX_GAP_BYTES: usize = 1 << 38;
+/// Smaller than any stack.
+const MIN_GAP_BYTES: usize = 256 << 10;
+const MAX_GAP_COUNT: usize = 4096;
+
+unsafe extern "C" {
+    static __libc_single_threaded: c_char;
+}
+
+/// Occupies the highest gap of its length, until it is dropped.
+struct GapReservation {
+    start: usize,
+    length: usize,
+}
+
+impl GapReservation {
+    fn new(length: usize) -> Option<Self> {
+        // SAFETY: the kernel chooses an unused address.
+        let pointer =
+            unsafe { mmap_anonymous(std::ptr::null_mut(), length, ProtFlags::empty(), MapFlags::PRIVATE) };
+        Some(Self { start: pointer.ok()? as usize, length })
+    }
+}
+
+impl Drop for GapReservation {
+    fn drop(&mut self) {
+        // SAFETY: `self` owns the range, which is inaccessible.
+        let _ = unsafe { munmap(self.start as _, self.length) };
+    }
+}
+
+/// If the caller is the only thread, runs [`THREAD_COUNT`] threads while every gap is occupied. Does nothing under
+/// a limit on the address space, which their heaps would use up.
+pub fn fill_thread_caches() {
+    // SAFETY: the C library changes the flag only when the process has one thread.
+    if unsafe { (&raw const __libc_single_threaded).read_volatile() } == 0 {
+        return;
+    }
+    let _signals = block_signals();
+    let Some(lowest) = GapReservation::new(MAX_GAP_BYTES) else { return };
+    let (mut gaps, mut length) = (Vec::new(), MAX_GAP_BYTES / 2);
+    while length >= MIN_GAP_BYTES && gaps.len() < MAX_GAP_COUNT {
+        match GapReservation::new(length).filter(|gap| gap.start > lowest.start + lowest.length) {
+            Some(gap) => gaps.push(gap),
+            None => length /= 2,
+        }
+    }
+    let (exit_lock, (sender, receiver)) = (Arc::new(RwLock::new(())), mpsc::channel());
+    let exit_guard = exit_lock.write();
+    let spawn_thread = |_| {
+        let (exit_lock, sender) = (Arc::clone(&exit_lock), sender.clone());
+        spawn_critical_thread("coldpool-cache", move || drop((sender.send(Box::new(0_u8)), exit_lock.read())))
+            .ok()
+    };
+    let threads: Vec<_> = (0..THREAD_COUNT).map_while(spawn_thread).collect();
+    receiver.iter().take(threads.len()).for_each(drop);
+    drop(exit_guard);
+    threads.into_iter().for_each(|thread| drop(thread.join()));
+}

@@ -1,0 +1,106 @@
+//! A restore succeeds if its pages fit, leaves them in RAM, and loses none when it fails.
+
+use std::io::Read;
+use std::os::unix::fs::FileExt;
+use std::{process, thread};
+
+use coldpool_protocol::{ServiceMessage, VmCommand};
+use coldpool_testbed::{Guest, ServiceProcess, ServiceSpec, wait_until};
+
+use crate::support::*;
+
+#[test]
+fn restore_during_a_read_error_fails_and_keeps_the_pages_on_the_disk() {
+    run_isolated(|| {
+        let (mut service, vm, mut file) = MockService::start_with_spill_file(32 * MIB / PAGE_SIZE)?;
+        service.reclaim_allowance(1024 * MIB, true)?;
+        let mut content = Vec::new();
+        file.read_to_end(&mut content)?;
+        file.set_len(0)?;
+        service.grant_allowance(1024 * MIB)?;
+        assert_eq!(vm.client.unregister_region(vm.get_region()).unwrap_err().get_errno(), libc::EIO);
+        file.write_all_at(&content, 0)?;
+        vm.verify_all()
+    });
+}
+
+#[test]
+fn restore_includes_the_pages_of_a_batch_that_commits_meanwhile() {
+    run_isolated(|| {
+        let (mut service, vm) = MockService::start(16)?;
+        evict_with(&vm, 0..1, || service.serve_pages(1))?;
+        let gate = ReadGate::new(list_segments(process::id())?[0].0)?;
+        thread::scope(|scope| {
+            let eviction = scope.spawn(|| vm.evict_pages(1..16));
+            let pages = service.receive_request()?;
+            let restore = scope.spawn(|| vm.client.restore_range(vm.get_region()));
+            let read = gate.wait_for_read()?;
+            service.publish_pages(&pages)?;
+            eviction.join().unwrap()?;
+            gate.release_read(read)?;
+            thread::spawn(
+                move || while gate.wait_for_read().and_then(|read| gate.release_read(read)).is_ok() {},
+            );
+            anyhow::Ok(restore.join().unwrap()?)
+        })?;
+        assert_eq!(count_populated_pages(vm.get_region())?, 16);
+        vm.verify_all()
+    });
+}
+
+#[test]
+fn restore_undoes_an_eviction_although_pages_and_segments_do_not_fit_together() {
+    const PAGE_COUNT: usize = 125 * MIB / PAGE_SIZE;
+    run_isolated(|| {
+        for is_isolated in [false, true] {
+            let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+            let config = format!(
+                "budget = '160MiB'\nspill_dir = {:?}\n[[domain]]\nname = '{DOMAIN}'\nisolate_vms = {is_isolated}",
+                directory.path()
+            );
+            let service = ServiceProcess::start(&create_launcher(), ServiceSpec::from_config(&config))?;
+            let guest = Guest::new(&create_vm_spec(1, 2 * PAGE_COUNT))?;
+            let vm = LocalVm::attach(create_options(&service.get_socket_path(DOMAIN)), guest)?;
+            vm.rewrite_pages(0..PAGE_COUNT)?;
+            assert!(vm.evict_pages(0..PAGE_COUNT)? > PAGE_COUNT / 2);
+            vm.client.restore_range(vm.get_region())?;
+            assert_eq!(count_populated_pages(vm.guest.get_addresses(0..PAGE_COUNT))?, PAGE_COUNT);
+            vm.verify_pages(0..PAGE_COUNT)?;
+            vm.client.discard_region(vm.get_region())?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn restored_vm_spills_for_no_reclaim_until_it_resumes() {
+    run_isolated(|| {
+        let (mut service, vm, _file) = MockService::start_with_spill_file(32 * MIB / PAGE_SIZE)?;
+        for command in [VmCommand::Restore, VmCommand::Resume] {
+            service.peer.send_message(&ServiceMessage::Command(command))?;
+            service.reclaim_allowance(1024 * MIB, true)?;
+            assert_eq!(vm.client.get_statistics().spilled_bytes > 0, command == VmCommand::Resume);
+            wait_until(TIMEOUT, "the end of the restore", || Ok(!has_thread("coldpool-drain")?))?;
+        }
+        Ok(vm.client.discard_region(vm.get_region())?)
+    });
+}
+
+pub fn has_thread(name: &str) -> Result<bool> {
+    Ok(procfs::process::Process::myself()?
+        .tasks()?
+        .flat_map(|task| task?.stat())
+        .any(|stat| stat.comm == name))
+}
+
+#[test]
+fn unregistering_leaves_untouched_pages_absent() {
+    run_isolated(|| {
+        let (_service, vm) = LocalVm::start_with_guest(|| Ok(Guest::new(&create_vm_spec(1, 8192))?))?;
+        vm.rewrite_pages(0..2000)?;
+        wait_until(TIMEOUT, "the end of readahead", || Ok(!has_thread("coldpool-ahead")?))?;
+        vm.client.unregister_region(vm.get_region())?;
+        assert_eq!(count_populated_pages(vm.get_region())?, 2000);
+        Ok(())
+    });
+}

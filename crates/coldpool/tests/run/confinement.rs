@@ -1,0 +1,103 @@
+//! Programs in a chroot or a pid namespace.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use coldpool_testbed::{expect_failure, wait_until};
+
+use crate::pool::{MIB, Pool, TIMEOUT};
+use crate::program::{ADVISE, Program, VM_NAME};
+
+const WITHOUT_SYS_ADMIN: [&str; 3] = ["setpriv", "--bounding-set=-sys_admin", "--inh-caps=-sys_admin"];
+
+fn change_root(program: &mut Program, directory: &Path) -> Result<()> {
+    program.execute_all(&format!("chroot {}", directory.display()))
+}
+
+#[test]
+fn process_1_of_a_namespace_is_terminated_by_an_unrestorable_page() -> Result<()> {
+    let mut pool = Pool::start(256 * MIB)?;
+    let mut program = Program::spawn(&pool, VM_NAME, &["unshare", "--pid", "--kill-child"])?;
+    program.execute_all(ADVISE)?;
+    pool.evict_vm(VM_NAME, 16 * MIB)?;
+    program.execute_all("replace_segments")?;
+    assert!(program.execute("verify 0 16").is_err());
+    assert_eq!(program.process.wait_for_exit()?.code(), Some(128 + libc::SIGKILL));
+    Ok(())
+}
+
+#[test]
+fn program_reconnects_from_a_root_directory_that_it_cannot_search() -> Result<()> {
+    let mut pool = Pool::start(256 * MIB)?;
+    let capabilities =
+        ["--bounding-set", "--inh-caps"].map(|set| format!("{set}=-dac_override,-dac_read_search"));
+    let mut program = Program::spawn(&pool, VM_NAME, &["setpriv", &capabilities[0], &capabilities[1]])?;
+    program.execute_all(ADVISE)?;
+    let root_directory = tempfile::tempdir()?;
+    pool.wait_for_mebibytes(VM_NAME, 16, 0)?;
+    change_root(&mut program, root_directory.path())?;
+    rustix::fs::chmod(root_directory.path(), rustix::fs::Mode::empty())?;
+    pool.service.restart()?;
+    pool.evict_vm(VM_NAME, 16 * MIB)?;
+    program.execute_all("verify 0 16")
+}
+
+fn check_directory_descriptors(commands: &str) -> Result<()> {
+    let mut pool = Pool::start(256 * MIB)?;
+    let mut program = Program::spawn(&pool, VM_NAME, &WITHOUT_SYS_ADMIN)?;
+    program.execute_all(commands)?;
+    pool.evict_vm(VM_NAME, 16 * MIB)?;
+    change_root(&mut program, pool.scratch_directory.path())?;
+    pool.service.restart()?;
+    program.execute_all("fill")?;
+    pool.evict_vm(VM_NAME, 16 * MIB)?;
+    for entry in fs::read_dir(format!("/proc/{}/fd", program.process.get_pid()))? {
+        let path = entry?.path();
+        ensure!(
+            !path.join("../../../../../../etc").exists(),
+            "{:?} leads out of the chroot",
+            fs::read_link(path)
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn descriptors_do_not_lead_out_of_a_chroot_without_cap_sys_admin() -> Result<()> {
+    check_directory_descriptors(ADVISE)
+}
+
+#[test]
+fn known_issue_descriptors_lead_out_of_a_chroot_with_seccomp_and_without_cap_sys_admin() -> Result<()> {
+    expect_failure(
+        "leads out of the chroot",
+        check_directory_descriptors(&format!("forbid_unshare; {ADVISE}")),
+    )
+}
+
+#[test]
+fn known_issue_reconnecting_with_seccomp_and_a_chroot_changes_the_working_directory() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_evicted(&format!("forbid_unshare; {ADVISE}"))?;
+    change_root(&mut program, pool.scratch_directory.path())?;
+    let pid = program.process.get_pid().to_string();
+    // The client stays in `fchdir` for as long as the tracer lives.
+    let arguments = ["-f", "-e", "trace=fchdir", "-e", "inject=fchdir:delay_exit=600s", "-p", &pid];
+    let tracer =
+        coldpool_testbed::Launcher::new("strace").spawn_process(arguments, std::process::Stdio::null())?;
+    wait_until(TIMEOUT, "the tracer", || Ok(tracer.read_log().contains("attached with")))?;
+    pool.service.restart()?;
+    wait_until(TIMEOUT, "a reconnection", || Ok(tracer.read_log().contains("DELAYED")))?;
+    expect_failure("errno 2:", program.execute_all("access program"))
+}
+
+#[test]
+fn known_issue_chrooted_program_does_not_reconnect_to_a_recreated_directory() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    change_root(&mut program, pool.scratch_directory.path())?;
+    pool.service.kill();
+    fs::remove_dir_all(pool.service.get_socket_path("test").parent().unwrap())?;
+    pool.service.restart()?;
+    let is_connected = || Ok(pool.service.get_status()?.domains[0].vms.iter().any(|vm| vm.is_connected));
+    expect_failure("waiting for the reconnection", wait_until(TIMEOUT / 60, "the reconnection", is_connected))
+}
