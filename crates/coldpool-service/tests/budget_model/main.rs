@@ -295,6 +295,7 @@ impl BudgetModel {
     fn apply_step(&self, host: &mut Host, step: Step) -> Option<()> {
         let consume = |count: &mut u8| count.checked_sub(1).map(|rest| *count = rest);
         let Host { vms, bounds, budget, .. } = host;
+        let owned_bytes = vms[0].footprint.owned_segment_bytes.unwrap_or(0);
         match step {
             Step::Crash => {
                 consume(&mut bounds.crash_count)?;
@@ -357,7 +358,7 @@ impl BudgetModel {
                 consume(&mut bounds.output_reservation_count)?;
                 let mut outbox = Outbox::default();
                 let reservation = budget
-                    .begin_output_reservation(ClientKey(0), SEGMENT_BYTES, SEGMENT_BYTES, &mut outbox)
+                    .begin_output_reservation(ClientKey(0), SEGMENT_BYTES, owned_bytes, &mut outbox)
                     .filter(|reservation| reservation.get_amount() > 0)?;
                 budget.end_output_reservation(reservation);
                 self.rebalance(host, outbox);
@@ -370,7 +371,7 @@ impl BudgetModel {
                 let loan = budget.begin_output_reservation(
                     ClientKey(0),
                     bytes,
-                    growth.get_paid_bytes(),
+                    owned_bytes + bytes - growth.get_paid_bytes(),
                     &mut outbox,
                 )?;
                 budget.limit_growth(&mut growth, 0);
@@ -629,7 +630,7 @@ fn reservations_do_not_accumulate_beside_an_unknown_client() {
             ..Usage::default()
         };
         budget.apply_report(client, usage, 0, false, Duration::ZERO, &mut outbox).unwrap();
-        let reservation = budget.begin_output_reservation(client, SEGMENT_BYTES, SEGMENT_BYTES, &mut outbox);
+        let reservation = budget.begin_output_reservation(client, SEGMENT_BYTES, 0, &mut outbox);
         reservation.into_iter().for_each(|loan| budget.end_output_reservation(loan));
         budget.rebalance(Duration::ZERO, 100, &mut outbox);
     }

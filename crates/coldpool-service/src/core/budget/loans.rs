@@ -59,13 +59,13 @@ impl Growth {
 
 impl Budget {
     /// Extends the client's allowance for `output_bytes` of new segments, until [`Self::end_output_reservation`].
-    /// `covered_bytes` of them replace other segments or are paid for. Returns `None` while the working reserve is
-    /// too small.
+    /// `final_segment_bytes` is the size of its segments after the round, without growth that is paid for. Returns
+    /// `None` while the working reserve is too small.
     pub fn begin_output_reservation(
         &mut self,
         client: ClientKey,
         output_bytes: usize,
-        covered_bytes: usize,
+        final_segment_bytes: usize,
         outbox: &mut Outbox,
     ) -> Option<Loan> {
         let (domain, account) = self.accounts.get(&client)?;
@@ -74,8 +74,8 @@ impl Budget {
         let missing_bytes =
             (usage.used_bytes + 2 * output_bytes).saturating_sub(allowance_bytes).min(output_bytes);
         // A client returns nothing below its minimum, so other clients must be able to return that part.
-        let retained_bytes = (usage.minimum_bytes + output_bytes)
-            .saturating_sub(allowance_bytes + covered_bytes)
+        let retained_bytes = (usage.minimum_bytes + final_segment_bytes)
+            .saturating_sub(allowance_bytes + usage.owned_segment_bytes)
             .min(missing_bytes);
         let can_repay = |planner: AllowancePlanner<'_>| match planner.unknown_bytes {
             0 => retained_bytes <= planner.get_capacity().saturating_sub(planner.get_minimum_bytes()),

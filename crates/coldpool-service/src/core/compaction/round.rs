@@ -286,10 +286,12 @@ impl Round {
         } else if let Phase::ReservingOutput(owner) = self.phase {
             let covered_bytes = self.replaced_sources.iter().map(|(_, size)| size).sum::<usize>()
                 + self.growth.as_ref().map_or(0, Growth::get_paid_bytes);
+            let held_bytes: usize =
+                context.store.iterate_holdings(owner).map(|(_, segment)| segment.size).sum();
             self.loan = context.budget.begin_output_reservation(
                 owner,
                 self.output_bytes,
-                covered_bytes,
+                (held_bytes + self.output_bytes).saturating_sub(covered_bytes),
                 &mut context.outbox,
             );
             match self.loan {
