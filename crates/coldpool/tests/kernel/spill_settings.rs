@@ -62,9 +62,10 @@ fn floor_holds_after_a_start_with_a_hung_disk() -> Result<()> {
     let disk = LoopDisk::create("ext4")?;
     disk.root.freeze()?;
     let service = start_service_on(&disk, 100)?;
-    let (peer, policy) = reconnect_peer(&service, 1)?;
-    assert!(policy.free_floor_bytes >= 100 * MIB, "{policy:?}");
+    let result = reconnect_peer(&service, 1);
     disk.root.thaw()?;
+    let (peer, policy) = result?;
+    assert!(policy.free_floor_bytes >= 100 * MIB, "{policy:?}");
     wait_for_file(&peer, &disk, 100)
 }
 
