@@ -20,7 +20,9 @@ All of them now go to an eighth of the address space in which the kernel places 
 
 With only the mappings moved, one run in six still aborted. Besides large blocks, the C library maps each thread's stack and heap. It reuses those
 of exited threads, so before the first client thread of a single-threaded program, the preload library occupies every gap and runs 28 threads
-once. A program with threads of its own cannot rely on a hole anyway. Under `RLIMIT_AS` this step is skipped.
+once. A program with threads of its own cannot rely on a hole anyway. Under `RLIMIT_AS`, the process is limited to two heaps.
+
+A known issue remains under that limit: a hole that exists at the first advice, and exceeds an eighth of the free address space, may not be occupied.
 
 | Rejected | Why |
 |---|---|

@@ -45,16 +45,22 @@ impl Drop for GapReservation {
     }
 }
 
-/// If the caller is the only thread, runs [`THREAD_COUNT`] threads while every gap is occupied. Does nothing under
-/// a limit on the address space, which their heaps would use up.
+/// If the caller is the only thread, runs [`THREAD_COUNT`] threads while every gap is occupied.
 pub fn fill_thread_caches() {
     // SAFETY: the C library changes the flag only when the process has one thread.
     if unsafe { (&raw const __libc_single_threaded).read_volatile() } == 0 {
         return;
     }
     let _signals = block_signals();
-    let Some(lowest) = GapReservation::new(MAX_GAP_BYTES) else { return };
-    let (mut gaps, mut length) = (Vec::new(), MAX_GAP_BYTES / 2);
+    // Under `RLIMIT_AS`, most of the address space must remain for the gaps and the threads.
+    let mut lengths = (MIN_GAP_BYTES.ilog2()..=MAX_GAP_BYTES.ilog2()).rev().map(|exponent| 1 << exponent);
+    let max_length = lengths.find(|length| GapReservation::new(4 * length).is_some());
+    let Some(lowest) = max_length.and_then(GapReservation::new) else { return };
+    if rustix::process::getrlimit(rustix::process::Resource::As).current.is_some() {
+        // SAFETY: `mallopt` takes its arguments by value. A heap per thread would use up the limit.
+        unsafe { libc::mallopt(libc::M_ARENA_MAX, 2) };
+    }
+    let (mut gaps, mut length) = (Vec::new(), lowest.length / 2);
     while length >= MIN_GAP_BYTES && gaps.len() < MAX_GAP_COUNT {
         match GapReservation::new(length).filter(|gap| gap.start > lowest.start + lowest.length) {
             Some(gap) => gaps.push(gap),

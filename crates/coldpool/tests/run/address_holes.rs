@@ -34,8 +34,18 @@ fn evicted_pages_survive_map_fixed_into_holes_of_their_range() -> Result<()> {
 
 #[test]
 fn stacks_and_heaps_of_the_client_threads_stay_out_of_a_large_hole() -> Result<()> {
+    ["--as=unlimited", "--as=2500000000"].into_iter().try_for_each(check_large_hole)
+}
+
+#[test]
+fn known_issue_stacks_land_in_a_hole_under_an_address_space_limit() -> Result<()> {
+    coldpool_testbed::expect_failure("the hole is not empty", check_large_hole("--as=800000000"))
+}
+
+/// The hole exists before the first advice.
+fn check_large_hole(limit_argument: &str) -> Result<()> {
     let mut pool = Pool::start_with_spill_directory(512 * MIB)?;
-    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    let mut program = Program::spawn(&pool, VM_NAME, &["prlimit", limit_argument])?;
     program.execute_all("set_size 200; map_private; munmap 1 167; mergeable 168 32")?;
     pool.evict_vm(VM_NAME, 32 * MIB)?;
     program.execute_all("verify 168 32")?;
