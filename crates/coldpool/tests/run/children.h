@@ -25,24 +25,13 @@ static int confine_child(void) {
     return unshare(CLONE_THREAD) < 0 || (closefrom(3), verify_memory(NULL));
 }
 
-/* Pools the inherited memory, and lets several threads fault on it whenever some has been found idle. */
-static int pool_in_child(void) {
-    alarm(120);
-    madvise(memory, size, MADV_MERGEABLE);
-    for (int round = 0; round < 3; round++) {
-        if (usleep(100000), verify_in_threads() < 0) return 1;
-    }
-    return 0;
-}
-
 static int run_child(const char *kind) {
     static _Alignas(16) char stack[MIB];
     int status;
     pid_t pid = strcmp(kind, "clone") == 0 ? clone(verify_memory, stack + MIB, SIGCHLD, NULL)
               : strcmp(kind, "syscall") == 0 ? syscall(SYS_clone, SIGCHLD, NULL, NULL, NULL, NULL)
               : strcmp(kind, "_Fork") == 0 ? _Fork() : fork();
-    if (pid == 0 && strcmp(kind, "confined") == 0) _exit(confine_child());
-    if (pid == 0) _exit(strcmp(kind, "pooling") == 0 ? pool_in_child() : verify_memory(NULL));
+    if (pid == 0) _exit(strcmp(kind, "confined") == 0 ? confine_child() : verify_memory(NULL));
     errno = ECHILD;
     return pid > 0 && waitpid(pid, &status, 0) == pid && status == 0 ? 0 : -1;
 }

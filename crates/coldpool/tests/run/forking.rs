@@ -65,14 +65,18 @@ fn a_child_pools_its_memory_once_it_starts_a_thread_or_becomes_a_daemon() -> Res
 #[test]
 fn children_pool_their_memory_while_the_threads_of_the_parent_wait_for_locks() -> Result<()> {
     let mut pool = Pool::start_with_spill_directory(256 * MIB)?;
-    pool.idle_threshold = "20ms";
-    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
-    program.execute_all(&format!("{ADVISE}; dontfork 0 16; {ADVISE}"))?;
-    for _ in 0..12 {
+    for vm_name in (0..6).map(|index| format!("vm-{index}")) {
+        let mut program = Program::spawn(&pool, &vm_name, &[])?;
+        program.execute_all(&format!("{ADVISE}; dontfork 8 8"))?;
+        pool.evict_vm(&vm_name, 16 * MIB)?;
         // The faults start workers, which then wait on condition variables.
-        pool.wait_for_mebibytes(VM_NAME, 32, 0)?;
-        pool.evict_vm(VM_NAME, 0)?;
-        program.execute_all("verify_in_threads; run_child pooling")?;
+        program.execute_all("verify 0 16; continue_in_child; set_size 8; mergeable 0 8")?;
+        let parent_pid = program.process.get_pid();
+        pool.wait_for_vm(&vm_name, |vm| vm.pid != parent_pid)?;
+        for _ in 0..4 {
+            pool.evict_vm(&vm_name, 4 * MIB)?;
+            program.execute_all("verify_in_threads")?;
+        }
     }
     Ok(())
 }
