@@ -137,6 +137,12 @@ impl AdvisedRanges {
         self.get_next_due_time().is_some_and(|due_time| due_time <= Instant::now())
     }
 
+    pub fn sum_refused_bytes(&self) -> usize {
+        let is_refused =
+            |range: &&AdvisedRange| matches!(range.state, State::Pending { reason: Some(_), .. });
+        self.0.iter().filter(is_refused).map(|range| range.addresses.len()).sum()
+    }
+
     pub fn sum_unpooled_bytes(&self) -> usize {
         self.iterate_unpooled().map(|range| range.addresses.len()).sum()
     }

@@ -399,6 +399,15 @@ impl Attachment {
         }
     }
 
+    /// Whether a child could lack pages that the program expects it to inherit. It allocates nothing.
+    pub fn has_inherited_region(&self) -> bool {
+        self.ranges.0.iter().filter(|range| range.state.is_with_client()).any(|range| {
+            let properties =
+                self.get_client().and_then(|client| client.get_region_properties(&range.addresses));
+            properties.is_none_or(|properties| properties.is_inherited)
+        })
+    }
+
     /// Restores the regions that the program expects a child to inherit, since a child has no fault handler.
     /// Returns the child's attachment, whose ranges own no allocation. [`Self::end_change`] must follow for all addresses.
     pub fn prepare_fork(&mut self) -> Self {

@@ -12,7 +12,7 @@ use std::process;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use crate::attachment::Attachment;
-use crate::process_state::{replace_state, update_attachment};
+use crate::process_state::{inspect_attachment, replace_state, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
 use crate::{ALL_ADDRESSES, startup};
 
@@ -37,6 +37,14 @@ impl PendingFork {
             parent_pid: process::id(),
             child_attachment: update_attachment(Attachment::prepare_fork),
         })
+    }
+
+    /// Makes `call`, which forks without handlers, unless a region must be restored first. Also returns the state for
+    /// the child, which has no advice. This allocates nothing, so it is safe in the handler of a crash.
+    pub fn fork_without_restore(call: impl FnOnce() -> libc::pid_t) -> Option<(libc::pid_t, Self)> {
+        let fork = || inspect_attachment(|attachment| (!attachment.has_inherited_region()).then(call));
+        let pid = HAS_HANDLERS.load(Ordering::SeqCst).then(fork)??;
+        Some((pid, Self { parent_pid: 0, child_attachment: Attachment::new() }))
     }
 
     pub fn finish_in_parent(self) {

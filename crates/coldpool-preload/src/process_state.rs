@@ -28,7 +28,7 @@ struct ProcessState {
     registration_thread: Option<Thread>,
     is_awaiting_service: bool,
     /// Advising threads. Each is notified of a refusal for lack of capacity, and is disconnected once nothing is due.
-    waiters: Vec<Sender<()>>,
+    waiters: Vec<Sender<usize>>,
 }
 
 struct Locks {
@@ -179,7 +179,8 @@ fn run_registration_loop() {
             state = lock_for_writing();
             state.attachment.finish_registration(&registration, outcome);
             if is_out_of_capacity {
-                state.waiters.iter().for_each(|waiter| _ = waiter.send(()));
+                let refused_bytes = state.attachment.ranges.sum_refused_bytes();
+                state.waiters.iter().for_each(|waiter| _ = waiter.send(refused_bytes));
             }
             continue;
         }

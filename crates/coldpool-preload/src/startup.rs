@@ -2,11 +2,13 @@
 //!
 //! No call says which advice is the last before the guest runs. But a guest that has run has left data in its RAM.
 
+use std::cell::Cell;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
-use coldpool_linux::pagemap::Pagemap;
+use coldpool_linux::pagemap::{PageRun, Pagemap};
 use coldpool_protocol::launch;
 
 use crate::advised_ranges::{AdvisedRange, State};
@@ -17,6 +19,15 @@ use crate::process_state::inspect_attachment;
 
 /// How long a starting VM waits for a service that sends nothing. The promised limit is 2 s.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1800);
+/// After a longer pause between two advices, a guest may have run and lost its pages to reclaim.
+const MAX_ADVICE_INTERVAL: Duration = Duration::from_secs(1);
+/// A VM starts with this much refused memory, since an operator does not know the size of its ROMs.
+const MAX_FIRMWARE_BYTES: usize = 8 << 20;
+const BLOCK_SIZE: usize = 4096;
+
+thread_local! {
+    static LAST_ADVICE_END: Cell<Option<Instant>> = const { Cell::new(None) };
+}
 
 static HAS_SEEN_ADVICE: AtomicBool = AtomicBool::new(false);
 static HAS_STARTED: AtomicBool = AtomicBool::new(false);
@@ -29,16 +40,29 @@ pub fn end_startup() {
     }
 }
 
+/// QEMU's main thread creates all RAM before it enters the event loop from which a hotplug comes.
+pub fn record_poll() {
+    if LAST_ADVICE_END.get().is_some() {
+        end_startup();
+    }
+}
+
 /// Waits for the registrations of an advice that began at `start`: until `timeout`, or in a starting VM for as long
-/// as the service is alive. `refusals` reports a lack of capacity, and is disconnected once nothing is due.
-pub fn await_admission(refusals: &Receiver<()>, start: Instant, timeout: Duration) {
+/// as the service is alive. `refusals` reports the bytes refused so far, and is disconnected once nothing is due.
+pub fn await_admission(refusals: &Receiver<usize>, start: Instant, timeout: Duration) {
+    let has_paused = LAST_ADVICE_END.get().is_none_or(|end| start > end + MAX_ADVICE_INTERVAL);
+    await_verdicts(refusals, start, timeout, has_paused);
+    LAST_ADVICE_END.set(Some(Instant::now()));
+}
+
+fn await_verdicts(refusals: &Receiver<usize>, start: Instant, timeout: Duration, has_paused: bool) {
     let is_first = !HAS_SEEN_ADVICE.swap(true, Ordering::Relaxed);
     let mut result = refusals.recv_timeout(timeout.saturating_sub(start.elapsed()));
     while result != Err(RecvTimeoutError::Disconnected) && !HAS_STARTED.load(Ordering::Relaxed) {
-        if !is_first && inspect_attachment(has_guest_data) {
+        if !is_first && inspect_attachment(|attachment| has_guest_data(attachment, has_paused)) {
             return end_startup();
         }
-        if result.is_ok() {
+        if result.is_ok_and(|refused_bytes| is_first || refused_bytes > MAX_FIRMWARE_BYTES) {
             return handle_refusal();
         }
         let silence_start =
@@ -65,7 +89,7 @@ fn handle_refusal() {
 }
 
 /// Whether an advised page may hold anything but zeros, which is all that preallocation leaves.
-fn has_guest_data(attachment: &Attachment) -> bool {
+fn has_guest_data(attachment: &Attachment, has_paused: bool) -> bool {
     let mut ranges: Vec<_> = attachment.ranges.0.iter().collect();
     // The firmware is small, and ends the search at once.
     ranges.sort_by_key(|range| range.addresses.len());
@@ -75,12 +99,32 @@ fn has_guest_data(attachment: &Attachment) -> bool {
             .flat_map(|run| run.step_by(size_of::<u64>()))
             // SAFETY: a pooled range is readable, and its mapping changes only under the lock that the caller holds.
             .any(|address| unsafe { (address as *const u64).read_volatile() } != 0),
-        _ => {
-            let mut is_written = false;
-            let scan = Pagemap::open().and_then(|pagemap| {
-                pagemap.visit_populated_pages(addresses.clone(), |run| is_written |= !run.is_zero_page)
-            });
-            is_written || scan.is_err()
+        // The kernel unmaps the pages of a file when it reclaims them, so an absent one proves nothing.
+        (State::Unsupported { .. } | State::OptedOut, _) if has_paused => {
+            count_zero_bytes(addresses) != Some(addresses.len())
         }
+        _ => count_zero_bytes(addresses).is_none(),
     })
+}
+
+/// Returns the size of the populated pages of `addresses`, if all are known to hold zeros.
+fn count_zero_bytes(addresses: &Range<usize>) -> Option<usize> {
+    let mut byte_count = Some(0);
+    let add_run = |run: PageRun| {
+        let holds_zeros =
+            |_: &usize| run.is_zero_page || run.addresses.clone().step_by(BLOCK_SIZE).all(is_zero_block);
+        byte_count = byte_count.filter(holds_zeros).map(|count| count + run.addresses.len());
+    };
+    Pagemap::open().and_then(|pagemap| pagemap.visit_populated_pages(addresses.clone(), add_run)).ok()?;
+    byte_count
+}
+
+/// Reads through the kernel, since `address` may be protected.
+fn is_zero_block(address: usize) -> bool {
+    let mut block = [1_u8; BLOCK_SIZE];
+    let [local, remote] = [block.as_mut_ptr().cast(), address as *mut _]
+        .map(|iov_base| libc::iovec { iov_base, iov_len: BLOCK_SIZE });
+    // SAFETY: the call writes only `block`.
+    unsafe { libc::process_vm_readv(libc::gettid(), &raw const local, 1, &raw const remote, 1, 0) };
+    block == [0; BLOCK_SIZE]
 }

@@ -11,6 +11,7 @@ use crate::attachment::{Attachment, FlagAdvice, Shortage, check_mapped};
 use crate::launch_options::get_launch_options;
 use crate::process_state::{advise_range, inspect_attachment};
 use crate::range_filter::ADVISED_FILTER;
+use crate::startup::end_startup;
 
 #[unsafe(no_mangle)]
 pub(super) unsafe extern "C" fn madvise(address: *mut c_void, length: usize, advice: c_int) -> c_int {
@@ -60,6 +61,8 @@ fn discard_pages(
     if let Some(_unlocked_call) = ADVISED_FILTER.begin_unlocked_call(&[pages]) {
         return call();
     }
+    // The pages may hold the only evidence that the guest has run.
+    end_startup();
     let result = inspect_attachment(|attachment| {
         let mut states = attachment.ranges.iterate_overlapping(pages).map(|range| &range.state);
         states

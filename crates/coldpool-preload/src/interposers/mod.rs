@@ -27,6 +27,7 @@ macro_rules! get_next_function {
 
 mod descriptors;
 mod devices;
+mod event_loop;
 mod exec;
 mod futexes;
 mod heap;

@@ -33,7 +33,14 @@ fn finish_in_parent(fork: Option<PendingFork>) {
 
 /// # Safety
 /// `call` returns 0 only in a new child that has a copy of the address space and the `clone` flags `flags`.
-pub(super) unsafe fn fork_process(flags: c_int, call: impl FnOnce() -> pid_t) -> pid_t {
+pub(super) unsafe fn fork_process(flags: c_int, call: impl Fn() -> pid_t) -> pid_t {
+    if let Some((pid, fork)) = PendingFork::fork_without_restore(&call) {
+        if pid == 0 {
+            // SAFETY: the caller's guarantee.
+            unsafe { finish_in_child(Some(fork), flags) };
+        }
+        return pid;
+    }
     let fork = PendingFork::begin();
     let pid = call();
     match pid {

@@ -63,6 +63,23 @@ static int serve_own_faults(char *start, size_t length) {
     return -pthread_join(thread, NULL);
 }
 
+static _Thread_local volatile int allocation_count;
+
+void *__libc_malloc(size_t length);
+
+void *malloc(size_t length) {
+    allocation_count++;
+    return __libc_malloc(length);
+}
+
+static int execute_command(char *line);
+
+/* Fails if the command uses the heap, which deadlocks in a signal handler that interrupts `malloc`. */
+static int execute_without_heap(char *line) {
+    allocation_count = 0;
+    return execute_command(line) < 0 ? -1 : allocation_count > 0 ? errno = EDEADLK, -1 : 0;
+}
+
 static int fill_standard_error(void) {
     int descriptors[2];
     if (pipe2(descriptors, O_NONBLOCK) < 0) return -1;

@@ -1,6 +1,7 @@
 //! The library holds no lock while the program's own code runs, or while a call waits for it.
 
 use anyhow::Result;
+use coldpool_testbed::expect_failure;
 
 use crate::pool::{MIB, Pool};
 use crate::program::{ADVISE, Program, VM_NAME};
@@ -39,4 +40,19 @@ fn a_vm_with_a_full_standard_error_starts_without_the_service_and_joins_later() 
     program.execute_all(&format!("fill_standard_error; {ADVISE}; dontneed 0 1"))?;
     pool.service.restart()?;
     pool.wait_for_mebibytes(VM_NAME, 16, 0).map(drop)
+}
+
+#[test]
+fn a_fork_without_handlers_and_inherited_ram_leaves_the_heap_alone() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted("map_private; dontfork 0 16; mergeable 0 16")?;
+    program.execute_all("set_size 0; without_heap run_child _Fork")
+}
+
+#[test]
+fn known_issue_changes_of_advised_memory_use_the_heap() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    ["free_lazily 0 1", "mprotect 0 1 1"].into_iter().try_for_each(|command| {
+        let result = program.execute_all(&format!("without_heap {command}"));
+        expect_failure(&format!("failed with errno {}:", libc::EDEADLK), result)
+    })
 }

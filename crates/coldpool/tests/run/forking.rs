@@ -1,9 +1,10 @@
 //! What a VM keeps when it forks, and what its child gets.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use coldpool_operator::OperatorRequest;
 use coldpool_protocol::{VmCommand, VmPolicy};
 use coldpool_sim::ServiceSpec;
+use coldpool_testbed::expect_failure;
 
 use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};
 use crate::program::{ADVISE, Program, VM_NAME};
@@ -88,4 +89,20 @@ fn a_vm_is_uncharged_at_its_exit_although_its_child_lives() -> Result<()> {
     program.process.kill();
     let is_empty = |status: &coldpool_operator::HostStatus| status.domains[0].vms.is_empty();
     pool.service.wait_for_status(TIMEOUT, is_empty).map(drop)
+}
+
+#[test]
+fn known_issue_a_child_that_only_rewrites_its_memory_is_not_charged() -> Result<()> {
+    let (pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    program.execute_all("continue_in_child; fill; sleep 2")?;
+    let vms = pool.service.get_status()?.domains.remove(0).vms;
+    let child = vms.iter().find(|vm| vm.pid != program.process.get_pid());
+    expect_failure("not listed", child.map(drop).context("the child is not listed"))
+}
+
+#[test]
+fn known_issue_a_child_has_a_second_thread_after_setsid() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    program.execute_all("continue_in_child; check_one_thread; setsid")?;
+    expect_failure(&format!("failed with errno {}:", libc::EINVAL), program.execute_all("check_one_thread"))
 }

@@ -7,6 +7,7 @@
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <linux/userfaultfd.h>
+#include <poll.h>
 #include <signal.h>
 #include <stddef.h>
 #include <stdint.h>
@@ -191,10 +192,16 @@ static int execute_command(char *line) {
     COMMAND("prepare_race", prepare_race(offset));
     COMMAND("run_race", run_race());
     COMMAND("map_untouched", (memory = mmap(NULL, size, READ_WRITE, PRIVATE, -1, 0)) == MAP_FAILED ? -1 : 0);
+    COMMAND("without_heap", execute_without_heap(strstr(line, text)));
+    COMMAND("sleep", sleep(offset));
+    COMMAND("ppoll", ppoll(NULL, 0, &(struct timespec){0}, NULL));
+    COMMAND("reclaim", call_kernel(SYS_madvise, memory, size, MADV_DONTNEED));
+    COMMAND("clear", (memset(memory, 0, size), 0));
     COMMAND("preallocate", madvise(memory, size, MADV_POPULATE_WRITE));
     COMMAND("run_child", run_child(text));
     COMMAND("leave_child", leave_child());
     COMMAND("continue_in_child", continue_in_child());
+    COMMAND("check_one_thread", unshare(CLONE_THREAD));
     COMMAND("setsid", setsid());
     COMMAND("verify_in_threads", verify_in_threads());
     COMMAND("add_fork_handlers", add_fork_handlers());

@@ -37,7 +37,15 @@ fn a_guest_whose_second_backend_does_not_fit_ends_with_status_75() -> Result<()>
 
 #[test]
 fn a_refusal_ends_a_vm_only_until_its_memory_has_held_data() -> Result<()> {
-    for (commands, has_started) in [("preallocate", false), ("fill", true), ("fill; munmap 0 32", true)] {
+    for (commands, has_started) in [
+        ("preallocate", false),
+        ("set_size 1; map_shared; clear; mergeable 0 1; sleep 2", false),
+        ("set_size 1; map_shared; clear; mergeable 0 1; fill; reclaim; sleep 2", true),
+        ("fill", true),
+        ("fill; munmap 0 32", true),
+        ("fill; dontneed 0 32", true),
+        ("ppoll", true),
+    ] {
         let mut pool = Pool::start(128 * MIB)?;
         let mut program = Program::spawn(&pool, VM_NAME, &[])?;
         program.execute_all(&format!("{ADD_BACKEND}; {ADD_BACKEND}; {commands}"))?;
@@ -110,4 +118,15 @@ fn a_full_runtime_directory_admits_no_vm() -> Result<()> {
     let log = process.read_log();
     assert!(["capacity: 1", "no VM can join", "run: 75"].iter().all(|text| log.contains(text)), "{log}");
     Ok(())
+}
+
+#[test]
+fn the_largest_admissible_vm_starts_although_its_firmware_does_not_fit() -> Result<()> {
+    let mut pool = Pool::start(128 * MIB)?;
+    let mebibytes = pool.service.get_status()?.admissible_bytes / MIB;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    for size in [mebibytes, 4] {
+        program.execute_all(&format!("set_size {size}; map_untouched; mergeable 0 {size}"))?;
+    }
+    pool.wait_for_mebibytes(VM_NAME, mebibytes, 4).map(drop)
 }
