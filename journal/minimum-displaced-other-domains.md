@@ -14,6 +14,7 @@ A reported minimum counted as far as the client held it, and shares were measure
 
 Shares are measured above the minimum that follows from the VM's size and segments, or that admission has confirmed. A raised minimum is confirmed only within an equal share.
 The first attempt also confirmed a larger one that fitted beside the others' use, and the test failed, because that use is up to 200 ms old.
+An unconfirmed minimum then still took the memory that the host keeps free, and others spilled 1 to 2 MiB; its unused part now takes only headroom.
 A domain's guests stay within `max_overcommit` times its quota.
 
 A VM whose faults wait and that cannot spill had relied on the same mistake. It is now funded explicitly, down to the others' minimums, one VM at a time, if its RSS bears out what it reports.

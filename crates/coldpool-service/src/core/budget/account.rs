@@ -224,11 +224,8 @@ impl Account {
         ];
         // A client without spill space reports its whole size as its minimum, but can run with less.
         let floor_bytes = select(!usage.is_spill_failed, usage.minimum_bytes);
-        // An unconfirmed minimum that is not in use takes only headroom, unless the client cannot spill at all.
-        let urgent_floor_bytes = match floor_bytes == usage.demand_bytes {
-            true => floor_bytes,
-            false => floor_bytes.min(self.get_confirmed_minimum_bytes()),
-        };
+        // An unconfirmed minimum that is not in use takes only headroom.
+        let urgent_floor_bytes = floor_bytes.min(self.get_confirmed_minimum_bytes());
         let floor_sizes = [urgent_floor_bytes, urgent_floor_bytes, floor_bytes, floor_bytes];
         let mut claims = Level::ALL.map(|_| minimum_bytes);
         for (index, bytes) in extra_bytes.into_iter().enumerate() {
