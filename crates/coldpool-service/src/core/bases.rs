@@ -9,6 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use coldpool_operator::{BaseState, BaseStatus};
 use coldpool_protocol::{ClientId, HeldSegment, Refusal, RefusalReason, RoundId, ServiceMessage};
@@ -17,10 +18,12 @@ use coldpool_segment::{BaseId, DomainId, MAX_BASES, PAGE_SIZE, SegmentId};
 use super::budget::Budget;
 use super::registry::Registry;
 use super::store::Store;
-use super::{Action, Attachment, BaseDigest, BaseInfo, ClientKey, Outbox, Output, Record, SegmentKey};
+use super::{Action, Attachment, BaseDigest, BaseInfo, ClientKey, Outbox, Output, Record, SegmentKey, Time};
 
 /// Limit on the copies that clients can make the service keep open.
 pub const MAX_BASE_COPIES: usize = 2 * MAX_BASES;
+/// Any client can suspect a copy, and a verification reads all of it.
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(60);
 /// The domain of every base record. Release 0.1.0 charges a file once per domain, so this makes it once per host.
 const RECORD_DOMAIN: DomainId = DomainId(0);
 /// Release 0.1.0 lists a base record as a VM, which must not have the name of the real one.
@@ -101,6 +104,8 @@ pub struct Bases {
     loading_sizes: BTreeMap<BaseDigest, usize>,
     /// The sizes of closed copies that the kernel has not freed yet.
     pending_deletions: BTreeMap<SegmentKey, usize>,
+    /// When each open copy may be verified again; `None` while that is in progress.
+    verification_times: BTreeMap<SegmentId, Option<Time>>,
 }
 
 impl Bases {
@@ -322,7 +327,30 @@ impl Bases {
         self.copies.values_mut().for_each(|copy| _ = copy.holders.remove(&client));
     }
 
-    pub fn finish_verification(&mut self, id: SegmentId, is_intact: bool) {
+    /// Has the current copies that `client` holds compared with their digests, after a page has failed to decode.
+    pub fn verify_held_copies(&mut self, client: ClientKey, now: Time, outbox: &mut Outbox) {
+        for (id, copy) in &self.copies {
+            let is_due =
+                self.verification_times.get(id).is_none_or(|time| time.is_some_and(|time| time <= now));
+            if is_due
+                && copy.state == CopyState::Open
+                && !copy.is_retired
+                && copy.holders.contains_key(&client)
+            {
+                self.verification_times.insert(*id, None);
+                outbox.push_action(Action::VerifyBase(*id));
+            }
+        }
+    }
+
+    /// A damaged copy is retired, and its base is loaded again.
+    pub fn finish_verification(&mut self, id: SegmentId, is_intact: bool, now: Time) {
+        self.verification_times.entry(id).and_modify(|time| *time = Some(now + VERIFICATION_INTERVAL));
+        for (_, stage) in self.stages.values_mut() {
+            if !is_intact && matches!(stage, Stage::Current(current_id) if *current_id == id) {
+                *stage = Stage::Pending;
+            }
+        }
         let state = if is_intact { CopyState::Open } else { CopyState::Damaged };
         self.copies.entry(id).and_modify(|copy| copy.state = state);
     }
@@ -421,6 +449,7 @@ impl Bases {
                 outbox.push_action(Action::CloseBase { id, key });
             }
             self.copies.remove(&id);
+            self.verification_times.remove(&id);
         }
     }
 

@@ -351,6 +351,8 @@ impl RewriteSource {
 pub enum RewriteError {
     /// The dense copy was larger than its sources.
     NoSizeGain,
+    /// A page of this source, or of its base, is damaged.
+    Damaged(SegmentKey),
     Failed(String),
 }
 

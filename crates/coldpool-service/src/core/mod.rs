@@ -291,7 +291,7 @@ impl Core {
                 context.bases.record_deletion(key);
             }
             Event::BaseLoaded { info, result } => context.bases.finish_loading(info, result),
-            Event::BaseVerified { id, is_intact } => context.bases.finish_verification(id, is_intact),
+            Event::BaseVerified { id, is_intact } => context.bases.finish_verification(id, is_intact, now),
             Event::SegmentCorrupt(segment) => context.store.mark_corrupt(segment, &mut context.budget),
             Event::Rewritten { round, sources, outputs } => {
                 context.bases.unpin_copies(EncodingJob::Round(round));
@@ -544,6 +544,7 @@ impl Core {
                 self.compaction.record_finished_relocation(client, round, context.now)
             }
             ClientMessage::SuspectSegment { segment } => {
+                context.bases.verify_held_copies(client, context.now, &mut context.outbox);
                 context.store.request_verification(client, segment, context.now, &mut context.outbox)
             }
         }

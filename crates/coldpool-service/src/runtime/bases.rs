@@ -71,8 +71,9 @@ impl BaseFiles {
     }
 
     pub fn verify_copy(&mut self, id: SegmentId) {
-        let base = Arc::new(self.offered_copies.remove(&id).expect("only an offered copy is verified"));
-        self.copies.insert(id, Copy { base: base.clone(), mapping: None });
+        let offered = self.offered_copies.remove(&id);
+        self.copies.extend(offered.map(|base| (id, Copy { base: Arc::new(base), mapping: None })));
+        let Some(base) = self.copies.get(&id).map(|copy| copy.base.clone()) else { return };
         let mailbox = self.mailbox.clone();
         self.workers.submit(move |_| {
             let mapping = base.verify_digest().and_then(|()| Ok(base.map()?));

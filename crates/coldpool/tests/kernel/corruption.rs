@@ -2,10 +2,13 @@
 
 use std::fs;
 use std::os::fd::AsRawFd;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use coldpool_client::{ClientOptions, FailureAction};
+use coldpool_operator::{BaseState, HostStatus, OperatorRequest};
+use coldpool_protocol::paths::get_domain_socket_path;
 use coldpool_segment::HEADER_SIZE;
+use coldpool_service::{Config, DomainConfig, ServiceHandle};
 use coldpool_sim::{Command, wait_until};
 
 use crate::support::*;
@@ -28,6 +31,28 @@ fn replace_file(number: i32, change: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
 
 fn corrupt_first_block() -> Result<()> {
     replace_segment(|bytes| bytes[HEADER_SIZE + 100] ^= 1)
+}
+
+/// Damages the first page behind each of the process's descriptors of a base.
+fn corrupt_bases() -> Result<()> {
+    let offset = size_of::<coldpool_segment::BaseHeader>() + 100;
+    let mut bases = list_descriptors(std::process::id())?;
+    bases.retain(|(_, target)| target.contains("coldpool-base"));
+    assert!(!bases.is_empty(), "the process holds no base");
+    bases.into_iter().try_for_each(|(number, _)| replace_file(number, |bytes| bytes[offset] ^= 1))
+}
+
+/// Runs the service in this process, so that its descriptors can be replaced. Returns the path of its socket too.
+fn start_local_service(directory: &Path, bases: Vec<PathBuf>) -> Result<(ServiceHandle, PathBuf)> {
+    let config =
+        Config { bases, ..Config::new(directory, 1024 * MIB, vec![DomainConfig::new(DOMAIN.parse()?)]) };
+    Ok((spawn_service_thread(config)?, get_domain_socket_path(directory, &DOMAIN.parse()?)))
+}
+
+fn wait_for_local_status(service: &ServiceHandle, is_expected: impl Fn(HostStatus) -> bool) -> Result<()> {
+    wait_until(TIMEOUT / 2, "the expected status", || {
+        service.execute(OperatorRequest::GetStatus).map(&is_expected).map_err(anyhow::Error::msg)
+    })
 }
 
 /// Reads every page in the way that a VMM does, where `SIGBUS` has its default action.
@@ -90,15 +115,7 @@ fn damaged_base_page_stops_only_its_reader_and_a_restart_does_not_adopt_that_cop
         vm.get_all_pages().try_for_each(share_page)?;
         vm.evict_all()?;
 
-        let is_base = |number: &i32| {
-            fs::read_link(format!("/proc/self/fd/{number}"))
-                .is_ok_and(|name| name.to_string_lossy().contains("coldpool-base"))
-        };
-        let number = fs::read_dir("/proc/self/fd")?
-            .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
-            .find(is_base);
-        let offset = size_of::<coldpool_segment::BaseHeader>() + 100;
-        replace_file(number.expect("the client holds the base"), |bytes| bytes[offset] ^= 1)?;
+        corrupt_bases()?;
         service.restart()?;
         wait_until(TIMEOUT, "the verification", || {
             Ok(service.read_log().contains("copy of a base is unusable"))
@@ -113,6 +130,52 @@ fn damaged_base_page_stops_only_its_reader_and_a_restart_does_not_adopt_that_cop
         read_all_pages(&vm)
     });
     assert_first_page_is_reported(&outcome, libc::SIGBUS, "is missing or damaged");
+}
+
+#[test]
+fn running_service_replaces_a_damaged_base() {
+    run_isolated(|| {
+        let directory = tempfile::tempdir_in("/dev/shm")?;
+        let base_path = directory.path().join("base");
+        coldpool_sim::build_base(&create_launcher(), 0, 0..PAGE_COUNT, &base_path)?;
+        let (service, socket_path) = start_local_service(directory.path(), vec![base_path])?;
+        let wait_for_states = |states: &[BaseState]| {
+            wait_for_local_status(&service, |status| status.bases.iter().map(|base| &base.state).eq(states))
+        };
+        wait_for_states(&[BaseState::Loaded])?;
+        let vm = LocalVm::connect(&socket_path, PAGE_COUNT)?;
+        vm.guest.write_page(0, coldpool_sim::PageClass::Shared)?;
+        vm.evict_all()?;
+        // A paused holder keeps the damaged copy in the status.
+        let mut other_vm = spawn_evicted_vm(&socket_path, 2, PAGE_COUNT)?;
+        other_vm.execute::<()>(&Command::Rewrite { pages: 1..2, class: coldpool_sim::PageClass::Shared })?;
+        other_vm.evict_all(TIMEOUT)?;
+        other_vm.pause()?;
+        corrupt_bases()?;
+        assert!(vm.write_first_page_to_pipe().is_err());
+        wait_for_states(&[BaseState::Loaded, BaseState::Retired])?;
+        Ok(vm.client.discard_region(vm.get_region())?)
+    });
+}
+
+#[test]
+fn segment_that_compaction_finds_corrupt_is_left_out_of_later_rounds() {
+    run_isolated(|| {
+        let directory = tempfile::tempdir_in("/dev/shm")?;
+        let (service, socket_path) = start_local_service(directory.path(), Vec::new())?;
+        let mut first_vm = spawn_evicted_vm(&socket_path, 1, PAGE_COUNT)?;
+        corrupt_first_block()?;
+        let mut second_vm = spawn_evicted_vm(&socket_path, 2, 16 * PAGE_COUNT)?;
+        service.execute(OperatorRequest::Compact).map_err(anyhow::Error::msg)?;
+        wait_for_local_status(&service, |status| status.compaction.requested_bytes == 0)?;
+        let status = service.execute(OperatorRequest::GetStatus).map_err(anyhow::Error::msg)?;
+        assert!(
+            (1..=PAGE_COUNT * PAGE_SIZE).contains(&status.compaction.skipped_bytes),
+            "{:?}",
+            status.compaction
+        );
+        first_vm.verify_all().and(second_vm.verify_all()).map(drop)
+    });
 }
 
 #[test]

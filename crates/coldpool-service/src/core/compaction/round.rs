@@ -426,7 +426,8 @@ impl Round {
                 }
                 _ if !source.is_chosen => Outcome::Kept,
                 Err(RewriteError::NoSizeGain) => Outcome::NoSizeGain,
-                Err(RewriteError::Failed(_)) => Outcome::Failed,
+                Err(RewriteError::Damaged(key)) if *key != source.key => Outcome::Postponed,
+                Err(RewriteError::Damaged(_) | RewriteError::Failed(_)) => Outcome::Failed,
                 Ok(_) => {
                     let is_replaced = self.growth.is_none()
                         || (source.bitmaps.keys().flat_map(|holder| source.iterate_references(*holder, 0)))
@@ -439,6 +440,15 @@ impl Round {
             self.return_source(source.key, outcome, source.dead_bytes, context);
         }
         let scope = self.plan.scope;
+        if let Err(RewriteError::Damaged(key)) = outputs {
+            context
+                .log(scope.domain, "compaction has found a corrupt segment, which is no longer handed out");
+            context.store.mark_corrupt(key, &mut context.budget);
+            let holder = context.store.get_segment(key).and_then(|segment| segment.holders.first());
+            holder.into_iter().for_each(|holder| {
+                context.bases.verify_held_copies(*holder, context.now, &mut context.outbox)
+            });
+        }
         if let Err(RewriteError::Failed(error)) = &outputs {
             context.log(scope.domain, format_args!("a compaction round has ended early: {error}"));
         }

@@ -4,8 +4,8 @@
 mod layout;
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::{
@@ -38,6 +38,7 @@ struct Job {
     bases: RewriteBases,
     is_cancelled: Arc<AtomicBool>,
     outputs: Mutex<Outputs>,
+    damaged_source_index: OnceLock<u32>,
 }
 
 #[derive(Default)]
@@ -65,7 +66,14 @@ pub fn run_rewrite(
     is_cancelled: Arc<AtomicBool>,
 ) -> (Vec<RewriteSource>, Result<Vec<SegmentFile>, RewriteError>) {
     let sources = std::mem::take(&mut rewrite.sources);
-    let job = Arc::new(Job { rewrite, files, bases, is_cancelled, outputs: Mutex::default() });
+    let job = Arc::new(Job {
+        rewrite,
+        files,
+        bases,
+        is_cancelled,
+        outputs: Mutex::default(),
+        damaged_source_index: OnceLock::new(),
+    });
     let shared = job.clone();
     let assess =
         move |(index, source), _: &mut [Page]| Ok(assess_source(source, index, &shared.files[index]));
@@ -108,7 +116,10 @@ pub fn run_rewrite(
         {
             Err(RewriteError::NoSizeGain)
         }
-        result => result.map_err(|error| RewriteError::Failed(error.to_string())),
+        result => result.map_err(|error| match job.damaged_source_index.get() {
+            Some(index) => RewriteError::Damaged(sources[*index as usize].key),
+            None => RewriteError::Failed(error.to_string()),
+        }),
     };
     (sources, outputs)
 }
@@ -252,7 +263,11 @@ impl Job {
         let mut yielder = Yielder::default();
         for index in order {
             let SourcePage { source_index, page } = locations[index];
-            visit(index, self.get_source(source_index).read_page(reader, page).map_err(io::Error::other)?);
+            let page = self
+                .get_source(source_index)
+                .read_page(reader, page)
+                .inspect_err(|_| _ = self.damaged_source_index.set(source_index));
+            visit(index, page.map_err(io::Error::other)?);
             yielder.yield_if_due();
         }
         Ok(())
