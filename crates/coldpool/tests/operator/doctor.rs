@@ -79,8 +79,12 @@ fn a_host_over_its_budget_fails_with_its_remedy() -> Result<()> {
     let mut vm = spawn_vm("vm", 64 * MIB)?;
     vm.fill()?;
     vm.attach(service.get_socket_path("default"))?;
-    service.reload_config("budget = '24M'")?;
-    service.wait_for_status(TIMEOUT, |status| status.usage.used_bytes > status.budget_bytes)?;
+    // A reload refuses a budget that the VMs cannot reach.
+    service.spec = coldpool_sim::ServiceSpec::from_config("budget = '24M'");
+    service.restart()?;
+    service.wait_for_status(TIMEOUT, |status| {
+        status.usage.used_bytes > status.budget_bytes && !status.is_recovering
+    })?;
     assert_failed_check(&run_against(&service, &["doctor"]), "service", "raise the budget");
     Ok(())
 }
