@@ -49,16 +49,6 @@ int coldpool_connect(const char *socket_path, const char *vm_name, struct coldpo
 int coldpool_declare_nested_virtualization(struct coldpool_client *client);
 
 /**
- * Declares that the VM has a vhost device. Call it before the device runs.
- *
- * Otherwise the device of a VM that is killed can send zeros in place of evicted pages.
- *
- * # Safety
- * `client` is open.
- */
-int coldpool_declare_vhost(struct coldpool_client *client);
-
-/**
  * Manages a page-aligned private anonymous mapping, populated or not.
  *
  * -ENOMEM: the host budget cannot admit the region. -ENOTCONN: the service is down.

@@ -10,23 +10,24 @@ An independent model tester of the clients found that vhost-net sent frames with
 The vhost worker finishes its batch after `SIGKILL`. The kernel could release the userfaultfd before the vhost file, whose
 release waits for the worker, and missing pages then read as zeros.
 
-## Fix
+## Attempts
 
-For a VM with a vhost device, the client also holds its userfaultfd in an unread message of a socket. The release of such a
-file is queued only when the socket is released, and so comes after all files of the descriptor table. `run` does that at
-`VHOST_SET_OWNER`; the APIs have `declare_vhost`.
+The bug is open. The attempts made the kernel release the userfaultfd after the vhost file, and ran on an emulated Linux 6.12.124.
 
-These were rejected by reasoning, not tried. A reference that lasts as long as the address space, such as an AIO poll, would
-block KVM's asynchronous fault for good, which itself keeps the address space. A low descriptor number loses the race with
-the keeper thread. QEMU's sandbox forbids a helper process.
+| Attempt | Result |
+|---|---|
+| Hold the userfaultfd in an unread message of a socket | Zeros after 2 of 30 kills. A trace showed the keeper thread dropping the last reference early. Another run hung at its ninth kill. |
+| Hold that socket in a second one, so that the reference outlasts the whole descriptor table | The first kill left a process that could not exit. |
 
-## Cost
+The worker also runs queued work after it has taken its `SIGKILL`. It then spins in `handle_userfault` for as long as the userfaultfd exists,
+while the last thread waits for it in `vhost_net_stop`. A process that keeps a core and its memory until the host restarts is worse than the
+last frames of a killed VM, so the change was undone. By the same reasoning, that hang is possible without the change if the vhost
+descriptor has a higher number than the userfaultfd, as after a hotplug.
 
-One descriptor in flight per such VM. The kernel limits those of each uid to `RLIMIT_NOFILE`, which is why other VMs do
-without. A VMM that opts for vhost workers that are kernel threads, which get no `SIGKILL`, could hang in its exit; that was
-not tested.
+A fix needs another process that holds the userfaultfd and poisons the pages. QEMU's sandbox forbids a helper process, and the service must
+not be able to write guest memory.
 
 ## Tests
 
-`a_vhost_device_puts_the_userfaultfd_in_flight` in `tests/run/kernel_accesses.rs` checks the means only, since the tests have
-no vhost device.
+The tests have no vhost device. `known_issue_a_remote_read_that_outlasts_the_vm_returns_zeros` in `tests/run/kernel_accesses.rs` shows the
+same cause with another reader.

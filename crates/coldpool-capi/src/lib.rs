@@ -115,18 +115,6 @@ pub unsafe extern "C" fn coldpool_declare_nested_virtualization(client: *mut col
     })
 }
 
-/// Declares that the VM has a vhost device. Call it before the device runs.
-///
-/// Otherwise the device of a VM that is killed can send zeros in place of evicted pages.
-///
-/// # Safety
-/// `client` is open.
-#[unsafe(no_mangle)]
-pub unsafe extern "C" fn coldpool_declare_vhost(client: *mut coldpool_client) -> c_int {
-    // SAFETY: the caller's guarantee.
-    unsafe { call_on_range(client, ptr::null_mut(), 0, |client, _| client.declare_vhost().map(|()| 0)) }
-}
-
 /// Manages a page-aligned private anonymous mapping, populated or not.
 ///
 /// -ENOMEM: the host budget cannot admit the region. -ENOTCONN: the service is down.

@@ -15,7 +15,6 @@ use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::memory_map::MemoryMapFile;
 use coldpool_linux::private_descriptors::reserve_standard_streams;
 use coldpool_linux::signals::block_signals;
-use coldpool_linux::socket::{PacketSocket, hold_in_flight};
 use coldpool_linux::sync::Mutex;
 use coldpool_linux::thread::{DescriptorKeeper, ObservedThread};
 use coldpool_linux::userfaultfd::FaultScope;
@@ -104,8 +103,6 @@ pub struct Client {
     decline: Mutex<Option<Decline>>,
     supervisor: Option<JoinHandle<()>>,
     keeper: Option<DescriptorKeeper>,
-    /// See [`Self::declare_vhost`].
-    in_flight_keeper: Mutex<Option<PacketSocket>>,
     pid: u32,
 }
 
@@ -154,7 +151,6 @@ impl Client {
             preserves_holes: options.preserves_holes,
             supervisor: None,
             keeper: Some(keeper),
-            in_flight_keeper: Mutex::new(None),
             pid: std::process::id(),
         };
         // After an error, the sender must be dropped before `client`, which waits for the supervisor.
@@ -177,21 +173,6 @@ impl Client {
         observe_thread(ObservedThread::spawn("coldpool-ctl", run_control_thread).context("start a thread")?);
         result_receiver.recv().map_err(|_| Error::NotConnected)?.context("open /proc/thread-self/fd")?;
         Ok(client)
-    }
-
-    /// Declares that the VM has a vhost device. Call it before the device runs.
-    ///
-    /// If the VM is killed, the kernel then closes the userfaultfd only after it has stopped the device, which would
-    /// otherwise read evicted pages as zeros and send those.
-    pub fn declare_vhost(&self) -> Result<(), Error> {
-        self.check_process()?;
-        let mut keeper = self.in_flight_keeper.lock();
-        if keeper.is_none() {
-            *keeper = Some(
-                hold_in_flight(self.shared.handles.guest_faults.as_fd()).context("hold the userfaultfd")?,
-            );
-        }
-        Ok(())
     }
 
     /// Declares that the VM's vCPUs are offered VMX or SVM. Call it before one of them runs.

@@ -177,16 +177,3 @@ pub fn connect_stream(path: &Path) -> io::Result<UnixStream> {
     stream.set_nonblocking(false)?;
     Ok(stream)
 }
-
-/// Returns a socket that holds `file` in unread messages. A process that exits then drops that reference after it
-/// has released all files of its descriptor table, because the release of the inner socket is queued behind those.
-pub fn hold_in_flight(file: BorrowedFd<'_>) -> io::Result<PacketSocket> {
-    send_to_new_socket(send_to_new_socket(file)?.as_fd())
-}
-
-fn send_to_new_socket(file: BorrowedFd<'_>) -> io::Result<PacketSocket> {
-    let (sender, receiver) = net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SOCKET_FLAGS, None)?;
-    let receiver = PacketSocket(receiver).into_private();
-    PacketSocket(sender).send_packet(&[0], &[file.try_clone_to_owned()?])?;
-    Ok(receiver)
-}

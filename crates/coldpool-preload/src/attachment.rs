@@ -62,7 +62,6 @@ pub struct Attachment {
     inheritance: Option<Inheritance>,
     /// The process is a forked child that has left its parent's session.
     pub is_daemon: bool,
-    has_vhost_device: bool,
     /// QEMU advises its RAM twice and then each ROM, and every refusal names other sizes.
     has_printed_reason: bool,
 }
@@ -77,7 +76,6 @@ impl Attachment {
             changing_ranges: Vec::new(),
             inheritance: None,
             is_daemon: false,
-            has_vhost_device: false,
             has_printed_reason: false,
         }
     }
@@ -219,14 +217,6 @@ impl Attachment {
         Ok(())
     }
 
-    pub fn declare_vhost(&mut self) -> Result<(), Errno> {
-        self.has_vhost_device = true;
-        self.get_client().map_or(Ok(()), Client::declare_vhost).map_err(|error| {
-            print_warning(format_args!("refused a vhost device: {error}"));
-            Errno::from_raw_os_error(error.get_errno())
-        })
-    }
-
     /// Ends the registrations that overlap `addresses`, and splits the ranges that cross one of its ends.
     fn isolate_range(&mut self, addresses: &Range<usize>, shortage: Shortage) -> Result<(), Errno> {
         if addresses.is_empty() {
@@ -288,7 +278,7 @@ impl Attachment {
             let connection = match self
                 .connection
                 .clone()
-                .map_or_else(|| Connection::open(self.inheritance, self.has_vhost_device).map(Arc::new), Ok)
+                .map_or_else(|| Connection::open(self.inheritance).map(Arc::new), Ok)
             {
                 Ok(connection) => self.connection.insert(connection).clone(),
                 Err(error) => {

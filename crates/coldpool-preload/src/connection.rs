@@ -45,10 +45,7 @@ pub struct Connection {
 
 impl Connection {
     /// Does not wait for the service.
-    pub fn open(
-        parent: Option<Inheritance>,
-        has_vhost_device: bool,
-    ) -> Result<Self, Box<dyn std::error::Error>> {
+    pub fn open(parent: Option<Inheritance>) -> Result<Self, Box<dyn std::error::Error>> {
         let _standard_streams = reserve_standard_streams();
         let launch_options = get_launch_options().ok_or("the program was not started by coldpool run")?;
         let mut options =
@@ -69,9 +66,6 @@ impl Connection {
         };
         if parent.is_none() {
             client.set_idle_threshold(Some(idle_threshold))?;
-        }
-        if has_vhost_device {
-            client.declare_vhost()?;
         }
         let memory_map = Mutex::new(MemoryMapFile::open()?);
         Ok(Self { client, memory_map, denial_reason, has_awaited_service: AtomicBool::new(false) })

@@ -18,7 +18,7 @@ use rustix::ioctl::{Opcode, opcode};
 
 use super::{add_restriction, change_mappings, get_pages, return_integer};
 use crate::ALL_ADDRESSES;
-use crate::attachment::{Attachment, Shortage};
+use crate::attachment::Shortage;
 use crate::process_state::update_attachment;
 use crate::range_filter::ADVISED_FILTER;
 use crate::restriction::{DescriptorIdentity, Restriction};
@@ -85,7 +85,6 @@ pub(super) unsafe extern "C" fn ioctl(descriptor: c_int, request: c_ulong, argum
         IOMMU_IOAS_ALLOC => pin_memory("iommufd", Shortage::Fail),
         IOMMU_IOAS_MAP => pin_memory("iommufd", Shortage::Overdraw),
         VHOST_SET_OWNER if is_vdpa_device(descriptor) => pin_memory("vDPA", Shortage::Fail),
-        VHOST_SET_OWNER => update_attachment(Attachment::declare_vhost).and_then(|()| call()),
         // The client recognizes this device only by the usual name of its node.
         VHOST_SCSI_SET_ENDPOINT => pin_memory("vhost-scsi", Shortage::Overdraw),
         VDUSE_IOTLB_REG_UMEM => pin_memory("VDUSE", Shortage::Fail),

@@ -7,8 +7,7 @@ use coldpool_sim::wait_until;
 use coldpool_testbed::expect_failure;
 use procfs::process::Process;
 
-use crate::pinning::VHOST_SET_OWNER;
-use crate::pool::{MIB, Pool, TIMEOUT};
+use crate::pool::{MIB, TIMEOUT};
 use crate::program::{ADVISE, Program, VM_NAME};
 
 #[test]
@@ -75,19 +74,4 @@ fn known_issue_a_remote_read_that_outlasts_the_vm_returns_zeros() -> Result<()> 
         Ok(())
     };
     expect_failure("with zeros", check_word(reader.join().unwrap()))
-}
-
-/// The device is `/dev/null`, so this checks the means by which the userfaultfd outlasts a real one.
-#[test]
-fn a_vhost_device_puts_the_userfaultfd_in_flight() -> Result<()> {
-    let pool = Pool::start(256 * MIB)?;
-    for (earlier_commands, later_commands) in [(ADVISE, "fill"), ("map_private", "mergeable 0 16")] {
-        let mut program = Program::spawn(&pool, VM_NAME, &[])?;
-        program.execute_all(&format!("{earlier_commands}; open_device"))?;
-        let pid = program.process.get_pid().cast_signed();
-        assert_eq!(program.execute(&format!("control_device {VHOST_SET_OWNER}"))?, libc::ENOTTY);
-        program.execute_all(later_commands)?;
-        wait_until(TIMEOUT, "a descriptor in flight", || has_descriptor_with(pid, "scm_fds: 1"))?;
-    }
-    Ok(())
 }

@@ -9,7 +9,7 @@ const VFIO_SET_IOMMU: u32 = 0x3b66;
 const VFIO_IOMMU_MAP_DMA: u32 = 0x3b71;
 const IOMMU_IOAS_ALLOC: u32 = 0x3b81;
 const IOMMU_IOAS_MAP: u32 = 0x3b85;
-pub const VHOST_SET_OWNER: u32 = 0xaf01;
+const VHOST_SET_OWNER: u32 = 0xaf01;
 const VHOST_SCSI_SET_ENDPOINT: u32 = 0x40e8_af40;
 
 #[test]
