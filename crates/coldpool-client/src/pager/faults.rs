@@ -372,8 +372,10 @@ impl Pager {
         }
         let chunk = region.get_chunk_range(address);
         let addresses = region.get_chunk_mut(address).probe.record_touch(&chunk, address, Instant::now());
-        // The page has proved hot. Its neighbours only return with it.
-        self.apply(address, Transition::Forget);
+        // The page has proved hot, unless a read-only pass reads it a second time. Its neighbours only return with it.
+        if !self.is_in_pass(event_time) {
+            self.apply(address, Transition::Forget);
+        }
         let result = self.unstage_range(&addresses);
         self.get_region_mut(address).get_chunk_mut(address).probe.record_handling(event_time.elapsed());
         Ok(result?)

@@ -106,7 +106,7 @@ fn vm_at_its_allowance_drops_clean_pages_before_it_spills() {
     run_isolated(|| {
         let (mut service, vm, _) = MockService::start_with_spill_file(PAGE_COUNT)?;
         for start in (0..PAGE_COUNT).step_by(256) {
-            evict_with(&vm, start..start + 256, || service.serve_pages(256))?;
+            service.evict_pages(&vm, start..start + 256)?;
         }
         service.reclaim_allowance(1024 * MIB, true)?;
         drop(service);
@@ -154,6 +154,27 @@ fn read_only_pass_brings_back_at_most_a_tenth_and_needs_no_service() {
             report_progress();
         }
         Ok(())
+    });
+}
+
+/// QEMU reads a page to test it for zeros, and again when it flushes its output.
+#[test]
+fn page_that_a_pass_reads_again_during_its_comparison_keeps_its_copy() {
+    run_isolated(|| {
+        let vm = LocalVm::start_evicted(128 * MIB / PAGE_SIZE)?;
+        // A pass counts as running for one threshold.
+        vm.client.set_idle_threshold(Some(100 * TIMEOUT))?;
+        wait_until(TIMEOUT, "a pass that evicts", || Ok(measure_pass(&vm)? < 96 * MIB))?;
+        let expected_count = vm.client.get_statistics().probe_fault_count + 4;
+        let evict_pages =
+            || Ok(vm.client.evict_range(vm.get_region(), Duration::from_millis(200)).map(drop)?);
+        run_with_background_loops(&[&evict_pages, &|| read_scattered_pages(&vm, 512)], || {
+            wait_until(TIMEOUT, "reads of staged pages", || {
+                Ok(vm.client.get_statistics().probe_fault_count >= expected_count)
+            })
+        })?;
+        vm.evict_all()?;
+        vm.verify_all()
     });
 }
 

@@ -26,7 +26,7 @@ fn assert_delivery_is_refused(answer: impl Fn(&mut MockService, Vec<Page>) -> Re
         assert_eq!(count_populated_pages(vm.get_region())?, PAGE_COUNT);
         assert_eq!(list_segments(std::process::id())?, []);
         vm.verify_all()?;
-        assert_eq!(evict_with(&vm, 0..PAGE_COUNT, || service.serve_request().map(drop))?, PAGE_COUNT);
+        assert_eq!(service.evict_pages(&vm, 0..PAGE_COUNT)?, PAGE_COUNT);
         vm.verify_all()
     });
     outcome.assert_success();
@@ -168,6 +168,22 @@ fn late_answer_never_commits_a_page_that_was_registered_again_and_changed() {
 }
 
 #[test]
+fn pages_are_requested_again_after_an_answer_that_timed_out() {
+    run_isolated(|| {
+        let (mut service, vm) = MockService::start(PAGE_COUNT)?;
+        let evicted_count = service.evict_pages_after(&vm, 0..PAGE_COUNT, |service| {
+            let pages = service.receive_request()?;
+            coldpool_sim::wait_until(TIMEOUT, "the return of the staged pages", || {
+                Ok(count_populated_pages(vm.get_region())? == PAGE_COUNT)
+            })?;
+            service.publish_pages(&pages).map(drop)
+        })?;
+        assert_eq!(evicted_count, PAGE_COUNT);
+        vm.verify_all()
+    });
+}
+
+#[test]
 fn refusal_and_disconnection_return_the_staged_pages() {
     run_isolated(|| {
         let (mut service, vm) = MockService::start(PAGE_COUNT)?;
@@ -219,8 +235,7 @@ fn wrong_relocations_leave_the_references_in_the_old_segment() {
     run_isolated(|| {
         let (mut service, vm) = MockService::start(PAGE_COUNT)?;
         let pages: Vec<Page> = read_memory(vm.get_region()).as_chunks().0.to_vec();
-        let mut source = SegmentId(0);
-        evict_with(&vm, 0..PAGE_COUNT, || service.serve_request().map(|id| source = id))?;
+        let source = service.evict_into_segment(&vm, 0..PAGE_COUNT)?;
         let references = || create_references(0..PAGE_COUNT);
         let wrong_pages: Vec<Page> = pages.iter().map(|page| page.map(|byte| byte ^ 1)).collect();
         let mut assert_ignored = |target, references| {
@@ -249,8 +264,7 @@ fn restore_brings_back_pages_that_are_relocated_during_their_load() {
     run_isolated(|| {
         let (mut service, vm) = MockService::start(PAGE_COUNT)?;
         let pages: Vec<Page> = read_memory(vm.get_region()).as_chunks().0.to_vec();
-        let mut source = SegmentId(0);
-        evict_with(&vm, 0..PAGE_COUNT, || service.serve_request().map(|id| source = id))?;
+        let source = service.evict_into_segment(&vm, 0..PAGE_COUNT)?;
         let gate: &ReadGate = Box::leak(Box::new(ReadGate::new(list_segments(std::process::id())?[0].0)?));
         thread::scope(|scope| {
             let restore = scope.spawn(|| vm.client.restore_range(vm.get_region()));
@@ -278,7 +292,7 @@ fn reclaim_of_a_freed_page_in_the_staging_area_does_not_stop_the_vm() {
     const TAIL: Range<usize> = LARGE_PAGE_COUNT - 64..LARGE_PAGE_COUNT;
     run_isolated(|| {
         let (mut service, vm) = MockService::start(LARGE_PAGE_COUNT)?;
-        evict_with(&vm, TAIL, || service.serve_request().map(drop))?;
+        service.evict_pages(&vm, TAIL)?;
         thread::scope(|scope| {
             scope.spawn(|| advise_memory(vm.get_region(), Advice::LinuxFree).unwrap());
             vm.wait_for_discard_event();
@@ -300,17 +314,15 @@ fn reclaim_of_a_freed_page_in_the_staging_area_does_not_stop_the_vm() {
 fn answer_that_crosses_the_release_of_its_segment_is_not_counted_as_rejected() {
     run_isolated(|| {
         let (mut service, vm) = MockService::start(PAGE_COUNT)?;
-        let mut segments = Vec::new();
-        evict_with(&vm, 0..PAGE_COUNT, || service.serve_request().map(|id| segments.push(id)))?;
+        let segments = vec![service.evict_into_segment(&vm, 0..PAGE_COUNT)?];
         vm.client.restore_range(vm.get_region())?;
         service
             .peer
             .receive_until(|message, _| matches!(message, ClientMessage::Release { .. }).then_some(()))?;
-        let evicted_count = evict_with(&vm, 0..PAGE_COUNT, || {
+        let evicted_count = service.evict_pages_after(&vm, 0..PAGE_COUNT, |service| {
             service.receive_request()?;
             let references = create_references(0..PAGE_COUNT);
-            service.peer.send_message(&ServiceMessage::Published { segments, references })?;
-            service.serve_request().map(drop)
+            service.peer.send_message(&ServiceMessage::Published { segments, references })
         })?;
         assert_eq!((evicted_count, vm.client.get_statistics().rejected_delivery_count), (PAGE_COUNT, 0));
         vm.verify_all()

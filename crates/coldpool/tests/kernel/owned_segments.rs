@@ -81,10 +81,9 @@ fn segment_above_the_limit_is_refused() {
 fn service_without_isolation_gets_no_page_and_no_segment() {
     run_isolated(|| {
         let (mut service, vm, _) = start_isolated_vm()?;
-        let mut id = None;
-        evict_with(&vm, 0..64, || service.serve_request().map(|segment| id = Some(segment)))?;
+        let id = service.evict_into_segment(&vm, 0..64)?;
         let mut service = service.reconnect_without_capabilities()?;
-        service.peer.send_message(&ServiceMessage::FetchSegments { segments: Vec::from_iter(id) })?;
+        service.peer.send_message(&ServiceMessage::FetchSegments { segments: vec![id] })?;
         let descriptors = service.peer.receive_until(|message, descriptors| {
             matches!(message, ClientMessage::Segments).then_some(descriptors)
         })?;
@@ -121,7 +120,7 @@ fn incompressible_pages_are_all_evicted_even_after_smaller_segments() {
         let (mut service, vm, _) = start_isolated_vm()?;
         vm.get_all_pages().try_for_each(|index| vm.guest.write_page(index, PageClass::Random).map(drop))?;
         for start in (0..PAGE_COUNT / 2).step_by(256) {
-            evict_with(&vm, start..start + 256, || service.serve_pages(256))?;
+            service.evict_pages(&vm, start..start + 256)?;
         }
         evict_with(&vm, vm.get_all_pages(), || service.serve_pages(PAGE_COUNT / 2))?;
         assert_eq!(vm.client.get_statistics().evicted_bytes, VM_BYTES);

@@ -16,7 +16,7 @@ fn start_vm_with_hanging_disk() -> Result<(MockService, LocalVm, Vec<usize>, Rea
     let (mut service, vm, spill_file) = MockService::start_with_spill_file(PAGE_COUNT)?;
     let inode_number = spill_file.metadata()?.ino();
     drop(spill_file);
-    evict_with(&vm, 0..64, || service.serve_pages(64))?;
+    service.evict_pages(&vm, 0..64)?;
     service.reclaim_allowance(1024 * MIB, true)?;
     let is_spill_file = |number: &i32| {
         fs::metadata(format!("/proc/self/fd/{number}"))

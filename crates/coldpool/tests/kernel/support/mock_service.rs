@@ -1,7 +1,7 @@
 //! A service whose every delivery the test chooses.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{PipeReader, Write};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::thread::{self, JoinHandle};
@@ -14,11 +14,13 @@ use coldpool_protocol::{
     VmCommand,
 };
 use coldpool_segment::{CompressionProfile, DomainId, EncodingSet, PAGE_SIZE, Page, PageIndex, SegmentId};
-use rustix::event::PollFlags;
+use rustix::event::{PollFd, PollFlags, poll};
 use tempfile::TempDir;
 
 use super::segment::{DOMAIN_ID, assemble_segment, encode_blocks};
-use super::{LocalVm, MIB, Peer, create_filled_guest, create_options, create_vm_spec, wait_for_socket};
+use super::{
+    LocalVm, MIB, Peer, create_filled_guest, create_options, create_vm_spec, list_segments, wait_for_socket,
+};
 
 /// A valid segment until a test changes a field.
 pub struct SegmentDraft {
@@ -60,6 +62,21 @@ pub struct Publication {
     pub pages: Vec<Page>,
     pub segment_reservation_bytes: usize,
     pub may_deduplicate: bool,
+}
+
+impl Publication {
+    /// Returns `None` for any message but `Publish`.
+    fn from_message(message: ClientMessage, mut descriptors: Vec<std::os::fd::OwnedFd>) -> Option<Self> {
+        let ClientMessage::Publish { fingerprints, segment_reservation_bytes, may_deduplicate } = message
+        else {
+            return None;
+        };
+        let request = File::from(descriptors.remove(0));
+        assert!(request.write_all_at(&[1], 0).is_err(), "the service can write to the request");
+        let mut pages = vec![[0; PAGE_SIZE]; fingerprints.len()];
+        request.read_exact_at(pages.as_flattened_mut(), 0).expect("the request has a page per fingerprint");
+        Some(Self { pages, segment_reservation_bytes, may_deduplicate })
+    }
 }
 
 /// Evicts `pages` while `answer` plays the service. Returns the number of pages that left RAM.
@@ -208,7 +225,58 @@ impl MockService {
         self.publish_pages(&pages)
     }
 
-    /// Answers requests until they have had `page_count` pages. A huge page that is busy follows in a later one.
+    /// Evicts `pages`, and returns the number that left RAM.
+    pub fn evict_pages(&mut self, vm: &LocalVm, pages: Range<usize>) -> Result<usize> {
+        self.evict_pages_after(vm, pages, |_| Ok(()))
+    }
+
+    /// Like [`Self::evict_pages`], but `answer_first` handles the first requests. Any number can follow, because
+    /// a busy huge page and a late answer each cause another.
+    pub fn evict_pages_after(
+        &mut self,
+        vm: &LocalVm,
+        pages: Range<usize>,
+        answer_first: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<usize> {
+        let (completion, completion_writer) = std::io::pipe()?;
+        thread::scope(|scope| {
+            let eviction = scope.spawn(|| (vm.evict_pages(pages), { completion_writer }).0);
+            answer_first(self).and_then(|()| self.serve_until_closed(&completion)).unwrap();
+            eviction.join().unwrap()
+        })
+    }
+
+    fn serve_until_closed(&mut self, pipe: &PipeReader) -> Result<()> {
+        loop {
+            let mut entries =
+                [PollFd::new(pipe, PollFlags::IN), PollFd::new(self.peer.get_socket(), PollFlags::IN)];
+            poll(&mut entries, None)?;
+            if !entries[0].revents().is_empty() {
+                return Ok(());
+            }
+            match self.peer.receive_until(|message, descriptors| Some((message, descriptors)))? {
+                (ClientMessage::RequestCredit { page_count }, _) => self
+                    .peer
+                    .send_message(&ServiceMessage::Credit { page_count, needs_segment_reservation: false })?,
+                (message, descriptors) => {
+                    if let Some(publication) = Publication::from_message(message, descriptors) {
+                        self.publish_pages(&publication.pages)?;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Evicts `pages` of a VM without segments, and returns the one segment that then holds them.
+    pub fn evict_into_segment(&mut self, vm: &LocalVm, pages: Range<usize>) -> Result<SegmentId> {
+        self.evict_pages(vm, pages)?;
+        match list_segments(std::process::id())?[..] {
+            [(_, inode)] => Ok(SegmentId(inode)),
+            ref segments => anyhow::bail!("expected one segment, found {segments:?}"),
+        }
+    }
+
+    /// Answers requests until they have had exactly `page_count` pages.
     pub fn serve_pages(&mut self, mut page_count: usize) -> Result<()> {
         while page_count > 0 {
             let pages = self.receive_request()?;
@@ -244,22 +312,7 @@ impl MockService {
 
     /// Waits for the client to spend a credit.
     pub fn receive_publication(&mut self) -> Result<Publication> {
-        let (request, page_count, segment_reservation_bytes, may_deduplicate) =
-            self.peer.receive_until(|message, mut descriptors| match message {
-                ClientMessage::Publish { fingerprints, segment_reservation_bytes, may_deduplicate } => {
-                    Some((
-                        File::from(descriptors.remove(0)),
-                        fingerprints.len(),
-                        segment_reservation_bytes,
-                        may_deduplicate,
-                    ))
-                }
-                _ => None,
-            })?;
-        assert!(request.write_all_at(&[1], 0).is_err(), "the service can write to the request");
-        let mut bytes = vec![0; page_count * PAGE_SIZE];
-        request.read_exact_at(&mut bytes, 0)?;
-        Ok(Publication { pages: bytes.as_chunks().0.to_vec(), segment_reservation_bytes, may_deduplicate })
+        self.peer.receive_until(Publication::from_message)
     }
 
     pub fn send_segment(&mut self, draft: SegmentDraft) -> Result<SegmentId> {
