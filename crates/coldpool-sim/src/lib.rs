@@ -4,6 +4,7 @@ mod cgroup;
 pub mod faults;
 pub mod idle;
 pub mod longrun;
+pub mod loop_disk;
 pub mod plot;
 
 pub use coldpool_testbed::*;

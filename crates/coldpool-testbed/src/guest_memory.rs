@@ -2,7 +2,9 @@
 
 #![allow(unsafe_code)]
 
+use std::fs::File;
 use std::ops::Range;
+use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{array, io, ptr};
 
@@ -76,6 +78,25 @@ impl GuestMemory {
         Ok(())
     }
 
+    /// `system_call` is `pread64` or `pwrite64`.
+    pub fn transfer_pages(
+        &self,
+        system_call: libc::c_long,
+        file: &File,
+        pages: Range<usize>,
+        offset: usize,
+    ) -> io::Result<()> {
+        assert!([libc::SYS_pread64, libc::SYS_pwrite64].contains(&system_call));
+        let addresses = self.get_addresses(pages);
+        // SAFETY: both calls access only the range, whose atomic words the kernel may change at any time.
+        let result =
+            unsafe { libc::syscall(system_call, file.as_raw_fd(), addresses.start, addresses.len(), offset) };
+        match usize::try_from(result).map_err(|_| io::Error::last_os_error())? {
+            length if length == addresses.len() => Ok(()),
+            length => Err(io::Error::other(format!("transferred {length} of {} bytes", addresses.len()))),
+        }
+    }
+
     /// Writes `page` and reads what it replaces. The first access is a write, and so is its fault.
     pub fn replace_page(&self, page_index: usize, page: &Page, previous_page: &mut Page) {
         let first_word = u64::from_ne_bytes(array::from_fn(|offset| page[offset]));
@@ -107,8 +128,12 @@ impl GuestMemory {
     }
 
     pub fn register_with_client(&self, client: &Client) -> Result<(), coldpool_client::Error> {
+        self.register_pages(client, 0..self.mapping.get_addresses().len() / PAGE_SIZE)
+    }
+
+    pub fn register_pages(&self, client: &Client, pages: Range<usize>) -> Result<(), coldpool_client::Error> {
         // SAFETY: the mapping is never unmapped, remapped or locked, and is accessed only atomically.
-        unsafe { client.register_region(self.mapping.get_addresses()) }
+        unsafe { client.register_region(self.get_addresses(pages)) }
     }
 
     pub fn register_with_userfaultfd(&self, userfaultfd: &Userfaultfd) -> io::Result<()> {

@@ -46,6 +46,8 @@ pub enum Operation {
     Discard { page_count: usize },
     /// An eviction or a restore returned. Neither may change any content.
     ClientCall(Box<ClientStatistics>),
+    /// A region outside the recorded pages was plugged in and removed again.
+    Unplug { was_unpooled: bool },
 }
 
 /// One finished operation. Two events on one page appear in the order in which they took effect.

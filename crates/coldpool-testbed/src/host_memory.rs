@@ -152,11 +152,15 @@ pub fn list_memfds(process: &Process) -> ProcResult<Vec<OpenMemfd>> {
 
 /// Returns the inode numbers of the segments that process `pid` has open.
 pub fn list_segment_inodes(pid: u32) -> Result<BTreeSet<u64>> {
-    let is_segment = |memfd: &OpenMemfd| {
-        fs::read_link(&memfd.path).is_ok_and(|target| target.to_string_lossy().contains("coldpool-segment"))
+    Ok(list_named_memfds(pid, "coldpool-segment")?.iter().map(|memfd| memfd.inode).collect())
+}
+
+pub fn list_named_memfds(pid: u32, name: &str) -> Result<Vec<OpenMemfd>> {
+    let has_name = |memfd: &OpenMemfd| {
+        fs::read_link(&memfd.path).is_ok_and(|target| target.to_string_lossy().contains(name))
     };
     let memfds = list_memfds(&Process::new(pid.cast_signed())?)?;
-    Ok(memfds.into_iter().filter(is_segment).map(|memfd| memfd.inode).collect())
+    Ok(memfds.into_iter().filter(has_name).collect())
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@
 
 mod base;
 mod content;
+mod disk_image;
 mod fleet;
 mod guest;
 mod guest_memory;

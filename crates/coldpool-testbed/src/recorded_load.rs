@@ -1,5 +1,6 @@
 //! A workload of racing guest threads and evictions, which records every operation for a checker outside the VM.
 
+mod devices;
 mod discard_race;
 
 use std::io::{self, BufWriter, Read, Write};
@@ -27,8 +28,8 @@ use crate::{Guest, PageClass, SyntheticContent};
 const GUEST_THREAD_COUNT: usize = 3;
 const CLIENT_THREAD_INDEX: usize = GUEST_THREAD_COUNT;
 pub const DISCARD_RACE_THREAD_INDEX: usize = CLIENT_THREAD_INDEX + 1;
-/// The guest threads, one that calls the client, and one that races loads with discards.
-pub const RECORDED_THREAD_COUNT: usize = DISCARD_RACE_THREAD_INDEX + 1;
+pub const DIRECT_IO_THREAD_INDEX: usize = DISCARD_RACE_THREAD_INDEX + 1;
+const HOTPLUG_THREAD_INDEX: usize = DIRECT_IO_THREAD_INDEX + 1;
 pub(crate) const ATTACH_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// In a VM's log, whether a fault or a client call found the page.
 pub const UNRESTORABLE_MESSAGE: &str = "cannot restore the page";
@@ -49,6 +50,8 @@ pub struct RecordedLoad {
     pub seed: u64,
     /// An upper limit, which leaves processor time for the service.
     pub pages_per_second: u32,
+    /// With it, the VM also does direct I/O on a file there, and plugs and unplugs memory.
+    pub image_directory: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy)]
@@ -112,6 +115,11 @@ struct Recorder<'a> {
 }
 
 impl RecordedLoad {
+    /// The threads with a lower index must make progress without the service.
+    pub fn count_independent_threads(&self) -> usize {
+        DIRECT_IO_THREAD_INDEX + usize::from(self.image_directory.is_some())
+    }
+
     pub(crate) fn run(&self, guest: &Guest, client: &Client) -> Result<()> {
         let (memory, page_count) = (&guest.memory, guest.get_page_count());
         let stream = UnixStream::connect(&self.history_path)?;
@@ -133,6 +141,10 @@ impl RecordedLoad {
             }
             scope.spawn(|| recorder.run_client_thread(client).expect("a client call failed"));
             scope.spawn(|| recorder.run_discard_race_thread(client).expect("a discard race failed"));
+            if let Some(directory) = &self.image_directory {
+                scope.spawn(|| recorder.run_direct_io_thread(directory).expect("direct I/O failed"));
+                scope.spawn(|| recorder.run_hotplug_thread(client).expect("memory hotplug failed"));
+            }
             let is_timeout = |error: io::Error| {
                 matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted)
             };
@@ -249,14 +261,16 @@ impl Recorder<'_> {
 
     /// The caller holds the locks of `pages`.
     fn read_locked_pages(&self, thread_index: usize, pages: Range<usize>) -> Result<()> {
+        self.record_event(thread_index, pages.start, || Ok(Operation::Read(self.compute_digests(pages))))
+    }
+
+    fn compute_digests(&self, pages: Range<usize>) -> Vec<PageDigest> {
         let mut page = [0; PAGE_SIZE];
-        self.record_event(thread_index, pages.start, || {
-            let read_page = |page_index| {
-                self.memory.read_page(page_index, &mut page);
-                PageDigest::compute(&page)
-            };
-            Ok(Operation::Read(pages.map(read_page).collect()))
-        })
+        let read_page = |page_index| {
+            self.memory.read_page(page_index, &mut page);
+            PageDigest::compute(&page)
+        };
+        pages.map(read_page).collect()
     }
 
     fn write_pages(

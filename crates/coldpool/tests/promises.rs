@@ -31,6 +31,7 @@ fn create_round_spec(has_spill_directory: bool) -> RoundSpec {
         vm_size_bytes: 24 * MIB,
         has_spill_directory,
         has_base: false,
+        has_reconfiguration: false,
         failure_count: 30,
         read_count: 200_000,
         mean_action_interval: Duration::from_millis(100),

@@ -73,7 +73,7 @@ impl HistoryChecker {
                 }
                 self.change_pages(event, page_count, |_, _| zero_digest);
             }
-            Operation::ClientCall(_) => {}
+            Operation::ClientCall(_) | Operation::Unplug { .. } => {}
         }
         Ok(())
     }

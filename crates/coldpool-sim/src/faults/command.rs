@@ -8,8 +8,9 @@ use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 
 use super::{
-    Environment, LedgerDamage, RoundSpec, StormSpec, run_crash_points, run_deduplication_recovery,
-    run_ledger_recovery, run_overcommit, run_reference_race, run_restart, run_round, run_storm,
+    Environment, FullHostSpec, LedgerDamage, RoundSpec, StormSpec, run_crash_points,
+    run_deduplication_recovery, run_full_host, run_ledger_recovery, run_minimum_allowance, run_overcommit,
+    run_reference_race, run_restart, run_round, run_storm,
 };
 use crate::Launcher;
 
@@ -49,6 +50,26 @@ enum Scenario {
         vm_count: usize,
         #[arg(long, default_value_t = 256)]
         vm_size_mib: usize,
+    },
+    /// A VM near its minimum allowance runs beside an unanswered request, and does direct I/O without the service
+    MinimumAllowance {
+        #[arg(long, default_value_t = 1024, value_parser = clap::value_parser!(u16).range(64..))]
+        vm_size_mib: u16,
+    },
+    /// Guests of twice the budget run while VMs come and go, and the base, the budget and the service change
+    FullHost {
+        /// A multiple of 3
+        #[arg(long, default_value_t = 300)]
+        vm_count: usize,
+        #[arg(long, default_value_t = 64)]
+        vm_size_mib: usize,
+        #[arg(long, default_value = "15m", value_parser = humantime::parse_duration)]
+        duration: Duration,
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+        /// Run in a new child of this cgroup directory, with the budget as its memory limit
+        #[arg(long)]
+        parent_cgroup: Option<PathBuf>,
     },
     /// Holders of one segment release it, exit, are killed and publish it again
     ReferenceRace {
@@ -90,10 +111,13 @@ struct RoundArguments {
     /// Serve a public base, and replace, remove and damage its file
     #[arg(long)]
     base: bool,
+    /// Leave out direct I/O, memory hotplug, changes of the budget and the hung disk, which needs a loop device
+    #[arg(long)]
+    no_reconfiguration: bool,
     /// VMs on each host
     #[arg(long, default_value_t = 12, value_parser = clap::value_parser!(u16).range(4..))]
     vm_count: u16,
-    #[arg(long, default_value_t = 64)]
+    #[arg(long, default_value_t = 128)]
     vm_size_mib: usize,
     /// Failures to inject at least, over both hosts
     #[arg(long, default_value_t = 1000)]
@@ -129,6 +153,14 @@ impl FaultsCommand {
             Scenario::Overcommit { vm_count, vm_size_mib } => {
                 json!(run_overcommit(environment, vm_count, vm_size_mib << 20)?)
             }
+            Scenario::MinimumAllowance { vm_size_mib } => {
+                json!(run_minimum_allowance(environment, usize::from(vm_size_mib) << 20)?)
+            }
+            Scenario::FullHost { vm_count, vm_size_mib, duration, seed, ref parent_cgroup } => {
+                let (vm_size_bytes, parent_cgroup) = (vm_size_mib << 20, parent_cgroup.clone());
+                let spec = FullHostSpec { seed, vm_count, vm_size_bytes, duration, parent_cgroup };
+                json!(run_full_host(environment, &spec)?)
+            }
             Scenario::ReferenceRace { vm_count, seed } => {
                 json!(run_reference_race(environment, vm_count, seed)?)
             }
@@ -163,6 +195,7 @@ fn run_two_rounds(environment: &Environment, arguments: &RoundArguments) -> Resu
             vm_size_bytes: arguments.vm_size_mib << 20,
             has_spill_directory,
             has_base: arguments.base,
+            has_reconfiguration: !arguments.no_reconfiguration,
             failure_count: arguments.failure_count.div_ceil(2),
             read_count: arguments.read_count.div_ceil(2),
             mean_action_interval: arguments.action_interval,

@@ -77,12 +77,12 @@ pub enum SpillDamage {
 
 /// Damages the file that the VM with `pid` has open in `spill_directory`. Returns whether it has one.
 pub fn damage_spill_file(pid: u32, spill_directory: &Path, damage: SpillDamage) -> Result<bool> {
-    let spill_directory = spill_directory.canonicalize()?;
+    // The path of a file on a detached mount lacks the mount point.
+    let name = spill_directory.file_name();
     let Ok(descriptors) = Process::new(pid.cast_signed()).and_then(|process| process.fd()) else {
         return Ok(false);
     };
-    let is_spill_file =
-        |target: &FDTarget| matches!(target, FDTarget::Path(path) if path.starts_with(&spill_directory));
+    let is_spill_file = |target: &FDTarget| matches!(target, FDTarget::Path(path) if path.parent().and_then(Path::file_name) == name);
     let Some(file) =
         descriptors.flatten().filter(|descriptor| is_spill_file(&descriptor.target)).find_map(|descriptor| {
             File::options().write(true).open(format!("/proc/{pid}/fd/{}", descriptor.fd)).ok()

@@ -3,23 +3,28 @@
 use std::fs;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
+use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use coldpool_operator::HostStatus;
+use coldpool_operator::{HostStatus, OperatorRequest};
 use coldpool_protocol::ClientStatistics;
 use rustix::process::Signal;
 use tempfile::TempDir;
 
 use super::monitor::Monitor;
+use crate::recorded_load::UNRESTORABLE_MESSAGE;
 use crate::{
     Command, ContentSource, Fleet, Launcher, PageClass, ServiceProcess, ServiceSpec, SyntheticContent,
-    VmHandle, VmSpec,
+    VmHandle, VmSpec, wait_until,
 };
 
 /// Turns a hang into a violation. Nothing that works comes near it.
 pub const HANG_TIMEOUT: Duration = Duration::from_secs(120);
+/// Begins the message of a violation in which something that must happen eventually does not.
+pub const NO_PROGRESS: &str = "progress is violated";
 pub const DOMAINS: [&str; 2] = ["red", "blue"];
+const SPILL_READ_ERRORS: [&str; 2] = ["the spilled page fails authentication", "spill file I/O failed"];
 
 /// Where scenarios run.
 #[derive(Clone, Debug)]
@@ -72,6 +77,12 @@ impl Host {
         self.spill_directory.as_ref().map(TempDir::path)
     }
 
+    /// A configuration file with the host's spill directory. `settings` ends in the domain that gets the quota.
+    pub fn format_config(&self, budget_bytes: usize, settings: &str, quota_bytes: usize) -> String {
+        let directory = self.get_spill_directory().expect("the host has a spill directory");
+        format!("budget = '{budget_bytes}B'\nspill_dir = {directory:?}\n{settings}quota = '{quota_bytes}B'")
+    }
+
     pub fn get_socket_path(&self, domain_index: usize) -> PathBuf {
         self.service
             .get_socket_path(self.service.spec.domains.get(domain_index).map_or("default", String::as_str))
@@ -114,6 +125,45 @@ impl Host {
         Ok(())
     }
 
+    /// Restarts the service with `budget_bytes`. No VM may be paused if that is less than before.
+    pub fn change_budget(&mut self, budget_bytes: usize) -> Result<()> {
+        let previous_bytes = std::mem::replace(&mut self.service.spec.budget_bytes, budget_bytes);
+        self.monitor.change_budget(&self.service, previous_bytes.max(budget_bytes));
+        self.service.restart()?;
+        self.monitor.change_budget(&self.service, previous_bytes.max(budget_bytes));
+        self.enforce_budget()
+    }
+
+    /// Waits until the service claims to keep its new budget, and from then on checks that.
+    pub fn enforce_budget(&mut self) -> Result<()> {
+        let budget_bytes = self.service.spec.budget_bytes;
+        let result = self.service.wait_for_status(HANG_TIMEOUT, |status| {
+            status.budget_bytes == budget_bytes
+                && !status.is_recovering
+                && status.committed_bytes <= budget_bytes
+        });
+        result
+            .with_context(|| format!("{NO_PROGRESS}: a budget of {budget_bytes} bytes never took effect"))?;
+        self.monitor.change_budget(&self.service, budget_bytes);
+        Ok(())
+    }
+
+    /// Requires that the service publishes and compacts again, which needs VMs that keep writing and evicting.
+    pub fn check_progress(&mut self) -> Result<()> {
+        let initial = self.wait_for_recovery()?.compaction;
+        let mut latest = None;
+        let result = wait_until(HANG_TIMEOUT, "a publication and a compaction", || {
+            thread::sleep(Duration::from_millis(200));
+            latest = self.service.send_request(&OperatorRequest::Compact).ok().or(latest.take());
+            Ok(latest.as_ref().is_some_and(|HostStatus { compaction, .. }| {
+                compaction.published_bytes > initial.published_bytes
+                    && compaction.rewritten_bytes > initial.rewritten_bytes
+            }))
+        });
+        let latest = latest.map(|status| HostStatus { domains: Vec::new(), ..status });
+        result.with_context(|| format!("{NO_PROGRESS}: from {initial:?} to {latest:?}"))
+    }
+
     pub fn wait_for_recovery(&mut self) -> Result<HostStatus> {
         self.service.wait_for_status(HANG_TIMEOUT, |status| !status.is_recovering)
     }
@@ -150,6 +200,26 @@ pub fn check_reported_stop(vm: &mut VmHandle) -> Result<()> {
     Ok(())
 }
 
+/// Checks that every page that `log` reports as lost was on the damaged spill file. Lack of memory is no cause.
+pub fn check_causes_of_losses(log: &str) -> Result<()> {
+    let is_spill_read = |line: &str| {
+        SPILL_READ_ERRORS.iter().any(|cause| {
+            line.rsplit(" at 0x")
+                .next()
+                .and_then(|rest| rest.split_once(": "))
+                .is_some_and(|(_, text)| text.starts_with(cause))
+        })
+    };
+    // A call that finds a lost page adds a line without a cause.
+    let mut reports =
+        log.lines().filter(|line| line.contains(&format!("{UNRESTORABLE_MESSAGE} at"))).peekable();
+    ensure!(
+        reports.peek().is_some() && reports.all(is_spill_read),
+        "P4 is violated: the VM lost a page that was not in its spill file: {log}"
+    );
+    Ok(())
+}
+
 /// Lists the threads of a process that hangs, with their scheduler statistics, system calls and kernel stacks.
 pub fn describe_threads(pid: u32) -> String {
     let describe_thread = |entry: fs::DirEntry| {
@@ -159,4 +229,20 @@ pub fn describe_threads(pid: u32) -> String {
         format!("{}\n{}", fields.join("; "), read_file("stack"))
     };
     fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().map(describe_thread).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_failed_read_of_the_spill_file_explains_a_lost_page() {
+        let format_line = |cause| format!("coldpool: cannot restore the page at 0x1000: {cause}\n");
+        let read_line = format_line("the spilled page fails authentication");
+        let memory_line = format_line("the allowance is used up, and spill file I/O failed");
+        assert!(check_causes_of_losses(&read_line).is_ok());
+        for log in [String::new(), memory_line.clone(), read_line + &memory_line] {
+            assert!(check_causes_of_losses(&log).is_err(), "{log}");
+        }
+    }
 }

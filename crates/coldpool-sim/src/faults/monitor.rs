@@ -32,6 +32,8 @@ pub struct MemoryReport {
     pub peak_bytes: usize,
     /// The most that one pass saw.
     pub single_pass_peak_bytes: usize,
+    /// Like `peak_bytes`, for the domain with a quota.
+    pub quota_peak_bytes: usize,
     pub sample_count: u64,
     /// Segments that were seen in more than one VM.
     pub shared_segment_count: usize,
@@ -52,11 +54,13 @@ struct WatchedVm {
     domain_index: usize,
     /// What the process used before it had a client.
     baseline_bytes: usize,
+    has_quota: bool,
 }
 
 #[derive(Clone, Default)]
 struct WatchedProcesses {
     service_pid: Option<u32>,
+    quota_bytes: usize,
     vms: HashMap<u32, WatchedVm>,
 }
 
@@ -114,6 +118,19 @@ impl Monitor {
         }
     }
 
+    /// Follows the service's current process, and checks `budget_bytes` from now on within the same report.
+    pub fn change_budget(&self, service: &ServiceProcess, budget_bytes: usize) {
+        self.0.processes.lock().service_pid = service.get_pid();
+        self.0.sampler.lock().report.budget_bytes = budget_bytes;
+    }
+
+    /// Adds a watched VM to the one domain that has a quota.
+    pub fn apply_quota(&self, pid: u32, quota_bytes: usize) {
+        let mut processes = self.0.processes.lock();
+        processes.quota_bytes = quota_bytes;
+        processes.vms.get_mut(&pid).expect("the VM is watched").has_quota = true;
+    }
+
     pub fn declare_bases(&self, contents: &[Vec<u8>]) {
         self.0.sampler.lock().base_contents = contents.to_vec();
     }
@@ -122,7 +139,7 @@ impl Monitor {
     pub fn watch_vm(&self, pid: u32, domain_index: usize) -> Result<()> {
         let mut baseline_bytes = 0;
         visit_processes(&[pid], |process| read_private_bytes(process).map(|bytes| baseline_bytes = bytes))?;
-        self.0.processes.lock().vms.insert(pid, WatchedVm { domain_index, baseline_bytes });
+        self.0.processes.lock().vms.insert(pid, WatchedVm { domain_index, baseline_bytes, has_quota: false });
         Ok(())
     }
 
@@ -187,6 +204,12 @@ impl Sampler {
             Ok(())
         })?;
         ensure!(mapping_pid.is_none(), "P3 is violated: process {mapping_pid:?} maps a base");
+        let memfds = holdings.iter().filter(|(inode, ..)| !self.base_inodes.contains(inode));
+        let quota_allocations = (memfds.map(|&(inode, pid, _)| (Allocation::Memfd(inode), pid)))
+            .chain(processes.vms.keys().map(|&pid| (Allocation::Process(pid), pid)))
+            .filter_map(|(allocation, pid)| processes.vms[&pid].has_quota.then_some(allocation))
+            .collect();
+        self.check_quota(&pass, &quota_allocations, processes.quota_bytes).context("P5 is violated")?;
         self.check_budget(pass).context("P5 is violated")?;
         holdings.into_iter().try_for_each(|(inode, pid, domain_index)| {
             self.check_holder(inode, pid, domain_index).context("P3 is violated")
@@ -205,6 +228,19 @@ impl Sampler {
         }
         file.read_to_end(&mut content)?;
         self.base_inodes.extend(self.base_contents.contains(&content).then_some(memfd.inode));
+        Ok(())
+    }
+
+    fn check_quota(
+        &mut self,
+        pass: &HashMap<Allocation, usize>,
+        allocations: &HashSet<Allocation>,
+        quota_bytes: usize,
+    ) -> Result<()> {
+        let confirm_bytes = |allocation| pass.get(allocation).min(self.previous_pass.get(allocation));
+        let bytes: usize = allocations.iter().filter_map(confirm_bytes).sum();
+        self.report.quota_peak_bytes = self.report.quota_peak_bytes.max(bytes);
+        ensure!(bytes <= quota_bytes, "a domain uses {bytes} bytes, but its quota is {quota_bytes}");
         Ok(())
     }
 

@@ -16,7 +16,7 @@ use tempfile::NamedTempFile;
 
 use super::checker::HistoryChecker;
 use crate::history::{Event, Operation};
-use crate::recorded_load::{DISCARD_RACE_THREAD_INDEX, RECORDED_THREAD_COUNT, RecordedLoad};
+use crate::recorded_load::{DIRECT_IO_THREAD_INDEX, DISCARD_RACE_THREAD_INDEX, RecordedLoad};
 use crate::{Command, VmHandle};
 
 /// Sums over the histories of all VMs of a round.
@@ -29,6 +29,10 @@ pub struct HistoryTotals {
     pub discard_race_read_count: usize,
     pub written_page_count: usize,
     pub discarded_page_count: usize,
+    pub direct_io_page_count: usize,
+    pub unplug_count: usize,
+    /// Unplugged regions that had left the pool before.
+    pub unpooled_region_count: usize,
     // The clients count the rest. It shows what the round exercised, and no check depends on it.
     pub refault_count: u64,
     pub probe_fault_count: u64,
@@ -45,8 +49,8 @@ impl HistoryTotals {
     }
 }
 
-/// When the latest finished operation of each thread began.
-type ThreadProgress = Mutex<[Duration; RECORDED_THREAD_COUNT]>;
+/// When the latest finished operation of each thread that needs no service began.
+type ThreadProgress = Mutex<Vec<Duration>>;
 
 struct History {
     stream: UnixStream,
@@ -59,6 +63,7 @@ pub struct RecordedVm {
     listener: NamedTempFile<UnixListener>,
     /// `None` until the VM is admitted.
     history: Option<History>,
+    thread_count: usize,
     totals: Arc<Mutex<HistoryTotals>>,
 }
 
@@ -71,14 +76,16 @@ impl RecordedVm {
     ) -> Result<Self> {
         let listener = tempfile::Builder::new().make(|path| UnixListener::bind(path))?;
         listener.as_file().set_nonblocking(true)?;
-        handle.send_command(&Command::RunRecordedLoad(create_load(listener.path().into())))?;
-        Ok(Self { handle, listener, history: None, totals })
+        let load = create_load(listener.path().into());
+        let thread_count = load.count_independent_threads();
+        handle.send_command(&Command::RunRecordedLoad(load))?;
+        Ok(Self { handle, listener, history: None, thread_count, totals })
     }
 
     /// Accepts the history of a VM that was admitted, and fails if the history has a wrong read so far.
     pub fn poll_history(&mut self) -> Result<()> {
         if let Ok((stream, _)) = self.listener.as_file().accept() {
-            let progress = Arc::new(ThreadProgress::default());
+            let progress = Arc::new(ThreadProgress::new(vec![Duration::ZERO; self.thread_count]));
             let (input, thread_progress, totals) =
                 (stream.try_clone()?, progress.clone(), self.totals.clone());
             let checker = HistoryChecker::new(self.handle.get_page_count());
@@ -90,6 +97,10 @@ impl RecordedVm {
             Some(history) if history.checker_thread.is_finished() => self.join_checker(),
             _ => Ok(()),
         }
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.history.is_some()
     }
 
     /// Returns a thread that has finished no operation that began after `time`.
@@ -131,16 +142,25 @@ fn check_history(
             let _ = input.get_ref().shutdown(Shutdown::Both);
             return Err(wrong_read).context("P1 is violated");
         }
-        progress.lock()[event.thread_index] = event.time.start;
+        if let Some(start_time) = progress.lock().get_mut(event.thread_index) {
+            *start_time = event.time.start;
+        }
         let mut totals = totals.lock();
         match event.operation {
             Operation::Read(digests) if event.thread_index == DISCARD_RACE_THREAD_INDEX => {
                 totals.discard_race_read_count += digests.len();
             }
             Operation::Read(digests) => totals.checked_read_count += digests.len(),
+            Operation::Write(digests) if event.thread_index == DIRECT_IO_THREAD_INDEX => {
+                totals.direct_io_page_count += digests.len();
+            }
             Operation::Write(digests) => totals.written_page_count += digests.len(),
             Operation::WriteFirstWord { page_count, .. } => totals.written_page_count += page_count,
             Operation::Discard { page_count } => totals.discarded_page_count += page_count,
+            Operation::Unplug { was_unpooled } => {
+                totals.unplug_count += 1;
+                totals.unpooled_region_count += usize::from(was_unpooled);
+            }
             Operation::ClientCall(current) => {
                 totals.add_statistics(&statistics, &current);
                 statistics = current;

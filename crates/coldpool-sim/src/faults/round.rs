@@ -2,6 +2,8 @@
 //!
 //! The seed fixes the loads and the sequence of actions, but not how the kernel schedules them.
 
+mod reconfiguration;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::thread;
@@ -17,16 +19,20 @@ use serde::Serialize;
 
 use super::damage::{BaseChange, BaseFile, LedgerDamage, LedgerSnapshot, SpillDamage, damage_spill_file};
 use super::host::{
-    DOMAINS, Environment, HANG_TIMEOUT, Host, check_reported_stop, create_vm_spec, describe_threads,
+    DOMAINS, Environment, HANG_TIMEOUT, Host, NO_PROGRESS, check_causes_of_losses, check_reported_stop,
+    create_vm_spec, describe_threads,
 };
 use super::monitor::MemoryReport;
 use super::recorded_vm::{HistoryTotals, RecordedVm};
 use crate::history::get_monotonic_time;
+use crate::loop_disk::LoopDisk;
 use crate::recorded_load::{RecordedLoad, UNRESTORABLE_MESSAGE};
 use crate::{VmSpec, wait_until};
 
 /// Actions that a violation's message lists.
 const REPORTED_ACTION_COUNT: usize = 20;
+/// In a smaller VM, busy fault workers leave no memory for a readahead worker.
+const MIN_READAHEAD_VM_BYTES: usize = 128 << 20;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +44,8 @@ pub struct RoundSpec {
     pub has_spill_directory: bool,
     /// The host has a public base, which is replaced, removed and damaged during the round.
     pub has_base: bool,
+    /// VMs do direct I/O and plug, unpool and unplug memory, the budget changes, and the disk hangs.
+    pub has_reconfiguration: bool,
     /// The round lasts until it has reached both counts and exercised every mechanism.
     pub failure_count: usize,
     pub read_count: usize,
@@ -65,6 +73,7 @@ pub struct RoundReport {
     /// VMs that stopped on a damaged spill file.
     pub stopped_vm_count: usize,
     pub compacted_bytes: usize,
+    pub has_seen_readahead: bool,
     pub memory: MemoryReport,
     pub seconds: f64,
 }
@@ -80,6 +89,15 @@ impl RoundReport {
             ("compaction", self.compacted_bytes > 0),
             ("shared segments", self.memory.shared_segment_count > 0 || isolates_vms),
             ("a replaced base", self.memory.shared_base_count > 1 || !spec.has_base),
+            ("readahead", self.has_seen_readahead || spec.vm_size_bytes < MIN_READAHEAD_VM_BYTES),
+            ("direct I/O", self.history.direct_io_page_count > 0 || !spec.has_reconfiguration),
+            (
+                "an unplug",
+                self.history.unplug_count > self.history.unpooled_region_count || !spec.has_reconfiguration,
+            ),
+            ("unpooled memory", self.history.unpooled_region_count > 0 || !spec.has_reconfiguration),
+            ("a lowered budget", self.action_counts.contains_key("LowerBudget") || !spec.has_reconfiguration),
+            ("a hung disk", self.action_counts.contains_key("FreezeDisk") || !spec.has_reconfiguration),
         ];
         mechanisms.into_iter().find_map(|(name, is_exercised)| (!is_exercised).then_some(name))
     }
@@ -98,6 +116,9 @@ enum Action {
     ChangeBase(BaseChange),
     RequestCompaction,
     SnapshotLedger,
+    RaiseBudget,
+    LowerBudget,
+    FreezeDisk,
 }
 
 struct Outage {
@@ -124,6 +145,9 @@ impl Slot {
             "P4 is violated: VM {} was not damaged, but lost a page: {log}",
             self.vm.handle.get_spec().name
         );
+        if log.contains(UNRESTORABLE_MESSAGE) {
+            check_causes_of_losses(&log)?;
+        }
         ensure!(
             !log.contains("leftover staging pages"),
             "the page table and the staging area disagreed: {log}"
@@ -146,11 +170,18 @@ struct Round {
     service_compacted_bytes: usize,
     report: RoundReport,
     action_log: Vec<String>,
+    /// Holds the spill files and the disk images of a round with reconfiguration.
+    disk: Option<LoopDisk>,
 }
 
 /// Fails with the first violation of a promise, and the actions that preceded it.
 pub fn run_round(environment: &Environment, spec: RoundSpec) -> Result<RoundReport> {
-    let mut host = Host::start(environment, spec.get_budget_bytes(), spec.has_spill_directory)?;
+    let disk =
+        spec.has_reconfiguration.then(|| reconfiguration::create_disk(environment, &spec)).transpose()?;
+    let disk_directory =
+        disk.as_ref().map_or(environment.disk_directory.clone(), |disk| disk.root.get_path());
+    let host_environment = Environment { disk_directory, ..environment.clone() };
+    let mut host = Host::start(&host_environment, spec.get_budget_bytes(), spec.has_spill_directory)?;
     let base_file = spec.has_base.then(|| BaseFile::build(environment, spec.vm_size_bytes)).transpose()?;
     if let Some(file) = &base_file {
         host.monitor.declare_bases(&file.versions);
@@ -169,6 +200,7 @@ pub fn run_round(environment: &Environment, spec: RoundSpec) -> Result<RoundRepo
         service_compacted_bytes: 0,
         report: RoundReport::default(),
         action_log: Vec::new(),
+        disk,
     };
     match round.run() {
         Ok(()) => Ok(round.report),
@@ -216,8 +248,14 @@ impl Round {
                 );
             }
             let slot_index = generator.random_range(0..self.slots.len());
+            self.report.has_seen_readahead = self.report.has_seen_readahead
+                || self
+                    .slots
+                    .iter()
+                    .any(|slot| describe_threads(slot.vm.handle.get_pid()).contains("coldpool-ahead"));
             self.perform_action(self.choose_action(generator, slot_index), slot_index)?;
         }
+        self.check_progress()?;
         self.read_all_pages_without_service()?;
         self.report.seconds = (get_monotonic_time() - start_time).as_secs_f64();
         Ok(())
@@ -234,13 +272,16 @@ impl Round {
         );
     }
 
+    fn choose_recovery(&self) -> Action {
+        if self.host.service.get_pid().is_some() { Action::ResumeService } else { Action::RestartService }
+    }
+
     fn choose_action(&self, generator: &mut SmallRng, slot_index: usize) -> Action {
         if self.outage.is_some() && generator.random_bool(0.6) {
-            return if self.host.service.get_pid().is_some() {
-                Action::ResumeService
-            } else {
-                Action::RestartService
-            };
+            return self.choose_recovery();
+        }
+        if let Some(action) = self.choose_reconfiguration(generator) {
+            return action;
         }
         let is_alive = self.host.service.get_pid().is_some();
         match generator.random_range(0..if self.spec.has_base { 49 } else { 40 }) {
@@ -294,6 +335,9 @@ impl Round {
                     self.host.service.get_process().send_signal(rustix::process::Signal::HUP)?;
                 }
             }
+            Action::RaiseBudget => self.host.change_budget(self.spec.get_budget_bytes() / 4 * 5)?,
+            Action::LowerBudget => self.lower_budget()?,
+            Action::FreezeDisk => self.freeze_disk()?,
             _ => is_failure = false,
         }
         match action {
@@ -331,6 +375,7 @@ impl Round {
             history_path,
             seed: twox_hash::XxHash3_64::oneshot(key.as_flattened()),
             pages_per_second: self.spec.vm_pages_per_second,
+            image_directory: self.disk.as_ref().map(|disk| disk.root.get_path()),
         };
         let vm =
             RecordedVm::start(self.host.spawn_vm(spec, domain_index)?, create_load, self.totals.clone())?;
@@ -348,6 +393,10 @@ impl Round {
     fn resume_vm(&mut self, slot_index: usize) -> Result<()> {
         self.slots[slot_index].is_paused = false;
         Ok(self.slots[slot_index].vm.handle.resume()?)
+    }
+
+    fn resume_all_vms(&mut self) -> Result<()> {
+        (0..self.slots.len()).try_for_each(|slot_index| self.resume_vm(slot_index))
     }
 
     /// Asks the service just before it is killed, so the figure is a lower bound.
@@ -369,13 +418,35 @@ impl Round {
     /// A thread that waits for the service therefore waits forever, however fast the machine is.
     fn end_outage(&mut self) -> Result<()> {
         let outage = self.outage.take().expect("the service is down");
+        self.wait_for_threads(outage.start_time, "P2 is violated")?;
+        self.report.outage_refault_count += self.totals.lock().refault_count - outage.initial_refault_count;
+        Ok(())
+    }
+
+    /// Once the failures end, every VM is admitted and runs, and the service publishes and compacts.
+    fn check_progress(&mut self) -> Result<()> {
+        if self.outage.is_some() {
+            self.perform_action(self.choose_recovery(), 0)?;
+        }
+        self.resume_all_vms()?;
+        let start_time = get_monotonic_time();
+        wait_until(HANG_TIMEOUT, &format!("the admission of every VM, so {NO_PROGRESS}"), || {
+            self.check_host()?;
+            Ok(self.slots.iter().all(|slot| slot.vm.is_admitted()))
+        })?;
+        self.wait_for_threads(start_time, NO_PROGRESS)?;
+        self.host.check_progress()
+    }
+
+    /// Waits until every thread of every running VM has finished an operation that began after `start_time`.
+    fn wait_for_threads(&mut self, start_time: Duration, violation: &str) -> Result<()> {
         let mut stalled_thread = None;
-        let result = wait_until(HANG_TIMEOUT, "progress without the service", || {
+        let result = wait_until(HANG_TIMEOUT, "an operation of each thread", || {
             stalled_thread = None;
             self.check_host()?;
             stalled_thread = self.slots.iter().filter(|slot| !slot.is_paused).find_map(|slot| {
                 let handle = &slot.vm.handle;
-                let thread_index = slot.vm.find_stalled_thread(outage.start_time)?;
+                let thread_index = slot.vm.find_stalled_thread(start_time)?;
                 Some((thread_index, handle.get_spec().name.clone(), handle.get_pid()))
             });
             Ok(stalled_thread.is_none())
@@ -383,10 +454,9 @@ impl Round {
         if let Some((thread_index, vm_name, pid)) = stalled_thread {
             let threads = describe_threads(pid);
             return result.context(format!(
-                "P2 is violated: thread {thread_index} of VM {vm_name} is blocked\n{threads}"
+                "{violation}: thread {thread_index} of VM {vm_name} is blocked\n{threads}"
             ));
         }
-        self.report.outage_refault_count += self.totals.lock().refault_count - outage.initial_refault_count;
         result
     }
 
@@ -419,6 +489,7 @@ impl Round {
             *has_damaged_spill_file,
             "P4 is violated: VM {name} was not damaged, but stopped ({status}): {log}"
         );
+        check_causes_of_losses(&log).with_context(|| format!("VM {name} stopped ({status})"))?;
         self.report.stopped_vm_count += 1;
         check_reported_stop(&mut vm.handle).context("P4 is violated")
     }

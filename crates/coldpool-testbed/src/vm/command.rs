@@ -51,6 +51,10 @@ pub enum Command {
     Attach {
         socket_path: PathBuf,
     },
+    /// Connects the client that the next `Attach` uses.
+    Connect {
+        socket_path: PathBuf,
+    },
     /// Restores all pages and closes the client.
     Detach,
     /// Writes the content source. Reply: [`crate::FillReport`].
@@ -99,6 +103,12 @@ pub enum Command {
     /// Pins the pages for the rest of the VM's life.
     Pin {
         pages: Range<usize>,
+    },
+    /// Writes the pages to a file in `directory` and reads them back, in parallel requests with `O_DIRECT`.
+    RunDirectIo {
+        directory: PathBuf,
+        pages: Range<usize>,
+        request_count: usize,
     },
     /// Attaches once the service admits the VM, and replies when the load has ended. It bypasses the shadow model.
     RunRecordedLoad(crate::recorded_load::RecordedLoad),

@@ -19,6 +19,7 @@ use serde::Serialize;
 
 use super::command::{Reply, write_message};
 use super::floor_handler::spawn_floor_handler;
+use crate::disk_image::{DiskImage, run_parallel_requests};
 use crate::workload::{WorkloadThread, find_absent_pages, split_range};
 use crate::{Command, Guest, PageClass, VmError, VmSpec};
 
@@ -39,8 +40,13 @@ pub fn run_vm_process() -> anyhow::Result<()> {
     }
     let guest =
         Guest::new(&spec).with_context(|| format!("cannot create a guest from {:?}", spec.content))?;
-    let vm =
-        VmProcess { guest: Box::leak(Box::new(guest)), spec, client: None, workload_threads: Vec::new() };
+    let vm = VmProcess {
+        guest: Box::leak(Box::new(guest)),
+        spec,
+        client: None,
+        idle_client: None,
+        workload_threads: Vec::new(),
+    };
     // Dropping the client would restore every page just before the process exits.
     let mut vm = mem::ManuallyDrop::new(vm);
     write_message(&stream, &encode_reply(()))?;
@@ -58,6 +64,8 @@ struct VmProcess {
     spec: VmSpec,
     guest: &'static Guest,
     client: Option<Client>,
+    /// Connected, and without a region.
+    idle_client: Option<Client>,
     workload_threads: Vec<WorkloadThread>,
 }
 
@@ -66,6 +74,10 @@ impl VmProcess {
         let guest = self.guest;
         match command {
             Command::Attach { socket_path } => encode_reply(self.attach(socket_path)?),
+            Command::Connect { socket_path } => {
+                self.idle_client = Some(self.connect_client(socket_path)?);
+                encode_reply(())
+            }
             Command::Detach => encode_reply(self.detach()?),
             Command::Fill { pages } => {
                 encode_reply(self.sum_over_pages(pages, |index| guest.fill_page(index))?)
@@ -114,6 +126,14 @@ impl VmProcess {
                 encode_reply(())
             }
             Command::Pin { pages } => encode_reply(guest.memory.pin_pages(pages)?),
+            Command::RunDirectIo { directory, pages, request_count } => {
+                let image = DiskImage::create(&directory, pages.end)?;
+                let result = run_parallel_requests(request_count, |index| {
+                    let part = split_range(&pages, index, request_count);
+                    Ok(image.copy_pages(&guest.memory, part.clone(), part.clone(), part.start)?)
+                });
+                encode_reply(result.map_err(VmError::from_message)?)
+            }
             Command::RunRecordedLoad(load) => {
                 while self.attach(load.socket_path.clone()).is_err() {
                     thread::sleep(crate::recorded_load::ATTACH_RETRY_INTERVAL);
@@ -137,7 +157,7 @@ impl VmProcess {
         self.client.as_ref().ok_or_else(|| VmError::from_message("the VM is not attached"))
     }
 
-    fn attach(&mut self, socket_path: PathBuf) -> Result<(), VmError> {
+    fn connect_client(&self, socket_path: PathBuf) -> Result<Client, VmError> {
         let vm_name = self.spec.name.parse().map_err(VmError::from_message)?;
         let mut options = ClientOptions::new(socket_path, vm_name);
         // A stand-in VM never gives a released region to another userfaultfd.
@@ -145,7 +165,11 @@ impl VmProcess {
         if self.spec.uses_user_mode_faults {
             options.fault_scope = FaultScope::UserModeOnly;
         }
-        let client = Client::connect(options)?;
+        Ok(Client::connect(options)?)
+    }
+
+    fn attach(&mut self, socket_path: PathBuf) -> Result<(), VmError> {
+        let client = self.idle_client.take().map_or_else(|| self.connect_client(socket_path), Ok)?;
         self.guest.memory.register_with_client(&client)?;
         self.client = Some(client);
         Ok(())

@@ -1,7 +1,6 @@
 //! What the tests share: process isolation, a VM inside the test process, and mock peers.
 
 mod configured_host;
-mod disk;
 mod host;
 mod isolation;
 mod memory;
@@ -24,9 +23,9 @@ use coldpool_linux::mapping::Mapping;
 use coldpool_operator::{DomainStatus, HostStatus};
 use coldpool_service::{Config, Service, ServiceHandle};
 pub use coldpool_sim::PAGE_SIZE;
+pub use coldpool_sim::loop_disk::*;
 use coldpool_sim::{Launcher, ServiceProcess, ServiceSpec};
 pub use configured_host::*;
-pub use disk::*;
 pub use host::*;
 pub use isolation::*;
 pub use memory::*;
