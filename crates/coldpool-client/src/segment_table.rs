@@ -128,6 +128,8 @@ pub struct SegmentTable {
     pub is_owned: bool,
     total_bytes: usize,
     largest_bytes: usize,
+    /// The size of the segments that have left the table and are still open.
+    closing_bytes: usize,
     /// The latest valid segments that were closed or did not fit the allowance. Messages in flight may name them.
     released_ids: VecDeque<SegmentId>,
 }
@@ -178,7 +180,7 @@ impl SegmentTable {
     }
 
     pub fn get_owned_bytes(&self) -> Option<usize> {
-        self.is_owned.then_some(self.total_bytes)
+        self.is_owned.then_some(self.total_bytes + self.closing_bytes)
     }
 
     pub fn get_largest_bytes(&self) -> usize {
@@ -235,15 +237,20 @@ impl SegmentTable {
     }
 
     /// Removes the segments without references, except `kept_ids`. Freeing one takes time, so drop them without
-    /// the lock.
+    /// the lock. They stay charged until [`Self::finish_closing`].
     pub fn take_unreferenced(&mut self, kept_ids: &[SegmentId]) -> Vec<Arc<ValidatedSegment>> {
         let is_unused =
             |entry: &mut Entry| entry.reference_count == 0 && !kept_ids.contains(&entry.segment.get_id());
         let entries = self.entries.iter_mut().filter_map(|entry| entry.take_if(is_unused));
         let segments: Vec<_> = entries.map(|entry| entry.segment).collect();
         segments.iter().for_each(|segment| self.record_declined_segment(segment.get_id()));
+        self.closing_bytes += segments.iter().map(|segment| segment.get_file().get_size()).sum::<usize>();
         self.update_sizes();
         segments
+    }
+
+    pub fn finish_closing(&mut self) {
+        self.closing_bytes = 0;
     }
 
     pub fn take_dropped_counts(&mut self) -> Vec<(SegmentId, usize)> {

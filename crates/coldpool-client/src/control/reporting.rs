@@ -168,11 +168,14 @@ impl ControlThread {
         }
         let unreferenced =
             pager.segments.take_unreferenced(&[kept_ids, delivered_ids.unwrap_or_default()].concat());
-        if !unreferenced.is_empty() {
-            pager.mark_changed();
-        }
         drop(pager);
         let mut segments: Vec<_> = unreferenced.into_iter().map(|segment| segment.get_id()).collect();
+        if !segments.is_empty() {
+            let mut pager = self.shared.pager.lock();
+            pager.segments.finish_closing();
+            pager.mark_changed();
+            self.shared.unlock(pager);
+        }
         // A delivery brings its bases before the segments that need them.
         if delivered_ids.is_none() {
             segments.extend(self.session.bases.close_unused_bases());

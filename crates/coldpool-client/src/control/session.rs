@@ -129,8 +129,10 @@ impl Session {
     }
 
     fn send_hello(&mut self, shared: &Shared, mut connection: Connection) {
+        let unreferenced_segments = shared.pager.lock().segments.take_unreferenced(&[]);
+        drop(unreferenced_segments);
         let mut pager = shared.pager.lock();
-        let unreferenced_segments = pager.segments.take_unreferenced(&[]);
+        pager.segments.finish_closing();
         pager.allowance.reset_connection();
         let held_segments = pager
             .segments
@@ -142,7 +144,7 @@ impl Session {
             allowance_bytes: pager.allowance.get_bytes(),
             segments: held_segments.collect(),
         });
-        drop((pager, unreferenced_segments));
+        drop(pager);
         let (vm_name, encodings) = (self.vm_name.clone(), CAPABILITIES.announce_with(EncodingSet::SUPPORTED));
         connection.send(&ClientMessage::Hello { vm_name, encodings, previous_state });
         self.connection = Some(connection);

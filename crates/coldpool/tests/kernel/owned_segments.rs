@@ -36,7 +36,13 @@ fn rewrite_in_scattered_order(vm: &LocalVm) -> Result<()> {
 #[test]
 fn waking_vm_stays_within_its_allowance_while_the_service_hangs_in_a_delivery() {
     run_isolated(|| {
-        let measure_bytes = || Ok(measure_memory(&[std::process::id()])?.get_total_bytes());
+        let measure_bytes = || {
+            // A walk over the mappings would count a page twice that is staged meanwhile.
+            let resident_kib = procfs::process::Process::myself()?.status()?.rssanon.unwrap_or(0);
+            let mut usage = measure_memory(&[std::process::id()])?;
+            usage.anonymous_bytes = usize::try_from(resident_kib << 10)?;
+            Ok(usage.get_total_bytes())
+        };
         let (mut service, vm, allowance_bytes) = start_isolated_vm()?;
         evict_all_with(&mut service, &vm)?;
         let segment_bytes = measure_memory(&[std::process::id()])?.memfd_bytes;
@@ -49,6 +55,30 @@ fn waking_vm_stays_within_its_allowance_while_the_service_hangs_in_a_delivery() 
             peak_bytes - other_bytes <= allowance_bytes,
             "{peak_bytes} - {other_bytes} > {allowance_bytes}"
         );
+        vm.verify_all()
+    });
+}
+
+#[test]
+fn segments_stay_charged_until_they_are_closed() {
+    run_isolated(|| {
+        let (mut service, vm, allowance_bytes) = start_isolated_vm()?;
+        evict_all_with(&mut service, &vm)?;
+        let gate = ReadGate::with_system_call(list_segments(std::process::id())?[0].0, libc::SYS_close)?;
+        let gate: &ReadGate = Box::leak(Box::new(gate));
+        vm.guest.discard_pages(vm.get_all_pages())?;
+        let first_close = gate.wait_for_read()?;
+        thread::spawn(|| while gate.wait_for_read().and_then(|close| gate.release_read(close)).is_ok() {});
+        thread::scope(|scope| {
+            let writer = scope.spawn(|| vm.rewrite_pages(vm.get_all_pages()).unwrap());
+            coldpool_testbed::wait_until(TIMEOUT, "the writer to finish or to wait", || {
+                Ok(writer.is_finished() || vm.client.is_waiting_for_memory())
+            })?;
+            let used_bytes = count_populated_pages(vm.get_region())? * PAGE_SIZE
+                + measure_memory(&[std::process::id()])?.memfd_bytes;
+            assert!(used_bytes <= allowance_bytes, "{used_bytes} > {allowance_bytes}");
+            gate.release_read(first_close)
+        })?;
         vm.verify_all()
     });
 }
