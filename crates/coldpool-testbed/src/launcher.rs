@@ -75,6 +75,12 @@ impl Launcher {
         Ok(Self::new(program))
     }
 
+    /// Uses the build of an earlier release that the environment names. `version` has the form `0_1_0`.
+    pub fn find_release(version: &str) -> Result<Self> {
+        let variable = format!("COLDPOOL_{version}_PROGRAM");
+        env::var_os(&variable).map(Self::new).with_context(|| format!("{variable} is not set"))
+    }
+
     pub fn spawn_process(
         &self,
         arguments: impl IntoIterator<Item = impl AsRef<OsStr>>,

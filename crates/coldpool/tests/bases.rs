@@ -331,9 +331,9 @@ fn added_base_takes_its_memory_from_allowances_and_recompression_uses_it() -> Re
 }
 
 #[test]
-#[ignore = "needs COLDPOOL_OLDER_PROGRAM; run tools/check-guests"]
+#[ignore = "needs an earlier release; run tools/check-release"]
 fn release_0_1_0_charges_a_pinned_base_once_and_its_client_gets_none() -> Result<()> {
-    let older = Launcher::new(std::env::var_os("COLDPOOL_OLDER_PROGRAM").context("the variable is not set")?);
+    let older = Launcher::find_release("0_1_0")?;
     let image = Image::build(1)?;
     let mut service = start_service(&build_config("512MiB", &[&image.base_path], ""))?;
     let mut older_vm = image.start_evicted_vm(&older, service.get_socket_path("default"))?;

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use coldpool_protocol::ClientStatistics;
 use coldpool_sim::faults::{
-    self, Environment, HANG_TIMEOUT, Host, LedgerDamage, RoundSpec, SpillDamage, StormSpec, create_vm_spec,
+    self, Environment, FullHostSpec, HANG_TIMEOUT, Host, LedgerDamage, RoundSpec, SpillDamage, StormSpec,
+    create_vm_spec,
 };
 use coldpool_sim::{Command, Launcher, PageClass, ServiceProcess, ServiceSpec, VmError, VmHandle};
 use rustix::io::Errno;
@@ -53,6 +54,34 @@ fn random_failures_and_changes_of_a_base_violate_no_promise_to_isolated_vms() {
 fn random_failures_and_changes_of_a_base_violate_no_promise_to_sharing_vms() {
     let spec = RoundSpec { has_base: true, ..create_round_spec(false) };
     println!("{:#?}", faults::run_round(&create_environment(), spec).unwrap());
+}
+
+#[test]
+fn direct_io_hotplug_changed_budgets_and_a_hung_disk_violate_no_promise() {
+    let spec = RoundSpec {
+        vm_count: 4,
+        vm_size_bytes: 128 * MIB,
+        has_reconfiguration: true,
+        ..create_round_spec(true)
+    };
+    println!("{:#?}", faults::run_round(&create_isolating_environment(), spec).unwrap());
+}
+
+#[test]
+fn vm_near_its_minimum_allowance_outlives_a_paused_service_and_parallel_direct_io() {
+    faults::run_minimum_allowance(&create_isolating_environment(), 128 * MIB).unwrap();
+}
+
+#[test]
+fn full_host_keeps_its_budget_and_a_quota_and_makes_progress() {
+    let spec = FullHostSpec {
+        seed: 1,
+        vm_count: 9,
+        vm_size_bytes: 64 * MIB,
+        duration: Duration::ZERO,
+        parent_cgroup: None,
+    };
+    println!("{:#?}", faults::run_full_host(&create_environment(), &spec).unwrap());
 }
 
 #[test]

@@ -1,10 +1,11 @@
-//! Running VMs outlive an upgrade and a rollback of the service. The tests need a build of release 0.1.0.
+//! Running VMs outlive an upgrade and a rollback of the service. The tests need builds of the earlier releases.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use coldpool_sim::faults::{Environment, Host, create_vm_spec};
 use coldpool_sim::host_memory::list_segment_inodes;
 use coldpool_sim::{
     Command, ContentMix, ContentSource, Launcher, PageClass, ServiceProcess, ServiceSpec, SyntheticContent,
@@ -17,9 +18,7 @@ const VM_BYTES: usize = 8 << 20;
 
 /// The launchers of release 0.1.0 and of this build.
 fn create_launchers() -> Result<[Launcher; 2]> {
-    let older_program =
-        std::env::var_os("COLDPOOL_OLDER_PROGRAM").context("COLDPOOL_OLDER_PROGRAM is not set")?;
-    Ok([Launcher::new(older_program), Launcher::new(PROGRAM_PATH)])
+    Ok([Launcher::find_release("0_1_0")?, Launcher::new(PROGRAM_PATH)])
 }
 
 /// Each build's packaged domain: release 0.1.0 shares all pages in it, and this build isolates every VM.
@@ -59,7 +58,7 @@ fn assert_compresses(vm: &mut VmHandle) -> Result<()> {
 }
 
 #[test]
-#[ignore = "needs COLDPOOL_OLDER_PROGRAM; run tools/check-guests"]
+#[ignore = "needs an earlier release; run tools/check-release"]
 fn vms_of_the_release_keep_compressing_and_sharing_through_an_upgrade_and_a_rollback() -> Result<()> {
     let ([older, newer], directory) =
         (create_launchers()?, tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?);
@@ -79,7 +78,7 @@ fn vms_of_the_release_keep_compressing_and_sharing_through_an_upgrade_and_a_roll
 }
 
 #[test]
-#[ignore = "needs COLDPOOL_OLDER_PROGRAM; run tools/check-guests"]
+#[ignore = "needs an earlier release; run tools/check-release"]
 fn rollback_merges_no_isolated_vms_and_they_compress_again_after_the_next_upgrade() -> Result<()> {
     let ([older, newer], directory) =
         (create_launchers()?, tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?);
@@ -116,4 +115,58 @@ fn rollback_merges_no_isolated_vms_and_they_compress_again_after_the_next_upgrad
     vms.iter_mut().try_for_each(assert_compresses)?;
     assert_separation(&vms)?;
     vms.iter_mut().try_for_each(|vm| vm.verify_all().map(drop))
+}
+
+/// Guests of twice the budget, one with this build's client, run through an upgrade, a rollback and another upgrade.
+/// The host's monitor checks the budget, and that isolated VMs share no segment.
+fn check_full_host(version: &str, isolates_vms: bool) -> Result<()> {
+    const VM_COUNT: usize = 4;
+    const GUEST_BYTES: usize = 96 << 20;
+    let (older, newer) = (Launcher::find_release(version)?, Launcher::new(PROGRAM_PATH));
+    let disk_directory = env!("CARGO_TARGET_TMPDIR").into();
+    let environment = Environment { launcher: older.clone(), disk_directory, isolates_vms };
+    let mut host = Host::start(&environment, VM_COUNT * GUEST_BYTES / 2, true)?;
+    let mut fleet = host.attach_vms((1..VM_COUNT).map(|index| create_vm_spec(index, GUEST_BYTES)))?;
+    let mut newer_vm = VmHandle::spawn(&newer, &create_vm_spec(0, GUEST_BYTES))?;
+    host.monitor.watch_vm(newer_vm.get_pid(), 0)?;
+    newer_vm.attach(host.get_socket_path(0))?;
+    fleet.push(newer_vm);
+    for launcher in [&newer, &older, &newer] {
+        host.kill_service();
+        fleet.fill_all()?;
+        host.service.launcher = launcher.clone();
+        host.restart_service()?;
+        let status = host.service.wait_for_recovery(VM_COUNT, TIMEOUT)?;
+        host.service.wait_for_status(TIMEOUT, |status| status.usage.statistics.spilled_bytes > 0)?;
+        for vm in fleet.iter_mut() {
+            vm.execute::<()>(&Command::Rewrite { pages: 0..1024, class: PageClass::Private })?;
+            assert!(
+                vm.evict_all(TIMEOUT)? > 0,
+                "{} evicts nothing under {}",
+                vm.get_spec().name,
+                status.version
+            );
+        }
+        assert!(host.service.compact(TIMEOUT)?.compaction.published_bytes > 0);
+        fleet.verify_all()?;
+    }
+    host.monitor.get_report().map(drop)
+}
+
+#[test]
+#[ignore = "needs an earlier release; run tools/check-release"]
+fn full_host_of_release_0_1_0_keeps_its_pages_and_its_budget() -> Result<()> {
+    check_full_host("0_1_0", false)
+}
+
+#[test]
+#[ignore = "needs an earlier release; run tools/check-release"]
+fn full_sharing_host_of_release_0_2_0_keeps_its_pages_and_its_budget() -> Result<()> {
+    check_full_host("0_2_0", false)
+}
+
+#[test]
+#[ignore = "needs an earlier release; run tools/check-release"]
+fn full_isolating_host_of_release_0_2_0_keeps_its_pages_and_its_budget_and_merges_no_vms() -> Result<()> {
+    check_full_host("0_2_0", true)
 }

@@ -87,7 +87,7 @@ fn no_interleaving_violates_a_property() {
 }
 
 #[test]
-#[ignore = "takes minutes and gigabytes; run it with --release"]
+#[ignore = "takes minutes and gigabytes; run tools/check-release"]
 fn no_interleaving_of_all_features_violates_a_property() {
     assert_properties(Scope { batch_count: 2, slot_count: 2, ..FAULTS_AND_DISCARDS });
 }

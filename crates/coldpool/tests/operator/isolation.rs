@@ -83,7 +83,7 @@ fn packaged_vms_share_nothing_across_a_restart_and_a_lost_ledger() -> Result<()>
 }
 
 #[test]
-#[ignore = "needs a budget of 8 GiB and 10,000 threads"]
+#[ignore = "needs a budget of 8 GiB and 10,000 threads; run tools/check-release"]
 fn a_thousand_packaged_vms_share_nothing() -> Result<()> {
     let (service, _spill_directory) = start_packaged_service(&[])?;
     assert_sharing(service, 1000, false)
