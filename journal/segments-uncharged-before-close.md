@@ -3,7 +3,8 @@
 ## How it showed
 
 While a model developer repeated the mock service's tests on three saturated cores, `waking_vm_stays_within_its_allowance_while_the_service_hangs_in_a_delivery`
-failed in one of four runs: the VM used 151 MiB of an allowance of 137 MiB.
+failed in one of four runs, with 151 MiB against an allowance of 137 MiB. The search for its cause found this bug, but the test failed again after the fix.
+It read `smaps_rollup`, which counts a page twice that is staged during the walk: in ten runs that exceeded `RssAnon` by up to 4.5 MiB. The test now reads `RssAnon`, with the same bound.
 
 ## Cause
 

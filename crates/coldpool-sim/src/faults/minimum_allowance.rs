@@ -1,6 +1,7 @@
 //! One VM under a quota that leaves it little more than its minimum allowance. Memory that it cannot spill, an
 //! unanswered request or pinned pages, must not stop it while the service is down.
 
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
@@ -20,6 +21,8 @@ const SPARE_BYTES: usize = 1 << 20;
 const STEP_PAGES: usize = (4 << 20) / PAGE_SIZE;
 const REQUEST_COUNT: usize = 32;
 const REQUEST_PAGES: usize = (1 << 20) / PAGE_SIZE;
+/// For this long after it has grown, a VM keeps memory for faults and sends smaller requests.
+const GROWTH_DURATION: Duration = Duration::from_millis(2100);
 const EVICTION_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Serialize)]
@@ -64,8 +67,11 @@ fn pause_with_request(host: &mut Host, vm: &mut VmHandle) -> Result<u64> {
     let find_request = || anyhow::Ok(list_named_memfds(pid, "coldpool-request")?.pop());
     wait_until(HANG_TIMEOUT, "an unanswered request", || {
         host.service.resume()?;
-        // The request has the size of the credit, however few pages are resident.
-        run_command(vm, &Command::Rewrite { pages: 0..128, class: PageClass::Private })?;
+        // The request has the size of the credit, however few pages are resident. This order starts no readahead.
+        for index in (0..128).rev() {
+            run_command(vm, &Command::Rewrite { pages: index..index + 1, class: PageClass::Private })?;
+        }
+        thread::sleep(GROWTH_DURATION);
         vm.send_command(&Command::Evict { pages: vm.get_all_pages(), timeout: EVICTION_TIMEOUT })?;
         let deadline = Instant::now() + EVICTION_TIMEOUT;
         while find_request()?.is_none() && Instant::now() < deadline {}
