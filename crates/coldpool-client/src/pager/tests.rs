@@ -32,6 +32,19 @@ fn discard_that_is_reported_during_a_bypass_lets_no_page_appear_uncharged() {
 }
 
 #[test]
+fn chunk_that_is_prepared_for_a_collapse_maps_no_shared_zero_page() {
+    let (shared, mapping) = create_shared(1);
+    let (mut pager, chunk) = (shared.pager.lock(), mapping.get_addresses());
+    iterate_pages(&chunk).skip(1).for_each(|address| fill_page(&mut pager, address));
+    pager.install_zero_pages(chunk.start, 1).unwrap();
+    let list_zero_pages =
+        |pager: &Pager| pager.table.get_region(chunk.start).unwrap().memory.list_zero_pages(&chunk);
+    assert_eq!(list_zero_pages(&pager), [get_page_range(chunk.start)]);
+    assert!(pager.prepare_collapse(&chunk));
+    assert_eq!(list_zero_pages(&pager), []);
+}
+
+#[test]
 fn page_that_was_spilled_again_during_its_load_is_not_mapped() {
     let (shared, mapping) = create_shared(1);
     let mut spill_batch = add_spill_file(&shared);

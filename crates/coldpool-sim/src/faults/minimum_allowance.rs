@@ -22,7 +22,7 @@ const STEP_PAGES: usize = (4 << 20) / PAGE_SIZE;
 const REQUEST_COUNT: usize = 32;
 const REQUEST_PAGES: usize = (1 << 20) / PAGE_SIZE;
 /// For this long after it has grown, a VM keeps memory for faults and sends smaller requests.
-const GROWTH_DURATION: Duration = Duration::from_millis(2100);
+const GROWTH_DURATION: Duration = Duration::from_millis(1100);
 const EVICTION_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Serialize)]

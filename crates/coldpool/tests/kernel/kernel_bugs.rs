@@ -119,7 +119,9 @@ fn before_7_2_one_touch_returns_all_pages_of_a_probed_huge_page() {
     run_isolated(|| {
         assume_kernel_version(DEBIAN_13_VERSION);
         // The next probe can begin before the pages are counted, so each attempt has a new VM.
+        let mut attempts = 0..if is_emulated_host() { usize::MAX } else { 3 };
         wait_until(TIMEOUT, "one touch to return the whole chunk", || {
+            anyhow::ensure!(attempts.next().is_some(), "pages stayed staged in every attempt");
             let (_service, vm, staging) = start_probed_vm()?;
             assert_eq!(count_huge_pages_of_probe(&vm, staging.clone())?, 0);
             vm.verify_pages(0..1)?;

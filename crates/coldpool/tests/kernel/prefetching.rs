@@ -10,7 +10,7 @@ use crate::support::*;
 const PAGE_COUNT: usize = 32768;
 /// A wake-up touches a part of the VM.
 const HEAP_PAGE_COUNT: usize = PAGE_COUNT / 4;
-/// Slower refaults, as on an emulated host, are no wake-up. A VM with one core does not prefetch either.
+/// Slower refaults are no wake-up, and a VM with one core does not prefetch. Only an emulated host is excused for that.
 const MAX_FAULT_INTERVAL: Duration = Duration::from_micros(900);
 
 /// The even pages of the heap, in an order that starts no readahead.
@@ -21,7 +21,7 @@ fn iterate_scattered_pages() -> impl Iterator<Item = usize> {
 /// Calls `access_page` on the even pages of an evicted VM until odd ones come back too. Whether they arrive before
 /// the guest needs them depends on idle cores, so `tools/running-guests` measures that.
 fn repeat_until_prefetched(vm: &LocalVm, access_page: impl Fn(usize) -> Result<()>) -> Result<()> {
-    let mut is_expected = false;
+    let mut is_expected = !is_emulated_host();
     wait_until(TIMEOUT, "untouched pages to come back", || {
         vm.evict_all()?;
         let (start_time, first_count) = (Instant::now(), vm.client.get_statistics().refault_count);

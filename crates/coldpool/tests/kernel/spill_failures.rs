@@ -209,9 +209,10 @@ fn check_host_survives(damage_disk: fn(&DiskRoot) -> Result<()>) -> Result<()> {
         damage_disk(&disk.root)?;
         let start_cpu_time = get_cpu_time(&[vm.get_pid()])?;
         let duration = measure_rewrite(&mut vm)?;
+        let cpu_time = get_cpu_time(&[vm.get_pid()])?.saturating_sub(start_cpu_time);
+        anyhow::ensure!(cpu_time <= TIMEOUT / 2 || is_emulated_host(), "{cpu_time:?} of CPU time");
         // Grants must not wait for the disk. A slow machine is compared with itself.
         if duration > TIMEOUT / 2 {
-            let cpu_time = get_cpu_time(&[vm.get_pid()])?.saturating_sub(start_cpu_time);
             anyhow::ensure!(duration <= cpu_time + TIMEOUT / 2, "{duration:?} for {cpu_time:?} of CPU time");
             let healthy_disk = LoopDisk::create("ext4")?;
             let healthy_duration = estimate_scattered_rewrite(&mut start_host(&healthy_disk.root)?.1)?;

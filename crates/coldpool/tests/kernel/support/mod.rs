@@ -98,3 +98,8 @@ pub fn start_spilling_service(budget_bytes: usize) -> Result<(ServiceProcess, Te
 pub fn map_address_space() -> Result<Mapping> {
     Ok(Mapping::new(4096 * MIB)?)
 }
+
+/// Whether `tools/check-debian-kernel` runs the test. Its faults are too slow for some assertions.
+pub fn is_emulated_host() -> bool {
+    std::env::var_os("COLDPOOL_TEST_EMULATED_HOST").is_some()
+}
