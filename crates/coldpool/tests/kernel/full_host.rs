@@ -10,11 +10,10 @@ use crate::support::*;
 
 const IMAGE_MIB: usize = 48;
 
-/// Starts VMs whose pages are all references to a base, and an untouched one that overcommits the host. Then it removes
-/// the base.
+/// Starts VMs whose pages are all references to a base, and an untouched one of 256 MiB. Then it removes the base.
 fn retire_base(config: HostConfig, vm_count: u64) -> Result<(ConfiguredHost, Vec<VmHandle>)> {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
-    let (path, budget_mib) = (directory.path().join("base"), config.budget_mib);
+    let path = directory.path().join("base");
     build_base(
         &create_launcher(),
         SyntheticContent::new(0).image_seed,
@@ -32,7 +31,7 @@ fn retire_base(config: HostConfig, vm_count: u64) -> Result<(ConfiguredHost, Vec
         vms.push(vm);
     }
     host.service.compact(TIMEOUT)?;
-    vms.push(host.attach_vm(OTHER_DOMAIN, vm_count, budget_mib)?);
+    vms.push(host.attach_vm(OTHER_DOMAIN, vm_count, 256)?);
     host.reload_config(|config| config.bases.clear())?;
     host.service.wait_for_status(TIMEOUT, |status| {
         status.bases.iter().all(|base| base.state == BaseState::Retired)
