@@ -20,6 +20,7 @@ A deficit up to the size of the reserve stopped all rounds, and a larger one was
 - Only a positive balance and the owner's unused allowance pay for growth.
 
 The first attempt let each of several concurrent rounds take all of the margin: a quota of 100 MiB ended with 120 MiB of allowances. A round now reserves its growth.
+The margin at first also refused VMs whose disk is at its floor, although a segment does not raise their minimum.
 Debts are kept by domain and not by client, because a sharing domain repays by closing segments. The first case now peaks at 375 MiB of real memory.
 
 ## Cost

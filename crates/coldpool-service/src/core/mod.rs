@@ -624,6 +624,7 @@ impl Core {
             spill_reserved_bytes: report.statistics.spill_reserved_bytes,
             is_blocked: extension.is_blocked,
             is_spill_failed: extension.is_spill_failed,
+            has_resident_minimum: extension.policy.min_resident_bytes > Some(0),
             ..Usage::default().with_needs(report.needs)
         };
         context.budget.apply_report(

@@ -145,3 +145,22 @@ fn larger_budget_or_an_exit_produces_a_grant_for_a_blocked_client() {
         assert_eq!(clients.list_receivers(Duration::ZERO), [2]);
     }
 }
+
+#[test]
+fn vm_whose_spill_file_cannot_grow_goes_on_compressing_within_its_allowance() {
+    for has_resident_minimum in [false, true] {
+        let (mut budget, client) = (start_budget(206 * MIB, [(200 * MIB, 0), (0, 0)], 0), ClientKey(0));
+        budget.raise_claim_limit(client, 1 << 40);
+        budget.begin_session(client, 200 * MIB, true, true);
+        let usage = Usage {
+            minimum_bytes: 200 * MIB,
+            demand_bytes: 420 * MIB,
+            region_bytes: 400 * MIB,
+            owned_segment_bytes: 100 * MIB,
+            has_resident_minimum,
+            ..Usage::default()
+        };
+        budget.apply_report(client, usage, 0, false, Duration::ZERO, &mut Outbox::default()).unwrap();
+        assert_eq!(budget.check_segment_headroom(client).is_err(), has_resident_minimum);
+    }
+}

@@ -1,7 +1,7 @@
 //! One client's allowance, and the claims that follow from what it reports.
 
 use coldpool_protocol::MemoryNeeds;
-use coldpool_protocol::footprint::{Footprint, PUBLICATION_MARGIN};
+use coldpool_protocol::footprint::{Footprint, PUBLICATION_MARGIN, get_segment_limit};
 
 use super::admission::estimate_region_bytes;
 use super::unpooled::UnpooledMemory;
@@ -58,6 +58,7 @@ pub struct Usage {
     pub is_under_pressure: bool,
     pub is_blocked: bool,
     pub is_spill_failed: bool,
+    pub has_resident_minimum: bool,
 }
 
 impl Usage {
@@ -150,11 +151,27 @@ impl Account {
     /// The minimum that admission has confirmed, or that follows from the client's size and segments. Whatever it
     /// holds beyond that counts as its share of the memory, even if it will not give it back.
     pub fn get_confirmed_minimum_bytes(&self) -> usize {
+        self.admitted_minimum_bytes.max(self.get_spilling_minimum_bytes())
+    }
+
+    /// The minimum of a client of this size, with these segments and unlimited spill space.
+    fn get_spilling_minimum_bytes(&self) -> usize {
         let Some((session, usage)) = self.get_usage() else { return 0 };
         let footprint = Footprint::new(self.get_region_bytes(), session.owns_segments);
         let segment_bytes = Some(usage.owned_segment_bytes).filter(|bytes| *bytes <= self.get_held_bytes());
-        self.admitted_minimum_bytes
-            .max(footprint.get_needs(MAX_BYTES).minimum_bytes + segment_bytes.unwrap_or(0))
+        footprint.get_needs(MAX_BYTES).minimum_bytes + segment_bytes.unwrap_or(0)
+    }
+
+    /// Whether a lack of spill space determines its minimum, so that one more segment does not raise it.
+    pub fn has_fixed_minimum(&self) -> bool {
+        self.get_usage().is_some_and(|(session, usage)| {
+            let next_minimum_bytes =
+                self.get_spilling_minimum_bytes() + get_segment_limit(usage.region_bytes);
+            usage.minimum_bytes == usage.demand_bytes
+                || session.owns_segments
+                    && !usage.has_resident_minimum
+                    && usage.minimum_bytes > next_minimum_bytes
+        })
     }
 
     /// Whether its faults wait for a grant, and the kernel bears out the memory that it claims to use.

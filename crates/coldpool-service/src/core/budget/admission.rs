@@ -224,15 +224,14 @@ impl Budget {
     /// Refuses a publication once segments and minimums have nearly filled a limit. The client then spills instead.
     pub fn check_segment_headroom(&self, client: ClientKey) -> Result<(), Refusal> {
         let (domain, account) = &self.accounts[&client];
-        let can_spill = account.get_usage().is_none_or(|(_, usage)| usage.minimum_bytes < usage.demand_bytes);
         // An owner that releases a segment without closing it moves it out of its allowance.
         let may_have_leaked = account.session.as_ref().is_some_and(|session| session.owns_segments)
             && self.get_domain_charge(*domain, Resource::Segments)
                 > self.get_domain_charge(*domain, Resource::Closing);
-        let is_full = |planner: AllowancePlanner<'_>| match can_spill {
-            true => self.get_segment_headroom(*domain, &planner) == 0,
+        let is_full = |planner: AllowancePlanner<'_>| match account.has_fixed_minimum() {
+            false => self.get_segment_headroom(*domain, &planner) == 0,
             // The client keeps its pages in RAM in any case, and compressed ones take less.
-            false => may_have_leaked && planner.get_fundable_bytes(planner.pool.get_total(Total::Floor)) == 0,
+            true => may_have_leaked && planner.get_fundable_bytes(planner.pool.get_total(Total::Floor)) == 0,
         };
         let (reason, limit) = if self.get_quota_planner(*domain).is_some_and(is_full) {
             (RefusalReason::Quota, "the domain's quota")

@@ -5,7 +5,7 @@
 
 use coldpool_segment::DomainId;
 
-use super::account::Level;
+use super::account::{Account, Level};
 use super::planner::AllowancePlanner;
 use super::pool::Total;
 use super::{Budget, Charge, Resource};
@@ -172,7 +172,7 @@ impl Budget {
         let account = owner.and_then(|owner| self.accounts.get(&owner)).map(|(_, account)| account);
         let usage = account.and_then(|account| Some((account.allowance_bytes, account.get_usage()?.1)));
         let unused_bytes = usage.map_or(0, |(bytes, usage)| bytes.saturating_sub(usage.used_bytes));
-        let has_fixed_minimum = usage.is_some_and(|(_, usage)| usage.minimum_bytes == usage.demand_bytes);
+        let has_fixed_minimum = account.is_some_and(Account::has_fixed_minimum);
         let get_limit_bytes = |planner: AllowancePlanner<'_>| {
             let free_bytes = usize::try_from(planner.balance).map_or(0, |bytes| bytes + unused_bytes);
             let promised_bytes =

@@ -212,7 +212,11 @@ pub fn select_sources(
     sources.sort_by(|first, second| second.score.get_value().total_cmp(&first.score.get_value()));
     // Each requested segment gets one turn. Others can fail and return without end, so they must not precede it.
     sources.sort_by_key(|candidate| candidate.reason != Reason::Request);
-    let get_method = |candidate: &Candidate| (candidate.profile, candidate.has_rejected_moves);
+    // A round with an obsolete segment fails on a full host, which must not keep the garbage of the others.
+    let get_method = |candidate: &Candidate| {
+        let is_obsolete = store.get_segment(candidate.key).is_some_and(|segment| segment.is_obsolete);
+        (candidate.profile, candidate.has_rejected_moves, is_obsolete)
+    };
     let (method, mut page_count) = (sources.first().map(get_method), 0);
     sources.retain(|candidate| Some(get_method(candidate)) == method);
     sources.truncate(MAX_SOURCES);
