@@ -26,4 +26,4 @@ Pooled VMs can spill for a neighbour's unpooled memory. Untouched unpooled memor
 
 ## Test
 
-`kernel/unpooled_memory.rs`; all five tests fail at c2a0c93. The budget model and the simulation have the plants `reclaims-ignore-unpooled-memory` and `admission-waits-for-unpooled-memory`.
+`kernel/unpooled_memory.rs`; five tests fail at c2a0c93. `later_vms_do_not_grow_...` guards against the first version of the fix, which let new VMs use the RAM of unpooled memory beyond its quota. The budget model and the simulation have the plants `reclaims-ignore-unpooled-memory` and `admission-waits-for-unpooled-memory`.

@@ -258,7 +258,7 @@ fn page_that_collides_with_one_of_the_new_base_does_not_retain_the_old_base() ->
 #[test]
 fn pages_stay_on_a_retired_base_while_its_replacement_waits_for_memory() -> Result<()> {
     let (image, mut content) = (Image::build(1)?, generate_content(1));
-    content.extend(generate_content(2));
+    content.extend([2, 3].into_iter().flat_map(generate_content));
     let new_image = Image::from_content(&content)?;
     let settings = format!("spill_dir = {:?}", image.directory.path());
     let mut service = start_service(&build_config("512MiB", &[&image.base_path], &settings))?;

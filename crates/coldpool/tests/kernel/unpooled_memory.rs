@@ -63,12 +63,23 @@ fn unpooled_memory_beyond_its_quota_makes_no_other_domain_spill() {
     run_isolated(|| {
         let mut host = ConfiguredHost::start(HostConfig { quota_mib: Some(16), ..HostConfig::new(256) })?;
         let _vm = host.start_filled_vm(OTHER_DOMAIN, 1, 96, PageClass::Random)?;
+        host.service.wait_for_status(TIMEOUT, |status| status.usage.statistics.resident_bytes == 96 * MIB)?;
         let _unpooled_vm = connect_unpooled_vm(&mut host, create_resident_guest(2, 192)?)?;
         let _new_vm = host.attach_vm(OTHER_DOMAIN, 3, 16)?;
         // The unpooled memory has taken what was free, so the new VM's minimum may come from the first VM.
         let status = host.service.get_status()?;
         assert!(status.usage.statistics.spilled_bytes < 32 * MIB, "{status:?}");
         Ok(())
+    });
+}
+
+#[test]
+fn later_vms_do_not_grow_into_unpooled_memory_beyond_its_quota() {
+    run_isolated(|| {
+        let mut host = ConfiguredHost::start(HostConfig { quota_mib: Some(16), ..HostConfig::new(256) })?;
+        let _unpooled_vm = connect_unpooled_vm(&mut host, create_resident_guest(1, 192)?)?;
+        let _vm = host.start_filled_vm(OTHER_DOMAIN, 2, 96, PageClass::Random)?;
+        host.service.wait_for_status(TIMEOUT / 2, is_within_budget).map(drop)
     });
 }
 

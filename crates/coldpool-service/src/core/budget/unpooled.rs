@@ -95,6 +95,10 @@ impl Budget {
         };
         let surplus_bytes = self.get_quota_planner(*domain).map_or(usize::MAX, get_surplus_bytes);
         let fitting_bytes = previous.funded_bytes + surplus_bytes.min(get_surplus_bytes(host));
+        // Resident memory beyond its quota still occupies what is free on the host.
+        let free_bytes = get_surplus_bytes(self.get_host_planner())
+            .saturating_sub(self.get_host_planner().get_watermark_bytes());
+        let max_funded_bytes = quota_limit_bytes.max(previous.funded_bytes + free_bytes);
         // Like an admission, a size that fits is reserved whole. A larger one may be invented, so it needs a quota.
         let reserved_bytes = match self.get_available_quota_bytes(*domain, 0) {
             _ if claimed_bytes <= fitting_bytes => claimed_bytes,
@@ -104,7 +108,7 @@ impl Budget {
         self.update_unpooled_memory(client, outbox, |unpooled| {
             unpooled.reserved_bytes = previous.reserved_bytes.max(reserved_bytes);
             unpooled.resident_bytes = resident_bytes.min(claimed_bytes.max(previous.resident_bytes));
-            unpooled.funded_bytes = unpooled.resident_bytes.min(quota_limit_bytes).max(fitting_bytes);
+            unpooled.funded_bytes = unpooled.resident_bytes.min(max_funded_bytes).max(fitting_bytes);
         });
         claimed_bytes > 0 || self.get_unpooled_bytes(client) > 0
     }
