@@ -39,3 +39,6 @@ While a VM is in this state, its transfers run one at a time.
 `many_direct_transfers_finish_within_the_minimum_allowance`, `large_direct_transfers_of_huge_pages_finish_within_the_minimum_allowance` and
 `direct_transfers_of_overlapping_buffers_finish_within_the_minimum_allowance`.
 `known_issue_transfer_larger_than_the_pin_reserve_exceeds_the_allowance` shows the overdraft and its end.
+
+The reserve made `reading_untouched_memory_neither_spills_nor_asks_for_allowance` fail once: mapped zero pages had filled the allowance up to the
+level that reports pressure. They now count as free there, since faults unmap them first.

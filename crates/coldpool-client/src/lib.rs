@@ -27,6 +27,7 @@ mod shared;
 mod spill_file;
 mod spill_thread;
 mod supervisor;
+mod sweep;
 mod workers;
 
 #[cfg(test)]

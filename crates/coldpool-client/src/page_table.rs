@@ -64,6 +64,8 @@ pub struct Chunk {
     pub keep_time: Instant,
     /// The first scan of the descriptors that began after every unchecked page of the chunk was staged.
     pub required_scan: ScanNumber,
+    /// The number of staged pages when they were found not to compress, unless one has left the staging area since.
+    pub incompressible_count: Option<usize>,
     pub passes: PassHistory,
     pub cluster: FaultCluster,
     pub probe: ChunkProbe,
@@ -99,6 +101,7 @@ impl Region {
             was_populated: false,
             keep_time: now,
             required_scan: ScanNumber::default(),
+            incompressible_count: None,
             passes: PassHistory::default(),
             cluster: FaultCluster::new(now),
             probe: ChunkProbe::new_unscheduled(now),
@@ -337,6 +340,8 @@ impl PageTable {
 
     /// Divides the region that has pages on both sides of `address`. See [`Region::split_off`].
     pub fn split_region(&mut self, address: usize) -> Result<(), Error> {
+        // The split counts the chunks on both sides anew.
+        self.set_split_zero_count(address - PAGE_SIZE, 0);
         self.set_split_zero_count(address, 0);
         let index = self.find_index(address);
         let tail = self.regions[index].split_off(address)?;

@@ -8,6 +8,7 @@ use coldpool_segment::PAGE_SIZE;
 
 use crate::addresses::{Addresses, CHUNK_SIZE, intersect, split_aligned};
 use crate::page_state::Access;
+use crate::sweep::Sweep;
 
 /// Consecutive faults after which an access pattern counts as sequential.
 const MIN_SEQUENCE_LENGTH: usize = 4;
@@ -33,19 +34,20 @@ pub struct PassHistory {
     /// The latest part that a pass left behind, and when.
     latest: Option<(usize, Instant)>,
     repetition_count: usize,
+    /// The thread that made the latest pass.
+    pub thread_id: usize,
 }
 
 impl PassHistory {
-    /// Records that a pass has left `part` behind, and returns whether to evict it. A save and a migration can
-    /// follow each other, so only the third pass at intervals below `reuse_period` stays.
-    pub fn record_pass(&mut self, part: &Addresses, now: Instant, reuse_period: Duration) -> bool {
+    /// Records that a pass has left `part` behind, and returns how many came before it at intervals below `reuse_period`.
+    pub fn record_pass(&mut self, part: &Addresses, now: Instant, reuse_period: Duration) -> usize {
         self.repetition_count = match self.latest.replace((part.end, now)) {
             Some((end, time)) if now < time + reuse_period => {
                 self.repetition_count + usize::from(part.start < end)
             }
             _ => 0,
         };
-        self.repetition_count < 2
+        self.repetition_count
     }
 }
 
@@ -125,6 +127,8 @@ pub struct Readahead {
     clock: u64,
     /// Steps in progress, except those for which a fault's wait has timed out.
     active_steps: Vec<Step>,
+    /// Outlasts [`Self::cancel`].
+    sweep: Sweep,
     can_bypass: bool,
 }
 
@@ -136,6 +140,7 @@ impl Readahead {
             lone_faults: VecDeque::new(),
             clock: 0,
             active_steps: Vec::new(),
+            sweep: Sweep::default(),
             can_bypass,
         }
     }
@@ -166,7 +171,8 @@ impl Readahead {
         if stream.position == address {
             return;
         }
-        stream.consumed_bytes += address.min(stream.unclaimed.end) - stream.position;
+        let consumed_bytes = address.min(stream.unclaimed.end) - stream.position;
+        stream.consumed_bytes += consumed_bytes;
         (stream.position, stream.access, stream.last_use) = (address, access, last_use);
         stream.fault_count += 1;
         stream.is_huge = access != Access::Read && (stream.is_huge || mapped.len() > PAGE_SIZE);
@@ -174,7 +180,10 @@ impl Readahead {
             return;
         }
         // A pass holds three windows at most: ahead, behind, and the one that is being evicted.
-        let pass_bytes = (region.stored_bytes / PASS_DIVISOR).max(MAX_WINDOW);
+        let pass_bytes = (region.stored_bytes.min(region.addresses.len()) / PASS_DIVISOR).max(MAX_WINDOW);
+        if access == Access::Read && stream.fault_count >= MIN_SEQUENCE_LENGTH {
+            self.sweep.record_fault(address, consumed_bytes, pass_bytes);
+        }
         let max_window = match access {
             _ if stream.is_huge => MAX_HUGE_WINDOW,
             Access::Read => MAX_WINDOW.min(pass_bytes / 2),
@@ -289,7 +298,7 @@ impl Readahead {
                     + stream.get_passed_part().map_or(0, |_| stream.passed.len().div_ceil(2 * STEP_SIZE))
             }
         };
-        self.streams.iter().map(count_steps).sum()
+        self.streams.iter().map(count_steps).sum::<usize>() + self.sweep.count_passed_parts()
     }
 
     /// Claims the next step. Evicting comes first, so that it paces a pass. [`Self::finish_step`] must follow.
@@ -301,6 +310,9 @@ impl Readahead {
                     self.active_steps.push_mut(Step { addresses, kind: StepKind::EvictClean }).clone(),
                 );
             }
+        }
+        if let Some(addresses) = self.sweep.take_passed_part() {
+            return Some(Step { addresses, kind: StepKind::EvictClean });
         }
         let streams = self.streams.iter_mut().filter(|stream| !stream.unclaimed.is_empty());
         let stream = streams.min_by_key(|stream| stream.unclaimed.start - stream.position)?;

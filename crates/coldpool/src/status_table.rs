@@ -164,7 +164,10 @@ impl<'a> StatusTable<'a> {
             format_bytes(statistics.evicted_bytes),
             format_bytes(usage.object_bytes),
             format_bytes(statistics.spilled_bytes),
-            format!("{sign}{}", format_bytes(statistics.evicted_bytes.abs_diff(usage.object_bytes))),
+            format!(
+                "{sign}{}",
+                format_bytes(usage.get_saved_bytes().unsigned_abs().try_into().unwrap_or(usize::MAX))
+            ),
             fault_figure.map_or("-".to_owned(), |figure| figure.to_string()),
             format_quantile(0.5),
             format_quantile(0.99),

@@ -1,6 +1,6 @@
 //! A queue of address ranges to evict. A storm waits here, as page numbers rather than copies.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
@@ -22,6 +22,8 @@ const BUSY_RETRY_DELAYS: [Duration; 4] = [
     Duration::from_millis(16),
     Duration::from_millis(64),
 ];
+/// An operator's eviction is incomplete if more than this returns to RAM meanwhile, without an access.
+const MAX_RETURNED_BYTES: usize = 4 << 20;
 
 pub enum JobOrigin {
     /// `evict_range`, which waits for the number of evicted pages.
@@ -64,6 +66,12 @@ pub struct EvictionJob {
     /// in `ranges`, so none is counted twice.
     busy_parts: Vec<Addresses>,
     busy_retry_count: usize,
+    /// Bitmaps of the pages in a caller's `evicted_count`, by page number divided by 128.
+    counted_pages: BTreeMap<usize, u128>,
+    /// Idle parts whose batch was dropped for lack of gain.
+    pub incompressible_parts: Vec<Addresses>,
+    /// Pages that have been restored while the job ran, to free their segments.
+    pub returned_count: usize,
     pub evicted_count: usize,
     /// Why the job ended before its last page.
     pub error: Option<String>,
@@ -81,6 +89,9 @@ impl EvictionJob {
             ranges: ranges.into(),
             busy_parts: Vec::new(),
             busy_retry_count: 0,
+            counted_pages: BTreeMap::new(),
+            incompressible_parts: Vec::new(),
+            returned_count: 0,
             evicted_count: 0,
             error: None,
             may_deduplicate: true,
@@ -92,6 +103,33 @@ impl EvictionJob {
             JobOrigin::Caller { deadline, .. } => deadline,
             _ => None,
         }
+    }
+
+    /// A page can leave RAM again after it has returned from the disk. A caller's result counts it once.
+    pub fn record_evicted_pages(&mut self, addresses: &[usize]) {
+        if !matches!(self.origin, JobOrigin::Caller { .. }) {
+            self.evicted_count += addresses.len();
+            return;
+        }
+        for number in addresses.iter().map(|address| address / PAGE_SIZE) {
+            let (bitmap, mask) = (self.counted_pages.entry(number / 128).or_default(), 1 << (number % 128));
+            self.evicted_count += usize::from(*bitmap & mask == 0);
+            *bitmap |= mask;
+        }
+    }
+
+    /// Keeps later idle jobs from publishing the incompressible parts again while their staged pages stay the same.
+    pub fn mark_incompressible_parts(&self, pager: &mut Pager) {
+        for part in &self.incompressible_parts {
+            if let Some(region) = pager.table.get_region_mut(part.start) {
+                let chunk = region.get_chunk_mut(part.start);
+                chunk.incompressible_count = Some(chunk.counts.staged);
+            }
+        }
+    }
+
+    pub fn may_have_clean_pages(&self) -> bool {
+        self.unsearched_count > 0
     }
 
     /// Evicts the clean pages of one chunk, which need no credit. Returns false once no chunk is left; the other
@@ -115,7 +153,7 @@ impl EvictionJob {
             let candidates =
                 if self.origin.takes_staged_only() { Candidates::Staged } else { Candidates::All };
             let evicted_pages = evict_clean_pages(shared, None, &part, candidates);
-            self.evicted_count += evicted_pages.len();
+            self.record_evicted_pages(&evicted_pages);
             self.ranges.extend(subtract_pages(&(range.start..part.end), &evicted_pages));
             if part.end < range.end {
                 self.ranges.push_front(part.end..range.end);
@@ -201,6 +239,13 @@ impl EvictionJob {
             .then(|| format!("the kernel does not move {bytes} bytes, which are pinned or write-protected"))
     }
 
+    /// Says what has undone the operator's eviction, if anything.
+    pub fn describe_returned_pages(&self) -> Option<String> {
+        let bytes = self.returned_count * PAGE_SIZE;
+        (matches!(self.origin, JobOrigin::Operator { .. }) && bytes > MAX_RETURNED_BYTES)
+            .then(|| format!("{bytes} bytes returned to RAM, because their segments saved no memory"))
+    }
+
     /// Queues the busy parts, and returns the delay before their retry.
     /// Returns `None` if there are none, or no retry is left.
     pub fn requeue_busy_parts(&mut self) -> Option<Duration> {
@@ -232,6 +277,11 @@ impl EvictionJob {
     ) -> impl Iterator<Item = usize> + use<'a> {
         let takes_resident = !self.origin.takes_staged_only();
         let region = pager.table.get_region(part.start).filter(|region| region.restore_count == 0);
+        let region = region.filter(|region| {
+            let chunk = region.get_chunk(part.start);
+            !matches!(self.origin, JobOrigin::IdleTracker)
+                || chunk.incompressible_count != Some(chunk.counts.staged)
+        });
         let states = region.map(|region| region.iterate_states(part)).into_iter().flatten();
         states
             .filter(move |(_, state)| state.is_probed() || takes_resident && state.can_stage())

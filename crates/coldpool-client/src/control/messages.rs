@@ -331,6 +331,7 @@ impl ControlThread {
                     let _ = requests.send(Request::FinishRestore { connection_index, result });
                     shared.control_waker.wake();
                 });
+                self.publisher.restore_command_count += usize::from(spawned.is_ok());
                 if let Err(error) = spawned {
                     self.finish_command(connection_index, Some(format!("cannot start a thread: {error}")));
                 }

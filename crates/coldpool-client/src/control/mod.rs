@@ -191,6 +191,7 @@ impl ControlThread {
                 let _ = reply.send(());
             }
             Request::FinishRestore { connection_index, result } => {
+                self.publisher.restore_command_count -= 1;
                 self.finish_command(connection_index, result.err().map(|error| error.to_string()))
             }
             Request::ShutDown => {
@@ -293,6 +294,7 @@ impl ControlThread {
         if self.segment_releaser.advance(&self.shared, delivered_ids, may_begin) {
             self.release_segments(&[]);
         }
+        self.publisher.record_returned_pages(std::mem::take(&mut self.segment_releaser.restored_count));
     }
 
     fn advance_pressure_reclaim(&mut self) {
@@ -309,6 +311,7 @@ impl ControlThread {
         }
         self.publisher.advance(&self.shared, self.session.get_established_connection());
         for job in self.publisher.take_finished_jobs() {
+            job.mark_incompressible_parts(&mut self.shared.pager.lock());
             match job.origin {
                 JobOrigin::Caller { reply, .. } => {
                     // The report goes first, so that a status query after the call sees its effect.

@@ -22,6 +22,8 @@ use crate::shared::Shared;
 
 /// How long pages stay staged for a service that does not answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+/// After this long without a word from the service, no job keeps the clean pages of another in RAM.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A refusal for lack of memory or descriptors may end with the next compaction round, so a job retries
 /// this often, at this interval, before it gives up.
 const MAX_RETRY_COUNT: usize = 8;
@@ -81,6 +83,10 @@ pub struct Publisher {
     next_ticket: u64,
     retry_count: usize,
     retry_time: Option<Instant>,
+    /// Since when the front job has waited for a connection or a credit.
+    stall_start_time: Option<Instant>,
+    /// The operator's restore commands in progress.
+    pub restore_command_count: usize,
     /// Why pages could not be staged, or the last batch could not be prepared.
     pub eviction_blocker: Option<String>,
 }
@@ -92,6 +98,11 @@ impl Publisher {
 
     pub fn has_jobs(&self) -> bool {
         !self.jobs.is_empty()
+    }
+
+    /// Records that the release of a segment has restored `page_count` pages.
+    pub fn record_returned_pages(&mut self, page_count: usize) {
+        self.jobs.iter_mut().take(1).for_each(|job| job.returned_count += page_count);
     }
 
     pub fn has_idle_job(&self) -> bool {
@@ -135,6 +146,9 @@ impl Publisher {
             .filter_map(EvictionJob::get_deadline)
             .chain(answer_deadline)
             .chain(self.retry_time)
+            .chain(
+                self.stall_start_time.map(|time| time + STALL_TIMEOUT).filter(|time| *time > Instant::now()),
+            )
             .min()
     }
 
@@ -168,9 +182,21 @@ impl Publisher {
             }
             self.spend_credit_if_covered(shared, connection);
         }
+        if matches!((&self.exchange, &connection), (Exchange::Idle, Some(_))) {
+            self.stall_start_time = None;
+        }
+        let is_stalled = !self.is_awaiting_answer()
+            && self.stall_start_time.is_some_and(|time| time + STALL_TIMEOUT <= now);
         while !self.is_awaiting_answer()
             && let Some(job) = self.jobs.front_mut()
         {
+            // Eviction passes over a region that is being restored.
+            if matches!(job.origin, JobOrigin::Operator { .. })
+                && (self.restore_command_count > 0 || is_restoring(shared))
+            {
+                self.retry_time = Some(now + UNSPILL_POLL_INTERVAL);
+                break;
+            }
             if job.evict_clean_chunk(shared) {
                 self.retry_time.get_or_insert(now);
                 break;
@@ -181,7 +207,8 @@ impl Publisher {
                 break;
             }
             if page_count == 0 {
-                match (job.requeue_busy_parts(), job.describe_busy_parts()) {
+                match (job.requeue_busy_parts(), job.describe_busy_parts().or(job.describe_returned_pages()))
+                {
                     (Some(delay), _) => self.retry_time = Some(Instant::now() + delay),
                     (None, error) => self.finish_front_job(error),
                 }
@@ -191,8 +218,22 @@ impl Publisher {
                 self.finish_front_job(None);
                 continue;
             }
-            if let (Exchange::Idle, None, Some(connection)) = (&self.exchange, self.retry_time, connection) {
+            if let (Exchange::Idle, None, Some(connection)) =
+                (&self.exchange, self.retry_time, &mut connection)
+            {
                 self.request_credit(shared, connection, page_count);
+            }
+            let stall_duration = now - *self.stall_start_time.get_or_insert(now);
+            if is_stalled
+                && matches!(self.jobs[0].origin, JobOrigin::IdleTracker)
+                && should_end_idle_job(shared, stall_duration)
+            {
+                self.finish_front_job(None);
+                continue;
+            }
+            if is_stalled && let Some(index) = self.jobs.iter().position(EvictionJob::may_have_clean_pages) {
+                self.jobs.make_contiguous()[..=index].rotate_right(1);
+                continue;
             }
             break;
         }
@@ -274,7 +315,7 @@ impl Publisher {
         credit_pages: usize,
         needs_reservation: bool,
     ) -> Result<(), CreditError> {
-        self.exchange = Exchange::Idle;
+        (self.exchange, self.stall_start_time) = (Exchange::Idle, None);
         let result = match self.request_cache.take_buffer(shared, credit_pages, needs_reservation) {
             Ok(Some(mut request)) => match self.prepare_batch(shared, &mut request, credit_pages) {
                 Ok(Some(PreparedBatch { sent, fingerprints, descriptor, may_deduplicate })) => {
@@ -334,7 +375,7 @@ impl Publisher {
             .fill_request(shared, &parts, request)
             .and_then(|fingerprints| Ok((fingerprints, request.duplicate_descriptor()?)));
         self.next_ticket += batch.get_page_count() as u64;
-        job.evicted_count += batch.evicted_pages.len();
+        job.record_evicted_pages(&batch.evicted_pages);
         self.eviction_blocker = result.as_ref().err().map(ToString::to_string);
         match result {
             Ok((fingerprints, descriptor)) if !fingerprints.is_empty() => {
@@ -384,23 +425,39 @@ impl Publisher {
             self.abort_batch(shared);
             return self.finish_front_job(Some("the pages do not compress".to_owned()));
         }
+        // Another VM may find its pages in a shared segment, so only an owned one can be known to save nothing.
+        let pager = shared.pager.lock();
+        let prefers_spilling = !has_gain && pager.segments.is_owned && pager.spill_file.is_some();
+        let was_declined = pager.segments.has_released_any(&segments);
+        drop(pager);
+        if let Some(job) = self
+            .jobs
+            .front_mut()
+            .filter(|job| prefers_spilling && matches!(job.origin, JobOrigin::IdleTracker))
+        {
+            batch.commit(shared, &[]);
+            return job.incompressible_parts.extend(parts);
+        }
         let committed_count = batch.commit(shared, &validation.pages);
         if let freed_bytes @ 1.. = (committed_count * PAGE_SIZE).saturating_sub(validation.stored_bytes) {
             shared.run_step(&mut Yielder::default(), |pager| pager.record_compression(freed_bytes));
         }
         if validation.has_mismatch {
-            let mut pager = shared.pager.lock();
-            pager.counters.rejected_delivery_count += u64::from(!pager.segments.has_released_any(&segments));
-            drop(pager);
+            shared.pager.lock().counters.rejected_delivery_count += u64::from(!was_declined);
             self.abort_batch(shared);
         }
-        self.retry_count = 0;
+        if !validation.has_mismatch {
+            self.retry_count = 0;
+        }
         let job = self.jobs.front_mut().expect("the job of a delivery is still at the front");
-        job.evicted_count += committed_count;
+        job.record_evicted_pages(&batch.evicted_pages[batch.evicted_pages.len() - committed_count..]);
         if !validation.has_mismatch {
             job.may_deduplicate = true;
         } else if std::mem::take(&mut job.may_deduplicate) {
             job.requeue(&parts, batch.evicted_pages);
+        } else if was_declined {
+            job.requeue(&parts, batch.evicted_pages);
+            self.retry_later("the VM has no room for more segments".to_owned());
         } else {
             unstage_parts(shared, &parts);
             self.finish_front_job(Some("the service's segments do not match the VM's pages".to_owned()));
@@ -455,6 +512,21 @@ impl Publisher {
             self.finished_jobs.push(job);
         }
     }
+}
+
+/// The idle tracker queues no job, and so evicts no clean page, before its last one has ended. But in a storm, a
+/// credit is slow to come, and the pages of a job that ends must be found cold again.
+fn should_end_idle_job(shared: &Shared, stall_duration: Duration) -> bool {
+    let pager = shared.pager.lock();
+    pager.table.get_counts().kept > 0
+        && (!shared.is_connected() || stall_duration >= pager.reuse_period.max(ANSWER_TIMEOUT))
+}
+
+fn is_restoring(shared: &Shared) -> bool {
+    let pager = shared.pager.lock();
+    let mut regions =
+        pager.table.get_region_ranges().into_iter().filter_map(|range| pager.table.get_region(range.start));
+    regions.any(|region| region.restore_count > 0)
 }
 
 fn unstage_parts(shared: &Shared, parts: &[Addresses]) {

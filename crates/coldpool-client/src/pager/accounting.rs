@@ -48,9 +48,10 @@ impl Pager {
         }
     }
 
-    /// The time for which the guest has waited for stored pages and for memory.
+    /// The time for which the guest has waited for stored pages, for readahead and for memory.
     pub fn get_stall_duration(&self) -> Duration {
         Duration::from_micros(self.counters.refault_latency.total_microseconds)
+            + self.faults.deferred_duration
             + self.get_memory_wait_duration()
     }
 
@@ -131,8 +132,10 @@ impl Pager {
     }
 
     pub fn is_under_pressure(&self) -> bool {
+        // Faults unmap zero pages before they ask for memory.
+        let zero_mapped_bytes = self.table.get_counts().zero_mapped * PAGE_SIZE;
         self.pressure_time.is_some_and(|time| time.elapsed() < PRESSURE_DURATION)
-            || self.get_free_bytes() < 2 * self.get_fault_reserve()
+            || self.get_free_bytes() + zero_mapped_bytes < 2 * self.get_fault_reserve()
             || self.get_memory_wait_start().is_some()
     }
 
@@ -174,5 +177,23 @@ impl Pager {
 
     pub fn take_wake_request(&mut self) -> bool {
         std::mem::take(&mut self.has_wake_request)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::addresses::CHUNK_SIZE;
+    use crate::page_state::Transition;
+    use crate::test_support::{create_shared, fill_page};
+
+    #[test]
+    fn split_at_a_chunk_boundary_keeps_the_resident_size_exact() {
+        let (shared, mapping) = create_shared(2);
+        let (mut pager, address) = (shared.pager.lock(), mapping.get_addresses().start);
+        fill_page(&mut pager, address);
+        pager.table.set_split_zero_count(address, 1);
+        pager.split_region(address + CHUNK_SIZE).unwrap();
+        pager.apply(address, Transition::FindAbsent);
+        assert_eq!(pager.get_statistics().resident_bytes, 0);
     }
 }

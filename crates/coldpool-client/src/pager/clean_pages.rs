@@ -3,13 +3,20 @@
 
 use std::time::{Duration, Instant};
 
+use coldpool_linux::thread::is_own_thread;
 use coldpool_segment::{PAGE_SIZE, Page};
 
 use super::Pager;
 use super::victims::PROTECTED_FAULT_COUNT;
 use crate::addresses::{Addresses, get_page_range};
 use crate::page_state::{PageState, Transition};
+use crate::readahead::PassHistory;
 use crate::restorer::{LoadError, PlannedPage};
+
+/// Memory is hot after this many passes in close succession. A save and a migration can follow each other.
+const MAX_PASS_COUNT: usize = 2;
+/// A VMM's main thread takes snapshots and runs no guest code, but that of another program may scan its memory.
+const MAX_MAIN_THREAD_PASS_COUNT: usize = 16;
 
 /// Staged pages whose stored copies are being loaded.
 pub struct Comparison {
@@ -67,16 +74,29 @@ impl Pager {
             self.apply(page.address, if is_clean { Transition::Revert } else { Transition::Forget });
             evicted_pages.extend(is_clean.then_some(page.address));
         }
+        self.record_dropped_pages(&evicted_pages);
         evicted_pages
     }
 
     /// Records that a read-only pass has left `part` behind, and returns whether to evict it.
     pub fn record_pass(&mut self, part: &Addresses, now: Instant) -> bool {
         self.pass_time = Some(now);
-        self.table.get_region_mut(part.start).is_some_and(|region| {
-            region.restore_count == 0
-                && region.get_chunk_mut(part.start).passes.record_pass(part, now, self.reuse_period)
-        })
+        let region = self.table.get_region_mut(part.start).filter(|region| region.restore_count == 0);
+        // A stream and the sweep can report the same pass.
+        let is_kept = |state| matches!(state, PageState::Kept(_) | PageState::StagedKept(_));
+        let Some(region) = region.filter(|region| region.find_run(part, is_kept).is_some()) else {
+            return false;
+        };
+        let (passes, thread_id) =
+            (&mut region.get_chunk_mut(part.start).passes, self.faults.reader_thread_id);
+        // A vCPU lives on, whereas each migration has threads of its own.
+        if passes.thread_id != thread_id && !is_own_thread(passes.thread_id) {
+            *passes = PassHistory::default();
+        }
+        passes.thread_id = thread_id;
+        let is_main_thread = thread_id == std::process::id() as usize;
+        let max_count = if is_main_thread { MAX_MAIN_THREAD_PASS_COUNT } else { MAX_PASS_COUNT };
+        passes.record_pass(part, now, self.reuse_period) < max_count
     }
 
     pub fn is_in_pass(&self, now: Instant) -> bool {

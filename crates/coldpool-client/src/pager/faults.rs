@@ -76,7 +76,11 @@ pub struct FaultQueue {
     active: Vec<Claim>,
     /// Faults that could not be resolved, and when to wake them. A thread faults again if it still needs the
     /// page. Resolving it later instead could restore a page that has been evicted since.
-    deferred: Vec<(usize, Instant)>,
+    deferred: Vec<(Fault, Instant)>,
+    /// The total time from the events of those faults until they were woken.
+    pub(super) deferred_duration: Duration,
+    /// The thread of the latest sequential read fault.
+    pub(super) reader_thread_id: usize,
     /// Ranges whose waiters are woken when the lock is released.
     ready: Vec<Addresses>,
     /// Until then a discard may hold the mmap lock. A new thread would queue for it, and every woken guest
@@ -107,7 +111,7 @@ impl FaultQueue {
     pub(super) fn is_outstanding(&self, address: usize) -> bool {
         self.pending.iter().chain(&self.disk).any(|fault| fault.address == address)
             || self.active.iter().any(|claim| claim.addresses.contains(&address))
-            || self.deferred.iter().any(|(other, _)| *other == address)
+            || self.deferred.iter().any(|(fault, _)| fault.address == address)
     }
 
     /// Wakes the waiters of `addresses` once the lock is released.
@@ -181,9 +185,10 @@ impl Pager {
                 }
             }
         }
-        for (address, _) in self.faults.deferred.extract_if(.., |(_, wake_time)| *wake_time <= event_time) {
-            self.readahead.stop_awaiting(address);
-            self.faults.ready.push(get_page_range(address));
+        for (fault, _) in self.faults.deferred.extract_if(.., |(_, wake_time)| *wake_time <= event_time) {
+            self.readahead.stop_awaiting(fault.address);
+            self.faults.deferred_duration += fault.event_time.elapsed();
+            self.faults.ready.push(get_page_range(fault.address));
         }
     }
 
@@ -221,13 +226,13 @@ impl Pager {
         match state.plan_fault() {
             FaultAction::Unstage => {
                 if let Err(error) = self.return_touched_page(address, fault.event_time) {
-                    self.end_failed_fault(address, &error.into());
+                    self.end_failed_fault(fault, &error.into());
                 }
                 return None;
             }
             FaultAction::Poison => {
                 let result = self.poison_page(address);
-                self.wake_unless_busy(address, result);
+                self.wake_unless_busy(fault, result);
                 return None;
             }
             FaultAction::ReadSpill(_) if !fault.may_block => {
@@ -238,7 +243,7 @@ impl Pager {
             }
             FaultAction::InstallZeros if fault.access == Access::Read && self.map_zero_chunk(address) => {
                 let chunk = self.get_region_mut(address).get_chunk_range(address);
-                self.record_absent_fault(&(address..chunk.end), fault.access);
+                self.record_absent_fault(&(address..chunk.end), &fault);
                 return None;
             }
             _ => {}
@@ -248,7 +253,7 @@ impl Pager {
             && self.count_workers(WorkerKind::Readahead) > 0
             && self.readahead.throttle_pass(address)
         {
-            self.faults.deferred.push((address, fault.event_time + MAX_STEP_WAIT));
+            self.faults.deferred.push((fault, fault.event_time + MAX_STEP_WAIT));
             return None;
         }
         // A worker that is decoding the page wakes the guest itself. Racing it page by page would slow both.
@@ -256,13 +261,13 @@ impl Pager {
             && !fault.may_block
             && let Some(timeout) = self.get_readahead_timeout(address)
         {
-            self.faults.deferred.push((address, fault.event_time + timeout));
-            self.record_absent_fault(&(address..address), fault.access);
+            self.faults.deferred.push((fault, fault.event_time + timeout));
+            self.record_absent_fault(&(address..address), &fault);
             return None;
         }
         let (addresses, work) = self.plan_fault_work(fault, state)?;
         if !state.is_charged() {
-            self.record_absent_fault(&(address..addresses.end), fault.access);
+            self.record_absent_fault(&(address..addresses.end), &fault);
         }
         if matches!(state, PageState::Evicted { .. }) {
             self.record_pool_fault(address, fault.event_time);
@@ -285,10 +290,11 @@ impl Pager {
     /// Ends `step`, and the wait of the faults on the pages that it has left absent.
     pub fn finish_readahead_step(&mut self, step: &Step) {
         self.readahead.finish_step(step);
-        for (address, _) in
-            self.faults.deferred.extract_if(.., |(address, _)| step.addresses.contains(address))
+        for (fault, _) in
+            self.faults.deferred.extract_if(.., |(fault, _)| step.addresses.contains(&fault.address))
         {
-            self.faults.ready.push(get_page_range(address));
+            self.faults.deferred_duration += fault.event_time.elapsed();
+            self.faults.ready.push(get_page_range(fault.address));
         }
     }
 
@@ -311,7 +317,7 @@ impl Pager {
         })
     }
 
-    fn record_absent_fault(&mut self, mapped: &Addresses, access: Access) {
+    fn record_absent_fault(&mut self, mapped: &Addresses, fault: &Fault) {
         let (region, counts) =
             (self.table.get_region(mapped.start).expect("the page is registered"), self.table.get_counts());
         let view = RegionView {
@@ -321,7 +327,10 @@ impl Pager {
                 && !region.may_prefill(mapped.start),
             is_resident: |addresses| region.is_charged(&addresses),
         };
-        self.readahead.record_fault(mapped, access, &view);
+        self.readahead.record_fault(mapped, fault.access, &view);
+        if fault.access == Access::Read && self.readahead.is_sequential_at(mapped.start) {
+            self.faults.reader_thread_id = fault.thread_id;
+        }
         if self.readahead.has_parallel_readers() {
             self.faults.parallel_read_time = Some(Instant::now());
         }
@@ -342,7 +351,7 @@ impl Pager {
             FaultWork::Restore(plan) => {
                 let was_unchanged = is_unchanged(self);
                 if let Some((_, error)) = self.finish_restore(plan, contents).pop() {
-                    self.end_failed_fault(fault.address, &error);
+                    self.end_failed_fault(fault, &error);
                 } else if !was_unchanged || is_unchanged(self) {
                     self.faults.ready.push(claim.addresses);
                 } else if claim.state.is_stored() {
@@ -382,15 +391,46 @@ impl Pager {
     }
 
     /// Wakes the waiters of a page that was not mapped, now or after a delay.
-    fn end_failed_fault(&mut self, address: usize, error: &RestoreError) {
-        let result = self.handle_restore_error(address, error);
-        self.wake_unless_busy(address, result);
+    fn end_failed_fault(&mut self, fault: Fault, error: &RestoreError) {
+        let result = self.handle_restore_error(fault.address, error);
+        self.wake_unless_busy(fault, result);
     }
 
-    fn wake_unless_busy(&mut self, address: usize, result: Result<(), KernelBusy>) {
+    fn wake_unless_busy(&mut self, fault: Fault, result: Result<(), KernelBusy>) {
         match result {
-            Ok(()) => self.faults.ready.push(get_page_range(address)),
-            Err(KernelBusy) => self.faults.deferred.push((address, Instant::now() + RETRY_INTERVAL)),
+            Ok(()) => self.faults.ready.push(get_page_range(fault.address)),
+            Err(KernelBusy) => self.faults.deferred.push((fault, Instant::now() + RETRY_INTERVAL)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::addresses::iterate_pages;
+    use crate::test_support::create_shared;
+
+    #[test]
+    fn wait_for_a_readahead_worker_counts_as_stall_time() {
+        const WAIT_DURATION: Duration = Duration::from_secs(1);
+        let (shared, mapping) = create_shared(1);
+        let mut pager = shared.pager.lock();
+        pager.get_region_mut(mapping.get_addresses().start).memory.properties.uses_huge_pages = false;
+        let event_time = Instant::now() - WAIT_DURATION;
+        let begin_fault = |pager: &mut Pager, address| {
+            pager.record_events(
+                [Event::Fault { address, is_write: true, thread_id: 0 }].into_iter(),
+                event_time,
+            );
+            pager.begin_next_fault()
+        };
+        let step = iterate_pages(&mapping.get_addresses()).find_map(|address| {
+            assert!(begin_fault(&mut pager, address).is_some());
+            pager.readahead.claim_step(|_| false)
+        });
+        let step = step.unwrap();
+        assert!(begin_fault(&mut pager, step.addresses.start).is_none());
+        pager.finish_readahead_step(&step);
+        assert!(pager.get_stall_duration() >= WAIT_DURATION);
     }
 }

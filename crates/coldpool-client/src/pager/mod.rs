@@ -10,6 +10,7 @@ mod huge_pages;
 mod memory_limit;
 mod pin_reserve;
 mod prefetching;
+mod refaults;
 mod regions;
 mod restoring;
 mod spilling;
@@ -32,6 +33,7 @@ pub use self::faults::{FaultTask, FaultWork};
 pub use self::huge_pages::allocate_huge_page;
 use self::memory_limit::MemoryWaiters;
 use self::pin_reserve::PinReserve;
+use self::refaults::RefaultTracker;
 use self::regions::UnconfirmedDiscard;
 pub use self::restoring::{InstallError, RestoreError, RestorePlan};
 use self::spilling::SpillState;
@@ -80,6 +82,7 @@ pub struct Pager {
     has_wake_request: bool,
     memory_waiters: MemoryWaiters,
     pin_reserve: PinReserve,
+    refaults: RefaultTracker,
     victim_clock: VictimClock,
     zero_pages: ZeroPageQueue,
     /// Memory that is read again within this time is not cold.
@@ -123,6 +126,7 @@ impl Pager {
             has_wake_request: false,
             memory_waiters: MemoryWaiters::default(),
             pin_reserve: PinReserve::default(),
+            refaults: RefaultTracker::default(),
             victim_clock: VictimClock::default(),
             zero_pages: ZeroPageQueue::default(),
             faults: FaultQueue::default(),
@@ -157,6 +161,9 @@ impl Pager {
         else {
             return false;
         };
+        if old_state.is_staged() && !new_state.is_staged() {
+            self.get_region_mut(run.start).get_chunk_mut(run.start).incompressible_count = None;
+        }
         let has_reference = |state: PageState| state.is_stored() || state.get_segment_location().is_some();
         if has_reference(old_state) || has_reference(new_state) {
             iterate_pages(run).for_each(|address| self.update_references(address, old_state, new_state));

@@ -199,6 +199,7 @@ impl Pager {
             if access == Access::Write { Transition::Install } else { Transition::Keep },
         );
         if access != Access::Write {
+            self.record_returned_pages(&run);
             self.get_region_mut(address).get_chunk_mut(address).keep_time = Instant::now();
         }
         Ok(byte_count)

@@ -242,8 +242,8 @@ impl Pager {
             false => reserve_bytes,
         };
         let is_ahead = self.get_free_bytes() < ahead_bytes;
-        (is_due && self.has_shortage() || is_ahead || self.exceeds_allowance())
-            && !self.needs_clean_eviction()
+        let is_short = is_due && self.has_shortage() || is_ahead || self.exceeds_allowance();
+        (is_short && !self.needs_clean_eviction() || self.should_spill_for_refaults())
             && !self.is_pin_reserve_owner_running()
             && self.count_free_slots() > 0
             && victim_retry_time.is_none_or(|time| time <= now)
@@ -392,6 +392,7 @@ impl Pager {
         self.free_unused_staging(&addresses);
         if is_written {
             (self.spill.victim_retry_time, self.spill.has_written_since_compression) = (None, true);
+            self.refaults.due_page_count = self.refaults.due_page_count.saturating_sub(batch.addresses.len());
             self.spill.is_in_burst = self.get_free_bytes() < 2 * self.get_fault_reserve();
             self.spill.begin_period(Instant::now());
             self.spill.read_time = self.spill.period_end_time;

@@ -58,6 +58,7 @@ pub fn execute(command: VmCommand, Arguments { vm: selector, options }: Argument
         "{name}: {resident} resident, {evicted} evicted, {spilled} spilled{unpooled}{suffix}"
     )?;
     match command {
+        VmCommand::Evict if after.is_drained => bail!("a later restore cancelled the eviction of {name}"),
         VmCommand::Evict if let Some(refusal) = after.eviction_refusal => {
             bail!("the service refused the rest of the eviction of {name}: {refusal}")
         }

@@ -8,7 +8,7 @@ use coldpool_testbed::{VmSpec, wait_until};
 use crate::support::*;
 
 /// Reads `page_count` pages in an order that starts no readahead.
-fn read_scattered_pages(vm: &LocalVm, page_count: usize) -> Result<()> {
+pub fn read_scattered_pages(vm: &LocalVm, page_count: usize) -> Result<()> {
     (0..page_count)
         .map(|index| index * 1021 % page_count)
         .try_for_each(|index| vm.verify_pages(index..index + 1))
