@@ -123,8 +123,10 @@ fn add_process(
         }
         result => result?.memory_map_rollup,
     };
-    usage.anonymous_bytes +=
-        convert_size(rollup.iter().filter_map(|map| map.extension.map.get("Pss_Anon")).sum());
+    let proportional_bytes: u64 = rollup.iter().filter_map(|map| map.extension.map.get("Pss_Anon")).sum();
+    // The walk is not atomic, and in a busy process it can count more pages than are resident.
+    let resident_kibibytes = status.rssanon.max(process.status()?.rssanon).unwrap_or(0);
+    usage.anonymous_bytes += convert_size(proportional_bytes.min(resident_kibibytes << 10));
     usage.descriptor_count += process.fd_count()?;
     memfd_sizes.extend(list_memfds(process)?.into_iter().map(|memfd| (memfd.inode, memfd.allocated_bytes)));
     Ok(())
