@@ -28,6 +28,7 @@ const MAX_ACCESS_RATE: f64 = 1000.0;
 /// Most VMs have the default, so their pages fill the budget until memory is short.
 const IDLE_THRESHOLD_SECONDS: [u64; 4] = [1, 120, 120, 120];
 const ACTION_INTERVAL: Duration = Duration::from_secs(1);
+const RELOAD_INTERVAL: Duration = Duration::from_millis(200);
 const REFUSED_VM_COUNT: usize = 4;
 
 #[derive(Clone, Debug)]
@@ -195,8 +196,14 @@ impl FullHost<'_> {
         }
     }
 
+    /// The service refuses a lower budget while retired bases still occupy it.
     fn reload_config(&mut self, budget_bytes: usize) -> Result<()> {
-        self.host.service.reload_config(&self.format_config(budget_bytes))?;
+        wait_until(HANG_TIMEOUT, "the service to accept the budget", || {
+            self.host.service.reload_config(&self.format_config(budget_bytes))?;
+            thread::sleep(RELOAD_INTERVAL);
+            Ok(self.host.wait_for_recovery()?.budget_bytes == budget_bytes)
+        })
+        .context(NO_PROGRESS)?;
         self.host.service.spec.budget_bytes = budget_bytes;
         self.host.enforce_budget()
     }
