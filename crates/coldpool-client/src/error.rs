@@ -64,6 +64,8 @@ impl Error {
     /// The positive errno that the C API reports for this error.
     pub fn get_errno(&self) -> i32 {
         let errno = match self {
+            // `ENOENT` means that the service is down, and here `/proc` is missing.
+            Self::System { cause, .. } if cause.kind() == io::ErrorKind::NotFound => Errno::NOTSUP,
             Self::Connect { cause, .. } | Self::System { cause, .. } => {
                 Errno::from_io_error(cause).unwrap_or(Errno::IO)
             }
@@ -119,4 +121,15 @@ pub fn print_error(message: impl std::fmt::Display) {
 pub(crate) fn abort_process(message: impl std::fmt::Display) -> ! {
     print_error(format_args!("{message}; aborting"));
     std::process::abort()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_missing_proc_file_does_not_pass_for_a_missing_service() {
+        let error = Err::<(), _>(Errno::NOENT).context("open /proc/self/fd").unwrap_err();
+        assert_eq!(error.get_errno(), Errno::NOTSUP.raw_os_error());
+    }
 }

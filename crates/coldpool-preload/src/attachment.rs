@@ -217,6 +217,13 @@ impl Attachment {
         Ok(())
     }
 
+    /// Ends the restrictions that concerned only the content of `addresses`, which were unmapped.
+    pub fn remove_restrictions(&mut self, addresses: &Range<usize>) {
+        self.restrictions.retain(|Restriction { addresses: other, descriptor, .. }| {
+            descriptor.is_some() || other.start < addresses.start || other.end > addresses.end
+        });
+    }
+
     /// Ends the registrations that overlap `addresses`, and splits the ranges that cross one of its ends.
     fn isolate_range(&mut self, addresses: &Range<usize>, shortage: Shortage) -> Result<(), Errno> {
         if addresses.is_empty() {
@@ -287,7 +294,13 @@ impl Attachment {
                 }
             };
             let addresses = self.ranges.0[index].addresses.clone();
-            match self.restrictions.iter().find(|other| are_overlapping(&other.addresses, &addresses)) {
+            let restriction =
+                self.restrictions.iter().find(|other| are_overlapping(&other.addresses, &addresses));
+            if let Some(restriction) = restriction {
+                self.ranges.split_around(&restriction.addresses).for_each(drop);
+            }
+            match restriction {
+                Some(_) if self.ranges.0[index].addresses != addresses => {}
                 Some(Restriction { reason, descriptor: None, .. }) => {
                     self.set_state(index, State::Unsupported { reason: reason.clone() });
                 }

@@ -75,7 +75,7 @@ pub fn register_handlers() {
     if !HAS_HANDLERS.swap(true, Ordering::SeqCst) {
         // SAFETY: the handlers take no arguments, and a preloaded library is never unloaded.
         unsafe {
-            libc::pthread_atfork(Some(prepare_fork), Some(finish_fork_in_parent), Some(finish_fork_in_child))
+            libc::pthread_atfork(Some(prepare_fork), Some(finish_fork_in_parent), Some(handle_child_start))
         };
     }
 }
@@ -107,16 +107,23 @@ extern "C" fn finish_fork_in_parent() {
 
 /// Does nothing except once in a new child. Call it before any wait for another thread, since a handler of the
 /// program can run before the library's.
-pub extern "C" fn finish_fork_in_child() {
-    match PENDING_FORK.take() {
-        Some(fork) if fork.parent_pid != process::id() => {
-            let is_daemon = fork.child_attachment.is_daemon;
-            // SAFETY: the pid has changed, and `fork` has yet to return.
-            unsafe { ManuallyDrop::into_inner(fork).finish_in_child() };
-            if is_daemon {
-                resume_in_daemon();
-            }
+pub fn finish_fork_in_child() {
+    let fork = PENDING_FORK.take();
+    let is_child = fork.as_ref().is_some_and(|fork| fork.parent_pid != process::id());
+    PENDING_FORK.set(fork);
+    if is_child {
+        handle_child_start();
+    }
+}
+
+/// Does not compare pids, which can be equal in two pid namespaces.
+extern "C" fn handle_child_start() {
+    if let Some(fork) = PENDING_FORK.take().map(ManuallyDrop::into_inner) {
+        let is_daemon = fork.child_attachment.is_daemon;
+        // SAFETY: this is the child, in which `fork` has yet to return.
+        unsafe { fork.finish_in_child() };
+        if is_daemon {
+            resume_in_daemon();
         }
-        fork => PENDING_FORK.set(fork),
     }
 }

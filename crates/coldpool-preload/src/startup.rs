@@ -23,6 +23,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(1800);
 const MAX_ADVICE_INTERVAL: Duration = Duration::from_secs(1);
 /// A VM starts with this much refused memory, since an operator does not know the size of its ROMs.
 const MAX_FIRMWARE_BYTES: usize = 8 << 20;
+/// A sample finds the data of a running guest without reading through its pages of zeros.
+const SAMPLE_STRIDE: usize = (64 << 10) + size_of::<u64>();
 const BLOCK_SIZE: usize = 4096;
 
 thread_local! {
@@ -94,9 +96,11 @@ fn has_guest_data(attachment: &Attachment, has_paused: bool) -> bool {
     // The firmware is small, and ends the search at once.
     ranges.sort_by_key(|range| range.addresses.len());
     ranges.into_iter().any(|AdvisedRange { addresses, state }| match (state, attachment.get_client()) {
-        (State::Pooled, Some(client)) => client
-            .iterate_data_pages(addresses.clone())
-            .flat_map(|run| run.step_by(size_of::<u64>()))
+        (State::Pooled, Some(client)) => [SAMPLE_STRIDE, size_of::<u64>()]
+            .into_iter()
+            .flat_map(|stride| {
+                client.iterate_data_pages(addresses.clone()).flat_map(move |run| run.step_by(stride))
+            })
             // SAFETY: a pooled range is readable, and its mapping changes only under the lock that the caller holds.
             .any(|address| unsafe { (address as *const u64).read_volatile() } != 0),
         // The kernel unmaps the pages of a file when it reclaims them, so an absent one proves nothing.

@@ -6,6 +6,7 @@ use super::devices::ioctl;
 use super::futexes::call_futex;
 use super::mappings::{madvise, mlock, mlock2, mlockall, mprotect, munlock, munlockall, pkey_mprotect};
 use super::processes::fork_process;
+use super::residency::mincore;
 use super::unmapping::{mmap, mremap, munmap, shmat, shmdt};
 
 type Syscall = unsafe extern "C" fn(c_long, ...) -> c_long;
@@ -50,6 +51,7 @@ unsafe extern "C" fn syscall(
             libc::SYS_futex => call_futex(second as _, sixth as _, [first as _, fifth as _], call),
             libc::SYS_ioctl => ioctl(first as _, second as _, third as _).into(),
             libc::SYS_madvise => madvise(first as _, second as _, third as _).into(),
+            libc::SYS_mincore => mincore(first as _, second as _, third as _).into(),
             libc::SYS_mlock => mlock(first as _, second as _).into(),
             libc::SYS_mlock2 => mlock2(first as _, second as _, third as _).into(),
             libc::SYS_mlockall => mlockall(first as _).into(),

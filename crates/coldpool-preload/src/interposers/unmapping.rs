@@ -25,6 +25,7 @@ fn replace_mappings(
     call: impl Fn() -> CallResult,
 ) -> (CallResult, Vec<AdvisedRange>) {
     let (mut source_ranges, mut replaced_ranges) = (Vec::new(), Vec::new());
+    let is_advised = ADVISED_FILTER.may_overlap(pages);
     let result = loop {
         if let Some(_unlocked_call) = ADVISED_FILTER.begin_unlocked_call(&[source, pages]) {
             break call();
@@ -43,6 +44,8 @@ fn replace_mappings(
     };
     if result.is_err() {
         source_ranges.iter().chain(&replaced_ranges).for_each(reinsert_range);
+    } else if is_advised {
+        update_attachment(|attachment| attachment.remove_restrictions(pages));
     }
     (result, source_ranges)
 }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown};
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
@@ -111,4 +112,13 @@ fn known_issue_a_helper_of_execl_that_cannot_load_the_library_prints_an_error() 
     program.execute_all("run_helper_with_execl")?;
     let log = program.process.read_log();
     coldpool_testbed::expect_failure("cannot be preloaded", log.is_empty().then_some(()).context(log))
+}
+
+#[test]
+fn known_issue_setgid_aborts_after_one_thread_has_changed_its_capabilities() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    let result = program.execute("set_group_without_capabilities").map(drop);
+    coldpool_testbed::expect_failure("the peer exited", result)?;
+    assert_eq!(program.process.wait_for_exit()?.signal(), Some(libc::SIGABRT));
+    Ok(())
 }

@@ -21,7 +21,14 @@ fn a_robust_mutex_is_released_when_its_owner_exits_after_an_eviction() -> Result
     let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
     program.execute_all("lock_robust_mutex 4")?;
     pool.evict_vm(VM_NAME, 15 * MIB)?;
-    program.execute_all("recover_robust_mutex 4")
+    program.execute_all("recover_robust_mutex 4; map_fixed 0 16; mergeable 0 16")?;
+    pool.wait_for_mebibytes(VM_NAME, 16, 0).map(drop)
+}
+
+#[test]
+fn known_issue_a_duplicate_of_a_closed_pagemap_omits_evicted_pages() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(&format!("duplicate_pagemap; {ADVISE}"))?;
+    expect_failure(&format!("failed with errno {}:", libc::EBADMSG), program.execute_all("check_duplicate"))
 }
 
 #[test]

@@ -51,6 +51,21 @@ static int move_to_arena(long (*call)(long, ...)) {
     return memory == arena ? 0 : -1;
 }
 
+static int call_mincore(char *page, unsigned char *residency) {
+    return (page - memory) / PAGE % 2 ? mincore(page, PAGE, residency) : syscall(SYS_mincore, page, (size_t)PAGE, residency);
+}
+
+static int duplicate_pagemap(void) {
+    int descriptor = open("/proc/self/pagemap", O_RDONLY);
+    return (device = dup(descriptor)) < 0 ? -1 : close(descriptor);
+}
+
+static int check_duplicate(void) {
+    uint64_t entry;
+    CHECK(pread(device, &entry, 8, (uintptr_t)memory / PAGE * 8) == 8);
+    return entry >> 62 ? 0 : (errno = EBADMSG, -1);
+}
+
 /* Checks that exactly the given part of the memory is populated, with mincore or with the pagemap. */
 static int check_populated(char *start, size_t length, int uses_pagemap) {
     FILE *pagemap = uses_pagemap ? fopen("/proc/self/pagemap", "r") : NULL;
@@ -58,7 +73,7 @@ static int check_populated(char *start, size_t length, int uses_pagemap) {
     for (char *page = memory; page < memory + size; page += PAGE) {
         uint64_t entry = 0;
         unsigned char residency = 0;
-        CHECK(pagemap ? fread(&entry, 8, 1, pagemap) == 1 : mincore(page, PAGE, &residency) == 0);
+        CHECK(pagemap ? fread(&entry, 8, 1, pagemap) == 1 : call_mincore(page, &residency) == 0);
         if ((entry >> 62 || residency) != (start <= page && page < start + length)) return errno = EBADMSG, -1;
     }
     return pagemap ? fclose(pagemap) : 0;

@@ -215,6 +215,9 @@ static int execute_command(char *line) {
     COMMAND("clearenv", clearenv());
     COMMAND("closefrom", (closefrom(3), 0));
     COMMAND("drop_privileges", drop_privileges());
+    COMMAND("set_group_without_capabilities", set_group_without_capabilities());
+    COMMAND("duplicate_pagemap", duplicate_pagemap());
+    COMMAND("check_duplicate", check_duplicate());
     COMMAND("pin_buffer", pin_buffer(start, length));
     COMMAND("read_into_buffer", read_into_buffer(start, length));
     COMMAND("map_arena", fill_memory(mmap(arena, size, READ_WRITE, FIXED, -1, 0)));
