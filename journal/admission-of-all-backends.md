@@ -25,10 +25,22 @@ verdict.
 
 ## Cost
 
-One message and one capability. A start can take as long as the reclaim that funds it. A guest is also refused if only its
-video RAM or a ROM does not fit. Preallocated memory that cannot be pooled counts as data, so RAM that is advised after it is
-still treated as a hotplug.
+One message and one capability. A start can take as long as the reclaim that funds it.
 
 ## Tests
 
-The three tests of `tests/run/startup.rs` fail on c2a0c93.
+Those of `tests/run/startup.rs`. The ones of a second backend, of later refusals and of a slow verdict fail on c2a0c93.
+
+## Faults of the first version
+
+Another model tester broke it in three ways. A refused hotplug ended a running VM without KVM whose data had been discarded,
+reclaimed from a file, or never advised. A discard now ends the start, and so does a `ppoll` of the advising thread, which is
+QEMU's event loop. After a pause of a second, an absent page of unpoolable memory counts as data.
+
+A preallocated shared backend passed for data, so the RAM after it skipped admission. Such pages are now read.
+
+A guest that `capacity` accepted ended because its firmware did not fit. Up to 8 MiB of refused memory after the first advice
+no longer prevent a start.
+
+The search is not bounded. With a hung service, one advice of a VM without KVM took 0.2 s, because its only data was the last
+byte of 1.5 GiB.

@@ -27,3 +27,9 @@ Under `run`, `mincore` no longer tells what is in RAM, and a program that keeps 
 
 `mincore_and_the_pagemap_include_evicted_pages_and_omit_discarded_ones` in `tests/run/plain_memory.rs` fails on c2a0c93.
 `error_codes.c` checks the C function, and `known_issue_mincore_omits_an_evicted_page` shows what remains.
+
+## Later finds
+
+Another model tester found that `syscall(SYS_mincore)` was missed, which is fixed, and that pooling resumes when the
+pagemap's first descriptor is closed although a duplicate is open. The client's own descriptors have the same inode, so a
+search cannot tell them apart; see `known_issue_a_duplicate_of_a_closed_pagemap_omits_evicted_pages`.

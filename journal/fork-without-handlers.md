@@ -14,7 +14,7 @@ The library interposes `_Fork`, `clone` and their forms through `syscall`. Its p
 
 ## Cost
 
-`_Fork` is no longer async-signal-safe in a process that has advised memory.
+`_Fork` is no longer async-signal-safe if the child inherits pooled memory. Otherwise its child forgets all advice.
 
 ## Tests
 

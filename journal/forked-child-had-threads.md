@@ -22,3 +22,10 @@ The memory of a single-threaded child that does none of this is neither pooled n
 
 `a_child_has_one_thread_and_can_close_all_descriptors` in `tests/run/forking.rs` fails on c2a0c93.
 `a_child_pools_its_memory_once_it_starts_a_thread_or_becomes_a_daemon` covers the other side.
+
+## What remains
+
+Another model tester measured the cost: three children that rewrote 200 MiB each were not charged, as they were on c2a0c93.
+Only a thread could notice that, and a thread is the bug. For the same reason, `unshare` still fails after `setsid`. The
+abort was judged worse than both. See `known_issue_a_child_that_only_rewrites_its_memory_is_not_charged` and
+`known_issue_a_child_has_a_second_thread_after_setsid`.

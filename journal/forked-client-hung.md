@@ -22,4 +22,5 @@ The effect on fault latency was not measured.
 
 ## Tests
 
-`children_pool_their_memory_while_the_threads_of_the_parent_wait_for_locks` in `tests/run/forking.rs`.
+`children_pool_their_memory_while_the_threads_of_the_parent_wait_for_locks` in `tests/run/forking.rs` hung in one of three runs
+on c2a0c93.

@@ -22,7 +22,7 @@ reach the host's kernel.
 
 ## Cost
 
-The address of such a mutex is never pooled again.
+The page of such a mutex stays unpooled until it is unmapped. At first it also kept a whole later mapping out, as another model tester found.
 
 ## Tests
 

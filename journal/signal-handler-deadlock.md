@@ -20,3 +20,11 @@ Two system calls per interposed call on advised memory, discards included. The t
 ## Tests
 
 `a_signal_handler_can_fault_and_discard_during_a_change_of_mappings` in `tests/run/deadlocks.rs` hangs on c2a0c93.
+
+## What remains
+
+Another model tester found that `mprotect`, `MADV_FREE` and `_Fork` deadlock in a handler that interrupts `malloc`, because
+the library allocates. The last two did not on c2a0c93, where they could lose data instead. `_Fork` no longer allocates
+unless the child inherits pooled memory; `a_fork_without_handlers_and_inherited_ram_leaves_the_heap_alone` checks that. The
+rest needs an allocator of the library's own and a permanent registration thread, which was not attempted.
+`known_issue_changes_of_advised_memory_use_the_heap` shows it.

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use coldpool_operator::OperatorRequest;
 use coldpool_protocol::EvictionMode;
 use rustix::io::Errno;
@@ -40,8 +40,8 @@ fn a_vm_that_does_not_fit_runs_unpooled_if_allowed_or_outside_the_mode_on() -> R
     Ok(())
 }
 
-#[test]
-fn a_budget_without_capacity_for_a_connection_ends_a_vm_only_in_the_mode_on() -> Result<()> {
+/// Returns a pool without capacity for a connection, and the program that fills it.
+fn start_full_pool() -> Result<(Pool, Program)> {
     let mut pool = Pool::start(96 * MIB)?;
     // A paused VM without a record is charged by estimate, here more than the budget.
     let mut paused_program = Program::spawn(&pool, "paused", &[])?;
@@ -54,7 +54,26 @@ fn a_budget_without_capacity_for_a_connection_ends_a_vm_only_in_the_mode_on() ->
     }
     pool.service.restart()?;
     pool.service.wait_for_status(TIMEOUT, |status| !status.is_recovering)?;
+    Ok((pool, paused_program))
+}
 
+#[test]
+fn known_issue_a_vm_with_allow_unpooled_whose_connection_does_not_fit_is_not_charged() -> Result<()> {
+    let (mut pool, _paused_program) = start_full_pool()?;
+    pool.allows_unpooled = true;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all(ADVISE)?;
+    coldpool_sim::wait_until(TIMEOUT, "a refusal", || Ok(program.process.read_log().contains("refused")))?;
+    let log = program.process.read_log();
+    coldpool_testbed::expect_failure(
+        "that a client needs",
+        log.contains("that the VM needs").then_some(()).context(log),
+    )
+}
+
+#[test]
+fn a_budget_without_capacity_for_a_connection_ends_a_vm_only_in_the_mode_on() -> Result<()> {
+    let (mut pool, _paused_program) = start_full_pool()?;
     let mut program = Program::spawn(&pool, VM_NAME, &[])?;
     assert!(program.execute_all(ADVISE_LARGE).is_err());
     assert_eq!(program.process.wait_for_exit()?.code(), Some(75));

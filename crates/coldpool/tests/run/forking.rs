@@ -71,7 +71,7 @@ fn children_pool_their_memory_while_the_threads_of_the_parent_wait_for_locks() -
         program.execute_all(&format!("{ADVISE}; dontfork 8 8"))?;
         pool.evict_vm(&vm_name, 16 * MIB)?;
         // The faults start workers, which then wait on condition variables.
-        program.execute_all("verify 0 16; continue_in_child; set_size 8; mergeable 0 8")?;
+        program.execute_all("verify 0 16; continue_in_child; closefrom; set_size 8; mergeable 0 8")?;
         let parent_pid = program.process.get_pid();
         pool.wait_for_vm(&vm_name, |vm| vm.pid != parent_pid)?;
         for _ in 0..4 {
