@@ -1,6 +1,7 @@
 //! The order in which a VM at its allowance finds memory: compression first, and the disk for the coldest pages.
 
 mod eviction_results;
+mod known_issues;
 mod memory_waits;
 mod read_only_pages;
 mod resident_floor;

@@ -1,0 +1,147 @@
+//! Open bugs of VMs that are short of memory, disk or address space. Each test fails once its bug is gone.
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+use std::sync::OnceLock;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{anyhow, bail, ensure};
+use coldpool_linux::memfd::create_memfd;
+use coldpool_protocol::ServiceMessage;
+use coldpool_testbed::{
+    Command, PageClass, ServiceProcess, ServiceSpec, VmHandle, expect_failure, wait_until,
+};
+use procfs::process::{Process, Stat};
+use rustix::process::{Resource, Rlimit, Signal, setrlimit};
+
+use crate::support::*;
+
+/// How long a test waits for something that its bug prevents.
+const BLOCKED_DURATION: Duration = Duration::from_secs(2);
+const WAIT_MESSAGE: &str = "the guest waits for memory";
+
+fn attach_vm(service: &ServiceProcess, seed: u64, size_mib: usize) -> Result<VmHandle> {
+    let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(seed, size_mib * MIB / PAGE_SIZE))?;
+    vm.attach(service.get_socket_path(DOMAIN))?;
+    Ok(vm)
+}
+
+/// Lets a VM of twice the budget register all of its memory with io_uring. Returns it with the call's result.
+fn pin_beyond_budget() -> Result<(VmHandle, Result<()>)> {
+    let (mut service, _directory) = start_spilling_service(48 * MIB)?;
+    let mut vm = attach_vm(&service, 1, 96)?;
+    service.kill();
+    vm.send_command(&Command::Pin { pages: vm.get_all_pages() })?;
+    let result = wait_until(TIMEOUT, "the registration", || {
+        ensure!(!vm.read_log().contains(WAIT_MESSAGE), "{}", vm.read_log());
+        Ok(vm.receive_reply::<()>(2 * BLOCKED_DURATION).is_ok())
+    });
+    Ok((vm, result))
+}
+
+#[test]
+fn known_issue_long_term_pins_beyond_the_allowance_block_the_vm() -> Result<()> {
+    expect_failure(WAIT_MESSAGE, pin_beyond_budget()?.1)
+}
+
+/// Stops this process for [`BLOCKED_DURATION`], and returns the `State:` line of the thread at the end of that.
+fn read_state_while_stopped(thread_id: i32) -> Result<String> {
+    let (pid, seconds) = (std::process::id(), BLOCKED_DURATION.as_secs());
+    let script = format!(
+        "kill -STOP {pid}; sleep {seconds}; grep State: /proc/{pid}/task/{thread_id}/status; kill -CONT {pid}"
+    );
+    Ok(String::from_utf8(std::process::Command::new("sh").args(["-c", &script]).output()?.stdout)?)
+}
+
+#[test]
+fn known_issue_vm_does_not_stop_while_a_system_call_waits_for_a_page() {
+    run_isolated(|| {
+        let (mut service, vm, _) = MockService::start_with_spill_file(8192)?;
+        service.reclaim_allowance(1024 * MIB, true)?;
+        // A descriptor of this name prevents spilling, so faults wait at the allowance.
+        let _device = File::create(tempfile::tempdir()?.path().join("vhost-scsi"))?;
+        let (output_file, region, thread_id) = (create_memfd("output")?, vm.get_region(), OnceLock::new());
+        let state = thread::scope(|scope| {
+            scope.spawn(|| {
+                thread_id.get_or_init(|| rustix::thread::gettid().as_raw_pid());
+                // SAFETY: the call only reads guest memory.
+                unsafe { libc::write(output_file.as_raw_fd(), region.start as _, region.len()) }
+            });
+            wait_until(TIMEOUT, "a fault at the allowance", || Ok(vm.client.is_waiting_for_memory()))
+                .unwrap();
+            let state = read_state_while_stopped(*thread_id.wait());
+            service.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB }).and(state)
+        })?;
+        let result = if state.contains("stopped") { Ok(()) } else { Err(anyhow!(state)) };
+        expect_failure("State:", result)
+    });
+}
+
+#[test]
+fn known_issue_killed_vm_does_not_exit_while_its_spill_disk_hangs() -> Result<()> {
+    let disk = LoopDisk::create("ext4")?;
+    let spill_directory = Some(disk.root.get_spill_directory());
+    let mut spec = ServiceSpec { spill_directory, ..ServiceSpec::new(48 * MIB, &[DOMAIN]) };
+    spec.extra_arguments.push("--spill-free-floor=0B".into());
+    let mut service = ServiceProcess::start(&create_launcher(), spec)?;
+    let mut vm = attach_vm(&service, 1, 64)?;
+    service.kill();
+    disk.root.freeze()?;
+    let mut kill_spilling_vm = || {
+        vm.send_command(&Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Random })?;
+        let process = Process::new(vm.get_pid().cast_signed())?;
+        let is_blocked = |stat: Stat| stat.comm == "coldpool-spill" && stat.state == 'D';
+        // One sample could be a short wait for a lock.
+        for _ in 0..10 {
+            wait_until(TIMEOUT, "a blocked write", || {
+                Ok(process.tasks()?.flatten().flat_map(|task| task.stat()).any(is_blocked))
+            })?;
+            thread::sleep(BLOCKED_DURATION / 20);
+        }
+        vm.send_signal(Signal::KILL)?;
+        wait_until(BLOCKED_DURATION, "the exit of the VM", || Ok(vm.poll_exit()?.is_some()))
+    };
+    let result = kill_spilling_vm();
+    disk.root.thaw()?;
+    expect_failure("the exit of the VM", result)
+}
+
+#[test]
+fn known_issue_vm_at_its_address_space_limit_cannot_read_its_evicted_pages() -> Result<()> {
+    let outcome = observe_isolated(|| {
+        let service = ServiceProcess::start(&create_launcher(), ServiceSpec::new(256 * MIB, &[""; 0]))?;
+        let vm = LocalVm::connect(&service.get_socket_path("default"), 64 * MIB / PAGE_SIZE)?;
+        vm.evict_all()?;
+        vm.verify_pages(0..1)?;
+        thread::scope(|scope| {
+            let reader = scope.spawn(|| {
+                let size_bytes = read_proc_size("/proc/self/status", "VmSize")? as u64;
+                setrlimit(Resource::As, Rlimit { current: Some(size_bytes), maximum: None })?;
+                vm.verify_all()
+            });
+            wait_until(4 * BLOCKED_DURATION, "free address space", || Ok(reader.is_finished())).unwrap();
+            reader.join().unwrap()
+        })
+    });
+    let check_outcome = || {
+        if ["address space", "memory allocation of"].iter().any(|text| outcome.get_log().contains(text)) {
+            bail!("the client needs address space: {}", outcome.get_log());
+        }
+        outcome.assert_success();
+        Ok(())
+    };
+    expect_failure("the client needs address space", check_outcome())
+}
+
+#[test]
+fn known_issue_shared_segments_of_incompressible_pages_end_admission() -> Result<()> {
+    let (service, _directory) = start_spilling_service(128 * MIB)?;
+    let start_idle_vm = |seed| {
+        let mut vm = attach_vm(&service, seed, 16)?;
+        vm.execute::<()>(&Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Random })?;
+        vm.evict_all(TIMEOUT).map(|_| vm)
+    };
+    let result = (0..12).map(start_idle_vm).collect::<Result<Vec<_>>>();
+    expect_failure("the host budget has no capacity", result.map(drop))
+}
