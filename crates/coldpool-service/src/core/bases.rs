@@ -122,6 +122,13 @@ impl Bases {
                 .filter(|(_, stage)| !matches!(stage, Stage::Deferred(_) | Stage::Skipped(_)));
             self.stages.entry(info.digest).or_insert(kept.unwrap_or((*info, Stage::Pending)));
         }
+        // Of several copies with one digest, the next `advance` retires all but one again.
+        for copy in self.copies.values_mut().filter(|copy| copy.state == CopyState::Open) {
+            copy.is_retired &= !matches!(
+                copy.info.and_then(|info| self.stages.get(&info.digest)),
+                Some((_, Stage::Pending))
+            );
+        }
         (self.files, self.default_paths, self.has_outdated_holders) = (files, default_paths, true);
     }
 
@@ -135,7 +142,7 @@ impl Bases {
             matches!(
                 self.stages.get(&info.digest),
                 None | Some((_, Stage::Pending | Stage::Deferred(_) | Stage::Skipped(_)))
-            )
+            ) && !self.copies.values().any(|copy| copy.state == CopyState::Open && copy.info == Some(*info))
         };
         let sizes: BTreeMap<_, _> = infos.filter(is_missing).map(|info| (info.digest, info.size)).collect();
         sizes.into_values().map(get_charged_bytes).sum()

@@ -161,3 +161,22 @@ fn base_record_does_not_have_the_name_of_its_vm() -> Result<()> {
     assert_eq!(has_name, [false, true]);
     Ok(())
 }
+
+#[test]
+fn base_that_is_configured_again_reuses_its_retired_copy() -> Result<()> {
+    let (_directory, path) = build_image_base(VM_BYTES)?;
+    let text = "budget = '1G'\ndomain = [{name = 'a'}]";
+    let mut service = start_service_from_config(&format!("{text}\nbases = [{path:?}]"))?;
+    service.wait_for_bases()?;
+    let (mut vm, base_bytes) = (start_image_vm(&service)?, service.get_status()?.base_bytes);
+    evict_vm(&service, &vm);
+    vm.pause()?;
+    for paths in [Vec::new(), vec![path]] {
+        service.reload_config(&format!("{text}\nbases = {paths:?}"))?;
+        service.wait_for_status(TIMEOUT, |status| status.bases[0].path.is_none() == paths.is_empty())?;
+    }
+    service.wait_for_bases()?;
+    assert_eq!(service.get_status()?.base_bytes, base_bytes);
+    vm.resume()?;
+    vm.verify_all().map(drop)
+}
