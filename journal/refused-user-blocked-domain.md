@@ -17,7 +17,8 @@ adds 022 to its umask, so that nobody can connect between `bind` and `chmod`.
 
 ## Cost
 
-A domain with `users` or `groups` needs a runtime directory with POSIX ACLs (`CONFIG_TMPFS_POSIX_ACL`). A refused user no longer appears in the log or the metrics.
+The fix needs a runtime directory with POSIX ACLs (`CONFIG_TMPFS_POSIX_ACL`). Its first version refused to start without them, and an independent
+model tester showed that an upgrade then left running VMs without a service. There, the service now warns and keeps mode 0666, and with it this bug. A refused user no longer appears in the log or the metrics.
 
 ## Test
 

@@ -20,6 +20,9 @@ A child process makes every call on the disk, and keeps each file open until the
 `KillMode=process`, so that no restart waits for that child. A tmpfiles rule creates the directory. A thread with a descriptor table of
 its own was considered: it would free the lock, but still keep the process from being reaped.
 
+Removing `StateDirectory=` also removed the unit's order after the disk's mount. An independent model tester showed that the bases on a late disk
+were then skipped, so the unit has `After=` for that mount.
+
 Bases are read with a timeout, and a reload keeps a configured one whose disk fails. A missing directory fails only a start without VMs.
 
 ## Cost

@@ -29,8 +29,16 @@ pub fn restrict_socket(path: &Path, config: &DomainConfig) -> io::Result<()> {
         // This also clears the mask of an earlier ACL.
         return fs::set_permissions(path, Permissions::from_mode(0o600));
     }
-    rustix::fs::setxattr(path, ACL_ATTRIBUTE, &encode_acl(config), XattrFlags::empty())
-        .map_err(|errno| io::Error::other(format!("cannot set a POSIX ACL for users and groups: {errno}")))
+    match rustix::fs::setxattr(path, ACL_ATTRIBUTE, &encode_acl(config), XattrFlags::empty()) {
+        // The check of the peer's credentials still keeps other users out of the domain.
+        Err(rustix::io::Errno::OPNOTSUPP) => {
+            tracing::warn!(domain = %config.name, "runtime_dir has no POSIX ACLs, so any user can fill this socket");
+            fs::set_permissions(path, Permissions::from_mode(0o666))
+        }
+        result => result.map_err(|errno| {
+            io::Error::other(format!("cannot set a POSIX ACL for users and groups: {errno}"))
+        }),
+    }
 }
 
 /// Returns a domain with the users and groups that [`restrict_socket`] has last allowed on `path`.

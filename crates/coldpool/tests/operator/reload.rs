@@ -52,3 +52,9 @@ fn unit_neither_touches_the_spill_directory_nor_waits_for_it() -> Result<()> {
     assert_eq!([list_unit_values("KillMode")?, list_unit_values("ProtectSystem")?], [["process"], ["full"]]);
     Ok(())
 }
+
+#[test]
+fn unit_starts_after_the_mount_of_its_disk() -> Result<()> {
+    assert!(list_unit_values("After")?.join(" ").contains("var-lib-coldpool.mount"));
+    Ok(())
+}

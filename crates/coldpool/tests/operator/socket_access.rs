@@ -129,3 +129,25 @@ fn doctor_tells_a_user_whether_a_domain_is_open() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn without_acls_the_service_starts_and_refuses_other_users_itself() -> Result<()> {
+    // The third argument is the configuration file in the runtime directory.
+    let mut launcher = create_shell_launcher("mount --mkdir -t ramfs none \"${3%/*}/domains\" || exit");
+    launcher.wrapper.splice(..0, ["unshare".into(), "--mount".into()]);
+    let text = format!("budget = '1G'\ndomain = [{{name = 'a', users = [{MEMBER}]}}]");
+    let mut service = ServiceProcess::start(&launcher, coldpool_sim::ServiceSpec::from_config(&text))?;
+    fs::set_permissions(service.get_runtime_directory(), PermissionsExt::from_mode(0o755))?;
+    let namespace_option = format!("--mount=/proc/{}/ns/mnt", service.get_process().get_pid());
+    let attach_vm = |uid| {
+        let mut launcher = create_user_launcher(uid);
+        launcher.wrapper.splice(..0, ["nsenter".into(), namespace_option.clone().into()]);
+        let spec = VmSpec { uses_user_mode_faults: true, ..create_vm_spec("vm", VM_BYTES) };
+        VmHandle::spawn(&launcher, &spec)?.attach(service.get_socket_path("a"))
+    };
+    attach_vm(MEMBER)?;
+    assert!(attach_vm(NON_MEMBER).is_err());
+    wait_until(TIMEOUT, "the log", || {
+        Ok(["no POSIX ACLs", "may not join"].iter().all(|text| service.read_log().contains(text)))
+    })
+}
