@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use coldpool_operator::{BaseState, HostStatus};
 use coldpool_protocol::RefusalReason;
-use coldpool_testbed::{Command, PageClass, SyntheticContent, VmHandle, build_base};
+use coldpool_testbed::{
+    Command, PageClass, SyntheticContent, VmHandle, build_base, expect_failure, wait_until,
+};
 
 use crate::support::*;
 
@@ -102,4 +104,30 @@ fn publication_stops_before_segments_and_minimums_fill_the_budget() -> Result<()
     vm.execute::<()>(&Command::Rewrite { pages: end..end + 256, class: PageClass::Private })?;
     assert_eq!(vm.execute::<usize>(&Command::Evict { pages: end..end + 256, timeout: TIMEOUT })?, 256);
     vm.execute::<usize>(&Command::Verify { pages: 0..end + 256 }).map(drop)
+}
+
+#[test]
+fn known_issue_vm_on_a_small_host_reaches_its_limit_of_segments_beside_free_budget() -> Result<()> {
+    const STEP_PAGE_COUNT: usize = 16 * MIB / PAGE_SIZE;
+    let host = ConfiguredHost::start(HostConfig::new(1024))?;
+    let mut vm = host.attach_vm(DOMAIN, 1, 1280)?;
+    let result = vm.get_all_pages().step_by(STEP_PAGE_COUNT).try_for_each(|start| {
+        let (pages, mut evicted_count) = (start..start + STEP_PAGE_COUNT, 0);
+        vm.execute::<()>(&Command::Rewrite { pages: pages.clone(), class: PageClass::Private })?;
+        wait_until(TIMEOUT, "the eviction of one step", || {
+            let count = vm.execute::<usize>(&Command::Evict {
+                pages: pages.clone(),
+                timeout: Duration::from_secs(5),
+            })?;
+            let segment_count = get_domain_status(&host.service.get_status()?, DOMAIN).segment_count;
+            anyhow::ensure!(
+                count > 0 || segment_count < 200,
+                "eviction has stopped at the limit of segments, at page {start}"
+            );
+            evicted_count += count;
+            Ok(evicted_count >= STEP_PAGE_COUNT / 2)
+        })
+    });
+
+    expect_failure("eviction has stopped at the limit of segments", result)
 }

@@ -1,0 +1,23 @@
+# VMs reach their limit of segments on small or saturated hosts
+
+Found by an independent model tester of long runs. It is not fixed.
+
+## Symptom
+
+Eviction stops at 204 segments. With a budget of 1 GiB, an isolated VM of 1,280 MiB stopped after about 1,000 MiB.
+
+Sixteen VMs of one sharing domain, with a full budget of 2 GiB on four saturated cores, were also refused for descriptors, and spilled 391 MiB within a minute.
+Their pool was 1.31 times its compacted size, real memory stayed within the budget, and all pages were back from the disk 40 s after the load. That is one run of a development build.
+
+## Cause
+
+A segment must be small enough to be rewritten within the working reserve, which is 1/128 of the budget and at least 8 MiB. On a small host, 204 of them hold a fraction of the budget.
+The same reserve bounds the speed of compaction on a full host. Ending the [permanent loans](compaction-exceeded-budget.md) changed neither.
+
+## Options
+
+A reserve of about 1/50 would let one VM fill the budget, and would take that capacity from every host. Larger segments need a round that can free a part of its source, which a sealed file does not allow. Neither was built.
+
+## Test
+
+`kernel/full_host.rs`: `known_issue_vm_on_a_small_host_reaches_its_limit_of_segments_beside_free_budget`. The saturated host depends on speed, and has no test.
