@@ -20,10 +20,12 @@ A client stops reporting a range just before it asks for its admission, so the s
 The first version of the test was refused at once for another reason: a VM that had just declined to give up allowance as unused counted as unable to spill for 500 ms.
 A second tester saw the same beside busy VMs, in 2 of 34 and 9 of 39 starts. Admission now counts on a VM unless it has declined to spill or has been silent for 2.5 s; 0 of 53 starts were refused.
 
+An independent model tester of the fix found that it made VMs spill in the modes `off` and `observe`, which refuse no VM. In those modes, unpooled memory now takes only headroom.
+
 ## Cost
 
 Pooled VMs can spill for a neighbour's unpooled memory. Untouched unpooled memory that fits is no longer available to others. The service reads `/proc` once a second for each VM with unpooled memory.
 
 ## Test
 
-`kernel/unpooled_memory.rs`; five tests fail at c2a0c93. `later_vms_do_not_grow_...` guards against the first version of the fix, which let new VMs use the RAM of unpooled memory beyond its quota. The budget model and the simulation have the plants `reclaims-ignore-unpooled-memory` and `admission-waits-for-unpooled-memory`.
+`kernel/unpooled_memory.rs`; five tests fail at c2a0c93. Two more guard against the first version of the fix, which ignored the mode, and let new VMs use the RAM of unpooled memory beyond its quota. The budget model and the simulation have the plants `reclaims-ignore-unpooled-memory` and `admission-waits-for-unpooled-memory`.

@@ -381,6 +381,7 @@ impl Core {
     }
 
     fn announce_eviction_mode(&mut self) {
+        self.context.budget.set_eviction_mode(self.context.get_eviction_mode());
         let message = ServiceMessage::SetEvictionMode(self.context.get_eviction_mode());
         self.context
             .registry

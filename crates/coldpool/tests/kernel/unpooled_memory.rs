@@ -1,7 +1,8 @@
 //! Memory outside the pool is charged once, pooled VMs free memory for it, and it can always join.
 
 use coldpool_client::Client;
-use coldpool_operator::HostStatus;
+use coldpool_operator::{HostStatus, OperatorRequest};
+use coldpool_protocol::EvictionMode;
 use coldpool_testbed::{Guest, PageClass};
 
 use crate::support::*;
@@ -69,6 +70,23 @@ fn unpooled_memory_beyond_its_quota_makes_no_other_domain_spill() {
         // The unpooled memory has taken what was free, so the new VM's minimum may come from the first VM.
         let status = host.service.get_status()?;
         assert!(status.usage.statistics.spilled_bytes < 32 * MIB, "{status:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn unpooled_memory_makes_no_vm_spill_while_eviction_is_off() {
+    run_isolated(|| {
+        let mut host = ConfiguredHost::start(HostConfig::new(128))?;
+        let _vm = host.start_filled_vm(OTHER_DOMAIN, 1, 64, PageClass::Random)?;
+        host.service.wait_for_status(TIMEOUT, |status| status.usage.statistics.resident_bytes == 64 * MIB)?;
+        host.service.send_request(&OperatorRequest::SetEvictionMode(Some(EvictionMode::Off)))?;
+        let _unpooled_vm = connect_unpooled_vm(&mut host, create_resident_guest(2, 128)?)?;
+        for _ in 0..2 {
+            std::thread::sleep(std::time::Duration::from_millis(1500));
+            assert_eq!(host.service.wait_for_recovery(2, TIMEOUT)?.usage.statistics.spilled_bytes, 0);
+            host.service.restart()?;
+        }
         Ok(())
     });
 }

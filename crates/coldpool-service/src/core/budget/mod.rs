@@ -18,7 +18,7 @@ mod unpooled;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use coldpool_protocol::{Refusal, ServiceMessage};
+use coldpool_protocol::{EvictionMode, Refusal, ServiceMessage};
 use coldpool_segment::DomainId;
 
 pub use self::account::Usage;
@@ -121,6 +121,7 @@ pub struct Budget {
     /// Disk space that all spill files together may take.
     spill_capacity_bytes: usize,
     base_bytes: usize,
+    eviction_mode: EvictionMode,
     host: Pool,
     domains: BTreeMap<DomainId, Domain>,
     /// The domains with a quota in which something has changed since the last rebalancing.
@@ -160,6 +161,10 @@ impl Budget {
         let reserved_bytes = self.host.get_total(Total::SpillReserved);
         self.spill_capacity_bytes =
             unreserved_bytes.map_or(0, |bytes| reserved_bytes.saturating_add_signed(bytes));
+    }
+
+    pub fn set_eviction_mode(&mut self, mode: EvictionMode) {
+        self.eviction_mode = mode;
     }
 
     pub fn set_base_bytes(&mut self, bytes: usize) {

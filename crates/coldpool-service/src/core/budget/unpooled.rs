@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use coldpool_protocol::EvictionMode;
+
 use super::planner::AllowancePlanner;
 use super::pool::Total;
 use super::{Budget, Timer};
@@ -44,7 +46,7 @@ impl UnpooledMemory {
 impl Budget {
     /// Charges the `bytes` of a ledger record until the client reports.
     pub(super) fn recover_unpooled_memory(&mut self, client: ClientKey, bytes: usize) {
-        let funded_bytes = bytes.min(self.get_fundable_quota_bytes(client));
+        let funded_bytes = bytes.min(self.get_displaceable_bytes(client));
         self.update_account(client, |account| {
             account.unpooled = UnpooledMemory {
                 reported_bytes: bytes,
@@ -55,8 +57,13 @@ impl Budget {
         });
     }
 
-    /// What the client's domain has left of its quota if all its clients fall to their minimums.
-    fn get_fundable_quota_bytes(&self, client: ClientKey) -> usize {
+    /// The most that other VMs still give up for the client's unpooled memory: what its domain has left of its quota
+    /// if all its clients fall to their minimums.
+    fn get_displaceable_bytes(&self, client: ClientKey) -> usize {
+        // The other modes refuse no VM, and promise that no page leaves RAM for it.
+        if self.eviction_mode != EvictionMode::On {
+            return 0;
+        }
         let quota = self.get_quota_planner(self.accounts[&client].0);
         quota.map_or(usize::MAX, |quota| quota.get_fundable_bytes(quota.get_minimum_bytes()))
     }
@@ -89,16 +96,16 @@ impl Budget {
         let (domain, account) = &self.accounts[&client];
         let (previous, host) = (account.unpooled, self.get_host_planner());
         let claimed_bytes = previous.reported_bytes.min(account.claim_limit_bytes);
-        let quota_limit_bytes = previous.funded_bytes.saturating_add(self.get_fundable_quota_bytes(client));
+        let displacing_bytes = previous.funded_bytes.saturating_add(self.get_displaceable_bytes(client));
+        let kept_total = if self.eviction_mode == EvictionMode::On { Total::Occupied } else { Total::Held };
         let get_surplus_bytes = |planner: AllowancePlanner<'_>| {
-            planner.get_fundable_bytes(planner.pool.get_total(Total::Occupied))
+            planner.get_fundable_bytes(planner.pool.get_total(kept_total) + planner.get_watermark_bytes())
         };
         let surplus_bytes = self.get_quota_planner(*domain).map_or(usize::MAX, get_surplus_bytes);
-        let fitting_bytes = previous.funded_bytes + surplus_bytes.min(get_surplus_bytes(host));
+        let free_bytes = get_surplus_bytes(host);
+        let fitting_bytes = previous.funded_bytes + surplus_bytes.min(free_bytes);
         // Resident memory beyond its quota still occupies what is free on the host.
-        let free_bytes = get_surplus_bytes(self.get_host_planner())
-            .saturating_sub(self.get_host_planner().get_watermark_bytes());
-        let max_funded_bytes = quota_limit_bytes.max(previous.funded_bytes + free_bytes);
+        let max_funded_bytes = displacing_bytes.max(previous.funded_bytes + free_bytes);
         // Like an admission, a size that fits is reserved whole. A larger one may be invented, so it needs a quota.
         let reserved_bytes = match self.get_available_quota_bytes(*domain, 0) {
             _ if claimed_bytes <= fitting_bytes => claimed_bytes,
