@@ -22,4 +22,5 @@ A VM that rereads dropped pages now writes cold ones to the disk, if compression
 
 ## Tests
 
-`working_set_that_is_only_read_displaces_cold_pages`. Its first version passed without the fix: with no kept page at the start, the VM spilled anyway.
+`working_set_that_is_only_read_displaces_cold_pages`. Its first versions passed without the fix, because a small VM spills by chance within a minute.
+They also hid that the first fix forgot its samples whenever a drop ended the pressure, which left 8% of the accesses faulting.

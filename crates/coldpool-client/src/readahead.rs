@@ -207,6 +207,9 @@ impl Readahead {
             stream.max_backlog_bytes = pass_bytes;
             // The threads that send or write the pages may trail the one that faults.
             stream.passed.end = (address - window / 2).max(stream.passed.end);
+            // The stream of a cancelled pass would take over where it ended, and the two would count as concurrent.
+            let first_use = stream.first_use;
+            self.streams.retain(|other| other.last_use >= first_use || other.get_passed_part().is_some());
         }
     }
 
@@ -479,6 +482,21 @@ mod tests {
         let mut readahead =
             record_pages((0..8).flat_map(|offset| (0..32).map(move |reader| reader * 4096 + offset)));
         assert_eq!(claim_steps(&mut readahead).len(), 32);
+    }
+
+    #[test]
+    fn pass_continues_beyond_the_end_of_a_cancelled_one() {
+        let page_count = 2 * MAX_WINDOW / PAGE_SIZE;
+        let mut readahead = Readahead::new(false);
+        let mut evicted_end = 0;
+        for address in (0..page_count).chain(8..3 * page_count / 2).map(|number| number * PAGE_SIZE) {
+            record_fault(&mut readahead, address..address + PAGE_SIZE, Access::Read, &(0..0));
+            let mut steps = claim_steps(&mut readahead).into_iter();
+            evicted_end = steps
+                .rfind(|step| step.kind == StepKind::EvictClean)
+                .map_or(evicted_end, |step| step.addresses.end);
+        }
+        assert!(evicted_end > 2 * MAX_WINDOW, "{evicted_end}");
     }
 
     #[test]

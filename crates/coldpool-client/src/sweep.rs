@@ -5,7 +5,7 @@ use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned};
 
 /// How far from the front the readers of one pass can be. QEMU's multifd channels each take 512 KiB.
 const MAX_DISTANCE: usize = 16 << 20;
-const MAX_SCORE: usize = 256;
+const MAX_SCORE: usize = 32;
 /// A pass has at least this many faults for each sequential read fault elsewhere.
 const MISS_PENALTY: usize = 4;
 

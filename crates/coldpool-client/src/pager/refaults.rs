@@ -32,7 +32,7 @@ impl Pager {
 
     pub(super) fn record_dropped_pages(&mut self, addresses: &[usize]) {
         let interval = self.get_refault_sample_interval();
-        if interval == 0 || !self.is_under_pressure() {
+        if interval == 0 {
             return self.refaults.samples.clear();
         }
         let tracker = &mut self.refaults;

@@ -21,9 +21,12 @@ fn working_set_that_is_only_read_displaces_cold_pages() {
         read_scattered_pages(&vm, HOT_PAGE_COUNT / 2)?;
         service.reclaim_allowance(1024 * MIB, false)?;
         drop(service);
+        (0..4).try_for_each(|_| read_scattered_pages(&vm, HOT_PAGE_COUNT))?;
+        wait_until(TIMEOUT, "spilled cold pages", || Ok(vm.client.get_statistics().spilled_bytes > 0))?;
         wait_until(TIMEOUT, "a resident working set", || {
+            let refault_count = vm.client.get_statistics().refault_count;
             read_scattered_pages(&vm, HOT_PAGE_COUNT)?;
-            Ok(count_populated_pages(vm.guest.get_addresses(0..HOT_PAGE_COUNT))? == HOT_PAGE_COUNT)
+            Ok(vm.client.get_statistics().refault_count == refault_count)
         })?;
         vm.verify_all()?;
         Ok(vm.client.discard_region(vm.get_region())?)
