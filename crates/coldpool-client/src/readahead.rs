@@ -489,7 +489,10 @@ mod tests {
         let page_count = 2 * MAX_WINDOW / PAGE_SIZE;
         let mut readahead = Readahead::new(false);
         let mut evicted_end = 0;
-        for address in (0..page_count).chain(8..3 * page_count / 2).map(|number| number * PAGE_SIZE) {
+        // Once readahead keeps up, a reader rarely faults.
+        let faults =
+            (0..page_count).chain(8..3 * page_count / 2).filter(|number| *number < 512 || number % 256 == 0);
+        for address in faults.map(|number| number * PAGE_SIZE) {
             record_fault(&mut readahead, address..address + PAGE_SIZE, Access::Read, &(0..0));
             let mut steps = claim_steps(&mut readahead).into_iter();
             evicted_end = steps
