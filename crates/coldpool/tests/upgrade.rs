@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use coldpool_protocol::ClientStatistics;
 use coldpool_sim::faults::{Environment, Host, create_vm_spec};
 use coldpool_sim::host_memory::list_segment_inodes;
 use coldpool_sim::{
@@ -134,10 +135,11 @@ fn check_full_host(version: &str, isolates_vms: bool) -> Result<()> {
     for launcher in [&newer, &older, &newer] {
         host.kill_service();
         fleet.fill_all()?;
+        let statistics: Vec<ClientStatistics> = fleet.execute_all(|_, _| Command::GetStatistics)?;
+        assert!(statistics.iter().any(|vm| vm.spilled_bytes > 0), "the host is not full");
         host.service.launcher = launcher.clone();
         host.restart_service()?;
         let status = host.service.wait_for_recovery(VM_COUNT, TIMEOUT)?;
-        host.service.wait_for_status(TIMEOUT, |status| status.usage.statistics.spilled_bytes > 0)?;
         for vm in fleet.iter_mut() {
             vm.execute::<()>(&Command::Rewrite { pages: 0..1024, class: PageClass::Private })?;
             assert!(
