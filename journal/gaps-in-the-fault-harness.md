@@ -1,0 +1,42 @@
+# What the fault harness could not see
+
+## How it showed
+
+Independent model testers killed healthy VMs and exceeded the budget at `c2a0c93`, whose fault scenarios had reported neither.
+
+## Cause
+
+A round excused any stop of a VM whose spill file it had damaged. Its VMs pinned nothing and never changed their size, the budget was constant,
+and nothing had to make progress once the failures had ended. The default VM was too small for readahead.
+
+## Fix
+
+[Testing](../docs/testing.md) describes the extended rounds and the scenarios `minimum-allowance` and `full-host`. Each of these bugs was reported in one run:
+
+| Bug | Report |
+|---|---|
+| Release 0.2.0 in `minimum-allowance --isolated` | `SIGBUS` after 296 MiB of writes beside an unanswered request |
+| Planted: no pin reserve | P2 is violated during direct I/O |
+| Planted: that, and a floor without future spill metadata | P2 is violated beside an unanswered request |
+| Planted: readahead maps a page that was discarded meanwhile | A read returned its content from before a discard |
+
+The first versions of `minimum-allowance` got requests of only 1 MiB, beside which 0.2.0 survived. The VM now writes in descending order,
+which starts no readahead, and waits a second, so that its request takes all of its free allowance.
+
+## Runs of the full host
+
+The first content had 40% incompressible pages in VMs of 32 MiB. Their segments filled the budget before all VMs were admitted, so the scenario uses the default mix
+in VMs of 64 MiB, and one VM in eight writes random pages.
+
+With 30 VMs, a budget of 976 MiB and three saturated cores, the first two runs failed after 14 cycles of actions, because the service refused to lower a raised budget.
+The first guess was that the refusal would pass, so the scenario now repeats the reload. The second run was still refused after 120 s.
+The two alternating bases had grown to eight copies. Since the service reuses a retired copy, the same seed has passed once: 50 cycles in 15 minutes, and the cgroup never reached its limit.
+**The run with 300 VMs has not been made**, for lack of disk space.
+
+## Loosened tests
+
+The prefetching tests can no longer skip themselves, a rewrite beside a damaged disk may take 30 s of CPU time, and one touch gets three attempts to return a huge page.
+Only the emulated host is exempt. `chunk_that_is_prepared_for_a_collapse_maps_no_shared_zero_page` checks directly what a collapse on Linux 7.3 does not need.
+The eviction that excludes the increments in `concurrent_faults.rs`, the retries in `idle.rs` and the timeouts per step remain.
+
+`tools/check-release` needs idle cores. Beside the 30 VMs and further load, recompression exceeded its 60 s in both upgrade tests of 0.2.0, in two of two runs. They passed in two runs with less load.
