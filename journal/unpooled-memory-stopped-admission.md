@@ -29,3 +29,9 @@ Pooled VMs can spill for a neighbour's unpooled memory. Untouched unpooled memor
 ## Test
 
 `kernel/unpooled_memory.rs`; five tests fail at c2a0c93. Two more guard against the first version of the fix, which ignored the mode, and let new VMs use the RAM of unpooled memory beyond its quota. The budget model and the simulation have the plants `reclaims-ignore-unpooled-memory` and `admission-waits-for-unpooled-memory`.
+
+## Funding a part in the other modes
+
+`unpooled_memory_makes_no_vm_spill_while_eviction_is_off` still failed in 12 of 60 parallel runs. Unpooled memory that did not fit was funded with
+whatever was free, which included reclaimed headroom, so a VM spilled for new headroom. Leaving out only the resident part changed nothing.
+In the modes `off` and `observe`, it is now funded whole or not at all, and 120 of 120 such runs pass.

@@ -112,10 +112,14 @@ impl Budget {
             Some(bytes) => claimed_bytes.min(previous.get_charged_bytes() + bytes),
             None => 0,
         };
+        // In the other modes, funding a part would absorb all reclaimed headroom, and VMs would spill for new headroom.
+        let may_fund = self.eviction_mode == EvictionMode::On || claimed_bytes <= fitting_bytes;
         self.update_unpooled_memory(client, outbox, |unpooled| {
             unpooled.reserved_bytes = previous.reserved_bytes.max(reserved_bytes);
             unpooled.resident_bytes = resident_bytes.min(claimed_bytes.max(previous.resident_bytes));
-            unpooled.funded_bytes = unpooled.resident_bytes.min(max_funded_bytes).max(fitting_bytes);
+            if may_fund {
+                unpooled.funded_bytes = unpooled.resident_bytes.min(max_funded_bytes).max(fitting_bytes);
+            }
         });
         claimed_bytes > 0 || self.get_unpooled_bytes(client) > 0
     }
