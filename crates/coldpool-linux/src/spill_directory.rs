@@ -24,6 +24,8 @@ pub enum SpillDirectoryError {
     UnreliableReservation,
     #[error("its files cannot bypass the page cache with 4096-byte writes, as on ext4 with data=journal")]
     Buffered,
+    #[error("its block size of {0} bytes exceeds the page size, so a freeze of it could deadlock a VM")]
+    LargeBlocks(u64),
     #[error("cannot create an O_TMPFILE | O_DIRECT file in it: {0}")]
     Io(#[from] io::Error),
 }
@@ -35,7 +37,8 @@ pub fn create_spill_file(directory: &Path) -> Result<File, SpillDirectoryError> 
     match u32::try_from(file_system).unwrap_or(0) {
         kernel::TMPFS_MAGIC | kernel::RAMFS_MAGIC => Err(SpillDirectoryError::InMemory),
         magic if PINNING_FILE_SYSTEMS.contains(&magic) => {
-            check_direct_io(open_temporary_file(directory, magic)?)
+            let file = check_direct_io(open_temporary_file(directory, magic)?)?;
+            check_block_size(&file).map(|()| file)
         }
         magic => Err(SpillDirectoryError::UnsupportedFileSystem(magic)),
     }
@@ -53,6 +56,14 @@ fn check_direct_io(file: File) -> Result<File, SpillDirectoryError> {
     }
 }
 
+/// In [`write_through_mapping`], the writeback of a larger block could undo a direct write to a neighbouring page.
+fn check_block_size(file: &File) -> Result<(), SpillDirectoryError> {
+    match rustix::fs::fstatvfs(file).map_err(io::Error::from)?.f_frsize {
+        bytes if bytes > rustix::param::page_size() as u64 => Err(SpillDirectoryError::LargeBlocks(bytes)),
+        _ => Ok(()),
+    }
+}
+
 /// Fails if space that is allocated in `directory` can be missing at a later write. Blocks while the disk hangs.
 pub fn check_reservation_support(directory: &Path) -> Result<(), SpillDirectoryError> {
     match u32::try_from(rustix::fs::statfs(directory).map_err(io::Error::from)?.f_type) {
@@ -63,10 +74,8 @@ pub fn check_reservation_support(directory: &Path) -> Result<(), SpillDirectoryE
 
 /// Writes whole pages within the length of `file` to its disk without `write`, and leaves none in the page cache.
 pub fn write_through_mapping(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
-    // Writing back a larger block or folio could undo a direct write to a neighbouring page.
-    if rustix::fs::fstatvfs(file)?.f_frsize > rustix::param::page_size() as u64 {
-        return Err(io::ErrorKind::Unsupported.into());
-    }
+    // A service of an earlier release does not check its files.
+    check_block_size(file).map_err(io::Error::other)?;
     let start = usize::try_from(offset).map_err(io::Error::other)?;
     let protection = ProtFlags::READ | ProtFlags::WRITE;
     let mapping = MappedRange::map_file(file, start..start + bytes.len(), protection, MapFlags::SHARED)?;

@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, ErrorKind, Read};
-use std::os::fd::OwnedFd;
+use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
 
+use linux_raw_sys::general as kernel;
 use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, StatxFlags};
 
 use crate::directory::open_confined_directory;
+use crate::file_system_type::find_visible_magic;
 
 /// Parts of the names of the kernel functions in which a call waits for a freeze. Inlining decides which is shown.
 const FREEZE_FUNCTIONS: [&str; 5] = ["percpu_", "start_write", "vfs_write", "vfs_fallocate", "ftruncate"];
@@ -79,8 +81,22 @@ impl ThreadDirectory {
         Some(is_on_other_device || !FileType::from_raw_mode(status.stx_mode.into()).is_file())
     }
 
+    /// Whether `thread` has a descriptor for which [`may_write_to_device`] holds.
+    fn has_writable_file(&self, thread: u32, device: u64) -> io::Result<bool> {
+        let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
+        for entry in Dir::new(rustix::fs::openat(&self.0, format!("{thread}/fd"), flags, Mode::empty())?)? {
+            let Ok(number @ 0..) = entry?.file_name().to_string_lossy().parse::<RawFd>() else { continue };
+            // SAFETY: the descriptor is only queried, which has no effect if its owner has closed or replaced it.
+            if may_write_to_device(unsafe { BorrowedFd::borrow_raw(number) }, device).unwrap_or(false) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Whether the thread called `name` waits for the freeze of the file system on `device`, which may in turn wait
     /// for a system call that faults. A load, a store and a vCPU's `ioctl` hold no lock of a file system.
+    /// The call or its file can be unknown, but a freeze waits only for a process with a writable file on `device`.
     pub fn may_fault_block_freeze(&self, name: &str, device: u64) -> bool {
         let waits_for_freeze = |thread: &u32| {
             self.read_file(*thread, "comm").is_ok_and(|text| text.trim_end() == name)
@@ -94,7 +110,11 @@ impl ThreadDirectory {
                 && !self.is_transfer_elsewhere(*thread, device).unwrap_or(false)
         };
         let threads = self.list_threads().unwrap_or_default();
-        threads.iter().any(waits_for_freeze) && threads.iter().any(faults_in_call)
+        threads.iter().any(waits_for_freeze)
+            && threads
+                .into_iter()
+                .find(faults_in_call)
+                .is_some_and(|thread| self.has_writable_file(thread, device).unwrap_or(true))
     }
 
     /// Returns the user time of `thread`, or `None` if it is certainly not inside `madvise`. There, a thread runs or
@@ -126,6 +146,29 @@ impl ThreadDirectory {
         }
         get_user_time(own_id).map(Some)
     }
+}
+
+/// Whether `descriptor` is a writable file, other than a spill file, whose writes may reach `device`.
+fn may_write_to_device(descriptor: BorrowedFd<'_>, device: u64) -> io::Result<bool> {
+    // Only files in memory, such as segments, have seals.
+    if rustix::fs::fcntl_get_seals(descriptor).is_ok() {
+        return Ok(false);
+    }
+    let flags = rustix::fs::fcntl_getfl(descriptor)?;
+    let is_spill_file = flags.contains(OFlags::TMPFILE | OFlags::DIRECT);
+    if is_spill_file || !flags.intersects(OFlags::WRONLY | OFlags::RDWR) {
+        return Ok(false);
+    }
+    let status =
+        rustix::fs::statx(descriptor, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE)?;
+    let may_be_alias = || match find_visible_magic(descriptor) {
+        None | Some(kernel::OVERLAYFS_SUPER_MAGIC | kernel::FUSE_SUPER_MAGIC) => true,
+        // Each subvolume has its own anonymous device.
+        Some(magic) => magic == kernel::BTRFS_SUPER_MAGIC && rustix::fs::major(device) == 0,
+    };
+    Ok(FileType::from_raw_mode(status.stx_mode.into()).is_file()
+        && (rustix::fs::makedev(status.stx_dev_major, status.stx_dev_minor) == device
+            || status.stx_dev_major == 0 && may_be_alias()))
 }
 
 /// Seconds and nanoseconds.

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
@@ -156,15 +157,28 @@ fn thin_space_beyond_the_file_size_limit_covers_nothing() -> Result<()> {
     })
 }
 
+/// Checks that `doctor` reports `expected_error` for a file system that `mount_script` mounts on `disk`.
+fn check_directory_error(mount_script: &str, expected_error: &str) -> Result<()> {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let script =
+        format!(r#"mkdir disk && {mount_script} && exec "$0" doctor --runtime-dir "$PWD" --spill-dir disk"#);
+    let arguments = ["--mount", "sh", "-c", &script, env!("CARGO_BIN_EXE_coldpool")];
+    let output = std::process::Command::new("unshare").args(arguments).current_dir(&directory).output()?;
+    assert!(String::from_utf8_lossy(&output.stdout).contains(expected_error), "{output:?}");
+    Ok(())
+}
+
 #[test]
 fn directory_whose_direct_writes_are_buffered_is_refused() -> Result<()> {
-    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
-    let script = r#"/sbin/mkfs.ext4 -q image 16M && mkdir disk && mount -o loop,data=journal image disk &&
-        exec "$0" doctor --runtime-dir "$PWD" --spill-dir disk"#;
-    let arguments = ["--mount", "sh", "-c", script, env!("CARGO_BIN_EXE_coldpool")];
-    let output = std::process::Command::new("unshare").args(arguments).current_dir(&directory).output()?;
-    assert!(String::from_utf8_lossy(&output.stdout).contains("cannot bypass the page cache"), "{output:?}");
-    Ok(())
+    let script = "/sbin/mkfs.ext4 -q image 16M && mount -o loop,data=journal image disk";
+    check_directory_error(script, "cannot bypass the page cache")
+}
+
+#[test]
+fn directory_with_blocks_larger_than_a_page_is_refused() -> Result<()> {
+    let script =
+        "truncate -s 320M image && /sbin/mkfs.xfs -q -b size=16384 image && mount -o loop image disk";
+    check_directory_error(script, "block size of 16384 bytes")
 }
 
 #[test]
@@ -209,15 +223,21 @@ fn write_region(vm: &LocalVm, file: &impl AsRawFd) -> isize {
     unsafe { libc::write(file.as_raw_fd(), vm.get_region().start as _, vm.get_region().len()) }
 }
 
-/// Lets a VM read `source` into its RAM while its spill disk is frozen completely, and grants it memory after 3 s.
+/// Lets a VM read `source` as `uid` while its spill disk is frozen completely, and grants it memory after 3 s.
 /// The parent thaws the disk, because the VM's process can be unable to take its mmap lock.
-fn check_late_grant(timeout: Duration, open_source: fn(&DiskRoot) -> Result<File>) -> Result<()> {
+fn check_late_grant(
+    timeout: Duration,
+    uid: libc::uid_t,
+    open_source: fn(&DiskRoot) -> Result<File>,
+) -> Result<()> {
     run_if_child(|argument| {
         let (marker_path, locator) = argument.split_once(' ').unwrap();
         let disk = DiskRoot::open(locator)?;
         let ((mut service, vm, _file), source) = (start_covered_vm(&disk, THICK)?, open_source(&disk)?);
         let marker = File::create(marker_path)?;
         disk.freeze()?;
+        // SAFETY: the call accesses no memory of the caller.
+        assert_eq!(unsafe { libc::setuid(uid) }, 0);
         thread::scope(|scope| {
             let transfer = scope.spawn(|| {
                 // SAFETY: the call writes only guest memory, which holds no Rust value.
@@ -245,18 +265,26 @@ fn check_late_grant(timeout: Duration, open_source: fn(&DiskRoot) -> Result<File
     })
 }
 
+fn create_image(directory: impl AsRef<Path>) -> Result<File> {
+    let image = tempfile::tempfile_in(directory)?;
+    Ok(image.write_all_at(&generate_bytes(3, VM_BYTES), 0).map(|()| image)?)
+}
+
 #[test]
 fn grant_ends_the_wait_of_a_transfer_beside_a_frozen_spill_disk() -> Result<()> {
-    check_late_grant(TIMEOUT, |_| Ok(File::open("/dev/urandom")?))
+    check_late_grant(TIMEOUT, 0, |_| Ok(File::open("/dev/urandom")?))
+}
+
+/// After a change of uid, `/proc` hides the system call of a faulting thread.
+#[test]
+fn grant_ends_the_wait_of_an_unidentified_call_beside_a_frozen_spill_disk() -> Result<()> {
+    check_late_grant(TIMEOUT / 4, 65534, |_| create_image(env!("CARGO_TARGET_TMPDIR")))
 }
 
 #[test]
 fn known_issue_read_from_the_frozen_spill_disk_waits_for_the_thaw_despite_a_late_grant() -> Result<()> {
-    let open_image = |disk: &DiskRoot| {
-        let image = tempfile::tempfile_in(disk.get_spill_directory())?;
-        Ok(image.write_all_at(&generate_bytes(3, VM_BYTES), 0).map(|()| image)?)
-    };
-    expect_failure("waiting for the transfer", check_late_grant(Duration::from_secs(6), open_image))
+    let open_image = |disk: &DiskRoot| create_image(disk.get_spill_directory());
+    expect_failure("waiting for the transfer", check_late_grant(Duration::from_secs(6), 0, open_image))
 }
 
 #[test]
