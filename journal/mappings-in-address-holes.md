@@ -35,3 +35,8 @@ space. The time was not measured.
 ## Tests
 
 `address_holes::*`
+
+## A program whose threads have exited
+
+An independent model tester of this fix got a wrong page after one joined thread. `__libc_single_threaded` is never set again, so the client
+now counts the threads in `/proc`. Test: `stacks_stay_out_of_a_hole_of_a_program_whose_threads_have_exited`.

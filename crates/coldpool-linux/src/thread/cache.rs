@@ -3,7 +3,6 @@
 //! The C library lets the kernel place both, but reuses those of threads that have exited. A program with threads
 //! of its own cannot rely on such a range anyway.
 
-use std::ffi::c_char;
 use std::sync::{Arc, RwLock, mpsc};
 
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
@@ -18,10 +17,6 @@ const MAX_GAP_BYTES: usize = 1 << 38;
 /// Smaller than any stack.
 const MIN_GAP_BYTES: usize = 256 << 10;
 const MAX_GAP_COUNT: usize = 4096;
-
-unsafe extern "C" {
-    static __libc_single_threaded: c_char;
-}
 
 /// Occupies the highest gap of its length, until it is dropped.
 struct GapReservation {
@@ -47,8 +42,8 @@ impl Drop for GapReservation {
 
 /// If the caller is the only thread, runs [`THREAD_COUNT`] threads while every gap is occupied.
 pub fn fill_thread_caches() {
-    // SAFETY: the C library changes the flag only when the process has one thread.
-    if unsafe { (&raw const __libc_single_threaded).read_volatile() } == 0 {
+    // The directory has two links and one per thread. The C library's own flag is never set again after a thread's exit.
+    if !rustix::fs::stat("/proc/self/task").is_ok_and(|status| status.st_nlink == 3) {
         return;
     }
     let _signals = block_signals();

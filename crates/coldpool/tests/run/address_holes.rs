@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use procfs::process::Process;
 
-use crate::pool::{MIB, Pool};
+use crate::pool::{MIB, Pool, TIMEOUT};
 use crate::program::{Program, VM_NAME};
 
 fn list_mappings(program: &Program) -> Result<Vec<(u64, u64)>> {
@@ -34,19 +34,32 @@ fn evicted_pages_survive_map_fixed_into_holes_of_their_range() -> Result<()> {
 
 #[test]
 fn stacks_and_heaps_of_the_client_threads_stay_out_of_a_large_hole() -> Result<()> {
-    ["--as=unlimited", "--as=2500000000"].into_iter().try_for_each(check_large_hole)
+    ["--as=unlimited", "--as=2500000000"]
+        .into_iter()
+        .try_for_each(|limit| check_large_hole(limit, "verify 0 1"))
+}
+
+#[test]
+fn stacks_stay_out_of_a_hole_of_a_program_whose_threads_have_exited() -> Result<()> {
+    check_large_hole("--as=unlimited", "verify_in_threads")
 }
 
 #[test]
 fn known_issue_stacks_land_in_a_hole_under_an_address_space_limit() -> Result<()> {
-    coldpool_testbed::expect_failure("the hole is not empty", check_large_hole("--as=800000000"))
+    coldpool_testbed::expect_failure(
+        "the hole is not empty",
+        check_large_hole("--as=800000000", "verify 0 1"),
+    )
 }
 
 /// The hole exists before the first advice.
-fn check_large_hole(limit_argument: &str) -> Result<()> {
+fn check_large_hole(limit_argument: &str, first_command: &str) -> Result<()> {
     let mut pool = Pool::start_with_spill_directory(512 * MIB)?;
     let mut program = Program::spawn(&pool, VM_NAME, &["prlimit", limit_argument])?;
-    program.execute_all("set_size 200; map_private; munmap 1 167; mergeable 168 32")?;
+    program.execute_all(&format!("set_size 200; map_private; {first_command}"))?;
+    let process = Process::new(program.process.get_pid().cast_signed())?;
+    coldpool_testbed::wait_until(TIMEOUT, "one thread", || Ok(process.stat()?.num_threads == 1))?;
+    program.execute_all("munmap 1 167; mergeable 168 32")?;
     pool.evict_vm(VM_NAME, 32 * MIB)?;
     program.execute_all("verify 168 32")?;
     ensure!(count_holes(&program, 167)? == 1, "the hole is not empty: {:x?}", list_mappings(&program)?);
