@@ -27,10 +27,16 @@ that may concern the same file system.
 
 Such a freeze takes a second longer, plus the time to finish the writes. Nothing shows whether a freeze is complete. If it is, and such a call
 has had no memory for a second, every `mmap` of the VM waits for the thaw although a grant arrives earlier. That is a known issue.
-File systems with blocks above 4 KiB are left out, because their writeback could undo a direct write to a neighbouring slot.
+File systems with blocks above 4 KiB are refused as spill directories, because their writeback could undo a direct write to a neighbouring slot.
 
 ## Tests
 
 `spill_reservations::freeze_completes_while_a_write_to_the_spill_file_system_faults`,
 `spill_reservations::grant_ends_the_wait_of_a_transfer_beside_a_frozen_spill_disk` and
 `spill_reservations::known_issue_read_from_the_frozen_spill_disk_waits_for_the_thaw_despite_a_late_grant`
+
+## A regression
+
+An independent model tester of this fix froze a spill file system without any disk image, and QEMU with `-runas` or asynchronous I/O stopped until the thaw.
+`/proc` does not identify those calls, and an unidentified call counted as holding off the freeze. It now counts only if the process has a writable file on
+that device. Tests: `grant_ends_the_wait_of_an_unidentified_call_beside_a_frozen_spill_disk` and `directory_with_blocks_larger_than_a_page_is_refused`.

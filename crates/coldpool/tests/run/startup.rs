@@ -62,6 +62,26 @@ fn a_refusal_ends_a_vm_only_until_its_memory_has_held_data() -> Result<()> {
 }
 
 #[test]
+fn known_issue_a_preallocated_file_with_data_lets_a_guest_skip_admission() -> Result<()> {
+    let pool = Pool::start(96 * MIB)?;
+    let file_path = pool.scratch_directory.path().join("nvdimm");
+    fs::write(&file_path, vec![1; 2 * MIB])?;
+    let (monitor_input, mut commands) = std::io::pipe()?;
+    std::io::Write::write_all(&mut commands, b"quit\n")?;
+    let options = format!(
+        "qemu-system-x86_64 -accel tcg -display none -nic none -S -monitor stdio -m 256M \
+         -object memory-backend-file,id=file,size=2M,share=on,prealloc=on,mem-path={}",
+        file_path.display()
+    );
+    let arguments = pool.build_run_arguments(VM_NAME).into_iter().chain(options.split(' ').map(Into::into));
+    let mut process = pool.launcher.spawn_process(arguments, monitor_input.into())?;
+    wait_until(TIMEOUT, "QEMU to exit", || Ok(process.poll_exit()?.is_some()))?;
+    let code = process.wait_for_exit()?.code();
+    let result = (code == Some(75)).then_some(()).with_context(|| format!("QEMU exited with {code:?}"));
+    coldpool_testbed::expect_failure("exited with Some(0)", result)
+}
+
+#[test]
 fn a_vm_waits_for_more_than_2_s_for_a_service_that_announces_its_verdict() -> Result<()> {
     let mut pool = Pool::start(96 * MIB)?;
     pool.service.kill();
