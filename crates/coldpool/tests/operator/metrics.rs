@@ -118,6 +118,27 @@ fn an_unsent_or_malformed_request_does_not_stop_the_endpoint() -> Result<()> {
 }
 
 #[test]
+fn idle_and_slow_connections_do_not_delay_a_scrape() -> Result<()> {
+    let service = start_service(&[ENDPOINT_OPTION])?;
+    // With a timeout of 2 s for each in turn, they would outlast the timeout of the scrape.
+    let mut streams = (0..64).map(|_| connect_to_endpoint(&service)).collect::<Result<Vec<_>>>()?;
+    streams.iter_mut().step_by(2).for_each(|stream| drop(stream.write_all(b"GET /met")));
+    assert_eq!(scrape_metrics(&service)?["coldpool_host_clients"], 0.0);
+    Ok(())
+}
+
+#[test]
+fn response_that_exceeds_the_socket_buffers_arrives_whole_beside_one_that_is_not_read() -> Result<()> {
+    let domains: Vec<_> = (0..1500).map(|index| format!("--domain={index:040}")).collect();
+    let arguments: Vec<_> = domains.iter().map(String::as_str).chain([ENDPOINT_OPTION]).collect();
+    let service = start_service(&arguments)?;
+    let mut unread_stream = connect_to_endpoint(&service)?;
+    unread_stream.write_all(b"GET /metrics HTTP/1.1\r\n\r\n")?;
+    assert!(scrape_metrics(&service)?.len() > 50 * domains.len());
+    Ok(())
+}
+
+#[test]
 fn the_alerts_and_the_dashboard_name_only_metrics_that_exist() -> Result<()> {
     let service = start_service(&[ENDPOINT_OPTION])?;
     let _vm = start_vm(&service, "a", "vm")?;
