@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufWriter, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -36,9 +36,9 @@ enum Command {
     ///
     /// Every VM can read the whole base, so the inputs must hold no secret and no tenant's data. The same
     /// inputs in the same order give the same base. Building uses every CPU, and needs 4% of the distinct
-    /// data in memory.
+    /// data and 100 MiB in memory.
     Build {
-        /// The base to write; an existing base is replaced atomically
+        /// The base to write; an existing base is replaced atomically, and is never read as an input
         #[arg(long = "output", value_name = "FILE")]
         output_path: PathBuf,
         /// Compress with zstd instead of LZ4, for an image with few VMs per host
@@ -92,11 +92,21 @@ fn build_base(output_path: &Path, input_paths: &[PathBuf], codec: BaseCodec) -> 
     );
     let absolute_path = std::path::absolute(output_path).with_context(describe_output)?;
     let output_directory = absolute_path.parent().with_context(describe_output)?;
+    let previous_output = output_path.symlink_metadata().ok();
+    let is_previous_output = |path: &Path| {
+        let files = previous_output.as_ref().zip(path.metadata().ok());
+        files.is_some_and(|(output, file)| (output.dev(), output.ino()) == (file.dev(), file.ino()))
+    };
     let open_input = |path: &PathBuf| {
         let _progress = start_progress_bar(format!("opening {}", path.display()), 0);
-        PublicInput::open(path, output_directory).with_context(|| path.display().to_string())
+        PublicInput::open(path, output_directory, is_previous_output)
+            .with_context(|| path.display().to_string())
     };
-    let inputs = input_paths.iter().map(open_input).collect::<anyhow::Result<Vec<_>>>()?;
+    let inputs = input_paths
+        .iter()
+        .filter(|path| !is_previous_output(path))
+        .map(open_input)
+        .collect::<anyhow::Result<Vec<_>>>()?;
     let output = tempfile::tempfile_in(output_directory).with_context(describe_output)?;
     let header = write_base(&inputs, codec, &output, &describe_output())?;
     persist_file(&output, output_directory, output_path).with_context(describe_output)?;

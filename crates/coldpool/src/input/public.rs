@@ -24,10 +24,17 @@ pub enum PublicInput {
 }
 
 impl PublicInput {
-    pub fn open(path: &Path, scratch_directory: &Path) -> anyhow::Result<Self> {
+    /// A directory's files for which `is_excluded` holds are left out.
+    pub fn open(
+        path: &Path,
+        scratch_directory: &Path,
+        is_excluded: impl Fn(&Path) -> bool,
+    ) -> anyhow::Result<Self> {
         let metadata = path.metadata()?;
         if metadata.is_dir() {
-            return Ok(Self::Directory(path.to_owned(), list_files(path)?));
+            let mut files = list_files(path)?;
+            files.retain(|(path, _)| !is_excluded(path));
+            return Ok(Self::Directory(path.to_owned(), files));
         }
         ensure!(metadata.is_file(), "not a regular file; {ADVICE}");
         let file = File::open(path)?;

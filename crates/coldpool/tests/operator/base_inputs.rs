@@ -31,6 +31,18 @@ fn nothing_that_is_mounted_into_a_directory_enters_the_base() -> Result<()> {
 }
 
 #[test]
+fn previous_output_among_the_inputs_does_not_enter_the_base() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    fs::write(directory.path().join("ram"), generate_random_bytes(4 * PAGE_SIZE)?)?;
+    let build_base = |inputs| run_base(directory.path(), &format!("build --output image.base {inputs}"));
+    let expected = build_base(".").assert_success();
+    for inputs in [".", "image.base ram"] {
+        assert_eq!(build_base(inputs).assert_success(), expected, "{inputs}");
+    }
+    Ok(())
+}
+
+#[test]
 fn truncated_qcow2_image_is_refused() -> Result<()> {
     let directory = tempfile::tempdir()?;
     fs::write(directory.path().join("disk.raw"), generate_random_bytes(2 * MIB + PAGE_SIZE)?)?;
