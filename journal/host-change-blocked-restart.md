@@ -16,7 +16,7 @@ If VMs are running, a start logs these errors, leaves the account out, and retri
 
 ## Cost
 
-An account whose lookup failed only briefly may not join until the next reload.
+None, now that [the lookup is repeated](failed-account-lookup-at-start.md).
 
 ## Test
 

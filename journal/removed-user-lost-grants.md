@@ -12,13 +12,20 @@ A reload disconnected every peer that the new lists would refuse, and no documen
 
 ## Fix
 
-An isolated VM keeps its connection, but can neither evict nor register. One that shares pages is still disconnected, because compaction would send it
-other VMs' later pages. Neither can reconnect, since the socket must [refuse its user](refused-user-blocked-domain.md). The manual says so.
+The VM keeps its connection, and so its grants and commands, but can neither evict nor register. The first fix still disconnected a VM that shares pages,
+because compaction would send it other VMs' later pages. Now the one function that delivers segments refuses it, and compaction treats it as paused.
+
+## What remains
+
+The VM cannot reconnect after a restart, since the socket must [refuse its user](refused-user-blocked-domain.md). It keeps its pages and its allowance.
+Keeping the uid in the ACL while it has a VM was considered. The removed user could then keep that access for as long as one process runs,
+and fill the socket's backlog, which is what removing a user must end. Isolation ranks above waiting, so this is a known issue.
 
 ## Cost
 
-None.
+Segments that such a VM holds are not compacted, as before.
 
 ## Test
 
-`operator/socket_access.rs`: `isolated_vm_of_a_removed_user_can_be_restored_but_a_sharing_one_is_disconnected`. It fails at c2a0c93.
+`operator/removed_user.rs`: `vm_of_a_removed_user_can_be_restored_but_not_evicted`, `sharing_vm_of_a_removed_user_gets_no_segment_until_the_user_is_added_again`
+and `known_issue_vm_of_a_removed_user_does_not_reconnect_after_a_restart`.

@@ -147,6 +147,17 @@ impl DomainConfig {
         }
     }
 
+    /// Adds the users and groups of `other`. Returns whether any is new.
+    pub(crate) fn add_accounts(&mut self, other: &Self) -> bool {
+        let add_ids = |ids: &mut Vec<u32>, other_ids: &[u32]| {
+            let new_ids: Vec<_> = other_ids.iter().filter(|id| !ids.contains(id)).copied().collect();
+            ids.extend(&new_ids);
+            !new_ids.is_empty()
+        };
+        add_ids(&mut self.allowed_uids, &other.allowed_uids)
+            | add_ids(&mut self.allowed_gids, &other.allowed_gids)
+    }
+
     pub(crate) fn is_closed(&self) -> bool {
         self.allowed_uids.is_empty() && self.allowed_gids.is_empty()
     }
@@ -178,7 +189,7 @@ pub struct SpillConfig {
     /// Limit on the guests' total size, as a multiple of the budget. Without it, only the disk limits that size.
     pub max_overcommit: Option<f64>,
     /// Reserves no disk space, which admits more guest memory than the disk holds. Off by default, because
-    /// a full disk then stops a VM. Turn it on only where guests are known not to wake together; see
+    /// a full disk then blocks a VM. Turn it on only where guests are known not to wake together; see
     /// `journal/budget-escrow.md`.
     pub is_thin: bool,
 }

@@ -52,7 +52,7 @@ pub struct Settings {
     #[arg(long, value_name = "FACTOR", value_parser = parse_overcommit_factor)]
     #[serde(default, deserialize_with = "deserialize_overcommit_factor")]
     max_overcommit: Option<f64>,
-    /// Do not reserve spill space; a VM that finds the disk full stops with an error
+    /// Do not reserve spill space; a VM that must spill to a full disk waits for memory
     #[arg(long)]
     #[serde(default)]
     spill_thin: bool,

@@ -104,6 +104,7 @@ impl Context {
         keys: &[SegmentKey],
     ) -> Result<Vec<SegmentId>, Refusal> {
         let Self { registry, store, bases, outbox, .. } = self;
+        registry.check_segment_access(client)?;
         let new_keys = store.check_delivery(client, keys)?;
         let base_ids =
             new_keys.iter().filter_map(|key| store.get_segment(*key)).flat_map(|segment| &segment.base_ids);
@@ -362,6 +363,16 @@ impl Core {
         let Context { config, budget, .. } = &self.context;
         let available_bytes = (budget.get_surplus_bytes() + budget_bytes).saturating_sub(config.budget_bytes);
         bases::check_capacity(self.context.bases.count_missing_bytes(bases), available_bytes)
+    }
+
+    /// Replaces the configured domain of that name by `domain`, which only allows more users or groups.
+    pub fn set_domain_accounts(&mut self, domain: DomainConfig) {
+        let Context { config, registry, budget, .. } = &mut self.context;
+        let entry = config.domains.iter_mut().find(|entry| entry.name == domain.name);
+        if let Some((entry, id)) = entry.zip(registry.find_domain(&domain.name)) {
+            entry.clone_from(&domain);
+            registry.set_domain(id, domain, false, budget);
+        }
     }
 
     /// Has every segment recompressed, and its garbage collected, as soon as the recovery allows.

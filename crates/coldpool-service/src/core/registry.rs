@@ -103,7 +103,7 @@ pub struct Registry {
     process_connections: BTreeSet<(u32, ConnectionKey)>,
     process_clients: BTreeSet<(u32, ClientKey)>,
     unreported_clients: BTreeSet<ClientKey>,
-    /// Clients that are disconnected, or have sent nothing since they timed out in a round.
+    /// Clients that are disconnected, may be sent no segment, or have sent nothing since they timed out in a round.
     unresponsive_clients: BTreeSet<(ScopeKey, ClientKey)>,
     last_client_key: u64,
 }
@@ -161,7 +161,7 @@ impl Registry {
 
     pub fn set_responsive(&mut self, key: ClientKey, is_responsive: bool) {
         let Some(client) = self.clients.get(&key) else { return };
-        match is_responsive && client.session.is_some() {
+        match is_responsive && client.session.is_some() && self.check_segment_access(key).is_ok() {
             true => self.unresponsive_clients.remove(&(client.scope.key, key)),
             false => self.unresponsive_clients.insert((client.scope.key, key)),
         };
@@ -171,6 +171,17 @@ impl Registry {
     pub fn set_domain(&mut self, id: DomainId, config: DomainConfig, is_removed: bool, budget: &mut Budget) {
         let members = self.clients.iter().filter(|(_, client)| client.scope.domain == id);
         budget.set_quota(id, config.quota_bytes, members.map(|(key, _)| *key));
+        let connections = self.connections.values().filter(|connection| connection.domain == id);
+        let changed_clients: Vec<_> = connections
+            .filter(|Connection { peer, .. }| {
+                self.domains[&id].config.allows_user(peer.uid, &peer.groups)
+                    != config.allows_user(peer.uid, &peer.groups)
+            })
+            .filter_map(|connection| match connection.phase {
+                Phase::Established(key) => Some(key),
+                _ => None,
+            })
+            .collect();
         let domain = self.domains.entry(id).or_insert_with(|| Domain {
             config: config.clone(),
             is_removed,
@@ -179,6 +190,7 @@ impl Registry {
             closing_descriptors: budget.charge(id, Resource::Descriptors, 0),
         });
         (domain.config, domain.is_removed) = (config, is_removed);
+        changed_clients.into_iter().for_each(|key| self.set_responsive(key, true));
     }
 
     /// Prefers the domain that is not removed.
@@ -204,23 +216,30 @@ impl Registry {
             .with_detail(format_args!("uid {} may not join domain {}", peer.uid, config.name)))
     }
 
-    /// The connections that the present policy would not have accepted. That of a private scope stays, because its
-    /// VM needs grants and can reach no other VM's pages.
+    /// The connections that the present policy would not have accepted. That of a client stays, because its VM needs
+    /// grants and commands.
     pub fn list_forbidden_connections(&self) -> Vec<(ConnectionKey, Refusal)> {
         let check = |(key, connection): (&ConnectionKey, &Connection)| {
             Some((*key, self.check_permission(connection.domain, &connection.peer).err()?))
         };
-        let is_private = |connection: &Connection| matches!(connection.phase, Phase::Established(key) if self.get_client(key).scope.is_private());
-        self.connections.iter().filter(|(_, connection)| !is_private(connection)).filter_map(check).collect()
+        let has_client = |connection: &Connection| matches!(connection.phase, Phase::Established(_));
+        self.connections.iter().filter(|(_, connection)| !has_client(connection)).filter_map(check).collect()
+    }
+
+    fn check_client_permission(&self, key: ClientKey) -> Result<(), Refusal> {
+        let connection = self.get_session(key).and_then(|session| self.get_connection(session.connection));
+        connection.map_or(Ok(()), |connection| self.check_permission(connection.domain, &connection.peer))
+    }
+
+    /// Refuses a client of a shared scope whose permission is gone, because a segment can hold other VMs' later pages.
+    pub fn check_segment_access(&self, key: ClientKey) -> Result<(), Refusal> {
+        if self.get_client(key).scope.is_private() { Ok(()) } else { self.check_client_permission(key) }
     }
 
     /// Refuses a client whose permission or domain is gone. Its segments must never meet those of a successor with the same name.
     pub fn check_membership(&self, key: ClientKey) -> Result<(), Refusal> {
-        let Client { scope, is_isolated, session, .. } = self.get_client(key);
-        if let Some(connection) = session.as_ref().and_then(|session| self.get_connection(session.connection))
-        {
-            self.check_permission(connection.domain, &connection.peer)?;
-        }
+        let Client { scope, is_isolated, .. } = self.get_client(key);
+        self.check_client_permission(key)?;
         if !self.domains[&scope.domain].is_removed && (*is_isolated || scope.identity == scope.domain) {
             return Ok(());
         }

@@ -1,5 +1,6 @@
 //! Control of a running service from other threads, and from the operator's socket.
 
+use std::collections::HashMap;
 use std::io::{self, BufReader, Read, Write};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::sync::{Arc, mpsc};
@@ -10,8 +11,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::workers::Mailbox;
 use super::{CheckedConfig, Service};
-use crate::Config;
 use crate::core::StatusBuilder;
+use crate::{Config, DomainConfig};
 
 const MAX_REQUEST_SIZE: u64 = 4096;
 
@@ -63,6 +64,25 @@ impl ServiceHandle {
                 .check_base_capacity(checked.bases.values().flatten().copied(), checked.config.budget_bytes);
             result.map_err(|error| format!("cannot add the bases: {error}"))?;
             service.apply_config(checked).map_err(|error| error.to_string())
+        })
+    }
+
+    /// Adds the users and groups of `domains` to the configured domains of the same names, and changes nothing else.
+    pub fn add_accounts(&self, domains: Vec<DomainConfig>) -> Result<(), String> {
+        let domains: HashMap<_, _> =
+            domains.into_iter().map(|domain| (domain.name.clone(), domain)).collect();
+        self.call(move |service| {
+            for mut domain in service.core.get_config().domains.clone() {
+                if domains.get(&domain.name).is_some_and(|other| domain.add_accounts(other)) {
+                    service
+                        .runtime_directory
+                        .update_socket_mode(&domain)
+                        .map_err(|error| error.to_string())?;
+                    tracing::info!(domain = %domain.name, "allowing an account whose lookup had failed");
+                    service.core.set_domain_accounts(domain);
+                }
+            }
+            Ok(())
         })
     }
 

@@ -249,6 +249,12 @@ impl Service {
         self.has_earlier_clients
     }
 
+    /// Whether VMs are running, and [`Self::run`] would delete a domain that the configuration lacks.
+    pub fn would_remove_domain_of_vms(&self) -> bool {
+        let is_unlisted = |name: &DomainName| self.sockets.find_listening_domain(name).is_none();
+        self.has_earlier_clients && self.runtime_directory.list_domains().iter().any(is_unlisted)
+    }
+
     pub fn get_handle(&self) -> ServiceHandle {
         self.handle.clone()
     }

@@ -90,16 +90,18 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
         outcomes.push(("configuration", outcome));
         if let Ok((config, _)) = &config {
             domain_names = Some(config.domains.iter().map(|domain| domain.name.clone()).collect());
-            outcomes
-                .extend(config.check_bases().err().map(|error| ("bases", Err(describe_base_problem(error)))));
+            // Only the service opens the files.
+            if !is_vm_user(&config.runtime_directory) {
+                outcomes.extend(
+                    config.check_bases().err().map(|error| ("bases", Err(describe_base_problem(error)))),
+                );
+            }
         }
         directories = config.ok().map(|(config, _)| (config.runtime_directory, config.spill));
     }
     if let Some((runtime_directory, spill)) = directories {
         outcomes.push(("runtime directory", check_runtime_directory(&runtime_directory)));
-        let is_vm_user = runtime_directory
-            .metadata()
-            .is_ok_and(|directory| ![0, directory.uid()].contains(&getuid().as_raw()));
+        let is_vm_user = is_vm_user(&runtime_directory);
         outcomes
             .extend(is_vm_user.then(|| ("domains", check_domain_access(&runtime_directory, domain_names))));
         let spill_outcome = match (&spill, &arguments.config) {
@@ -126,6 +128,11 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     }
     ensure!(failure_count == 0, "failed checks: {failure_count}");
     Ok(())
+}
+
+/// Whether the caller is neither root nor the service's user.
+fn is_vm_user(runtime_directory: &Path) -> bool {
+    runtime_directory.metadata().is_ok_and(|directory| ![0, directory.uid()].contains(&getuid().as_raw()))
 }
 
 fn check_kernel() -> Outcome {

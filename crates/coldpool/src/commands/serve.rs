@@ -4,6 +4,7 @@ use std::io::{self, IsTerminal, Write};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use coldpool_operator::OperatorRequest;
@@ -16,6 +17,11 @@ use tracing::level_filters::LevelFilter;
 use crate::config::{AccountErrorHandler, Settings, describe_config};
 use crate::log_queue::LogQueue;
 use crate::metrics;
+
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
+/// The VMs of a removed domain cannot rejoin, so a truncated file must not remove them all.
+const MISSING_DOMAINS_ERROR: &str =
+    "the file has no [[domain]] table; to replace all domains by the default one, write `domain = []`";
 
 /// Run the service in the foreground
 ///
@@ -68,7 +74,12 @@ fn run_service(arguments: Arguments) -> anyhow::Result<()> {
     coldpool_service::configure_process().context("cannot configure the process")?;
     // Installed before the sockets exist, so that a signal to a service that answers is never fatal.
     let signals = Signals::new([SIGHUP, SIGINT, SIGTERM])?;
+    let has_failed_lookup = !host_errors.is_empty();
     let mut service = Service::start(config)?;
+    ensure!(
+        arguments.config.is_none() || settings.has_domain_key() || !service.would_remove_domain_of_vms(),
+        MISSING_DOMAINS_ERROR
+    );
     if let Some(metrics_settings) = settings.get_metrics_settings() {
         let result = metrics::start_endpoint(metrics_settings, service.get_handle())
             .with_context(|| format!("cannot listen on metrics_address {}", metrics_settings.address));
@@ -79,7 +90,13 @@ fn run_service(arguments: Arguments) -> anyhow::Result<()> {
         ensure!(service.has_earlier_clients(), error);
         tracing::error!("starting anyway, because VMs are running: {error:#}");
     }
-    let (handle, settings) = (service.get_handle(), Mutex::new(settings));
+    let (handle, settings) = (service.get_handle(), Arc::new(Mutex::new(settings)));
+    if has_failed_lookup {
+        let (handle, settings) = (handle.clone(), settings.clone());
+        thread::Builder::new()
+            .name("accounts".into())
+            .spawn(move || retry_account_lookups(&handle, &settings))?;
+    }
     service.set_reload_handler(move || {
         let mut settings = settings.lock().unwrap_or_else(PoisonError::into_inner);
         report_reload(reload_config(&handle, &arguments, &mut settings))
@@ -88,6 +105,23 @@ fn run_service(arguments: Arguments) -> anyhow::Result<()> {
     thread::Builder::new().name("signals".into()).spawn(move || handle_signals(signals, &handle))?;
     notify_service_manager(NotifyState::Ready);
     Ok(service.run()?)
+}
+
+/// Allows each configured user and group as soon as its lookup succeeds.
+fn retry_account_lookups(handle: &ServiceHandle, settings: &Mutex<Settings>) {
+    let mut is_complete = false;
+    while !is_complete {
+        thread::sleep(LOOKUP_INTERVAL);
+        // The lock keeps a reload from removing an account between its lookup and its addition.
+        let settings = settings.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut error_count = 0;
+        let config = settings.resolve_config_with(|_| {
+            error_count += 1;
+            Ok(())
+        });
+        is_complete =
+            config.is_ok_and(|config| handle.add_accounts(config.domains).is_ok()) && error_count == 0;
+    }
 }
 
 fn load_config(
@@ -140,11 +174,7 @@ fn reload_config(
         settings.get_metrics_settings() == current.get_metrics_settings(),
         "a change of metrics_address or metrics_detailed needs a restart"
     );
-    // The VMs of a removed domain cannot rejoin, so a truncated file must not remove them all.
-    ensure!(
-        settings.has_domain_key() || !current.has_domain_key(),
-        "the file has no [[domain]] table; to replace all domains by the default one, write `domain = []`"
-    );
+    ensure!(settings.has_domain_key() || !current.has_domain_key(), MISSING_DOMAINS_ERROR);
     handle.reconfigure(config).map_err(|reason| anyhow!(reason))?;
     *current = settings;
     Ok(())

@@ -22,6 +22,13 @@ pub fn create_shell_launcher(setup: &str) -> Launcher {
     Launcher { wrapper: ["bash", "-c", &script].map(Into::into).into(), ..Launcher::new(PROGRAM) }
 }
 
+/// Like [`create_shell_launcher`], in a mount namespace of its own.
+pub fn create_namespace_launcher(setup: &str) -> Launcher {
+    let mut launcher = create_shell_launcher(&format!("{setup} || exit"));
+    launcher.wrapper.splice(..0, ["unshare".into(), "--mount".into()]);
+    launcher
+}
+
 /// Takes the service through each step that writes to the log.
 fn check_service_with_log(setup: &str) -> Result<()> {
     let directory = tempfile::tempdir()?;

@@ -12,10 +12,10 @@ use coldpool_segment::EncodingSet;
 use coldpool_sim::{Launcher, ServiceProcess, VmHandle, VmSpec, wait_until};
 use rustix::thread::{Gid, Uid, set_thread_gid, set_thread_groups, set_thread_uid};
 
-use crate::service_faults::create_shell_launcher;
+use crate::service_faults::{create_namespace_launcher, create_shell_launcher};
 use crate::support::*;
 
-const MEMBER: u32 = 61_001;
+pub const MEMBER: u32 = 61_001;
 const NON_MEMBER: u32 = 61_002;
 
 /// Whether the kernel lets a thread with these credentials enter the backlog of domain `a`.
@@ -90,27 +90,33 @@ pub fn create_user_launcher(uid: u32) -> Launcher {
     ))
 }
 
+/// Returns a filled VM of domain `a` that runs as [`MEMBER`].
+pub fn start_member_vm(service: &ServiceProcess) -> Result<VmHandle> {
+    fs::set_permissions(service.get_runtime_directory(), PermissionsExt::from_mode(0o755))?;
+    let spec = VmSpec { uses_user_mode_faults: true, ..create_vm_spec("vm", VM_BYTES) };
+    let mut vm = VmHandle::spawn(&create_user_launcher(MEMBER), &spec)?;
+    vm.attach(service.get_socket_path("a"))?;
+    vm.fill()?;
+    Ok(vm)
+}
+
+/// Runs `doctor --config` as `uid`, and returns its output.
+fn run_doctor_as(service: &ServiceProcess, uid: u32) -> Result<String> {
+    fs::set_permissions(service.get_runtime_directory(), PermissionsExt::from_mode(0o755))?;
+    let config_option = format!("--config={}/coldpool.toml", service.get_runtime_directory().display());
+    let mut doctor = create_user_launcher(uid).spawn_process(["doctor", &config_option], Stdio::null())?;
+    doctor.wait_for_exit()?;
+    Ok(doctor.read_log())
+}
+
 #[test]
-fn isolated_vm_of_a_removed_user_can_be_restored_but_a_sharing_one_is_disconnected() -> Result<()> {
-    for isolate_vms in [true, false] {
-        let text = format!("budget = '1G'\n[[domain]]\nname = 'a'\nisolate_vms = {isolate_vms}");
-        let mut service = start_service_from_config(&format!("{text}\nusers = [{MEMBER}]"))?;
-        fs::set_permissions(service.get_runtime_directory(), PermissionsExt::from_mode(0o755))?;
-        let spec = VmSpec { uses_user_mode_faults: true, ..create_vm_spec("vm", VM_BYTES) };
-        let mut vm = VmHandle::spawn(&create_user_launcher(MEMBER), &spec)?;
-        vm.attach(service.get_socket_path("a"))?;
-        vm.fill()?;
-        evict_vm(&service, &vm);
-        service.reload_config(&text)?;
-        wait_until(TIMEOUT, "the reload", || Ok(service.read_log().contains("reloaded")))?;
-        assert_eq!(service.get_status()?.usage.client_count, usize::from(isolate_vms));
-        if isolate_vms {
-            run_against(&service, &["restore", "vm"]).assert_success();
-            vm.fill()?;
-            run_against(&service, &["evict", "vm"]).assert_failure("may not join");
-        }
-        vm.verify_all()?;
-    }
+fn doctor_does_not_fail_a_base_that_only_the_service_may_read() -> Result<()> {
+    let directory = tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o700)).tempdir()?;
+    let base_path = directory.path().join("base");
+    coldpool_testbed::build_base(&Launcher::new(PROGRAM), 1, 0..16, &base_path)?;
+    let service = start_service_from_config(&format!("budget = '1G'\nbases = [{base_path:?}]"))?;
+    let output = run_doctor_as(&service, MEMBER)?;
+    assert!(output.contains("ok    configuration") && !output.contains("FAIL  bases"), "{output}");
     Ok(())
 }
 
@@ -118,13 +124,8 @@ fn isolated_vm_of_a_removed_user_can_be_restored_but_a_sharing_one_is_disconnect
 fn doctor_tells_a_user_whether_a_domain_is_open() -> Result<()> {
     let (service, _spill_directory) =
         start_packaged_service(&[("#users = [\"root\", 64055]", &format!("users = [{MEMBER}]"))])?;
-    fs::set_permissions(service.get_runtime_directory(), PermissionsExt::from_mode(0o755))?;
-    let config_option = format!("--config={}/coldpool.toml", service.get_runtime_directory().display());
     for (uid, expected_text) in [(MEMBER, "ok    domains"), (NON_MEMBER, "FAIL  domains")] {
-        let mut doctor =
-            create_user_launcher(uid).spawn_process(["doctor", &config_option], Stdio::null())?;
-        doctor.wait_for_exit()?;
-        let output = doctor.read_log();
+        let output = run_doctor_as(&service, uid)?;
         assert!(output.contains(expected_text) && output.contains("ok    spill directory"), "{output}");
     }
     Ok(())
@@ -133,8 +134,7 @@ fn doctor_tells_a_user_whether_a_domain_is_open() -> Result<()> {
 #[test]
 fn without_acls_the_service_starts_and_refuses_other_users_itself() -> Result<()> {
     // The third argument is the configuration file in the runtime directory.
-    let mut launcher = create_shell_launcher("mount --mkdir -t ramfs none \"${3%/*}/domains\" || exit");
-    launcher.wrapper.splice(..0, ["unshare".into(), "--mount".into()]);
+    let launcher = create_namespace_launcher("mount --mkdir -t ramfs none \"${3%/*}/domains\"");
     let text = format!("budget = '1G'\ndomain = [{{name = 'a', users = [{MEMBER}]}}]");
     let mut service = ServiceProcess::start(&launcher, coldpool_sim::ServiceSpec::from_config(&text))?;
     fs::set_permissions(service.get_runtime_directory(), PermissionsExt::from_mode(0o755))?;
