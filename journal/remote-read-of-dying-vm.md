@@ -13,14 +13,9 @@ fault finds ordinary anonymous memory.
 
 ## Fix
 
-None. A killed VM runs no code. Another process could keep the userfaultfd open and poison the pages, but the descriptor lets
-its holder write guest memory, and the service can be dead too. A reader has to check that the VM is still alive after the
-call.
-
-## Cost
-
-None.
+A killed VM runs no code, so [a helper process](vhost-sent-zeros.md) keeps the userfaultfd open and poisons the pages that the reader accesses.
+The call then stops at that page. That entry has the cost and what remains.
 
 ## Tests
 
-`known_issue_a_remote_read_that_outlasts_the_vm_returns_zeros` in `tests/run/kernel_accesses.rs`.
+`a_remote_read_that_outlasts_the_vm_fails` in `tests/run/kernel_accesses.rs`.

@@ -10,9 +10,9 @@ An independent model tester of the clients found that vhost-net sent frames with
 The vhost worker finishes its batch after `SIGKILL`. The kernel could release the userfaultfd before the vhost file, whose
 release waits for the worker, and missing pages then read as zeros.
 
-## Attempts
+## Failed attempts
 
-The bug is open. The attempts made the kernel release the userfaultfd after the vhost file, and ran on an emulated Linux 6.12.124.
+They made the kernel release the userfaultfd after the vhost file, and ran on an emulated Linux 6.12.124.
 
 | Attempt | Result |
 |---|---|
@@ -24,10 +24,41 @@ while the last thread waits for it in `vhost_net_stop`. A process that keeps a c
 last frames of a killed VM, so the change was undone. By the same reasoning, that hang is possible without the change if the vhost
 descriptor has a higher number than the userfaultfd, as after a hotplug. It did not occur in 100 such kills.
 
-A fix needs another process that holds the userfaultfd and poisons the pages. QEMU's sandbox forbids a helper process, and the service must
-not be able to write guest memory.
+## Why the VM's own process cannot fix it
+
+Read in 6.12.124. `vhost_task_fn` takes its signal, and `vhost_worker_killed` then runs the work list once more. A fault there has three ends:
+
+| State | Result |
+|---|---|
+| The userfaultfd exists | `handle_userfault` returns `VM_FAULT_RETRY`, and `fault_signal_pending` is false, so the fault repeats. `prepare_signal` drops further signals. |
+| It was released | `userfaultfd_release_all` has made the range ordinary memory: zeros. |
+| The page is poisoned, or the address space has `MMF_UNSTABLE` | `EFAULT` |
+
+Only a running task can produce the third, and all threads of the process have `SIGKILL`.
+
+## Fix
+
+`coldpool run` starts a helper process before the program, and so before QEMU's sandbox. Each client sends it the userfaultfd, a pidfd, and a pipe that only the keeper thread holds open.
+If the process has not exited 1 s after that pipe's end of file, the helper calls `process_mrelease`. That sets `MMF_UNSTABLE`, which `do_anonymous_page` tests before the userfaultfd,
+and is refused for a process that is not exiting. The delay is for robust mutexes, whose lists the call frees. After the exit, the helper poisons each page that a
+[remote reader](remote-read-of-dying-vm.md) accesses. It ends with the address space. No fault of a running VM involves it.
+
+| Rejected | Why |
+|---|---|
+| Let the service hold the userfaultfd | It could write guest memory, and a paused service would keep killed VMs from exiting. |
+| A helper that shares the address space | QEMU's `spawn=deny` forbids the `clone`, and the guest's memory would outlast its charge. |
+| Hold the userfaultfd in an AIO poll, which lasts as long as the address space | The unkillable process of the second attempt. |
+
+## Cost
+
+One process per VM, with 0.7 MiB of private memory and page tables in a development build, which the budget does not count, and one inherited descriptor.
+A killed VM whose vhost worker has queued work exits 1 s later. If the helper is stopped, such a VM exits only once the helper continues or is killed.
+
+## What remains
+
+The bug returns if the helper dies first or with the VM, as when their cgroup is killed, and in a VMM that was not started through `run`.
 
 ## Tests
 
-The tests have no vhost device. `known_issue_a_remote_read_that_outlasts_the_vm_returns_zeros` in `tests/run/kernel_accesses.rs` shows the
-same cause with another reader.
+`a_remote_read_that_outlasts_the_vm_fails` and `known_issue_a_remote_read_that_outlasts_the_vm_and_its_helper_returns_zeros` in `tests/run/kernel_accesses.rs`.
+`tools/check-vhost-net` kills 16 VMs that send through a real device.

@@ -10,6 +10,7 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
+use coldpool_linux::exit_helper::notify_exit_helper;
 use coldpool_linux::kernel::{UnsafeKernel, get_kernel};
 use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::memory_map::MemoryMapFile;
@@ -140,8 +141,12 @@ impl Client {
         let shared = Arc::new(Shared::new(options.fault_scope, options.failure_action)?);
         let (requests, request_receiver) = mpsc::channel();
         let receive_buffer = MappedArray::new(MAX_MESSAGE_SIZE).context("map a message buffer")?;
-        let keeper = DescriptorKeeper::spawn(&marker_name, shared.handles.guest_faults.as_fd())
+        let exit_pipe = notify_exit_helper(&shared.handles.guest_faults);
+        let kept_files =
+            [shared.handles.guest_faults.as_fd()].into_iter().chain(exit_pipe.as_ref().map(AsFd::as_fd));
+        let keeper = DescriptorKeeper::spawn(&marker_name, &kept_files.collect::<Vec<_>>())
             .context("start a thread")?;
+        drop(exit_pipe);
         let mut client = Self {
             shared: shared.clone(),
             requests: requests.clone(),

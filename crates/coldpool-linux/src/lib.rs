@@ -5,6 +5,7 @@
 pub mod child;
 pub mod direct_io;
 pub mod directory;
+pub mod exit_helper;
 pub mod file_system_type;
 pub mod kernel;
 pub mod kvm;

@@ -16,6 +16,7 @@ use rustix::mm::{
 use zerocopy::FromBytes;
 
 pub use self::allocator::MappingAllocator;
+pub(crate) use self::placement::get_address_limit;
 use self::placement::place_mapping;
 use crate::HUGE_PAGE_SIZE;
 use crate::kernel::bugs::PAGE_TABLE_RECLAIM_FLUSH;

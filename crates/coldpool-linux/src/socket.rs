@@ -66,6 +66,12 @@ impl PacketSocket {
         Self(crate::private_descriptors::make_private(self.0))
     }
 
+    pub(crate) fn create_pair() -> io::Result<(Self, Self)> {
+        let (first, second) =
+            net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SOCKET_FLAGS, None)?;
+        Ok((Self(first), Self(second)))
+    }
+
     pub fn connect(path: &Path) -> io::Result<Self> {
         let socket = create_socket()?;
         net::connect(&socket, &SocketAddrUnix::new(path)?)?;
@@ -151,6 +157,18 @@ impl PacketSocket {
             }),
             _ => Err(io::Error::last_os_error()),
         }
+    }
+}
+
+impl From<OwnedFd> for PacketSocket {
+    fn from(socket: OwnedFd) -> Self {
+        Self(socket)
+    }
+}
+
+impl From<PacketSocket> for OwnedFd {
+    fn from(socket: PacketSocket) -> Self {
+        socket.0
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use std::{io, ptr};
+use std::{io, iter, ptr};
 
 pub use self::cache::fill_thread_caches;
 use crate::program_exit::run_as_library_thread;
@@ -104,16 +104,17 @@ impl Drop for ObservedThread {
     }
 }
 
-/// Keeps a file open even if the host program closes every descriptor of the process.
+/// Keeps files open even if the host program closes every descriptor of the process.
 ///
-/// A parked thread holds the file in a descriptor table of its own until this value is dropped.
+/// A parked thread holds the files in a descriptor table of its own until this value is dropped.
 pub struct DescriptorKeeper {
     _release: mpsc::Sender<()>,
 }
 
 impl DescriptorKeeper {
-    pub fn spawn(thread_name: &str, descriptor: BorrowedFd<'_>) -> io::Result<Self> {
-        let number = descriptor.as_raw_fd().cast_unsigned();
+    pub fn spawn(thread_name: &str, descriptors: &[BorrowedFd<'_>]) -> io::Result<Self> {
+        let mut numbers: Vec<_> = descriptors.iter().map(|file| file.as_raw_fd().cast_unsigned()).collect();
+        numbers.sort_unstable();
         let (result_sender, result_receiver) = mpsc::channel();
         let (release, released) = mpsc::channel();
         spawn_critical_thread(thread_name, move || {
@@ -125,8 +126,13 @@ impl DescriptorKeeper {
                     _ => Err(io::Error::last_os_error()),
                 }
             };
-            let result = close_range(number + 1, u32::MAX)
-                .and_then(|()| number.checked_sub(1).map_or(Ok(()), |last| close_range(0, last)));
+            // The highest range comes first, so that the kernel does not copy it into the new table.
+            let starts = iter::once(0).chain(numbers.iter().map(|number| number + 1)).collect::<Vec<_>>();
+            let gaps = starts.into_iter().zip([numbers, vec![u32::MAX]].concat());
+            let result = gaps
+                .rev()
+                .filter(|(start, end)| start < end)
+                .try_for_each(|(start, end)| close_range(start, end - 1));
             let _ = result_sender.send(result);
             let _ = released.recv();
         })?;

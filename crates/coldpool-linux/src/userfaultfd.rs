@@ -28,6 +28,9 @@ const POISON: Opcode = opcode::read_write::<kernel::uffdio_poison>(UFFDIO, 0x08)
 const API: Opcode = opcode::read_write::<kernel::uffdio_api>(UFFDIO, 0x3F);
 const COPY_MODE_DONTWAKE: u64 = 1;
 
+/// The usual `vm.mmap_min_addr`, below which some kernels refuse every range.
+pub(crate) const MIN_ADDRESS: usize = 64 << 10;
+
 /// Upper bound of the events that one [`Userfaultfd::read_events`] returns.
 pub const MAX_EVENTS_PER_READ: usize = 64;
 
@@ -111,12 +114,21 @@ impl Userfaultfd {
     /// Fails with `ENOENT` unless the anonymous `addresses` lie in one mapping that a userfaultfd has registered.
     /// In either case the kernel gives that mapping its `anon_vma`, as a first write would.
     pub fn probe_registration(&self, addresses: Range<usize>) -> Result<(), Errno> {
-        let mut request = kernel::uffdio_continue { range: convert_range(addresses), mode: 0, mapped: 0 };
-        // SAFETY: CONTINUE takes a `uffdio_continue`, and the kernel refuses it for anonymous memory.
-        match unsafe { self.call::<CONTINUE, _>(&mut request) } {
+        match self.continue_pages(addresses) {
             Err(Errno::NOENT) => Err(Errno::NOENT),
             _ => Ok(()),
         }
+    }
+
+    /// Whether any task still uses the address space for which this userfaultfd was opened.
+    pub(crate) fn has_address_space(&self) -> bool {
+        self.continue_pages(MIN_ADDRESS..MIN_ADDRESS + rustix::param::page_size()) != Err(Errno::SRCH)
+    }
+
+    fn continue_pages(&self, addresses: Range<usize>) -> Result<(), Errno> {
+        let mut request = kernel::uffdio_continue { range: convert_range(addresses), mode: 0, mapped: 0 };
+        // SAFETY: CONTINUE takes a `uffdio_continue`, and the kernel refuses it for anonymous memory.
+        unsafe { self.call::<CONTINUE, _>(&mut request) }
     }
 
     /// Stops trapping `addresses` and wakes their waiters. Missing pages then read as zeros.
@@ -255,6 +267,12 @@ impl Userfaultfd {
     unsafe fn call<const OPCODE: Opcode, T>(&self, argument: &mut T) -> Result<(), Errno> {
         // SAFETY: the caller guarantees both conditions.
         unsafe { ioctl(&self.0, Updater::<OPCODE, T>::new(argument)) }
+    }
+}
+
+impl From<OwnedFd> for Userfaultfd {
+    fn from(descriptor: OwnedFd) -> Self {
+        Self(descriptor)
     }
 }
 

@@ -55,6 +55,9 @@ enum Command {
     /// Run a stand-in VM that its parent drives over standard input
     #[command(hide = true)]
     StandInVm,
+    /// Fail the accesses that outlast the VMs of `run`, whose socket is standard input
+    #[command(hide = true, name = commands::run::EXIT_HELPER_COMMAND)]
+    ExitHelper,
     /// Make the calls on the spill disk for the service on standard input
     #[command(hide = true, name = coldpool_service::SPILL_HELPER_COMMAND)]
     SpillHelper {
@@ -82,6 +85,7 @@ fn main() -> ExitCode {
         Command::Demo(arguments) => commands::demo::execute(arguments),
         Command::Generate(arguments) => commands::generate::execute(arguments),
         Command::StandInVm => coldpool_testbed::run_vm_process(),
+        Command::ExitHelper => coldpool_linux::exit_helper::run_exit_helper().map_err(Into::into),
         Command::SpillHelper { directory } => {
             coldpool_service::run_spill_helper(&directory).map_err(Into::into)
         }

@@ -18,11 +18,16 @@ const MAX_ATTEMPT_COUNT: usize = 64;
 /// The index of the next page of the area, modulo its size. 0 means that a random one must be chosen.
 static NEXT_PAGE_INDEX: AtomicUsize = AtomicUsize::new(0);
 
-/// An eighth of the address space, below position-independent executables: 16 TiB on x86-64.
-fn get_area() -> Range<usize> {
+/// The end of the addresses that the kernel hands out by default.
+pub(crate) fn get_address_limit() -> usize {
     // SAFETY: the call only reads the auxiliary vector. The entry points into the initial stack.
     let stack_address = unsafe { libc::getauxval(libc::AT_RANDOM) } as *const u8;
-    let limit = stack_address.addr().next_power_of_two();
+    stack_address.addr().next_power_of_two()
+}
+
+/// An eighth of the address space, below position-independent executables: 16 TiB on x86-64.
+fn get_area() -> Range<usize> {
+    let limit = get_address_limit();
     limit / 2..limit / 8 * 5
 }
 

@@ -12,6 +12,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use coldpool_linux::exit_helper::spawn_exit_helper;
 use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_linux::signals::inherit_sigpipe_disposition;
 use coldpool_protocol::{MAX_NAME_LENGTH, VmName, launch};
@@ -30,6 +31,8 @@ const EMBEDDED_LIBRARY: &[u8] = &[];
 
 /// Where a package installs the library, relative to the parent of the executable's directory.
 const INSTALLED_LIBRARY_PATH: &str = "lib/coldpool/libcoldpool_preload.so";
+
+pub const EXIT_HELPER_COMMAND: &str = "exit-helper";
 
 /// Above the descriptors that shell scripts redirect.
 const MIN_LIBRARY_DESCRIPTOR: i32 = 100;
@@ -90,6 +93,14 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
         command.env(launch::ALLOW_UNPOOLED_VARIABLE, "1");
     } else {
         command.env_remove(launch::ALLOW_UNPOOLED_VARIABLE);
+    }
+    let mut helper = Command::new(env::current_exe()?);
+    helper.arg(EXIT_HELPER_COMMAND);
+    // Above the embedded library's descriptor.
+    if let Err(error) = spawn_exit_helper(helper, &mut command, MIN_LIBRARY_DESCRIPTOR + 1) {
+        eprintln!(
+            "coldpool: cannot start the exit helper, so vhost-net can send zeros after a kill: {error}"
+        );
     }
     let error = command
         .args(program_arguments)

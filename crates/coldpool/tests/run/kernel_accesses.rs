@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use coldpool_sim::wait_until;
 use coldpool_testbed::expect_failure;
 use procfs::process::Process;
+use rustix::process::{Pid, Signal};
 
 use crate::pool::{MIB, TIMEOUT};
 use crate::program::{ADVISE, Program, VM_NAME};
@@ -64,21 +65,54 @@ fn read_remote_word(pid: i32) -> Option<u64> {
         .then_some(word)
 }
 
-#[test]
-fn known_issue_a_remote_read_that_outlasts_the_vm_returns_zeros() -> Result<()> {
+/// Kills the VM while another process reads one of its evicted pages.
+fn check_remote_read(kills_exit_helper: bool) -> Result<()> {
     let (_pool, program) = Program::spawn_evicted("map_arena; mergeable 0 16")?;
     let mut process = program.process;
     let pid = process.get_pid().cast_signed();
+    let helper = wait_for_exit_helper(pid)?;
     process.pause()?;
     wait_until(TIMEOUT, "the VM to stop", || {
         Ok(Process::new(pid)?.tasks()?.flat_map(|task| task?.stat()).all(|stat| stat.state == 'T'))
     })?;
     let reader = thread::spawn(move || read_remote_word(pid));
     wait_until(TIMEOUT, "the read to fault", || has_descriptor_with(pid, "pending:\t1"))?;
+    if kills_exit_helper {
+        rustix::process::kill_process(Pid::from_raw(helper.pid).unwrap(), Signal::KILL)?;
+    }
     process.kill();
-    let check_word = |word| {
-        ensure!(word != Some(0), "the read succeeded with zeros");
-        Ok(())
+    ensure!(reader.join().unwrap() != Some(0), "the read succeeded with zeros");
+    wait_until(TIMEOUT, "the exit of the helper", || Ok(!helper.is_alive()))
+}
+
+fn wait_for_exit_helper(pid: i32) -> Result<Process> {
+    let is_helper = |process: &Process| {
+        process.stat().is_ok_and(|stat| stat.comm == "coldpool-exit")
+            && has_descriptor_with(process.pid, &format!("\nPid:\t{pid}\n")).unwrap_or(false)
     };
-    expect_failure("with zeros", check_word(reader.join().unwrap()))
+    let mut helper = None;
+    wait_until(TIMEOUT, "the exit helper", || {
+        helper = procfs::process::all_processes()?.flatten().find(is_helper);
+        Ok(helper.is_some())
+    })?;
+    Ok(helper.unwrap())
+}
+
+#[test]
+fn a_remote_read_that_outlasts_the_vm_fails() -> Result<()> {
+    check_remote_read(false)
+}
+
+#[test]
+fn known_issue_a_remote_read_that_outlasts_the_vm_and_its_helper_returns_zeros() -> Result<()> {
+    expect_failure("with zeros", check_remote_read(true))
+}
+
+#[test]
+fn vm_keeps_its_pages_when_its_exit_helper_is_killed() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    let helper = wait_for_exit_helper(program.process.get_pid().cast_signed())?;
+    rustix::process::kill_process(Pid::from_raw(helper.pid).unwrap(), Signal::KILL)?;
+    wait_until(TIMEOUT, "the exit of the helper", || Ok(!helper.is_alive()))?;
+    program.execute_all("verify 0 16")
 }

@@ -25,3 +25,4 @@ mod service_lifecycle;
 mod startup;
 mod status_after_migration;
 mod unpooled_memory;
+mod vhost_net;
