@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use linux_raw_sys::general as kernel;
-use rustix::fs::{Mode, OFlags, RawDir, SealFlags, SeekFrom};
+use rustix::fs::{Dev, FileType, Mode, OFlags, RawDir, SealFlags, SeekFrom};
 use rustix::net::{ipproto, sockopt};
 use rustix::path::DecInt;
 
@@ -73,6 +73,7 @@ pub struct DescriptorDirectory {
     directory: Arc<OwnedFd>,
     file_systems: Arc<FileSystemCache>,
     query_timeout: Duration,
+    vhost_scsi_device: Option<Dev>,
 }
 
 impl DescriptorDirectory {
@@ -82,12 +83,20 @@ impl DescriptorDirectory {
         let thread_directory = open_confined_directory("/proc/thread-self".as_ref(), OFlags::PATH)?;
         let directory =
             rustix::fs::openat(thread_directory, "fd", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
-        Ok(Self { directory: Arc::new(directory), file_systems: Arc::default(), query_timeout })
+        Ok(Self {
+            directory: Arc::new(directory),
+            file_systems: Arc::default(),
+            query_timeout,
+            vhost_scsi_device: find_vhost_scsi_device(),
+        })
     }
 
     /// Makes the directory usable until the calling thread exits.
     pub fn reopen(&mut self) -> io::Result<()> {
-        Self::open(self.query_timeout).map(|reopened| *self = reopened)
+        Self::open(self.query_timeout).map(|reopened| {
+            *self =
+                Self { vhost_scsi_device: reopened.vhost_scsi_device.or(self.vhost_scsi_device), ..reopened }
+        })
     }
 
     /// The kernel reports the number as the size of the directory.
@@ -149,8 +158,10 @@ impl DescriptorDirectory {
         let reopen_file =
             move || rustix::fs::openat(directory, name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
         let find_magic = || self.file_systems.find_magic(descriptor, self.query_timeout, reopen_file);
-        // The device's minor number is dynamic, so only its name identifies it.
+        // The name also covers a module that was loaded after `open`.
         let is_unpinned = path.strip_suffix(b" (deleted)").unwrap_or(path).ends_with(b"/vhost-scsi")
+            || path.starts_with(b"/")
+                && self.vhost_scsi_device.is_some_and(|device| is_character_device(descriptor, device))
             || is_direct_file_without_pinning(descriptor, find_magic);
         if is_unpinned {
             report_unpinned_io();
@@ -201,6 +212,27 @@ impl DescriptorDirectory {
         }
         Ok(false)
     }
+}
+
+/// The minor number is dynamic, and exists only while the module is loaded. The preload library does not need it,
+/// since it sees the request that activates the device.
+fn find_vhost_scsi_device() -> Option<Dev> {
+    const MISC_MAJOR: u32 = 10;
+    if REPORTS_DESCRIPTORS.load(Ordering::SeqCst) {
+        return None;
+    }
+    let devices = std::fs::read_to_string("/proc/misc").ok()?;
+    let minor = devices.lines().find_map(|line| line.strip_suffix(" vhost-scsi")?.trim().parse().ok())?;
+    Some(rustix::fs::makedev(MISC_MAJOR, minor))
+}
+
+/// Returns false unless the file is on a visible, local file system, since `fstat` may otherwise wait for a server.
+fn is_character_device(descriptor: BorrowedFd<'_>, device: Dev) -> bool {
+    find_visible_magic(descriptor)
+        .is_some_and(|magic| magic == kernel::TMPFS_MAGIC || PINNING_FILE_SYSTEMS.contains(&magic))
+        && rustix::fs::fstat(descriptor).is_ok_and(|status| {
+            FileType::from_raw_mode(status.st_mode) == FileType::CharacterDevice && status.st_rdev == device
+        })
 }
 
 fn is_direct_file_without_pinning(

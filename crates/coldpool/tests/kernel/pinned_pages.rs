@@ -198,7 +198,41 @@ fn eviction_stops_while_direct_io_is_open_on_a_file_system_that_may_not_pin() ->
     Ok(())
 }
 
-/// The scan recognizes the device by its name alone, so a regular file stands in for it.
+/// A private `/proc/misc` lists the minor number of `/dev/fuse` as that of vhost-scsi, after the client's start if
+/// `is_loaded_late`.
+#[allow(unsafe_code)]
+fn check_renamed_vhost_scsi(is_loaded_late: bool) -> anyhow::Result<()> {
+    const DEVICES: &str = "232 kvm\n229 vhost-scsi\n";
+    let device_list = NamedTempFile::new()?;
+    std::fs::write(&device_list, if is_loaded_late { "" } else { DEVICES })?;
+    // SAFETY: the descriptor table stays shared.
+    unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNS) }?;
+    let script = r#"mount --make-rprivate / && mount --bind "$0" /proc/misc"#;
+    assert!(
+        std::process::Command::new("sh").args(["-c", script]).arg(device_list.path()).status()?.success()
+    );
+    let (_service, vm) = LocalVm::start(64)?;
+    std::fs::write(&device_list, DEVICES)?;
+    let _other_device = File::open("/dev/zero")?;
+    assert_eq!(vm.evict_pages(0..32)?, 32);
+    let _device = File::open("/dev/fuse")?;
+    anyhow::ensure!(vm.evict_pages(32..64)? == 0, "pages were evicted while the device was open");
+    vm.verify_all()
+}
+
+#[test]
+fn eviction_stops_while_vhost_scsi_is_open_under_another_name() {
+    run_isolated(|| check_renamed_vhost_scsi(false));
+}
+
+#[test]
+fn known_issue_a_renamed_vhost_scsi_node_is_missed_if_its_module_is_loaded_late() {
+    run_isolated(|| {
+        coldpool_testbed::expect_failure("while the device was open", check_renamed_vhost_scsi(true))
+    });
+}
+
+/// The scan also recognizes the device by its name, so a regular file stands in for it.
 #[test]
 fn eviction_and_probing_stop_while_vhost_scsi_is_open() {
     const IDLE_THRESHOLD: Duration = Duration::from_millis(20);
