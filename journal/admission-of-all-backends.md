@@ -44,3 +44,8 @@ no longer prevent a start.
 
 The search is not bounded. With a hung service, one advice of a VM without KVM took 0.2 s, because its only data was the last
 byte of 1.5 GiB.
+
+A limit of 40 ms, after which the guest counts as running, was tried and undone. That advice then took 0.08 s, but a QEMU guest
+with preallocated backends of 1,536 and 512 MiB started on a budget of 1,800 MiB; without the limit it ends with status 75.
+If all RAM holds zeros, the advice waits for the full 1.8 s. `known_issue_a_hotplug_waits_for_a_hung_service_if_all_ram_holds_zeros`
+shows that case, which does not depend on the machine's speed.

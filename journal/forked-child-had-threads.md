@@ -29,3 +29,7 @@ Another model tester measured the cost: three children that rewrote 200 MiB each
 Only a thread could notice that, and a thread is the bug. For the same reason, `unshare` still fails after `setsid`. The
 abort was judged worse than both. See `known_issue_a_child_that_only_rewrites_its_memory_is_not_charged` and
 `known_issue_a_child_has_a_second_thread_after_setsid`.
+
+Treating every child as a daemon, which pools after 1 s, was tried. The child was then listed, but
+`a_child_has_one_thread_and_can_close_all_descriptors` failed again. A charge without a thread has to come from the service,
+which would follow a VM's descendants in `/proc`. That was not attempted.

@@ -127,7 +127,7 @@ impl Client {
 
     /// Call it before a `fork` whose child will pool a copy of this VM's memory.
     pub fn get_inheritance(&self) -> Result<Inheritance, Error> {
-        self.call(|reply| Request::GetInheritance { reply })
+        self.call_and_poll(|reply| Request::GetInheritance { reply })
     }
 
     /// Like [`Self::start`], for such a child. It stays isolated if its parent was, and keeps the operator's settings.
@@ -351,6 +351,22 @@ impl Client {
         let (reply, result) = mpsc::sync_channel(1);
         self.send(build_request(reply))?;
         result.recv().map_err(|_| Error::NotConnected)
+    }
+
+    /// Like [`Self::call`], for a short request that a signal handler can make. A thread's first `recv` calls `calloc`.
+    fn call_and_poll<T>(
+        &self,
+        build_request: impl FnOnce(mpsc::SyncSender<T>) -> Request,
+    ) -> Result<T, Error> {
+        const POLL_INTERVAL: Duration = Duration::from_micros(50);
+        let (reply, receiver) = mpsc::sync_channel(1);
+        self.send(build_request(reply))?;
+        loop {
+            match receiver.try_recv() {
+                Err(mpsc::TryRecvError::Empty) => std::thread::sleep(POLL_INTERVAL),
+                result => return result.map_err(|_| Error::NotConnected),
+            }
+        }
     }
 }
 

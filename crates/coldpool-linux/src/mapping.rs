@@ -15,7 +15,7 @@ use rustix::mm::{
 };
 use zerocopy::FromBytes;
 
-pub use self::allocator::MappingAllocator;
+pub use self::allocator::{MappingAllocator, is_mapped};
 pub(crate) use self::placement::get_address_limit;
 use self::placement::place_mapping;
 use crate::HUGE_PAGE_SIZE;

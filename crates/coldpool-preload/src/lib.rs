@@ -7,6 +7,7 @@
 #![allow(unsafe_code)]
 
 mod advised_ranges;
+mod allocator;
 mod attachment;
 mod connection;
 mod fork;
@@ -23,9 +24,8 @@ use coldpool_client::print_error as print_warning;
 
 const ALL_ADDRESSES: Range<usize> = 0..usize::MAX;
 
-/// No large block may land in a range that the program has unmapped and will map again.
 #[global_allocator]
-static ALLOCATOR: coldpool_linux::mapping::MappingAllocator = coldpool_linux::mapping::MappingAllocator;
+static ALLOCATOR: allocator::LibraryAllocator = allocator::LibraryAllocator::new();
 
 #[used]
 #[unsafe(link_section = ".init_array")]

@@ -24,7 +24,7 @@ const UNPOISONED: &str = "a panic under the lock aborts the process";
 
 struct ProcessState {
     attachment: Attachment,
-    /// Runs while a registration is pending.
+    /// Stays once there is a client, because a call in a signal handler cannot start a thread.
     registration_thread: Option<Thread>,
     is_awaiting_service: bool,
     /// Advising threads. Each is notified of a refusal for lack of capacity, and is disconnected once nothing is due.
@@ -197,12 +197,16 @@ fn run_registration_loop() {
         if !state.attachment.ranges.has_due_range() {
             state.waiters.clear();
         }
-        let Some(due_time) = state.attachment.get_next_due_time() else {
+        let due_time = state.attachment.get_next_due_time();
+        if due_time.is_none() && state.attachment.connection.is_none() {
             state.registration_thread = None;
             return;
-        };
+        }
         drop(state);
-        thread::park_timeout(due_time.saturating_duration_since(Instant::now()));
+        match due_time {
+            Some(due_time) => thread::park_timeout(due_time.saturating_duration_since(Instant::now())),
+            None => thread::park(),
+        }
         state = lock_for_writing();
     }
 }

@@ -136,7 +136,7 @@ impl Client {
             }
             result => result,
         }?;
-        self.call(|reply| Request::Flush { reply })
+        self.call_and_poll(|reply| Request::Flush { reply })
     }
 
     fn release_region(&self, addresses: &Addresses, grant_deadline: Instant) -> Result<(), Error> {

@@ -13,7 +13,8 @@ const MIN_MAPPED_BYTES: usize = 120 << 10;
 
 pub struct MappingAllocator;
 
-fn is_mapped(layout: Layout) -> bool {
+/// Whether a block of `layout` is a mapping. The others come from `malloc`.
+pub fn is_mapped(layout: Layout) -> bool {
     layout.size() >= MIN_MAPPED_BYTES && layout.align() <= rustix::param::page_size()
 }
 

@@ -17,16 +17,27 @@ pub fn get_next_syscall() -> Syscall {
     unsafe { get_next_function!(syscall: Syscall) }
 }
 
+/// Whether the kernel cannot read 8 bytes at `address`. A seccomp filter may forbid `process_vm_readv`.
+fn is_unreadable(address: c_long) -> bool {
+    const INVALID_OPERATION: c_long = -1;
+    // SAFETY: the kernel reads a signal mask at `address`, then rejects the operation and changes nothing.
+    let result = unsafe {
+        get_next_syscall()(libc::SYS_rt_sigprocmask, INVALID_OPERATION, address, 0_usize, size_of::<u64>())
+    };
+    result == -1 && super::get_errno() == libc::EFAULT
+}
+
 /// Returns the `clone` flags of a system call that creates a process or a thread.
 ///
 /// # Safety
-/// `argument` is valid as the first argument of system call `number`.
+/// `argument` is the first argument of system call `number`, and no other thread unmaps its target.
 #[expect(clippy::cast_possible_truncation, reason = "the flags of interest are in the lower half")]
 unsafe fn get_clone_flags(number: c_long, argument: c_long) -> Option<c_int> {
     match number {
         #[cfg(target_arch = "x86_64")]
         libc::SYS_fork => Some(0),
         libc::SYS_clone => Some(argument as c_int),
+        libc::SYS_clone3 if is_unreadable(argument) => None,
         // SAFETY: a `clone_args` starts with the flags.
         libc::SYS_clone3 => unsafe { (argument as *const u64).as_ref() }.map(|flags| *flags as c_int),
         _ => None,

@@ -30,6 +30,7 @@ static int run_child(const char *kind) {
     int status;
     pid_t pid = strcmp(kind, "clone") == 0 ? clone(verify_memory, stack + MIB, SIGCHLD, NULL)
               : strcmp(kind, "syscall") == 0 ? syscall(SYS_clone, SIGCHLD, NULL, NULL, NULL, NULL)
+              : strcmp(kind, "clone3") == 0 ? syscall(SYS_clone3, (uint64_t[8]){[4] = SIGCHLD}, 64L)
               : strcmp(kind, "_Fork") == 0 ? _Fork() : fork();
     if (pid == 0) _exit(strcmp(kind, "confined") == 0 ? confine_child() : verify_memory(NULL));
     errno = ECHILD;

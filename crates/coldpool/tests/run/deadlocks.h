@@ -63,21 +63,41 @@ static int serve_own_faults(char *start, size_t length) {
     return -pthread_join(thread, NULL);
 }
 
-static _Thread_local volatile int allocation_count;
+static _Thread_local volatile int allocation_count, owns_heap;
+static atomic_int is_heap_locked;
 
 void *__libc_malloc(size_t length);
+void *__libc_calloc(size_t count, size_t length);
+
+static void wait_for_heap(void) {
+    allocation_count++;
+    while (is_heap_locked && !owns_heap) usleep(1000);
+}
 
 void *malloc(size_t length) {
-    allocation_count++;
-    return __libc_malloc(length);
+    return wait_for_heap(), __libc_malloc(length);
+}
+
+void *calloc(size_t count, size_t length) {
+    return wait_for_heap(), __libc_calloc(count, length);
 }
 
 static int execute_command(char *line);
 
-/* Fails if the command uses the heap, which deadlocks in a signal handler that interrupts `malloc`. */
+static void *execute_as_heap_owner(void *line) {
+    owns_heap = is_heap_locked = 1;
+    int result = execute_command(line) < 0 ? errno : allocation_count > 0 ? EDEADLK : 0;
+    is_heap_locked = 0;
+    return (void *)(intptr_t)result;
+}
+
+/* Executes the command in a new thread, as a signal handler does that interrupts `malloc`. It fails if that thread
+ * uses the heap, and hangs if it waits for another thread that does. */
 static int execute_without_heap(char *line) {
-    allocation_count = 0;
-    return execute_command(line) < 0 ? -1 : allocation_count > 0 ? errno = EDEADLK, -1 : 0;
+    pthread_t thread;
+    void *result;
+    CHECK(pthread_create(&thread, NULL, execute_as_heap_owner, line) == 0 && pthread_join(thread, &result) == 0);
+    return (errno = (intptr_t)result) ? -1 : 0;
 }
 
 static int fill_standard_error(void) {

@@ -1,7 +1,6 @@
 //! The library holds no lock while the program's own code runs, or while a call waits for it.
 
 use anyhow::Result;
-use coldpool_testbed::expect_failure;
 
 use crate::pool::{MIB, Pool};
 use crate::program::{ADVISE, Program, VM_NAME};
@@ -49,10 +48,28 @@ fn a_fork_without_handlers_and_inherited_ram_leaves_the_heap_alone() -> Result<(
 }
 
 #[test]
-fn known_issue_changes_of_advised_memory_use_the_heap() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
-    ["free_lazily 0 1", "mprotect 0 1 1"].into_iter().try_for_each(|command| {
-        let result = program.execute_all(&format!("without_heap {command}"));
-        expect_failure(&format!("failed with errno {}:", libc::EDEADLK), result)
-    })
+fn madv_free_does_not_call_malloc() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    program.execute_all("verify 0 4; without_heap free_lazily 0 8; verify 8 8")?;
+    for _ in 0..10 {
+        program.execute_all("fill; without_heap free_lazily 0 8")?;
+    }
+    pool.evict_vm(VM_NAME, 4 * MIB)?;
+    program.execute_all("verify 8 8")
+}
+
+#[test]
+fn changes_of_advised_memory_do_not_use_the_heap() -> Result<()> {
+    for (command, next_command) in [
+        ("run_child _Fork", "verify 0 16"),
+        ("mprotect 4 1 1", "without_heap mprotect 4 1 3"),
+        ("mlock 4 1", "without_heap munlockall"),
+        ("hugepage 4 4", "without_heap check_populated 0 16 0"),
+    ] {
+        let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
+        program.execute_all(&format!("without_heap {command}; {next_command}"))?;
+        pool.evict_vm(VM_NAME, 16 * MIB)?;
+        program.execute_all("without_heap munmap 15 1; verify 0 15")?;
+    }
+    Ok(())
 }

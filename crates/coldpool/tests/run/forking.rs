@@ -39,7 +39,7 @@ fn a_vm_and_its_daemon_keep_the_isolation_and_the_settings() -> Result<()> {
 
 #[test]
 fn a_child_that_runs_no_fork_handlers_inherits_evicted_pages() -> Result<()> {
-    for function in ["_Fork", "clone", "syscall"] {
+    for function in ["_Fork", "clone", "syscall", "clone3"] {
         let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
         program.execute_all(&format!("run_child {function}"))?;
         pool.wait_for_mebibytes(VM_NAME, 16, 0)?;
@@ -105,4 +105,34 @@ fn known_issue_a_child_has_a_second_thread_after_setsid() -> Result<()> {
     let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
     program.execute_all("continue_in_child; check_one_thread; setsid")?;
     expect_failure(&format!("failed with errno {}:", libc::EINVAL), program.execute_all("check_one_thread"))
+}
+
+#[test]
+fn clone3_with_an_unmapped_argument_fails_with_efault() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    for address in [0, 8] {
+        assert_eq!(program.execute(&format!("clone3_at {address}"))?, libc::EFAULT);
+    }
+    program.execute_all("verify 0 16")
+}
+
+#[test]
+fn known_issue_a_fork_or_another_userfaultfd_restores_beyond_the_budget() -> Result<()> {
+    // Between the budget of 96 MiB and the VM's 128 MiB.
+    const MAX_PEAK_KIB: u64 = 112 << 10;
+    for command in ["verify_in_child 0 128", "register_userfaultfd 0 128"] {
+        let (_pool, mut program) = Program::spawn_overcommitted()?;
+        let process = procfs::process::Process::new(program.process.get_pid().cast_signed())?;
+        let check_peak = || {
+            let peak_kib = process.status()?.vmhwm.context("no VmHWM")?;
+            anyhow::ensure!(peak_kib <= MAX_PEAK_KIB, "a peak of {peak_kib} KiB exceeds the budget");
+            Ok(())
+        };
+        // Resets the peak, which the set-up has raised.
+        process.clear_refs(procfs::process::ClearRefs::PeakRSS)?;
+        check_peak()?;
+        program.execute_all(&format!("{command}; verify 0 128"))?;
+        expect_failure("exceeds the budget", check_peak())?;
+    }
+    Ok(())
 }

@@ -199,6 +199,7 @@ static int execute_command(char *line) {
     COMMAND("clear", (memset(memory, 0, size), 0));
     COMMAND("preallocate", madvise(memory, size, MADV_POPULATE_WRITE));
     COMMAND("run_child", run_child(text));
+    COMMAND("clone3_at", syscall(SYS_clone3, (long)offset, 64L));
     COMMAND("leave_child", leave_child());
     COMMAND("continue_in_child", continue_in_child());
     COMMAND("check_one_thread", unshare(CLONE_THREAD));

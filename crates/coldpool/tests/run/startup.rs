@@ -150,3 +150,13 @@ fn the_largest_admissible_vm_starts_although_its_firmware_does_not_fit() -> Resu
     }
     pool.wait_for_mebibytes(VM_NAME, mebibytes, 4).map(drop)
 }
+
+#[test]
+fn known_issue_a_hotplug_waits_for_a_hung_service_if_all_ram_holds_zeros() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_evicted(crate::program::ADVISE)?;
+    program.execute_all("clear")?;
+    pool.service.pause()?;
+    program.execute_all(ADD_BACKEND)?;
+    let log = program.process.read_log();
+    coldpool_testbed::expect_failure("did not answer within 1.8s", log.is_empty().then_some(()).context(log))
+}
