@@ -107,7 +107,17 @@ impl Pager {
     pub fn needs_clean_eviction(&self) -> bool {
         self.table.get_counts().kept > PROTECTED_FAULT_COUNT
             && !self.allowance.has_unpinned_io()
-            && (self.has_shortage() || self.get_compression_shortfall() > 0)
+            && (self.has_shortage()
+                || self.has_reclaim_shortfall()
+                || self.get_compression_shortfall() > 0 && !self.can_hold_unspilled_pages())
+    }
+
+    /// Whether all pages that are not on the disk fit in RAM, as they do once the spill file is full. Dropping one
+    /// ahead of need would then only cause the fault that keeps the VM under pressure.
+    fn can_hold_unspilled_pages(&self) -> bool {
+        let footprint = self.get_footprint();
+        self.allowance.get_bytes() + footprint.spilled_bytes
+            >= footprint.get_demand_bytes() + footprint.get_pin_reserve()
     }
 
     /// Returns the first chunk with kept pages that overlaps `addresses`.

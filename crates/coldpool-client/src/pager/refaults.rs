@@ -63,3 +63,40 @@ impl Pager {
             && self.is_under_pressure()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use crate::addresses::iterate_pages;
+    use crate::allowance::AllowanceController;
+    use crate::page_state::Transition;
+    use crate::test_support::{add_spill_file, create_shared, fill_page};
+
+    #[test]
+    fn clean_pages_stay_once_the_allowance_holds_all_pages_that_are_not_spilled() {
+        let (shared, mapping) = create_shared(16);
+        let mut spill_batch = add_spill_file(&shared);
+        let pages: Vec<_> = iterate_pages(&mapping.get_addresses()).collect();
+        pages.iter().for_each(|address| fill_page(&mut shared.pager.lock(), *address));
+        (0..16).for_each(|_| spill_batch());
+        let mut pager = shared.pager.lock();
+        for &address in &pages[pages.len() - 100..] {
+            for transition in [Transition::Stage, Transition::Fill([1; 4]), Transition::Keep] {
+                assert!(pager.apply(address, transition));
+            }
+        }
+        let footprint = pager.get_footprint();
+        pager.charge_buffer(footprint.get_readahead_limit());
+        let covering_bytes =
+            footprint.get_demand_bytes() + footprint.get_pin_reserve() - footprint.spilled_bytes;
+        for (allowance_bytes, is_eviction_expected) in [(covering_bytes - 1, true), (covering_bytes, false)] {
+            pager.allowance = AllowanceController::default();
+            pager.allowance.add_grant(allowance_bytes);
+            // The pressure must stay recent however slowly the test runs.
+            pager.pressure_time = Some(Instant::now() + Duration::from_secs(3600));
+            assert!(pager.get_compression_shortfall() > 0);
+            assert_eq!(pager.needs_clean_eviction(), is_eviction_expected);
+        }
+    }
+}
