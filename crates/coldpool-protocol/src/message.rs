@@ -182,6 +182,11 @@ pub enum ServiceMessage {
     },
     /// The verdict on `Admit` will follow. It is repeated until then, so that the service does not pass for hung.
     AdmissionPending,
+    /// Like `Reclaim` with `may_spill`, but also takes the memory that a `Restore` protects. It is sent only while the
+    /// clients' minimums exceed the budget or a quota.
+    ReclaimRestored {
+        bytes: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

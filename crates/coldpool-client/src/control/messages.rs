@@ -93,6 +93,10 @@ impl ControlThread {
                 self.begin_reclaim(bytes, ReclaimKind::ByCompression)
             }
             ServiceMessage::ReclaimUncovered { bytes } => self.begin_reclaim(bytes, ReclaimKind::Uncovered),
+            ServiceMessage::ReclaimRestored { bytes } => {
+                self.settings.suspend_protection(&mut shared.pager.lock());
+                self.begin_reclaim(bytes, ReclaimKind::InUse)
+            }
             // Like every message, it has moved `silence_start`.
             ServiceMessage::AdmissionPending => {}
             ServiceMessage::Admitted => self.handle_verdict(Ok(())),

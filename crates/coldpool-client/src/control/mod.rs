@@ -184,6 +184,7 @@ impl ControlThread {
             }
             Request::SetUnpooledMemory { bytes, reason } => {
                 (self.reporter.unpooled_bytes, self.reporter.unpooled_reason) = (bytes, reason);
+                self.session.set_unpooled_memory(bytes > 0);
                 self.send_report();
             }
             Request::Flush { reply } => {
@@ -225,6 +226,10 @@ impl ControlThread {
         self.settings.update_protection(&mut pager, mode);
         pager.advance_reclaim(0);
         let is_answer_due = pager.allowance.is_reclaim_answer_due();
+        if is_answer_due {
+            // The answer states the minimum that applies to the next reclaim.
+            self.settings.update_protection(&mut pager, mode);
+        }
         self.shared.unlock(pager);
         if is_answer_due && self.shared.is_connected() {
             self.send_report();

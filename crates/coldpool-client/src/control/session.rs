@@ -17,7 +17,8 @@ use crate::shared::Shared;
 
 const CAPABILITIES: Capabilities = Capabilities::EXTENDED_CONTROL
     .union(Capabilities::OWNED_SEGMENTS)
-    .union(Capabilities::ADMISSION_PROGRESS);
+    .union(Capabilities::ADMISSION_PROGRESS)
+    .union(Capabilities::RESTORED_RECLAIM);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
 /// A refusal is unlikely to end soon, and the service logs each one.
 const REFUSED_RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
@@ -43,6 +44,7 @@ pub struct Session {
     /// Present from `Hello` on; see [`Self::get_established_connection`].
     pub connection: Option<Connection>,
     next_attempt_time: Instant,
+    has_unpooled_memory: bool,
     /// Callers that wait for the connection, each with its deadline.
     waiters: Vec<(SyncSender<Result<(), Error>>, Instant)>,
 }
@@ -57,6 +59,7 @@ impl Session {
             bases: BaseTable::default(),
             connection: None,
             next_attempt_time,
+            has_unpooled_memory: false,
             waiters: Vec::new(),
         }
     }
@@ -88,6 +91,13 @@ impl Session {
 
     pub fn retry_now(&mut self) {
         self.next_attempt_time = Instant::now();
+    }
+
+    /// A service that has refused the VM for lack of memory accepts it once it has unpooled memory.
+    pub fn set_unpooled_memory(&mut self, has_unpooled_memory: bool) {
+        if !std::mem::replace(&mut self.has_unpooled_memory, has_unpooled_memory) && has_unpooled_memory {
+            self.next_attempt_time = self.next_attempt_time.min(Instant::now() + RECONNECT_INTERVAL);
+        }
     }
 
     pub fn await_connection(&mut self, reply: SyncSender<Result<(), Error>>) {
@@ -145,7 +155,10 @@ impl Session {
             segments: held_segments.collect(),
         });
         drop(pager);
-        let (vm_name, encodings) = (self.vm_name.clone(), CAPABILITIES.announce_with(EncodingSet::SUPPORTED));
+        let flags =
+            if self.has_unpooled_memory { Capabilities::HAS_UNPOOLED_MEMORY } else { Capabilities::NONE };
+        let (vm_name, encodings) =
+            (self.vm_name.clone(), CAPABILITIES.union(flags).announce_with(EncodingSet::SUPPORTED));
         connection.send(&ClientMessage::Hello { vm_name, encodings, previous_state });
         self.connection = Some(connection);
     }

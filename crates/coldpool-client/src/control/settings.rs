@@ -16,6 +16,8 @@ pub struct EvictionSettings {
     min_resident_bytes: usize,
     /// The VM has asked for admission since the mode became `Observe`.
     keeps_full_size: bool,
+    /// The reclaim in progress may take restored memory.
+    is_protection_suspended: bool,
 }
 
 impl EvictionSettings {
@@ -38,12 +40,20 @@ impl EvictionSettings {
     pub fn update_protection(&mut self, pager: &mut Pager, mode: EvictionMode) {
         self.keeps_full_size =
             mode == EvictionMode::Observe && (self.keeps_full_size || pager.allowance.has_pending_region());
+        self.is_protection_suspended &= pager.allowance.get_reclaim_kind().is_some();
+        self.protect_memory(pager);
+    }
+
+    /// Lets the next reclaim take restored memory. The operator's resident minimum stays protected.
+    pub fn suspend_protection(&mut self, pager: &mut Pager) {
+        self.is_protection_suspended = true;
         self.protect_memory(pager);
     }
 
     fn protect_memory(&self, pager: &mut Pager) {
         let counts = pager.table.get_counts();
-        let bytes = self.min_resident_bytes.max(match (self.keeps_full_size, self.is_drained) {
+        let keeps_restored_memory = self.is_drained && !self.is_protection_suspended;
+        let bytes = self.min_resident_bytes.max(match (self.keeps_full_size, keeps_restored_memory) {
             (true, _) => MAX_REGION_BYTES,
             (false, true) => (counts.charged - counts.zero_mapped) * PAGE_SIZE + pager.awaited_bytes,
             (false, false) => 0,

@@ -216,9 +216,12 @@ impl Membership {
             None => {
                 context.registry.check_process_clients(pid)?;
                 // Only its connection ends the estimate for a VM that started while the service was down.
-                let is_charged = is_reconnection || self.estimates.contains_key(&pid);
+                let is_running = is_reconnection
+                    || self.estimates.contains_key(&pid)
+                    || Capabilities::from_announcement(announcement)
+                        .contains(Capabilities::HAS_UNPOOLED_MEMORY);
                 // In the other modes a refused VM would run anyway, and could not report its memory.
-                if !is_charged && context.get_eviction_mode() == EvictionMode::On {
+                if !is_running && context.get_eviction_mode() == EvictionMode::On {
                     context.budget.check_new_client()?;
                 }
                 // Only a socket that shares lets an unknown client into a shared scope, and only into its own.

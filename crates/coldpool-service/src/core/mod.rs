@@ -637,6 +637,11 @@ impl Core {
             is_blocked: extension.is_blocked,
             is_spill_failed: extension.is_spill_failed,
             has_resident_minimum: extension.policy.min_resident_bytes > Some(0),
+            is_restored: report.is_drained
+                && context
+                    .registry
+                    .get_session(client)
+                    .is_some_and(|session| session.capabilities.contains(Capabilities::RESTORED_RECLAIM)),
             ..Usage::default().with_needs(report.needs)
         };
         context.budget.apply_report(

@@ -34,6 +34,7 @@ mod region_splits;
 mod regions;
 mod registration_failures;
 mod restart_with_failed_disk;
+mod restored_vms;
 mod rewritten_discards;
 mod secrets;
 mod segment_reservations;

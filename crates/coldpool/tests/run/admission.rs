@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use coldpool_operator::OperatorRequest;
 use coldpool_protocol::EvictionMode;
 use rustix::io::Errno;
@@ -58,17 +58,12 @@ fn start_full_pool() -> Result<(Pool, Program)> {
 }
 
 #[test]
-fn known_issue_a_vm_with_allow_unpooled_whose_connection_does_not_fit_is_not_charged() -> Result<()> {
+fn a_vm_with_allow_unpooled_is_charged_although_its_connection_does_not_fit() -> Result<()> {
     let (mut pool, _paused_program) = start_full_pool()?;
     pool.allows_unpooled = true;
     let mut program = Program::spawn(&pool, VM_NAME, &[])?;
-    program.execute_all(ADVISE)?;
-    coldpool_sim::wait_until(TIMEOUT, "a refusal", || Ok(program.process.read_log().contains("refused")))?;
-    let log = program.process.read_log();
-    coldpool_testbed::expect_failure(
-        "that a client needs",
-        log.contains("that the VM needs").then_some(()).context(log),
-    )
+    program.execute_all(ADVISE_LARGE)?;
+    pool.wait_for_mebibytes(VM_NAME, 0, 128).map(drop)
 }
 
 #[test]

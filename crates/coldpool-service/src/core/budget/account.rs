@@ -42,6 +42,8 @@ pub enum ReclaimKind {
     Uncovered,
     Compression,
     Spilling,
+    /// Spilling of what a restore protects, while the minimums exceed the limit.
+    Restored,
 }
 
 /// What the budget takes from a client's report.
@@ -59,6 +61,8 @@ pub struct Usage {
     pub is_blocked: bool,
     pub is_spill_failed: bool,
     pub has_resident_minimum: bool,
+    /// A restore has made its resident memory its minimum, and it accepts [`ReclaimKind::Restored`].
+    pub is_restored: bool,
 }
 
 impl Usage {
@@ -155,7 +159,7 @@ impl Account {
     }
 
     /// The minimum of a client of this size, with these segments and unlimited spill space.
-    fn get_spilling_minimum_bytes(&self) -> usize {
+    pub fn get_spilling_minimum_bytes(&self) -> usize {
         let Some((session, usage)) = self.get_usage() else { return 0 };
         let footprint = Footprint::new(self.get_region_bytes(), session.owns_segments);
         let segment_bytes = Some(usage.owned_segment_bytes).filter(|bytes| *bytes <= self.get_held_bytes());

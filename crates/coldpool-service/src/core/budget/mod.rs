@@ -409,6 +409,7 @@ impl Budget {
             ReclaimKind::Uncovered => ServiceMessage::ReclaimUncovered { bytes },
             ReclaimKind::Compression => ServiceMessage::ReclaimByCompression { bytes },
             ReclaimKind::Spilling => ServiceMessage::Reclaim { bytes, may_spill: true },
+            ReclaimKind::Restored => ServiceMessage::ReclaimRestored { bytes },
         };
         outbox.send(client, message);
     }

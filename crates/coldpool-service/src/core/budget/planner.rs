@@ -124,39 +124,44 @@ impl AllowancePlanner<'_> {
         }
         let verified_bytes = free_bytes + (self.unknown_bytes + self.unverified_bytes).cast_signed();
         let imminent_bytes = self.get_deficit(Level::Imminent) + self.get_watermark_bytes();
-        [ReclaimKind::Unused, ReclaimKind::Uncovered, ReclaimKind::Compression, ReclaimKind::Spilling]
-            .into_iter()
-            .find_map(|kind| {
-                let ((level, offset), client, victim_count) = self.pool.find_victim(kind)?;
-                let bytes = match (kind, level) {
-                    (ReclaimKind::Unused, Some(Level::Demand)) => offset,
-                    (ReclaimKind::Unused, Some(Level::Expected)) => {
-                        let expected_bytes = self.get_deficit(Level::Expected) + self.get_withheld_bytes();
-                        let bytes = get_shortfall(
-                            expected_bytes + self.get_imbalance(offset, victim_count),
-                            free_bytes,
-                        );
-                        // The victims are cut to one level, and by enough to be left alone for a while.
-                        let kept_bytes =
-                            self.pool.get_total(Total::Unused).saturating_sub(bytes) / victim_count;
-                        if bytes == 0 {
-                            0
-                        } else {
-                            bytes.min(offset.saturating_sub(kept_bytes)).max(offset / 8).max(1)
-                        }
+        [
+            ReclaimKind::Unused,
+            ReclaimKind::Uncovered,
+            ReclaimKind::Compression,
+            ReclaimKind::Spilling,
+            ReclaimKind::Restored,
+        ]
+        .into_iter()
+        .find_map(|kind| {
+            let ((level, offset), client, victim_count) = self.pool.find_victim(kind)?;
+            let bytes = match (kind, level) {
+                (ReclaimKind::Unused, Some(Level::Demand)) => offset,
+                (ReclaimKind::Unused, Some(Level::Expected)) => {
+                    let expected_bytes = self.get_deficit(Level::Expected) + self.get_withheld_bytes();
+                    let bytes =
+                        get_shortfall(expected_bytes + self.get_imbalance(offset, victim_count), free_bytes);
+                    // The victims are cut to one level, and by enough to be left alone for a while.
+                    let kept_bytes = self.pool.get_total(Total::Unused).saturating_sub(bytes) / victim_count;
+                    if bytes == 0 {
+                        0
+                    } else {
+                        bytes.min(offset.saturating_sub(kept_bytes)).max(offset / 8).max(1)
                     }
-                    (ReclaimKind::Unused, _) => get_shortfall(imminent_bytes, free_bytes),
-                    (ReclaimKind::Uncovered, _) if self.pool.get_total(Total::BlockedCount) == 0 => 0,
-                    (ReclaimKind::Uncovered, _) => get_shortfall(self.get_deficit(Level::Used), free_bytes),
-                    (ReclaimKind::Compression, _) if !self.can_spill => 0,
-                    // An eighth at a time, so that no VM loses hot pages while others keep cold ones.
-                    (ReclaimKind::Compression, _) => {
-                        get_shortfall(imminent_bytes, verified_bytes).min(offset / 8)
-                    }
-                    (ReclaimKind::Spilling, _) => self.plan_spilling(offset, verified_bytes),
-                };
-                (bytes > 0).then(|| (client, kind, bytes.max(MIN_TRANSFER_BYTES).min(offset)))
-            })
+                }
+                (ReclaimKind::Unused, _) => get_shortfall(imminent_bytes, free_bytes),
+                (ReclaimKind::Uncovered, _) if self.pool.get_total(Total::BlockedCount) == 0 => 0,
+                (ReclaimKind::Uncovered, _) => get_shortfall(self.get_deficit(Level::Used), free_bytes),
+                (ReclaimKind::Compression, _) if !self.can_spill => 0,
+                // An eighth at a time, so that no VM loses hot pages while others keep cold ones.
+                (ReclaimKind::Compression, _) => {
+                    get_shortfall(imminent_bytes, verified_bytes).min(offset / 8)
+                }
+                (ReclaimKind::Spilling, _) => self.plan_spilling(offset, verified_bytes),
+                // A quarter at a time, so that all restored VMs take part.
+                (ReclaimKind::Restored, _) => self.get_unreclaimable_deficit(verified_bytes).min(offset / 4),
+            };
+            (bytes > 0).then(|| (client, kind, bytes.max(MIN_TRANSFER_BYTES).min(offset)))
+        })
     }
 
     /// What the client with the least headroom lacks of the mean, if it has less than half of that and the
@@ -169,6 +174,12 @@ impl AllowancePlanner<'_> {
         let is_imbalanced = self.pool.get_total(Total::Reclaiming) == 0
             && 2 * offset + MIN_TRANSFER_BYTES < mean_bytes.min(victim_offset);
         if is_imbalanced { deficit.min(mean_bytes - offset) } else { 0 }
+    }
+
+    /// The part of a negative `free_bytes` that remains if every client falls to its minimum.
+    fn get_unreclaimable_deficit(&self, free_bytes: isize) -> usize {
+        let reclaimable_bytes = self.pool.get_total(Total::Held).saturating_sub(self.get_minimum_bytes());
+        get_shortfall(0, free_bytes).saturating_sub(reclaimable_bytes)
     }
 
     /// What the largest user, with `offset` above its minimum, must give up.

@@ -45,7 +45,7 @@ pub enum Total {
 }
 
 const TOTAL_COUNT: usize = Total::DisconnectedCount as usize + 1;
-const RECEIVER_QUEUE: usize = ReclaimKind::Spilling as usize + 1;
+const RECEIVER_QUEUE: usize = ReclaimKind::Restored as usize + 1;
 
 /// The highest claim that a client's allowance satisfies, if any, and the bytes beyond it.
 pub type Rank = (Option<Level>, usize);
@@ -116,6 +116,14 @@ impl Standing {
                 ReclaimKind::Spilling,
                 get_rank(Level::Minimum).filter(|_| !account.has_priority() && !session.has_turn),
             );
+            if usage.is_restored
+                && session.declined_kind.is_none()
+                && !usage.is_spill_failed
+                && !usage.is_blocked
+            {
+                let bytes = held_bytes.saturating_sub(account.get_spilling_minimum_bytes());
+                set_rank(ReclaimKind::Restored, (bytes > 0).then_some((None, bytes)));
+            }
             if session.declined_kind.is_none() && !usage.is_under_pressure && !usage.is_blocked {
                 if usage.is_spill_failed {
                     let bytes = held_bytes.saturating_sub(usage.used_bytes + MIN_TRANSFER_BYTES);

@@ -99,21 +99,6 @@ fn known_issue_idle_incompressible_pages_are_published_repeatedly() {
 }
 
 #[test]
-fn known_issue_restored_vm_keeps_a_host_above_a_lowered_budget() {
-    run_isolated(|| {
-        let (mut service, _vm, _directory) = start_incompressible_vm(256, 64)?;
-        assert!(spawn_command(&service, &["restore", "test"])?.wait_for_exit()?.success());
-        service.spec.budget_bytes = 48 * MIB;
-        service.restart()?;
-        assert_eq!(service.wait_for_recovery(1, TIMEOUT)?.budget_bytes, 48 * MIB);
-        let result = coldpool_testbed::wait_until(Duration::from_secs(5), "a spilled page", || {
-            Ok(service.get_status()?.usage.statistics.spilled_bytes > 8 * MIB)
-        });
-        coldpool_testbed::expect_failure("waiting for a spilled page", result)
-    });
-}
-
-#[test]
 fn batch_whose_segment_has_no_room_is_repeated() {
     run_isolated(|| {
         let (mut service, registration) = MockService::start_isolated(64)?;

@@ -59,6 +59,12 @@ impl ConfiguredHost {
         self.service.reload_config(&self.config.format_file(&self.spill_directory))
     }
 
+    pub fn restart_with_config(&mut self, update: impl FnOnce(&mut HostConfig)) -> Result<()> {
+        update(&mut self.config);
+        self.service.spec = ServiceSpec::from_config(&self.config.format_file(&self.spill_directory));
+        self.service.restart()
+    }
+
     /// Starts a VM whose memory is untouched.
     pub fn attach_vm(&self, domain: &str, seed: u64, size_mib: usize) -> Result<VmHandle> {
         let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(seed, size_mib * MIB / PAGE_SIZE))?;
