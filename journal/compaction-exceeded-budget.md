@@ -30,4 +30,5 @@ A host that is full of segments holds about 6% fewer, and spills those pages ins
 ## Test
 
 `kernel/full_host.rs`: `publication_stops_before_segments_and_minimums_fill_the_budget` and `retired_base_expands_no_domain_beyond_its_quota`. Both fail at c2a0c93.
-The budget model has the plants `loan-is-kept` and `growth-is-not-paid` in `tools/check-planted-bugs`.
+The budget model has the plants `loan-is-kept` and `growth-is-not-paid` in `tools/check-planted-bugs`, and the simulation has `full-pool-keeps-loans`.
+The simulation at first missed the bug, because each of its VMs tracked 48 pages, whose segments could never fill a budget. `simulation/full_pool.rs` tracks every page.

@@ -107,12 +107,14 @@ impl Host {
 
     /// Half of all contents are common to all VMs.
     pub fn generate_content(&mut self) -> Fingerprint {
-        let value = if self.random.random() {
-            self.random.random_range(1..500)
-        } else {
-            self.random.random::<u64>() | 1
-        };
-        zerocopy::transmute!(value)
+        match self.random.random() {
+            true => zerocopy::transmute!(self.random.random_range(1..500_u64)),
+            false => self.generate_unique_content(),
+        }
+    }
+
+    pub fn generate_unique_content(&mut self) -> Fingerprint {
+        zerocopy::transmute!(self.random.random::<u64>() | 1)
     }
 
     /// Seven VMs in ten are isolated, and one in five has the client of release 0.1.0.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use coldpool_client::allowance::{AllowanceController, ReclaimKind, SpillStatus};
-use coldpool_protocol::footprint::Footprint;
+use coldpool_protocol::footprint::{Footprint, count_reservable_pages};
 use coldpool_protocol::*;
 use coldpool_segment::{DomainId, EncodingSet, Fingerprint, PageIndex, SegmentId, get_max_segment_size};
 use coldpool_service::core::ConnectionKey;
@@ -176,7 +176,14 @@ impl Vm {
 
     fn publish(&mut self, page_count: usize, needs_segment_reservation: bool) {
         let batch = self.batch.as_mut().expect("a credit was requested");
-        batch.truncate(page_count);
+        let owned_limit = self.footprint.owned_segment_bytes.map_or(usize::MAX, |_| {
+            count_reservable_pages(self.allowance.get_max_segment_reservation(&self.footprint), 0)
+        });
+        batch.truncate(page_count.min(owned_limit));
+        if batch.is_empty() {
+            self.batch = None;
+            return self.send(ClientMessage::ReturnCredit);
+        }
         let fingerprints: Vec<_> = batch.iter().map(|(_, content)| *content).collect();
         let bytes = if needs_segment_reservation { get_max_segment_size(fingerprints.len()) } else { 0 };
         self.allowance.expect_segment(bytes);
@@ -187,6 +194,18 @@ impl Vm {
         self.send(ClientMessage::Publish { fingerprints, segment_reservation_bytes, may_deduplicate: true });
     }
 
+    /// An owner declines a segment that does not fit into its allowance even after spilling.
+    fn accept_file(&mut self, file: Rc<File>) {
+        if let Some(owned_bytes) = self.footprint.owned_segment_bytes {
+            let spilled = Footprint { charged_bytes: 0, spilled_bytes: 0, ..self.footprint };
+            if !self.allowance.can_own_segment(&spilled, file.size, 0) {
+                return self.send(ClientMessage::Release { segments: vec![file.id] });
+            }
+            self.footprint.owned_segment_bytes = Some(owned_bytes + file.size);
+        }
+        self.files.insert(file.id, file);
+    }
+
     pub fn handle_message(&mut self, (message, files): Packet<ServiceMessage>) {
         for file in files {
             assert_eq!(
@@ -195,7 +214,7 @@ impl Vm {
                 "P3 is violated"
             );
             assert_eq!(Some(file.identity), self.membership.map(|(_, identity)| identity));
-            self.files.insert(file.id, file);
+            self.accept_file(file);
             self.is_relocating = self.is_relocating || self.batch.is_none();
         }
         let resolve = |segments: &[SegmentId], reference: PageReference| {
