@@ -12,7 +12,7 @@ Only jobs under pressure dropped a batch without gain. Idle eviction committed i
 ## Fix
 
 An isolated VM with a spill file drops such an idle batch, and goes on with the next. The pages stay staged, so they are the first to be spilled.
-Their chunk is not published again until its staged pages change. In a domain that shares pages the batch is still committed, since another VM may have the same pages.
+Their chunk is not published again until its staged pages change. [A domain that shares pages](incompressible-pages-in-a-sharing-domain.md) needed another rule.
 
 ## Cost
 

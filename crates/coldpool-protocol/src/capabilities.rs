@@ -20,13 +20,16 @@ impl Capabilities {
     pub const ADMISSION_PROGRESS: Self = Self(1 << 2);
     /// `ReclaimRestored`.
     pub const RESTORED_RECLAIM: Self = Self(1 << 3);
+    /// `Incompressible`.
+    pub const INCOMPRESSIBLE_NOTICE: Self = Self(1 << 4);
     /// Not a capability, and never negotiated: the VM runs with unpooled memory, which only a connection can report.
     pub const HAS_UNPOOLED_MEMORY: Self = Self(1 << 15);
     /// What this build's service implements.
     pub const ALL: Self = Self::EXTENDED_CONTROL
         .union(Self::OWNED_SEGMENTS)
         .union(Self::ADMISSION_PROGRESS)
-        .union(Self::RESTORED_RECLAIM);
+        .union(Self::RESTORED_RECLAIM)
+        .union(Self::INCOMPRESSIBLE_NOTICE);
 
     pub const fn union(self, other: Self) -> Self {
         Self(self.0 | other.0)

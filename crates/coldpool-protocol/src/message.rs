@@ -187,6 +187,9 @@ pub enum ServiceMessage {
     ReclaimRestored {
         bytes: usize,
     },
+    /// The next `Published` saves nothing by compression or sharing, and the domain has no room to store such pages
+    /// for a later match. A client that can spill them should keep them.
+    Incompressible,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -21,6 +21,8 @@ pub struct Connection {
     pub is_awaiting_verdict: bool,
     /// From the first message of a delivery to its last, the segments that it has brought.
     pub delivered_segments: Option<Vec<SegmentId>>,
+    /// `Incompressible` has arrived, and its `Published` has not.
+    pub is_delivery_incompressible: bool,
     pub finished_command_count: u64,
     /// Why the last finished command was incomplete.
     pub command_error: Option<String>,
@@ -37,6 +39,7 @@ impl Connection {
             is_awaiting_spill_file: false,
             is_awaiting_verdict: false,
             delivered_segments: None,
+            is_delivery_incompressible: false,
             finished_command_count: 0,
             command_error: None,
         }

@@ -99,6 +99,7 @@ impl ControlThread {
             }
             // Like every message, it has moved `silence_start`.
             ServiceMessage::AdmissionPending => {}
+            ServiceMessage::Incompressible => connection.is_delivery_incompressible = true,
             ServiceMessage::Admitted => self.handle_verdict(Ok(())),
             ServiceMessage::AdmissionRefused(refusal) => self.handle_verdict(Err(refusal)),
             ServiceMessage::Credit { page_count, needs_segment_reservation } => {

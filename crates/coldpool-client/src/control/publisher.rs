@@ -58,6 +58,7 @@ pub struct Delivery {
     sent: SentBatch,
     pub segments: Vec<SegmentId>,
     references: Vec<PageReference>,
+    is_incompressible: bool,
 }
 
 /// Why a credit was returned unspent.
@@ -406,18 +407,20 @@ impl Publisher {
         segments: Vec<SegmentId>,
         references: Vec<PageReference>,
     ) -> Option<Delivery> {
+        let is_incompressible = std::mem::take(&mut connection.is_delivery_incompressible);
         let Exchange::AwaitingAnswer { batch, .. } = &mut self.exchange else { return None };
         let sent = batch.take();
         self.return_request(shared);
         if sent.is_none() {
             connection.send(&ClientMessage::ReturnCredit);
         }
-        Some(Delivery { sent: sent?, segments, references })
+        Some(Delivery { sent: sent?, segments, references, is_incompressible })
     }
 
     /// Validates `delivery`, and frees the pages that match. A mismatch also aborts the batch behind it.
     pub fn commit_delivery(&mut self, shared: &Shared, delivery: Delivery) {
-        let Delivery { sent: SentBatch { mut batch, parts, .. }, segments, references } = delivery;
+        let Delivery { sent: SentBatch { mut batch, parts, .. }, segments, references, is_incompressible } =
+            delivery;
         let validation = batch.validate(shared, &segments, &references);
         let has_gain = validation.stored_bytes < batch.get_page_count() * PAGE_SIZE / 8 * 7;
         if !has_gain && self.jobs.front().is_some_and(|job| job.origin.needs_gain()) {
@@ -425,9 +428,10 @@ impl Publisher {
             self.abort_batch(shared);
             return self.finish_front_job(Some("the pages do not compress".to_owned()));
         }
-        // Another VM may find its pages in a shared segment, so only an owned one can be known to save nothing.
+        // Another VM may find its pages in a shared segment, so the service decides about those.
         let pager = shared.pager.lock();
-        let prefers_spilling = !has_gain && pager.segments.is_owned && pager.spill_file.is_some();
+        let prefers_spilling =
+            (is_incompressible || !has_gain && pager.segments.is_owned) && pager.spill_file.is_some();
         let was_declined = pager.segments.has_released_any(&segments);
         drop(pager);
         if let Some(job) = self

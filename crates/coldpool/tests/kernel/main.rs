@@ -18,6 +18,7 @@ mod faulty_domains;
 mod full_host;
 mod handler_failure;
 mod huge_pages;
+mod incompressible_pages;
 mod invalid_deliveries;
 mod kernel_bugs;
 mod memory_placement;

@@ -14,6 +14,8 @@ use crate::core::{ClientKey, Outbox};
 /// Segments and minimums leave this fraction of the segments' size to resident pages. A VM that cannot spill is funded
 /// from that, and so is a debt.
 const SEGMENT_MARGIN_DIVISOR: usize = 16;
+/// A domain stores pages that save nothing yet until its shared segments take this fraction of its guests' size.
+const INCOMPRESSIBLE_SHARE_DIVISOR: usize = 4;
 /// A domain whose debt reaches this fraction of its quota gets no round.
 const MAX_DEBT_DIVISOR: usize = 8;
 
@@ -165,6 +167,14 @@ impl Budget {
             planner.pool.get_segment_bytes().midpoint(self.domains[&domain].pool.get_segment_bytes());
         let kept_bytes = planner.pool.get_total(Total::Floor) + segment_bytes / SEGMENT_MARGIN_DIVISOR;
         planner.add_balance(planner.unknown_bytes).get_fundable_bytes(kept_bytes)
+    }
+
+    /// Whether `domain` may store incompressible pages, which save memory only if another of its VMs has them too.
+    pub fn may_store_incompressible_pages(&self, domain: DomainId) -> bool {
+        let pool = &self.domains[&domain].pool;
+        let stored_bytes =
+            pool.get_charge(Resource::Segments).saturating_sub(pool.get_charge(Resource::Closing));
+        stored_bytes <= pool.get_total(Total::Guests) / INCOMPRESSIBLE_SHARE_DIVISOR
     }
 
     /// Reserves a growth of up to `max_bytes`, for which only free memory and the unused allowance of `owner` pay.

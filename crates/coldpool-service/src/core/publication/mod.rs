@@ -12,7 +12,7 @@ mod placement;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use coldpool_protocol::{PageReference, Refusal, RefusalReason, ServiceMessage};
+use coldpool_protocol::{Capabilities, PageReference, Refusal, RefusalReason, ServiceMessage};
 use coldpool_segment::{
     CompressionProfile, EncodingSet, Fingerprint, MAX_SEGMENT_PAGES, PAGE_SIZE, get_max_segment_size,
 };
@@ -48,6 +48,8 @@ struct Job {
     /// What the client has paid.
     segment_reservation_bytes: usize,
     new_page_count: usize,
+    /// Its new pages take at least 7/8 of the size of all its pages.
+    is_incompressible: bool,
     /// Pinned until the answer.
     segments: Vec<SegmentKey>,
     references: Vec<PageReference>,
@@ -128,6 +130,7 @@ impl Publication {
             connection,
             segment_reservation_bytes,
             new_page_count: 0,
+            is_incompressible: false,
             segments: Vec::new(),
             references: Vec::new(),
             charges: vec![context.budget.charge(scope.domain, Resource::Reserved, segment_reservation_bytes)],
@@ -328,7 +331,9 @@ impl Publication {
             _ => job.charges.iter().map(Charge::get_amount).sum::<usize>() as u128,
         };
         let total_bytes = jobs.iter().map(get_reserved_bytes).sum::<u128>().max(1);
-        for job in jobs {
+        for mut job in jobs {
+            let stored_bytes = job.new_page_count * (segment_bytes / page_count.max(1));
+            job.is_incompressible = stored_bytes >= job.references.len() * PAGE_SIZE / 8 * 7;
             let share_bytes = (cost_bytes as u128 * get_reserved_bytes(&job)).div_ceil(total_bytes);
             self.finish_job(
                 job,
@@ -362,6 +367,15 @@ impl Publication {
         match result.and_then(|()| context.deliver_segments(client, &job.segments)) {
             Ok(segments) => {
                 self.credits.record_delivery(client, scope, context);
+                let accepts_notice = context.registry.get_session(client).is_some_and(|session| {
+                    session.capabilities.contains(Capabilities::INCOMPRESSIBLE_NOTICE)
+                });
+                if job.is_incompressible
+                    && accepts_notice
+                    && !context.budget.may_store_incompressible_pages(scope.domain)
+                {
+                    context.outbox.send(client, ServiceMessage::Incompressible);
+                }
                 context.outbox.send(client, ServiceMessage::Published { segments, references });
             }
             Err(refusal) => {
