@@ -1,8 +1,8 @@
 //! Without its userfaultfd or its handler, a VM must stop with a message: no zeros and no hang.
 
 use std::fs::{self, File};
+use std::mem::ManuallyDrop;
 use std::os::fd::{AsFd, AsRawFd, RawFd};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use coldpool_linux::userfaultfd::Userfaultfd;
@@ -108,26 +108,21 @@ fn has_thread_with(file_name: &str, prefix: &str) -> Result<bool> {
     Ok(paths.any(|path| fs::read_to_string(path).is_ok_and(|text| text.starts_with(prefix))))
 }
 
-/// A handler of `SIGABRT` holds the abort back, so that only the kernel decides what the guest sees.
+/// A seccomp filter holds the abort back, so that only the kernel decides what the guest sees.
 #[test]
 fn guest_stays_blocked_between_the_close_and_the_abort() {
-    static IS_ABORTING: AtomicBool = AtomicBool::new(false);
     run_isolated(|| {
         let vm = LocalVm::start_evicted(1)?;
-        // SAFETY: the handler makes only an atomic store and calls `pause`.
-        unsafe {
-            signal_hook::low_level::register(libc::SIGABRT, || {
-                IS_ABORTING.store(true, Ordering::SeqCst);
-                loop {
-                    libc::pause();
-                }
-            })
-        }?;
+        // The first argument of `tgkill` is the pid. The gate stays until the exit.
+        let gate =
+            ManuallyDrop::new(ReadGate::with_system_call(std::process::id().try_into()?, libc::SYS_tgkill)?);
         close_userfaultfds()?;
         let guest_thread = thread::spawn(move || (read_memory(vm.get_region()), std::mem::forget(vm)));
-        let result = coldpool_sim::wait_until(TIMEOUT, "a blocked abort and a blocked fault", || {
-            anyhow::ensure!(!guest_thread.is_finished(), "the guest read a page that nobody restored");
-            Ok(IS_ABORTING.load(Ordering::SeqCst) && has_thread_with("wchan", "handle_userfault")?)
+        let result = gate.wait_for_read().and_then(|_abort| {
+            coldpool_sim::wait_until(TIMEOUT, "a blocked fault", || {
+                anyhow::ensure!(!guest_thread.is_finished(), "the guest read a page that nobody restored");
+                has_thread_with("wchan", "handle_userfault")
+            })
         });
         if let Err(error) = result {
             println!("{error:#}");
