@@ -22,7 +22,7 @@ The third pass in close succession counted as the guest's own scan. Jobs ran str
 
 ## Cost
 
-A program that scans its memory from ever new threads has it evicted behind each scan. After an outage of the service, written pages may have to be found cold again.
+A program that scans its memory from ever new threads has it evicted behind [the first 16 scans](scans-by-new-threads.md). After an outage of the service, written pages may have to be found cold again.
 
 ## Tests
 

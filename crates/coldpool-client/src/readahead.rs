@@ -36,6 +36,8 @@ pub struct PassHistory {
     repetition_count: usize,
     /// The thread that made the latest pass.
     pub thread_id: usize,
+    /// How many of the repetitions came before the latest exit of such a thread.
+    pub exited_thread_pass_count: usize,
 }
 
 impl PassHistory {
@@ -47,6 +49,7 @@ impl PassHistory {
             }
             _ => 0,
         };
+        self.exited_thread_pass_count = self.exited_thread_pass_count.min(self.repetition_count);
         self.repetition_count
     }
 }

@@ -10,13 +10,12 @@ use super::Pager;
 use super::victims::PROTECTED_FAULT_COUNT;
 use crate::addresses::{Addresses, get_page_range};
 use crate::page_state::{PageState, Transition};
-use crate::readahead::PassHistory;
 use crate::restorer::{LoadError, PlannedPage};
 
 /// Memory is hot after this many passes in close succession. A save and a migration can follow each other.
 const MAX_PASS_COUNT: usize = 2;
-/// A VMM's main thread takes snapshots and runs no guest code, but that of another program may scan its memory.
-const MAX_MAIN_THREAD_PASS_COUNT: usize = 16;
+/// A VMM takes snapshots in its main thread and migrates in new ones, but another program may scan its memory there.
+const MAX_VMM_PASS_COUNT: usize = 16;
 
 /// Staged pages whose stored copies are being loaded.
 pub struct Comparison {
@@ -89,14 +88,15 @@ impl Pager {
         };
         let (passes, thread_id) =
             (&mut region.get_chunk_mut(part.start).passes, self.faults.reader_thread_id);
+        let pass_count = passes.record_pass(part, now, self.reuse_period);
         // A vCPU lives on, whereas each migration has threads of its own.
         if passes.thread_id != thread_id && !is_own_thread(passes.thread_id) {
-            *passes = PassHistory::default();
+            passes.exited_thread_pass_count = pass_count;
         }
         passes.thread_id = thread_id;
         let is_main_thread = thread_id == std::process::id() as usize;
-        let max_count = if is_main_thread { MAX_MAIN_THREAD_PASS_COUNT } else { MAX_PASS_COUNT };
-        passes.record_pass(part, now, self.reuse_period) < max_count
+        pass_count < MAX_VMM_PASS_COUNT
+            && (is_main_thread || pass_count - passes.exited_thread_pass_count < MAX_PASS_COUNT)
     }
 
     pub fn is_in_pass(&self, now: Instant) -> bool {

@@ -222,6 +222,14 @@ impl Pager {
         if self.faults.active.iter().any(|claim| claim.addresses.contains(&address) && claim.state == state) {
             return None;
         }
+        // A touch proves a page hot, unless a read-only pass reads it a second time, or it was staged before the access
+        // that brought it back had completed.
+        if matches!(state, PageState::StagedKept(_))
+            && !self.is_in_pass(fault.event_time)
+            && !self.victim_clock.is_protected(address)
+        {
+            self.apply(address, Transition::Forget);
+        }
         self.victim_clock.protect_page(address);
         match state.plan_fault() {
             FaultAction::Unstage => {
@@ -381,10 +389,6 @@ impl Pager {
         }
         let chunk = region.get_chunk_range(address);
         let addresses = region.get_chunk_mut(address).probe.record_touch(&chunk, address, Instant::now());
-        // The page has proved hot, unless a read-only pass reads it a second time. Its neighbours only return with it.
-        if !self.is_in_pass(event_time) {
-            self.apply(address, Transition::Forget);
-        }
         let result = self.unstage_range(&addresses);
         self.get_region_mut(address).get_chunk_mut(address).probe.record_handling(event_time.elapsed());
         Ok(result?)
@@ -408,7 +412,37 @@ impl Pager {
 mod tests {
     use super::*;
     use crate::addresses::iterate_pages;
+    use crate::pager::victims::PROTECTED_FAULT_COUNT;
+    use crate::restorer::Loader;
     use crate::test_support::create_shared;
+
+    #[test]
+    fn access_that_is_repeated_after_its_refault_keeps_the_stored_copy() {
+        let (shared, mapping) = create_shared(1);
+        let (mut pager, chunk) = (shared.pager.lock(), mapping.get_addresses());
+        let mut loader = Loader::for_faults(shared.checksum_key).unwrap();
+        let mut read_page = |pager: &mut Pager, address| {
+            let event = Event::Fault { address, is_write: false, thread_id: 0 };
+            pager.record_events([event].into_iter(), Instant::now());
+            if let Some(mut task) = pager.begin_next_fault()
+                && let FaultWork::Restore(plan) = &mut task.work
+            {
+                loader.load_pages(&mut plan.pages);
+                pager.finish_fault(task, loader.get_pages(), &mut None);
+            }
+            pager.table.get_state(address).unwrap()
+        };
+        let pages: Vec<_> = iterate_pages(&chunk).step_by(2).take(PROTECTED_FAULT_COUNT + 1).collect();
+        for &address in &pages {
+            for transition in [Transition::Install, Transition::Stage, Transition::Fill([1; 4])] {
+                pager.apply(address, transition);
+            }
+            read_page(&mut pager, address);
+        }
+        pager.stage_range(&chunk);
+        assert!(matches!(read_page(&mut pager, pages[PROTECTED_FAULT_COUNT]), PageState::Kept(_)));
+        assert_eq!(read_page(&mut pager, pages[0]), PageState::Resident);
+    }
 
     #[test]
     fn wait_for_a_readahead_worker_counts_as_stall_time() {

@@ -35,6 +35,10 @@ pub struct VictimClock {
 }
 
 impl VictimClock {
+    pub fn is_protected(&self, address: usize) -> bool {
+        self.recent_faults.contains(&address)
+    }
+
     pub fn protect_page(&mut self, address: usize) {
         self.recent_faults[self.fault_count % self.recent_faults.len()] = address;
         self.fault_count += 1;

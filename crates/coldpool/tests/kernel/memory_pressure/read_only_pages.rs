@@ -86,6 +86,18 @@ fn third_migration_leaves_the_guest_evicted() {
 }
 
 #[test]
+fn memory_that_ever_new_threads_scan_stays() {
+    const PAGE_COUNT: usize = 48 * MIB / PAGE_SIZE;
+    run_isolated(|| {
+        let vm = LocalVm::start_evicted(PAGE_COUNT)?;
+        wait_until(TIMEOUT, "a scan that evicts nothing", || {
+            thread::scope(|scope| scope.spawn(|| vm.verify_all()).join().unwrap())?;
+            Ok(count_populated_pages(vm.get_region())? == PAGE_COUNT)
+        })
+    });
+}
+
+#[test]
 fn pass_leaves_a_guest_evicted_that_discards_pages_meanwhile() {
     check_pass(|vm| {
         (256..PASS_PAGE_COUNT).step_by(256).try_for_each(|start| {

@@ -1,0 +1,22 @@
+# Memory that new threads scanned never stayed in RAM
+
+## How it showed
+
+A model reviewer of [the fix for repeated migrations](missed-read-only-passes.md) suspected it. A test that scans 48 MiB from a new thread each time
+confirmed it: every scan was evicted behind its reader. Release 0.2.0 kept the memory from the third scan on.
+
+## Cause
+
+The exit of the previous pass's thread erased a chunk's history, so that each migration would count as the first.
+
+## Fix
+
+The history survives, and remembers how many passes came before that exit. One thread still gets two passes, and all threads together get 16, as the main thread does.
+
+## Cost
+
+A program with a new thread for each scan pays for 16 scans instead of 2. The 17th migration in a row, each within the idle threshold of the last, restores the guest.
+
+## Tests
+
+`memory_that_ever_new_threads_scan_stays`, beside `third_migration_leaves_the_guest_evicted`.
