@@ -1,6 +1,23 @@
-# `set` reports the error of another command
+# `set` reported the error of another command
 
-Open, and without a test. Found by an independent model tester of the request record.
+## How it showed
 
-`set` during a `restore` that then failed exited with 1 and the restore's message. In three concurrent loads, 10 of 179 `set` commands reported another command's error.
-The cause was not traced; a VM has one pending flag and one last error for all commands. No fix has been tried.
+An independent model tester of the request record ran `set` during a `restore` that then failed. It exited with 1 and the restore's message.
+In three concurrent loads, 10 of 179 `set` commands reported another command's error.
+
+## Cause
+
+A VM reports one error, that of the command that finished last, and each command waits until none is pending.
+A client applies a policy at once and cannot fail to, so the error that `set` found was never its own.
+
+## Fix
+
+`set` does not read the error.
+
+## Cost
+
+None. `set` still waits for the commands that it overlaps.
+
+## Test
+
+`set_succeeds_beside_an_evict_that_fails`.

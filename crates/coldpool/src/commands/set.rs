@@ -3,7 +3,6 @@
 use std::io::{self, Write};
 use std::time::Duration;
 
-use anyhow::bail;
 use coldpool_operator::{OperatorRequest, VmStatus};
 use coldpool_protocol::VmPolicy;
 
@@ -49,10 +48,8 @@ pub fn execute(Arguments { target, changes }: Arguments) -> anyhow::Result<()> {
         Ok(summarize_process(status, *pid)?.is_command_pending(&initial)?.then_some(0))
     })?;
 
+    // A change of policy cannot fail, so `command_error` belongs to a command that it overlapped.
     let process = summarize_process(&status, *pid)?;
-    if let Some(error) = process.command_error {
-        bail!("the change of {name} is incomplete: {error}");
-    }
     let threshold = Duration::from_millis(process.policy.idle_threshold_ms.unwrap_or(0).into());
     Ok(writeln!(
         io::stdout(),
