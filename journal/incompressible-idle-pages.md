@@ -12,7 +12,7 @@ Only jobs under pressure dropped a batch without gain. Idle eviction committed i
 ## Fix
 
 An isolated VM with a spill file drops such an idle batch, and goes on with the next. The pages stay staged, so they are the first to be spilled.
-Their chunk is not published again until its staged pages change. [A domain that shares pages](incompressible-pages-in-a-sharing-domain.md) needed another rule.
+Their chunk is [rarely published again](repeated-publication-of-incompressible-pages.md). [A domain that shares pages](incompressible-pages-in-a-sharing-domain.md) needed another rule.
 
 ## Cost
 

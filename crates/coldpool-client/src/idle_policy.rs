@@ -47,6 +47,8 @@ const MIN_PAGES_TO_SWEEP: usize = 32;
 const SWEEP_GROUP_COUNT: usize = 8;
 /// Minimum number of idle periods between two fine probes of a chunk.
 const FINE_PROBE_PERIODS: u32 = 4;
+/// The delay before incompressible pages are probed again doubles from [`FINE_PROBE_PERIODS`] at most this often.
+const MAX_INCOMPRESSIBLE_BACKOFF: u8 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Phase {
@@ -65,6 +67,10 @@ enum Phase {
     Cold,
     /// The publisher has the chunk in its queue.
     Queued,
+    /// `page_count` cold pages did not compress. They stay staged, which proves that they have not changed.
+    Incompressible {
+        page_count: usize,
+    },
 }
 
 /// What the idle tracker must do to a chunk.
@@ -129,6 +135,8 @@ pub struct ChunkProbe {
     split_touch_rate: f64,
     /// Consecutive fine probes that found little.
     fine_backoff: u8,
+    /// Consecutive publications whose pages did not compress.
+    incompressible_backoff: u8,
     scans: ScanDetector,
     restored_pages: RestoredPages,
 }
@@ -157,6 +165,7 @@ impl ChunkProbe {
             measurement: None,
             split_touch_rate: 0.0,
             fine_backoff: 0,
+            incompressible_backoff: 0,
             scans: ScanDetector::default(),
             restored_pages: RestoredPages::default(),
         }
@@ -266,7 +275,15 @@ impl ChunkProbe {
 
     /// Ends the `Queued` phase.
     pub fn finish_publication(&mut self, now: Instant, threshold: Duration) {
+        self.incompressible_backoff = 0;
         self.enter_phase(Phase::Waiting, now + threshold);
+    }
+
+    /// Ends the `Queued` phase, if the `page_count` pages that are still staged did not compress.
+    pub fn mark_incompressible(&mut self, now: Instant, page_count: usize) {
+        if self.is_queued() {
+            (self.phase, self.phase_time) = (Phase::Incompressible { page_count }, now);
+        }
     }
 
     pub fn advance(
@@ -331,6 +348,19 @@ impl ChunkProbe {
                 self.finish_probe(now, threshold, staged_count)
             }
             Phase::Cold if staged_count == 0 => self.finish_probe(now, threshold, 0),
+            Phase::Incompressible { page_count } => {
+                let delay = threshold * (FINE_PROBE_PERIODS << self.incompressible_backoff);
+                let is_mostly_touched = staged_count <= page_count / 2;
+                // Finding other cold pages of the chunk publishes these again.
+                if is_mostly_touched || chunk.get_resident_count() > 0 && now >= self.phase_time + delay {
+                    self.incompressible_backoff = match is_mostly_touched {
+                        true => 0,
+                        false => MAX_INCOMPRESSIBLE_BACKOFF.min(self.incompressible_backoff + 1),
+                    };
+                    self.enter_phase(Phase::Waiting, now);
+                }
+                None
+            }
             _ => None,
         }
     }

@@ -64,8 +64,6 @@ pub struct Chunk {
     pub keep_time: Instant,
     /// The first scan of the descriptors that began after every unchecked page of the chunk was staged.
     pub required_scan: ScanNumber,
-    /// The number of staged pages when they were found not to compress, unless one has left the staging area since.
-    pub incompressible_count: Option<usize>,
     pub passes: PassHistory,
     pub cluster: FaultCluster,
     pub probe: ChunkProbe,
@@ -101,7 +99,6 @@ impl Region {
             was_populated: false,
             keep_time: now,
             required_scan: ScanNumber::default(),
-            incompressible_count: None,
             passes: PassHistory::default(),
             cluster: FaultCluster::new(now),
             probe: ChunkProbe::new_unscheduled(now),

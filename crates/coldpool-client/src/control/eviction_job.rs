@@ -118,12 +118,12 @@ impl EvictionJob {
         }
     }
 
-    /// Keeps later idle jobs from publishing the incompressible parts again while their staged pages stay the same.
+    /// Keeps the idle tracker from finding the incompressible parts cold again soon.
     pub fn mark_incompressible_parts(&self, pager: &mut Pager) {
         for part in &self.incompressible_parts {
             if let Some(region) = pager.table.get_region_mut(part.start) {
                 let chunk = region.get_chunk_mut(part.start);
-                chunk.incompressible_count = Some(chunk.counts.staged);
+                chunk.probe.mark_incompressible(Instant::now(), chunk.counts.staged);
             }
         }
     }
@@ -277,11 +277,6 @@ impl EvictionJob {
     ) -> impl Iterator<Item = usize> + use<'a> {
         let takes_resident = !self.origin.takes_staged_only();
         let region = pager.table.get_region(part.start).filter(|region| region.restore_count == 0);
-        let region = region.filter(|region| {
-            let chunk = region.get_chunk(part.start);
-            !matches!(self.origin, JobOrigin::IdleTracker)
-                || chunk.incompressible_count != Some(chunk.counts.staged)
-        });
         let states = region.map(|region| region.iterate_states(part)).into_iter().flatten();
         states
             .filter(move |(_, state)| state.is_probed() || takes_resident && state.can_stage())

@@ -90,6 +90,8 @@ pub struct Publisher {
     pub restore_command_count: usize,
     /// Why pages could not be staged, or the last batch could not be prepared.
     pub eviction_blocker: Option<String>,
+    /// The last delivery was dropped, because its idle pages did not compress.
+    pub has_incompressible_pages: bool,
 }
 
 impl Publisher {
@@ -434,11 +436,9 @@ impl Publisher {
             (is_incompressible || !has_gain && pager.segments.is_owned) && pager.spill_file.is_some();
         let was_declined = pager.segments.has_released_any(&segments);
         drop(pager);
-        if let Some(job) = self
-            .jobs
-            .front_mut()
-            .filter(|job| prefers_spilling && matches!(job.origin, JobOrigin::IdleTracker))
-        {
+        let idle_job = self.jobs.front_mut().filter(|job| matches!(job.origin, JobOrigin::IdleTracker));
+        self.has_incompressible_pages = prefers_spilling && idle_job.is_some();
+        if let Some(job) = idle_job.filter(|_| prefers_spilling) {
             batch.commit(shared, &[]);
             return job.incompressible_parts.extend(parts);
         }

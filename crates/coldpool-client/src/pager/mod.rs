@@ -161,9 +161,6 @@ impl Pager {
         else {
             return false;
         };
-        if old_state.is_staged() && !new_state.is_staged() {
-            self.get_region_mut(run.start).get_chunk_mut(run.start).incompressible_count = None;
-        }
         let has_reference = |state: PageState| state.is_stored() || state.get_segment_location().is_some();
         if has_reference(old_state) || has_reference(new_state) {
             iterate_pages(run).for_each(|address| self.update_references(address, old_state, new_state));

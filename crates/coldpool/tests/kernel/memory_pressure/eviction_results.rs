@@ -21,13 +21,13 @@ fn spawn_command(service: &ServiceProcess, arguments: &[&str]) -> Result<ChildPr
 fn run_overlapping_commands(
     service: &mut ServiceProcess,
     vm: &mut VmHandle,
-    names: [&str; 2],
+    argument_lists: [&[&str]; 2],
 ) -> Result<Vec<bool>> {
     let initial_count = get_domain_status(&service.get_status()?, DOMAIN).vms[0].command_count;
     vm.pause()?;
     let mut commands = Vec::new();
-    for (count, name) in (initial_count + 1..).zip(names) {
-        commands.push(spawn_command(service, &[name, "vm-1"])?);
+    for (count, arguments) in (initial_count + 1..).zip(argument_lists) {
+        commands.push(spawn_command(service, &[arguments, &["vm-1"]].concat())?);
         service.wait_for_status(TIMEOUT, |status| {
             get_domain_status(status, DOMAIN).vms[0].command_count == count
         })?;
@@ -40,11 +40,22 @@ fn run_overlapping_commands(
 fn evict_waits_for_an_earlier_restore_and_fails_if_a_later_one_cancels_it() -> Result<()> {
     let mut service = start_service()?;
     let mut vm = spawn_evicted_vm(&service.get_socket_path(DOMAIN), 1, 8192)?;
-    assert!(run_overlapping_commands(&mut service, &mut vm, ["restore", "evict"])?[1]);
+    assert!(run_overlapping_commands(&mut service, &mut vm, [&["restore"], &["evict"]])?[1]);
     assert_eq!(service.get_status()?.usage.statistics.resident_bytes, 0);
     vm.execute::<()>(&Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Private })?;
-    assert_eq!(run_overlapping_commands(&mut service, &mut vm, ["evict", "restore"])?, [false, true]);
+    assert_eq!(run_overlapping_commands(&mut service, &mut vm, [&["evict"], &["restore"]])?, [false, true]);
     vm.verify_all().map(drop)
+}
+
+#[test]
+fn set_succeeds_beside_an_evict_that_fails() -> Result<()> {
+    let mut service = start_service()?;
+    let mut vm = spawn_evicted_vm(&service.get_socket_path(DOMAIN), 1, 256)?;
+    vm.execute::<()>(&Command::Pin { pages: 0..1 })?;
+    let results =
+        run_overlapping_commands(&mut service, &mut vm, [&["evict"], &["set", "--idle-threshold=1h"]])?;
+    assert_eq!(results, [false, true]);
+    Ok(())
 }
 
 /// Starts a service that isolates its VMs, and a VM of incompressible pages.
@@ -87,14 +98,30 @@ fn idle_eviction_leaves_incompressible_pages_spillable() {
 }
 
 #[test]
-fn known_issue_idle_incompressible_pages_are_published_repeatedly() {
+fn idle_incompressible_pages_are_published_again_only_after_a_change() {
+    const THRESHOLD: Duration = Duration::from_millis(20);
     run_isolated(|| {
         let (mut service, vm, _directory) = start_incompressible_vm(256, 8)?;
-        vm.client.set_idle_threshold(Some(Duration::from_millis(50)))?;
-        let repetition =
-            service.wait_for_status(TIMEOUT, |status| status.compaction.published_bytes > 24 << 20);
-        let result = repetition.map_or(Ok(()), |_| Err(anyhow::anyhow!("published three times")));
-        coldpool_testbed::expect_failure("published three times", result)
+        vm.client.set_idle_threshold(Some(THRESHOLD))?;
+        service.wait_for_status(TIMEOUT, |status| {
+            let blocker = status
+                .domains
+                .iter()
+                .flat_map(|domain| &domain.vms)
+                .find_map(|vm| vm.eviction_blocker.as_ref());
+            status.compaction.published_bytes >= 8 << 20
+                && blocker.is_some_and(|reason| reason.contains("do not compress"))
+        })?;
+        // Each read leaves a page of one chunk resident, which a later probe must find cold.
+        for index in 0..100 {
+            vm.verify_pages(index..index + 1)?;
+            thread::sleep(THRESHOLD);
+        }
+        let published_bytes = service.get_status()?.compaction.published_bytes;
+        assert!(published_bytes < 24 << 20, "{published_bytes} bytes were published");
+        vm.rewrite_pages(512..2048)?;
+        service.wait_for_status(TIMEOUT, |status| status.usage.statistics.evicted_bytes >= 6 * MIB)?;
+        vm.verify_all()
     });
 }
 
