@@ -1,9 +1,10 @@
-# Memory that new threads scanned never stayed in RAM
+# Memory that new threads scanned was evicted behind every scan
 
 ## How it showed
 
-A model reviewer of [the fix for repeated migrations](missed-read-only-passes.md) suspected it. A test that scans 48 MiB from a new thread each time
-confirmed it: every scan was evicted behind its reader. Release 0.2.0 kept the memory from the third scan on.
+A model reviewer of [the fix for repeated migrations](missed-read-only-passes.md) suspected it, and a unit test of the pass history confirmed it.
+Release 0.2.0 kept such memory from the third scan on. A first test, with 40 real scans of 32 MiB, passed without the fix: presumably each scan leaves
+its last readahead window in RAM, so that a small range soon stays whole.
 
 ## Cause
 

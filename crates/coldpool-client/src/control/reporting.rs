@@ -134,8 +134,7 @@ impl ControlThread {
         let message = if is_extended {
             let block_reason = describe_block(&pager);
             let counts = pager.table.get_counts();
-            let is_incompressible =
-                self.publisher.has_incompressible_pages && counts.staged > 0 && counts.evicted == 0;
+            let is_incompressible = self.publisher.has_incompressible_pages && counts.staged > counts.evicted;
             let eviction_blocker = eviction_blocker
                 .or(is_incompressible.then(|| "its idle pages do not compress, and stay in RAM".to_owned()));
             let extension = ReportExtension {

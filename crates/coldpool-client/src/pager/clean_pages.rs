@@ -139,3 +139,27 @@ impl Pager {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::create_shared;
+
+    #[test]
+    fn memory_that_ever_new_threads_scan_stays() {
+        let (shared, mapping) = create_shared(1);
+        let (mut pager, chunk, now) = (shared.pager.lock(), mapping.get_addresses(), Instant::now());
+        for transition in [Transition::Install, Transition::Stage, Transition::Fill([1; 4]), Transition::Keep]
+        {
+            pager.apply(chunk.start, transition);
+        }
+        pager.reuse_period = Duration::from_secs(1);
+        // No thread has an ID above 2^22.
+        let mut record_pass = |index: usize, time| {
+            pager.faults.reader_thread_id = (1 << 23) + index;
+            pager.record_pass(&chunk, time)
+        };
+        assert_eq!((0..100).filter(|index| record_pass(*index, now)).count(), MAX_VMM_PASS_COUNT);
+        assert!(record_pass(99, now + Duration::from_secs(1)));
+    }
+}

@@ -86,21 +86,6 @@ fn third_migration_leaves_the_guest_evicted() {
 }
 
 #[test]
-fn memory_that_ever_new_threads_scan_stays() {
-    const PAGE_COUNT: usize = 32 * MIB / PAGE_SIZE;
-    run_isolated(|| {
-        let vm = LocalVm::start_evicted(PAGE_COUNT)?;
-        // Passes count as repetitions within the threshold.
-        vm.client.set_idle_threshold(Some(100 * TIMEOUT))?;
-        for _ in 0..40 {
-            thread::scope(|scope| scope.spawn(|| vm.verify_all()).join().unwrap())?;
-        }
-        assert_eq!(vm.client.get_statistics().evicted_bytes, 0);
-        Ok(())
-    });
-}
-
-#[test]
 fn pass_leaves_a_guest_evicted_that_discards_pages_meanwhile() {
     check_pass(|vm| {
         (256..PASS_PAGE_COUNT).step_by(256).try_for_each(|start| {
