@@ -18,16 +18,33 @@ registration before each move: `UFFDIO_CONTINUE` fails on anonymous memory in an
 unregistered. `UFFD_FEATURE_EVENT_UNMAP` was rejected, because the client's own unmapping holds the lock under which events
 are read.
 
-An `mremap` or `fork` by a system call instruction in the program itself stays unseen. The remap event arrives after the
-pages have moved, and the client has no means to move a region; that was not attempted. The fork event needs
-`CAP_SYS_PTRACE`.
+## An mremap by a system call instruction
+
+Without `UFFD_FEATURE_EVENT_REMAP` the kernel drops the registration of a moved mapping, so its evicted pages read as zeros. The
+client now asks for that event. The registration then follows the mapping, and faults at the new address wait.
+
+Moving the region was rejected, because its chunks and staging area depend on the address modulo 2 MiB. The worker that reads the
+event restores the absent pages at their new addresses, and unregisters the mapping. Reading has released the caller, which can move
+or discard the pages again at once. The kernel then answers `EAGAIN`, so the worker reads on, and translates each address through
+the later events. A first version lost pages under load, because it took `ENOENT` for an unmapping, which a call that overlaps the next
+`mremap` gets too. It now repeats that call. The process aborts with a message if a page cannot be restored, or if the mapping has grown over pooled content.
+
+An `mremap` that grows a region in place raises no event, and a fault in the new part was woken and repeated forever. The client
+now unregisters that part after 4,096 such faults. The first one proves nothing: it can be a late fault on a released region, which
+postcopy migration may have registered since.
+
+## A fork by a system call instruction
+
+It never gave zeros. A region has `MADV_DONTFORK`, so the child gets `SIGSEGV`. Inheriting the pages would take the fork event,
+which needs `CAP_SYS_PTRACE`.
 
 ## Cost
 
-One more `ioctl` per staged run, and one more function call for each use of `syscall`.
+One more `ioctl` per staged run, one more function call for each use of `syscall`, and one more search of the regions per fault.
+All faults wait while a moved region is restored. Its memory is then neither pooled nor limited, and the old range stays charged
+as an empty region. With `MREMAP_DONTUNMAP`, a page that is being restored during the call can still end up at the old address.
 
 ## Tests
 
 `new_memory_at_the_address_of_advised_memory_is_not_evicted` and `mremap_through_syscall_carries_evicted_pages` in
-`tests/run/plain_memory.rs` fail on c2a0c93. `known_issue_a_move_that_bypasses_the_library_loses_evicted_pages` shows what
-remains.
+`tests/run/plain_memory.rs` fail on c2a0c93. So do the tests of `mremap` in `tests/run/remapping.rs`.

@@ -191,8 +191,7 @@ impl GuestMemory {
 
     fn restore_inheritance(&self) {
         if self.properties.is_inherited {
-            // SAFETY: the advice does not change the content of memory.
-            let _ = unsafe { advise(self.get_addresses(), Advice::LinuxDoFork) };
+            allow_inheritance(self.get_addresses());
         }
     }
 
@@ -485,6 +484,12 @@ impl GuestMemory {
         let start = self.addresses.start + (staged.start - self.staging.get_addresses().start);
         start..start + staged.len()
     }
+}
+
+/// Undoes the `MADV_DONTFORK` of [`GuestMemory::attach`].
+pub fn allow_inheritance(addresses: Addresses) {
+    // SAFETY: the advice does not change the content of memory.
+    let _ = unsafe { advise(addresses, Advice::LinuxDoFork) };
 }
 
 /// The kernel refuses a range that crosses a boundary between two mappings, but not its first page.

@@ -13,6 +13,7 @@ use rustix::mm::UserfaultfdFlags;
 
 use crate::kernel::bugs::WHOLE_MOVE_DURING_MIGRATION;
 use crate::kernel::{MIN_VERSION, split_to_avoid};
+use crate::mapping::get_address_limit;
 use crate::pagemap::Pagemap;
 
 const UFFDIO: u8 = 0xAA;
@@ -61,6 +62,8 @@ pub enum Event {
     Fault { address: usize, is_write: bool, thread_id: usize },
     /// `MADV_DONTNEED` or `MADV_FREE` on an address range. The kernel drops the pages after the read.
     Remove(Range<usize>),
+    /// `mremap` has moved the pages and the registration. The mapping may have grown beyond `destination`.
+    Remap { source: Range<usize>, destination: Range<usize> },
 }
 
 /// Bytes that an operation completed, which may be fewer than requested but never zero.
@@ -69,9 +72,10 @@ pub type Progress = Result<usize, Errno>;
 pub struct Userfaultfd(OwnedFd);
 
 impl Userfaultfd {
-    /// Opens a non-blocking userfaultfd that reports faults and discards.
+    /// Opens a non-blocking userfaultfd that reports faults, discards and moves.
     pub fn open_with_events(scope: FaultScope) -> Result<Self, OpenError> {
-        Self::open(scope, kernel::UFFD_FEATURE_EVENT_REMOVE | kernel::UFFD_FEATURE_THREAD_ID)
+        let events = kernel::UFFD_FEATURE_EVENT_REMOVE | kernel::UFFD_FEATURE_EVENT_REMAP;
+        Self::open(scope, events | kernel::UFFD_FEATURE_THREAD_ID)
     }
 
     /// Opens a userfaultfd that only serves as the destination of moves. It reports nothing, and an
@@ -118,6 +122,26 @@ impl Userfaultfd {
             Err(Errno::NOENT) => Err(Errno::NOENT),
             _ => Ok(()),
         }
+    }
+
+    /// Returns the longest prefix of `addresses` that lies in one registered mapping. It may be empty.
+    /// Fails with `EAGAIN` while the kernel has an event to report.
+    pub fn find_registered_mapping(&self, addresses: Range<usize>) -> Result<Range<usize>, Errno> {
+        let (page_size, start) = (rustix::param::page_size(), addresses.start);
+        let is_registered = |length| match self.continue_pages(start..start + length) {
+            Err(Errno::AGAIN) => Err(Errno::AGAIN),
+            result => Ok(result != Err(Errno::NOENT)),
+        };
+        let (max_length, mut length) =
+            (addresses.end.min(get_address_limit() - page_size).saturating_sub(start), 0);
+        if max_length > 0 && is_registered(page_size)? {
+            for step in (page_size.ilog2()..=max_length.ilog2()).rev().map(|exponent| 1 << exponent) {
+                if length + step <= max_length && is_registered(length + step)? {
+                    length += step;
+                }
+            }
+        }
+        Ok(start..start + length)
     }
 
     /// Whether any task still uses the address space for which this userfaultfd was opened.
@@ -256,6 +280,9 @@ impl Userfaultfd {
                     is_write: first & kernel::UFFD_PAGEFAULT_FLAG_WRITE as usize != 0,
                 },
                 kernel::UFFD_EVENT_REMOVE => Event::Remove(first..second),
+                kernel::UFFD_EVENT_REMAP => {
+                    Event::Remap { source: first..first + third, destination: second..second + third }
+                }
                 _ => return Err(Errno::PROTO),
             });
         }

@@ -12,6 +12,7 @@ mod pin_reserve;
 mod prefetching;
 mod refaults;
 mod regions;
+mod remapping;
 mod restoring;
 mod spilling;
 mod staging;
@@ -70,6 +71,8 @@ pub struct Pager {
     pub exempt_bytes: usize,
     /// Ranges outside the regions whose discard was reported, and whose pages the kernel may have yet to drop.
     unconfirmed_discards: Vec<UnconfirmedDiscard>,
+    /// The faults outside the regions since a region was last removed.
+    outside_fault_count: usize,
     buffer_bytes: usize,
     /// Use at which the client asks for a larger allowance.
     pressure_threshold_bytes: usize,
@@ -116,6 +119,7 @@ impl Pager {
             awaited_bytes: 0,
             exempt_bytes: 0,
             unconfirmed_discards: Vec::new(),
+            outside_fault_count: 0,
             buffer_bytes: 0,
             pressure_threshold_bytes: usize::MAX,
             pressure_time: None,

@@ -154,6 +154,7 @@ impl Pager {
     }
 
     fn forget_region(&mut self, addresses: &Addresses) -> GuestMemory {
+        self.outside_fault_count = 0;
         self.apply_to_range(addresses, Transition::Discard);
         self.apply_to_range(addresses, Transition::FindAbsent);
         self.mark_changed();

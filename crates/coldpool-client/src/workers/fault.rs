@@ -188,6 +188,13 @@ fn read_events(shared: &Shared, pager: &mut Pager, events: &mut Vec<Event>) -> I
             abort_process(format_args!("cannot read the userfaultfd: {errno}"));
         }
         let (now, is_drained) = (Instant::now(), events.len() < MAX_EVENTS_PER_READ);
+        if events.iter().any(|event| matches!(event, Event::Remap { .. })) {
+            // The worker's own loader may hold the page of a finished task.
+            let mut loader = Loader::for_faults(shared.checksum_key)
+                .unwrap_or_else(|error| abort_process(format_args!("cannot follow an mremap: {error}")));
+            pager.follow_remaps(&shared.handles.guest_faults, &mut loader, events);
+        }
+        pager.release_grown_mappings(&shared.handles.guest_faults, events);
         pager.record_events(events.drain(..), now);
         if is_drained {
             return now;

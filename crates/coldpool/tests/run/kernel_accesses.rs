@@ -41,13 +41,6 @@ fn known_issue_a_robust_mutex_that_precedes_the_advice_stays_locked() -> Result<
     )
 }
 
-#[test]
-fn known_issue_a_move_that_bypasses_the_library_loses_evicted_pages() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
-    program.execute_all("move_to_arena unseen")?;
-    expect_failure(&format!("failed with errno {}:", libc::EBADMSG), program.execute_all("verify 0 16"))
-}
-
 fn has_descriptor_with(pid: i32, expected_text: &str) -> Result<bool> {
     let mut texts =
         fs::read_dir(format!("/proc/{pid}/fdinfo"))?.flat_map(|entry| fs::read_to_string(entry?.path()));

@@ -19,6 +19,7 @@ mod qemu;
 mod qemu_features;
 mod races;
 mod read_only_pass;
+mod remapping;
 mod rollout;
 mod segments;
 mod service_lifecycle;

@@ -51,6 +51,22 @@ static int move_to_arena(long (*call)(long, ...)) {
     return memory == arena ? 0 : -1;
 }
 
+/* Grows and moves the memory to odd offsets, and discards its last MiB, while the first move is being handled. */
+static int move_repeatedly(void) {
+    for (size_t index = 0; index < 4; index++) {
+        char *destination = arena + index * (4 * size + PAGE);
+        memory = (char *)call_kernel(SYS_mremap, memory, index ? 2 * size : size, 2 * size, MREMAP_MAYMOVE | MREMAP_FIXED, destination);
+        CHECK(memory == destination && (index != 1 || madvise(memory + size - MIB, MIB, MADV_DONTNEED) == 0));
+    }
+    return 0;
+}
+
+static int find_absent_page(void) {
+    unsigned char residency = 1;
+    for (char *page = memory; page < memory + size && residency; page += PAGE) CHECK(call_kernel(SYS_mincore, page, (size_t)PAGE, &residency) == 0);
+    return residency ? errno = ENOENT, -1 : 0;
+}
+
 static int call_mincore(char *page, unsigned char *residency) {
     return (page - memory) / PAGE % 2 ? mincore(page, PAGE, residency) : syscall(SYS_mincore, page, (size_t)PAGE, residency);
 }

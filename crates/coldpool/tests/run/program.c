@@ -54,9 +54,8 @@ static int verify_range(char *start, size_t length, int expects_zeros) {
     return 0;
 }
 
-static int verify_in_child(char *start, size_t length) {
+static int verify_in_child(char *start, size_t length, pid_t pid) {
     int status;
-    pid_t pid = fork();
     if (pid == 0) _exit(verify_range(start, length, 0) != 0);
     if (pid < 0 || waitpid(pid, &status, 0) != pid) return -1;
     errno = WIFSIGNALED(status) ? EFAULT : EBADMSG;
@@ -151,7 +150,8 @@ static int execute_command(char *line) {
     COMMAND("realloc", (memory = realloc(memory, 2 * size)) ? 0 : -1);
     COMMAND("verify", verify_range(start, length, 0));
     COMMAND("verify_zeros", verify_range(start, length, 1));
-    COMMAND("verify_in_child", verify_in_child(start, length));
+    COMMAND("verify_in_child", verify_in_child(start, length, fork()));
+    COMMAND("verify_in_unseen_child", verify_in_child(memory, size, call_kernel(SYS_clone, SIGCHLD, NULL, NULL, NULL, NULL)));
     COMMAND("read_with_readahead", read_with_readahead(start, length));
     COMMAND("mergeable", madvise(start, length, MADV_MERGEABLE));
     COMMAND("mergeable_unaligned", madvise(start + 1, length, MADV_MERGEABLE));
@@ -227,6 +227,9 @@ static int execute_command(char *line) {
     COMMAND("replace_memory", replace_memory(text));
     COMMAND("check_populated", check_populated(start, length, value));
     COMMAND("move_to_arena", move_to_arena(strcmp(text, "unseen") == 0 ? call_kernel : syscall));
+    COMMAND("move_repeatedly", move_repeatedly());
+    COMMAND("grow_in_place", call_kernel(SYS_mremap, memory, size, 2 * size, 0L) == (long)memory ? 0 : -1);
+    COMMAND("find_absent_page", find_absent_page());
     COMMAND("increment_futex", increment_futex(start));
     COMMAND("lock_pi_futex", syscall(SYS_futex, start, FUTEX_LOCK_PI_PRIVATE, 0, NULL));
     COMMAND("lock_robust_mutex", lock_robust_mutex(start));

@@ -49,7 +49,7 @@ impl Pager {
         is_clear
     }
 
-    pub(super) fn may_be_referenced(&mut self, run: &Addresses) -> bool {
+    pub(in crate::pager) fn may_be_referenced(&mut self, run: &Addresses) -> bool {
         self.needs_reference_test(run.start) && self.get_region_mut(run.start).memory.has_referenced_page(run)
     }
 
