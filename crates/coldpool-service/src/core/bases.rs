@@ -471,12 +471,12 @@ impl Bases {
             outbox.push_action(Action::LogSkippedBase { path: path.clone(), error: error.clone() });
             Stage::Deferred(error)
         };
-        let (needed_bytes, surplus_bytes) = (get_charged_bytes(info.size), budget.get_surplus_bytes());
+        let (needed_bytes, capacity_bytes) = (get_charged_bytes(info.size), budget.get_base_capacity_bytes());
         match stage {
             Stage::Pending if !is_arriving => {
-                *stage = check_capacity(needed_bytes, surplus_bytes).map_or_else(defer, |()| Stage::Reserved)
+                *stage = check_capacity(needed_bytes, capacity_bytes).map_or_else(defer, |()| Stage::Reserved)
             }
-            Stage::Deferred(_) if needed_bytes <= surplus_bytes => *stage = Stage::Reserved,
+            Stage::Deferred(_) if needed_bytes <= capacity_bytes => *stage = Stage::Reserved,
             Stage::Reserved if !budget.is_limit_reachable() => {
                 *stage =
                     defer("VMs that are paused or cannot spill hold the memory that loading needs".to_owned())

@@ -28,6 +28,9 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// No client may withhold every grant for longer than this.
 const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(5);
 
+/// How long a refusal waits for the memory of a client that has exited, or may have. It exceeds [`POLL_INTERVAL`].
+const EXIT_TIMEOUT: Duration = Duration::from_millis(500);
+
 /// The fields of `Hello`, and what the kernel says about its sender.
 pub struct Hello {
     pub vm_name: VmName,
@@ -53,7 +56,10 @@ pub struct Membership {
     excess_claims: BTreeMap<ClientKey, (usize, Charge)>,
     /// Until then, or until every known client is back, nothing is granted.
     recovery_deadline: Option<Time>,
-    deferred_admissions: BTreeMap<ClientKey, MemoryNeeds>,
+    /// The admissions that wait for the recovery, and then until their deadline for capacity.
+    deferred_admissions: BTreeMap<ClientKey, (MemoryNeeds, Time)>,
+    /// Until then, the segments and the disk space of an exited VM may still count.
+    exit_deadline: Time,
     polls: Deadlines<Poll>,
     /// When each client that awaits a verdict is next told that the service is working on it.
     progress_times: Deadlines<ClientKey>,
@@ -128,11 +134,19 @@ impl Membership {
             .into_iter()
             .chain(self.progress_times.get_earliest())
             .chain(self.recovery_deadline)
+            .chain(
+                self.deferred_admissions
+                    .values()
+                    .filter(|_| !self.is_recovering())
+                    .map(|(_, deadline)| *deadline),
+            )
             .min()
     }
 
     pub fn advance(&mut self, context: &mut Context) {
+        let mut has_polled = false;
         while let Some(poll) = self.polls.pop_expired(context.now) {
+            has_polled = true;
             self.polls.set(poll, context.now + POLL_INTERVAL);
             let get_pid = |client| context.registry.get_client(client).pid;
             context.outbox.push_action(match poll {
@@ -157,8 +171,13 @@ impl Membership {
             && !context.registry.has_unreported_clients()
             && !context.store.is_fetching();
         if self.recovery_deadline.take_if(|deadline| is_complete || *deadline <= context.now).is_some() {
-            for (client, needs) in std::mem::take(&mut self.deferred_admissions) {
+            for (client, (needs, _)) in std::mem::take(&mut self.deferred_admissions) {
                 self.request_admission(client, needs, context);
+            }
+        } else if !self.is_recovering() && !has_polled {
+            // No refusal precedes the result of a poll that is due.
+            for (client, (needs, deadline)) in std::mem::take(&mut self.deferred_admissions) {
+                self.decide_admission(client, needs, deadline, context);
             }
         }
     }
@@ -374,12 +393,28 @@ impl Membership {
         if session.is_some_and(|session| session.capabilities.contains(Capabilities::ADMISSION_PROGRESS)) {
             self.progress_times.set_earliest(client, context.now + POLL_INTERVAL);
         }
+        let has_unnoticed_exit = context.budget.has_disconnected_clients();
+        let deadline = if has_unnoticed_exit { context.now + EXIT_TIMEOUT } else { self.exit_deadline };
+        self.deferred_admissions.remove(&client);
+        self.decide_admission(client, needs, deadline, context);
+    }
+
+    /// Defers a refusal for lack of capacity until `deadline`.
+    fn decide_admission(
+        &mut self,
+        client: ClientKey,
+        needs: MemoryNeeds,
+        deadline: Time,
+        context: &mut Context,
+    ) {
+        let siblings = context.registry.list_process_clients(context.registry.get_client(client).pid);
         if let Err(refusal) = context.registry.check_membership(client) {
             context.outbox.send(client, ServiceMessage::AdmissionRefused(refusal));
-        } else if self.is_recovering() {
-            self.deferred_admissions.insert(client, needs);
+        } else if self.is_recovering()
+            || context.now < deadline && context.budget.refuses_admission(client, needs, &siblings)
+        {
+            self.deferred_admissions.insert(client, (needs, deadline));
         } else {
-            let siblings = context.registry.list_process_clients(context.registry.get_client(client).pid);
             context.budget.request_admission(client, needs, &siblings, context.now, &mut context.outbox);
         }
     }
@@ -441,6 +476,9 @@ impl Membership {
         else {
             return;
         };
+        if context.budget.get_allowance_bytes(key) > 0 {
+            self.exit_deadline = context.now + EXIT_TIMEOUT;
+        }
         context.store.set_holdings(key, client.scope, &[], context.now, &mut context.budget);
         context.bases.remove_client(key);
         context.log_client_event(key, "a VM left");

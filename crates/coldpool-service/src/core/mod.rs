@@ -361,7 +361,8 @@ impl Core {
         budget_bytes: usize,
     ) -> Result<(), String> {
         let Context { config, budget, .. } = &self.context;
-        let available_bytes = (budget.get_surplus_bytes() + budget_bytes).saturating_sub(config.budget_bytes);
+        let available_bytes =
+            (budget.get_base_capacity_bytes() + budget_bytes).saturating_sub(config.budget_bytes);
         bases::check_capacity(self.context.bases.count_missing_bytes(bases), available_bytes)
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use coldpool_protocol::ServiceMessage;
+use coldpool_protocol::footprint::Footprint;
 use coldpool_service::core::budget::{Budget, Usage};
 use coldpool_service::core::{ClientKey, Outbox, Output};
 
@@ -163,4 +164,37 @@ fn vm_whose_spill_file_cannot_grow_goes_on_compressing_within_its_allowance() {
         budget.apply_report(client, usage, 0, false, Duration::ZERO, &mut Outbox::default()).unwrap();
         assert_eq!(budget.check_segment_headroom(client).is_err(), has_resident_minimum);
     }
+}
+
+/// Returns what a second VM's segments may grow under a quota, after `update` has changed the usage of both.
+fn get_growth_limit(update: impl Fn(ClientKey, Usage) -> Usage) -> usize {
+    let (mut budget, clients) = (start_budget(1024 * MIB, [(16 * MIB, 0); 2], 0), [0, 1].map(ClientKey));
+    budget.set_quota(DOMAIN, Some(33 * MIB), clients.into_iter());
+    for client in clients {
+        let footprint = Footprint { owned_segment_bytes: Some(6 * MIB), ..Footprint::new(48 * MIB, true) };
+        let usage = Usage { region_bytes: 48 * MIB, owned_segment_bytes: 6 * MIB, ..Usage::default() };
+        let usage = update(client, usage.with_needs(footprint.get_needs(usize::MAX / 2)));
+        budget.raise_claim_limit(client, 1 << 40);
+        budget.begin_session(client, 16 * MIB, true, true);
+        budget.apply_report(client, usage, 0, false, Duration::ZERO, &mut Outbox::default()).unwrap();
+    }
+    budget.reserve_growth(DOMAIN, Some(clients[1]), 64 * MIB).get_limit_bytes()
+}
+
+#[test]
+fn segments_that_a_slow_client_has_yet_to_report_limit_the_growth_of_others() {
+    let limit_bytes = get_growth_limit(|_, usage| usage);
+    assert!(limit_bytes > 3 * MIB, "{limit_bytes}");
+    let add_segments = |client, usage| match client {
+        ClientKey(0) => Usage { owned_segment_bytes: 9 * MIB, ..usage },
+        _ => usage,
+    };
+    assert!(get_growth_limit(add_segments) <= limit_bytes - 3 * MIB);
+}
+
+#[test]
+fn failed_spill_file_does_not_raise_the_limit_on_growth() {
+    let fail_spill_file =
+        |_, usage: Usage| Usage { is_spill_failed: true, minimum_bytes: usage.demand_bytes, ..usage };
+    assert!(get_growth_limit(fail_spill_file) <= get_growth_limit(|_, usage| usage));
 }

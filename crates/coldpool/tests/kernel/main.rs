@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+mod added_bases;
 mod admission;
 mod admission_limits;
 mod bad_messages;
@@ -34,6 +35,7 @@ mod privileges;
 mod region_splits;
 mod regions;
 mod registration_failures;
+mod replaced_vms;
 mod restart_with_failed_disk;
 mod restored_vms;
 mod rewritten_discards;

@@ -264,6 +264,37 @@ impl Budget {
         })
     }
 
+    /// Returns the request of an `Admit` and the usage that it states, unless the client is disconnected.
+    fn build_admission_request(
+        &self,
+        client: ClientKey,
+        needs: MemoryNeeds,
+        siblings: &[ClientKey],
+    ) -> Option<(Request, Usage)> {
+        let account = &self.accounts[&client].1;
+        let session = account.session.as_ref()?;
+        let usage = session.usage.unwrap_or_default().with_needs(needs).bound(account.claim_limit_bytes);
+        let request = Request {
+            region_bytes: estimate_region_bytes(usage.demand_bytes, session.owns_segments),
+            released_bytes: account.unpooled.get_unreported_bytes(),
+            joining_bytes: (account.unpooled.funded_bytes.saturating_sub(account.unpooled.reported_bytes))
+                .min(usage.used_bytes.saturating_sub(account.get_held_bytes())),
+            ..self.build_request(client, usage, siblings)
+        };
+        Some((request, usage))
+    }
+
+    /// Whether [`Self::request_admission`] would refuse `needs` at once.
+    pub fn refuses_admission(&self, client: ClientKey, needs: MemoryNeeds, siblings: &[ClientKey]) -> bool {
+        self.build_admission_request(client, needs, siblings)
+            .is_some_and(|(request, _)| self.check_request(&request).is_err())
+    }
+
+    /// Whether some charge may be that of a client which has exited unnoticed.
+    pub fn has_disconnected_clients(&self) -> bool {
+        self.host.get_total(Total::DisconnectedCount) > 0 || self.get_unknown_client_bytes() > 0
+    }
+
     /// `siblings` are the clients of the same process.
     pub fn request_admission(
         &mut self,
@@ -273,16 +304,7 @@ impl Budget {
         now: Time,
         outbox: &mut Outbox,
     ) {
-        let account = &self.accounts[&client].1;
-        let Some(session) = &account.session else { return };
-        let usage = session.usage.unwrap_or_default().with_needs(needs).bound(account.claim_limit_bytes);
-        let request = Request {
-            region_bytes: estimate_region_bytes(usage.demand_bytes, session.owns_segments),
-            released_bytes: account.unpooled.get_unreported_bytes(),
-            joining_bytes: (account.unpooled.funded_bytes.saturating_sub(account.unpooled.reported_bytes))
-                .min(usage.used_bytes.saturating_sub(account.get_held_bytes())),
-            ..self.build_request(client, usage, siblings)
-        };
+        let Some((request, usage)) = self.build_admission_request(client, needs, siblings) else { return };
         if let Err(shortage) = self.check_request(&request) {
             let bytes = if matches!(shortage, Shortage::Quota | Shortage::Budget) {
                 usage.minimum_bytes

@@ -100,6 +100,13 @@ impl Budget {
         self.release_borrowed_memory(charge, allowance_bytes.saturating_sub(previous_allowance_bytes));
     }
 
+    /// Counts the segments that `owner` holds after a round, which may have ended without its report.
+    pub fn set_owned_segment_bytes(&mut self, owner: ClientKey, bytes: usize) {
+        self.update_session(owner, |session| {
+            session.usage.as_mut().map(|usage| usage.owned_segment_bytes = bytes)
+        });
+    }
+
     /// Ends a charge of [`Resource::Borrowed`], of which `retained_bytes` are still in use.
     pub fn release_borrowed_memory(&mut self, charge: Charge, retained_bytes: usize) {
         let (domain, retained_bytes) = (charge.domain, retained_bytes.min(charge.amount));
@@ -182,7 +189,9 @@ impl Budget {
         let account = owner.and_then(|owner| self.accounts.get(&owner)).map(|(_, account)| account);
         let usage = account.and_then(|account| Some((account.allowance_bytes, account.get_usage()?.1)));
         let unused_bytes = usage.map_or(0, |(bytes, usage)| bytes.saturating_sub(usage.used_bytes));
-        let has_fixed_minimum = account.is_some_and(Account::has_fixed_minimum);
+        // A failed disk can recover, and segments then determine the minimum again.
+        let has_fixed_minimum = account.is_some_and(Account::has_fixed_minimum)
+            && usage.is_some_and(|(_, usage)| !usage.is_spill_failed);
         let get_limit_bytes = |planner: AllowancePlanner<'_>| {
             let free_bytes = usize::try_from(planner.balance).map_or(0, |bytes| bytes + unused_bytes);
             let promised_bytes =

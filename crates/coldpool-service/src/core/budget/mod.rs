@@ -38,6 +38,8 @@ const BASE_BYTES: usize = 4 << 20;
 const CLIENT_BYTES: usize = 24 << 10;
 /// A segment's inode, its mapping and its entry in the service.
 const SEGMENT_BYTES: usize = 4 << 10;
+/// A new base may take this fraction of the memory that the clients hold above their minimums.
+const BASE_DISPLACEMENT_DIVISOR: usize = 8;
 /// A client that takes longer to make progress with a reclaim, or has just declined one, is planned around.
 const RECLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 /// A reclaim that has been overdue for this long is taken for that of a paused client.
@@ -528,9 +530,14 @@ impl Budget {
         host.get_minimum_bytes() <= host.get_capacity()
     }
 
-    /// Memory that the clients can give up without compressing or spilling.
-    pub fn get_surplus_bytes(&self) -> usize {
-        self.get_host_planner().get_capacity().saturating_sub(self.host.get_total(Total::Occupied))
+    /// Memory for new bases: what the clients do not use, or a part of what they can compress or spill.
+    pub fn get_base_capacity_bytes(&self) -> usize {
+        let host = self.get_host_planner();
+        let may_displace = self.limits.can_spill && self.eviction_mode == EvictionMode::On;
+        let reclaimable_bytes =
+            if may_displace { host.get_capacity().saturating_sub(host.get_minimum_bytes()) } else { 0 };
+        let unused_bytes = host.get_capacity().saturating_sub(self.host.get_total(Total::Occupied));
+        unused_bytes.max(reclaimable_bytes / BASE_DISPLACEMENT_DIVISOR)
     }
 
     /// RAM that VMs can still take before any of them spills.

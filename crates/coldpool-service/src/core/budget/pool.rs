@@ -93,7 +93,11 @@ impl Standing {
             if usage.minimum_bytes < usage.demand_bytes { account.get_minimum_bytes() } else { 0 };
         set_total(Total::Used, usage.used_bytes.max(if is_overdue { held_bytes } else { kept_bytes }));
         // A client's segments can take a part of its resident floor, so its minimum can exceed its allowance.
-        set_total(Total::Floor, usage.minimum_bytes.min(account.get_minimum_bytes() + RESIDENT_FLOOR));
+        let reported_floor_bytes = usage.minimum_bytes.min(account.get_minimum_bytes() + RESIDENT_FLOOR);
+        // A slow client has yet to report the segments that it was sent.
+        let known_floor_bytes = account.get_spilling_minimum_bytes().min(usage.demand_bytes);
+        let is_owner = usage.owned_segment_bytes > 0;
+        set_total(Total::Floor, reported_floor_bytes.max(if is_owner { known_floor_bytes } else { 0 }));
         set_total(Total::Spilled, usage.spilled_bytes);
         set_total(Total::SpillReserved, usage.spill_reserved_bytes);
         set_total(Total::BlockedCount, usage.is_blocked.into());

@@ -286,8 +286,7 @@ impl Round {
         } else if let Phase::ReservingOutput(owner) = self.phase {
             let covered_bytes = self.replaced_sources.iter().map(|(_, size)| size).sum::<usize>()
                 + self.growth.as_ref().map_or(0, Growth::get_paid_bytes);
-            let held_bytes: usize =
-                context.store.iterate_holdings(owner).map(|(_, segment)| segment.size).sum();
+            let held_bytes = context.store.sum_held_bytes(owner);
             self.loan = context.budget.begin_output_reservation(
                 owner,
                 self.output_bytes,
@@ -557,6 +556,9 @@ impl Round {
             context.budget.limit_growth(&mut growth, 0);
         }
         if let Some(loan) = self.loan {
+            if let ScopeKey::Private(owner) = self.plan.scope.key {
+                context.budget.set_owned_segment_bytes(owner, context.store.sum_held_bytes(owner));
+            }
             context.budget.end_output_reservation(loan);
         }
         if let Some(reservation) = self.reservation {

@@ -217,7 +217,6 @@ fn check_publication(client: ClientKey, context: &Context) -> Result<(), Refusal
     let Context { registry, budget, store, .. } = context;
     let (scope, held_count, mode) =
         (registry.get_client(client).scope, store.count_holdings(client), context.get_eviction_mode());
-    let get_held_bytes = || store.iterate_holdings(client).map(|(_, segment)| segment.size).sum::<usize>();
     registry.check_membership(client)?;
     if mode != EvictionMode::On {
         Err(RefusalReason::EvictionOff.with_detail(format_args!("the eviction mode is {mode}")))
@@ -225,7 +224,7 @@ fn check_publication(client: ClientKey, context: &Context) -> Result<(), Refusal
         Err(RefusalReason::Descriptors.with_detail(format_args!("the client holds {held_count} segments")))
     } else if registry.get_transmission_capacity(client, budget) == 0 {
         Err(RefusalReason::Descriptors.with_detail("the client has not read its earlier deliveries"))
-    } else if scope.is_owned && get_held_bytes() > budget.get_allowance_bytes(client) {
+    } else if scope.is_owned && store.sum_held_bytes(client) > budget.get_allowance_bytes(client) {
         Err(RefusalReason::Budget.with_detail("the client's segments exceed its allowance"))
     } else {
         budget.check_publication_descriptors(scope.domain)?;

@@ -176,6 +176,10 @@ impl Store {
         self.holdings.get(&client).into_iter().flatten().map(|(_, key)| (*key, &self.segments[key]))
     }
 
+    pub fn sum_held_bytes(&self, client: ClientKey) -> usize {
+        self.iterate_holdings(client).map(|(_, segment)| segment.size).sum()
+    }
+
     pub fn count_holdings(&self, client: ClientKey) -> usize {
         self.holdings.get(&client).map_or(0, BTreeMap::len)
     }
