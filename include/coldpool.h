@@ -56,7 +56,7 @@ int coldpool_declare_nested_virtualization(struct coldpool_client *client);
  *
  * # Safety
  * `client` is open. The caller unregisters or discards the region before `munmap`, `mremap`,
- * `MAP_FIXED`, `mprotect` or `mlock` touches it.
+ * `MAP_FIXED`, `mprotect`, `mlock` or `MADV_GUARD_INSTALL` touches it.
  */
 int coldpool_register_region(struct coldpool_client *client, void *address, size_t length);
 
@@ -100,7 +100,7 @@ int coldpool_mark_populated_pages(struct coldpool_client *client,
 int coldpool_set_idle_threshold(struct coldpool_client *client, uint32_t idle_ms);
 
 /**
- * Restores every page of the region and stops managing it. Needs no service.
+ * Restores every page of the region and stops managing it. Only more allowance needs the service.
  *
  * -ENOMEM: the pages do not fit the budget. -EIO: a page cannot be restored. The region then stays managed.
  *

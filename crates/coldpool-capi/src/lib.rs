@@ -12,6 +12,10 @@ use std::{fmt, process, ptr, slice};
 use ::coldpool_client::{Client, ClientOptions, Error, print_error};
 use coldpool_segment::PAGE_SIZE;
 
+/// At `RLIMIT_AS` it draws on the client's reserve, where `malloc` would fail.
+#[global_allocator]
+static ALLOCATOR: coldpool_linux::mapping::MappingAllocator = coldpool_linux::mapping::MappingAllocator;
+
 #[used]
 #[unsafe(link_section = ".init_array")]
 static CONSTRUCTOR: extern "C" fn() = coldpool_linux::pagemap::reserve_pagemap;
@@ -122,7 +126,7 @@ pub unsafe extern "C" fn coldpool_declare_nested_virtualization(client: *mut col
 ///
 /// # Safety
 /// `client` is open. The caller unregisters or discards the region before `munmap`, `mremap`,
-/// `MAP_FIXED`, `mprotect` or `mlock` touches it.
+/// `MAP_FIXED`, `mprotect`, `mlock` or `MADV_GUARD_INSTALL` touches it.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coldpool_register_region(
     client: *mut coldpool_client,
@@ -200,7 +204,7 @@ pub unsafe extern "C" fn coldpool_set_idle_threshold(client: *mut coldpool_clien
     })
 }
 
-/// Restores every page of the region and stops managing it. Needs no service.
+/// Restores every page of the region and stops managing it. Only more allowance needs the service.
 ///
 /// -ENOMEM: the pages do not fit the budget. -EIO: a page cannot be restored. The region then stays managed.
 ///

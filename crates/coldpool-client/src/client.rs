@@ -7,17 +7,16 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::exit_helper::notify_exit_helper;
 use coldpool_linux::kernel::{UnsafeKernel, get_kernel};
-use coldpool_linux::mapping::MappedArray;
+use coldpool_linux::mapping::{MappedArray, refill_address_reserve};
 use coldpool_linux::memory_map::MemoryMapFile;
 use coldpool_linux::private_descriptors::reserve_standard_streams;
 use coldpool_linux::signals::block_signals;
 use coldpool_linux::sync::Mutex;
-use coldpool_linux::thread::{DescriptorKeeper, ObservedThread};
+use coldpool_linux::thread::{DescriptorKeeper, ObservedThread, ThreadHandle};
 use coldpool_linux::userfaultfd::FaultScope;
 use coldpool_protocol::{ClientStatistics, EvictionMode, MAX_MESSAGE_SIZE, VmName, get_marker_thread_name};
 use coldpool_segment::PAGE_SIZE;
@@ -102,7 +101,7 @@ pub struct Client {
     preserves_holes: bool,
     /// Set if the kernel makes pooling unsafe for this VM.
     decline: Mutex<Option<Decline>>,
-    supervisor: Option<JoinHandle<()>>,
+    supervisor: Option<ThreadHandle>,
     keeper: Option<DescriptorKeeper>,
     pid: u32,
 }
@@ -136,6 +135,7 @@ impl Client {
         if rustix::param::page_size() != PAGE_SIZE {
             return Err(Error::PageSize(rustix::param::page_size()));
         }
+        refill_address_reserve();
         let endpoint = Endpoint::new(&options.socket_path).context("resolve the socket path")?;
         let marker_name = get_marker_thread_name(endpoint.get_path());
         let shared = Arc::new(Shared::new(options.fault_scope, options.failure_action)?);
@@ -377,7 +377,7 @@ impl Drop for Client {
         }
         let _ = self.send(Request::ShutDown);
         self.shared.shut_down_workers();
-        drop(self.supervisor.take().map(JoinHandle::join));
+        self.supervisor.iter_mut().for_each(ThreadHandle::join);
     }
 }
 

@@ -6,11 +6,11 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::thread::JoinHandle;
 use std::time::Duration;
 
+use coldpool_linux::mapping::refill_address_reserve;
 use coldpool_linux::program_exit::ProgramExitMonitor;
-use coldpool_linux::thread::{ObservedThread, ThreadStatus, spawn_critical_thread};
+use coldpool_linux::thread::{ObservedThread, ThreadHandle, ThreadStatus, spawn_critical_thread};
 
 use crate::error::abort_process;
 use crate::shared::Shared;
@@ -30,7 +30,7 @@ pub enum SupervisorRequest {
 pub fn spawn_supervisor(
     shared: Arc<Shared>,
     requests: Receiver<SupervisorRequest>,
-) -> io::Result<JoinHandle<()>> {
+) -> io::Result<ThreadHandle> {
     let exit_monitor = ProgramExitMonitor::open()?;
     let (sender, receiver) = mpsc::channel::<ObservedThread>();
     let guard = spawn_critical_thread("coldpool-guard", move || {
@@ -54,7 +54,7 @@ fn supervise_threads(
             Ok(SupervisorRequest::SpawnWorker(kind, sender)) => {
                 threads.extend(spawn_worker(shared, kind, sender))
             }
-            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Timeout) => refill_address_reserve(),
             Err(RecvTimeoutError::Disconnected) => break,
         }
         threads.retain_mut(|thread| {

@@ -2,6 +2,7 @@
 
 mod allocator;
 mod placement;
+mod reserve;
 
 use std::ffi::c_void;
 use std::io;
@@ -18,6 +19,7 @@ use zerocopy::FromBytes;
 pub use self::allocator::{MappingAllocator, is_mapped};
 pub(crate) use self::placement::get_address_limit;
 use self::placement::place_mapping;
+pub use self::reserve::refill_address_reserve;
 use crate::HUGE_PAGE_SIZE;
 use crate::kernel::bugs::PAGE_TABLE_RECLAIM_FLUSH;
 use crate::kernel::split_to_avoid;
@@ -70,7 +72,9 @@ impl Drop for MappedRange {
 pub struct Mapping(MappedRange);
 
 impl Mapping {
+    /// At a limit on the address space, it draws on the reserve of [`refill_address_reserve`].
     pub fn new(length: usize) -> io::Result<Self> {
+        reserve::make_room(length);
         Self::with_protection(length, ProtFlags::READ | ProtFlags::WRITE)
     }
 

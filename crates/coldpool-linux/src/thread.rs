@@ -1,16 +1,17 @@
 //! Threads that coexist with a host program and with latency-critical work.
 
 mod cache;
+mod handle;
 
+use std::ffi::CString;
 use std::os::fd::{AsRawFd, BorrowedFd};
-use std::os::unix::thread::JoinHandleExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, mpsc};
-use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
-use std::{io, iter, ptr};
+use std::{io, iter, thread};
 
 pub use self::cache::fill_thread_caches;
+pub use self::handle::ThreadHandle;
 use crate::program_exit::run_as_library_thread;
 use crate::signals::block_signals;
 
@@ -39,13 +40,17 @@ static THREAD_STORAGE_BYTES: LazyLock<usize> = LazyLock::new(|| {
 
 /// Spawns a thread that receives none of the host program's signals and aborts the process if it panics:
 /// without it, guest threads could wait forever.
-pub fn spawn_critical_thread(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<JoinHandle<()>> {
-    let _signals = block_signals();
-    thread::Builder::new().name(name.into()).stack_size(STACK_SIZE + *THREAD_STORAGE_BYTES).spawn(|| {
+pub fn spawn_critical_thread(name: &str, body: impl FnOnce() + Send + 'static) -> io::Result<ThreadHandle> {
+    let (_signals, name) = (block_signals(), CString::new(name)?);
+    let run_thread = move || {
+        let _ = rustix::thread::set_name(&name);
+        // SAFETY: the block is freed once, and not used. It gets the thread its heap while there is room for one.
+        unsafe { libc::free(std::hint::black_box(libc::malloc(1))) };
         if std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run_as_library_thread(body))).is_err() {
             std::process::abort();
         }
-    })
+    };
+    ThreadHandle::spawn(STACK_SIZE + *THREAD_STORAGE_BYTES, Box::new(run_thread))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,8 +63,7 @@ pub enum ThreadStatus {
 
 /// A critical thread whose death can be observed. Dropping it waits for the thread.
 pub struct ObservedThread {
-    /// `None` once the thread has been joined.
-    pthread: Option<libc::pthread_t>,
+    handle: ThreadHandle,
     has_returned: Arc<AtomicBool>,
 }
 
@@ -71,30 +75,21 @@ impl ObservedThread {
             body();
             return_flag.store(true, Ordering::Release);
         })?;
-        Ok(Self { pthread: Some(handle.into_pthread_t()), has_returned })
+        Ok(Self { handle, has_returned })
     }
 
     pub fn poll_status(&mut self) -> ThreadStatus {
-        // SAFETY: this value owns the thread, and forgets it after the one join that succeeds.
-        self.pthread.take_if(|pthread| unsafe { libc::pthread_tryjoin_np(*pthread, ptr::null_mut()) } == 0);
-        self.get_status()
+        match self.handle.try_join() {
+            false => ThreadStatus::Running,
+            true if self.has_returned.load(Ordering::Acquire) => ThreadStatus::Returned,
+            true => ThreadStatus::Killed,
+        }
     }
 
     /// Waits until the thread has ended.
     pub fn join(&mut self) -> ThreadStatus {
-        if let Some(pthread) = self.pthread.take() {
-            // SAFETY: this value owned the thread, which has not been joined.
-            unsafe { libc::pthread_join(pthread, ptr::null_mut()) };
-        }
-        self.get_status()
-    }
-
-    fn get_status(&self) -> ThreadStatus {
-        match self.pthread {
-            Some(_) => ThreadStatus::Running,
-            None if self.has_returned.load(Ordering::Acquire) => ThreadStatus::Returned,
-            None => ThreadStatus::Killed,
-        }
+        self.handle.join();
+        self.poll_status()
     }
 }
 

@@ -5,7 +5,7 @@
 use std::cell::UnsafeCell;
 use std::ops::Range;
 use std::sync::mpsc::{self, Sender};
-use std::sync::{Mutex, RwLock, RwLockWriteGuard};
+use std::sync::{Arc, Mutex, OnceLock, RwLock, RwLockWriteGuard};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -25,7 +25,8 @@ const UNPOISONED: &str = "a panic under the lock aborts the process";
 struct ProcessState {
     attachment: Attachment,
     /// Stays once there is a client, because a call in a signal handler cannot start a thread.
-    registration_thread: Option<Thread>,
+    /// The cell is empty until the thread is about to take the lock.
+    registration_thread: Option<Arc<OnceLock<Thread>>>,
     is_awaiting_service: bool,
     /// Advising threads. Each is notified of a refusal for lack of capacity, and is disconnected once nothing is due.
     waiters: Vec<Sender<usize>>,
@@ -153,13 +154,18 @@ impl ProcessState {
         {
             return;
         }
+        if let Some(registration_thread) = &self.registration_thread {
+            return registration_thread.get().into_iter().for_each(Thread::unpark);
+        }
         coldpool_linux::thread::fill_thread_caches();
-        match &self.registration_thread {
-            Some(registration_thread) => registration_thread.unpark(),
-            None => match spawn_critical_thread("coldpool-attach", run_registration_loop) {
-                Ok(handle) => self.registration_thread = Some(handle.thread().clone()),
-                Err(error) => print_warning(format_args!("cannot start the registration thread: {error}")),
-            },
+        let cell = Arc::clone(self.registration_thread.insert(Arc::default()));
+        let run_thread = move || {
+            cell.get_or_init(thread::current);
+            run_registration_loop();
+        };
+        if let Err(error) = spawn_critical_thread("coldpool-attach", run_thread) {
+            self.registration_thread = None;
+            print_warning(format_args!("cannot start the registration thread: {error}"));
         }
     }
 }

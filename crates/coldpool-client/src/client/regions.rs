@@ -28,8 +28,8 @@ impl Client {
     /// Manages a page-aligned private anonymous mapping, populated or not.
     ///
     /// # Safety
-    /// Until the range is unregistered or discarded, it must not be unmapped, remapped, mapped over or
-    /// locked. It must not hold the heap or a thread's stack, and no Rust reference may point into it.
+    /// Until the range is unregistered or discarded, it must not be unmapped, remapped, mapped over, protected, locked
+    /// or given guard pages. It must not hold the heap or a thread's stack, and no Rust reference may point into it.
     #[allow(unsafe_code)]
     pub unsafe fn register_region(&self, addresses: Range<usize>) -> Result<(), Error> {
         // SAFETY: this function has the same contract.

@@ -3,10 +3,9 @@
 use std::fs::File;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
-use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use coldpool_linux::thread::{ObservedThread, spawn_critical_thread};
+use coldpool_linux::thread::{ObservedThread, ThreadHandle, spawn_critical_thread};
 use coldpool_protocol::{ClientMessage, SpillPolicy};
 
 use super::connection::Connection;
@@ -26,7 +25,7 @@ pub struct SpillSupply {
     next_deadline: Option<Instant>,
     /// The spill thread could not start, so no file is requested before then.
     request_time: Option<Instant>,
-    freeze_thread: Option<JoinHandle<()>>,
+    freeze_thread: Option<ThreadHandle>,
 }
 
 impl SpillSupply {
@@ -113,7 +112,7 @@ impl SpillSupply {
         if has_task {
             shared.spill_condition.notify_one();
         }
-        if is_stalled && self.freeze_thread.as_ref().is_none_or(JoinHandle::is_finished) {
+        if is_stalled && self.freeze_thread.as_mut().is_none_or(ThreadHandle::try_join) {
             let shared = Arc::clone(shared);
             let spawn_thread = |writer| {
                 spawn_critical_thread("coldpool-freeze", move || spill_during_freeze(&shared, writer))

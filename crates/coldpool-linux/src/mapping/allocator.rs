@@ -6,6 +6,7 @@ use std::ptr;
 
 use rustix::mm::{MremapFlags, mremap_fixed};
 
+use super::reserve::make_room;
 use super::{MappedRange, Mapping};
 
 /// Just below the default `M_MMAP_THRESHOLD`.
@@ -18,12 +19,21 @@ pub fn is_mapped(layout: Layout) -> bool {
     layout.size() >= MIN_MAPPED_BYTES && layout.align() <= rustix::param::page_size()
 }
 
+fn retry_with_reserve(layout: Layout, allocate: impl Fn() -> *mut u8) -> *mut u8 {
+    let block = allocate();
+    if !block.is_null() {
+        return block;
+    }
+    make_room(layout.size());
+    allocate()
+}
+
 // SAFETY: a block's layout decides who owns it. A mapping is page-aligned, zeroed and of at least the layout's size.
 unsafe impl GlobalAlloc for MappingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         if !is_mapped(layout) {
             // SAFETY: the caller's guarantee.
-            return unsafe { System.alloc(layout) };
+            return retry_with_reserve(layout, || unsafe { System.alloc(layout) });
         }
         Mapping::new(layout.size())
             .map_or(ptr::null_mut(), |mapping| ManuallyDrop::new(mapping).0.as_ptr().cast())
@@ -31,7 +41,13 @@ unsafe impl GlobalAlloc for MappingAllocator {
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's guarantee.
-        unsafe { if is_mapped(layout) { self.alloc(layout) } else { System.alloc_zeroed(layout) } }
+        unsafe {
+            if is_mapped(layout) {
+                self.alloc(layout)
+            } else {
+                retry_with_reserve(layout, || System.alloc_zeroed(layout))
+            }
+        }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
@@ -48,7 +64,7 @@ unsafe impl GlobalAlloc for MappingAllocator {
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
             if !is_mapped(layout) && !is_mapped(new_layout) {
-                return System.realloc(block, layout, new_size);
+                return retry_with_reserve(new_layout, || System.realloc(block, layout, new_size));
             }
             let new_block = self.alloc(new_layout);
             if new_block.is_null() {

@@ -1,10 +1,15 @@
-//! Keeps the stacks and heaps of later threads out of the ranges that a single-threaded program has unmapped.
+//! Keeps the heaps of later threads out of the ranges that a single-threaded program has unmapped.
 //!
-//! The C library lets the kernel place both, but reuses those of threads that have exited. A program with threads
+//! The C library lets the kernel place them, but reuses those of threads that have exited. A program with threads
 //! of its own cannot rely on such a range anyway.
 
+use std::fs::File;
+use std::io::Read;
 use std::sync::{Arc, RwLock, mpsc};
 
+use procfs_core::FromRead;
+use procfs_core::process::{Stat, StatFlags};
+use rustix::fs::{Dir, DirEntry, Mode, OFlags};
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
 use super::spawn_critical_thread;
@@ -14,8 +19,8 @@ use crate::signals::block_signals;
 const THREAD_COUNT: usize = 28;
 /// Larger than any hole, so that it lies below all mappings.
 const MAX_GAP_BYTES: usize = 1 << 38;
-/// Smaller than any stack.
-const MIN_GAP_BYTES: usize = 256 << 10;
+/// Smaller than any heap.
+const MIN_GAP_BYTES: usize = 16 << 20;
 const MAX_GAP_COUNT: usize = 4096;
 
 /// Occupies the highest gap of its length, until it is dropped.
@@ -40,21 +45,43 @@ impl Drop for GapReservation {
     }
 }
 
-/// If the caller is the only thread, runs [`THREAD_COUNT`] threads while every gap is occupied.
+/// Whether every other thread has exited, or is exiting: the kernel lists a thread for a moment after its join.
+/// The C library's own flag is never set again after a thread's exit.
+fn is_only_thread() -> bool {
+    let is_running = |entry: &DirEntry| {
+        let (path, mut stat) =
+            (format!("/proc/self/task/{}/stat", entry.file_name().to_string_lossy()), [0; 2048]);
+        match File::open(path).and_then(|mut file| file.read(&mut stat)) {
+            // The kernel can cut a thread's name inside a UTF-8 character.
+            Ok(length) => !Stat::from_read(String::from_utf8_lossy(&stat[..length]).as_bytes())
+                .is_ok_and(|stat| stat.flags & StatFlags::PF_EXITING.bits() != 0),
+            Err(error) => !matches!(error.raw_os_error(), Some(libc::ENOENT | libc::ESRCH)),
+        }
+    };
+    let directory = rustix::fs::open("/proc/self/task", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
+    directory.and_then(Dir::new).is_ok_and(|entries| {
+        entries
+            .flatten()
+            .filter(|entry| entry.file_name().to_bytes()[0] != b'.')
+            .filter(is_running)
+            .nth(1)
+            .is_none()
+    })
+}
+
+/// If the caller is the only thread, runs [`THREAD_COUNT`] threads while every gap is occupied. Under `RLIMIT_AS`,
+/// which may leave no room for that, later threads get no heap of their own instead.
 pub fn fill_thread_caches() {
-    // The directory has two links and one per thread. The C library's own flag is never set again after a thread's exit.
-    if !rustix::fs::stat("/proc/self/task").is_ok_and(|status| status.st_nlink == 3) {
+    if !is_only_thread() {
         return;
     }
     let _signals = block_signals();
-    // Under `RLIMIT_AS`, most of the address space must remain for the gaps and the threads.
-    let mut lengths = (MIN_GAP_BYTES.ilog2()..=MAX_GAP_BYTES.ilog2()).rev().map(|exponent| 1 << exponent);
-    let max_length = lengths.find(|length| GapReservation::new(4 * length).is_some());
-    let Some(lowest) = max_length.and_then(GapReservation::new) else { return };
-    if rustix::process::getrlimit(rustix::process::Resource::As).current.is_some() {
-        // SAFETY: `mallopt` takes its arguments by value. A heap per thread would use up the limit.
-        unsafe { libc::mallopt(libc::M_ARENA_MAX, 2) };
-    }
+    let is_limited = rustix::process::getrlimit(rustix::process::Resource::As).current.is_some();
+    let Some(lowest) = (!is_limited).then(|| GapReservation::new(MAX_GAP_BYTES)).flatten() else {
+        // SAFETY: `mallopt` takes its arguments by value.
+        unsafe { libc::mallopt(libc::M_ARENA_MAX, 1) };
+        return;
+    };
     let (mut gaps, mut length) = (Vec::new(), lowest.length / 2);
     while length >= MIN_GAP_BYTES && gaps.len() < MAX_GAP_COUNT {
         match GapReservation::new(length).filter(|gap| gap.start > lowest.start + lowest.length) {
@@ -66,11 +93,10 @@ pub fn fill_thread_caches() {
     let exit_guard = exit_lock.write();
     let spawn_thread = |_| {
         let (exit_lock, sender) = (Arc::clone(&exit_lock), sender.clone());
-        spawn_critical_thread("coldpool-cache", move || drop((sender.send(Box::new(0_u8)), exit_lock.read())))
-            .ok()
+        spawn_critical_thread("coldpool-cache", move || drop((sender.send(()), exit_lock.read()))).ok()
     };
     let threads: Vec<_> = (0..THREAD_COUNT).map_while(spawn_thread).collect();
     receiver.iter().take(threads.len()).for_each(drop);
     drop(exit_guard);
-    threads.into_iter().for_each(|thread| drop(thread.join()));
+    threads.into_iter().for_each(|mut thread| thread.join());
 }

@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 mod added_bases;
+mod address_limits;
 mod admission;
 mod admission_limits;
 mod bad_messages;

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use procfs::process::Process;
 
-use crate::pool::{MIB, Pool, TIMEOUT};
+use crate::pool::{MIB, Pool};
 use crate::program::{Program, VM_NAME};
 
 fn list_mappings(program: &Program) -> Result<Vec<(u64, u64)>> {
@@ -45,11 +45,13 @@ fn stacks_stay_out_of_a_hole_of_a_program_whose_threads_have_exited() -> Result<
 }
 
 #[test]
-fn known_issue_stacks_land_in_a_hole_under_an_address_space_limit() -> Result<()> {
-    coldpool_testbed::expect_failure(
-        "the hole is not empty",
-        check_large_hole("--as=800000000", "verify 0 1"),
-    )
+fn heaps_stay_out_of_a_hole_while_a_joined_thread_is_still_listed() -> Result<()> {
+    check_large_hole("--as=unlimited", "join_traced_thread")
+}
+
+#[test]
+fn stacks_stay_out_of_a_hole_that_is_a_large_part_of_the_address_space_limit() -> Result<()> {
+    check_large_hole("--as=800000000", "verify 0 1")
 }
 
 /// The hole exists before the first advice.
@@ -57,8 +59,6 @@ fn check_large_hole(limit_argument: &str, first_command: &str) -> Result<()> {
     let mut pool = Pool::start_with_spill_directory(512 * MIB)?;
     let mut program = Program::spawn(&pool, VM_NAME, &["prlimit", limit_argument])?;
     program.execute_all(&format!("set_size 200; map_private; {first_command}"))?;
-    let process = Process::new(program.process.get_pid().cast_signed())?;
-    coldpool_testbed::wait_until(TIMEOUT, "one thread", || Ok(process.stat()?.num_threads == 1))?;
     program.execute_all("munmap 1 167; mergeable 168 32")?;
     pool.evict_vm(VM_NAME, 32 * MIB)?;
     program.execute_all("verify 168 32")?;

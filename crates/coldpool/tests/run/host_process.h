@@ -1,6 +1,7 @@
 /* The commands of program.c that change the state of its process. */
 
 #include <linux/capability.h>
+#include <sys/ptrace.h>
 
 /* Becomes nobody, which makes the process non-dumpable, and keeps the capability for a userfaultfd. */
 static int drop_privileges(void) {
@@ -8,6 +9,25 @@ static int drop_privileges(void) {
     struct __user_cap_header_struct header = {.version = _LINUX_CAPABILITY_VERSION_3};
     struct __user_cap_data_struct sets[2] = {{.effective = 1 << CAP_SYS_PTRACE, .permitted = 1 << CAP_SYS_PTRACE}};
     return prctl(PR_SET_KEEPCAPS, 1) < 0 || setuid(NOBODY) < 0 ? -1 : syscall(SYS_capset, &header, sets);
+}
+
+static void *report_id_and_wait(void *pipes) {
+    int *descriptors = pipes, id = gettid();
+    return (void *)(long)(write(descriptors[1], &id, sizeof id) < 0 || read(descriptors[2], &id, 1) < 0);
+}
+
+/* A child traces the thread and never waits for it, so the kernel keeps listing it after its join. */
+static int join_traced_thread(void) {
+    int descriptors[4], id;
+    pthread_t thread;
+    CHECK(pipe(descriptors) == 0 && pipe(descriptors + 2) == 0 && pthread_create(&thread, NULL, report_id_and_wait, descriptors) == 0);
+    CHECK(read(descriptors[0], &id, sizeof id) == sizeof id);
+    if (fork() == 0) {
+        close(descriptors[1]);
+        if (ptrace(PTRACE_SEIZE, id, 0, 0) < 0) kill(getppid(), SIGKILL);
+        _exit(write(descriptors[3], "", 1) < 0 || read(descriptors[0], &id, 1) < 0);
+    }
+    return pthread_join(thread, NULL) ? -1 : 0;
 }
 
 /* Only this thread loses its capabilities, and the C library aborts if `setgid` then fails in some threads only. */

@@ -215,6 +215,7 @@ static int execute_command(char *line) {
     COMMAND("exit_thread", (pthread_exit(NULL), 0));
     COMMAND("clearenv", clearenv());
     COMMAND("closefrom", (closefrom(3), 0));
+    COMMAND("join_traced_thread", join_traced_thread());
     COMMAND("drop_privileges", drop_privileges());
     COMMAND("set_group_without_capabilities", set_group_without_capabilities());
     COMMAND("duplicate_pagemap", duplicate_pagemap());

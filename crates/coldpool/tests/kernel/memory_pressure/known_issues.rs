@@ -1,4 +1,4 @@
-//! Open bugs of VMs that are short of memory, disk or address space. Each test fails once its bug is gone.
+//! Open bugs of VMs that are short of memory or disk. Each test fails once its bug is gone.
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
@@ -6,14 +6,14 @@ use std::sync::OnceLock;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{anyhow, bail, ensure};
+use anyhow::{anyhow, ensure};
 use coldpool_linux::memfd::create_memfd;
 use coldpool_protocol::ServiceMessage;
 use coldpool_testbed::{
     Command, PageClass, ServiceProcess, ServiceSpec, VmHandle, expect_failure, wait_until,
 };
 use procfs::process::{Process, Stat};
-use rustix::process::{Resource, Rlimit, Signal, setrlimit};
+use rustix::process::Signal;
 
 use crate::support::*;
 
@@ -105,31 +105,4 @@ fn known_issue_killed_vm_does_not_exit_while_its_spill_disk_hangs() -> Result<()
     let result = kill_spilling_vm();
     disk.root.thaw()?;
     expect_failure("the exit of the VM", result)
-}
-
-#[test]
-fn known_issue_vm_at_its_address_space_limit_cannot_read_its_evicted_pages() -> Result<()> {
-    let outcome = observe_isolated(|| {
-        let service = ServiceProcess::start(&create_launcher(), ServiceSpec::new(256 * MIB, &[""; 0]))?;
-        let vm = LocalVm::connect(&service.get_socket_path("default"), 64 * MIB / PAGE_SIZE)?;
-        vm.evict_all()?;
-        vm.verify_pages(0..1)?;
-        thread::scope(|scope| {
-            let reader = scope.spawn(|| {
-                let size_bytes = read_proc_size("/proc/self/status", "VmSize")? as u64;
-                setrlimit(Resource::As, Rlimit { current: Some(size_bytes), maximum: None })?;
-                vm.verify_all()
-            });
-            wait_until(4 * BLOCKED_DURATION, "free address space", || Ok(reader.is_finished())).unwrap();
-            reader.join().unwrap()
-        })
-    });
-    let check_outcome = || {
-        if ["address space", "memory allocation of"].iter().any(|text| outcome.get_log().contains(text)) {
-            bail!("the client needs address space: {}", outcome.get_log());
-        }
-        outcome.assert_success();
-        Ok(())
-    };
-    expect_failure("the client needs address space", check_outcome())
 }

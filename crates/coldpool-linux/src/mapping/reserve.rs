@@ -1,0 +1,85 @@
+//! Address space that is set aside for a process which reaches `RLIMIT_AS` or `RLIMIT_DATA`.
+//!
+//! Faults need buffers and threads that are created on demand. The allocator calls this module, so it takes no lock.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
+use rustix::process::{Resource, getrlimit};
+
+use super::{MappedRange, Mapping};
+
+/// Enough for the stacks and buffers of all of a client's threads.
+const RESERVE_BYTES: usize = 64 << 20;
+/// Left free for `malloc`, which the C library and zstd call.
+const SLACK_BYTES: usize = 2 << 20;
+
+/// Where the reserve starts, or 0 without one.
+static START: AtomicUsize = AtomicUsize::new(0);
+/// The prefix of the reserve that is still mapped.
+static LENGTH: AtomicUsize = AtomicUsize::new(0);
+/// Only writable mappings count towards `RLIMIT_DATA`. Without that limit, `mlockall` should not populate the reserve.
+static IS_WRITABLE: AtomicBool = AtomicBool::new(false);
+
+fn has_limit(resource: Resource) -> bool {
+    getrlimit(resource).current.is_some()
+}
+
+fn get_protection(is_writable: bool) -> ProtFlags {
+    if is_writable { ProtFlags::READ | ProtFlags::WRITE } else { ProtFlags::empty() }
+}
+
+fn has_room(length: usize) -> bool {
+    Mapping::with_protection(length + SLACK_BYTES, get_protection(has_limit(Resource::Data))).is_ok()
+}
+
+/// Creates the reserve, or returns to it what has become free. A limit can be set at any time, so it exists without one.
+pub fn refill_address_reserve() {
+    let (start, length) = (START.load(SeqCst), LENGTH.load(SeqCst));
+    if start == 0 {
+        if let Ok(mapping) = Mapping::with_protection(RESERVE_BYTES, ProtFlags::empty())
+            && START.compare_exchange(0, mapping.get_addresses().start, SeqCst, SeqCst).is_ok()
+        {
+            std::mem::forget(mapping);
+            LENGTH.store(RESERVE_BYTES, SeqCst);
+            refill_address_reserve();
+        }
+    } else if !IS_WRITABLE.load(SeqCst) && has_limit(Resource::Data) {
+        // Nothing may be unmapped meanwhile, because another mapping could take its addresses.
+        let length = LENGTH.swap(0, SeqCst);
+        // SAFETY: the swap made this thread the owner of the range, which holds nothing.
+        let result = unsafe { mprotect(start as _, length, MprotectFlags::READ | MprotectFlags::WRITE) };
+        IS_WRITABLE.fetch_or(result.is_ok(), SeqCst);
+        append_range(start..start + length, 0);
+    } else if length < RESERVE_BYTES && has_room(RESERVE_BYTES - length) {
+        let (missing, protection) =
+            (start + length..start + RESERVE_BYTES, get_protection(IS_WRITABLE.load(SeqCst)));
+        let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::FIXED_NOREPLACE;
+        // SAFETY: the call replaces no mapping.
+        if unsafe { mmap_anonymous(missing.start as _, missing.len(), protection, flags) }.is_ok() {
+            append_range(missing, length);
+        }
+    }
+}
+
+/// Appends the mapped `addresses` to the reserve if that still has `expected_length`, and unmaps them otherwise.
+fn append_range(addresses: Range<usize>, expected_length: usize) {
+    if LENGTH.compare_exchange(expected_length, expected_length + addresses.len(), SeqCst, SeqCst).is_err() {
+        drop(MappedRange(addresses));
+    }
+}
+
+/// Unmaps a part of the reserve if a limit leaves no room for `length` more bytes, and if that makes room.
+pub(super) fn make_room(length: usize) {
+    let bytes = length.min(RESERVE_BYTES).next_multiple_of(rustix::param::page_size()) + SLACK_BYTES;
+    if bytes <= LENGTH.load(SeqCst)
+        && (has_limit(Resource::As) || has_limit(Resource::Data))
+        && !has_room(length)
+        && let Ok(old_length) = LENGTH.fetch_update(SeqCst, SeqCst, |length| length.checked_sub(bytes))
+    {
+        let end = START.load(SeqCst) + old_length;
+        drop(MappedRange(end - bytes..end));
+    }
+}
