@@ -2,6 +2,7 @@
 //! page; all methods take guest addresses.
 
 mod references;
+mod remainders;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -16,6 +17,7 @@ use coldpool_segment::{PAGE_SIZE, Page};
 use rustix::io::Errno;
 use rustix::mm::Advice;
 
+use self::remainders::SplitFailureCounter;
 use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, intersect, iterate_pages};
 use crate::error::{Context, Error, abort_process};
 
@@ -27,6 +29,8 @@ pub struct KernelHandles {
     /// Registers the staging areas. It reports nothing, so freeing a staged page raises no event.
     staging_faults: Userfaultfd,
     pagemap: Pagemap,
+    /// `None` without huge pages or without access to `/sys`.
+    split_failure_counter: Option<SplitFailureCounter>,
 }
 
 impl KernelHandles {
@@ -39,6 +43,7 @@ impl KernelHandles {
             guest_faults,
             staging_faults: Userfaultfd::open_without_events()?,
             pagemap: Pagemap::open().context("open /proc/self/pagemap")?,
+            split_failure_counter: SplitFailureCounter::open().ok(),
         })
     }
 

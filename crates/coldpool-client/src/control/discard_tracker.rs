@@ -13,6 +13,8 @@ use crate::shared::Shared;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const SHORTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// Long-term pins let splits fail for good, so the attempts get at most about 5% of the thread's time.
+const SPLIT_PAUSE_FACTOR: u32 = 20;
 
 #[derive(Default)]
 pub struct DiscardTracker {
@@ -20,18 +22,34 @@ pub struct DiscardTracker {
     /// `None` while no discard is unconfirmed.
     check_time: Option<Instant>,
     interval: Duration,
+    /// When to repeat the splits of partly discarded huge pages. `None` while there are none.
+    split_time: Option<Instant>,
 }
 
 impl DiscardTracker {
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        self.check_time.map(|time| time + self.interval)
+        self.check_time.map(|time| time + self.interval).into_iter().chain(self.split_time).min()
+    }
+
+    fn repeat_splits(&mut self, shared: &Shared) {
+        let (start_time, mut yielder) = (Instant::now(), Yielder::default());
+        if self.split_time.take_if(|time| *time <= start_time).is_some() {
+            for address in shared.run_step(&mut yielder, |pager| pager.list_unsplit_chunks()) {
+                shared.run_step(&mut yielder, |pager| pager.confirm_discards(address));
+            }
+        }
+        if self.split_time.is_none() && shared.pager.lock().has_unsplit_chunks() {
+            self.split_time =
+                Some(Instant::now() + CHECK_INTERVAL.max(start_time.elapsed() * SPLIT_PAUSE_FACTOR));
+        }
     }
 
     pub fn advance(&mut self, shared: &Shared) {
+        self.repeat_splits(shared);
         let Some(threads) = &shared.threads else { return };
         let (mut pager, now) = (shared.pager.lock(), Instant::now());
         if !pager.has_unconfirmed_discards() {
-            *self = Self::default();
+            (self.grace_period, self.check_time) = (None, None);
             return;
         }
         self.interval = if pager.has_shortage() { SHORTAGE_CHECK_INTERVAL } else { CHECK_INTERVAL };

@@ -12,6 +12,7 @@ mod pin_reserve;
 mod prefetching;
 mod refaults;
 mod regions;
+mod remainders;
 mod remapping;
 mod restoring;
 mod spilling;
@@ -22,6 +23,7 @@ mod victims;
 mod worker_counts;
 mod zero_pages;
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::direct_io::DescriptorDirectory;
@@ -73,6 +75,8 @@ pub struct Pager {
     unconfirmed_discards: Vec<UnconfirmedDiscard>,
     /// The faults outside the regions since a region was last removed.
     outside_fault_count: usize,
+    /// The chunks that a discard may have left with part of a huge page, by their first address.
+    unsplit_chunks: BTreeSet<usize>,
     buffer_bytes: usize,
     /// Use at which the client asks for a larger allowance.
     pressure_threshold_bytes: usize,
@@ -120,6 +124,7 @@ impl Pager {
             exempt_bytes: 0,
             unconfirmed_discards: Vec::new(),
             outside_fault_count: 0,
+            unsplit_chunks: BTreeSet::new(),
             buffer_bytes: 0,
             pressure_threshold_bytes: usize::MAX,
             pressure_time: None,

@@ -157,6 +157,7 @@ impl Pager {
         self.outside_fault_count = 0;
         self.apply_to_range(addresses, Transition::Discard);
         self.apply_to_range(addresses, Transition::FindAbsent);
+        self.forget_remainders(addresses);
         self.mark_changed();
         self.table.remove_region(addresses.start).memory
     }
@@ -185,6 +186,9 @@ impl Pager {
             self.split_staged_chunk(addresses.start);
         }
         self.apply_to_range(addresses, Transition::Discard);
+        if addresses.len() < CHUNK_SIZE {
+            self.record_partial_discard(addresses.start);
+        }
         if has_staged_pages {
             self.get_region_mut(addresses.start).get_chunk_mut(addresses.start).is_staged_huge = false;
             self.free_unused_staging(addresses);
@@ -193,11 +197,9 @@ impl Pager {
 
     /// Uncharges the discarded pages of one chunk that the kernel has dropped by now.
     pub fn confirm_discards(&mut self, address: usize) {
-        if self
-            .table
-            .get_region(address)
-            .is_some_and(|region| region.get_chunk(address).counts.discarding > 0)
-        {
+        if self.table.get_region(address).is_some_and(|region| {
+            region.get_chunk(address).counts.discarding > 0 || self.may_have_remainder(address)
+        }) {
             // An event can arrive after a bypass began. The guest could then map an uncharged page without a fault.
             self.end_bypass_at(address);
             self.uncharge_absent_pages(address);
@@ -210,19 +212,22 @@ impl Pager {
         let chunk = region.get_chunk_range(address);
         let get_index = |address: usize| address % CHUNK_SIZE / PAGE_SIZE;
         let mut is_populated = [false; CHUNK_PAGES];
-        let mut last_populated = None;
         let scan = region.memory.visit_populated_pages(&chunk, |run| {
             iterate_pages(&run).for_each(|address| is_populated[get_index(address)] = true);
-            last_populated = Some(run.start);
         });
         if scan.is_err() {
             return;
         }
-        // What remains of a partly discarded huge page would keep all of its memory.
-        if let Some(address) =
-            last_populated.filter(|_| region.memory.uses_huge_pages() && is_populated.contains(&false))
-        {
-            region.memory.split_huge_page(address);
+        // A discard during a bypass raises no event.
+        let is_dropped =
+            |(address, state): (usize, PageState)| state.can_stage() && !is_populated[get_index(address)];
+        if !is_populated.contains(&true) {
+            self.forget_remainders(&chunk);
+        } else if region.iterate_states(&chunk).any(is_dropped) {
+            self.record_partial_discard(chunk.start);
+        }
+        if !self.split_remainder(&chunk) {
+            return;
         }
         for address in iterate_pages(&chunk).filter(|address| !is_populated[get_index(*address)]) {
             self.apply(address, Transition::FindAbsent);

@@ -34,6 +34,7 @@ impl Pager {
 
     /// Stages a prefix of `run`, and returns the address at which to continue, or `None` if a split failed.
     fn stage_run(&mut self, run: &Addresses) -> Option<usize> {
+        let may_have_remainder = self.may_have_remainder(run.start);
         let region = self.get_region_mut(run.start);
         let is_huge = region.memory.is_huge(run.start);
         let is_whole_huge_page = is_huge && run.len() == CHUNK_SIZE;
@@ -62,6 +63,7 @@ impl Pager {
                 self.record_staged_pages(&(run.start..run.start + byte_count));
                 return Some(run.start + byte_count);
             }
+            Err(Errno::NOENT) if may_have_remainder => {}
             Err(Errno::NOENT) => drop(self.apply(run.start, Transition::FindAbsent)),
             Err(Errno::EXIST) => {
                 abort_process(format_args!("the staging area already holds page {:#x}", run.start))

@@ -29,6 +29,7 @@ mod observe_mode;
 mod overlapping_batches;
 mod owned_segments;
 mod parallel_faults;
+mod partial_discards;
 mod pinned_pages;
 mod plain_references;
 mod prefetching;
