@@ -37,6 +37,7 @@ mod privileges;
 mod region_splits;
 mod regions;
 mod registration_failures;
+mod released_memory;
 mod replaced_vms;
 mod restart_with_failed_disk;
 mod restored_vms;

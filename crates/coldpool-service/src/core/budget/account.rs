@@ -129,6 +129,8 @@ pub struct Account {
     pub admitted_minimum_bytes: usize,
     /// `None` if an earlier service admitted the client, and it has yet to report its size.
     pub admitted_region_bytes: Option<usize>,
+    /// The largest guest size that any service has admitted.
+    pub peak_region_bytes: usize,
     /// Its guest size when it was last connected, or zero if that is unknown.
     pub last_region_bytes: usize,
     /// The RAM of its whole process at the last measurement.
@@ -150,6 +152,16 @@ impl Account {
         let Some((session, usage)) = self.get_usage() else { return self.last_region_bytes };
         estimate_region_bytes(usage.demand_bytes, session.owns_segments)
             .min(self.admitted_region_bytes.unwrap_or(0))
+    }
+
+    /// Admitted memory that has left the pool and may return, as after a postcopy migration.
+    pub fn get_released_bytes(&self) -> usize {
+        self.peak_region_bytes.saturating_sub(self.get_region_bytes()).min(self.unpooled.recent_bytes)
+    }
+
+    /// The size up to which an admission is no growth.
+    pub fn get_guest_bytes(&self) -> usize {
+        self.get_region_bytes() + self.get_released_bytes()
     }
 
     /// The minimum that admission has confirmed, or that follows from the client's size and segments. Whatever it

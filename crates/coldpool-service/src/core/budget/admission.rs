@@ -62,7 +62,8 @@ impl Budget {
             (self.get_host_planner(), self.get_quota_planner(request.domain), Standing::default());
         let own = request.client.and_then(|client| self.host.get_standing(client)).unwrap_or(&absent);
         let connection_bytes = if request.client.is_none() { CLIENT_BYTES } else { 0 };
-        let is_growth = request.region_bytes > own.get_total(Total::Guests);
+        let is_growth =
+            request.region_bytes > request.client.map_or(0, |client| self.get_region_bytes(client));
         // Memory that is resident and charged already can only shrink in the pool. Unpooled VMs that together exceed a
         // limit must not keep each other out.
         let is_join = request.joining_bytes > 0

@@ -210,11 +210,15 @@ impl Budget {
 
     /// Counts the guest size of a ledger record until the client reports.
     pub fn recover_region_bytes(&mut self, client: ClientKey, bytes: usize) {
-        self.update_account(client, |account| account.last_region_bytes = bytes.min(MAX_BYTES));
+        self.update_account(client, |account| {
+            account.last_region_bytes = bytes.min(MAX_BYTES);
+            account.peak_region_bytes = account.last_region_bytes;
+        });
     }
 
+    /// Includes admitted memory that is outside the pool for now.
     pub fn get_region_bytes(&self, client: ClientKey) -> usize {
-        self.accounts[&client].1.get_region_bytes()
+        self.accounts[&client].1.get_guest_bytes()
     }
 
     pub fn close_account(&mut self, client: ClientKey) {
@@ -241,7 +245,7 @@ impl Budget {
     }
 
     pub fn end_session(&mut self, client: ClientKey) {
-        self.update_account(client, |account| account.last_region_bytes = account.get_region_bytes());
+        self.update_account(client, |account| account.last_region_bytes = account.get_guest_bytes());
         self.update_account(client, |account| account.session = None);
         for timer in [Timer::Reclaim, Timer::FullShare, Timer::Admission] {
             self.deadlines.remove((timer, client));
@@ -271,7 +275,8 @@ impl Budget {
         let needs_timer = self.update_account(client, |account| {
             let usage = usage.bound(account.claim_limit_bytes);
             account.allowance_bytes -= returned_bytes;
-            account.admitted_region_bytes.get_or_insert(usage.region_bytes);
+            let admitted_bytes = *account.admitted_region_bytes.get_or_insert(usage.region_bytes);
+            account.peak_region_bytes = account.peak_region_bytes.max(admitted_bytes.min(usage.region_bytes));
             account.admitted_minimum_bytes = account.admitted_minimum_bytes.min(usage.minimum_bytes);
             let session = account.session.as_mut()?;
             session.usage = Some(usage);

@@ -85,8 +85,11 @@ impl Standing {
 
         set_total(Total::OwnedSegments, usage.owned_segment_bytes.min(held_bytes));
         let admitted_bytes = Footprint::new(region_bytes, session.owns_segments).get_demand_bytes();
-        set_total(Total::Guests, region_bytes);
-        set_total(Total::Coverage, usage.demand_bytes.min(admitted_bytes));
+        // The charged part of released memory counts as unpooled.
+        let released_bytes =
+            account.get_released_bytes().saturating_sub(account.unpooled.get_charged_bytes());
+        set_total(Total::Guests, region_bytes + released_bytes);
+        set_total(Total::Coverage, usage.demand_bytes.min(admitted_bytes) + released_bytes);
         let is_overdue = session.reclaim.is_some_and(|reclaim| reclaim.is_overdue);
         // A client without a spill file keeps its whole size, but can take the rest of that itself.
         let kept_bytes =

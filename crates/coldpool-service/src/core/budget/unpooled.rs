@@ -19,7 +19,9 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(3);
 pub struct UnpooledMemory {
     /// The size that the client reports.
     pub reported_bytes: usize,
-    /// The part of it that is charged even while it is untouched.
+    /// The same, but it falls only after [`JOIN_TIMEOUT`].
+    pub recent_bytes: usize,
+    /// The part of `reported_bytes` that is charged even while it is untouched.
     pub reserved_bytes: usize,
     /// What the last measurement found in RAM. It exceeds `reported_bytes` for [`JOIN_TIMEOUT`] after that has fallen.
     pub resident_bytes: usize,
@@ -38,6 +40,7 @@ impl UnpooledMemory {
     }
 
     pub fn release_unreported_bytes(&mut self) {
+        self.recent_bytes = self.reported_bytes;
         self.resident_bytes -= self.get_unreported_bytes();
         self.funded_bytes = self.funded_bytes.min(self.get_charged_bytes());
     }
@@ -50,6 +53,7 @@ impl Budget {
         self.update_account(client, |account| {
             account.unpooled = UnpooledMemory {
                 reported_bytes: bytes,
+                recent_bytes: bytes,
                 reserved_bytes: bytes,
                 resident_bytes: 0,
                 funded_bytes,
@@ -77,11 +81,12 @@ impl Budget {
         outbox: &mut Outbox,
     ) {
         let unpooled = self.accounts[&client].1.unpooled;
-        if bytes < unpooled.reported_bytes.min(unpooled.resident_bytes) {
+        if bytes < unpooled.reported_bytes {
             self.deadlines.set((Timer::Join, client), now + JOIN_TIMEOUT);
         }
         self.update_unpooled_memory(client, outbox, |unpooled| {
             (unpooled.reported_bytes, unpooled.reserved_bytes) = (bytes, unpooled.reserved_bytes.min(bytes));
+            unpooled.recent_bytes = unpooled.recent_bytes.max(bytes);
         });
     }
 
@@ -131,11 +136,11 @@ impl Budget {
         update: impl FnOnce(&mut UnpooledMemory),
     ) {
         let has_changed = self.update_account(client, |account| {
+            let previous_sizes = (account.unpooled.get_charged_bytes(), account.get_released_bytes());
             let unpooled = &mut account.unpooled;
-            let previous_bytes = unpooled.get_charged_bytes();
             update(unpooled);
             unpooled.funded_bytes = unpooled.funded_bytes.min(unpooled.get_charged_bytes());
-            unpooled.get_charged_bytes() != previous_bytes
+            (unpooled.get_charged_bytes(), account.get_released_bytes()) != previous_sizes
         });
         outbox.changed_records.extend((has_changed == Some(true)).then_some(client));
     }
