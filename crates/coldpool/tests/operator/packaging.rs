@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use crate::support::{PROGRAM, get_packaging_path, get_repository_path, run_coldpool, run_command};
 
@@ -29,19 +30,37 @@ fn every_listed_subcommand_has_a_man_page_and_completions() -> Result<()> {
     Ok(())
 }
 
+/// Builds the package in `directory`, and returns a tree with its files and its `DEBIAN` directory.
+fn extract_package(directory: &Path) -> Result<PathBuf> {
+    symlink(PROGRAM, directory.join("coldpool"))?;
+    for library_name in ["libcoldpool.so", "libcoldpool_preload.so"] {
+        fs::write(directory.join(library_name), "")?;
+    }
+    let mut command = Command::new(get_packaging_path("build-deb"));
+    command.envs(["BINARY_DIRECTORY", "CARGO_TARGET_DIR"].map(|name| (name, directory)));
+    let package_path = run_command(command.env("DPKG_DEB_COMPRESSOR_TYPE", "none")).assert_success();
+    let root = directory.join("root");
+    run_command(Command::new("dpkg-deb").args(["--raw-extract", package_path.trim()]).arg(&root))
+        .assert_success();
+    Ok(root)
+}
+
+/// dpkg leaves a configuration file in place when it installs a version that lacks it.
+#[test]
+fn setting_that_keeps_spill_dir_writable_outlasts_a_rollback() -> Result<()> {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let root = extract_package(directory.path())?;
+    let paths = fs::read_to_string(root.join("DEBIAN/conffiles"))?;
+    let drop_in = paths.lines().find(|path| path.starts_with("/etc/systemd/system/coldpool.service.d/"));
+    let text = fs::read_to_string(root.join(&drop_in.context("the package has no drop-in")?[1..]))?;
+    assert!(text.contains("[Service]\nProtectSystem=full\n"), "{text}");
+    Ok(())
+}
+
 #[test]
 fn every_link_and_every_reference_to_the_manual_works_in_the_installed_documentation() -> Result<()> {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
-    symlink(PROGRAM, directory.path().join("coldpool"))?;
-    for library_name in ["libcoldpool.so", "libcoldpool_preload.so"] {
-        fs::write(directory.path().join(library_name), "")?;
-    }
-    let mut command = Command::new(get_packaging_path("build-deb"));
-    command.envs(["BINARY_DIRECTORY", "CARGO_TARGET_DIR"].map(|name| (name, directory.path())));
-    let package_path = run_command(command.env("DPKG_DEB_COMPRESSOR_TYPE", "none")).assert_success();
-    let root = directory.path().join("root");
-    run_command(Command::new("dpkg-deb").args(["--extract", package_path.trim()]).arg(&root))
-        .assert_success();
+    let root = extract_package(directory.path())?;
 
     let documentation_directory = root.join("usr/share/doc/coldpool");
     run_command(Command::new(get_repository_path("tools/check-links.py")).arg(&documentation_directory))
