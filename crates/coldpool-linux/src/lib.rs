@@ -7,6 +7,7 @@ pub mod direct_io;
 pub mod directory;
 pub mod exit_helper;
 pub mod file_system_type;
+pub mod interruption;
 pub mod kernel;
 pub mod kvm;
 pub mod mapping;

@@ -1,6 +1,7 @@
 //! Turns what arrives on the domains' sockets into events, with the kernel's evidence about it.
 
 use std::fs::File;
+use std::os::fd::OwnedFd;
 
 use coldpool_linux::process::generate_random;
 use coldpool_linux::shared_buffer::get_fixed_size;
@@ -49,7 +50,7 @@ impl Service {
             if is_privileged { Vec::new() } else { socket.get_peer_groups().unwrap_or_default() };
         groups.push(credentials.gid);
         let peer = Peer { pid: credentials.pid, uid: credentials.uid, groups, is_privileged };
-        if let Some(connection) = self.sockets.add_connection(socket, domain, peer.pid) {
+        if let Some(connection) = self.sockets.add_connection(socket, domain, &peer) {
             self.dispatch(Event::Connected { connection, domain, peer, fresh_id });
         }
         true
@@ -69,7 +70,11 @@ impl Service {
     }
 
     fn read_connection(&mut self, domain: DomainId, key: ConnectionKey, buffer: &mut [u8]) {
+        let uid = self.sockets.get_connection(key).map_or(0, |connection| connection.uid);
         for _ in 0..MAX_MESSAGES_PER_TURN {
+            if self.sockets.is_user_blocked(key) {
+                return self.advance_output(key);
+            }
             if self.sockets.is_congested(domain) {
                 break;
             }
@@ -95,8 +100,7 @@ impl Service {
             });
             self.bases.drop_offered_copies();
             packet.descriptors.extend(self.request.take().map(Into::into));
-            let count = packet.descriptors.len();
-            self.sockets.close_in_background(domain, packet.descriptors, count);
+            self.sockets.close_descriptors(domain, uid, packet.descriptors);
         }
         self.sockets.rearm_connection(key);
     }
@@ -127,13 +131,15 @@ impl Service {
                 let valid_sizes = fingerprints.len() * PAGE_SIZE..=MAX_BATCH_PAGES * PAGE_SIZE;
                 let is_valid_size =
                     |size: usize| size.is_multiple_of(PAGE_SIZE) && valid_sizes.contains(&size);
-                self.request = packet
-                    .descriptors
-                    .pop_if(|request| get_fixed_size(&*request).is_some_and(is_valid_size))
-                    .map(File::from);
+                // A failed read would fail the segment, and with it the requests of other clients.
+                let is_valid = |request: &mut OwnedFd| {
+                    get_fixed_size(&*request).is_some_and(is_valid_size)
+                        && rustix::io::pread(&*request, &mut [0_u8; 0], 0).is_ok()
+                };
+                self.request = packet.descriptors.pop_if(is_valid).map(File::from);
                 check_protocol(
                     self.request.is_some(),
-                    "Publish must carry a memfd of fixed size, with a whole page per fingerprint",
+                    "Publish must carry a readable memfd of fixed size, with a whole page per fingerprint",
                 )?;
                 Evidence::Request
             }

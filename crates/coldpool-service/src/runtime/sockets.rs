@@ -3,12 +3,17 @@
 //! `close` can: it waits for a FUSE server's flush or a socket's `SO_LINGER`, and it frees a memfd of any size. So
 //! whatever a peer can influence is closed on a thread of its domain. Each domain has an epoll instance of its own,
 //! which leaves the main one while that thread is behind.
+//!
+//! A signal ends the wait of a socket, but nothing ends a flush. Only a descriptor that the service has received is
+//! flushed, and a correct client sends only memfds. So a user's other descriptors get a thread of their own, and the
+//! service reads nothing more from that user until they are closed.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 
+use coldpool_linux::interruption::interrupt_waits;
 use coldpool_linux::socket::{Packet, PacketListener, PacketSocket};
 use coldpool_protocol::{Channel, DomainName, Refusal, ServiceMessage, encode_message};
 use coldpool_segment::{DomainId, SegmentId};
@@ -18,10 +23,12 @@ use rustix::event::epoll::{self, EventData, EventFlags};
 
 use super::spill::SpillFile;
 use super::workers::{Mailbox, Workers};
-use crate::core::{ConnectionKey, Event, SegmentKey};
+use crate::core::{ConnectionKey, Event, Peer, SegmentKey};
 
 /// While a domain has this many descriptors to close, the service takes no input from it.
 const MAX_CLOSING_COUNT: usize = 64;
+/// The same holds while this many of its users have foreign descriptors to close, since one peer can have many uids.
+const MAX_BLOCKED_USER_COUNT: usize = 4;
 /// Sockets of one domain that are served before the others get a turn.
 const MAX_EVENTS_PER_TURN: usize = 64;
 /// Stands for the listener among the keys of connections.
@@ -36,12 +43,25 @@ pub struct Domain {
     listener: Option<PacketListener>,
     closer: Workers,
     closing_count: usize,
+    /// By uid, the thread that closes descriptors that are no memfds, and their number.
+    blocked_users: BTreeMap<u32, (Workers, usize)>,
+}
+
+impl Domain {
+    fn is_congested(&self) -> bool {
+        self.closing_count >= MAX_CLOSING_COUNT || self.blocked_users.len() >= MAX_BLOCKED_USER_COUNT
+    }
+
+    fn count_closing_descriptors(&self) -> usize {
+        self.closing_count + self.blocked_users.values().map(|(_, count)| count).sum::<usize>()
+    }
 }
 
 pub struct Connection {
     channel: Channel,
     pub domain: DomainId,
     pub pid: u32,
+    pub uid: u32,
     /// The core waits for [`Event::OutputRead`].
     is_tracked: bool,
     has_unread_descriptors: bool,
@@ -108,7 +128,15 @@ impl Sockets {
         epoll::add(&epoll, &listener, EventData::new_u64(LISTENER_KEY.0), EventFlags::IN)?;
         epoll::add(&self.epoll, &epoll, EventData::new_u64(token), EventFlags::IN)?;
         let closer = Workers::new("coldpool-close");
-        Ok(Domain { name, epoll, token, listener: Some(listener), closer, closing_count: 0 })
+        Ok(Domain {
+            name,
+            epoll,
+            token,
+            listener: Some(listener),
+            closer,
+            closing_count: 0,
+            blocked_users: BTreeMap::new(),
+        })
     }
 
     pub fn add_domain(&mut self, id: DomainId, domain: Domain) {
@@ -121,7 +149,7 @@ impl Sockets {
     pub fn retain_domains(&mut self, ids: &[DomainId]) {
         let busy_ids: BTreeSet<_> = self.connections.values().map(|connection| connection.domain).collect();
         self.domains.retain(|id, domain| {
-            domain.listener.is_some() || domain.closing_count > 0 || busy_ids.contains(id)
+            domain.listener.is_some() || domain.count_closing_descriptors() > 0 || busy_ids.contains(id)
         });
         self.tokens.retain(|_, id| self.domains.contains_key(id));
         let removed = self.domains.iter_mut().filter(|(id, _)| !ids.contains(id));
@@ -141,7 +169,15 @@ impl Sockets {
     }
 
     pub fn is_congested(&self, id: DomainId) -> bool {
-        self.domains[&id].closing_count >= MAX_CLOSING_COUNT
+        self.domains[&id].is_congested()
+    }
+
+    /// Such a connection is reported again once its user's descriptors are closed.
+    pub fn is_user_blocked(&self, key: ConnectionKey) -> bool {
+        let connection = self.connections.get(&key);
+        connection.is_some_and(|connection| {
+            self.domains[&connection.domain].blocked_users.contains_key(&connection.uid)
+        })
     }
 
     pub fn accept_socket(&self, id: DomainId) -> Option<PacketSocket> {
@@ -152,7 +188,7 @@ impl Sockets {
         &mut self,
         socket: PacketSocket,
         domain: DomainId,
-        pid: u32,
+        &Peer { pid, uid, .. }: &Peer,
     ) -> Option<ConnectionKey> {
         self.last_key += 1;
         if epoll::add(
@@ -171,6 +207,7 @@ impl Sockets {
             channel,
             domain,
             pid,
+            uid,
             is_tracked: false,
             has_unread_descriptors: false,
             is_closing: false,
@@ -204,7 +241,9 @@ impl Sockets {
     /// An error means that the connection has ended.
     pub fn receive_packet(&self, key: ConnectionKey, buffer: &mut [u8]) -> io::Result<Option<Packet>> {
         let connection = self.connections.get(&key).filter(|connection| !connection.is_closing);
-        connection.map_or(Ok(None), |connection| connection.channel.receive_packet(buffer))
+        // At the descriptor limit, the kernel closes what arrives within this call.
+        connection
+            .map_or(Ok(None), |connection| interrupt_waits(|| connection.channel.receive_packet(buffer)))
     }
 
     /// A failed send needs no handling here: the next receive reports the end of the connection.
@@ -246,7 +285,10 @@ impl Sockets {
     }
 
     pub fn list_stalled_connections(&self) -> Vec<ConnectionKey> {
-        self.domains.values().for_each(|domain| domain.closer.spawn_if_needed());
+        for domain in self.domains.values() {
+            domain.closer.spawn_if_needed();
+            domain.blocked_users.values().for_each(|(closer, _)| closer.spawn_if_needed());
+        }
         self.stalled_connections.iter().copied().collect()
     }
 
@@ -285,26 +327,57 @@ impl Sockets {
         self.close_in_background(id, socket, 1);
     }
 
+    /// Closes the descriptors of a packet from `uid`, which must not be blocked.
+    pub fn close_descriptors(&mut self, id: DomainId, uid: u32, mut descriptors: Vec<OwnedFd>) {
+        let foreign: Vec<_> =
+            descriptors.extract_if(.., |file| rustix::fs::fcntl_get_seals(file).is_err()).collect();
+        let counts = (descriptors.len(), foreign.len());
+        self.close_in_background(id, descriptors, counts.0);
+        if !foreign.is_empty() {
+            let (closer, mailbox) = (Workers::new("coldpool-close"), self.mailbox.clone());
+            closer.submit(move |_| {
+                interrupt_waits(|| drop(foreign));
+                mailbox.post(move |service| service.sockets.unblock_user(id, uid));
+            });
+            self.update_domain(id, |domain| drop(domain.blocked_users.insert(uid, (closer, counts.1))));
+        }
+    }
+
+    fn unblock_user(&mut self, id: DomainId, uid: u32) {
+        self.update_domain(id, |domain| drop(domain.blocked_users.remove(&uid)));
+        let connections = self
+            .connections
+            .iter()
+            .filter(|(_, connection)| (connection.domain, connection.uid) == (id, uid));
+        // The oldest go first, because a connection that sends such a descriptor is ended.
+        let keys: BTreeSet<_> = connections.map(|(key, _)| *key).collect();
+        keys.into_iter().for_each(|key| self.rearm_connection(key));
+    }
+
     /// Drops `owner`, which has `count` descriptors, on the domain's thread.
-    pub fn close_in_background(&mut self, id: DomainId, owner: impl Send + 'static, count: usize) {
+    fn close_in_background(&mut self, id: DomainId, owner: impl Send + 'static, count: usize) {
         if count > 0 {
             let mailbox = self.mailbox.clone();
-            self.add_closing_count(id, count.cast_signed());
+            self.update_domain(id, |domain| domain.closing_count += count);
             self.domains[&id].closer.submit(move |_| {
-                drop(owner);
-                mailbox.post(move |service| service.sockets.add_closing_count(id, -count.cast_signed()));
+                interrupt_waits(|| drop(owner));
+                mailbox.post(move |service| {
+                    service.sockets.update_domain(id, |domain| domain.closing_count -= count)
+                });
             });
         }
     }
 
-    fn add_closing_count(&mut self, id: DomainId, difference: isize) {
+    /// Applies `update`, which changes what the domain has to close.
+    fn update_domain(&mut self, id: DomainId, update: impl FnOnce(&mut Domain)) {
         let domain = self.domains.get_mut(&id).expect("a domain outlives what it is closing");
-        let was_congested = domain.closing_count >= MAX_CLOSING_COUNT;
-        domain.closing_count = domain.closing_count.strict_add_signed(difference);
-        if was_congested != (domain.closing_count >= MAX_CLOSING_COUNT) {
+        let was_congested = domain.is_congested();
+        update(domain);
+        if was_congested != domain.is_congested() {
             let flags = if was_congested { EventFlags::IN } else { EventFlags::empty() };
             let _ = epoll::modify(&self.epoll, &domain.epoll, EventData::new_u64(domain.token), flags);
         }
-        self.mailbox.post_event(Event::ClosingCountChanged { domain: id, count: domain.closing_count });
+        self.mailbox
+            .post_event(Event::ClosingCountChanged { domain: id, count: domain.count_closing_descriptors() });
     }
 }

@@ -91,7 +91,7 @@ fn claiming_the_state_of_another_domain_yields_none_of_its_segments() -> Result<
 }
 
 /// Connects from a thread that has dropped root. The other threads keep it.
-fn connect_as(socket_path: &Path, uid: u32, gid: u32) -> Result<MockClient> {
+pub fn connect_as(socket_path: &Path, uid: u32, gid: u32) -> Result<MockClient> {
     let connect = || {
         rustix::thread::set_thread_groups(&[])?;
         rustix::thread::set_thread_gid(Gid::from_raw(gid))?;

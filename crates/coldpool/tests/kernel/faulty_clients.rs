@@ -1,7 +1,5 @@
 //! A client that stalls, floods or lies must not stop or damage any other VM.
 
-use std::io::Write;
-use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::FileExt;
 use std::os::unix::process::CommandExt;
@@ -25,7 +23,7 @@ use rustix::net::{self, AddressFamily, SocketAddrUnix, SocketFlags, SocketType};
 use crate::support::*;
 
 /// Restarts a service without privileges, under which the kernel limits its descriptors in flight.
-fn start_unprivileged_service(uid: u32, descriptor_limit: usize) -> Result<ServiceProcess> {
+pub fn start_unprivileged_service(uid: u32, descriptor_limit: usize) -> Result<ServiceProcess> {
     let mut service = start_service()?;
     service.kill();
     let status = process::Command::new("chown")
@@ -152,84 +150,6 @@ fn flood_of_messages_and_descriptors_blocks_nobody_and_leaks_nothing() -> Result
         read_proc_size(&format!("/proc/{}/status", host.service.get_pid().unwrap()), "RssAnon")?;
     assert!(service_bytes < 64 * MIB, "the service uses {service_bytes} bytes");
     host.check_recovery()
-}
-
-/// Returns a socket whose last `close` blocks for as long as `listener` is open.
-fn create_lingering_socket(listener: &TcpListener) -> Result<OwnedFd> {
-    let mut stream = TcpStream::connect(listener.local_addr()?)?;
-    stream.set_nonblocking(true)?;
-    while stream.write(&[0; 1 << 16]).is_ok() {}
-    net::sockopt::set_socket_linger(&stream, Some(TIMEOUT * 10))?;
-    Ok(stream.into())
-}
-
-/// Isolated, because a concurrent `fork` could be the last to close a socket.
-#[test]
-fn descriptors_whose_close_blocks_cannot_stop_another_domain() {
-    run_isolated(|| {
-        let mut host = Host::start()?;
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
-        let [publish, segments] = [create_publish(&[0; PAGE_SIZE], 0), ClientMessage::Segments]
-            .map(|message| encode_message(&message));
-        // Each is the packets of one connection, and the number of other descriptors in the last one.
-        let cases: [(&[&[u8]], usize); 6] = [
-            (&[&publish], 0),
-            (&[&segments], 0),
-            (&[b""], 0),
-            (&[b"malformed"], 0),
-            (&[b"malformed", b"never read"], 0),
-            (&[&segments], 200),
-        ];
-        for (packets, other_count) in cases {
-            let client = MockClient::connect(&host.socket_path)?;
-            let mut descriptors =
-                (0..other_count).map(|_| create_sealed_file(&[])).collect::<Result<Vec<_>>>()?;
-            descriptors.push(create_lingering_socket(&listener)?);
-            // The pause leaves the last reference to the service.
-            host.service.pause()?;
-            let (last_packet, earlier_packets) = packets.split_last().unwrap();
-            earlier_packets
-                .iter()
-                .try_for_each(|packet| client.peer.get_socket().send_packet(packet, &[]))?;
-            client.peer.get_socket().send_packet(last_packet, &descriptors)?;
-            drop(descriptors);
-            host.service.resume()?;
-            while client.peer.receive_message()?.is_some() {}
-            host.check_domain(OTHER_DOMAIN)?;
-        }
-        // The domain now has too much to close, so its connections wait instead of taking descriptors.
-        let mut waiting_peer = connect_peer(&host.socket_path)?;
-        waiting_peer.send_message(&create_hello(EncodingSet::SUPPORTED, None))?;
-        host.check_domain(OTHER_DOMAIN)?;
-        assert_eq!(ioctl_fionread(waiting_peer.get_socket())?, 0);
-        drop(listener);
-        waiting_peer.receive_until(|message, _| {
-            matches!(message, ServiceMessage::LegacyHandshakeResponse { .. }).then_some(())
-        })?;
-        drop(waiting_peer);
-        host.check_recovery()
-    });
-}
-
-#[test]
-fn known_issue_descriptor_whose_close_blocks_stops_admission_on_its_socket() {
-    run_isolated(|| {
-        let (mut service, listener) = (start_service()?, TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?);
-        let client = MockClient::connect(&service.get_socket_path(DOMAIN))?;
-        let mut descriptors = (0..200).map(|_| create_sealed_file(&[])).collect::<Result<Vec<_>>>()?;
-        descriptors.push(create_lingering_socket(&listener)?);
-        service.pause()?;
-        let process = procfs::process::Process::new(service.get_process().get_pid().cast_signed())?;
-        wait_until(TIMEOUT, "the pause", || Ok(process.stat()?.state == 'T'))?;
-        client.peer.get_socket().send_packet(b"malformed", &descriptors)?;
-        drop(descriptors);
-        service.resume()?;
-        receive_refusal(&client.peer)?;
-        let mut peer = connect_peer(&service.get_socket_path(DOMAIN))?;
-        peer.send_message(&create_hello(EncodingSet::SUPPORTED, None))?;
-        let result = wait_until(TIMEOUT / 30, "the handshake", || Ok(ioctl_fionread(peer.get_socket())? > 0));
-        coldpool_testbed::expect_failure("waiting for the handshake", result)
-    });
 }
 
 #[test]
