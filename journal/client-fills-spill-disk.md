@@ -17,7 +17,7 @@ A client must extend its file without the service, so it holds a writable descri
 |---|---|
 | Seal the size | `F_SEAL_GROW` exists only for memfds |
 | The service watches and truncates the file | The client allocates it again at once, and a wrong truncation of a correct VM's file loses pages |
-| `RLIMIT_FSIZE` | The client's process decides it, and it also limits the VM's disk images |
+| `RLIMIT_FSIZE` | The service cannot set it for another user's process, and it also limits the VM's disk images |
 | A project quota per file | It needs `CAP_SYS_ADMIN`, which the service does not have, and a disk that is mounted for it |
 | A user quota | The service creates the files, so they all count for its user |
 
