@@ -137,6 +137,16 @@ impl Attachment {
         Ok(())
     }
 
+    /// Follows a call that may have made the unpooled parts of `addresses` poolable.
+    pub fn reexamine_unpooled_ranges(&mut self, addresses: &Range<usize>) {
+        self.cancel_registrations(addresses);
+        for range in self.ranges.split_around(addresses) {
+            if let State::Pending { .. } | State::Unsupported { .. } = range.state {
+                range.state = State::new_changed();
+            }
+        }
+    }
+
     /// Releases and forgets `addresses`, and returns their advised parts.
     pub fn remove_ranges(&mut self, addresses: &Range<usize>) -> Result<Vec<AdvisedRange>, Errno> {
         self.release_range(addresses, Shortage::Fail)?;

@@ -9,7 +9,7 @@ use super::{CallResult, change_mappings, dispatch_call, get_pages, return_intege
 use crate::advised_ranges::State;
 use crate::attachment::{Attachment, FlagAdvice, Shortage, check_mapped};
 use crate::launch_options::get_launch_options;
-use crate::process_state::{advise_range, inspect_attachment};
+use crate::process_state::{advise_range, inspect_attachment, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
 use crate::startup::end_startup;
 
@@ -101,7 +101,6 @@ interpose_mapping_change! {
     pkey_mprotect(protection: c_int, key: c_int) => SYS_pkey_mprotect;
     mlock() => SYS_mlock;
     mlock2(flags: c_uint) => SYS_mlock2;
-    munlock() => SYS_munlock;
 }
 
 #[unsafe(no_mangle)]
@@ -109,7 +108,21 @@ pub(super) unsafe extern "C" fn mlockall(flags: c_int) -> c_int {
     return_integer(change_mappings(0..usize::MAX, Shortage::Fail, forward_call!(SYS_mlockall, flags)))
 }
 
+/// Makes a call that unlocks `addresses`. Pooled memory is never locked, so it stays pooled.
+fn unlock_pages(addresses: &Range<usize>, call: impl FnOnce() -> CallResult) -> c_int {
+    let result = call();
+    if ADVISED_FILTER.may_overlap(addresses) {
+        update_attachment(|attachment| attachment.reexamine_unpooled_ranges(addresses));
+    }
+    return_integer(result)
+}
+
+#[unsafe(no_mangle)]
+pub(super) unsafe extern "C" fn munlock(address: *const c_void, length: usize) -> c_int {
+    unlock_pages(&get_pages(address, length), forward_call!(SYS_munlock, address, length))
+}
+
 #[unsafe(no_mangle)]
 pub(super) unsafe extern "C" fn munlockall() -> c_int {
-    return_integer(change_mappings(0..usize::MAX, Shortage::Fail, forward_call!(SYS_munlockall)))
+    unlock_pages(&(0..usize::MAX), forward_call!(SYS_munlockall))
 }

@@ -67,3 +67,14 @@ fn memory_is_pooled_again_after_the_program_closes_its_userfaultfd() -> Result<(
     pool.evict_vm(VM_NAME, 16 * MIB)?;
     program.execute_all("verify 0 16")
 }
+
+#[test]
+fn unlocking_leaves_memory_pooled_while_the_service_is_down() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    pool.service.kill();
+    for command in ["munlock 0 16", "munlockall"] {
+        program.execute_all(command)?;
+        assert!(program.has_mapping_flag(" um")? && program.measure_mebibytes()? < 12, "{command}");
+    }
+    program.execute_all("verify 0 16")
+}

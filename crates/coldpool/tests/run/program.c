@@ -168,6 +168,7 @@ static int execute_command(char *line) {
     COMMAND("mprotect", mprotect(start, length, value));
     COMMAND("mlock", mlock(start, length));
     COMMAND("mlockall", mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT));
+    COMMAND("munlock", munlock(start, length));
     COMMAND("munlockall", munlockall());
     COMMAND("register_userfaultfd", register_userfaultfd(start, length));
     COMMAND("daemonize", daemon(1, 1));
