@@ -47,5 +47,17 @@ byte of 1.5 GiB.
 
 A limit of 40 ms, after which the guest counts as running, was tried and undone. That advice then took 0.08 s, but a QEMU guest
 with preallocated backends of 1,536 and 512 MiB started on a budget of 1,800 MiB; without the limit it ends with status 75.
-If all RAM holds zeros, the advice waits for the full 1.8 s. `known_issue_a_hotplug_waits_for_a_hung_service_if_all_ram_holds_zeros`
-shows that case, which does not depend on the machine's speed.
+
+## Hotplugs beside a hung service
+
+If all RAM held zeros, the advice also waited for the full 1.8 s. QEMU was affected by neither delay, since its event loop ends the
+start, and it was only QEMU for which the limit had failed. So the library now tells QEMU by the name of its executable, and leaves
+its start as it was. For another program without KVM:
+
+- Data that is present at the first advice ends the start at once, so it counts even if it is cleared later.
+- A later advice returns after 40 ms if the service has sent nothing, and either 10 s have passed since the thread's last advice or
+  the search would cover more than 256 MiB.
+
+Such a program can therefore start with a backend that does not fit, if the service is that slow. Within 10 s of its last advice,
+one with little RAM and no data still counts as starting.
+`a_hotplug_does_not_wait_for_a_hung_service_although_all_ram_holds_zeros` fails without the change.

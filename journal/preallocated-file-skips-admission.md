@@ -1,8 +1,28 @@
-# A preallocated file with data lets a guest skip admission
+# A preallocated file with data let a guest skip admission
 
-Open. Found by an independent model tester of the admission of several memory backends.
+## Symptom
 
-A guest of 1,400 MiB with a used, preallocated NVDIMM file started in a budget of 512 MiB, and the host used 1,009 MiB. A refusal must not end a VM that has run,
-and `has_guest_data` takes the file's old content for proof of that before the main RAM is advised. No fix has been tried.
+An independent model tester of the admission of several memory backends started a guest of 1,400 MiB with a used, preallocated
+NVDIMM file in a budget of 512 MiB. The host then used 1,009 MiB.
 
-Test: `known_issue_a_preallocated_file_with_data_lets_a_guest_skip_admission`.
+## Cause
+
+A refusal must not end a VM that has run, and `has_guest_data` took the file's old content for proof of that before the main RAM
+was advised.
+
+## Fix
+
+In QEMU, which the library tells by the name of its executable, memory that cannot be pooled is no evidence any more. QEMU needs
+none, because it enters its event loop before any hotplug.
+
+Ignoring a file's data in every program was rejected: one without KVM whose RAM is a file shows no other sign of running, and a
+refused hotplug would end it. Comparing the content with that at the advice would read the whole file twice.
+
+## Cost
+
+None. A renamed QEMU, and another VMM with such a file, still skip admission.
+
+## Tests
+
+`a_guest_with_a_used_preallocated_file_does_not_skip_admission` in `tests/run/startup.rs` fails without the fix.
+`a_refused_hotplug_does_not_end_a_guest_whose_only_ram_is_a_file` covers the other side.

@@ -4,6 +4,7 @@
 
 use std::cell::Cell;
 use std::ops::Range;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -21,6 +22,10 @@ use crate::process_state::inspect_attachment;
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1800);
 /// After a longer pause between two advices, a guest may have run and lost its pages to reclaim.
 const MAX_ADVICE_INTERVAL: Duration = Duration::from_secs(1);
+/// After a longer pause, an advice that the service does not answer is taken for a hotplug.
+const MAX_STARTUP_PAUSE: Duration = Duration::from_secs(10);
+/// What a search for data reads in about 30 ms.
+const MAX_QUICK_SEARCH_BYTES: usize = 256 << 20;
 /// A VM starts with this much refused memory, since an operator does not know the size of its ROMs.
 const MAX_FIRMWARE_BYTES: usize = 8 << 20;
 /// A sample finds the data of a running guest without reading through its pages of zeros.
@@ -33,6 +38,13 @@ thread_local! {
 
 static HAS_SEEN_ADVICE: AtomicBool = AtomicBool::new(false);
 static HAS_STARTED: AtomicBool = AtomicBool::new(false);
+
+/// Whether the program is QEMU, whose start always ends with [`record_poll`].
+static IS_QEMU: LazyLock<bool> = LazyLock::new(|| {
+    let path = std::env::current_exe().unwrap_or_default();
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    name.starts_with("qemu-system-") || name.starts_with("qemu-kvm")
+});
 
 /// From now on, no refusal ends the VM.
 pub fn end_startup() {
@@ -52,14 +64,50 @@ pub fn record_poll() {
 /// Waits for the registrations of an advice that began at `start`: until `timeout`, or in a starting VM for as long
 /// as the service is alive. `refusals` reports the bytes refused so far, and is disconnected once nothing is due.
 pub fn await_admission(refusals: &Receiver<usize>, start: Instant, timeout: Duration) {
-    let has_paused = LAST_ADVICE_END.get().is_none_or(|end| start > end + MAX_ADVICE_INTERVAL);
-    await_verdicts(refusals, start, timeout, has_paused);
+    let pause = LAST_ADVICE_END.get().map_or(Duration::MAX, |end| start.saturating_duration_since(end));
+    let is_first = !HAS_SEEN_ADVICE.swap(true, Ordering::Relaxed);
+    let result = refusals.recv_timeout(timeout.saturating_sub(start.elapsed()));
+    if is_first || result != Err(RecvTimeoutError::Timeout) || !may_be_unanswered_hotplug(start, pause) {
+        await_verdicts(refusals, result, start, is_first, pause > MAX_ADVICE_INTERVAL);
+    }
+    // The data may be gone by the next advice.
+    let has_data = |attachment: &Attachment| {
+        attachment.ranges.sum_unpooled_bytes() == 0
+            && is_search_quick(attachment)
+            && has_guest_data(attachment, false)
+    };
+    if is_first && !*IS_QEMU && inspect_attachment(has_data) {
+        end_startup();
+    }
     LAST_ADVICE_END.set(Some(Instant::now()));
 }
 
-fn await_verdicts(refusals: &Receiver<usize>, start: Instant, timeout: Duration, has_paused: bool) {
-    let is_first = !HAS_SEEN_ADVICE.swap(true, Ordering::Relaxed);
-    let mut result = refusals.recv_timeout(timeout.saturating_sub(start.elapsed()));
+/// Whether the service has sent nothing since `start`, and the guest may be running although no quick search shows it.
+fn may_be_unanswered_hotplug(start: Instant, pause: Duration) -> bool {
+    !*IS_QEMU
+        && !HAS_STARTED.load(Ordering::Relaxed)
+        && inspect_attachment(|attachment| {
+            attachment.get_client().is_some_and(|client| client.get_silence_start() <= start)
+                && (pause > MAX_STARTUP_PAUSE || !is_search_quick(attachment))
+        })
+}
+
+fn is_search_quick(attachment: &Attachment) -> bool {
+    let pooled_bytes = attachment.get_client().map_or(0, |client| {
+        let statistics = client.get_statistics();
+        statistics.resident_bytes + statistics.spilled_bytes + statistics.evicted_bytes
+            - statistics.filled_bytes
+    });
+    pooled_bytes + attachment.ranges.sum_unpooled_bytes() <= MAX_QUICK_SEARCH_BYTES
+}
+
+fn await_verdicts(
+    refusals: &Receiver<usize>,
+    mut result: Result<usize, RecvTimeoutError>,
+    start: Instant,
+    is_first: bool,
+    has_paused: bool,
+) {
     while result != Err(RecvTimeoutError::Disconnected) && !HAS_STARTED.load(Ordering::Relaxed) {
         if !is_first && inspect_attachment(|attachment| has_guest_data(attachment, has_paused)) {
             return end_startup();
@@ -103,6 +151,8 @@ fn has_guest_data(attachment: &Attachment, has_paused: bool) -> bool {
             })
             // SAFETY: a pooled range is readable, and its mapping changes only under the lock that the caller holds.
             .any(|address| unsafe { (address as *const u64).read_volatile() } != 0),
+        // A file can hold data from an earlier run, as that of an NVDIMM does.
+        (State::Unsupported { .. } | State::OptedOut, _) if *IS_QEMU => false,
         // The kernel unmaps the pages of a file when it reclaims them, so an absent one proves nothing.
         (State::Unsupported { .. } | State::OptedOut, _) if has_paused => {
             count_zero_bytes(addresses) != Some(addresses.len())

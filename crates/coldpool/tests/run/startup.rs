@@ -62,7 +62,7 @@ fn a_refusal_ends_a_vm_only_until_its_memory_has_held_data() -> Result<()> {
 }
 
 #[test]
-fn known_issue_a_preallocated_file_with_data_lets_a_guest_skip_admission() -> Result<()> {
+fn a_guest_with_a_used_preallocated_file_does_not_skip_admission() -> Result<()> {
     let pool = Pool::start(96 * MIB)?;
     let file_path = pool.scratch_directory.path().join("nvdimm");
     fs::write(&file_path, vec![1; 2 * MIB])?;
@@ -76,9 +76,22 @@ fn known_issue_a_preallocated_file_with_data_lets_a_guest_skip_admission() -> Re
     let arguments = pool.build_run_arguments(VM_NAME).into_iter().chain(options.split(' ').map(Into::into));
     let mut process = pool.launcher.spawn_process(arguments, monitor_input.into())?;
     wait_until(TIMEOUT, "QEMU to exit", || Ok(process.poll_exit()?.is_some()))?;
-    let code = process.wait_for_exit()?.code();
-    let result = (code == Some(75)).then_some(()).with_context(|| format!("QEMU exited with {code:?}"));
-    coldpool_testbed::expect_failure("exited with Some(0)", result)
+    assert_eq!(process.wait_for_exit()?.code(), Some(75), "{}", process.read_log());
+    Ok(())
+}
+
+#[test]
+fn a_refused_hotplug_does_not_end_a_guest_whose_only_ram_is_a_file() -> Result<()> {
+    let pool = Pool::start(96 * MIB)?;
+    let (monitor_input, mut commands) = std::io::pipe()?;
+    std::io::Write::write_all(&mut commands, b"object_add memory-backend-ram,id=new,size=256M\nquit\n")?;
+    let options = "qemu-system-x86_64 -accel tcg -display none -nodefaults -S -monitor stdio \
+                   -M none,memory-backend=ram -object memory-backend-memfd,id=ram,size=16M";
+    let arguments = pool.build_run_arguments(VM_NAME).into_iter().chain(options.split(' ').map(Into::into));
+    let mut process = pool.launcher.spawn_process(arguments, monitor_input.into())?;
+    wait_until(TIMEOUT, "QEMU to exit", || Ok(process.poll_exit()?.is_some()))?;
+    assert!(process.wait_for_exit()?.success(), "{}", process.read_log());
+    Ok(())
 }
 
 #[test]
@@ -152,11 +165,19 @@ fn the_largest_admissible_vm_starts_although_its_firmware_does_not_fit() -> Resu
 }
 
 #[test]
-fn known_issue_a_hotplug_waits_for_a_hung_service_if_all_ram_holds_zeros() -> Result<()> {
-    let (mut pool, mut program) = Program::spawn_evicted(crate::program::ADVISE)?;
-    program.execute_all("clear")?;
-    pool.service.pause()?;
-    program.execute_all(ADD_BACKEND)?;
-    let log = program.process.read_log();
-    coldpool_testbed::expect_failure("did not answer within 1.8s", log.is_empty().then_some(()).context(log))
+fn a_hotplug_does_not_wait_for_a_hung_service_although_all_ram_holds_zeros() -> Result<()> {
+    for commands in [
+        "map_private; mergeable 0 16; clear",
+        "map_untouched; mergeable 0 16; sleep 11",
+        "set_size 272; map_untouched; mergeable 0 272; clear",
+    ] {
+        let mut pool = Pool::start(512 * MIB)?;
+        let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+        program.execute_all(commands)?;
+        pool.service.pause()?;
+        program.execute_all(ADD_BACKEND)?;
+        // A wait ends with a warning.
+        assert_eq!(program.process.read_log(), "", "{commands}");
+    }
+    Ok(())
 }
