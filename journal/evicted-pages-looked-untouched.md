@@ -30,6 +30,10 @@ Under `run`, `mincore` no longer tells what is in RAM, and a program that keeps 
 
 ## Later finds
 
-Another model tester found that `syscall(SYS_mincore)` was missed, which is fixed, and that pooling resumes when the
-pagemap's first descriptor is closed although a duplicate is open. The client's own descriptors have the same inode, so a
-search cannot tell them apart; see `known_issue_a_duplicate_of_a_closed_pagemap_omits_evicted_pages`.
+Another model tester found that `syscall(SYS_mincore)` was missed, and that pooling resumed when the pagemap's first descriptor
+was closed although a duplicate was open. Both are fixed.
+
+A search of the descriptors cannot tell a duplicate from the client's own, which have the same inode. The library instead puts an
+open file description lock on one byte far beyond the data. The kernel keeps it until the last duplicate is closed, and a second
+descriptor tests for it. That costs one descriptor for each open pagemap. If the program closes that one too, only the first
+descriptor is followed. `memory_stays_unpooled_until_the_last_duplicate_of_the_pagemap_is_closed` fails without the lock.

@@ -13,6 +13,7 @@ mod connection;
 mod fork;
 mod interposers;
 mod launch_options;
+mod open_file;
 mod process_state;
 mod range_filter;
 mod restriction;

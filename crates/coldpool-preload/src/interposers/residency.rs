@@ -31,7 +31,8 @@ pub(super) unsafe extern "C" fn mincore(address: *mut c_void, length: usize, vec
     }))
 }
 
-/// If `descriptor`, which was opened as `path`, is the process's own pagemap, unpools all memory until it is closed.
+/// If `descriptor`, which was opened as `path`, is the process's own pagemap, unpools all memory until its last
+/// duplicate is closed.
 /// Its reads cannot be corrected, since the C library makes them internally too.
 pub(super) fn prepare_pagemap(descriptor: c_int, path: &CStr) -> Result<(), Errno> {
     let may_be_own = || {
@@ -41,6 +42,7 @@ pub(super) fn prepare_pagemap(descriptor: c_int, path: &CStr) -> Result<(), Errn
     if !path.to_bytes().ends_with(b"pagemap") || !may_be_own() {
         return Ok(());
     }
-    let (reason, descriptor) = ("the program reads its pagemap".into(), DescriptorIdentity::read(descriptor));
+    let (reason, descriptor) =
+        ("the program reads its pagemap".into(), DescriptorIdentity::read_with_duplicates(descriptor));
     add_restriction(Restriction { addresses: ALL_ADDRESSES, reason, descriptor }, Shortage::Fail)
 }

@@ -8,7 +8,7 @@ use coldpool_testbed::expect_failure;
 use procfs::process::Process;
 use rustix::process::{Pid, Signal};
 
-use crate::pool::{MIB, TIMEOUT};
+use crate::pool::{MIB, Pool, TIMEOUT};
 use crate::program::{ADVISE, Program, VM_NAME};
 
 #[test]
@@ -27,9 +27,15 @@ fn a_robust_mutex_is_released_when_its_owner_exits_after_an_eviction() -> Result
 }
 
 #[test]
-fn known_issue_a_duplicate_of_a_closed_pagemap_omits_evicted_pages() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_evicted(&format!("duplicate_pagemap; {ADVISE}"))?;
-    expect_failure(&format!("failed with errno {}:", libc::EBADMSG), program.execute_all("check_duplicate"))
+fn memory_stays_unpooled_until_the_last_duplicate_of_the_pagemap_is_closed() -> Result<()> {
+    let mut pool = Pool::start(256 * MIB)?;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all(&format!("duplicate_pagemap; {ADVISE}"))?;
+    pool.wait_for_vm(VM_NAME, |vm| vm.usage.unpooled_bytes + vm.usage.statistics.region_bytes > 0)?;
+    pool.evict_vm(VM_NAME, 0)?;
+    program.execute_all("check_duplicate; close_device; munlockall")?;
+    pool.evict_vm(VM_NAME, 16 * MIB)?;
+    program.execute_all("verify 0 16")
 }
 
 #[test]
