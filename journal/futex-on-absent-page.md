@@ -17,7 +17,11 @@ Under `run`, a futex call through `syscall` that fails this way is repeated afte
 calls for a mutex internally, so `pthread_mutex_init` takes the page of a robust or priority-inheritance mutex out of the
 pool.
 
-That leaves mutexes that were initialized before the advice, and programs on the C or Rust API. A guest's own futexes never
+The library also records the page of such a mutex in memory that is not advised, and moves the record with an `mremap` of advised
+memory. At first it did neither, and the mutex could stay locked. It does not see all unmappings of other memory, so at the advice
+it ignores a recorded page that holds only zeros.
+
+That leaves mutexes that the program copies, or moves before the advice, and programs on the C or Rust API. A guest's own futexes never
 reach the host's kernel.
 
 ## Cost
@@ -27,5 +31,5 @@ The page of such a mutex stays unpooled until it is unmapped. At first it also k
 ## Tests
 
 `futex_calls_write_to_evicted_and_untouched_pages` and `a_robust_mutex_is_released_when_its_owner_exits_after_an_eviction` in
-`tests/run/kernel_accesses.rs` fail on c2a0c93. `known_issue_a_robust_mutex_that_precedes_the_advice_stays_locked` and
-`known_issue_a_futex_call_cannot_write_to_an_evicted_page` show what remains.
+`tests/run/kernel_accesses.rs` fail on c2a0c93. So does `a_robust_mutex_is_released_if_it_precedes_the_advice_or_has_moved`.
+`known_issue_a_futex_call_cannot_write_to_an_evicted_page` shows what remains.

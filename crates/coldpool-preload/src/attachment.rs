@@ -1,5 +1,6 @@
 //! Keeps the client's regions, and its report of unpooled memory, in step with the advised ranges.
 
+use std::collections::BTreeSet;
 use std::ffi::c_void;
 use std::mem;
 use std::ops::Range;
@@ -9,12 +10,13 @@ use std::time::{Duration, Instant};
 use coldpool_client::{Cancellation, Client, Inheritance, ReleaseLimits};
 use rustix::io::Errno;
 use rustix::mm::{MsyncFlags, msync};
+use rustix::param::page_size;
 
 use crate::advised_ranges::{AdvisedRange, AdvisedRanges, CHANGE_DELAY, State, are_overlapping};
 use crate::connection::{Connection, REFUSED_RETRY_DELAY, RegistrationOutcome};
 use crate::range_filter::ADVISED_FILTER;
 use crate::restriction::Restriction;
-use crate::startup::end_startup;
+use crate::startup::{count_zero_bytes, end_startup};
 use crate::{ALL_ADDRESSES, print_warning};
 
 /// What a release does about pages for which the service grants no memory in time. They count as unpooled
@@ -54,6 +56,8 @@ pub struct Attachment {
     pub ranges: AdvisedRanges,
     pub connection: Option<Arc<Connection>>,
     pub restrictions: Vec<Restriction>,
+    /// The pages that have held a robust or priority-inheritance mutex, advised or not. They may be unmapped by now.
+    mutex_pages: BTreeSet<usize>,
     /// Until when the call that holds the lock may wait for the service.
     pub deadline: Option<Instant>,
     /// The addresses of the calls that run without the lock. Nothing there is registered until they return.
@@ -72,6 +76,7 @@ impl Attachment {
             ranges: AdvisedRanges(Vec::new()),
             connection: None,
             restrictions: Vec::new(),
+            mutex_pages: BTreeSet::new(),
             deadline: None,
             changing_ranges: Vec::new(),
             inheritance: None,
@@ -100,6 +105,7 @@ impl Attachment {
     pub fn begin_insertion(&mut self, addresses: &Range<usize>, state: &State) -> Vec<Range<usize>> {
         let gaps = self.ranges.fill_gaps(addresses, state);
         self.changing_ranges.extend_from_slice(&gaps);
+        gaps.iter().for_each(|gap| self.restrict_mutex_pages(gap));
         self.store_filter();
         gaps
     }
@@ -227,8 +233,38 @@ impl Attachment {
         Ok(())
     }
 
+    /// Keeps `pages`, which will hold a mutex that the kernel writes, out of the pool.
+    pub fn add_mutex(&mut self, pages: &Range<usize>) -> Result<(), Errno> {
+        self.mutex_pages.extend(pages.clone().step_by(page_size()));
+        let restriction = Restriction::for_mutex(pages.clone());
+        if self.ranges.iterate_overlapping(pages).next().is_none() || self.restrictions.contains(&restriction)
+        {
+            return Ok(());
+        }
+        self.add_restriction(restriction, Shortage::Overdraw)
+    }
+
+    /// Follows an `mremap` of `source` to `new_address`.
+    pub fn move_mutexes(&mut self, source: &Range<usize>, new_address: usize) {
+        let pages: Vec<_> =
+            self.mutex_pages.range(source.clone()).map(|page| page - source.start + new_address).collect();
+        self.mutex_pages.extend(pages);
+    }
+
+    /// Restricts the newly advised `addresses` that may still hold a mutex. A page of zeros holds none.
+    fn restrict_mutex_pages(&mut self, addresses: &Range<usize>) {
+        for &page in self.mutex_pages.range(addresses.clone()) {
+            let restriction = Restriction::for_mutex(page..page + page_size());
+            if count_zero_bytes(&restriction.addresses).is_none() && !self.restrictions.contains(&restriction)
+            {
+                self.restrictions.push(restriction);
+            }
+        }
+    }
+
     /// Ends the restrictions that concerned only the content of `addresses`, which were unmapped.
     pub fn remove_restrictions(&mut self, addresses: &Range<usize>) {
+        self.mutex_pages.extract_if(addresses.clone(), |_| true).for_each(drop);
         self.restrictions.retain(|Restriction { addresses: other, descriptor, .. }| {
             descriptor.is_some() || other.start < addresses.start || other.end > addresses.end
         });
@@ -441,6 +477,7 @@ impl Attachment {
         Self {
             ranges: AdvisedRanges(self.ranges.0.iter().map(copy_range).collect()),
             restrictions: self.restrictions.clone(),
+            mutex_pages: self.mutex_pages.clone(),
             inheritance: self.get_client().map_or(self.inheritance, |client| client.get_inheritance().ok()),
             is_daemon: self.is_daemon && self.connection.is_none(),
             ..Self::new()

@@ -15,6 +15,14 @@ pub struct Restriction {
 }
 
 impl Restriction {
+    pub fn for_mutex(addresses: Range<usize>) -> Self {
+        Self {
+            addresses,
+            reason: "the page holds a robust or priority-inheritance mutex".into(),
+            descriptor: None,
+        }
+    }
+
     pub fn is_active(&self) -> bool {
         self.descriptor.as_ref().is_none_or(DescriptorIdentity::is_open)
     }

@@ -162,7 +162,7 @@ fn has_guest_data(attachment: &Attachment, has_paused: bool) -> bool {
 }
 
 /// Returns the size of the populated pages of `addresses`, if all are known to hold zeros.
-fn count_zero_bytes(addresses: &Range<usize>) -> Option<usize> {
+pub fn count_zero_bytes(addresses: &Range<usize>) -> Option<usize> {
     let mut byte_count = Some(0);
     let add_run = |run: PageRun| {
         let holds_zeros =

@@ -7,10 +7,9 @@ use coldpool_linux::mapping::UNSHARE_OPERATION;
 use libc::{pthread_mutex_t, pthread_mutexattr_t};
 use rustix::io::Errno;
 
-use super::{add_restriction, get_errno, get_pages, set_errno};
-use crate::attachment::Shortage;
+use super::{get_errno, get_pages, set_errno};
+use crate::process_state::update_attachment;
 use crate::range_filter::ADVISED_FILTER;
-use crate::restriction::Restriction;
 
 /// Makes the futex call with `command`, `operation` and `words`, and repeats it with their pages mapped if it faults.
 pub(super) fn call_futex(
@@ -44,15 +43,14 @@ pub(super) fn call_futex(
 }
 
 /// The C library makes the calls for a mutex internally, and the kernel releases a robust one while its owner exits.
-/// So the page of such a mutex leaves the pool.
+/// So the page of such a mutex stays out of the pool, also if it is advised later.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn pthread_mutex_init(
     mutex: *mut pthread_mutex_t,
     attributes: *const pthread_mutexattr_t,
 ) -> c_int {
     type Initialize = unsafe extern "C" fn(*mut pthread_mutex_t, *const pthread_mutexattr_t) -> c_int;
-    let addresses = get_pages(mutex.cast(), size_of::<pthread_mutex_t>());
-    if !attributes.is_null() && ADVISED_FILTER.may_overlap(&addresses) {
+    if !attributes.is_null() {
         let (mut robustness, mut protocol) = (0, 0);
         // SAFETY: the caller passes initialized attributes.
         unsafe {
@@ -60,10 +58,8 @@ unsafe extern "C" fn pthread_mutex_init(
             libc::pthread_mutexattr_getprotocol(attributes, &raw mut protocol);
         }
         if robustness == libc::PTHREAD_MUTEX_ROBUST || protocol == libc::PTHREAD_PRIO_INHERIT {
-            let reason = "the page holds a robust or priority-inheritance mutex".into();
-            if let Err(errno) =
-                add_restriction(Restriction { addresses, reason, descriptor: None }, Shortage::Overdraw)
-            {
+            let pages = get_pages(mutex.cast(), size_of::<pthread_mutex_t>());
+            if let Err(errno) = update_attachment(|attachment| attachment.add_mutex(&pages)) {
                 return errno.raw_os_error();
             }
         }

@@ -100,8 +100,12 @@ pub(super) unsafe extern "C" fn mremap(
     let destination = if flags & libc::MREMAP_FIXED == 0 { 0..0 } else { get_pages(new_address, new_length) };
     let (result, source_ranges) = replace_mappings(&source, &destination, call);
     if let (Ok(new_address), [first, ..]) = (result, &source_ranges[..]) {
+        let new_start = (new_address as *const c_void).addr();
+        update_attachment(|attachment| attachment.move_mutexes(&source, new_start));
         if flags & libc::MREMAP_DONTUNMAP != 0 {
             source_ranges.iter().for_each(reinsert_range);
+        } else if new_start != source.start {
+            update_attachment(|attachment| attachment.remove_restrictions(&source));
         }
         // As with KSM, the advice follows the mapping.
         if source_ranges.iter().map(|range| range.addresses.len()).sum::<usize>() == source.len() {

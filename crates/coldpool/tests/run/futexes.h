@@ -17,11 +17,15 @@ static void *own_mutex(void *mutex) {
     return NULL;
 }
 
-static int lock_robust_mutex(void *mutex) {
+static int create_robust_mutex(void *mutex) {
     pthread_mutexattr_t attributes;
     pthread_mutexattr_init(&attributes);
     pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
-    CHECK(pthread_mutex_init(mutex, &attributes) == 0 && pthread_barrier_init(&owner_barrier, NULL, 2) == 0);
+    return -pthread_mutex_init(mutex, &attributes);
+}
+
+static int lock_mutex(void *mutex) {
+    CHECK(pthread_barrier_init(&owner_barrier, NULL, 2) == 0);
     CHECK(pthread_create(&owner_thread, NULL, own_mutex, mutex) == 0);
     pthread_barrier_wait(&owner_barrier);
     return 0;

@@ -39,12 +39,25 @@ fn memory_stays_unpooled_until_the_last_duplicate_of_the_pagemap_is_closed() -> 
 }
 
 #[test]
-fn known_issue_a_robust_mutex_that_precedes_the_advice_stays_locked() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_evicted("map_private; lock_robust_mutex 4; mergeable 0 16")?;
-    expect_failure(
-        &format!("failed with errno {}:", libc::EBUSY),
-        program.execute_all("recover_robust_mutex 4"),
-    )
+fn a_robust_mutex_is_released_if_it_precedes_the_advice_or_has_moved() -> Result<()> {
+    for commands in [
+        "map_private; lock_robust_mutex 4; mergeable 0 16",
+        "map_private; mergeable 0 16; create_robust_mutex 4; move_to_arena syscall; lock_mutex 4",
+    ] {
+        let mut pool = Pool::start(256 * MIB)?;
+        let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+        program.execute_all(commands)?;
+        pool.evict_vm(VM_NAME, 15 * MIB)?;
+        program.execute_all("recover_robust_mutex 4")?;
+    }
+    Ok(())
+}
+
+#[test]
+fn new_memory_at_the_address_of_a_robust_mutex_is_pooled() -> Result<()> {
+    let (_pool, mut program) =
+        Program::spawn_evicted("map_private; create_robust_mutex 4; map_fixed 0 16; mergeable 0 16; fill")?;
+    program.execute_all("verify 0 16")
 }
 
 fn has_descriptor_with(pid: i32, expected_text: &str) -> Result<bool> {

@@ -234,7 +234,9 @@ static int execute_command(char *line) {
     COMMAND("find_absent_page", find_absent_page());
     COMMAND("increment_futex", increment_futex(start));
     COMMAND("lock_pi_futex", syscall(SYS_futex, start, FUTEX_LOCK_PI_PRIVATE, 0, NULL));
-    COMMAND("lock_robust_mutex", lock_robust_mutex(start));
+    COMMAND("create_robust_mutex", create_robust_mutex(start));
+    COMMAND("lock_mutex", lock_mutex(start));
+    COMMAND("lock_robust_mutex", create_robust_mutex(start) < 0 ? -1 : lock_mutex(start));
     COMMAND("recover_robust_mutex", recover_robust_mutex(start));
     COMMAND("grow", (memory = mremap(memory, size, 2 * size, MREMAP_MAYMOVE)) == MAP_FAILED ? -1 : 0);
 #ifdef __x86_64__
