@@ -37,3 +37,9 @@ A search of the descriptors cannot tell a duplicate from the client's own, which
 open file description lock on one byte far beyond the data. The kernel keeps it until the last duplicate is closed, and a second
 descriptor tests for it. That costs one descriptor for each open pagemap. If the program closes that one too, only the first
 descriptor is followed. `memory_stays_unpooled_until_the_last_duplicate_of_the_pagemap_is_closed` fails without the lock.
+
+## Why the kernel's answer cannot be changed
+
+Read in Linux 6.12.124 and 7.3.11. `mincore_pte_range` reports an anonymous page only for a present entry, a swap entry in the swap cache, or a migration or
+hardware poison entry. An empty entry and every marker count as absent. `handle_userfault` is reached for a missing page only from an empty entry, and minor faults
+exist only for shared memory and hugetlb. So no entry both faults to the client and counts as present.

@@ -33,3 +33,8 @@ The page of such a mutex stays unpooled until it is unmapped. At first it also k
 `futex_calls_write_to_evicted_and_untouched_pages` and `a_robust_mutex_is_released_when_its_owner_exits_after_an_eviction` in
 `tests/run/kernel_accesses.rs` fail on c2a0c93. So does `a_robust_mutex_is_released_if_it_precedes_the_advice_or_has_moved`.
 `known_issue_a_futex_call_cannot_write_to_an_evicted_page` shows what remains.
+
+## Why the APIs have no fix
+
+Read in Linux 6.12.124 and 7.3.11. `fault_in_user_writeable` passes `NULL` for `unlocked`, and only that argument makes `fixup_user_fault` allow a retry. The futex call's first access runs with
+page faults disabled. So the call fails on every missing page of a registered range, without an event, and only code that sees the call can repeat it.

@@ -76,3 +76,19 @@ the address space and can be killed would bound the spin, at the price of a cont
 None of the bugs was. An emulated two-node host with 6.12.124 ran a program that evicted huge pages while a thread migrated them between the nodes. In three runs
 of a minute each, with 307 to 455 huge page migrations, the released client did not crash it. The present client read no wrong byte in three such runs.
 The tests therefore observe the client's calls under a declared version, and not the kernel's failure.
+
+## A second reading
+
+A model that reviewed this entry doubted two versions, and listed what the guards leave open.
+
+| Question | Answer |
+|---|---|
+| Is 2bcb52a3602b in 6.13? | A stored KVM pull request lists it beside the merges for 6.13. No decision depends on that, since nothing is pooled from 6.13 to 6.16.1. |
+| Is CVE-2026-74674 fixed in 7.1.9? | A stored CVE report names the commit of the 7.1 branch, 0b8ff21cbda8, and two other projects end the range at 7.1.8. No 7.1 tree was available. |
+| Can a miscounted move lose a page? | No: each move goes through `move_pages_checked`, which [counts from the page tables](leftover-staging-page.md) after a short result. The miscount was never reproduced. |
+| Do the two stalls occur? | Not on the 7.3 build of the test machine: moving one referenced page of a partly discarded huge page gave `EBUSY` at once, as the fixed source says. No affected kernel was run. |
+| Can a raw discard skip pages before 6.17? | Only if its mapping is split meanwhile. The client splits none by itself on those kernels, so the program would have to register or unregister a range while it discards it. |
+| Is undeclared nested virtualization detected? | Under `run` it is. Through the APIs the client sees no `ioctl`, so the declaration is part of their contract. |
+
+On an affected kernel, `move_pages` tests the destination again on each retry, so another thread could end the spin by filling it. That was not built: a fill that
+races a move would leave a false page in the staging area, which is worse than the stall.

@@ -136,6 +136,10 @@ have stopped.
 With four threads in `pwrite`, 5 of 6 pauses stayed incomplete at `f7d34b6`, and the process used up to four cores meanwhile.
 Only a handler outside both could end this, and a VM would then depend on another process. The VM continues correctly when it resumes.
 
+No thread can be exempt: `do_signal_stop` marks every thread of the group, and `fault_signal_pending` ends a kernel fault only for a fatal signal.
+[The exit helper](vhost-sent-zeros.md) is outside the group, but has neither the page table nor the keys, and poisoning the page would lose it.
+The thread runs no code of the program meanwhile, so what fails is the report of the stop, and a core is wasted.
+
 ## First touches at random
 
 `do_anonymous_page` in `mm/memory.c` hands every fault on an empty entry of a registered mapping to `handle_userfault`. It cannot tell an untouched page from an evicted one,

@@ -26,6 +26,8 @@ vDPA, iommufd and InfiniBand. `pin_user_pages`, and `pin_user_pages_remote` with
 The report had listed iommufd's mappings with VFIO's. They do wait, but they pin all RAM, which would leave a VM at its allowance
 with nothing to spill.
 
+The drivers of the last row lose nothing. Each returns the error of its pin to the program: `qib_get_user_pages`, `usnic_uiom_get_pages` and GRU's `non_atomic_pte_lookup`.
+
 ## Options
 
 | Option | Outcome |

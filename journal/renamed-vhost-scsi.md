@@ -13,9 +13,9 @@ The client recognizes the device by the name of its node.
 
 Under `run`, `VHOST_SCSI_SET_ENDPOINT`, which precedes every transfer, unpools all memory until the device is closed.
 
-For the C and Rust APIs, the client reads the device's minor number from `/proc/misc` when it starts, and its scan compares
+For the C and Rust APIs, the client reads the device's minor number from `/proc/misc` for each scan, which compares
 device numbers. It calls `fstat` only on tmpfs, ext4, XFS, Btrfs and F2FS, so that it [waits for no server](hung-file-server.md).
-It still depends on the name for a node elsewhere or on a mount that the process cannot see, and if the module is loaded after the client has started.
+A node elsewhere is missed, but loses no write: while the module is loaded, [each page is tested](transfer-outlives-descriptor.md#a-descriptor-that-no-scan-sees).
 
 ## Cost
 
@@ -28,4 +28,4 @@ wait for 500 ms.
 `a_dma_device_keeps_present_and_later_ram_unpooled_until_it_is_closed` in `tests/run/pinning.rs` sends the request to an
 emulated device, and fails on c2a0c93.
 `eviction_stops_while_vhost_scsi_is_open_under_another_name` in `tests/kernel/pinned_pages.rs` lists another device as vhost-scsi,
-and fails without the comparison. `known_issue_a_renamed_vhost_scsi_node_is_missed_if_its_module_is_loaded_late` shows the gap.
+and fails without the comparison. `eviction_stops_for_a_renamed_vhost_scsi_node_whose_module_is_loaded_late` failed while the number was read only once.

@@ -4,6 +4,21 @@ An independent model tester of `coldpool run` found that a single-threaded progr
 Capabilities belong to a thread, and the client's threads keep theirs. The C library makes the call in every thread, and
 aborts if the results differ.
 
-The bug is open. A fix must make each of the client's threads repeat the `capset`, for which the client would need a signal
-handler; that was not attempted. `known_issue_setgid_aborts_after_one_thread_has_changed_its_capabilities` in
-`tests/run/host_process.rs` shows it.
+## Fix
+
+Under `run`, the ten functions that change ids or groups first apply the kernel's rule to the calling thread. If it lacks the capability and the call
+needs it, they return `EPERM` without the C library's broadcast. That costs one `capget` per call.
+
+| Rejected | Why |
+|---|---|
+| Try the raw call in the caller first | `setuid` is not idempotent: a first call can regain the privilege with which the second sets all three ids. |
+| Repeat each `capset` in the client's threads | It needs a signal handler in the program, and would wait for a spill thread whose disk hangs. |
+
+## What remains
+
+The opposite case: a caller that kept a capability across `setuid`, which the client's threads lost. Through the APIs, the program knows of those threads.
+
+## Tests
+
+`changes_of_ids_are_refused_after_the_program_has_dropped_its_capabilities` and `known_issue_setgid_aborts_with_a_capability_that_was_kept_across_setuid`
+in `tests/run/host_process.rs`.

@@ -43,11 +43,13 @@ The scans use the control thread's `/proc` directory.
 In such a process, each eviction and spill holds the pager's lock for the migration, and for up to 24 of them in a chunk with a transfer.
 If a seccomp filter refuses `mbind`, it evicts nothing. Other API users read `/proc/thread-self/mounts` in each scan. The AppArmor rules have two more lines.
 
-## What remains
+## A descriptor that no scan sees
 
-Through the APIs or raw system calls, a descriptor of vhost-scsi or of an out-of-tree file system that is opened and closed between two scans is not seen.
-Testing every process would close that gap.
+Through the APIs, a descriptor of vhost-scsi or of an out-of-tree file system could be opened and closed between two scans. Testing every process would
+close that gap at the cost above. Both need a module, though, so a scan is also not clean while `/proc/misc` lists vhost-scsi, once the kernel is tainted by an out-of-tree
+module, or if the client cannot read those two files. Each API client keeps four more descriptors, and on such a host pays for the migrations.
 
 ## Tests
 
 `crates/coldpool/tests/kernel/plain_references.rs`, with `vmsplice` as the holder of the reference, and the unit test in `direct_io.rs`.
+`api_keeps_the_page_of_a_device_that_was_closed_before_any_scan` lists the module in a private `/proc/misc`.

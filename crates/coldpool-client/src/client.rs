@@ -16,7 +16,7 @@ use coldpool_linux::memory_map::MemoryMapFile;
 use coldpool_linux::private_descriptors::reserve_standard_streams;
 use coldpool_linux::signals::block_signals;
 use coldpool_linux::sync::Mutex;
-use coldpool_linux::thread::{DescriptorKeeper, ObservedThread, ThreadHandle};
+use coldpool_linux::thread::{DescriptorKeeper, ObservedThread, ThreadHandle, spawn_critical_thread};
 use coldpool_linux::userfaultfd::FaultScope;
 use coldpool_protocol::{ClientStatistics, EvictionMode, MAX_MESSAGE_SIZE, VmName, get_marker_thread_name};
 use coldpool_segment::PAGE_SIZE;
@@ -38,6 +38,9 @@ pub const MAX_REGIONS: usize = 1024;
 pub const MAX_REGION_BYTES: usize = 960 << 30;
 /// A longer idle threshold is treated as this one.
 const MAX_IDLE_THRESHOLD: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// How long closing waits for the threads and the spill disk. After that they finish in the background.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// What happens after a page that cannot be restored has been reported on standard error.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -377,7 +380,16 @@ impl Drop for Client {
         }
         let _ = self.send(Request::ShutDown);
         self.shared.shut_down_workers();
-        self.supervisor.iter_mut().for_each(ThreadHandle::join);
+        // The spill thread's call can wait for a disk that hangs, and so can closing the spill file.
+        let (mut supervisor, shared) = (self.supervisor.take(), Arc::clone(&self.shared));
+        let release_disk = move || {
+            supervisor.iter_mut().for_each(ThreadHandle::join);
+            let mut pager = shared.pager.lock();
+            let files = (pager.spill_file.take(), std::mem::take(&mut pager.spill.offered_files));
+            drop((pager, files));
+        };
+        let _ = spawn_critical_thread("coldpool-close", release_disk)
+            .map(|mut thread| thread.join_within(CLOSE_TIMEOUT));
     }
 }
 

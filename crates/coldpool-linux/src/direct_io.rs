@@ -5,6 +5,8 @@
 //! after its content was copied. So do vhost-scsi and kernel TLS, without any `O_DIRECT` descriptor.
 //! No query in this module waits for a file server.
 
+mod modules;
+
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::mem::MaybeUninit;
@@ -18,6 +20,7 @@ use rustix::fs::{Dev, FileType, Mode, OFlags, RawDir, SealFlags, SeekFrom};
 use rustix::net::{ipproto, sockopt};
 use rustix::path::DecInt;
 
+use self::modules::ModuleFiles;
 use crate::directory::open_confined_directory;
 use crate::file_system_type::{FileSystemCache, find_visible_magic};
 use crate::memory_policy::migrate_pages;
@@ -73,7 +76,8 @@ pub struct DescriptorDirectory {
     directory: Arc<OwnedFd>,
     file_systems: Arc<FileSystemCache>,
     query_timeout: Duration,
-    vhost_scsi_device: Option<Dev>,
+    /// Absent if the process reports its descriptors, or cannot open the files.
+    modules: Option<Arc<ModuleFiles>>,
 }
 
 impl DescriptorDirectory {
@@ -87,16 +91,16 @@ impl DescriptorDirectory {
             directory: Arc::new(directory),
             file_systems: Arc::default(),
             query_timeout,
-            vhost_scsi_device: find_vhost_scsi_device(),
+            modules: (!REPORTS_DESCRIPTORS.load(Ordering::SeqCst))
+                .then(ModuleFiles::open)
+                .flatten()
+                .map(Arc::new),
         })
     }
 
     /// Makes the directory usable until the calling thread exits.
     pub fn reopen(&mut self) -> io::Result<()> {
-        Self::open(self.query_timeout).map(|reopened| {
-            *self =
-                Self { vhost_scsi_device: reopened.vhost_scsi_device.or(self.vhost_scsi_device), ..reopened }
-        })
+        Self::open(self.query_timeout).map(|reopened| *self = reopened)
     }
 
     /// The kernel reports the number as the size of the directory.
@@ -119,6 +123,7 @@ impl DescriptorDirectory {
         rustix::fs::seek(&self.directory, SeekFrom::Start(0))?;
         let mut buffer = [MaybeUninit::uninit(); 4096];
         let mut entries = RawDir::new(&self.directory, &mut buffer);
+        let vhost_scsi_device = self.find_vhost_scsi_device();
         let (mut rings, mut sockets) = (Vec::new(), Vec::new());
         while let Some(entry) = entries.next() {
             let entry = entry?;
@@ -131,7 +136,7 @@ impl DescriptorDirectory {
                 continue;
             }
             let path = self.read_path(descriptor);
-            if self.classify_descriptor(descriptor, &path) {
+            if self.classify_descriptor(descriptor, &path, vhost_scsi_device) {
                 return Ok(Some(number));
             }
             rings.extend((path == b"anon_inode:[io_uring]").then_some(number));
@@ -149,19 +154,28 @@ impl DescriptorDirectory {
 
     /// Whether `descriptor` is one that [`Self::find_unpinned_direct_io`] would return.
     pub fn is_unpinned_direct_io(&self, descriptor: BorrowedFd<'_>) -> bool {
-        self.classify_descriptor(descriptor, &self.read_path(descriptor))
+        self.classify_descriptor(descriptor, &self.read_path(descriptor), self.find_vhost_scsi_device())
     }
 
-    fn classify_descriptor(&self, descriptor: BorrowedFd<'_>, path: &[u8]) -> bool {
+    fn find_vhost_scsi_device(&self) -> Option<Dev> {
+        self.modules.as_ref()?.find_vhost_scsi_device().ok()?
+    }
+
+    fn classify_descriptor(
+        &self,
+        descriptor: BorrowedFd<'_>,
+        path: &[u8],
+        vhost_scsi_device: Option<Dev>,
+    ) -> bool {
         let (directory, name) = (Arc::clone(&self.directory), DecInt::from_fd(descriptor));
         // Closing a duplicate instead would release the program's record locks.
         let reopen_file =
             move || rustix::fs::openat(directory, name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
         let find_magic = || self.file_systems.find_magic(descriptor, self.query_timeout, reopen_file);
-        // The name also covers a module that was loaded after `open`.
+        // The name also covers a node on a mount that the process cannot see.
         let is_unpinned = path.strip_suffix(b" (deleted)").unwrap_or(path).ends_with(b"/vhost-scsi")
             || path.starts_with(b"/")
-                && self.vhost_scsi_device.is_some_and(|device| is_character_device(descriptor, device))
+                && vhost_scsi_device.is_some_and(|device| is_character_device(descriptor, device))
             || is_direct_file_without_pinning(descriptor, find_magic);
         if is_unpinned {
             report_unpinned_io();
@@ -178,7 +192,9 @@ impl DescriptorDirectory {
     /// Whether a transfer may use kernel TLS, or a file that was neither reported nor found by a scan.
     fn has_hidden_source(&self, rings: &[RawFd], sockets: &[BorrowedFd<'_>]) -> io::Result<bool> {
         if !REPORTS_DESCRIPTORS.load(Ordering::SeqCst) {
-            return Ok(self.has_referencing_mount()? || self.has_tls_receiver()?);
+            let has_suspect_module =
+                self.modules.as_ref().map_or(Ok(true), |files| files.has_suspect_module())?;
+            return Ok(has_suspect_module || self.has_referencing_mount()? || self.has_tls_receiver()?);
         }
         // A ring can open a file by itself. `fdinfo` omits the table of a ring that is busy.
         let has_empty_table = |number| {
@@ -212,18 +228,6 @@ impl DescriptorDirectory {
         }
         Ok(false)
     }
-}
-
-/// The minor number is dynamic, and exists only while the module is loaded. The preload library does not need it,
-/// since it sees the request that activates the device.
-fn find_vhost_scsi_device() -> Option<Dev> {
-    const MISC_MAJOR: u32 = 10;
-    if REPORTS_DESCRIPTORS.load(Ordering::SeqCst) {
-        return None;
-    }
-    let devices = std::fs::read_to_string("/proc/misc").ok()?;
-    let minor = devices.lines().find_map(|line| line.strip_suffix(" vhost-scsi")?.trim().parse().ok())?;
-    Some(rustix::fs::makedev(MISC_MAJOR, minor))
 }
 
 /// Returns false unless the file is on a visible, local file system, since `fstat` may otherwise wait for a server.
@@ -275,11 +279,16 @@ mod tests {
 
     /// The kernel of a test host may have neither NFS nor TLS, so files stand in for `/proc`.
     #[test]
-    fn nfs_mounts_tls_receivers_and_file_tables_are_hidden_sources() -> io::Result<()> {
+    fn nfs_mounts_tls_receivers_modules_and_file_tables_are_hidden_sources() -> io::Result<()> {
         let root = std::env::temp_dir().join(format!("coldpool-proc-{}", std::process::id()));
         ["fd", "fdinfo", "net"].iter().try_for_each(|name| fs::create_dir_all(root.join(name)))?;
+        fs::write(root.join("tainted"), "512\n")?;
         let directory = DescriptorDirectory {
             directory: Arc::new(File::open(root.join("fd"))?.into()),
+            modules: Some(Arc::new(ModuleFiles {
+                devices: File::open("/dev/null")?,
+                taints: File::open(root.join("tainted"))?,
+            })),
             ..DescriptorDirectory::open(Duration::ZERO)?
         };
         let has_hidden_source = |file_system: &str, receiver_count: u32, ring_information: &str| {
@@ -294,6 +303,8 @@ mod tests {
         assert!(!has_hidden_source("ext4", 0, "")?);
         assert!(has_hidden_source("ext4", 10, "")?);
         assert!(has_hidden_source("nfs4", 0, "UserFiles:\t0\n")?);
+        fs::write(root.join("tainted"), "4608\n")?;
+        assert!(has_hidden_source("ext4", 0, "")?);
         declare_descriptor_reports();
         assert!(!has_hidden_source("nfs4", 10, "UserFiles:\t0\n")?);
         assert!(!has_hidden_source("ext4", 0, "UserFiles:\t1\n")?);

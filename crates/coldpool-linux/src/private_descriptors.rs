@@ -5,7 +5,7 @@
 
 use std::ffi::c_int;
 use std::iter;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicI32, Ordering};
 
 use linux_raw_sys::general::{F_GETSIG, F_SETSIG};
@@ -32,13 +32,19 @@ pub fn make_private(mut descriptor: OwnedFd) -> OwnedFd {
     descriptor
 }
 
+/// Whether [`make_private`] has marked the file.
+pub(crate) fn is_private(descriptor: BorrowedFd<'_>) -> bool {
+    // SAFETY: the query has no effect.
+    unsafe { libc::fcntl(descriptor.as_raw_fd(), F_GETSIG.cast_signed()) == MARKER_SIGNAL }
+}
+
 /// # Safety
 /// The process is a new child, so the threads that own the descriptors do not exist.
 pub unsafe extern "C" fn close_private_descriptors() {
     for number in 0..=MAX_NUMBER.load(Ordering::SeqCst) {
         // SAFETY: the query has no effect, and the caller guarantees that a marked descriptor has no user.
         unsafe {
-            if libc::fcntl(number, F_GETSIG.cast_signed()) == MARKER_SIGNAL {
+            if is_private(BorrowedFd::borrow_raw(number)) {
                 rustix::io::close(number);
             }
         }

@@ -26,6 +26,12 @@ pub(crate) fn run_as_library_thread(body: impl FnOnce()) {
     FINISHED_THREAD_COUNT.fetch_add(1, SeqCst);
 }
 
+/// Whether a thread of the library runs in this process. Async-signal-safe.
+pub fn has_library_threads() -> bool {
+    COUNTED_PID.load(SeqCst) == std::process::id()
+        && FINISHED_THREAD_COUNT.load(SeqCst) < STARTED_THREAD_COUNT.load(SeqCst)
+}
+
 pub struct ProgramExitMonitor(File);
 
 impl ProgramExitMonitor {

@@ -10,11 +10,15 @@ use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, StatxFlags};
 
 use crate::directory::open_confined_directory;
 use crate::file_system_type::find_visible_magic;
+use crate::private_descriptors::is_private;
 
 /// Parts of the names of the kernel functions in which a call waits for a freeze. Inlining decides which is shown.
 const FREEZE_FUNCTIONS: [&str; 5] = ["percpu_", "start_write", "vfs_write", "vfs_fallocate", "ftruncate"];
-/// System calls that copy between memory and the descriptor in their first argument.
-const TRANSFER_CALLS: [libc::c_long; 14] = {
+/// System calls that hold off a freeze while they copy to the file in their first argument.
+const WRITE_CALLS: [libc::c_long; 5] =
+    [libc::SYS_write, libc::SYS_writev, libc::SYS_pwrite64, libc::SYS_pwritev, libc::SYS_pwritev2];
+/// Other system calls that copy between memory and the descriptor in their first argument.
+const TRANSFER_CALLS: [libc::c_long; 9] = {
     use libc::*;
     [
         SYS_read,
@@ -24,11 +28,6 @@ const TRANSFER_CALLS: [libc::c_long; 14] = {
         SYS_preadv2,
         SYS_recvfrom,
         SYS_recvmsg,
-        SYS_write,
-        SYS_writev,
-        SYS_pwrite64,
-        SYS_pwritev,
-        SYS_pwritev2,
         SYS_sendto,
         SYS_sendmsg,
     ]
@@ -73,7 +72,9 @@ impl ThreadDirectory {
     fn is_transfer_elsewhere(&self, thread: u32, device: u64) -> Option<bool> {
         let text = self.read_file(thread, "syscall").ok()?;
         let mut fields = text.split(" 0x");
-        fields.next()?.parse().ok().filter(|number| TRANSFER_CALLS.contains(number))?;
+        let is_transfer =
+            |number: &libc::c_long| WRITE_CALLS.contains(number) || TRANSFER_CALLS.contains(number);
+        fields.next()?.parse().ok().filter(is_transfer)?;
         let path = format!("{thread}/fd/{}", u32::from_str_radix(fields.next()?, 16).ok()?);
         let status = rustix::fs::statx(&self.0, path, AtFlags::STATX_DONT_SYNC, StatxFlags::TYPE).ok()?;
         let is_on_other_device = status.stx_dev_major != 0
@@ -81,40 +82,57 @@ impl ThreadDirectory {
         Some(is_on_other_device || !FileType::from_raw_mode(status.stx_mode.into()).is_file())
     }
 
-    /// Whether `thread` has a descriptor for which [`may_write_to_device`] holds.
-    fn has_writable_file(&self, thread: u32, device: u64) -> io::Result<bool> {
+    /// Whether `thread` has a descriptor for which [`may_be_on_device`] holds, or an io_uring that may have files.
+    fn has_file_on_device(&self, thread: u32, device: u64) -> io::Result<bool> {
         let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
         for entry in Dir::new(rustix::fs::openat(&self.0, format!("{thread}/fd"), flags, Mode::empty())?)? {
             let Ok(number @ 0..) = entry?.file_name().to_string_lossy().parse::<RawFd>() else { continue };
+            let is_ring = rustix::fs::readlinkat(&self.0, format!("{thread}/fd/{number}"), Vec::new())
+                .is_ok_and(|path| path.as_bytes() == b"anon_inode:[io_uring]");
+            // `fdinfo` omits the table of a ring that is busy.
+            let has_empty_table = || {
+                self.read_file(thread, &format!("fdinfo/{number}"))
+                    .is_ok_and(|text| text.contains("UserFiles:\t0\n"))
+            };
             // SAFETY: the descriptor is only queried, which has no effect if its owner has closed or replaced it.
-            if may_write_to_device(unsafe { BorrowedFd::borrow_raw(number) }, device).unwrap_or(false) {
+            if may_be_on_device(unsafe { BorrowedFd::borrow_raw(number) }, device).unwrap_or(false)
+                || is_ring && !has_empty_table()
+            {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
+    fn waits_for_freeze(&self, thread: u32) -> bool {
+        self.read_file(thread, "wchan")
+            .is_ok_and(|function| FREEZE_FUNCTIONS.iter().any(|part| function.contains(part)))
+    }
+
     /// Whether the thread called `name` waits for the freeze of the file system on `device`, which may in turn wait
     /// for a system call that faults. A load, a store and a vCPU's `ioctl` hold no lock of a file system.
-    /// The call or its file can be unknown, but a freeze waits only for a process with a writable file on `device`.
-    pub fn may_fault_block_freeze(&self, name: &str, device: u64) -> bool {
-        let waits_for_freeze = |thread: &u32| {
-            self.read_file(*thread, "comm").is_ok_and(|text| text.trim_end() == name)
-                && self
-                    .read_file(*thread, "wchan")
-                    .is_ok_and(|function| FREEZE_FUNCTIONS.iter().any(|part| function.contains(part)))
-        };
+    ///
+    /// With `requires_write`, a thread must also be seen in a write that has passed the freeze, which shows that the
+    /// freeze is incomplete. Asynchronous I/O, a process that is not dumpable and other processes hide such writes.
+    pub fn may_fault_block_freeze(&self, name: &str, device: u64, requires_write: bool) -> bool {
+        let is_named = |thread: u32| self.read_file(thread, "comm").is_ok_and(|text| text.trim_end() == name);
         let faults_in_call = |thread: &u32| {
             self.is_in_userfault(*thread)
                 && !matches!(self.get_system_call(*thread), Ok(None | Some(-1 | libc::SYS_ioctl)))
                 && !self.is_transfer_elsewhere(*thread, device).unwrap_or(false)
         };
+        let holds_off_freeze = |thread: &u32| {
+            self.get_system_call(*thread).unwrap_or(None).is_some_and(|number| WRITE_CALLS.contains(&number))
+                && self.is_transfer_elsewhere(*thread, device) == Some(false)
+                && !self.waits_for_freeze(*thread)
+        };
         let threads = self.list_threads().unwrap_or_default();
-        threads.iter().any(waits_for_freeze)
+        threads.iter().any(|thread| is_named(*thread) && self.waits_for_freeze(*thread))
+            && (!requires_write || threads.iter().any(holds_off_freeze))
             && threads
                 .into_iter()
                 .find(faults_in_call)
-                .is_some_and(|thread| self.has_writable_file(thread, device).unwrap_or(true))
+                .is_some_and(|thread| self.has_file_on_device(thread, device).unwrap_or(true))
     }
 
     /// Returns the user time of `thread`, or `None` if it is certainly not inside `madvise`. There, a thread runs or
@@ -148,15 +166,10 @@ impl ThreadDirectory {
     }
 }
 
-/// Whether `descriptor` is a writable file, other than a spill file, whose writes may reach `device`.
-fn may_write_to_device(descriptor: BorrowedFd<'_>, device: u64) -> io::Result<bool> {
+/// Whether `descriptor` is a file of the program whose transfers may reach `device`.
+fn may_be_on_device(descriptor: BorrowedFd<'_>, device: u64) -> io::Result<bool> {
     // Only files in memory, such as segments, have seals.
-    if rustix::fs::fcntl_get_seals(descriptor).is_ok() {
-        return Ok(false);
-    }
-    let flags = rustix::fs::fcntl_getfl(descriptor)?;
-    let is_spill_file = flags.contains(OFlags::TMPFILE | OFlags::DIRECT);
-    if is_spill_file || !flags.intersects(OFlags::WRONLY | OFlags::RDWR) {
+    if rustix::fs::fcntl_get_seals(descriptor).is_ok() || is_private(descriptor) {
         return Ok(false);
     }
     let status =

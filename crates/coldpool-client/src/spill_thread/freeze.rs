@@ -11,13 +11,15 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::spill_directory::write_through_mapping;
 
-use super::{SPILL_THREAD_NAME, get_spill_file, write_batch};
+use super::{SPILL_THREAD_NAME, write_batch};
 use crate::pager::Pager;
 use crate::shared::Shared;
-use crate::spill_file::SpillWriter;
+use crate::spill_file::{SpillFile, SpillWriter};
 
 /// How long a fault first waits for a grant, and for the spill thread's call.
 const STALL_DURATION: Duration = Duration::from_secs(1);
+/// How long it waits if no write is seen that holds off the freeze, which may then be complete.
+const UNCERTAIN_STALL_DURATION: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_micros(200);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -29,14 +31,17 @@ pub fn get_stall_deadline(pager: &Pager) -> Option<Instant> {
 /// Returns with the spill thread's call, or once it has not been needed for [`STALL_DURATION`].
 pub fn spill_during_freeze(shared: &Shared, mut writer: SpillWriter) {
     let (call_start_time, mut write_time) = (shared.pager.lock().spill.call_start_time, Instant::now());
-    let file = get_spill_file(&mut shared.pager.lock()).get_file();
+    let Some(file) = shared.pager.lock().spill_file.as_ref().map(SpillFile::get_file) else { return };
     let Ok(device) = file.metadata().map(|metadata| metadata.dev()) else { return };
+    let mut requires_write = true;
     while write_time.elapsed() < STALL_DURATION {
         let pager = shared.pager.lock();
         if call_start_time.is_none() || pager.spill.call_start_time != call_start_time {
             return;
         }
         let is_short = pager.get_memory_wait_start().is_some() && pager.count_reserved_free_slots() > 0;
+        let stall_duration = get_stall_deadline(&pager).map(|deadline| STALL_DURATION + deadline.elapsed());
+        requires_write &= stall_duration.is_none_or(|duration| duration < UNCERTAIN_STALL_DURATION);
         drop(pager);
         if !is_short {
             thread::sleep(POLL_INTERVAL);
@@ -48,7 +53,7 @@ pub fn spill_during_freeze(shared: &Shared, mut writer: SpillWriter) {
         if shared
             .threads
             .as_ref()
-            .is_some_and(|threads| threads.may_fault_block_freeze(SPILL_THREAD_NAME, device))
+            .is_some_and(|threads| threads.may_fault_block_freeze(SPILL_THREAD_NAME, device, requires_write))
             && write_batch(shared, &mut writer, write_pages).unwrap_or(false)
         {
             write_time = Instant::now();

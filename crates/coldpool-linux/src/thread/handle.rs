@@ -3,7 +3,8 @@
 use std::ffi::c_void;
 use std::mem::{self, MaybeUninit};
 use std::sync::atomic::{AtomicPtr, Ordering};
-use std::{io, process, ptr};
+use std::time::{Duration, Instant};
+use std::{io, process, ptr, thread};
 
 use rustix::mm::{MprotectFlags, mprotect};
 
@@ -69,6 +70,15 @@ impl ThreadHandle {
     /// Waits until the thread has ended.
     pub fn join(&mut self) {
         self.join_with(libc::pthread_join);
+    }
+
+    /// Returns whether the thread has ended within `timeout`.
+    pub fn join_within(&mut self, timeout: Duration) -> bool {
+        let start_time = Instant::now();
+        while !self.try_join() && start_time.elapsed() < timeout {
+            thread::sleep(Duration::from_micros(100) + start_time.elapsed() / 8);
+        }
+        self.try_join()
     }
 
     fn join_with(&mut self, join: unsafe extern "C" fn(libc::pthread_t, *mut *mut c_void) -> i32) -> bool {

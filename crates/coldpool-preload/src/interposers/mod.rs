@@ -25,6 +25,7 @@ macro_rules! get_next_function {
     }};
 }
 
+mod credentials;
 mod descriptors;
 mod devices;
 mod event_loop;

@@ -198,19 +198,26 @@ fn eviction_stops_while_direct_io_is_open_on_a_file_system_that_may_not_pin() ->
     Ok(())
 }
 
-/// A private `/proc/misc` lists the minor number of `/dev/fuse` as that of vhost-scsi, after the client's start if
-/// `is_loaded_late`.
+/// Lists the minor number of `/dev/fuse` as that of vhost-scsi.
+pub const DEVICES: &str = "232 kvm\n229 vhost-scsi\n";
+
+/// Returns an empty file that stands for `/proc/misc` in the calling thread and in those that it starts.
 #[allow(unsafe_code)]
-fn check_renamed_vhost_scsi(is_loaded_late: bool) -> anyhow::Result<()> {
-    const DEVICES: &str = "232 kvm\n229 vhost-scsi\n";
+pub fn replace_device_list() -> anyhow::Result<NamedTempFile> {
     let device_list = NamedTempFile::new()?;
-    std::fs::write(&device_list, if is_loaded_late { "" } else { DEVICES })?;
     // SAFETY: the descriptor table stays shared.
     unsafe { rustix::thread::unshare_unsafe(rustix::thread::UnshareFlags::NEWNS) }?;
     let script = r#"mount --make-rprivate / && mount --bind "$0" /proc/misc"#;
     assert!(
         std::process::Command::new("sh").args(["-c", script]).arg(device_list.path()).status()?.success()
     );
+    Ok(device_list)
+}
+
+/// The module appears after the client's start if `is_loaded_late`.
+fn check_renamed_vhost_scsi(is_loaded_late: bool) -> anyhow::Result<()> {
+    let device_list = replace_device_list()?;
+    std::fs::write(&device_list, if is_loaded_late { "" } else { DEVICES })?;
     let (_service, vm) = LocalVm::start(64)?;
     std::fs::write(&device_list, DEVICES)?;
     let _other_device = File::open("/dev/zero")?;
@@ -226,10 +233,8 @@ fn eviction_stops_while_vhost_scsi_is_open_under_another_name() {
 }
 
 #[test]
-fn known_issue_a_renamed_vhost_scsi_node_is_missed_if_its_module_is_loaded_late() {
-    run_isolated(|| {
-        coldpool_testbed::expect_failure("while the device was open", check_renamed_vhost_scsi(true))
-    });
+fn eviction_stops_for_a_renamed_vhost_scsi_node_whose_module_is_loaded_late() {
+    run_isolated(|| check_renamed_vhost_scsi(true));
 }
 
 /// The scan also recognizes the device by its name, so a regular file stands in for it.

@@ -10,10 +10,10 @@ use std::path::Path;
 use std::process::Command;
 use std::{env, fs, thread};
 
-use coldpool_sim::{Guest, expect_failure, wait_until};
+use coldpool_sim::{Guest, wait_until};
 use tempfile::NamedTempFile;
 
-use crate::pinned_pages::{STATFS_LOCK, mount_fuse_file, open_direct};
+use crate::pinned_pages::{DEVICES, STATFS_LOCK, mount_fuse_file, open_direct, replace_device_list};
 use crate::support::*;
 
 const REFERENCED_PAGE: usize = 37;
@@ -104,15 +104,18 @@ fn run_remembers_a_descriptor_that_was_closed_before_any_scan() {
 }
 
 #[test]
-fn known_issue_api_misses_a_device_that_was_closed_before_any_scan() {
+fn api_keeps_the_page_of_a_device_that_was_closed_before_any_scan() {
     run_isolated(|| {
+        let device_list = replace_device_list()?;
         let (_service, vm) = LocalVm::start(64)?;
-        // A host with an NFS mount or a TLS receiver would otherwise test every page.
-        coldpool_linux::direct_io::declare_descriptor_reports();
+        fs::write(&device_list, DEVICES)?;
         let (device, pipe) = (open_unpinned_device()?, reference_page(&vm.guest)?);
         drop(device);
-        vm.evict_pages(0..64)?;
-        expect_failure("no longer the guest's page", assert_frame_is_kept(&vm.guest, pipe))
+        wait_until(TIMEOUT, "the eviction of the other pages", || {
+            vm.evict_pages(0..64)?;
+            Ok(count_populated_pages(vm.get_region())? <= 1)
+        })?;
+        assert_frame_is_kept(&vm.guest, pipe)
     });
 }
 

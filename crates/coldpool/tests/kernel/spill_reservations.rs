@@ -18,6 +18,7 @@ use crate::spill_failures::{needs_full_size, receive_report_with, run_with_disk,
 use crate::support::*;
 
 const VM_BYTES: usize = 32 * MIB;
+const GRANT_DELAY: Duration = Duration::from_secs(3);
 const THICK: SpillPolicy = SpillPolicy { free_floor_bytes: 0, is_thin: false };
 const THIN: SpillPolicy = SpillPolicy { free_floor_bytes: 0, is_thin: true };
 /// No test disk has this much space.
@@ -223,9 +224,10 @@ fn write_region(vm: &LocalVm, file: &impl AsRawFd) -> isize {
     unsafe { libc::write(file.as_raw_fd(), vm.get_region().start as _, vm.get_region().len()) }
 }
 
-/// Lets a VM read `source` as `uid` while its spill disk is frozen completely, and grants it memory after 3 s.
+/// Lets a VM read `source` as `uid` while its spill disk is frozen completely, and grants it memory after `grant_delay`.
 /// The parent thaws the disk, because the VM's process can be unable to take its mmap lock.
 fn check_late_grant(
+    grant_delay: Duration,
     timeout: Duration,
     uid: libc::uid_t,
     open_source: fn(&DiskRoot) -> Result<File>,
@@ -247,7 +249,7 @@ fn check_late_grant(
             });
             wait_until(TIMEOUT, "the thread for a freeze", || has_thread("coldpool-freeze"))?;
             marker.set_len(1)?;
-            thread::sleep(Duration::from_secs(3));
+            thread::sleep(grant_delay);
             service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
             Ok(transfer.join().unwrap()?)
         })
@@ -272,31 +274,72 @@ fn create_image(directory: impl AsRef<Path>) -> Result<File> {
 
 #[test]
 fn grant_ends_the_wait_of_a_transfer_beside_a_frozen_spill_disk() -> Result<()> {
-    check_late_grant(TIMEOUT, 0, |_| Ok(File::open("/dev/urandom")?))
+    check_late_grant(GRANT_DELAY, TIMEOUT, 0, |_| Ok(File::open("/dev/urandom")?))
 }
 
 /// After a change of uid, `/proc` hides the system call of a faulting thread.
 #[test]
 fn grant_ends_the_wait_of_an_unidentified_call_beside_a_frozen_spill_disk() -> Result<()> {
-    check_late_grant(TIMEOUT / 4, 65534, |_| create_image(env!("CARGO_TARGET_TMPDIR")))
+    check_late_grant(GRANT_DELAY, TIMEOUT / 4, 65534, |_| create_image(env!("CARGO_TARGET_TMPDIR")))
 }
 
 #[test]
-fn known_issue_read_from_the_frozen_spill_disk_waits_for_the_thaw_despite_a_late_grant() -> Result<()> {
+fn grant_ends_the_wait_of_a_read_from_the_frozen_spill_disk() -> Result<()> {
+    check_late_grant(GRANT_DELAY, TIMEOUT / 4, 0, |disk| create_image(disk.get_spill_directory()))
+}
+
+#[test]
+fn grant_ends_the_wait_of_an_unidentified_read_from_the_frozen_spill_disk() -> Result<()> {
+    check_late_grant(GRANT_DELAY, TIMEOUT / 4, 65534, |disk| create_image(disk.get_spill_directory()))
+}
+
+#[test]
+fn known_issue_read_from_the_frozen_spill_disk_waits_for_the_thaw_after_10_s_without_memory() -> Result<()> {
     let open_image = |disk: &DiskRoot| create_image(disk.get_spill_directory());
-    expect_failure("waiting for the transfer", check_late_grant(Duration::from_secs(6), 0, open_image))
+    let result = check_late_grant(Duration::from_secs(16), Duration::from_secs(19), 0, open_image);
+    expect_failure("waiting for the transfer", result)
+}
+
+#[test]
+fn close_returns_beside_a_frozen_spill_disk() -> Result<()> {
+    run_with_disk(|disk| {
+        let (_service, LocalVm { client, guest }, file) = start_covered_vm(disk, THICK)?;
+        drop(file);
+        disk.freeze()?;
+        let close = thread::spawn(move || {
+            client
+                .discard_region(guest.get_addresses(0..guest.get_page_count()))
+                .and_then(|()| client.close().map_err(|(_, error)| error))
+        });
+        let result = wait_until(TIMEOUT / 2, "the close", || Ok(close.is_finished()));
+        disk.thaw()?;
+        result.and(Ok(close.join().unwrap()?))
+    })
 }
 
 #[test]
 fn freeze_completes_while_a_write_to_the_spill_file_system_faults() -> Result<()> {
+    check_freeze_during_write(false)
+}
+
+/// `/proc` no longer leads from the call to its file.
+#[test]
+fn freeze_completes_while_a_write_through_a_closed_descriptor_faults() -> Result<()> {
+    check_freeze_during_write(true)
+}
+
+fn check_freeze_during_write(closes_descriptor: bool) -> Result<()> {
     run_with_disk(|disk| {
         let (mut service, vm, _file) = start_covered_vm(disk, THICK)?;
         let (region, image) = (vm.get_region(), tempfile::tempfile_in(disk.get_spill_directory())?);
         let content = generate_bytes(3, region.len());
         write_memory(region.start, &content);
         thread::scope(|scope| {
-            let write = scope.spawn(|| write_region(&vm, &image));
+            let duplicate = image.try_clone()?;
+            let (number, vm) = (duplicate.as_raw_fd(), &vm);
+            let write = scope.spawn(move || write_region(vm, &number));
             wait_until(TIMEOUT, "the start of the write", || Ok(image.metadata()?.len() > 0))?;
+            let _duplicate = (!closes_descriptor).then_some(duplicate);
             let freeze = scope.spawn(|| disk.freeze().and_then(|()| disk.thaw()));
             let result = wait_until(TIMEOUT, "the freeze", || Ok(freeze.is_finished()));
             // After a failure, only memory lets the process exit.

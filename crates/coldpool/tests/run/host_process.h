@@ -1,13 +1,14 @@
 /* The commands of program.c that change the state of its process. */
 
+#include <grp.h>
 #include <linux/capability.h>
 #include <sys/ptrace.h>
 
-/* Becomes nobody, which makes the process non-dumpable, and keeps the capability for a userfaultfd. */
-static int drop_privileges(void) {
+/* Becomes nobody, which makes the process non-dumpable, and keeps one capability. */
+static int drop_privileges(int capability) {
     enum { NOBODY = 65534 };
     struct __user_cap_header_struct header = {.version = _LINUX_CAPABILITY_VERSION_3};
-    struct __user_cap_data_struct sets[2] = {{.effective = 1 << CAP_SYS_PTRACE, .permitted = 1 << CAP_SYS_PTRACE}};
+    struct __user_cap_data_struct sets[2] = {{.effective = 1 << capability, .permitted = 1 << capability}};
     return prctl(PR_SET_KEEPCAPS, 1) < 0 || setuid(NOBODY) < 0 ? -1 : syscall(SYS_capset, &header, sets);
 }
 
@@ -34,5 +35,16 @@ static int join_traced_thread(void) {
 static int set_group_without_capabilities(void) {
     struct __user_cap_header_struct header = {.version = _LINUX_CAPABILITY_VERSION_3};
     CHECK(prctl(PR_SET_DUMPABLE, 0) == 0 && syscall(SYS_capset, &header, (struct __user_cap_data_struct[2]){0}) == 0);
+#define IS_REFUSED(call) ((call) == -1 && errno == EPERM)
+    CHECK(IS_REFUSED(setuid(1)) && IS_REFUSED(seteuid(1)) && IS_REFUSED(setreuid(0, 1)) && IS_REFUSED(setresuid(0, 0, 1)));
+    CHECK(IS_REFUSED(setegid(1)) && IS_REFUSED(setregid(1, -1)) && IS_REFUSED(setresgid(1, 0, 0)));
+    CHECK(IS_REFUSED(setgroups(0, NULL)) && IS_REFUSED(initgroups("root", 0)));
+    CHECK(setuid(0) == 0 && setreuid(-1, 0) == 0 && setegid(0) == 0 && setresgid(0, -1, 0) == 0);
+    return setgid(1);
+}
+
+/* Only this thread keeps its capabilities across the change of uid. */
+static int set_group_with_kept_capability(void) {
+    CHECK(drop_privileges(CAP_SETGID) == 0);
     return setgid(1);
 }

@@ -115,9 +115,16 @@ fn known_issue_a_helper_of_execl_that_cannot_load_the_library_prints_an_error() 
 }
 
 #[test]
-fn known_issue_setgid_aborts_after_one_thread_has_changed_its_capabilities() -> Result<()> {
+fn changes_of_ids_are_refused_after_the_program_has_dropped_its_capabilities() -> Result<()> {
     let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
-    let result = program.execute("set_group_without_capabilities").map(drop);
+    assert_eq!(program.execute("set_group_without_capabilities")?, libc::EPERM);
+    program.execute_all("verify 0 16")
+}
+
+#[test]
+fn known_issue_setgid_aborts_with_a_capability_that_was_kept_across_setuid() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    let result = program.execute("set_group_with_kept_capability").map(drop);
     coldpool_testbed::expect_failure("the peer exited", result)?;
     assert_eq!(program.process.wait_for_exit()?.signal(), Some(libc::SIGABRT));
     Ok(())

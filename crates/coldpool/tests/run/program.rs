@@ -59,6 +59,11 @@ impl Program {
         Ok(measure_memory(&[self.process.get_pid()])?.anonymous_bytes / MIB)
     }
 
+    /// Does not wait for the answer.
+    pub fn send_command(&self, command: &str) -> Result<()> {
+        self.channel.send_request(command)
+    }
+
     /// Returns the command's errno, or 0.
     pub fn execute(&mut self, command: &str) -> Result<i32> {
         Ok(self
