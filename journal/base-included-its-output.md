@@ -4,7 +4,7 @@ Found by a model review of the command, and then reproduced.
 
 ## Symptom
 
-With the output inside an input directory, or matched by `*`, each build had another digest and was larger: 9 pages instead of 4 in the second.
+With the output inside an input directory, each build had another digest and was larger: 9 pages instead of 4 in the second.
 Pages of a file that had been withdrawn from the inputs could stay in the base, in their compressed form.
 
 ## Cause
@@ -13,7 +13,7 @@ The existing base was read like any other file.
 
 ## Fix
 
-The inode that the output replaces is left out, as an argument and within a directory.
+The inode that the output replaces is left out of a directory. A base that is named as an input was always refused, and still is.
 
 ## Cost
 

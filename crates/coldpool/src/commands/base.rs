@@ -102,11 +102,7 @@ fn build_base(output_path: &Path, input_paths: &[PathBuf], codec: BaseCodec) -> 
         PublicInput::open(path, output_directory, is_previous_output)
             .with_context(|| path.display().to_string())
     };
-    let inputs = input_paths
-        .iter()
-        .filter(|path| !is_previous_output(path))
-        .map(open_input)
-        .collect::<anyhow::Result<Vec<_>>>()?;
+    let inputs = input_paths.iter().map(open_input).collect::<anyhow::Result<Vec<_>>>()?;
     let output = tempfile::tempfile_in(output_directory).with_context(describe_output)?;
     let header = write_base(&inputs, codec, &output, &describe_output())?;
     persist_file(&output, output_directory, output_path).with_context(describe_output)?;

@@ -36,9 +36,8 @@ fn previous_output_among_the_inputs_does_not_enter_the_base() -> Result<()> {
     fs::write(directory.path().join("ram"), generate_random_bytes(4 * PAGE_SIZE)?)?;
     let build_base = |inputs| run_base(directory.path(), &format!("build --output image.base {inputs}"));
     let expected = build_base(".").assert_success();
-    for inputs in [".", "image.base ram"] {
-        assert_eq!(build_base(inputs).assert_success(), expected, "{inputs}");
-    }
+    assert_eq!(build_base(".").assert_success(), expected);
+    build_base("image.base ram").assert_failure("this is a base");
     Ok(())
 }
 
