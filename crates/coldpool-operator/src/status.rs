@@ -117,6 +117,10 @@ pub struct VmStatus {
     /// The commands that were sent on the present connection.
     #[serde(default)]
     pub command_count: u64,
+    /// Distinguishes the connections of one instance of the service. Release 0.2.0 does not report it.
+    pub connection_id: Option<u64>,
+    /// How often a command of the present connection was incomplete, and the latest cause. Later commands keep both.
+    pub command_failures: Option<(u64, String)>,
     pub segment_count: usize,
     pub unpooled_reason: Option<String>,
     /// Why the service refused the VM's latest batch. The next delivery or command clears it.
@@ -154,9 +158,20 @@ pub struct Usage {
     pub statistics: ClientStatistics,
     #[serde(flatten)]
     pub extended_statistics: ExtendedStatistics,
+    /// For a domain or the host, the part of the counters that its clients had in their first reports to this service.
+    #[serde(skip)]
+    pub initial_counters: (ClientStatistics, ExtendedStatistics),
 }
 
 impl Usage {
+    /// Leaves the counts since the start of this service, which do not jump when a client reconnects.
+    pub fn subtract_initial_counters(&mut self) {
+        let (statistics, extended_statistics) = std::mem::take(&mut self.initial_counters);
+        self.statistics.subtract_counters(&statistics);
+        let stall_microseconds = &mut self.extended_statistics.stall_microseconds;
+        *stall_microseconds = stall_microseconds.saturating_sub(extended_statistics.stall_microseconds);
+    }
+
     /// RAM that eviction freed, less the segments that hold the pages. Negative if garbage outweighs it.
     pub fn get_saved_bytes(&self) -> i128 {
         self.statistics.evicted_bytes as i128

@@ -98,6 +98,23 @@ impl ClientStatistics {
         }
     }
 
+    /// Subtracts the fields that [`Self::to_counters`] keeps, down to 0.
+    pub fn subtract_counters(&mut self, other: &Self) {
+        let (latency, other_latency) = (&mut self.refault_latency, &other.refault_latency);
+        let counters = [
+            (&mut self.refault_count, other.refault_count),
+            (&mut self.probe_fault_count, other.probe_fault_count),
+            (&mut self.poisoned_page_count, other.poisoned_page_count),
+            (&mut self.rejected_delivery_count, other.rejected_delivery_count),
+            (&mut latency.total_microseconds, other_latency.total_microseconds),
+        ];
+        let buckets = latency.bucket_counts.iter_mut().zip(other_latency.bucket_counts);
+        counters
+            .into_iter()
+            .chain(buckets)
+            .for_each(|(count, other_count)| *count = count.saturating_sub(other_count));
+    }
+
     /// Adds `other`. The sums saturate, because a client may report any value.
     pub fn merge(&mut self, other: &Self) {
         macro_rules! add_fields {

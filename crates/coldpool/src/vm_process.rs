@@ -1,5 +1,7 @@
 //! Finds the VM process that a command names, and sums the status of its clients.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, bail, ensure};
 use coldpool_operator::{HostStatus, VmStatus};
 use coldpool_protocol::{ClientStatistics, VmPolicy};
@@ -8,6 +10,16 @@ use crate::status_table::remove_control_characters;
 
 fn list_vms(status: &HostStatus) -> impl Iterator<Item = &VmStatus> {
     status.domains.iter().flat_map(|domain| &domain.vms)
+}
+
+/// Whether `vm` is a client of an earlier service that has not connected to this one.
+fn is_awaited(vm: &VmStatus) -> bool {
+    !vm.is_connected && vm.usage.unreported_client_count > 0 && vm.usage.allowance_bytes > 0
+}
+
+/// Whether the service knows of a VM, but perhaps not of its segments.
+pub fn has_awaited_vm(status: &HostStatus) -> bool {
+    status.unknown_client_bytes > 0 || list_vms(status).any(is_awaited)
 }
 
 /// VMs choose their own names, so a selector that fits two processes is an error.
@@ -35,10 +47,12 @@ pub fn select_vm<'a>(status: &'a HostStatus, selector: &str) -> anyhow::Result<&
 pub struct ProcessSummary {
     is_command_pending: bool,
     command_count: u64,
+    /// By instance of the service and connection, the number of incomplete commands and the latest cause.
+    command_failures: BTreeMap<(u32, u64), (u64, String)>,
     pub is_drained: bool,
     pub policy: VmPolicy,
     pub eviction_refusal: Option<String>,
-    pub command_error: Option<String>,
+    command_error: Option<String>,
     pub unpooled_bytes: usize,
     pub statistics: ClientStatistics,
 }
@@ -47,10 +61,21 @@ impl ProcessSummary {
     /// Whether the last command of the `initial` summary is still running. Fails if its outcome is lost.
     pub fn is_command_pending(&self, initial: &Self) -> anyhow::Result<bool> {
         ensure!(
-            self.command_count >= initial.command_count,
+            self.command_count >= initial.command_count
+                && initial.command_failures.keys().all(|key| self.command_failures.contains_key(key)),
             "the VM reconnected before it finished; repeat the command"
         );
         Ok(self.is_command_pending)
+    }
+
+    /// Why a command that has finished since the `initial` summary was incomplete. Commands can finish in any order,
+    /// so it may be one that overlapped.
+    pub fn find_command_error(&self, initial: &Self) -> Option<String> {
+        let mut failures = self.command_failures.iter();
+        let failure = failures.find(|(key, (count, _))| {
+            initial.command_failures.get(key).is_some_and(|(earlier_count, _)| count > earlier_count)
+        });
+        failure.map(|(_, (_, error))| remove_control_characters(error)).or(self.command_error.clone())
     }
 
     pub fn get_absent_bytes(&self) -> usize {
@@ -59,11 +84,17 @@ impl ProcessSummary {
 }
 
 pub fn summarize_process(status: &HostStatus, pid: u32) -> anyhow::Result<ProcessSummary> {
+    ensure!(
+        !list_vms(status).any(|vm| vm.pid == pid && is_awaited(vm)),
+        "the VM with pid {pid} has not reconnected since the service restarted; repeat the command"
+    );
     let mut summary = None;
     for vm in list_vms(status).filter(|vm| vm.pid == pid && vm.is_connected) {
         let summary: &mut ProcessSummary = summary.get_or_insert_default();
         summary.is_command_pending |= vm.is_command_pending;
         summary.command_count = summary.command_count.saturating_add(vm.command_count);
+        let key = vm.connection_id.map(|id| (status.instance_id, id));
+        summary.command_failures.extend(key.zip(vm.command_failures.clone()));
         summary.is_drained |= vm.is_drained;
         summary.eviction_refusal = summary.eviction_refusal.take().or(vm.eviction_refusal.clone());
         let command_error = vm.command_error.as_deref().map(remove_control_characters);

@@ -47,6 +47,8 @@ pub struct Domain {
     pub refusals: BTreeMap<RefusalReason, u64>,
     /// The counters of the clients that have exited.
     pub removed_client_statistics: (ClientStatistics, ExtendedStatistics),
+    /// The counters in each client's first report.
+    pub initial_counters: (ClientStatistics, ExtendedStatistics),
     closing_descriptors: Charge,
 }
 
@@ -75,6 +77,8 @@ pub struct Session {
     pub encodings: EncodingSet,
     pub capabilities: Capabilities,
     pub sent_command_count: u64,
+    /// How often a command was incomplete, and the latest cause. A report has only the result of the last command.
+    pub command_failures: (u64, String),
     /// The answer to the latest publication, if that was a refusal.
     pub publication_refusal: Option<Refusal>,
 }
@@ -187,6 +191,7 @@ impl Registry {
             is_removed,
             refusals: BTreeMap::new(),
             removed_client_statistics: Default::default(),
+            initial_counters: Default::default(),
             closing_descriptors: budget.charge(id, Resource::Descriptors, 0),
         });
         (domain.config, domain.is_removed) = (config, is_removed);
@@ -400,14 +405,31 @@ impl Registry {
             encodings: announcement.intersect(EncodingSet::SUPPORTED),
             capabilities,
             sent_command_count: 0,
+            command_failures: Default::default(),
             publication_refusal: None,
         });
         self.set_responsive(key, true);
     }
 
     pub fn set_report(&mut self, key: ClientKey, report: Report, extension: ReportExtension) {
-        self.get_client_mut(key).report = Some((report, extension));
-        self.unreported_clients.remove(&key);
+        if self.unreported_clients.remove(&key) {
+            let counters = &mut self.get_domain_mut(self.get_client(key).scope.domain).initial_counters;
+            counters.0.merge(&report.statistics.to_counters());
+            counters.1.merge(&extension.statistics.to_counters());
+        }
+        let client = self.get_client_mut(key);
+        let previous_count = client.report.as_ref().map_or(0, |(report, _)| report.finished_command_count);
+        let error = match report.finished_command_count.saturating_sub(previous_count) {
+            0 => "",
+            // A client omits reports while the service does not read them.
+            2.. if extension.command_error.is_empty() => "the VM has not reported its result",
+            _ => &extension.command_error,
+        };
+        let session = client.session.as_mut().filter(|session| session.capabilities != Capabilities::NONE);
+        if let Some(session) = session.filter(|_| !error.is_empty()) {
+            session.command_failures = (session.command_failures.0 + 1, error.to_owned());
+        }
+        client.report = Some((report, extension));
     }
 
     /// Notes what the status shows of a message that the client is sent.

@@ -62,6 +62,8 @@ fn add_usage(total: &mut Usage, usage: &Usage) {
     usage.refusals.iter().for_each(|(reason, count)| *total.refusals.entry(*reason).or_default() += count);
     total.statistics.merge(&usage.statistics);
     total.extended_statistics.merge(&usage.extended_statistics);
+    total.initial_counters.0.merge(&usage.initial_counters.0);
+    total.initial_counters.1.merge(&usage.initial_counters.1);
 }
 
 impl Core {
@@ -139,6 +141,7 @@ impl Core {
                 refusals: domain.refusals.clone(),
                 statistics: domain.removed_client_statistics.0.clone(),
                 extended_statistics: domain.removed_client_statistics.1.clone(),
+                initial_counters: domain.initial_counters.clone(),
                 ..Usage::default()
             },
             vms: Vec::new(),
@@ -168,6 +171,8 @@ impl Core {
             is_command_pending: session
                 .is_some_and(|session| session.sent_command_count > report.finished_command_count),
             command_count: session.map_or(0, |session| session.sent_command_count),
+            connection_id: session.map(|session| session.connection.0),
+            command_failures: session.map(|session| session.command_failures.clone()),
             segment_count: store.count_holdings(key),
             unpooled_reason: keep_text(&report.unpooled_reason),
             eviction_refusal: session
@@ -193,6 +198,7 @@ impl Core {
                 refusals: client.refusals.clone(),
                 statistics: report.statistics,
                 extended_statistics: extension.statistics,
+                initial_counters: Default::default(),
             },
         }
     }

@@ -1,11 +1,13 @@
 //! `coldpool compact`: collects garbage and recompresses every segment now.
 
+use std::cell::Cell;
 use std::io::{self, Write};
 
 use coldpool_operator::OperatorRequest;
 
 use crate::operation::OperationOptions;
 use crate::text_table::format_bytes;
+use crate::vm_process::has_awaited_vm;
 
 /// Rewrite the pool at its highest density now
 ///
@@ -19,12 +21,14 @@ pub struct Arguments {
 pub fn execute(Arguments { options }: Arguments) -> anyhow::Result<()> {
     let status = options.service.send_request(&OperatorRequest::Compact)?;
     let size_before = format_bytes(status.usage.object_bytes);
-    let instance_id = status.instance_id;
+    let (instance_id, has_missed_vm) = (status.instance_id, Cell::new(false));
     let status = options.wait_for_completion("compacting", status, |status| {
         anyhow::ensure!(
             status.instance_id == instance_id,
             "the service restarted during the compaction; repeat the command"
         );
+        // The service selects the segments when its recovery ends.
+        has_missed_vm.set(has_missed_vm.get() || !status.is_recovering && has_awaited_vm(status));
         Ok(Some(status.compaction.requested_bytes).filter(|byte_count| *byte_count > 0))
     })?;
     writeln!(io::stdout(), "stored {size_before} before, {} now", format_bytes(status.usage.object_bytes))?;
@@ -32,6 +36,10 @@ pub fn execute(Arguments { options }: Arguments) -> anyhow::Result<()> {
         status.compaction.skipped_bytes == 0,
         "{} were not compacted: a VM that holds them is paused, is disconnected or lost its ledger record, or the budget has no capacity",
         format_bytes(status.compaction.skipped_bytes)
+    );
+    anyhow::ensure!(
+        !has_missed_vm.get(),
+        "the segments of a VM were not compacted, because it has not reconnected since the service restarted"
     );
     Ok(())
 }

@@ -59,11 +59,14 @@ pub fn execute(command: VmCommand, Arguments { vm: selector, options }: Argument
     )?;
     match command {
         VmCommand::Evict if after.is_drained => bail!("a later restore cancelled the eviction of {name}"),
-        VmCommand::Evict if let Some(refusal) = after.eviction_refusal => {
+        VmCommand::Evict if let Some(refusal) = &after.eviction_refusal => {
             bail!("the service refused the rest of the eviction of {name}: {refusal}")
         }
-        VmCommand::Evict if let Some(error) = after.command_error => {
+        VmCommand::Evict if let Some(error) = after.find_command_error(&initial) => {
             bail!("the eviction of {name} is incomplete: {error}")
+        }
+        VmCommand::Restore if after.get_absent_bytes() > 0 && !after.is_drained => {
+            bail!("a later command resumed the eviction of {name}, and some of its memory is not in RAM")
         }
         VmCommand::Restore if after.get_absent_bytes() > 0 => bail!(
             "{} of {name} did not return to RAM; raise the budget or the quota, or evict another VM, and repeat",

@@ -73,7 +73,10 @@ const DETAILED_VM_METRICS: &[Definition<VmStatus>] = &[
     ("drained", Gauge, "1 for a VM whose eviction is suspended.", |vm| vm.is_drained.into()),
 ];
 
-pub fn encode_metrics(status: HostStatus, is_detailed: bool) -> String {
+pub fn encode_metrics(mut status: HostStatus, is_detailed: bool) -> String {
+    // A restart resets each sum. A VM's earlier counts would then look like a burst when it reports.
+    status.usage.subtract_initial_counters();
+    status.domains.iter_mut().for_each(|domain| domain.usage.subtract_initial_counters());
     let mut registry = Registry::with_prefix("coldpool");
     registry.register_collector(Box::new(StatusCollector { status, is_detailed }));
     let mut text = String::new();

@@ -4,6 +4,7 @@ mod base;
 mod base_delivery;
 mod base_inputs;
 mod capacity;
+mod command_results;
 mod configuration;
 mod doctor;
 mod estimate;

@@ -7,7 +7,7 @@ use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
-use coldpool_sim::{ServiceProcess, wait_until};
+use coldpool_sim::{ServiceProcess, VmHandle, wait_until};
 
 use crate::support::{MIB, TIMEOUT, evict_vm, get_packaging_path, run_command, start_service, start_vm};
 
@@ -200,4 +200,43 @@ fn first_report_after_a_restart_is_no_burst_of_faults() -> Result<()> {
     let table = command.read_log();
     assert!(table.split_whitespace().all(|cell| !cell.ends_with('%') || cell == "0.0%"), "{table}");
     wait_until(TIMEOUT, "the counter", || has_counter(&service))
+}
+
+#[test]
+fn host_and_domain_counters_start_at_zero_after_a_restart_and_then_count_only_new_faults() -> Result<()> {
+    let mut service = start_service(&[ENDPOINT_OPTION])?;
+    let mut vm = start_vm(&service, "a", "vm")?;
+    let cause_faults = |service: &ServiceProcess, vm: &mut VmHandle| {
+        evict_vm(service, vm);
+        vm.verify_all()?;
+        // A command ends with a report.
+        evict_vm(service, vm);
+        anyhow::Ok(service.get_status()?.usage.statistics.refault_count)
+    };
+    let assert_counters = |service: &ServiceProcess, expected: u64| {
+        let samples = scrape_metrics(service).unwrap();
+        for series in [
+            "coldpool_host_refaults_total",
+            "coldpool_host_refault_latency_seconds_count",
+            r#"coldpool_domain_refaults_total{domain="a"}"#,
+        ] {
+            assert_eq!(samples[series], expected as f64, "{series}");
+        }
+        assert_eq!(samples["coldpool_host_stall_seconds_total"] > 0.0, expected > 0);
+    };
+    let earlier_count = cause_faults(&service, &mut vm)?;
+    assert_counters(&service, earlier_count);
+    vm.pause()?;
+    service.restart()?;
+    assert_counters(&service, 0);
+    vm.resume()?;
+    service.wait_for_status(TIMEOUT, |status| status.usage.statistics.refault_count == earlier_count)?;
+    assert_counters(&service, 0);
+
+    let new_count = cause_faults(&service, &mut vm)? - earlier_count;
+    assert!(new_count > 0);
+    drop(vm);
+    service.wait_for_status(TIMEOUT, |status| status.domains[0].vms.is_empty())?;
+    assert_counters(&service, new_count);
+    Ok(())
 }

@@ -5,9 +5,8 @@ use std::time::Duration;
 use anyhow::Result;
 use coldpool_protocol::ClientStatistics;
 use coldpool_sim::{Command, VmHandle, measure_memory, wait_until};
-use procfs::process::FDTarget;
-use rustix::process::{Pid, Signal, kill_process};
 
+use crate::command_results::{assert_command_fails, pause_between_polls, spawn_vm_command};
 use crate::support::{
     PROGRAM, TIMEOUT, VM_BYTES, evict_vm, find_vm, run_against, start_service, start_vm, start_vm_from_file,
 };
@@ -90,31 +89,13 @@ fn evict_fails_if_the_vm_reconnects_between_two_of_its_polls() -> Result<()> {
     let mut service = start_service(&[])?;
     let mut vm = start_vm(&service, "a", "vm")?;
     vm.pause()?;
-    let mut command = std::process::Command::new(crate::support::PROGRAM);
-    command.args(["evict", "vm", "--runtime-dir"]).arg(service.get_runtime_directory());
-    let child = command.stderr(std::process::Stdio::piped()).spawn()?;
-    service.wait_for_status(TIMEOUT, |status| status.domains[0].vms[0].is_command_pending)?;
-    let send_signal = |signal| kill_process(Pid::from_child(&child), signal);
-    let process = procfs::process::Process::new(child.id().try_into()?)?;
-    wait_until(TIMEOUT, "the command to stop without an open socket", || {
-        send_signal(Signal::STOP)?;
-        wait_until(TIMEOUT, "the stop", || Ok(process.stat()?.state == 'T'))?;
-        let is_polling =
-            process.fd()?.flatten().any(|entry| entry.fd > 2 && matches!(entry.target, FDTarget::Socket(_)));
-        if is_polling {
-            send_signal(Signal::CONT)?;
-        }
-        Ok(!is_polling)
-    })?;
+    let mut command = spawn_vm_command(&service, &vm, &["evict", "vm"])?;
+    pause_between_polls(&mut command)?;
 
     service.restart()?;
     vm.resume()?;
     service.wait_for_recovery(1, TIMEOUT)?;
-    send_signal(Signal::CONT)?;
-
-    let output = child.wait_with_output()?;
-    assert_eq!(output.status.code(), Some(1));
-    assert!(String::from_utf8(output.stderr)?.contains("the VM reconnected"));
+    assert_command_fails(command, "the VM reconnected");
     Ok(())
 }
 
