@@ -7,13 +7,16 @@ which closes all descriptors prints a loader error after `execl` or `posix_spawn
 
 ## Cause
 
-The limit applies to the memfd that holds the library. Only the `execv` functions remove a library that cannot be loaded from
+The limit applies to the memfd that holds the library. Only the `execv` functions removed a library that cannot be loaded from
 `LD_PRELOAD`.
 
 ## Fix
 
-`run` raises the limit while it writes, or names the remedy if it may not. The loader's message remains: stable Rust cannot
-define the variadic `execl`. It does no harm, and does not occur with an installed library.
+`run` raises the limit while it writes, or names the remedy if it may not.
+
+`posix_spawn` and the `execl` functions now remove the library too. Stable Rust cannot define a variadic function, so on x86-64 a
+few instructions turn the arguments into a list. The message remains on other architectures, for `system` and `popen`, and if a
+file action of `posix_spawn` closes the descriptor. It does no harm, and does not occur with an installed library.
 
 ## Cost
 
@@ -22,4 +25,4 @@ None.
 ## Tests
 
 `a_file_size_limit_and_the_descriptors_of_a_script_are_left_to_the_program` and
-`known_issue_a_helper_of_execl_that_cannot_load_the_library_prints_an_error` in `tests/run/host_process.rs`.
+`a_helper_that_cannot_load_the_library_starts_without_an_error` in `tests/run/host_process.rs`.

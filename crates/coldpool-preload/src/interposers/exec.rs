@@ -96,3 +96,74 @@ interpose_exec! {
     execve, execv;
     execvpe, execvp;
 }
+
+macro_rules! interpose_spawn {
+    ($($name:ident),*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(
+            pid: *mut libc::pid_t,
+            path: *const c_char,
+            actions: *const c_void,
+            attributes: *const c_void,
+            arguments: StringList,
+            environment: StringList,
+        ) -> c_int {
+            type Spawn = unsafe extern "C" fn(
+                *mut libc::pid_t, *const c_char, *const c_void, *const c_void, StringList, StringList
+            ) -> c_int;
+            // SAFETY: the symbol has this signature, and the arguments are the caller's.
+            unsafe {
+                let next_spawn = get_next_function!($name: Spawn);
+                execute_with_environment(environment, |environment| {
+                    next_spawn(pid, path, actions, attributes, arguments, environment)
+                })
+            }
+        }
+    )*};
+}
+
+interpose_spawn!(posix_spawn, posix_spawnp);
+
+/// Stable Rust cannot define a variadic function, so these join the arguments in registers to those on the stack.
+#[cfg(target_arch = "x86_64")]
+mod argument_lists {
+    use super::*;
+
+    /// # Safety
+    /// `arguments` ends with null, which the environment follows.
+    unsafe extern "C" fn execute_with_trailing_environment(
+        path: *const c_char,
+        arguments: StringList,
+    ) -> c_int {
+        // SAFETY: the caller's guarantee.
+        unsafe {
+            let mut end = arguments;
+            while !end.read().is_null() {
+                end = end.add(1);
+            }
+            execve(path, arguments, end.add(1).read().cast())
+        }
+    }
+
+    macro_rules! interpose_argument_list {
+        ($($name:ident => $function:ident;)*) => {$(
+            // SAFETY: the list replaces the return address during the call, and the stack is then aligned to 16 bytes.
+            #[unsafe(naked)]
+            #[unsafe(no_mangle)]
+            unsafe extern "C" fn $name() -> c_int {
+                std::arch::naked_asm!(
+                    "pop rax; push r9; push r8; push rcx; push rdx; push rsi; mov rsi, rsp; push rax",
+                    "call {function}",
+                    "pop rcx; add rsp, 40; push rcx; ret",
+                    function = sym $function,
+                )
+            }
+        )*};
+    }
+
+    interpose_argument_list! {
+        execl => execv;
+        execlp => execvp;
+        execle => execute_with_trailing_environment;
+    }
+}

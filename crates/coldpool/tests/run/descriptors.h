@@ -2,6 +2,7 @@
 
 #include <linux/if_xdp.h>
 #include <sched.h>
+#include <spawn.h>
 #include <sys/mount.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -45,10 +46,23 @@ static int receive_direct(const char *path) {
     return CMSG_FIRSTHDR(&message) && !(message.msg_flags & MSG_CTRUNC) ? 0 : -1;
 }
 
-static int run_helper_with_execl(void) {
+/* The shell checks its arguments, some of which are passed on the stack, and its environment. */
+static int run_helper_with(const char *function) {
+#define ARGUMENTS "sh", "-c", "test \"$* $MARK\" = '1 2 3 4 5 set'", "sh", "1", "2", "3", "4", "5", NULL
+    int status;
     pid_t pid = fork();
-    if (pid == 0) closefrom(3), _exit(execl("/bin/true", "true", NULL));
-    return waitpid(pid, NULL, 0);
+    if (pid == 0) {
+        char *environment[] = {"MARK=set", getenv("LD_PRELOAD") - strlen("LD_PRELOAD="), NULL};
+        closefrom(3);
+        if (execl("/absent", ARGUMENTS) != -1 || errno != ENOENT) _exit(1);
+        if (strcmp(function, "execle") == 0) _exit(execle("/bin/sh", ARGUMENTS, environment));
+        setenv("MARK", "set", 1);
+        if (strcmp(function, "execl") == 0) _exit(execl("/bin/sh", ARGUMENTS));
+        if (strcmp(function, "execlp") == 0) _exit(execlp("sh", ARGUMENTS));
+        _exit(posix_spawnp(&pid, "sh", NULL, NULL, (char *[]){ARGUMENTS}, environ) || wait(&status) != pid || status);
+    }
+    errno = ECHILD;
+    return pid > 0 && waitpid(pid, &status, 0) == pid && status == 0 ? 0 : -1;
 }
 
 /* Runs a helper as QEMU runs a network script, or with `close_flags` as GLib runs one. */

@@ -107,11 +107,14 @@ fn a_file_size_limit_and_the_descriptors_of_a_script_are_left_to_the_program() -
 }
 
 #[test]
-fn known_issue_a_helper_of_execl_that_cannot_load_the_library_prints_an_error() -> Result<()> {
+#[cfg(target_arch = "x86_64")]
+fn a_helper_that_cannot_load_the_library_starts_without_an_error() -> Result<()> {
     let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
-    program.execute_all("run_helper_with_execl")?;
-    let log = program.process.read_log();
-    coldpool_testbed::expect_failure("cannot be preloaded", log.is_empty().then_some(()).context(log))
+    for function in ["execl", "execlp", "execle", "posix_spawnp"] {
+        program.execute_all(&format!("run_helper_with {function}"))?;
+        assert_eq!(program.process.read_log(), "", "{function}");
+    }
+    Ok(())
 }
 
 #[test]

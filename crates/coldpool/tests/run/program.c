@@ -189,7 +189,7 @@ static int execute_command(char *line) {
     COMMAND("set_direct", fcntl(open(text, O_RDWR), F_SETFL, O_DIRECT));
     COMMAND("receive_direct", receive_direct(text));
     COMMAND("run_helper", run_helper(offset));
-    COMMAND("run_helper_with_execl", run_helper_with_execl());
+    COMMAND("run_helper_with", run_helper_with(text));
     COMMAND("prepare_race", prepare_race(offset));
     COMMAND("run_race", run_race());
     COMMAND("map_untouched", (memory = mmap(NULL, size, READ_WRITE, PRIVATE, -1, 0)) == MAP_FAILED ? -1 : 0);
