@@ -3,7 +3,7 @@
 //! The parent restores the regions that the child inherits, and keeps its client. No lock is held across the call,
 //! because the program's own handlers run there, so the child replaces the library's state with a prepared copy.
 //!
-//! The child is dormant: it has no thread and no connection, so it can still enter a namespace or close all of its
+//! The child is dormant: it has no thread and no client, so it can still enter a namespace or close all of its
 //! descriptors. It pools what it has inherited once it advises memory, starts a thread or becomes a daemon.
 
 use std::cell::Cell;
@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use crate::attachment::Attachment;
 use crate::process_state::{inspect_attachment, replace_state, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
-use crate::{ALL_ADDRESSES, startup};
+use crate::{ALL_ADDRESSES, child_charge, startup};
 
 /// The pid of this process while it is dormant, and otherwise 0. A child of `vfork` shares the variable.
 static DORMANT_PID: AtomicU32 = AtomicU32::new(0);
@@ -95,6 +95,15 @@ pub fn resume_in_daemon() {
     }
 }
 
+/// Makes a daemon dormant again unless it has a client already. Returns whether it did.
+pub fn suspend_daemon() -> bool {
+    let is_waiting = |attachment: &Attachment| attachment.is_daemon && attachment.connection.is_none();
+    HAS_HANDLERS.load(Ordering::SeqCst)
+        && inspect_attachment(|attachment| {
+            is_waiting(attachment) && DORMANT_PID.swap(process::id(), Ordering::SeqCst) == 0
+        })
+}
+
 extern "C" fn prepare_fork() {
     PENDING_FORK.set(PendingFork::begin().map(ManuallyDrop::new));
 }
@@ -122,6 +131,8 @@ extern "C" fn handle_child_start() {
         let is_daemon = fork.child_attachment.is_daemon;
         // SAFETY: this is the child, in which `fork` has yet to return.
         unsafe { fork.finish_in_child() };
+        child_charge::end_charge();
+        inspect_attachment(|attachment| child_charge::begin_charge(attachment.ranges.sum_unpooled_bytes()));
         if is_daemon {
             resume_in_daemon();
         }

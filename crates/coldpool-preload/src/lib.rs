@@ -9,6 +9,7 @@
 mod advised_ranges;
 mod allocator;
 mod attachment;
+mod child_charge;
 mod connection;
 mod fork;
 mod interposers;

@@ -149,13 +149,14 @@ impl ProcessState {
     fn finish_update(&mut self) {
         self.attachment.store_filter();
         self.attachment.report_unpooled_memory();
-        if fork::is_dormant()
-            || self.attachment.ranges.get_next_due_time().is_none() && self.waiters.is_empty()
-        {
+        if self.attachment.ranges.get_next_due_time().is_none() && self.waiters.is_empty() {
             return;
         }
         if let Some(registration_thread) = &self.registration_thread {
             return registration_thread.get().into_iter().for_each(Thread::unpark);
+        }
+        if fork::is_dormant() {
+            return;
         }
         coldpool_linux::thread::fill_thread_caches();
         let cell = Arc::clone(self.registration_thread.insert(Arc::default()));
@@ -172,7 +173,7 @@ impl ProcessState {
 
 fn run_registration_loop() {
     let mut state = lock_for_writing();
-    loop {
+    while !fork::is_dormant() {
         let registration = state.attachment.begin_registration();
         state.attachment.report_unpooled_memory();
         state.is_awaiting_service = registration.is_some();
@@ -205,8 +206,7 @@ fn run_registration_loop() {
         }
         let due_time = state.attachment.get_next_due_time();
         if due_time.is_none() && state.attachment.connection.is_none() {
-            state.registration_thread = None;
-            return;
+            break;
         }
         drop(state);
         match due_time {
@@ -215,4 +215,5 @@ fn run_registration_loop() {
         }
         state = lock_for_writing();
     }
+    state.registration_thread = None;
 }

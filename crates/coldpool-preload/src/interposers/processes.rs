@@ -1,13 +1,16 @@
 //! The functions that create a child without the handlers of `fork`, and those that end a child's dormancy.
 
 use std::ffi::{c_int, c_void};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use coldpool_linux::private_descriptors::close_private_descriptors;
 use libc::pid_t;
 use rustix::io::Errno;
 
-use super::{get_errno, return_integer, set_errno};
-use crate::fork::{PendingFork, end_dormancy, resume_in_daemon};
+use super::{CallResult, get_errno, return_integer, set_errno};
+use crate::child_charge;
+use crate::fork::{PendingFork, end_dormancy, resume_in_daemon, suspend_daemon};
 use crate::process_state::update_attachment;
 
 /// # Safety
@@ -19,6 +22,9 @@ unsafe fn finish_in_child(fork: Option<PendingFork>, flags: c_int) {
         fork.finish_in_child();
         if flags & libc::CLONE_FILES == 0 {
             close_private_descriptors();
+            child_charge::end_charge();
+        } else {
+            child_charge::forget_charge();
         }
     }
 }
@@ -115,6 +121,34 @@ unsafe extern "C" fn daemon(keeps_directory: c_int, keeps_streams: c_int) -> c_i
 #[unsafe(no_mangle)]
 unsafe extern "C" fn setsid() -> pid_t {
     return_integer((forward_call!(SYS_setsid))().inspect(|_| resume_in_daemon()))
+}
+
+/// Makes a call that may need a process with one thread. A new daemon ends its registration thread for it.
+fn change_namespaces(call: impl Fn() -> CallResult) -> c_int {
+    /// The program may have other threads.
+    const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+    let mut result = call();
+    if matches!(result, Err(Errno::INVAL | Errno::USERS)) && suspend_daemon() {
+        update_attachment(|_| {});
+        let (deadline, check_one_thread) =
+            (Instant::now() + EXIT_TIMEOUT, forward_call!(SYS_unshare, libc::CLONE_THREAD));
+        while check_one_thread() == Err(Errno::INVAL) && Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(1));
+        }
+        result = call();
+        resume_in_daemon();
+    }
+    return_integer(result)
+}
+
+#[unsafe(no_mangle)]
+pub(super) unsafe extern "C" fn unshare(flags: c_int) -> c_int {
+    change_namespaces(forward_call!(SYS_unshare, flags))
+}
+
+#[unsafe(no_mangle)]
+pub(super) unsafe extern "C" fn setns(descriptor: c_int, namespace_type: c_int) -> c_int {
+    change_namespaces(forward_call!(SYS_setns, descriptor, namespace_type))
 }
 
 #[unsafe(no_mangle)]

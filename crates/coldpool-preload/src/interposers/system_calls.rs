@@ -5,7 +5,7 @@ use std::ffi::{c_int, c_long};
 use super::devices::ioctl;
 use super::futexes::call_futex;
 use super::mappings::{madvise, mlock, mlock2, mlockall, mprotect, munlock, munlockall, pkey_mprotect};
-use super::processes::fork_process;
+use super::processes::{fork_process, setns, unshare};
 use super::residency::mincore;
 use super::unmapping::{mmap, mremap, munmap, shmat, shmdt};
 
@@ -73,8 +73,10 @@ unsafe extern "C" fn syscall(
             libc::SYS_munlockall => munlockall().into(),
             libc::SYS_munmap => munmap(first as _, second as _).into(),
             libc::SYS_pkey_mprotect => pkey_mprotect(first as _, second as _, third as _, fourth as _).into(),
+            libc::SYS_setns => setns(first as _, second as _).into(),
             libc::SYS_shmat => shmat(first as _, second as _, third as _) as _,
             libc::SYS_shmdt => shmdt(first as _).into(),
+            libc::SYS_unshare => unshare(first as _).into(),
             _ => match get_clone_flags(number, first) {
                 Some(flags) if flags & libc::CLONE_VM == 0 => fork_process(flags, || call() as _).into(),
                 _ => call(),

@@ -25,6 +25,10 @@ static int confine_child(void) {
     return unshare(CLONE_THREAD) < 0 || (closefrom(3), verify_memory(NULL));
 }
 
+static int unshare_in_new_session(int flags) {
+    return setsid() < 0 ? -1 : unshare(flags);
+}
+
 static int run_child(const char *kind) {
     static _Alignas(16) char stack[MIB];
     int status;
@@ -32,6 +36,7 @@ static int run_child(const char *kind) {
               : strcmp(kind, "syscall") == 0 ? syscall(SYS_clone, SIGCHLD, NULL, NULL, NULL, NULL)
               : strcmp(kind, "clone3") == 0 ? syscall(SYS_clone3, (uint64_t[8]){[4] = SIGCHLD}, 64L)
               : strcmp(kind, "_Fork") == 0 ? _Fork() : fork();
+    if (pid == 0 && strcmp(kind, "session") == 0) _exit(unshare_in_new_session(CLONE_NEWUSER) != 0);
     if (pid == 0) _exit(strcmp(kind, "confined") == 0 ? confine_child() : verify_memory(NULL));
     errno = ECHILD;
     return pid > 0 && waitpid(pid, &status, 0) == pid && status == 0 ? 0 : -1;
