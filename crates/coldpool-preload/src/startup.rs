@@ -3,7 +3,9 @@
 //! No call says which advice is the last before the guest runs. But a guest that has run has left data in its RAM.
 
 use std::cell::Cell;
+use std::env;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -41,9 +43,10 @@ static HAS_STARTED: AtomicBool = AtomicBool::new(false);
 
 /// Whether the program is QEMU, whose start always ends with [`record_poll`].
 static IS_QEMU: LazyLock<bool> = LazyLock::new(|| {
-    let path = std::env::current_exe().unwrap_or_default();
-    let name = path.file_name().unwrap_or_default().to_string_lossy();
-    name.starts_with("qemu-system-") || name.starts_with("qemu-kvm")
+    // The executable can also be the loader, and the first argument a link such as `kvm`.
+    let paths = [env::current_exe().ok(), env::args_os().next().map(PathBuf::from)];
+    let mut names = paths.iter().filter_map(|path| path.as_ref()?.file_name()?.to_str());
+    names.any(|name| name.starts_with("qemu-system-") || name.starts_with("qemu-kvm"))
 });
 
 /// From now on, no refusal ends the VM.
@@ -54,9 +57,13 @@ pub fn end_startup() {
     }
 }
 
-/// QEMU's main thread creates all RAM before it enters the event loop from which a hotplug comes.
-pub fn record_poll() {
-    if LAST_ADVICE_END.get().is_some() {
+/// QEMU's main thread creates all RAM before it enters the event loop from which a hotplug comes. Before
+/// that, GLib can poll for it while a character device waits for its client.
+pub fn record_poll(is_from_library: impl FnOnce() -> bool) {
+    if !HAS_STARTED.load(Ordering::Relaxed)
+        && LAST_ADVICE_END.get().is_some()
+        && !(*IS_QEMU && is_from_library())
+    {
         end_startup();
     }
 }

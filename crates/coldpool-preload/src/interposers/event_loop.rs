@@ -1,7 +1,17 @@
 //! The call by which QEMU waits for events, and so shows that it has started.
 
 use std::ffi::{c_int, c_void};
+use std::mem::MaybeUninit;
 
+// SAFETY: the jump leaves the stack as it is, and adds the return address as a fifth argument.
+#[cfg(target_arch = "x86_64")]
+#[unsafe(naked)]
+#[unsafe(no_mangle)]
+unsafe extern "C-unwind" fn ppoll() -> c_int {
+    std::arch::naked_asm!("mov r8, [rsp]; jmp {}", sym poll_for_caller)
+}
+
+#[cfg(not(target_arch = "x86_64"))]
 #[unsafe(no_mangle)]
 unsafe extern "C-unwind" fn ppoll(
     descriptors: *mut c_void,
@@ -9,10 +19,40 @@ unsafe extern "C-unwind" fn ppoll(
     timeout: *const c_void,
     signals: *const c_void,
 ) -> c_int {
+    // SAFETY: the arguments are the caller's.
+    unsafe { poll_for_caller(descriptors, count, timeout, signals, std::ptr::null()) }
+}
+
+/// Whether `address` is known to lie in a shared library.
+fn is_in_library(address: *const c_void) -> bool {
+    let find_object = |address| {
+        let mut information = MaybeUninit::<libc::Dl_info>::uninit();
+        // SAFETY: `dladdr` initializes `information` if it succeeds.
+        unsafe {
+            (libc::dladdr(address, information.as_mut_ptr()) != 0)
+                .then(|| information.assume_init().dli_fbase)
+        }
+    };
+    // SAFETY: the call only reads the auxiliary vector.
+    let entry_point = unsafe { libc::getauxval(libc::AT_ENTRY) } as *const c_void;
+    find_object(address)
+        .zip(find_object(entry_point))
+        .is_some_and(|(object, executable)| object != executable)
+}
+
+/// # Safety
+/// The contract of `ppoll`.
+unsafe extern "C-unwind" fn poll_for_caller(
+    descriptors: *mut c_void,
+    count: libc::nfds_t,
+    timeout: *const c_void,
+    signals: *const c_void,
+    caller: *const c_void,
+) -> c_int {
     // The cancellation of a thread unwinds through this call.
     type Ppoll =
         unsafe extern "C-unwind" fn(*mut c_void, libc::nfds_t, *const c_void, *const c_void) -> c_int;
-    crate::startup::record_poll();
+    crate::startup::record_poll(|| is_in_library(caller));
     // SAFETY: the symbol has this signature, and the arguments are the caller's.
     unsafe { get_next_function!(ppoll: Ppoll)(descriptors, count, timeout, signals) }
 }

@@ -181,3 +181,27 @@ fn a_hotplug_does_not_wait_for_a_hung_service_although_all_ram_holds_zeros() -> 
     }
     Ok(())
 }
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn only_a_poll_of_qemu_itself_ends_its_start() -> Result<()> {
+    const SOURCE: &str = "#define _GNU_SOURCE\n#include <poll.h>\n\
+                          int poll_once(void) { return ppoll(0, 0, &(struct timespec){0}, 0); }";
+    const SCRIPT: &str = r#"cp "$0" "${0%/*}/qemu-system-test" && exec "${0%/*}/qemu-system-test""#;
+    for (command, has_started) in [("ppoll_in_library", false), ("ppoll", true)] {
+        let pool = Pool::start(96 * MIB)?;
+        let [source_path, library_path] =
+            ["poll.c", "poll.so"].map(|name| pool.scratch_directory.path().join(name));
+        fs::write(&source_path, SOURCE)?;
+        let mut compiler = std::process::Command::new("cc");
+        assert!(compiler.args(["-shared", "-o"]).args([&library_path, &source_path]).status()?.success());
+        let mut program = Program::spawn(&pool, VM_NAME, &["sh", "-c", SCRIPT])?;
+        program.execute_all(&format!("{ADD_BACKEND}; {command} {}", library_path.display()))?;
+        let result = program.execute_all("set_size 128; map_untouched; mergeable 0 128");
+        assert_eq!(result.is_ok(), has_started, "{command}");
+        if !has_started {
+            assert_eq!(program.process.wait_for_exit()?.code(), Some(75));
+        }
+    }
+    Ok(())
+}
