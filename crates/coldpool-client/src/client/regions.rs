@@ -15,6 +15,9 @@ use crate::page_state::PageState;
 use crate::page_table::Region;
 use crate::restorer::{ALLOWANCE_TIMEOUT, RestoreGuard, needs_restore, restore_range_until};
 
+/// Unregistering waits this long at most for an allowance that keeps growing.
+const MAX_GRANT_DURATION: Duration = Duration::from_secs(60);
+
 /// Limits on the release of a region whose pages do not fit the allowance.
 #[derive(Clone, Copy, Debug)]
 pub struct ReleaseLimits {
@@ -115,8 +118,20 @@ impl Client {
 
     /// Restores every page of a region and stops managing it. After an error the region is still managed.
     pub fn unregister_region(&self, addresses: Range<usize>) -> Result<(), Error> {
-        let grant_deadline = Instant::now() + ALLOWANCE_TIMEOUT;
-        self.unregister_region_within(addresses, ReleaseLimits { grant_deadline, max_overdraft_bytes: 0 })
+        let (start_time, get_allowance) =
+            (Instant::now(), || self.inspect_pager(|pager| pager.allowance.get_bytes()));
+        loop {
+            let (grant_deadline, previous_bytes) = (Instant::now() + ALLOWANCE_TIMEOUT, get_allowance());
+            let limits = ReleaseLimits { grant_deadline, max_overdraft_bytes: 0 };
+            match self.unregister_region_within(addresses.clone(), limits) {
+                // The other VMs are still making room.
+                Err(Error::OutOfMemory(_))
+                    if get_allowance() > previous_bytes
+                        && self.is_connected()
+                        && start_time.elapsed() < MAX_GRANT_DURATION => {}
+                result => return result,
+            }
+        }
     }
 
     /// Like [`Self::unregister_region`], with other limits.

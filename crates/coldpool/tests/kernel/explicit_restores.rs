@@ -25,6 +25,23 @@ fn restore_during_a_read_error_fails_and_keeps_the_pages_on_the_disk() {
 }
 
 #[test]
+fn unregistering_waits_for_an_allowance_that_keeps_growing() {
+    run_isolated(|| {
+        let (mut service, vm, _file) = MockService::start_with_spill_file(64 * MIB / PAGE_SIZE)?;
+        service.reclaim_allowance(1024 * MIB, true)?;
+        thread::scope(|scope| {
+            let release = scope.spawn(|| vm.client.unregister_region(vm.get_region()));
+            for bytes in [MIB / 4; 100].into_iter().chain([1024 * MIB]) {
+                service.peer.send_message(&ServiceMessage::Grant { bytes })?;
+                thread::sleep(std::time::Duration::from_millis(50));
+            }
+            anyhow::Ok(release.join().unwrap()?)
+        })?;
+        vm.verify_all()
+    });
+}
+
+#[test]
 fn restore_includes_the_pages_of_a_batch_that_commits_meanwhile() {
     run_isolated(|| {
         let (mut service, vm) = MockService::start(16)?;
