@@ -303,9 +303,16 @@ fn known_issue_read_from_the_frozen_spill_disk_waits_for_the_thaw_after_10_s_wit
 #[test]
 fn close_returns_beside_a_frozen_spill_disk() -> Result<()> {
     run_with_disk(|disk| {
-        let (_service, LocalVm { client, guest }, file) = start_covered_vm(disk, THICK)?;
-        drop(file);
+        let (mut service, vm, _file) = start_covered_vm(disk, THICK)?;
         disk.freeze()?;
+        thread::scope(|scope| {
+            let writes = scope.spawn(|| vm.rewrite_pages(vm.get_all_pages()));
+            // The client reports that once the spill thread's call has timed out.
+            receive_report_with(&service, needs_full_size)?;
+            service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
+            writes.join().unwrap()
+        })?;
+        let LocalVm { client, guest } = vm;
         let close = thread::spawn(move || {
             client
                 .discard_region(guest.get_addresses(0..guest.get_page_count()))
