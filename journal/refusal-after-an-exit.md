@@ -17,7 +17,7 @@ outlast it by a compaction round.
 While a client is disconnected, and for 500 ms after an exit, a request that does not fit is judged again after every event for up to 500 ms.
 
 A stale measurement of the disk was suspected too, since a client's first report adds the present reservations to the last free space. Ten replacements on full ext4 and XFS disks
-were all admitted: a new VM's request for its spill file measures the disk again before its admission.
+were all admitted: a new VM's request for its spill file measures the disk again before its admission. [A measurement during a reservation](disk-space-reserved-twice.md) did refuse VMs.
 
 One run of 1,000 VMs had also refused the 239th for lack of budget. That never recurred. Clients on saturated cores then counted as unreclaimable after 500 ms, and now do after 2.5 s.
 

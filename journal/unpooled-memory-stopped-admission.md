@@ -35,3 +35,6 @@ Pooled VMs can spill for a neighbour's unpooled memory. Untouched unpooled memor
 `unpooled_memory_makes_no_vm_spill_while_eviction_is_off` still failed in 12 of 60 parallel runs. Unpooled memory that did not fit was funded with
 whatever was free, which included reclaimed headroom, so a VM spilled for new headroom. Leaving out only the resident part changed nothing.
 In the modes `off` and `observe`, it is now funded whole or not at all, and 120 of 120 such runs pass.
+
+A quota still made the VMs of the same domain spill in those modes, 60 of 64 MiB. It now ignores the same memory as the budget: `unpooled_memory_makes_no_vm_of_its_quota_spill_while_eviction_is_off`.
+Memory that was funded in the mode `on` stays funded after a change of the mode. That moves no page, and ending it would let the other VMs grow beyond the budget.

@@ -19,6 +19,7 @@ mod explicit_restores;
 mod faulty_clients;
 mod faulty_domains;
 mod faulty_neighbors;
+mod fixed_size_vms;
 mod full_host;
 mod handler_failure;
 mod huge_pages;

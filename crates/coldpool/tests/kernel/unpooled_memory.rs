@@ -92,6 +92,20 @@ fn unpooled_memory_makes_no_vm_spill_while_eviction_is_off() {
 }
 
 #[test]
+fn unpooled_memory_makes_no_vm_of_its_quota_spill_while_eviction_is_off() {
+    run_isolated(|| {
+        let mut host = ConfiguredHost::start(HostConfig { quota_mib: Some(96), ..HostConfig::new(512) })?;
+        let _vm = host.start_filled_vm(DOMAIN, 1, 64, PageClass::Random)?;
+        host.service.wait_for_status(TIMEOUT, |status| status.usage.statistics.resident_bytes == 64 * MIB)?;
+        host.service.send_request(&OperatorRequest::SetEvictionMode(Some(EvictionMode::Off)))?;
+        let _unpooled_vm = connect_unpooled_vm(&mut host, create_resident_guest(2, 96)?)?;
+        std::thread::sleep(std::time::Duration::from_millis(2500));
+        assert_eq!(host.service.get_status()?.usage.statistics.spilled_bytes, 0);
+        Ok(())
+    });
+}
+
+#[test]
 fn later_vms_do_not_grow_into_unpooled_memory_beyond_its_quota() {
     run_isolated(|| {
         let mut host = ConfiguredHost::start(HostConfig { quota_mib: Some(16), ..HostConfig::new(256) })?;

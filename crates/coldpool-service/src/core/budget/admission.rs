@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use coldpool_protocol::footprint::Footprint;
-use coldpool_protocol::{MemoryNeeds, Refusal, RefusalReason, ServiceMessage};
+use coldpool_protocol::{EvictionMode, MemoryNeeds, Refusal, RefusalReason, ServiceMessage};
 use coldpool_segment::{DomainId, PAGE_SIZE};
 
 use super::account::Level;
@@ -83,7 +83,8 @@ impl Budget {
             |planner: &AllowancePlanner<'_>| planner.add_balance(get_ignored_bytes(planner)).get_capacity();
         let lacks_memory = |planner: &AllowancePlanner<'_>| {
             let kept_bytes = get_others(planner, kept_total).max(get_others(planner, Total::Unreclaimable));
-            !is_join && kept_bytes + needed_bytes + connection_bytes > get_capacity(planner)
+            let legacy_bytes = if is_growth { self.get_legacy_share_bytes(planner) } else { 0 };
+            !is_join && kept_bytes + legacy_bytes + needed_bytes + connection_bytes > get_capacity(planner)
         };
         // The estimate of an unknown client is at least twice its size.
         let is_overcommitted = |planner: &AllowancePlanner<'_>, max_guest_bytes| {
@@ -99,7 +100,8 @@ impl Budget {
             let foreign_bytes =
                 self.host.get_total(Total::SpillReserved) - planner.pool.get_total(Total::SpillReserved);
             uncovered_bytes.is_some_and(|bytes| {
-                (bytes + get_capacity(&planner) / 64) / 8 * 9 + foreign_bytes > self.spill_capacity_bytes
+                (bytes + get_capacity(&planner) / 64) / 8 * 9 + foreign_bytes
+                    > self.spill_capacity_bytes.saturating_add(self.unreported_spill_bytes)
             })
         };
         if quota.as_ref().is_some_and(lacks_memory) {
@@ -230,7 +232,7 @@ impl Budget {
             && self.get_domain_charge(*domain, Resource::Segments)
                 > self.get_domain_charge(*domain, Resource::Closing);
         let is_full = |planner: AllowancePlanner<'_>| match account.has_fixed_minimum() {
-            false => self.get_segment_headroom(*domain, &planner) == 0,
+            false => self.get_segment_headroom(*domain, &planner) <= self.get_legacy_share_bytes(&planner),
             // The client keeps its pages in RAM in any case, and compressed ones take less.
             true => may_have_leaked && planner.get_fundable_bytes(planner.pool.get_total(Total::Floor)) == 0,
         };
@@ -246,8 +248,9 @@ impl Budget {
 
     /// The largest VM that `domain` would admit now.
     pub fn get_admissible_bytes(&self, domain: DomainId, owns_segments: bool) -> usize {
-        let spill_limit_bytes =
-            if self.limits.can_spill && self.spill_capacity_bytes > 0 { MAX_BYTES } else { 0 };
+        // A VM that is only observed asks for its full size.
+        let may_spill = self.limits.can_spill && self.eviction_mode != EvictionMode::Observe;
+        let spill_limit_bytes = if may_spill && self.spill_capacity_bytes > 0 { MAX_BYTES } else { 0 };
         find_largest_size(MAX_BYTES, |region_bytes| {
             let MemoryNeeds { minimum_bytes, demand_bytes, .. } =
                 Footprint::new(region_bytes, owns_segments).get_needs(spill_limit_bytes);

@@ -10,6 +10,7 @@ mod account;
 mod admission;
 mod blocked_clients;
 mod descriptors;
+mod legacy_clients;
 mod loans;
 mod planner;
 mod pool;
@@ -122,6 +123,8 @@ pub struct Budget {
     limits: Limits,
     /// Disk space that all spill files together may take.
     spill_capacity_bytes: usize,
+    /// Reservations that were in progress at its measurement, and so may have counted as neither free nor reserved.
+    unreported_spill_bytes: usize,
     base_bytes: usize,
     eviction_mode: EvictionMode,
     host: Pool,
@@ -163,6 +166,8 @@ impl Budget {
         let reserved_bytes = self.host.get_total(Total::SpillReserved);
         self.spill_capacity_bytes =
             unreserved_bytes.map_or(0, |bytes| reserved_bytes.saturating_add_signed(bytes));
+        let pending_bytes = self.host.get_total(Total::Reclaiming) + self.host.get_total(Total::Reserving);
+        self.unreported_spill_bytes = unreserved_bytes.map_or(0, |_| pending_bytes);
     }
 
     pub fn set_eviction_mode(&mut self, mode: EvictionMode) {
@@ -464,27 +469,49 @@ impl Budget {
     }
 
     fn get_host_planner(&self) -> AllowancePlanner<'_> {
-        AllowancePlanner {
+        self.keep_segment_reserve(AllowancePlanner {
             pool: &self.host,
             balance: self.limits.budget_bytes.cast_signed() - self.get_required_bytes().cast_signed(),
             borrowed_bytes: self.get_reserve_use().saturating_sub(self.limits.reserve_bytes),
             unknown_bytes: self.get_unknown_client_bytes(),
             unverified_bytes: self.host.get_total(Total::Unfunded),
             can_spill: self.limits.can_spill,
-        }
+            spare_disk_bytes: self.get_spare_disk_bytes(),
+            segment_reserve_bytes: 0,
+        })
     }
 
     fn get_quota_planner(&self, domain: DomainId) -> Option<AllowancePlanner<'_>> {
         let Domain { quota_bytes, pool } = &self.domains[&domain];
-        Some(AllowancePlanner {
+        Some(self.keep_segment_reserve(AllowancePlanner {
             pool,
             balance: (*quota_bytes)?.min(self.limits.budget_bytes).cast_signed()
                 - (pool.get_unborrowed_bytes() + pool.get_service_bytes()).cast_signed(),
             borrowed_bytes: 0,
             unknown_bytes: pool.get_charge(Resource::UnknownClients),
-            unverified_bytes: 0,
+            // The other modes promise that no page leaves RAM for unpooled memory.
+            unverified_bytes: if self.eviction_mode == EvictionMode::On {
+                0
+            } else {
+                pool.get_total(Total::Unfunded)
+            },
             can_spill: self.limits.can_spill,
-        })
+            spare_disk_bytes: self.get_spare_disk_bytes(),
+            segment_reserve_bytes: 0,
+        }))
+    }
+
+    /// Whether VMs may be made to compress and spill for anything but another VM.
+    fn may_displace_pages(&self) -> bool {
+        self.limits.can_spill && self.eviction_mode == EvictionMode::On
+    }
+
+    /// Half is left for rounding and for reports that are late. Without a usable disk, no reclaim reserves space.
+    fn get_spare_disk_bytes(&self) -> usize {
+        match self.spill_capacity_bytes {
+            0 => usize::MAX,
+            bytes => bytes.saturating_sub(self.host.get_total(Total::SpillReserved)) / 2,
+        }
     }
 
     /// The limits that apply to `domain`: its quota, if any, and the budget.
@@ -538,9 +565,11 @@ impl Budget {
     /// Memory for new bases: what the clients do not use, or a part of what they can compress or spill.
     pub fn get_base_capacity_bytes(&self) -> usize {
         let host = self.get_host_planner();
-        let may_displace = self.limits.can_spill && self.eviction_mode == EvictionMode::On;
-        let reclaimable_bytes =
-            if may_displace { host.get_capacity().saturating_sub(host.get_minimum_bytes()) } else { 0 };
+        let reclaimable_bytes = if self.may_displace_pages() {
+            host.get_capacity().saturating_sub(host.get_minimum_bytes())
+        } else {
+            0
+        };
         let unused_bytes = host.get_capacity().saturating_sub(self.host.get_total(Total::Occupied));
         unused_bytes.max(reclaimable_bytes / BASE_DISPLACEMENT_DIVISOR)
     }
@@ -555,13 +584,17 @@ impl Budget {
         self.iterate_planners(domain).map(|planner| planner.get_available_bytes()).min().unwrap_or(0)
     }
 
-    /// Memory that `domain` may add in segments that no allowance covers.
-    pub fn get_available_segment_bytes(&self, domain: DomainId) -> usize {
+    /// Memory that `client` may add in segments that no allowance covers.
+    pub fn get_available_segment_bytes(&self, client: ClientKey) -> usize {
+        let (domain, account) = (self.accounts[&client].0, &self.accounts[&client].1);
         let get_available_bytes = |planner: AllowancePlanner<'_>| {
             // Once unpooled memory alone breaks the limit, compression can only lower the real use.
             let is_broken = planner.balance + planner.pool.get_charge(Resource::Segments).cast_signed() < 0;
             let ignored_bytes = if is_broken { planner.pool.get_total(Total::Unpooled) } else { 0 };
-            ignored_bytes.saturating_add_signed(planner.balance)
+            let may_use_reserve = account.get_legacy_region_bytes() > 0
+                && self.get_segment_headroom(domain, &planner.add_balance(planner.segment_reserve_bytes)) > 0;
+            let reserve_bytes = if may_use_reserve { planner.segment_reserve_bytes } else { 0 };
+            (ignored_bytes + reserve_bytes).saturating_add_signed(planner.balance)
         };
         get_available_bytes(self.get_host_planner())
             .min(self.get_quota_planner(domain).map_or(usize::MAX, get_available_bytes))

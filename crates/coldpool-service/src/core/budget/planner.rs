@@ -12,6 +12,8 @@ use crate::core::ClientKey;
 const WATERMARK_DIVISOR: usize = 64;
 /// A paused client returns no headroom, so a small host keeps enough for the minimums of two small VMs.
 const MIN_WITHHELD_BYTES: usize = 16 << 20;
+/// Headroom moves in steps of this size on a disk without spare space, where a client may still have reserved some.
+const MIN_DISK_STEP_BYTES: usize = 16 << 20;
 
 pub struct AllowancePlanner<'a> {
     pub pool: &'a Pool,
@@ -24,6 +26,10 @@ pub struct AllowancePlanner<'a> {
     /// Unpooled memory that is untouched or beyond its quota, and did not fit. It takes only headroom.
     pub unverified_bytes: usize,
     pub can_spill: bool,
+    /// The unreserved disk space that reclaims of headroom may use.
+    pub spare_disk_bytes: usize,
+    /// Free memory outside `balance`, for the segments of clients that cannot pay for them.
+    pub segment_reserve_bytes: usize,
 }
 
 fn get_shortfall(needed_bytes: usize, free_bytes: isize) -> usize {
@@ -58,7 +64,9 @@ impl AllowancePlanner<'_> {
     }
 
     pub fn get_available_bytes(&self) -> usize {
-        self.get_capacity().saturating_sub(self.pool.get_total(Total::Used))
+        // With a spill directory, a new VM is admitted beside such memory, and then spills for lack of it.
+        let idle_bytes = if self.can_spill { self.pool.get_total(Total::Idle) } else { 0 };
+        self.get_capacity().saturating_sub(self.pool.get_total(Total::Used) + idle_bytes)
     }
 
     pub fn get_minimum_bytes(&self) -> usize {
@@ -67,7 +75,7 @@ impl AllowancePlanner<'_> {
 
     /// What is committed beyond the limit.
     pub fn get_overdraft_bytes(&self) -> usize {
-        get_shortfall(0, self.balance)
+        get_shortfall(0, self.balance + self.segment_reserve_bytes.cast_signed())
     }
 
     pub fn get_deficit(&self, level: Level) -> usize {
@@ -145,7 +153,11 @@ impl AllowancePlanner<'_> {
                     if bytes == 0 {
                         0
                     } else {
-                        bytes.min(offset.saturating_sub(kept_bytes)).max(offset / 8).max(1)
+                        bytes
+                            .min(offset.saturating_sub(kept_bytes))
+                            .max(offset / 8)
+                            .max(1)
+                            .min(self.get_disk_step_bytes().max(get_shortfall(imminent_bytes, free_bytes)))
                     }
                 }
                 (ReclaimKind::Unused, _) => get_shortfall(imminent_bytes, free_bytes),
@@ -162,6 +174,14 @@ impl AllowancePlanner<'_> {
             };
             (bytes > 0).then(|| (client, kind, bytes.max(MIN_TRANSFER_BYTES).min(offset)))
         })
+    }
+
+    /// The most headroom to reclaim now. Its victim reserves disk space before the receiver frees any.
+    fn get_disk_step_bytes(&self) -> usize {
+        match self.pool.get_total(Total::Reclaiming) + self.pool.get_total(Total::Reserving) {
+            0 => self.spare_disk_bytes.max(MIN_DISK_STEP_BYTES),
+            bytes => self.spare_disk_bytes.saturating_sub(bytes),
+        }
     }
 
     /// What the client with the least headroom lacks of the mean, if it has less than half of that and the
@@ -239,6 +259,8 @@ mod tests {
                 unknown_bytes: 0,
                 unverified_bytes: 0,
                 can_spill: true,
+                spare_disk_bytes: usize::MAX,
+                segment_reserve_bytes: 0,
             };
             if let Some((client, bytes)) = planner.plan_grant() {
                 accounts[usize::from(client.0 == 1)].allowance_bytes += bytes;

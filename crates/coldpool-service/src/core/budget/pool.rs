@@ -27,6 +27,13 @@ pub enum Total {
     OwnedSegments,
     /// What the clients use, or keep without using it.
     Used,
+    /// What the clients without spill space keep beyond `Used`.
+    Idle,
+    /// The guests of the clients of release 0.1.0 without a spill file, and the size of their next segments.
+    LegacyGuests,
+    NextSegments,
+    /// Disk space that the clients may be reserving for new regions.
+    Reserving,
     /// What the clients keep unless one is made to spill.
     Occupied,
     /// What the clients in the queue of [`ReclaimKind::Unused`] can give up.
@@ -89,12 +96,21 @@ impl Standing {
         let released_bytes =
             account.get_released_bytes().saturating_sub(account.unpooled.get_charged_bytes());
         set_total(Total::Guests, region_bytes + released_bytes);
-        set_total(Total::Coverage, usage.demand_bytes.min(admitted_bytes) + released_bytes);
+        let coverage_bytes = usage.demand_bytes.min(admitted_bytes);
+        set_total(Total::Coverage, coverage_bytes + released_bytes);
+        // The reservation for a new region may have begun before any grant above the minimum.
+        let is_adding_region = region_bytes > usage.region_bytes + RESIDENT_FLOOR;
+        let missing_bytes = coverage_bytes.saturating_sub(usage.spill_reserved_bytes + minimum_bytes);
+        set_total(Total::Reserving, if is_adding_region { missing_bytes } else { 0 });
+        set_total(Total::LegacyGuests, account.get_legacy_region_bytes());
+        set_total(Total::NextSegments, account.get_legacy_segment_bytes());
         let is_overdue = session.reclaim.is_some_and(|reclaim| reclaim.is_overdue);
         // A client without a spill file keeps its whole size, but can take the rest of that itself.
         let kept_bytes =
             if usage.minimum_bytes < usage.demand_bytes { account.get_minimum_bytes() } else { 0 };
-        set_total(Total::Used, usage.used_bytes.max(if is_overdue { held_bytes } else { kept_bytes }));
+        let taken_bytes = usage.used_bytes.max(if is_overdue { held_bytes } else { kept_bytes });
+        set_total(Total::Used, taken_bytes);
+        set_total(Total::Idle, account.get_minimum_bytes().saturating_sub(taken_bytes));
         // A client's segments can take a part of its resident floor, so its minimum can exceed its allowance.
         let reported_floor_bytes = usage.minimum_bytes.min(account.get_minimum_bytes() + RESIDENT_FLOOR);
         // A slow client has yet to report the segments that it was sent.

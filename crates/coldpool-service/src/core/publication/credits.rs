@@ -57,10 +57,10 @@ pub struct Credits {
 }
 
 /// The kind of memory that a segment of `scope` takes while it is built, and how much of that is free.
-pub fn get_available_segment_bytes(scope: Scope, budget: &Budget) -> (Resource, usize) {
+pub fn get_available_segment_bytes(client: ClientKey, scope: Scope, budget: &Budget) -> (Resource, usize) {
     match scope.is_owned {
         true => (Resource::Working, budget.get_available_working_bytes()),
-        false => (Resource::Reserved, budget.get_available_segment_bytes(scope.domain)),
+        false => (Resource::Reserved, budget.get_available_segment_bytes(client)),
     }
 }
 
@@ -191,7 +191,7 @@ impl Credits {
         let mut page_count = page_count
             .min(MAX_BATCH_PAGES)
             .min(context.config.get_max_segment_bytes(scope.is_owned) / PAGE_SIZE);
-        let (resource, available_bytes) = get_available_segment_bytes(scope, &context.budget);
+        let (resource, available_bytes) = get_available_segment_bytes(client, scope, &context.budget);
         let share_bytes =
             if scope.is_owned { available_bytes } else { available_bytes / (busy_domains.len() + 2) };
         let is_short = share_bytes < get_max_segment_size(page_count);

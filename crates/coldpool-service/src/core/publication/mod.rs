@@ -140,7 +140,7 @@ impl Publication {
             0 => 0,
             page_count => get_max_segment_size(page_count),
         };
-        let (resource, available_bytes) = get_available_segment_bytes(scope, &context.budget);
+        let (resource, available_bytes) = get_available_segment_bytes(client, scope, &context.budget);
         let unreserved_bytes = cost_bytes.saturating_sub(segment_reservation_bytes);
         if request.is_lost || unreserved_bytes > available_bytes {
             let refusal = match request.is_lost {
