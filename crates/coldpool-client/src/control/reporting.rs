@@ -71,7 +71,7 @@ impl ControlThread {
     fn monitor_memory_waits(&mut self) {
         let (mut pager, now) = (self.shared.pager.lock(), Instant::now());
         pager.remove_stale_waiters();
-        self.reporter.pin_reserve_deadline = pager.expire_pin_reserve_owner(now);
+        self.reporter.pin_reserve_deadline = pager.poll_pin_reserve(now);
         let description = has_long_wait(&pager).then(|| describe_block(&pager)).flatten();
         self.shared.unlock(pager);
         if let Some(description) = description {

@@ -31,7 +31,7 @@ const PAGE_DISCARD_DURATION: Duration = Duration::from_micros(2);
 pub struct Fault {
     pub(super) address: usize,
     pub(super) thread_id: usize,
-    access: Access,
+    pub(super) access: Access,
     /// When the event was read.
     event_time: Instant,
     /// No attempt to map a huge page has failed.
@@ -221,6 +221,10 @@ impl Pager {
         self.track_pin_reserve_owner(&fault);
         // Another thread, or this one before a signal, has asked for the page already.
         if self.faults.active.iter().any(|claim| claim.addresses.contains(&address) && claim.state == state) {
+            return None;
+        }
+        if state.is_staged() && self.must_await_refill(&fault) {
+            self.add_memory_waiter(fault);
             return None;
         }
         // A touch proves a page hot, unless a read-only pass reads it a second time, or it was staged before the access

@@ -8,7 +8,6 @@ use coldpool_segment::PAGE_SIZE;
 
 use super::Pager;
 use super::faults::Fault;
-use super::pin_reserve::PinReserve;
 use crate::addresses::get_page_range;
 use crate::allowance::ReclaimKind;
 use crate::page_state::PageState;
@@ -37,17 +36,24 @@ pub struct MemoryWaiters {
 
 impl Pager {
     /// Returns whether the page of `fault` may be mapped. If not, `fault` is resumed once memory is available.
-    pub(super) fn request_page_memory(&mut self, mut fault: Fault) -> bool {
-        let now = *self.growth_time.insert(Instant::now());
+    pub(super) fn request_page_memory(&mut self, fault: Fault) -> bool {
+        self.growth_time = Some(Instant::now());
         let has_memory = self.has_available_bytes(PAGE_SIZE) && !self.is_allowance_used_up()
             || self.has_segment_headroom(PAGE_SIZE) && self.borrow_page_memory(&fault);
-        if !has_memory && self.memory_waiters.faults.iter().all(|other| other.address != fault.address) {
+        if !has_memory {
+            self.add_memory_waiter(fault);
+        }
+        has_memory
+    }
+
+    pub(super) fn add_memory_waiter(&mut self, mut fault: Fault) {
+        if self.memory_waiters.faults.iter().all(|other| other.address != fault.address) {
+            let now = Instant::now();
             self.spill.begin_shortage(*fault.wait_start_time.get_or_insert(now));
             self.memory_waiters.faults.push(fault);
             self.memory_waiters.start_time.get_or_insert(now);
             self.has_wake_request = true;
         }
-        has_memory
     }
 
     /// Returns whether `fault` may have a page of the pin reserve or of the excess credit.
@@ -147,7 +153,7 @@ impl Pager {
     /// threads instead would let other faults take the memory first, any number of times.
     pub fn resume_waiting_faults(&mut self) -> bool {
         if self.pin_reserve.is_in_use() && !self.is_allowance_used_up() {
-            self.pin_reserve = PinReserve::default();
+            self.pin_reserve.end_use();
         }
         if self.memory_waiters.start_time.is_none() {
             return false;
@@ -177,8 +183,9 @@ impl Pager {
 
     /// Wakes the waiting faults whose page has been mapped or unregistered since.
     pub fn remove_stale_waiters(&mut self) {
-        let is_stale =
-            |fault: &mut Fault| self.table.get_state(fault.address).is_none_or(PageState::is_charged);
+        let is_refilling = self.is_refilling_pin_reserve();
+        let is_available = |state: PageState| state.is_charged() && !(state.is_staged() && is_refilling);
+        let is_stale = |fault: &mut Fault| self.table.get_state(fault.address).is_none_or(is_available);
         for fault in self.memory_waiters.faults.extract_if(.., is_stale) {
             self.faults.mark_ready(get_page_range(fault.address));
         }

@@ -2,8 +2,12 @@
 //!
 //! A transfer pins each page of its buffer and then faults on the next, so unfinished transfers can pin every
 //! resident page. Faults therefore leave a reserve free. When no page can be spilled, one thread at a time owns the
-//! reserve, until it has released its pins. Spilling then refills the reserve for the next thread.
+//! reserve, until it has released its pins. Spilling then refills the reserve for the next thread. While
+//! it cannot, the threads that still pin the reserve's pages go first, since they need the least to finish.
 
+mod loans;
+
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::Read;
 use std::time::{Duration, Instant};
@@ -12,11 +16,12 @@ use coldpool_protocol::footprint::PUBLICATION_MARGIN;
 use coldpool_segment::PAGE_SIZE;
 use rustix::fs::{Mode, OFlags};
 
+use self::loans::Loan;
 use super::Pager;
 use super::faults::Fault;
 use super::victims::PROTECTED_FAULT_COUNT;
 use crate::addresses::get_page_range;
-use crate::page_state::PageState;
+use crate::page_state::{Access, PageState};
 
 /// An owner that holds no pin loses the reserve after this long without a fault.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(5);
@@ -24,6 +29,14 @@ const IDLE_TIMEOUT: Duration = Duration::from_millis(5);
 const PINNED_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long an owner that has used up the reserve waits for a grant or for transfers in flight, before an overdraft.
 const OVERDRAFT_DELAY: Duration = Duration::from_secs(1);
+/// The same while the transfers of earlier owners pin part of the reserve. Their disk may only be slow.
+const LOAN_OVERDRAFT_DELAY: Duration = Duration::from_secs(10);
+/// How long a thread that may have pinned an earlier owner's buffer again waits. That transfer may only be in flight.
+const REUSE_DELAY: Duration = Duration::from_millis(50);
+/// How long a reserve that is partly pinned waits to be refilled, before it goes to any thread.
+const REFILL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Limit on [`PinReserve::vcpu_thread_ids`].
+const MAX_VCPU_COUNT: usize = 1024;
 const OVERDRAFT_STEP_BYTES: usize = 1 << 20;
 /// Limit on the pinned memory beyond the allowance.
 const MAX_OVERDRAFT_BYTES: usize = 16 << 20;
@@ -37,6 +50,7 @@ struct Owner {
     /// The latest of its earlier pages that was found pinned.
     pinned_address: Option<usize>,
     unpinned_fault_count: usize,
+    has_overdraft: bool,
 }
 
 #[derive(Default)]
@@ -48,9 +62,29 @@ pub struct PinReserve {
     overdraft_bytes: usize,
     /// The reserve has had an owner since it was last entirely free.
     is_in_use: bool,
+    /// Oldest first.
+    loans: Vec<Loan>,
+    /// The pages that have left a loan since there last was none.
+    recalled_addresses: BTreeSet<usize>,
+    /// When an owner last lost the reserve while it had a loan.
+    release_time: Option<Instant>,
+    /// Threads that have pinned nothing in a whole turn. They get every other turn, which costs no transfer its memory.
+    vcpu_thread_ids: Vec<usize>,
+    was_vcpu_owner: bool,
 }
 
 impl PinReserve {
+    /// Call it when the reserve is entirely free.
+    pub(super) fn end_use(&mut self) {
+        let vcpu_thread_ids = std::mem::take(&mut self.vcpu_thread_ids);
+        *self = Self { vcpu_thread_ids, was_vcpu_owner: self.was_vcpu_owner, ..Self::default() };
+    }
+
+    /// KVM resolves a vCPU's asynchronous faults in threads of the kernel.
+    fn is_vcpu_fault(&self, fault: &Fault) -> bool {
+        fault.access == Access::ReadOrWrite || self.vcpu_thread_ids.contains(&fault.thread_id)
+    }
+
     pub(super) fn is_in_use(&self) -> bool {
         self.is_in_use
     }
@@ -119,21 +153,53 @@ impl Pager {
             self.select_pin_reserve_owner(now);
         }
         let Some(owner) = self.pin_reserve.owner else { return };
-        let may_overdraw = self.pin_reserve.overdraft_bytes > 0 || owner.fault_time + OVERDRAFT_DELAY <= now;
+        let has_other_loans = self.pin_reserve.loans.iter().any(|loan| loan.thread_id != owner.thread_id);
+        let delay = if has_other_loans { LOAN_OVERDRAFT_DELAY } else { OVERDRAFT_DELAY };
+        let may_overdraw = owner.has_overdraft || owner.fault_time + delay <= now;
         // An overdraft for long-term pins would never be repaid.
         let has_long_term_pins =
             || read_long_term_pinned_bytes() > Some(self.get_footprint().get_pin_reserve());
         if may_overdraw && self.get_available_pin_reserve() < PAGE_SIZE && !has_long_term_pins() {
             self.pin_reserve.overdraft_bytes =
                 (self.get_excess_bytes() + OVERDRAFT_STEP_BYTES).min(MAX_OVERDRAFT_BYTES);
+            self.pin_reserve.owner = Some(Owner { has_overdraft: true, ..owner });
         }
     }
 
-    fn select_pin_reserve_owner(&mut self, now: Instant) {
-        let faults = self.get_waiting_faults();
+    /// A new transfer may begin only with a whole reserve. Otherwise it could pin the rest, and finish no more than
+    /// the transfers that hold the other part.
+    fn find_next_owner(&self, now: Instant) -> Option<&Fault> {
+        let (faults, reserve) = (self.get_waiting_faults(), &self.pin_reserve);
         let find_fault = |thread_id: &usize| faults.iter().find(|fault| fault.thread_id == *thread_id);
-        let fault = self.pin_reserve.overlapping_thread_ids.iter().find_map(find_fault).or(faults.first());
-        let Some(&Fault { thread_id, address, .. }) = fault else { return };
+        let mut transfers = faults.iter().filter(|fault| !reserve.is_vcpu_fault(fault));
+        let footprint = self.get_footprint();
+        let is_whole =
+            footprint.get_allocated_bytes() + footprint.get_pin_reserve() <= self.get_owner_limit();
+        let transfer = match reserve.loans.first().filter(|_| !is_whole) {
+            None => transfers.next(),
+            Some(oldest_loan) => {
+                // A thread that has waited since before the loans cannot have pinned their pages.
+                let is_later = |time| time > oldest_loan.start_time && time + REUSE_DELAY <= now;
+                let may_hold_loan = |fault: &&Fault| {
+                    self.has_loan(fault.thread_id) || fault.wait_start_time.is_some_and(is_later)
+                };
+                let has_timed_out = reserve.release_time.is_none_or(|time| time + REFILL_TIMEOUT <= now);
+                let mut holders = transfers.clone().filter(may_hold_loan);
+                // A fault on a recalled page is probably the first of its transfer.
+                (holders.clone().find(|fault| !reserve.recalled_addresses.contains(&fault.address)))
+                    .or(holders.next().or(transfers.next()).filter(|_| has_timed_out))
+            }
+        };
+        let transfer = reserve.overlapping_thread_ids.iter().find_map(find_fault).or(transfer);
+        let has_vcpu_memory =
+            footprint.get_allocated_bytes() + PROTECTED_FAULT_COUNT * PAGE_SIZE <= self.get_owner_limit();
+        let vcpu = faults.iter().find(|fault| reserve.is_vcpu_fault(fault));
+        vcpu.filter(|_| has_vcpu_memory && !reserve.was_vcpu_owner).or(transfer).or(vcpu)
+    }
+
+    fn select_pin_reserve_owner(&mut self, now: Instant) {
+        let Some(&fault @ Fault { thread_id, address, .. }) = self.find_next_owner(now) else { return };
+        self.pin_reserve.was_vcpu_owner = self.pin_reserve.is_vcpu_fault(&fault);
         self.pin_reserve.overlapping_thread_ids.retain(|other| *other != thread_id);
         self.pin_reserve.overdraft_bytes = self.get_pin_overdraft();
         self.pin_reserve.is_in_use = true;
@@ -143,11 +209,13 @@ impl Pager {
             fault_time: now,
             pinned_address: None,
             unpinned_fault_count: 0,
+            has_overdraft: false,
         });
     }
 
-    /// Follows the owner to its next page. If its previous page is not pinned, its transfer has ended. A thread that
-    /// has pinned nothing gets the pages that one instruction can need.
+    /// Follows the owner to its next page. If its previous page is not pinned, its transfer has ended, and it keeps the
+    /// reserve only if it has pinned its loan again. A thread that has pinned nothing gets the pages that one
+    /// instruction can need.
     pub(super) fn track_pin_reserve_owner(&mut self, fault: &Fault) {
         self.pin_reserve.record_overlap(fault);
         let has_advanced =
@@ -155,9 +223,18 @@ impl Pager {
         let Some(owner) = self.pin_reserve.owner.filter(has_advanced) else { return };
         let pinned_address = self.find_latest_pin(&owner);
         let unpinned_fault_count = owner.unpinned_fault_count + usize::from(pinned_address.is_none());
-        if pinned_address.is_none() && owner.pinned_address.is_some()
-            || unpinned_fault_count == PROTECTED_FAULT_COUNT
-        {
+        if let Some(address) = pinned_address {
+            self.record_loan(owner.thread_id, address);
+            self.pin_reserve.vcpu_thread_ids.retain(|other| *other != owner.thread_id);
+        } else if self.has_loan(owner.thread_id) {
+            self.recall_loans();
+        } else if unpinned_fault_count == PROTECTED_FAULT_COUNT {
+            let thread_ids = &mut self.pin_reserve.vcpu_thread_ids;
+            thread_ids.retain(|other| *other != owner.thread_id);
+            thread_ids.insert(0, owner.thread_id);
+            thread_ids.truncate(MAX_VCPU_COUNT);
+        }
+        if self.pin_reserve.owner.is_none() || unpinned_fault_count == PROTECTED_FAULT_COUNT {
             return self.release_pin_reserve();
         }
         let (address, fault_time) = (fault.address, Instant::now());
@@ -165,22 +242,37 @@ impl Pager {
             Some(Owner { address, fault_time, pinned_address, unpinned_fault_count, ..owner });
     }
 
-    /// Takes the reserve from an owner that has stopped faulting. Returns when to call it again.
-    pub fn expire_pin_reserve_owner(&mut self, now: Instant) -> Option<Instant> {
+    /// Takes back what finished transfers and idle owners hold of the reserve. Returns when to call it again.
+    pub fn poll_pin_reserve(&mut self, now: Instant) -> Option<Instant> {
+        if self.get_memory_wait_start().is_some() {
+            self.recall_loans();
+        }
+        self.expire_pin_reserve_owner(now).into_iter().chain(self.get_recall_time(now)).min()
+    }
+
+    fn expire_pin_reserve_owner(&mut self, now: Instant) -> Option<Instant> {
         let owner = self.pin_reserve.owner.filter(|_| self.is_pin_reserve_owner_running())?;
-        if owner.fault_time + IDLE_TIMEOUT <= now
-            && !self.faults.is_outstanding(owner.address)
-            && (owner.fault_time + PINNED_IDLE_TIMEOUT <= now
+        if owner.fault_time + IDLE_TIMEOUT <= now && !self.faults.is_outstanding(owner.address) {
+            // The pins may belong to a later transfer of the same buffer, which waits.
+            let is_later = |fault: &Fault| {
+                fault.wait_start_time > Some(owner.fault_time) && !self.pin_reserve.is_vcpu_fault(fault)
+            };
+            let is_due = owner.fault_time + PINNED_IDLE_TIMEOUT <= now
                 || !self.pin_reserve.overlapping_thread_ids.is_empty()
-                || self.find_latest_pin(&owner).is_none())
-        {
-            self.release_pin_reserve();
+                || self.get_waiting_faults().iter().any(is_later);
+            let pinned_address = self.find_latest_pin(&owner);
+            pinned_address.into_iter().for_each(|address| self.record_loan(owner.thread_id, address));
+            if is_due || pinned_address.is_none() {
+                self.release_pin_reserve();
+            }
         }
         self.pin_reserve.owner.map(|_| now + IDLE_TIMEOUT)
     }
 
     fn release_pin_reserve(&mut self) {
-        self.pin_reserve.owner = None;
+        if self.pin_reserve.owner.take().is_some_and(|owner| self.has_loan(owner.thread_id)) {
+            self.pin_reserve.release_time = Some(Instant::now());
+        }
         self.spill.repeat_victim_search();
     }
 
@@ -194,13 +286,12 @@ impl Pager {
 
     /// The kernel reveals a pin only by refusing to move the page.
     fn is_page_pinned(&mut self, address: usize) -> bool {
-        let is_mapped = |pager: &Self| pager.table.get_state(address).is_some_and(PageState::can_stage);
-        if !is_mapped(self) {
+        if !self.is_page_mapped(address) {
             return false;
         }
         let page = get_page_range(address);
         self.stage_range(&page);
-        let is_pinned = is_mapped(self);
+        let is_pinned = self.is_page_mapped(address);
         // After an error, the page returns on its next access.
         let _ = self.unstage_range(&page);
         is_pinned

@@ -279,7 +279,7 @@ impl Pager {
         }
     }
 
-    fn count_free_slots(&self) -> usize {
+    pub(super) fn count_free_slots(&self) -> usize {
         if self.allowance.get_usable_spill_bytes() == 0 { 0 } else { self.count_reserved_free_slots() }
     }
 

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Barrier;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
 use coldpool_linux::mapping::Mapping;
@@ -36,29 +37,48 @@ fn reclaim_and_disconnect(mut service: MockService) -> Result<usize> {
     Ok(1024 * MIB - service.reclaim_allowance(1024 * MIB, true)?.returned_bytes)
 }
 
-/// Transfers each of `buffers` in one `pread64` or `pwrite64` of a thread of its own, at the offset of its pages.
-fn transfer_in_parallel(vm: &LocalVm, file: &File, system_call: libc::c_long, buffers: &[Range<usize>]) {
+/// Transfers `pages` in one `pread64` or `pwrite64`, at their offset.
+fn transfer_pages(vm: &LocalVm, file: &File, system_call: libc::c_long, pages: Range<usize>) {
+    let (offset, addresses) = (pages.start * PAGE_SIZE, vm.guest.get_addresses(pages));
+    // SAFETY: the buffer is guest memory, into which no reference points.
+    let length =
+        unsafe { libc::syscall(system_call, file.as_raw_fd(), addresses.start, addresses.len(), offset) };
+    assert_eq!(usize::try_from(length), Ok(addresses.len()));
+}
+
+/// Calls `transfer` for each of `buffers` in a thread of its own.
+fn run_in_parallel(buffers: &[Range<usize>], transfer: impl Fn(Range<usize>) + Sync) {
     let barrier = Barrier::new(buffers.len());
     thread::scope(|scope| {
         for pages in buffers {
             scope.spawn(|| {
-                let (addresses, offset) = (vm.guest.get_addresses(pages.clone()), pages.start * PAGE_SIZE);
                 barrier.wait();
-                // SAFETY: the buffer is guest memory, into which no reference points.
-                let length = unsafe {
-                    libc::syscall(system_call, file.as_raw_fd(), addresses.start, addresses.len(), offset)
-                };
-                assert_eq!(usize::try_from(length), Ok(addresses.len()));
+                transfer(pages.clone());
                 report_progress();
             });
         }
     });
 }
 
-/// Writes `buffers` to a file with `O_DIRECT` and reads them back, at the minimum allowance and without a service.
-/// Returns by how much the pages that the kernel mapped exceeded the allowance.
+fn transfer_in_parallel(vm: &LocalVm, file: &File, system_call: libc::c_long, buffers: &[Range<usize>]) {
+    run_in_parallel(buffers, |pages| transfer_pages(vm, file, system_call, pages));
+}
+
+/// Writes `buffers` to a file with `O_DIRECT` and reads them back. The result is that of [`measure_excess`].
 fn run_direct_io(buffers: &[Range<usize>], uses_huge_pages: bool) -> Result<usize> {
-    let page_count = buffers[buffers.len() - 1].end;
+    measure_excess(buffers[buffers.len() - 1].end, uses_huge_pages, |vm, file| {
+        transfer_in_parallel(vm, file, libc::SYS_pwrite64, buffers);
+        transfer_in_parallel(vm, file, libc::SYS_pread64, buffers);
+    })
+}
+
+/// Calls `transfer` with an `O_DIRECT` file that has the VM's first `page_count` pages, at the minimum allowance and
+/// without a service. Returns by how much the pages that the kernel mapped exceeded the allowance.
+fn measure_excess(
+    page_count: usize,
+    uses_huge_pages: bool,
+    transfer: impl FnOnce(&LocalVm, &File),
+) -> Result<usize> {
     let (service, vm) = start_vm(page_count, uses_huge_pages)?;
     let allowance_bytes = reclaim_and_disconnect(service)?;
     let mut options = OpenOptions::new();
@@ -69,8 +89,7 @@ fn run_direct_io(buffers: &[Range<usize>], uses_huge_pages: bool) -> Result<usiz
     let ((), peak_bytes) = measure_peak(
         || Ok(count_populated_pages(vm.get_region())? * PAGE_SIZE),
         || {
-            transfer_in_parallel(&vm, &file, libc::SYS_pwrite64, buffers);
-            transfer_in_parallel(&vm, &file, libc::SYS_pread64, buffers);
+            transfer(&vm, &file);
             Ok(())
         },
     )?;
@@ -105,6 +124,43 @@ fn direct_transfers_of_overlapping_buffers_finish_within_the_minimum_allowance()
         assert_eq!(run_direct_io(&create_buffers(48, PAGES_PER_MIB, PAGES_PER_MIB / 2), false)?, 0);
         Ok(())
     });
+}
+
+/// Each of 16 buffers of 1 MiB is transferred again and again, each time with one new page, until all have been
+/// transferred twice. `run_transfer` chooses the thread.
+fn check_reused_buffers(run_transfer: fn(&(dyn Fn() + Sync))) {
+    const BUFFER_COUNT: usize = 16;
+    run_isolated(|| {
+        let (slots, finished_count) =
+            (create_buffers(BUFFER_COUNT, 2 * PAGES_PER_MIB, 2 * PAGES_PER_MIB), AtomicUsize::new(0));
+        let excess_bytes = measure_excess(slots[BUFFER_COUNT - 1].end, false, |vm, file| {
+            run_in_parallel(&slots, |slot| {
+                for round in (0..).take_while(|_| finished_count.load(Ordering::Relaxed) < BUFFER_COUNT) {
+                    let start = slot.start + round % PAGES_PER_MIB;
+                    run_transfer(&|| {
+                        transfer_pages(vm, file, libc::SYS_pread64, start..start + PAGES_PER_MIB)
+                    });
+                    finished_count.fetch_add(usize::from(round == 1), Ordering::Relaxed);
+                    if round <= 1 {
+                        report_progress();
+                    }
+                }
+            });
+        })?;
+        assert_eq!(excess_bytes, 0);
+        Ok(())
+    });
+}
+
+#[test]
+fn threads_that_reuse_their_buffers_take_turns_within_the_minimum_allowance() {
+    check_reused_buffers(|transfer| transfer());
+}
+
+/// QEMU gives a request to any thread of its pool.
+#[test]
+fn buffers_that_other_threads_reuse_take_turns_within_the_minimum_allowance() {
+    check_reused_buffers(|transfer| thread::scope(|scope| drop(scope.spawn(transfer))));
 }
 
 /// One registration stands in for a transfer whose pages the kernel pins all at once.

@@ -1,0 +1,101 @@
+//! Takes back the pages of the reserve that a transfer has pinned.
+//!
+//! A guest reuses its buffers, so the next transfer can pin them again microseconds later, without a fault. They are
+//! therefore polled, and staged in the first moment without a pin. A fault on them then waits for its turn.
+
+use std::time::{Duration, Instant};
+
+use crate::addresses::{CHUNK_SIZE, iterate_runs, split_aligned};
+use crate::page_state::PageState;
+use crate::pager::Pager;
+use crate::pager::faults::Fault;
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Long-term pins never end, so the interval grows as this fraction of the newest loan's age.
+const POLL_AGE_DIVISOR: u32 = 1000;
+/// Limit on the remembered pages of ended loans: twice the largest reserve.
+const MAX_RECALLED_COUNT: usize = 4096;
+
+/// The pages of the reserve that one thread was seen to pin, and that are still mapped.
+pub(super) struct Loan {
+    pub(super) thread_id: usize,
+    pub(super) start_time: Instant,
+    /// In the order in which they were pinned.
+    addresses: Vec<usize>,
+}
+
+impl Pager {
+    pub(super) fn record_loan(&mut self, thread_id: usize, address: usize) {
+        let loans = &mut self.pin_reserve.loans;
+        match loans.iter_mut().find(|loan| loan.thread_id == thread_id) {
+            Some(loan) if loan.addresses.last() == Some(&address) => {}
+            Some(loan) => loan.addresses.push(address),
+            None => loans.push(Loan { thread_id, start_time: Instant::now(), addresses: vec![address] }),
+        }
+    }
+
+    pub(super) fn has_loan(&self, thread_id: usize) -> bool {
+        self.pin_reserve.loans.iter().any(|loan| loan.thread_id == thread_id)
+    }
+
+    /// Stages the pages of each loan whose transfer has ended. Its thread then loses the reserve.
+    pub(super) fn recall_loans(&mut self) {
+        let (mut loans, mut thread_ids) = (std::mem::take(&mut self.pin_reserve.loans), Vec::new());
+        for loan in &mut loans {
+            if self.recall_loan(loan) {
+                thread_ids.push(loan.thread_id);
+            }
+        }
+        loans.retain(|loan| !loan.addresses.is_empty());
+        if loans.is_empty() || self.pin_reserve.recalled_addresses.len() > MAX_RECALLED_COUNT {
+            self.pin_reserve.recalled_addresses.clear();
+        }
+        self.pin_reserve.loans = loans;
+        if self.pin_reserve.owner.is_some_and(|owner| thread_ids.contains(&owner.thread_id)) {
+            self.release_pin_reserve();
+        } else if !thread_ids.is_empty() {
+            self.spill.repeat_victim_search();
+        }
+    }
+
+    /// Returns whether the first page has left the region. A new transfer then stops there, before it pins the others.
+    fn recall_loan(&mut self, loan: &mut Loan) -> bool {
+        self.stage_pages(&loan.addresses[..1]);
+        if self.is_page_mapped(loan.addresses[0]) {
+            return false;
+        }
+        self.stage_pages(&loan.addresses[1..]);
+        let addresses: Vec<_> =
+            loan.addresses.extract_if(.., |address| !self.is_page_mapped(*address)).collect();
+        self.pin_reserve.recalled_addresses.extend(addresses);
+        true
+    }
+
+    fn stage_pages(&mut self, addresses: &[usize]) {
+        for part in iterate_runs(addresses).flat_map(|run| split_aligned(&run, CHUNK_SIZE)) {
+            self.stage_range(&part);
+        }
+    }
+
+    pub(super) fn is_page_mapped(&self, address: usize) -> bool {
+        self.table.get_state(address).is_some_and(PageState::can_stage)
+    }
+
+    /// When to call [`Self::recall_loans`] again.
+    pub(super) fn get_recall_time(&self, now: Instant) -> Option<Instant> {
+        let age = now - self.pin_reserve.loans.last()?.start_time;
+        self.get_memory_wait_start()
+            .map(|_| now + (age / POLL_AGE_DIVISOR).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL))
+    }
+
+    /// Whether staged pages must refill the reserve, although threads want them back.
+    pub fn is_refilling_pin_reserve(&self) -> bool {
+        self.pin_reserve.is_in_use && self.get_memory_wait_start().is_some() && self.count_free_slots() > 0
+    }
+
+    /// Whether `fault`, which is on a staged page, must wait as if that page were spilled already.
+    pub(in crate::pager) fn must_await_refill(&self, fault: &Fault) -> bool {
+        self.is_refilling_pin_reserve() && !self.pin_reserve.is_owner_fault(fault)
+    }
+}
