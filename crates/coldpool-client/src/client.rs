@@ -23,7 +23,7 @@ use coldpool_segment::PAGE_SIZE;
 
 pub use self::regions::ReleaseLimits;
 use crate::addresses::{Addresses, intersect};
-use crate::control::{ControlThread, Inheritance, Request};
+use crate::control::{ControlThread, EvictionProgress, Inheritance, MAX_EVICTION_DELAY, Request};
 use crate::endpoint::Endpoint;
 use crate::error::{Context, Error};
 use crate::pager::Pager;
@@ -216,7 +216,15 @@ impl Client {
     pub fn evict_range(&self, addresses: Range<usize>, timeout: Duration) -> Result<usize, Error> {
         let deadline = Instant::now().checked_add(timeout);
         let ranges = self.split_by_region(addresses)?;
-        self.call(|reply| Request::Evict { ranges, deadline, reply })
+        let (progress, (reply, receiver)) = (Arc::<EvictionProgress>::default(), mpsc::sync_channel(1));
+        self.send(Request::Evict { ranges, deadline, progress: Arc::clone(&progress), reply })?;
+        match receiver.recv_timeout(timeout.saturating_add(MAX_EVICTION_DELAY)) {
+            Err(mpsc::RecvTimeoutError::Disconnected) => Err(Error::NotConnected),
+            _ => {
+                let _signals = block_signals();
+                Ok(progress.get_evicted_count())
+            }
+        }
     }
 
     /// Evicts in the background every page that was neither read nor written for `threshold`.

@@ -1,9 +1,12 @@
 //! A queue of address ranges to evict. A storm waits here, as page numbers rather than copies.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
+use coldpool_linux::sync::{Mutex, MutexGuard};
 use coldpool_linux::thread::Yielder;
 use coldpool_protocol::EvictionMode;
 use coldpool_segment::PAGE_SIZE;
@@ -25,11 +28,31 @@ const BUSY_RETRY_DELAYS: [Duration; 4] = [
 /// An operator's eviction is incomplete if more than this returns to RAM meanwhile, without an access.
 const MAX_RETURNED_BYTES: usize = 4 << 20;
 
+/// Gives a caller its exact result after the deadline, while the control thread is busy with other work.
+#[derive(Default)]
+pub struct EvictionProgress {
+    /// Held from a check of the deadline until the pages that then leave RAM are counted.
+    step_lock: Mutex<()>,
+    evicted_count: AtomicUsize,
+}
+
+impl EvictionProgress {
+    pub fn lock_step(&self) -> MutexGuard<'_, ()> {
+        self.step_lock.lock()
+    }
+
+    pub fn get_evicted_count(&self) -> usize {
+        let _step = self.lock_step();
+        self.evicted_count.load(Ordering::Relaxed)
+    }
+}
+
 pub enum JobOrigin {
     /// `evict_range`, which waits for the number of evicted pages.
     Caller {
         deadline: Option<Instant>,
-        reply: SyncSender<usize>,
+        progress: Arc<EvictionProgress>,
+        reply: SyncSender<()>,
     },
     /// The operator's `evict` command.
     Operator {
@@ -105,17 +128,30 @@ impl EvictionJob {
         }
     }
 
+    /// A job without a caller shares its result with no one.
+    pub fn get_progress(&self) -> Arc<EvictionProgress> {
+        match &self.origin {
+            JobOrigin::Caller { progress, .. } => Arc::clone(progress),
+            _ => Arc::default(),
+        }
+    }
+
+    fn has_expired(&self) -> bool {
+        self.get_deadline().is_some_and(|deadline| deadline <= Instant::now())
+    }
+
     /// A page can leave RAM again after it has returned from the disk. A caller's result counts it once.
     pub fn record_evicted_pages(&mut self, addresses: &[usize]) {
-        if !matches!(self.origin, JobOrigin::Caller { .. }) {
+        let JobOrigin::Caller { progress, .. } = &self.origin else {
             self.evicted_count += addresses.len();
             return;
-        }
+        };
         for number in addresses.iter().map(|address| address / PAGE_SIZE) {
             let (bitmap, mask) = (self.counted_pages.entry(number / 128).or_default(), 1 << (number % 128));
             self.evicted_count += usize::from(*bitmap & mask == 0);
             *bitmap |= mask;
         }
+        progress.evicted_count.store(self.evicted_count, Ordering::Relaxed);
     }
 
     /// Keeps the idle tracker from finding the incompressible parts cold again soon.
@@ -135,7 +171,10 @@ impl EvictionJob {
     /// Evicts the clean pages of one chunk, which need no credit. Returns false once no chunk is left; the other
     /// pages are then in their original order.
     pub fn evict_clean_chunk(&mut self, shared: &Shared) -> bool {
+        let progress = self.get_progress();
+        let _step = progress.lock_step();
         while self.unsearched_count > 0
+            && !self.has_expired()
             && let Some(range) = self.ranges.pop_front()
         {
             let is_enabled = *shared.eviction_mode.lock() == EvictionMode::On;
@@ -259,7 +298,7 @@ impl EvictionJob {
 
     /// Returns `None` after the deadline: each part may wait for the lock behind faults that spill.
     fn pop_part(&mut self) -> Option<Addresses> {
-        if self.get_deadline().is_some_and(|deadline| deadline <= Instant::now()) {
+        if self.has_expired() {
             return None;
         }
         let range = self.ranges.pop_front()?;
@@ -304,7 +343,11 @@ mod tests {
         let (shared, mapping) = create_shared(1);
         fill_page(&mut shared.pager.lock(), mapping.get_addresses().start);
         for (deadline, expected_count) in [(Some(Instant::now()), 0), (None, 1)] {
-            let origin = JobOrigin::Caller { deadline, reply: std::sync::mpsc::sync_channel(1).0 };
+            let origin = JobOrigin::Caller {
+                deadline,
+                progress: Arc::default(),
+                reply: std::sync::mpsc::sync_channel(1).0,
+            };
             EvictionJob::new(origin, vec![mapping.get_addresses()]).stage_pages(&shared, 1);
             assert_eq!(shared.pager.lock().table.get_counts().staged, expected_count);
         }

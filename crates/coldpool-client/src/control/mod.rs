@@ -33,10 +33,12 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use self::admission::Admission;
 use self::clean_pages::CleanPageClock;
 use self::discard_tracker::DiscardTracker;
+pub use self::eviction_job::EvictionProgress;
 use self::eviction_job::{EvictionJob, JobOrigin};
 use self::idle_tracker::IdleTracker;
 pub use self::inheritance::Inheritance;
 use self::pressure::PressureReclaim;
+pub use self::publisher::MAX_EVICTION_DELAY;
 use self::publisher::Publisher;
 use self::relocation::Relocator;
 use self::reporting::Reporter;
@@ -67,7 +69,8 @@ pub enum Request {
     Evict {
         ranges: Vec<Addresses>,
         deadline: Option<Instant>,
-        reply: SyncSender<usize>,
+        progress: Arc<EvictionProgress>,
+        reply: SyncSender<()>,
     },
     GetInheritance {
         reply: SyncSender<Inheritance>,
@@ -173,9 +176,9 @@ impl ControlThread {
             Request::Register { region, populated_bytes, reply } => {
                 self.admission = Some(Admission::begin(&self.shared, region, populated_bytes, reply));
             }
-            Request::Evict { ranges, deadline, reply } => {
+            Request::Evict { ranges, deadline, progress, reply } => {
                 self.session.retry_now();
-                self.begin_explicit_eviction(JobOrigin::Caller { deadline, reply }, ranges);
+                self.begin_explicit_eviction(JobOrigin::Caller { deadline, progress, reply }, ranges);
             }
             Request::GetInheritance { reply } => _ = reply.send(self.get_inheritance()),
             Request::SetIdleThreshold(threshold) => {
@@ -321,7 +324,7 @@ impl ControlThread {
                 JobOrigin::Caller { reply, .. } => {
                     // The report goes first, so that a status query after the call sees its effect.
                     self.send_report();
-                    let _ = reply.send(job.evicted_count);
+                    let _ = reply.send(());
                 }
                 JobOrigin::Operator { connection_index } => self.finish_command(connection_index, job.error),
                 JobOrigin::Pressure => {

@@ -20,6 +20,8 @@ use crate::addresses::Addresses;
 use crate::descriptor_limit::check_free_descriptors;
 use crate::shared::Shared;
 
+/// How long after its deadline a caller still waits for the control thread, which may be busy or lack a core.
+pub const MAX_EVICTION_DELAY: Duration = Duration::from_secs(1);
 /// How long pages stay staged for a service that does not answer.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// After this long without a word from the service, no job keeps the clean pages of another in RAM.
@@ -370,6 +372,8 @@ impl Publisher {
             return Err(CreditError::Blocked);
         }
         let Some(job) = self.jobs.front_mut() else { return Ok(None) };
+        let progress = job.get_progress();
+        let _step = progress.lock_step();
         let page_count =
             credit_pages.min(request.len() / PAGE_SIZE).min(shared.pager.lock().count_evictable_pages());
         let parts = job.stage_pages(shared, page_count);
@@ -424,6 +428,14 @@ impl Publisher {
         let Delivery { sent: SentBatch { mut batch, parts, .. }, segments, references, is_incompressible } =
             delivery;
         let validation = batch.validate(shared, &segments, &references);
+        let job = self.jobs.front().expect("the job of a delivery is still at the front");
+        let progress = job.get_progress();
+        let _step = progress.lock_step();
+        // The caller may have returned already, with a count that omits the batch.
+        if job.get_deadline().is_some_and(|deadline| deadline.elapsed() >= MAX_EVICTION_DELAY) {
+            batch.commit(shared, &[]);
+            return unstage_parts(shared, &parts);
+        }
         let has_gain = validation.stored_bytes < batch.get_page_count() * PAGE_SIZE / 8 * 7;
         if !has_gain && self.jobs.front().is_some_and(|job| job.origin.needs_gain()) {
             batch.commit(shared, &[]);

@@ -90,15 +90,14 @@ impl Pager {
     pub fn remove_region(&mut self, addresses: &Addresses) -> Result<GuestMemory, Error> {
         self.end_speculation();
         self.get_region_mut(addresses.start).memory.detach()?;
-        for chunk in split_aligned(addresses, CHUNK_SIZE) {
-            self.confirm_discards(chunk.start);
-        }
-        let mut remaining = addresses.clone();
-        while let Some(run) =
-            self.table.find_run(&remaining, |state| matches!(state, PageState::Discarding { .. }))
-        {
-            remaining.start = run.end;
-            self.discard_outside_regions(run);
+        for mut remaining in self.list_used_chunks(addresses) {
+            self.confirm_discards(remaining.start);
+            while let Some(run) =
+                self.table.find_run(&remaining, |state| matches!(state, PageState::Discarding { .. }))
+            {
+                remaining.start = run.end;
+                self.discard_outside_regions(run);
+            }
         }
         Ok(self.forget_region(addresses))
     }
@@ -153,10 +152,23 @@ impl Pager {
         self.cancel_speculation();
     }
 
+    /// The chunks whose pages have memory or references. Faults must not wait for a scan of the others.
+    fn list_used_chunks(&self, addresses: &Addresses) -> Vec<Addresses> {
+        let is_used = |Chunk { counts, .. }: &Chunk| {
+            counts.charged + counts.evicted + counts.filled + counts.spilled > 0
+        };
+        self.iterate_chunks(addresses.clone())
+            .filter(|(_, chunk)| is_used(chunk))
+            .map(|(chunk, _)| chunk)
+            .collect()
+    }
+
     fn forget_region(&mut self, addresses: &Addresses) -> GuestMemory {
         self.outside_fault_count = 0;
-        self.apply_to_range(addresses, Transition::Discard);
-        self.apply_to_range(addresses, Transition::FindAbsent);
+        for chunk in self.list_used_chunks(addresses) {
+            self.apply_to_range(&chunk, Transition::Discard);
+            self.apply_to_range(&chunk, Transition::FindAbsent);
+        }
         self.forget_remainders(addresses);
         self.mark_changed();
         self.table.remove_region(addresses.start).memory

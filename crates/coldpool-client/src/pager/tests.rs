@@ -254,3 +254,20 @@ fn restore_protects_both_parts_of_a_split_region_until_it_ends() {
     drop(guard);
     assert_eq!(get_counts(), [0, 0]);
 }
+
+#[test]
+fn removal_of_a_region_reads_no_page_table_of_an_untouched_chunk() {
+    const CHUNK_COUNT: usize = 4096;
+    let count_page_faults = || {
+        let status = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        status.rsplit(')').next().unwrap().split_whitespace().nth(7).unwrap().parse::<usize>().unwrap()
+    };
+    let (shared, mapping) = create_shared(CHUNK_COUNT);
+    let (mut pager, region) = (shared.pager.lock(), mapping.get_addresses());
+    fill_page(&mut pager, region.end - PAGE_SIZE);
+    // Each chunk has one page of entries, whose first read is a page fault.
+    let initial_count = count_page_faults();
+    pager.remove_region(&region).unwrap();
+    assert!(count_page_faults() - initial_count < CHUNK_COUNT / 4);
+    assert_eq!(pager.get_footprint().charged_bytes, 0);
+}

@@ -21,6 +21,8 @@ use crate::shared::Shared;
 
 /// How long an explicit restore waits for a larger allowance.
 pub const ALLOWANCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A restore regains this much of its timeout with each page, so it fails if grants average less than 4 MiB/s.
+const PAGE_GRANT_DURATION: Duration = Duration::from_millis(1);
 /// How long an explicit restore waits for one owned segment to be freed, which needs no service.
 const HEADROOM_TIMEOUT: Duration = Duration::from_secs(30);
 /// Limit on the spilled pages that are sorted together. Their list takes 256 KiB.
@@ -126,8 +128,9 @@ struct RangeRestore<'a> {
     yielder: Yielder,
     /// Its part of [`Pager::awaited_bytes`].
     awaited_bytes: usize,
-    /// How long each group of pages waits for a larger allowance.
+    /// How long the next group of pages waits for a larger allowance.
     grant_timeout: Duration,
+    max_grant_timeout: Duration,
 }
 
 impl<'a> RangeRestore<'a> {
@@ -141,7 +144,7 @@ impl<'a> RangeRestore<'a> {
             pager.awaited_bytes += awaited_bytes;
             pager.mark_changed();
         });
-        Ok(Self { shared, loader, yielder, awaited_bytes, grant_timeout })
+        Ok(Self { shared, loader, yielder, awaited_bytes, grant_timeout, max_grant_timeout: grant_timeout })
     }
 
     /// The awaited memory, less the share of the segments that restoring it empties.
@@ -226,6 +229,9 @@ impl<'a> RangeRestore<'a> {
                 Err(bytes) => self.wait_for_memory(bytes, grant_deadline)?,
             }
         };
+        let regained_duration = PAGE_GRANT_DURATION.mul_f64(plan.pages.len() as f64);
+        self.grant_timeout = (grant_deadline.saturating_duration_since(Instant::now()) + regained_duration)
+            .min(self.max_grant_timeout);
         let planned_states: Vec<_> = plan.pages.iter().map(|page| (page.address, page.state)).collect();
         restore_pages(self.shared, &mut self.loader, &mut self.yielder, plan, |pager, failures| {
             let Some((address, error)) = failures

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::{process, thread};
 
 use coldpool_protocol::{ServiceMessage, VmCommand};
-use coldpool_testbed::{Guest, ServiceProcess, ServiceSpec, wait_until};
+use coldpool_testbed::{Guest, PageClass, ServiceProcess, ServiceSpec, wait_until};
 
 use crate::support::*;
 
@@ -36,6 +36,27 @@ fn unregistering_waits_for_an_allowance_that_keeps_growing() {
                 thread::sleep(std::time::Duration::from_millis(50));
             }
             anyhow::Ok(release.join().unwrap()?)
+        })?;
+        vm.verify_all()
+    });
+}
+
+#[test]
+fn restore_fails_if_its_grants_only_trickle() {
+    run_isolated(|| {
+        let (mut service, vm, _file) = MockService::start_with_spill_file(32 * MIB / PAGE_SIZE)?;
+        // Such pages free as much in segments as they need, so the restore begins at once.
+        vm.get_all_pages().try_for_each(|index| vm.guest.write_page(index, PageClass::Random).map(drop))?;
+        service.evict_pages(&vm, vm.get_all_pages())?;
+        service.reclaim_allowance(1024 * MIB, true)?;
+        thread::scope(|scope| {
+            let restore = scope.spawn(|| vm.client.restore_range(vm.get_region()));
+            while !restore.is_finished() {
+                service.peer.send_message(&ServiceMessage::Grant { bytes: MIB / 2 })?;
+                thread::sleep(std::time::Duration::from_secs(1));
+            }
+            assert_eq!(restore.join().unwrap().unwrap_err().get_errno(), libc::ENOMEM);
+            service.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB })
         })?;
         vm.verify_all()
     });

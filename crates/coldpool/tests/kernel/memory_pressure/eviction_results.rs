@@ -7,7 +7,9 @@ use std::thread;
 use std::time::Duration;
 
 use coldpool_protocol::ServiceMessage;
-use coldpool_testbed::{ChildProcess, Command, Guest, PageClass, ServiceProcess, ServiceSpec, VmHandle};
+use coldpool_testbed::{
+    ChildProcess, Command, Guest, PageClass, ServiceProcess, ServiceSpec, VmHandle, wait_until,
+};
 use tempfile::TempDir;
 
 use crate::support::*;
@@ -180,4 +182,29 @@ fn status_shows_no_saving_for_a_vm_that_has_not_reported() -> Result<()> {
     let cells: Vec<_> = text.lines().find(|line| line.contains("vm-1")).unwrap().split_whitespace().collect();
     assert!(cells[6] != "0" && cells[10..12] == ["0", "B"], "{text}");
     Ok(())
+}
+
+#[test]
+fn eviction_returns_after_its_timeout_although_the_control_thread_is_held() {
+    run_isolated(|| {
+        let (mut service, vm) = MockService::start(32)?;
+        service.evict_pages(&vm, 0..16)?;
+        vm.verify_pages(0..16)?;
+        // The control thread reads the stored copies, to compare them.
+        let gate = ReadGate::new(list_segments(std::process::id())?[0].0)?;
+        thread::scope(|scope| {
+            let held_eviction = scope.spawn(|| vm.evict_pages(0..16));
+            let read = gate.wait_for_read().unwrap();
+            let eviction = scope
+                .spawn(|| vm.client.evict_range(vm.guest.get_addresses(16..32), Duration::from_millis(1)));
+            wait_until(TIMEOUT / 2, "the end of the call", || Ok(eviction.is_finished())).unwrap();
+            assert_eq!(eviction.join().unwrap()?, 0);
+            gate.release_read(read)?;
+            thread::spawn(
+                move || while gate.wait_for_read().and_then(|read| gate.release_read(read)).is_ok() {},
+            );
+            assert_eq!(held_eviction.join().unwrap()?, 16);
+            vm.verify_all()
+        })
+    });
 }
