@@ -15,7 +15,7 @@ The index stores no keys, and finds a segment's entries by hashing its fingerpri
 The index counts each file's entries. If a removal finds fewer, it rebuilds the tables without that file.
 Only tolerating the stale entry would have leaked it, and let it name another file once the position was reused.
 
-A memory error that the kernel detects is different: reading such a page of the mapped table raises `SIGBUS` in the service. That was not tested.
+[A memory error that the kernel detects](poisoned-fingerprint-table.md) is different: reading such a page of the mapped table raises `SIGBUS`.
 
 ## Cost
 

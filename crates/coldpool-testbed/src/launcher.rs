@@ -9,6 +9,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
@@ -121,6 +122,15 @@ impl ChildProcess {
 
     pub fn pause(&mut self) -> io::Result<()> {
         self.send_signal(Signal::STOP)
+    }
+
+    /// Returns once every thread has stopped.
+    pub fn pause_and_wait(&mut self) -> Result<()> {
+        self.pause()?;
+        let process = procfs::process::Process::new(self.get_pid().cast_signed())?;
+        crate::wait_until(Duration::from_secs(60), "the pause", || {
+            Ok(process.tasks()?.flatten().flat_map(|task| task.stat()).all(|stat| stat.state == 'T'))
+        })
     }
 
     pub fn resume(&mut self) -> io::Result<()> {

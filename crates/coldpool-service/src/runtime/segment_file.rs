@@ -8,8 +8,8 @@ use std::sync::Arc;
 use coldpool_linux::memfd::{SealedFile, SealedMapping};
 use coldpool_linux::shared_buffer::get_fixed_size;
 use coldpool_segment::{
-    Base, BaseId, BlockEntry, DomainId, Fingerprint, Header, Page, PageIndex, PageReader, ReadError,
-    SegmentId, SegmentSource, read_base_ids, read_header,
+    Base, BaseId, BlockEntry, DomainId, Fingerprint, Header, PAGE_SIZE, Page, PageIndex, PageReader,
+    ReadError, SegmentId, SegmentSource, read_base_ids, read_header,
 };
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
@@ -87,6 +87,13 @@ impl SegmentFile {
         let id = SegmentId(file.get_inode_number());
         let header = read_header(file.get_file(), file.get_size(), id, identity).map_err(io::Error::other)?;
         let allocated_bytes = measure_own_file(&file)?;
+        // A page with a memory error fails a read, but would end each start of the service through the mapping.
+        let (range, mut buffer) = (header.get_fingerprint_range(), [0]);
+        range
+            .clone()
+            .step_by(PAGE_SIZE)
+            .chain(range.last())
+            .try_for_each(|offset| file.read_bytes(offset, &mut buffer))?;
         Ok(Self {
             base_ids: read_base_ids(&file, &header)?,
             fingerprints: file.map_tail(header.get_fingerprint_range().start)?,

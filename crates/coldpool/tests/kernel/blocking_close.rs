@@ -42,9 +42,7 @@ fn send_lingering_socket(
     let client = MockClient::connect(&host.socket_path)?;
     let mut descriptors = (0..file_count).map(|_| create_sealed_file(&[])).collect::<Result<Vec<_>>>()?;
     descriptors.push(create_lingering_socket(listener)?);
-    host.service.pause()?;
-    let process = procfs::process::Process::new(host.service.get_process().get_pid().cast_signed())?;
-    wait_until(TIMEOUT, "the pause", || Ok(process.stat()?.state == 'T'))?;
+    host.service.get_process().pause_and_wait()?;
     let (last_packet, earlier_packets) = packets.split_last().unwrap();
     earlier_packets.iter().try_for_each(|packet| client.peer.get_socket().send_packet(packet, &[]))?;
     client.peer.get_socket().send_packet(last_packet, &descriptors)?;

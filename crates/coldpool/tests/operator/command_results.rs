@@ -35,18 +35,10 @@ pub fn spawn_vm_command(service: &ServiceProcess, vm: &VmHandle, arguments: &[&s
     Ok(command)
 }
 
-pub fn pause_process(child: &mut ChildProcess) -> Result<Process> {
-    child.pause()?;
-    let process = Process::new(child.get_pid().cast_signed())?;
-    wait_until(TIMEOUT, "the pause", || {
-        Ok(process.tasks()?.flatten().flat_map(|task| task.stat()).all(|stat| stat.state == 'T'))
-    })?;
-    Ok(process)
-}
-
 pub fn pause_between_polls(command: &mut ChildProcess) -> Result<()> {
     wait_until(TIMEOUT, "the command to stop without an open socket", || {
-        let mut entries = pause_process(command)?.fd()?.flatten();
+        command.pause_and_wait()?;
+        let mut entries = Process::new(command.get_pid().cast_signed())?.fd()?.flatten();
         let is_polling = entries.any(|entry| entry.fd > 2 && matches!(entry.target, FDTarget::Socket(_)));
         if is_polling {
             command.resume()?;
@@ -65,7 +57,7 @@ pub fn assert_command_fails(mut command: ChildProcess, expected_text: &str) {
 /// Returns a service with one evicted and paused VM, and each of [`VM_COMMANDS`] waiting for that VM.
 fn start_waiting_commands() -> Result<(ServiceProcess, VmHandle, Vec<ChildProcess>)> {
     let (service, mut vm) = start_evicted_vm()?;
-    pause_process(&mut vm)?;
+    vm.pause_and_wait()?;
     let commands = VM_COMMANDS.iter().map(|arguments| spawn_vm_command(&service, &vm, arguments));
     let commands = commands.collect::<Result<_>>()?;
     Ok((service, vm, commands))
@@ -113,7 +105,7 @@ fn evict_that_failed_does_not_take_the_result_of_a_later_command() -> Result<()>
     for later_arguments in &VM_COMMANDS[2..] {
         let (service, mut vm) = start_evicted_vm()?;
         vm.execute::<()>(&Command::Pin { pages: 0..1 })?;
-        pause_process(&mut vm)?;
+        vm.pause_and_wait()?;
         let mut command = spawn_vm_command(&service, &vm, VM_COMMANDS[0])?;
         pause_between_polls(&mut command)?;
         vm.resume()?;
@@ -128,7 +120,7 @@ fn evict_that_failed_does_not_take_the_result_of_a_later_command() -> Result<()>
 fn evict_fails_if_a_restore_cancels_it_although_a_resume_follows() -> Result<()> {
     let (service, mut vm) = start_evicted_vm()?;
     vm.fill()?;
-    pause_process(&mut vm)?;
+    vm.pause_and_wait()?;
     let mut commands = VM_COMMANDS[..3]
         .iter()
         .map(|arguments| spawn_vm_command(&service, &vm, arguments))
@@ -143,7 +135,7 @@ fn evict_fails_if_a_restore_cancels_it_although_a_resume_follows() -> Result<()>
 fn evict_fails_if_the_mode_changes_before_it_runs() -> Result<()> {
     let (service, mut vm) = start_evicted_vm()?;
     vm.fill()?;
-    pause_process(&mut vm)?;
+    vm.pause_and_wait()?;
     let command = spawn_vm_command(&service, &vm, VM_COMMANDS[0])?;
     run_against(&service, &["mode", "off"]).assert_success();
     vm.resume()?;
@@ -154,7 +146,7 @@ fn evict_fails_if_the_mode_changes_before_it_runs() -> Result<()> {
 #[test]
 fn restore_fails_if_a_later_evict_undoes_it() -> Result<()> {
     let (service, mut vm) = start_evicted_vm()?;
-    pause_process(&mut vm)?;
+    vm.pause_and_wait()?;
     let mut command = spawn_vm_command(&service, &vm, VM_COMMANDS[1])?;
     pause_between_polls(&mut command)?;
     vm.resume()?;
@@ -166,7 +158,7 @@ fn restore_fails_if_a_later_evict_undoes_it() -> Result<()> {
 #[test]
 fn overlapping_changes_of_policy_and_suspension_are_all_applied() -> Result<()> {
     let (service, mut vm) = start_evicted_vm()?;
-    pause_process(&mut vm)?;
+    vm.pause_and_wait()?;
     let argument_lists =
         [VM_COMMANDS[1], VM_COMMANDS[3], VM_COMMANDS[2], &["set", "vm", "--idle-threshold=1h"]];
     let commands = argument_lists.map(|arguments| spawn_vm_command(&service, &vm, arguments));
@@ -184,7 +176,7 @@ fn overlapping_changes_of_policy_and_suspension_are_all_applied() -> Result<()> 
 #[test]
 fn overlapping_compactions_fail_while_a_vm_is_paused_and_succeed_after_its_exit() -> Result<()> {
     let (mut service, mut vm) = start_evicted_vm()?;
-    pause_process(&mut vm)?;
+    vm.pause_and_wait()?;
     let commands = [spawn_command(&service, &["compact"])?, spawn_command(&service, &["compact"])?];
     commands.into_iter().for_each(|command| assert_command_fails(command, "not compacted"));
     // The ledger lists no segment of an isolated VM.
@@ -200,7 +192,7 @@ fn overlapping_compactions_fail_while_a_vm_is_paused_and_succeed_after_its_exit(
 fn mode_holds_for_a_vm_that_is_paused_across_a_restart() -> Result<()> {
     let (mut service, mut vm) = start_evicted_vm()?;
     vm.fill()?;
-    pause_process(&mut vm)?;
+    vm.pause_and_wait()?;
     for (mode, mut command) in
         ["observe", "off"].map(|mode| (mode, spawn_command(&service, &["mode", mode]).unwrap()))
     {
@@ -232,7 +224,7 @@ fn spawn_held_reload(service: &ServiceProcess) -> Result<(ChildProcess, File)> {
 #[test]
 fn overlapping_reloads_each_report_their_own_file_beside_a_paused_vm() -> Result<()> {
     let (service, mut vm) = start_evicted_vm()?;
-    pause_process(&mut vm)?;
+    vm.pause_and_wait()?;
     let (first_command, mut pipe) = spawn_held_reload(&service)?;
     let text = format!("runtime_dir = {:?}\n{ISOLATING_CONFIG}", service.get_runtime_directory());
     fs::write(service.get_runtime_directory().join("coldpool.toml"), text.replace("64M", "96M"))?;
@@ -258,7 +250,7 @@ fn reload_fails_if_the_service_restarts_meanwhile() -> Result<()> {
 fn capacity_counts_a_paused_vm_across_a_restart_until_it_exits() -> Result<()> {
     let (mut service, mut vm) = start_evicted_vm()?;
     let check_capacity = |service: &ServiceProcess| run_against(service, &["capacity", "--vm-size=32MiB"]);
-    pause_process(&mut vm)?;
+    vm.pause_and_wait()?;
     let command = spawn_vm_command(&service, &vm, VM_COMMANDS[1])?;
     check_capacity(&service).assert_failure("would not be admitted");
     service.restart()?;
