@@ -17,7 +17,7 @@ A claim beyond the quota is charged as far as the process and its verified segme
 
 ## Cost
 
-A VM of a removed domain cannot reconnect, so it keeps the estimate of twice its regions. The untouched part of a claim beyond the quota is charged only once it is touched. [One case is open](open-service-issues.md).
+A VM of a removed domain cannot reconnect, so it keeps the estimate of twice its regions. The untouched part of a claim beyond the quota is charged only once it is touched. [More cases](lost-ledger-missed-vms-and-files.md) were fixed later.
 
 ## Test
 

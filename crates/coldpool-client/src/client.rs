@@ -18,7 +18,9 @@ use coldpool_linux::signals::block_signals;
 use coldpool_linux::sync::Mutex;
 use coldpool_linux::thread::{DescriptorKeeper, ObservedThread, ThreadHandle, spawn_critical_thread};
 use coldpool_linux::userfaultfd::FaultScope;
-use coldpool_protocol::{ClientStatistics, EvictionMode, MAX_MESSAGE_SIZE, VmName, get_marker_thread_name};
+use coldpool_protocol::{
+    ClientStatistics, EvictionMode, HostMarker, MAX_MESSAGE_SIZE, VmName, get_marker_thread_name,
+};
 use coldpool_segment::PAGE_SIZE;
 
 pub use self::regions::ReleaseLimits;
@@ -141,6 +143,7 @@ impl Client {
         refill_address_reserve();
         let endpoint = Endpoint::new(&options.socket_path).context("resolve the socket path")?;
         let marker_name = get_marker_thread_name(endpoint.get_path());
+        let host_marker = HostMarker::new(endpoint.get_path());
         let shared = Arc::new(Shared::new(options.fault_scope, options.failure_action)?);
         let (requests, request_receiver) = mpsc::channel();
         let receive_buffer = MappedArray::new(MAX_MESSAGE_SIZE).context("map a message buffer")?;
@@ -167,8 +170,9 @@ impl Client {
         let mut control =
             ControlThread::new(shared.clone(), endpoint, options.vm_name, channel, supervisor.clone());
         control.apply_inheritance(inheritance)?;
-        client.supervisor =
-            Some(spawn_supervisor(shared.clone(), supervisor_requests).context("start a thread")?);
+        client.supervisor = Some(
+            spawn_supervisor(shared.clone(), supervisor_requests, host_marker).context("start a thread")?,
+        );
         let observe_thread = |thread| drop(supervisor.send(SupervisorRequest::Observe(thread)));
         observe_thread(
             spawn_worker(&shared, WorkerKind::Fault, supervisor.clone()).context("start a thread")?,

@@ -3,7 +3,7 @@
 use std::io;
 use std::os::fd::RawFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use coldpool_linux::direct_io::DescriptorDirectory;
@@ -54,6 +54,8 @@ pub struct Shared {
     pub eviction_mode: Mutex<EvictionMode>,
     /// Since when the service has sent nothing. `None` while an admission works without it.
     pub silence_start: Mutex<Option<Instant>>,
+    /// The size of the bases and the shared segments that the client holds.
+    pub shared_file_bytes: AtomicUsize,
     is_connected: AtomicBool,
     is_shut_down: AtomicBool,
 }
@@ -79,6 +81,7 @@ impl Shared {
             threads: ThreadDirectory::open().ok(),
             eviction_mode: Mutex::default(),
             silence_start: Mutex::new(Some(Instant::now())),
+            shared_file_bytes: AtomicUsize::new(0),
             is_connected: AtomicBool::new(false),
             is_shut_down: AtomicBool::new(false),
         })

@@ -3,14 +3,17 @@
 //!
 //! Creating a thread is slow and waits for the mmap lock, so a fault worker must not do it.
 
+use std::ffi::CString;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::Duration;
 
 use coldpool_linux::mapping::refill_address_reserve;
 use coldpool_linux::program_exit::ProgramExitMonitor;
 use coldpool_linux::thread::{ObservedThread, ThreadHandle, ThreadStatus, spawn_critical_thread};
+use coldpool_protocol::HostMarker;
 
 use crate::error::abort_process;
 use crate::shared::Shared;
@@ -26,18 +29,19 @@ pub enum SupervisorRequest {
 }
 
 /// Starts the supervisor, and a thread that only waits for it: a seccomp filter can kill the supervisor too.
-/// Both exit once `requests` has no sender and every observed thread has exited.
+/// The supervisor has the name of `marker`. Both exit once `requests` has no sender and every observed thread has exited.
 pub fn spawn_supervisor(
     shared: Arc<Shared>,
     requests: Receiver<SupervisorRequest>,
+    marker: HostMarker,
 ) -> io::Result<ThreadHandle> {
     let exit_monitor = ProgramExitMonitor::open()?;
     let (sender, receiver) = mpsc::channel::<ObservedThread>();
     let guard = spawn_critical_thread("coldpool-guard", move || {
         receiver.iter().for_each(|mut supervisor| abort_if_killed(supervisor.join()));
     })?;
-    let _ = sender.send(ObservedThread::spawn("coldpool-watch", move || {
-        supervise_threads(&shared, &requests, &exit_monitor)
+    let _ = sender.send(ObservedThread::spawn(&marker.format_name(0), move || {
+        supervise_threads(&shared, &requests, &exit_monitor, &marker)
     })?);
     Ok(guard)
 }
@@ -46,8 +50,9 @@ fn supervise_threads(
     shared: &Arc<Shared>,
     requests: &Receiver<SupervisorRequest>,
     exit_monitor: &ProgramExitMonitor,
+    marker: &HostMarker,
 ) {
-    let mut threads = Vec::new();
+    let (mut threads, mut named_bytes) = (Vec::new(), 0);
     loop {
         match requests.recv_timeout(CHECK_INTERVAL) {
             Ok(SupervisorRequest::Observe(thread)) => threads.push(thread),
@@ -63,6 +68,10 @@ fn supervise_threads(
             status == ThreadStatus::Running
         });
         shared.handles.check_userfaultfd();
+        let held_bytes = shared.shared_file_bytes.load(Ordering::Relaxed);
+        if std::mem::replace(&mut named_bytes, held_bytes) != held_bytes {
+            let _ = CString::new(marker.format_name(held_bytes)).map(|name| rustix::thread::set_name(&name));
+        }
         if exit_monitor.has_program_exited() {
             // Exit handlers can fault and close the client, so they get a thread that counts as the program's.
             let _ = std::thread::Builder::new().spawn(|| std::process::exit(0));

@@ -7,6 +7,7 @@ mod channel;
 pub mod footprint;
 mod identity;
 pub mod launch;
+mod markers;
 mod message;
 mod name;
 pub mod paths;
@@ -18,6 +19,7 @@ pub use channel::{
     encode_message,
 };
 pub use identity::derive_identity;
+pub use markers::{HostMarker, MARKER_THREAD_PREFIX, get_marker_thread_name};
 pub use message::*;
 pub use name::{DomainName, MAX_NAME_LENGTH, NameError, VmName, is_control_character};
 pub use statistics::{ClientStatistics, ExtendedStatistics, LatencyHistogram};

@@ -5,7 +5,6 @@
 //! subtracts before it sends, so the service's figure is never the lower one.
 
 use std::fmt;
-use std::path::Path;
 
 use coldpool_segment::{DomainId, EncodingSet, Fingerprint, PageIndex, SegmentId};
 use serde::{Deserialize, Serialize};
@@ -364,19 +363,4 @@ impl fmt::Display for EvictionMode {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.serialize(formatter)
     }
-}
-
-pub const MARKER_THREAD_PREFIX: &str = "coldp-";
-
-/// Name of a thread that every client of the socket at the absolute `socket_path` runs.
-///
-/// Any user can read thread names, so a service that lost its ledger finds paused clients by it.
-pub fn get_marker_thread_name(socket_path: &Path) -> String {
-    // The socket itself is absent while the service is down, and its directory may be too.
-    let resolve =
-        |ancestor: &Path| Some(ancestor.canonicalize().ok()?.join(socket_path.strip_prefix(ancestor).ok()?));
-    let resolved_path =
-        socket_path.ancestors().skip(1).find_map(resolve).unwrap_or_else(|| socket_path.to_owned());
-    let hash = twox_hash::XxHash3_64::oneshot(resolved_path.as_os_str().as_encoded_bytes());
-    format!("{MARKER_THREAD_PREFIX}{:09x}", hash >> 28)
 }

@@ -53,6 +53,10 @@ impl BaseTable {
         entries.max_by_key(|entry| !entry.is_retired).map(|entry| entry.base.clone() as Arc<Base>)
     }
 
+    pub fn sum_bytes(&self) -> usize {
+        self.entries.iter().map(|entry| entry.base.get_source().get_size()).sum()
+    }
+
     /// Closes the retired copies that no segment needs, and returns their identifiers.
     pub fn close_unused_bases(&mut self) -> Vec<SegmentId> {
         let is_unused = |entry: &mut Entry| entry.is_retired && Arc::strong_count(&entry.base) == 1;

@@ -1,5 +1,6 @@
 //! Tells the service what the client uses and holds, and does the cleanup that precedes it.
 
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::thread::Yielder;
@@ -104,6 +105,11 @@ impl ControlThread {
         self.release_segments(&[]);
         let mut pager = self.shared.pager.lock();
         pager.mark_reported();
+        let shared_segments = pager.segments.iterate_segments().filter(|_| !pager.segments.is_owned);
+        let segment_bytes: usize = shared_segments.map(|segment| segment.get_file().get_size()).sum();
+        self.shared
+            .shared_file_bytes
+            .store(segment_bytes + self.session.bases.sum_bytes(), Ordering::Relaxed);
         let Some(connection) = self.session.get_established_connection() else { return };
         // Reports must not pile up behind a service that is stopped.
         if connection.channel.get_queue_length() > 0 {

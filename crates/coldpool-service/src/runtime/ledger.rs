@@ -239,6 +239,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the stale record is believed")]
+    fn known_issue_record_that_is_overwritten_within_20_ms_passes_for_current() {
+        let directory = tempfile::tempdir().unwrap();
+        let (ledger, id) = (Ledger::new(directory.path().to_owned()), ClientId(1));
+        let overwrite_record = |_| {
+            let start_time = std::time::Instant::now();
+            ledger.write_record(id, &Record { allowance_bytes: 0, ..build_record() }).unwrap();
+            let first_version = fs::read(ledger.get_path(id)).unwrap();
+            ledger.write_record(id, &build_record()).unwrap();
+            fs::write(ledger.get_path(id), first_version).unwrap();
+            start_time.elapsed() < MAX_WRITE_DURATION
+        };
+        assert!((0..10_000).any(overwrite_record), "no attempt was fast enough");
+        assert_eq!(ledger.read_record(id).unwrap(), None, "the stale record is believed");
+    }
+
+    #[test]
     fn record_whose_write_was_delayed_is_written_again() {
         let directory = tempfile::tempdir().unwrap();
         let ledger = Ledger::new(directory.path().to_owned());

@@ -62,7 +62,7 @@ use self::spill::{SpillDirectory, SpillError};
 pub use self::spill_helper::{SPILL_HELPER_COMMAND, run_spill_helper};
 use self::workers::{Callback, Mailbox, Workers};
 use crate::core::{BaseInfo, Core, Event, Inheritance, Setup, SpillDiskStatus};
-use crate::{Config, ConfigError};
+use crate::{Config, ConfigError, DomainConfig};
 
 /// The service stays below this many descriptors, whatever its limit allows.
 const MAX_DESCRIPTORS: usize = 19_900;
@@ -196,12 +196,15 @@ impl Service {
             .collect::<io::Result<Vec<_>>>()?;
         let domains = checked.config.domains.iter().zip(&identities);
         let domains = domains.chain(removed_domains.iter().map(|(id, domain)| (domain, id)));
-        let (markers, processes) = Markers::discover(runtime_directory.get_path(), domains);
+        let unknown_domain =
+            assign_identity(DomainConfig::new("unknown".parse().expect("the name is valid")))?;
+        let (markers, processes) = Markers::discover(runtime_directory.get_path(), domains, &unknown_domain);
         let has_process =
             |id| processes.values().any(|process| process.estimate.is_some_and(|(domain, _)| domain == id));
         for (_, domain) in removed_domains.extract_if(.., |(id, _)| !has_process(*id)) {
             runtime_directory.forget_removed_domain(&domain.name);
         }
+        removed_domains.extend(Some(unknown_domain).filter(|(id, _)| has_process(*id)));
         let inheritance = Inheritance {
             records: ledger.load_records()?,
             processes,

@@ -3,17 +3,18 @@
 //! A lost ledger looks like a first boot. Every client runs a thread whose name is derived from its
 //! socket's path, and thread names are readable without privilege.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use coldpool_protocol::{MARKER_THREAD_PREFIX, get_marker_thread_name, paths};
+use coldpool_protocol::{HostMarker, MARKER_THREAD_PREFIX, get_marker_thread_name, paths};
 use coldpool_segment::DomainId;
 use procfs::FromRead;
-use procfs::process::Status;
+use procfs::process::{MountInfos, Status};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
+use super::segments::SEALER_THREAD_NAME;
 use crate::config::{DomainConfig, MAX_BYTES};
 use crate::core::{EarlierProcess, ProcessMemory};
 
@@ -24,44 +25,97 @@ type Marker = (PathBuf, String);
 #[derive(Default)]
 pub struct Markers(HashMap<u32, Vec<Marker>>);
 
-fn list_markers(pid: u32) -> Vec<Marker> {
-    let read_marker = |path| {
+/// Returns the `comm` file and the name of each thread of a client or a service.
+fn list_own_threads(pid: u32) -> Vec<Marker> {
+    let read_name = |path| {
         let name = fs::read_to_string(&path).ok()?;
-        name.starts_with(MARKER_THREAD_PREFIX).then_some((path, name))
+        name.starts_with("coldp").then_some((path, name))
     };
-    iterate_threads(pid).map(|directory| directory.join("comm")).filter_map(read_marker).collect()
+    iterate_threads(pid).map(|directory| directory.join("comm")).filter_map(read_name).collect()
+}
+
+fn is_marker((_, name): &Marker) -> bool {
+    name.starts_with(MARKER_THREAD_PREFIX)
+}
+
+/// Returns the device, and the path on it, that process `pid` reaches by the canonical `path`.
+fn locate_path(pid: u32, path: &Path) -> Option<(String, PathBuf)> {
+    let mounts = MountInfos::from_file(format!("/proc/{pid}/mountinfo")).ok()?;
+    let ancestors = mounts.into_iter().filter(|mount| path.starts_with(&mount.mount_point));
+    // Of several mounts at one point, the last is on top.
+    let mount = ancestors.max_by_key(|mount| mount.mount_point.components().count())?;
+    Some((mount.majmin, Path::new(&mount.root).join(path.strip_prefix(&mount.mount_point).ok()?)))
+}
+
+/// Leaves out the processes for which `runtime_directory` names that of a service in another mount namespace.
+fn list_processes(runtime_directory: &Path) -> Vec<(u32, Vec<Marker>)> {
+    let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
+    let pids = entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok());
+    let mut processes: Vec<_> =
+        pids.map(|pid| (pid, list_own_threads(pid))).filter(|(_, threads)| !threads.is_empty()).collect();
+    let Ok(path) = runtime_directory.canonicalize() else { return processes };
+    let Some(own_location) = locate_path(std::process::id(), &path) else { return processes };
+    let services = processes
+        .iter()
+        .filter(|(_, threads)| threads.iter().any(|(_, name)| name.trim_end() == SEALER_THREAD_NAME));
+    let foreign_locations: HashSet<_> = services
+        .filter_map(|(pid, _)| locate_path(*pid, &path))
+        .filter(|location| *location != own_location)
+        .collect();
+    if !foreign_locations.is_empty() {
+        processes.retain(|(pid, _)| {
+            locate_path(*pid, &path).is_none_or(|location| !foreign_locations.contains(&location))
+        });
+    }
+    processes
 }
 
 impl Markers {
-    /// Of several `domains` with one name, a process counts for the first that allows it.
+    /// Of several `domains` with one name, a process counts for the first that allows it. One whose socket belongs to
+    /// none of them counts for `unknown_domain`.
     pub fn discover<'a>(
         runtime_directory: &Path,
         domains: impl Iterator<Item = (&'a DomainConfig, &'a DomainId)>,
+        (unknown_identity, unknown_domain): &(DomainId, DomainConfig),
     ) -> (Self, BTreeMap<u32, EarlierProcess>) {
-        let get_marker = |domain: &DomainConfig| {
-            get_marker_thread_name(&paths::get_domain_socket_path(runtime_directory, &domain.name))
-        };
+        let get_socket_path =
+            |domain: &DomainConfig| paths::get_domain_socket_path(runtime_directory, &domain.name);
+        let host_marker = HostMarker::new(&get_socket_path(unknown_domain));
         let mut domains_by_marker = HashMap::<_, Vec<_>>::new();
-        domains
-            .for_each(|entry| domains_by_marker.entry(get_marker(entry.0) + "\n").or_default().push(entry));
+        for entry in domains {
+            domains_by_marker
+                .entry(get_marker_thread_name(&get_socket_path(entry.0)) + "\n")
+                .or_default()
+                .push(entry);
+        }
         // The private writable mappings include each region twice, so they exceed the allowance.
-        let estimate_charge = |pid: u32, (_, name): &Marker| {
+        let estimate_charge = |pid: u32, (_, name): &Marker, held_bytes: usize| {
             let status = read_status(pid)?;
             let groups = [&status.groups[..], &[status.egid]].concat();
             // Any process can take the name, so only those that could have joined are believed.
-            let is_allowed = |domain: &DomainConfig| {
+            let is_allowed = |(domain, _): &&(&DomainConfig, &DomainId)| {
                 is_privileged(status.euid) || domain.allows_user(status.euid, &groups)
             };
-            let (_, identity) = domains_by_marker[name].iter().find(|(domain, _)| is_allowed(domain))?;
-            Some((**identity, convert_kibibytes(status.vmdata)?))
+            let identity = match domains_by_marker.get(name) {
+                Some(domains) => domains.iter().find(is_allowed)?.1,
+                None => domains_by_marker.values().flatten().find(is_allowed).and(Some(unknown_identity))?,
+            };
+            Some((*identity, convert_kibibytes(status.vmdata)? + held_bytes.min(MAX_BYTES)))
         };
         let (mut own_markers, mut processes) = (Self::default(), BTreeMap::new());
-        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-        for pid in entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
-            let mut markers = list_markers(pid);
+        for (pid, mut markers) in list_processes(runtime_directory) {
+            let held_bytes = markers
+                .iter()
+                .filter_map(|(_, name)| host_marker.parse_name(name))
+                .reduce(usize::saturating_add);
+            markers.retain(is_marker);
             let mut process = EarlierProcess { client_count: markers.len(), ..EarlierProcess::default() };
-            markers.retain(|(_, name)| domains_by_marker.contains_key(name));
-            process.estimate = markers.first().and_then(|marker| estimate_charge(pid, marker));
+            let is_known = |(_, name): &Marker| domains_by_marker.contains_key(name);
+            if held_bytes.is_none() || markers.iter().any(is_known) {
+                markers.retain(is_known);
+            }
+            process.estimate =
+                markers.first().and_then(|marker| estimate_charge(pid, marker, held_bytes.unwrap_or(0)));
             if process.estimate.is_some() {
                 process.unknown_client_count = markers.len();
                 own_markers.0.insert(pid, markers);
@@ -99,7 +153,7 @@ pub fn measure_process(pid: u32) -> ProcessMemory {
 
 /// Whether process `pid` runs a client. The pid alone may have been reused.
 pub fn is_process_running(pid: u32) -> bool {
-    !list_markers(pid).is_empty()
+    list_own_threads(pid).iter().any(is_marker)
 }
 
 /// Returns the status of a thread that has an address space. The main thread loses its own if it exits first.

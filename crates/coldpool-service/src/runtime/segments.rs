@@ -18,6 +18,9 @@ use super::segment_writer::{GROUP_PAGES, Group, SegmentWriter, select_other_page
 use super::workers::{BlockingThread, Mailbox, Workers};
 use crate::core::{Event, SegmentInfo, SegmentKey};
 
+/// Every service has a thread of this name.
+pub const SEALER_THREAD_NAME: &str = "coldpool-seal";
+
 /// A request is split, so that one VM can use several workers. Smaller parts would wait for the segment's inode lock.
 const TASK_PAGES: usize = 512;
 
@@ -51,7 +54,7 @@ impl Segments {
             watches: HashMap::new(),
             encoders: Workers::new("coldpool-encode"),
             closers: Workers::new("coldpool-free"),
-            sealer: BlockingThread::spawn("coldpool-seal")?,
+            sealer: BlockingThread::spawn(SEALER_THREAD_NAME)?,
             mailbox,
         })
     }

@@ -54,5 +54,6 @@ mod spill_reservations;
 mod spill_settings;
 mod spilling;
 mod support;
+mod uncharged_memory;
 mod unpooled_memory;
 mod zero_pages;

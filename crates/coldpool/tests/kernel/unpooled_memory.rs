@@ -8,7 +8,7 @@ use coldpool_testbed::{Guest, PageClass};
 use crate::support::*;
 
 /// Reports all of `guest` as unpooled, and returns once the service has measured it.
-fn connect_unpooled_vm(host: &mut ConfiguredHost, guest: Guest) -> Result<LocalVm> {
+pub fn connect_unpooled_vm(host: &mut ConfiguredHost, guest: Guest) -> Result<LocalVm> {
     let expected_bytes = host.service.get_status()?.usage.unpooled_bytes + guest.get_page_count() * PAGE_SIZE;
     let vm =
         LocalVm { client: Client::connect(create_options(&host.service.get_socket_path(DOMAIN)))?, guest };

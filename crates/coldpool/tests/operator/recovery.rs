@@ -4,10 +4,12 @@ use std::fs;
 use std::os::unix::fs::{chown, symlink};
 use std::process::{Command, Stdio};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
+use coldpool_protocol::HostMarker;
 use coldpool_sim::host_memory::list_segment_inodes;
 use coldpool_sim::{Launcher, ServiceProcess, ServiceSpec, VmHandle, wait_until};
-use coldpool_testbed::expect_failure;
+use coldpool_testbed::PageClass;
+use procfs::process::Process;
 
 use crate::service_faults::create_shell_launcher;
 use crate::socket_access::create_user_launcher;
@@ -179,16 +181,81 @@ fn process_without_a_client_is_not_charged_for_having_the_pid_of_a_lost_record()
 }
 
 #[test]
-fn known_issue_vm_of_a_removed_domain_is_not_charged_without_a_runtime_directory() -> Result<()> {
+fn vm_of_a_removed_domain_is_charged_without_a_runtime_directory() -> Result<()> {
     let mut service = start_domain("")?;
-    let _vm = start_large_vm(&service, &Launcher::new(PROGRAM))?;
+    let vm = start_large_vm(&service, &Launcher::new(PROGRAM))?;
     service.spec = create_spec(None);
-    restart_without(&mut service, &["ledger", "domains"])?;
-    let check_charge = || {
-        ensure!(service.get_status()?.committed_bytes >= LARGE_VM_BYTES, "the VM is not charged");
-        Ok(())
-    };
-    expect_failure("the VM is not charged", check_charge())
+    for directories in [&["ledger", "domains"][..], &[]] {
+        restart_without(&mut service, directories)?;
+        assert!(service.get_status()?.committed_bytes >= LARGE_VM_BYTES);
+        assert_budget_is_full(&service);
+    }
+    drop(vm);
+    service.wait_for_status(TIMEOUT, |status| status.admissible_bytes >= LARGE_VM_BYTES).map(drop)
+}
+
+#[test]
+fn paused_vm_is_charged_for_its_shared_segments_without_a_ledger() -> Result<()> {
+    let mut service = start_domain("")?;
+    let mut vm = start_vm(&service, "a", "vm")?;
+    evict_vm(&service, &vm);
+    let (object_bytes, process) =
+        (service.get_status()?.usage.object_bytes, Process::new(vm.get_pid().cast_signed())?);
+    let marker = HostMarker::new(&service.get_socket_path("a"));
+    wait_until(TIMEOUT, "the size in the marker", || {
+        Ok(process
+            .tasks()?
+            .flat_map(|task| task?.stat())
+            .any(|stat| marker.parse_name(&stat.comm) >= Some(object_bytes)))
+    })?;
+    vm.pause()?;
+    restart_without(&mut service, &["ledger"])?;
+    let data_bytes = usize::try_from(process.status()?.vmdata.unwrap())? * 1024;
+    assert!(object_bytes > 0 && service.get_status()?.unknown_client_bytes >= data_bytes + object_bytes);
+    Ok(())
+}
+
+/// A compaction round that a crash interrupts leaves a domain beyond its quota in the same way.
+#[test]
+fn segments_beyond_the_quota_and_the_working_reserve_are_charged_without_a_ledger() -> Result<()> {
+    for keys in ["", "isolate_vms = true"] {
+        let mut service = start_domain(keys)?;
+        let mut vm = start_large_vm(&service, &Launcher::new(PROGRAM))?;
+        vm.execute::<()>(&coldpool_sim::Command::Rewrite {
+            pages: vm.get_all_pages(),
+            class: PageClass::Private,
+        })?;
+        evict_vm(&service, &vm);
+        let status = service.get_status()?;
+        assert!(status.usage.object_bytes > 24 * MIB, "{status:?}");
+        service.spec = create_spec(Some(&format!("quota = '8M'\n{keys}")));
+        restart_without(&mut service, &["ledger"])?;
+        service.wait_for_recovery(1, TIMEOUT)?;
+        let expected_bytes = status.usage.object_bytes + status.working_reserve_bytes;
+        service.wait_for_status(TIMEOUT, |status| status.committed_bytes >= expected_bytes)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn vm_of_a_service_with_the_same_path_in_another_mount_namespace_is_not_charged() -> Result<()> {
+    let mut service = start_domain("")?;
+    // The pid namespace ends the other service with the shell.
+    let script = r#"mount -t tmpfs other "$1" || exit
+        "$0" serve --runtime-dir "$1" --budget 256MiB --domain a &
+        until "$0" capacity --runtime-dir "$1" --vm-size 64MiB; do sleep 0.1; done >/dev/null 2>&1
+        shift; "$0" "$@""#;
+    let directory = service.get_runtime_directory().to_str().unwrap();
+    let script = format!("set -- '{directory}' \"$@\"; {script}");
+    let wrapper = ["unshare", "--mount", "--pid", "--mount-proc", "--kill-child", "bash", "-c", &script];
+    let _vm = start_large_vm(
+        &service,
+        &Launcher { wrapper: wrapper.map(Into::into).into(), ..Launcher::new(PROGRAM) },
+    )?;
+    service.restart()?;
+    let status = service.get_status()?;
+    assert_eq!((status.usage.client_count, status.unknown_client_bytes), (0, 0));
+    Ok(())
 }
 
 #[test]

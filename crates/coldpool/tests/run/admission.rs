@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use coldpool_operator::OperatorRequest;
 use coldpool_protocol::EvictionMode;
+use procfs::process::{MMapPath, MemoryMap, Process};
 use rustix::io::Errno;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
@@ -64,6 +65,22 @@ fn a_vm_with_allow_unpooled_is_charged_although_its_connection_does_not_fit() ->
     let mut program = Program::spawn(&pool, VM_NAME, &[])?;
     program.execute_all(ADVISE_LARGE)?;
     pool.wait_for_mebibytes(VM_NAME, 0, 128).map(drop)
+}
+
+#[test]
+fn known_issue_each_vm_has_an_uncharged_copy_of_the_embedded_library() -> Result<()> {
+    let mut pool = Pool::start(256 * MIB)?;
+    let mut start_program = |name| {
+        let mut program = Program::spawn(&pool, name, &[])?;
+        program.execute_all(ADVISE)?;
+        let maps = Process::new(pool.wait_for_mebibytes(name, 16, 0)?.pid.cast_signed())?.maps()?;
+        let is_library = |map: &&MemoryMap| matches!(&map.pathname, MMapPath::Path(path) if path.to_string_lossy().contains("libcoldpool_preload"));
+        anyhow::Ok((maps.iter().find(is_library).map(|map| map.inode), program))
+    };
+    let (first, second) = (start_program("first")?, start_program("second")?);
+    let result =
+        if first.0 == second.0 { Ok(()) } else { Err(anyhow::anyhow!("the library has two copies")) };
+    coldpool_testbed::expect_failure("the library has two copies", result)
 }
 
 #[test]

@@ -35,6 +35,8 @@ use crate::config::MAX_BYTES;
 
 /// The service's data, stack and kernel objects before it has any client.
 const BASE_BYTES: usize = 4 << 20;
+/// A domain's socket, files, queues and entries. With 4,096 domains, each took 13.4 KiB.
+const DOMAIN_BYTES: usize = 16 << 10;
 /// A client's socket, ledger record and entries in the service.
 const CLIENT_BYTES: usize = 24 << 10;
 /// A segment's inode, its mapping and its entry in the service.
@@ -523,9 +525,13 @@ impl Budget {
         self.host.get_charge(Resource::Working) + self.host.get_charge(Resource::Borrowed)
     }
 
+    fn get_fixed_service_bytes(&self) -> usize {
+        BASE_BYTES + self.limits.domain_count * DOMAIN_BYTES
+    }
+
     /// Memory of the service apart from segments and the working reserve.
     pub fn get_service_bytes(&self) -> usize {
-        BASE_BYTES + self.host.get_service_bytes()
+        self.get_fixed_service_bytes() + self.host.get_service_bytes()
     }
 
     pub fn get_committed_bytes(&self) -> usize {
@@ -544,7 +550,7 @@ impl Budget {
 
     /// The lowest budget that reclaims can reach, without the working reserve.
     pub fn get_lowest_budget_bytes(&self) -> usize {
-        self.host.get_lowest_limit_bytes() + self.base_bytes + BASE_BYTES
+        self.host.get_lowest_limit_bytes() + self.base_bytes + self.get_fixed_service_bytes()
     }
 
     /// The lowest quota that reclaims can reach.

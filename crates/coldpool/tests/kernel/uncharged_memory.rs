@@ -1,0 +1,46 @@
+//! Memory that the budget has missed, or cannot take back.
+
+use std::time::Duration;
+
+use coldpool_testbed::{ServiceProcess, ServiceSpec, expect_failure, wait_until};
+use procfs::process::Process;
+
+use crate::support::*;
+
+#[test]
+fn service_is_charged_for_its_domains() -> Result<()> {
+    let measure_service = |domain_count| {
+        let names: Vec<_> = (0..domain_count).map(|index| format!("domain-{index}")).collect();
+        let service = ServiceProcess::start(&create_launcher(), ServiceSpec::new(256 * MIB, &names))?;
+        let kibibytes = Process::new(service.get_pid().unwrap().cast_signed())?.status()?.rssanon.unwrap();
+        anyhow::Ok((usize::try_from(kibibytes)? * 1024, service.get_status()?.service_bytes))
+    };
+    let (small, large) = (measure_service(1)?, measure_service(512)?);
+    assert!(large.1 - small.1 >= large.0.saturating_sub(small.0), "{small:?}, {large:?}");
+    Ok(())
+}
+
+#[test]
+fn known_issue_paused_vm_keeps_its_unused_allowance_from_new_vms() -> Result<()> {
+    let mut host = ConfiguredHost::start(HostConfig::new(256))?;
+    let mut vm = host.attach_vm(DOMAIN, 1, 256)?;
+    host.service.wait_for_status(TIMEOUT, |status| status.usage.allowance_bytes > 200 * MIB)?;
+    vm.pause()?;
+    expect_failure("the host budget has no capacity", host.attach_vm(OTHER_DOMAIN, 2, 1024).map(drop))
+}
+
+#[test]
+fn known_issue_unpooled_memory_exceeds_the_budget() {
+    run_isolated(|| {
+        let mut host = ConfiguredHost::start(HostConfig::new(64))?;
+        let _vm = crate::unpooled_memory::connect_unpooled_vm(
+            &mut host,
+            create_filled_guest(&create_vm_spec(1, 96 * MIB / PAGE_SIZE))?,
+        )?;
+        let is_within_budget = || Ok(host.service.get_status()?.committed_bytes <= 64 * MIB);
+        expect_failure(
+            "the budget to hold",
+            wait_until(Duration::from_secs(2), "the budget to hold", is_within_budget),
+        )
+    });
+}

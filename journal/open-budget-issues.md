@@ -1,0 +1,39 @@
+# Open issues of the budget
+
+Models that reviewed the code found these. None loses a page. No fix was built for any; each section says why.
+
+## A paused VM keeps its unused allowance
+
+A VM that is stopped by a signal or the freezer answers no reclaim. If it holds most of the budget, new VMs of all domains get only the 1/64 that the service keeps free.
+QEMU's `stop` does not stop the client.
+
+The service cannot revoke an allowance. The VM may resume while the service is dead, and it has reserved disk space only for what lies beyond that allowance.
+Granting less in advance would make every VM reserve disk space and wait for grants, even on an empty host. A quota bounds what a domain can hold.
+
+Test: `known_issue_paused_vm_keeps_its_unused_allowance_from_new_vms`.
+
+## Unpooled memory is not limited
+
+The client has no userfaultfd on such memory, so nothing can delay a touch. The service charges it, admits nothing into it, and has pooled VMs spill for it. Once they are at their minimums,
+the host exceeds its budget. Only a memory cgroup could stop that, by killing the VM.
+
+Test: `known_issue_unpooled_memory_exceeds_the_budget`.
+
+## A record that is overwritten within 20 ms passes for current
+
+It takes a privileged process that copies a ledger record and writes it back within 20 ms of the first write, then a restart of the service while that VM is paused. The VM is then undercharged by the grants in between.
+
+| Option | Why not |
+|---|---|
+| Mark each write with a second call, such as `futimens` | A kill between the two calls looks the same, so an ordinary crash would lose a record |
+| Write through a mapping, which leaves `ctime` alone | A kill can tear the record |
+| A shorter tolerance | A preempted service would have to write again more often, and a window would remain |
+
+Test: `known_issue_record_that_is_overwritten_within_20_ms_passes_for_current`.
+
+## Each VM has an uncharged copy of the embedded library
+
+Without an installed library, `run` [writes one to a memfd](embedding-the-preload-library.md): 1.6 MB in a release build. The service derives a guest's size from its demand, so a client cannot add to
+that without breaking older services. A shared file needs a directory that every VM's user trusts, which is what the package provides.
+
+Test: `known_issue_each_vm_has_an_uncharged_copy_of_the_embedded_library`.
