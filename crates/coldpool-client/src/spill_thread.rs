@@ -131,16 +131,22 @@ fn read_batch(shared: &Shared) -> io::Result<()> {
 
 /// Stages a chunk of later victims along with each batch. Without a victim, it tries every chunk once.
 fn select_batch(shared: &Shared, yielder: &mut Yielder) -> Option<SpillBatch> {
-    let mut run_step = || {
+    // Returns `None` to continue the search.
+    let mut run_step = |step_count: usize| {
         shared.run_step(yielder, |pager| {
             if pager.lacks_victim_candidates() {
                 pager.stage_next_chunk(true);
             }
-            pager.select_spill_batch()
+            if pager.are_victims_scarce(step_count) {
+                Some(None)
+            } else {
+                pager.select_spill_batch().map(Some)
+            }
         })
     };
-    run_step().or_else(|| {
+    let result = run_step(0).or_else(|| {
         let chunk_count = shared.pager.lock().count_chunks();
-        (0..chunk_count).find_map(|_| run_step())
-    })
+        (1..=chunk_count).find_map(run_step)
+    });
+    result.flatten()
 }

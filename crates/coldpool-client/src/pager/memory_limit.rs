@@ -357,6 +357,33 @@ mod tests {
     }
 
     #[test]
+    fn oldest_fault_gets_the_pin_reserve_if_a_search_finds_only_a_trickle() {
+        let (shared, mapping) = create_shared(16);
+        let mut spill_batch = crate::test_support::add_spill_file(&shared);
+        let pages: Vec<_> = mapping
+            .get_addresses()
+            .step_by(crate::addresses::CHUNK_SIZE)
+            .map(|start| start + PAGE_SIZE)
+            .collect();
+        let mut pager = shared.pager.lock();
+        pages.iter().for_each(|address| crate::test_support::fill_page(&mut pager, *address));
+        // The search passes over protected pages as it does over pinned ones.
+        pages[..15].iter().for_each(|address| pager.victim_clock.protect_page(*address));
+        let used_bytes = pager.get_footprint().get_used_bytes();
+        pager.allowance = AllowanceController::default();
+        pager.allowance.add_grant(used_bytes);
+        pager.allowance.set_reserved_spill_bytes(mapping.get_addresses().len());
+        pager.record_spill_recovery();
+        assert!(begin_write_faults(&mut pager, &[pages[0] + PAGE_SIZE]).is_none());
+        drop(pager);
+
+        spill_batch();
+        assert!(shared.pager.lock().get_available_pin_reserve() > 0);
+        spill_batch();
+        assert_eq!(shared.pager.lock().table.get_counts().spilled, 1);
+    }
+
+    #[test]
     fn fault_takes_the_request_reserve_only_after_its_timeout() {
         let (shared, mapping) = create_shared(1);
         drop(crate::test_support::add_spill_file(&shared));

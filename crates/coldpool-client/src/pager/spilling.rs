@@ -27,6 +27,8 @@ const SPILL_AHEAD_BYTES: usize = 2 * SPILL_BATCH_PAGES * PAGE_SIZE;
 pub const UNSPILL_BATCH_PAGES: usize = 64;
 /// How soon the search is repeated after no page could be spilled, as when all are pinned.
 const VICTIM_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A shorter search says nothing about the share of pinned pages.
+const MIN_SCARCE_STEP_COUNT: usize = 4;
 /// A disk that takes longer for one call counts as failed until it answers again.
 const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 /// How soon a full or failed disk is tried again.
@@ -318,6 +320,15 @@ impl Pager {
             self.spill.disk_retry_time = Some(now);
             self.set_spill_status(SpillStatus::Failed, format!("no answer within {DISK_TIMEOUT:?}"));
         }
+    }
+
+    /// Whether a search has found fewer pages than it has visited chunks, `step_count`, while faults wait. Nearly all
+    /// pages are then pinned, and dividing such a trickle among the transfers would finish none. The pages stay
+    /// staged for the next search.
+    pub fn are_victims_scarce(&self, step_count: usize) -> bool {
+        step_count >= MIN_SCARCE_STEP_COUNT
+            && (1..step_count).contains(&self.table.get_counts().staged)
+            && self.get_memory_wait_start().is_some()
     }
 
     /// Takes the next batch out of the coldest chunk. Returns `None` if no chunk has staged pages that can be
