@@ -65,6 +65,8 @@ struct PendingRegion {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct AllowanceController {
     bytes: usize,
+    /// The part of `bytes` that no service has granted. The next grants repay it.
+    borrowed_bytes: usize,
     /// Given up since the last report.
     returned_bytes: usize,
     reclaim: Option<Reclaim>,
@@ -85,7 +87,23 @@ impl AllowanceController {
     }
 
     pub fn add_grant(&mut self, bytes: usize) {
-        self.bytes = self.bytes.saturating_add(bytes).min(usize::MAX / 2);
+        let repaid_bytes = bytes.min(self.borrowed_bytes);
+        self.borrowed_bytes -= repaid_bytes;
+        self.bytes = self.bytes.saturating_add(bytes - repaid_bytes).min(usize::MAX / 2);
+    }
+
+    /// The allowance as the service knows it.
+    pub fn get_granted_bytes(&self) -> usize {
+        self.bytes - self.borrowed_bytes
+    }
+
+    /// Raises the allowance to the lowest one with which the VM can run beside its pending region.
+    pub fn borrow_floor(&mut self, footprint: &Footprint) {
+        let footprint = self.add_pending_region(footprint);
+        let floor_bytes = footprint.get_floor_bytes(MAX_SPILL_BYTES).max(get_fault_floor(&footprint));
+        let missing_bytes = floor_bytes.saturating_sub(self.bytes);
+        self.borrowed_bytes += missing_bytes;
+        self.bytes += missing_bytes;
     }
 
     /// The next `Hello` states the allowance in full, and its service knows of no reclaim.
@@ -127,7 +145,10 @@ impl AllowanceController {
     /// The allowance below which [`Self::is_covered`] would not hold, or spilling could not serve a fault.
     fn get_covered_floor(&self, footprint: &Footprint) -> usize {
         let footprint = self.add_pending_region(footprint);
-        footprint.get_floor_bytes(self.get_usable_spill_bytes()).max(get_fault_floor(&footprint))
+        footprint
+            .get_floor_bytes(self.get_usable_spill_bytes())
+            .max(get_fault_floor(&footprint))
+            .max(self.borrowed_bytes)
     }
 
     /// What buffers may add, even if all other memory is free.
@@ -180,7 +201,7 @@ impl AllowanceController {
         let Some(reclaim) = self.reclaim else { return };
         let used_bytes = self.add_pending_region(footprint).get_used_bytes() + spare_bytes;
         let floor_bytes = if self.may_become_uncovered() {
-            get_fault_floor(footprint)
+            get_fault_floor(footprint).max(self.borrowed_bytes)
         } else {
             self.get_covered_floor(footprint)
         };

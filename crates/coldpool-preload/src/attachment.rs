@@ -50,6 +50,8 @@ pub struct Registration {
     pub connection: Arc<Connection>,
     pub addresses: Range<usize>,
     pub cancellation: Cancellation,
+    /// No registration of the addresses has had a result yet.
+    pub is_new: bool,
 }
 
 pub struct Attachment {
@@ -62,6 +64,8 @@ pub struct Attachment {
     pub deadline: Option<Instant>,
     /// The addresses of the calls that run without the lock. Nothing there is registered until they return.
     changing_ranges: Vec<Range<usize>>,
+    /// See [`Registration::is_new`].
+    new_ranges: Vec<Range<usize>>,
     /// In a forked child, what its client takes over.
     inheritance: Option<Inheritance>,
     /// The process is a forked child that has left its parent's session.
@@ -79,6 +83,7 @@ impl Attachment {
             mutex_pages: BTreeSet::new(),
             deadline: None,
             changing_ranges: Vec::new(),
+            new_ranges: Vec::new(),
             inheritance: None,
             is_daemon: false,
             has_printed_reason: false,
@@ -103,7 +108,9 @@ impl Attachment {
 
     /// Adds the parts of `addresses` that are not advised yet, and returns them. [`Self::end_change`] must follow for each.
     pub fn begin_insertion(&mut self, addresses: &Range<usize>, state: &State) -> Vec<Range<usize>> {
+        self.new_ranges.retain(|range| self.ranges.iterate_overlapping(range).next().is_some());
         let gaps = self.ranges.fill_gaps(addresses, state);
+        self.new_ranges.extend(gaps.iter().filter(|_| state.get_reason().is_none()).cloned());
         self.changing_ranges.extend_from_slice(&gaps);
         gaps.iter().for_each(|gap| self.restrict_mutex_pages(gap));
         self.store_filter();
@@ -355,8 +362,9 @@ impl Attachment {
                 }
                 None => {
                     let cancellation = Cancellation::default();
+                    let is_new = self.new_ranges.iter().any(|range| are_overlapping(range, &addresses));
                     self.ranges.0[index].state = State::Registering(cancellation.clone());
-                    return Some(Registration { connection, addresses, cancellation });
+                    return Some(Registration { connection, addresses, cancellation, is_new });
                 }
             }
         }
@@ -423,6 +431,7 @@ impl Attachment {
     }
 
     fn set_state(&mut self, index: usize, state: State) {
+        self.new_ranges.retain(|range| !are_overlapping(range, &self.ranges.0[index].addresses));
         if let Some(reason) = state.get_reason()
             && !mem::replace(&mut self.has_printed_reason, true)
         {

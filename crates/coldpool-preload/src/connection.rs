@@ -12,6 +12,7 @@ use coldpool_protocol::{EvictionMode, RefusalReason};
 
 use crate::advised_ranges::{CHANGE_DELAY, State};
 use crate::launch_options::get_launch_options;
+use crate::startup::has_started;
 
 const DISCONNECTED_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Longer, because each attempt reads the memory map and counts as a refusal.
@@ -82,16 +83,19 @@ impl Connection {
     }
 
     /// Waits for the service. Whoever changes the mappings at `addresses` meanwhile sets `cancellation` first.
+    /// Only a new range can do without the service. Others may have been refused, or be charged as unpooled memory.
     pub fn register_range(
         &self,
         addresses: Range<usize>,
         cancellation: &Cancellation,
+        is_new: bool,
     ) -> RegistrationOutcome {
         let create_outcome = |end, state| RegistrationOutcome { end, state, is_out_of_capacity: false };
         if let Some(reason) = self.denial_reason.clone() {
             return create_outcome(addresses.end, State::Unsupported { reason });
         }
-        if let Err(error) = self.check_service() {
+        let is_hotplug = is_new && has_started() && !self.client.get_regions().is_empty();
+        if !is_hotplug && let Err(error) = self.check_service() {
             // A service without capacity for a connection refuses it only in the mode `on`.
             let is_out_of_capacity = prevents_start(&error);
             let state = State::new_retry(DISCONNECTED_RETRY_DELAY, error);
@@ -116,7 +120,12 @@ impl Connection {
             return create_outcome(end, State::new_due());
         }
         // SAFETY: the program offered the range, and the interposers release it before its mapping changes.
-        let result = unsafe { self.client.register_region_unless_cancelled(addresses, cancellation) };
+        let result = unsafe {
+            match is_hotplug {
+                true => self.client.register_hotplugged_region(addresses, cancellation),
+                false => self.client.register_region_unless_cancelled(addresses, cancellation),
+            }
+        };
         let is_out_of_capacity =
             result.as_ref().is_err_and(prevents_start) && self.client.get_eviction_mode() == EvictionMode::On;
         let state = match result {

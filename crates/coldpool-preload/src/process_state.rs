@@ -179,9 +179,11 @@ fn run_registration_loop() {
         state.is_awaiting_service = registration.is_some();
         if let Some(registration) = registration {
             drop(state);
-            let outcome = registration
-                .connection
-                .register_range(registration.addresses.clone(), &registration.cancellation);
+            let outcome = registration.connection.register_range(
+                registration.addresses.clone(),
+                &registration.cancellation,
+                registration.is_new,
+            );
             let is_out_of_capacity = outcome.is_out_of_capacity;
             state = lock_for_writing();
             state.attachment.finish_registration(&registration, outcome);

@@ -57,13 +57,14 @@ pub fn end_startup() {
     }
 }
 
+pub fn has_started() -> bool {
+    HAS_STARTED.load(Ordering::Relaxed)
+}
+
 /// QEMU's main thread creates all RAM before it enters the event loop from which a hotplug comes. Before
 /// that, GLib can poll for it while a character device waits for its client.
 pub fn record_poll(is_from_library: impl FnOnce() -> bool) {
-    if !HAS_STARTED.load(Ordering::Relaxed)
-        && LAST_ADVICE_END.get().is_some()
-        && !(*IS_QEMU && is_from_library())
-    {
+    if !has_started() && LAST_ADVICE_END.get().is_some() && !(*IS_QEMU && is_from_library()) {
         end_startup();
     }
 }
@@ -92,7 +93,7 @@ pub fn await_admission(refusals: &Receiver<usize>, start: Instant, timeout: Dura
 /// Whether the service has sent nothing since `start`, and the guest may be running although no quick search shows it.
 fn may_be_unanswered_hotplug(start: Instant, pause: Duration) -> bool {
     !*IS_QEMU
-        && !HAS_STARTED.load(Ordering::Relaxed)
+        && !has_started()
         && inspect_attachment(|attachment| {
             attachment.get_client().is_some_and(|client| client.get_silence_start() <= start)
                 && (pause > MAX_STARTUP_PAUSE || !is_search_quick(attachment))
@@ -115,7 +116,7 @@ fn await_verdicts(
     is_first: bool,
     has_paused: bool,
 ) {
-    while result != Err(RecvTimeoutError::Disconnected) && !HAS_STARTED.load(Ordering::Relaxed) {
+    while result != Err(RecvTimeoutError::Disconnected) && !has_started() {
         if !is_first && inspect_attachment(|attachment| has_guest_data(attachment, has_paused)) {
             return end_startup();
         }

@@ -117,3 +117,21 @@ fn buffers_leave_memory_for_faults_once_all_pages_are_spilled() {
     };
     assert!(spilled.buffer_bytes > 0 && spilled.get_used_bytes() <= controller.get_bytes());
 }
+
+#[test]
+fn borrowed_allowance_is_never_reported_or_returned_and_grants_repay_it() {
+    let (mut allowance, footprint) = (AllowanceController::default(), Footprint::new(16 << 20, false));
+    allowance.add_grant(8 << 20);
+    allowance.begin_admission(1 << 30, 0);
+    allowance.borrow_floor(&footprint);
+    let floor_bytes = Footprint::new((16 << 20) + (1 << 30), false).get_floor_bytes(MAX_SPILL_BYTES);
+    assert_eq!((allowance.get_bytes(), allowance.get_granted_bytes()), (floor_bytes, 8 << 20));
+
+    allowance.end_admission();
+    allowance.begin_reclaim(floor_bytes, ReclaimKind::Unused);
+    allowance.advance_reclaim(&Footprint::default(), 0);
+    assert_eq!((allowance.take_report().0, allowance.get_granted_bytes()), (8 << 20, 0));
+
+    allowance.add_grant(floor_bytes);
+    assert_eq!((allowance.get_bytes(), allowance.get_granted_bytes()), (floor_bytes, floor_bytes));
+}

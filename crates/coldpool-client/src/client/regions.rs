@@ -50,6 +50,34 @@ impl Client {
         addresses: Range<usize>,
         cancellation: &Cancellation,
     ) -> Result<(), Error> {
+        // SAFETY: this function has the same contract.
+        unsafe { self.add_region(addresses, cancellation, false) }
+    }
+
+    /// Like [`Self::register_region_unless_cancelled`], for memory that a running guest will use in any case. If the
+    /// service is down or silent, the client tries to cover the range with spill space instead of failing.
+    ///
+    /// # Safety
+    /// As for that function.
+    #[allow(unsafe_code)]
+    pub unsafe fn register_hotplugged_region(
+        &self,
+        addresses: Range<usize>,
+        cancellation: &Cancellation,
+    ) -> Result<(), Error> {
+        // SAFETY: this function has the same contract.
+        unsafe { self.add_region(addresses, cancellation, true) }
+    }
+
+    /// # Safety
+    /// As for [`Self::register_region_unless_cancelled`].
+    #[allow(unsafe_code)]
+    unsafe fn add_region(
+        &self,
+        addresses: Addresses,
+        cancellation: &Cancellation,
+        is_hotplug: bool,
+    ) -> Result<(), Error> {
         self.check_range(&addresses)?;
         let mut memory_map = self.memory_map.lock();
         self.check_decline(&addresses)?;
@@ -68,10 +96,12 @@ impl Client {
         {
             return Err(Error::RegionLimit);
         }
-        self.wait_for_connection().map_err(|error| match error {
-            Error::Connect { .. } => Error::NotConnected,
-            error => error,
-        })?;
+        if !is_hotplug {
+            self.wait_for_connection().map_err(|error| match error {
+                Error::Connect { .. } => Error::NotConnected,
+                error => error,
+            })?;
+        }
         // SAFETY: this function has the same contract.
         let range = unsafe { AdoptedRange::new(addresses.clone()) };
         let mut memory = GuestMemory::new(range, properties, self.shared.handles.clone())?;
@@ -81,7 +111,7 @@ impl Client {
             .visit_populated_pages(&addresses, |run| populated_bytes += run.len())
             .context("scan the region with PAGEMAP_SCAN")?;
         let region = Region::new(memory)?;
-        self.call(|reply| Request::Register { region, populated_bytes, reply })?
+        self.call(|reply| Request::Register { region, populated_bytes, is_hotplug, reply })?
     }
 
     /// Divides the region that has pages on both sides of `address` into two. No page is restored.

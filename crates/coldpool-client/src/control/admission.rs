@@ -3,9 +3,10 @@
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
-use coldpool_protocol::{ClientMessage, Refusal};
+use coldpool_protocol::{Capabilities, ClientMessage, Refusal};
 
 use super::connection::Connection;
+use crate::allowance::SpillStatus;
 use crate::error::Error;
 use crate::page_table::Region;
 use crate::pager::Pager;
@@ -13,6 +14,10 @@ use crate::shared::Shared;
 
 /// Longer than the service takes to reclaim memory from other clients or to give up.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(15);
+/// A service that announces its verdicts has missed two announcements after this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same for one that does not, which decides within 10 s.
+const UNANNOUNCED_VERDICT_TIMEOUT: Duration = Duration::from_secs(11);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -34,6 +39,12 @@ pub struct Admission {
     /// Why the first attempt could not be covered. The second one asks for memory instead of spill space.
     cover_error: Option<Error>,
     refusal: Option<Refusal>,
+    start_time: Instant,
+    /// Spill space alone may cover the region if the service is down. See `journal/hotplug-during-an-outage.md`.
+    may_skip_verdict: bool,
+    /// When the service counts as down, if it stays silent.
+    outage_time: Option<Instant>,
+    pub has_skipped_verdict: bool,
 }
 
 impl Admission {
@@ -41,18 +52,32 @@ impl Admission {
         shared: &Shared,
         region: Region,
         populated_bytes: usize,
+        may_skip_verdict: bool,
         reply: SyncSender<Result<(), Error>>,
     ) -> Self {
         let region_bytes = region.get_addresses().len();
         let _ = shared.check_direct_io();
         shared.pager.lock().allowance.begin_admission(region_bytes, populated_bytes);
-        let (phase, deadline) = (Phase::Preparing, Instant::now() + ADMISSION_TIMEOUT);
-        Self { region: Some(region), region_bytes, reply, phase, deadline, cover_error: None, refusal: None }
+        let start_time = Instant::now();
+        Self {
+            region: Some(region),
+            region_bytes,
+            reply,
+            phase: Phase::Preparing,
+            deadline: start_time + ADMISSION_TIMEOUT,
+            cover_error: None,
+            refusal: None,
+            start_time,
+            may_skip_verdict,
+            outage_time: None,
+            has_skipped_verdict: false,
+        }
     }
 
     /// The other phases end with an event of the spill thread, or with its timeout.
     pub fn get_deadline(&self) -> Option<Instant> {
-        matches!(self.phase, Phase::Preparing | Phase::AwaitingVerdict).then_some(self.deadline)
+        matches!(self.phase, Phase::Preparing | Phase::AwaitingVerdict)
+            .then_some(self.outage_time.map_or(self.deadline, |time| time.min(self.deadline)))
     }
 
     pub fn handle_verdict(&mut self, shared: &Shared, verdict: Result<(), Refusal>) {
@@ -60,7 +85,7 @@ impl Admission {
             _ if self.phase != Phase::AwaitingVerdict => {}
             Ok(()) => {
                 shared.pager.lock().allowance.mark_admitted();
-                self.phase = Phase::AwaitingSpillSpace;
+                (self.phase, self.may_skip_verdict) = (Phase::AwaitingSpillSpace, false);
             }
             Err(refusal) => self.refusal = Some(refusal),
         }
@@ -72,6 +97,7 @@ impl Admission {
         shared: &Shared,
         mut connection: Option<&mut Connection>,
     ) -> Option<Result<(), Error>> {
+        let silence_start = shared.silence_start.lock().unwrap_or_else(Instant::now).max(self.start_time);
         let mut pager = shared.pager.lock();
         if let Some(refusal) = self.refusal.take() {
             let cause = self.cover_error.take().or_else(|| {
@@ -81,6 +107,7 @@ impl Admission {
             });
             return Some(Err(cause.unwrap_or(refusal.into())));
         }
+        self.skip_verdict_in_outage(&mut pager, connection.as_deref(), silence_start);
         if self.phase == Phase::AwaitingSpillSpace
             && let Err(error) = self.add_region_if_covered(&mut pager)
         {
@@ -106,11 +133,39 @@ impl Admission {
         }
     }
 
+    fn skip_verdict_in_outage(
+        &mut self,
+        pager: &mut Pager,
+        connection: Option<&Connection>,
+        silence_start: Instant,
+    ) {
+        let timeout = match connection {
+            None => Duration::ZERO,
+            Some(connection) if connection.capabilities.contains(Capabilities::ADMISSION_PROGRESS) => {
+                SILENCE_TIMEOUT
+            }
+            Some(_) => UNANNOUNCED_VERDICT_TIMEOUT,
+        };
+        let may_skip = self.may_skip_verdict
+            && matches!(self.phase, Phase::Preparing | Phase::AwaitingVerdict)
+            && pager.allowance.get_spill_status() == SpillStatus::Usable
+            && !pager.allowance.has_unpinned_io();
+        self.outage_time = may_skip.then_some(silence_start + timeout);
+        if self.outage_time.take_if(|time| *time <= Instant::now()).is_some() {
+            pager.allowance.mark_admitted();
+            (self.phase, self.may_skip_verdict, self.has_skipped_verdict) =
+                (Phase::AwaitingSpillSpace, false, true);
+        }
+    }
+
     fn add_region_if_covered(&mut self, pager: &mut Pager) -> Result<(), Error> {
         let footprint = pager.get_footprint();
         if pager.allowance.is_covered(&footprint) {
             let region = self.region.take().expect("the region is added once");
             let addresses = region.get_addresses();
+            if self.has_skipped_verdict {
+                pager.allowance.borrow_floor(&footprint);
+            }
             pager.allowance.end_admission();
             pager.add_region(region)?;
             pager.find_zero_pages(&addresses);
@@ -120,7 +175,7 @@ impl Admission {
             if self.cover_error.is_some() {
                 return Err(error);
             }
-            (self.cover_error, self.phase) = (Some(error), Phase::Preparing);
+            (self.cover_error, self.phase, self.has_skipped_verdict) = (Some(error), Phase::Preparing, false);
         }
         Ok(())
     }

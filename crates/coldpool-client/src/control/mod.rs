@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::process::run_and_erase;
-use coldpool_protocol::{EvictionMode, MAX_MESSAGE_SIZE, VmName};
+use coldpool_protocol::{ClientMessage, EvictionMode, MAX_MESSAGE_SIZE, VmName};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use self::admission::Admission;
@@ -64,6 +64,7 @@ pub enum Request {
     Register {
         region: Region,
         populated_bytes: usize,
+        is_hotplug: bool,
         reply: SyncSender<Result<(), Error>>,
     },
     Evict {
@@ -101,6 +102,8 @@ pub struct ControlThread {
     connection_index: u64,
     settings: EvictionSettings,
     admission: Option<Admission>,
+    /// A region was added during an outage, and the service has yet to be asked for it.
+    needs_late_admission: bool,
     spill_supply: SpillSupply,
     idle_tracker: Option<IdleTracker>,
     clean_page_clock: CleanPageClock,
@@ -128,6 +131,7 @@ impl ControlThread {
             connection_index: 0,
             settings: EvictionSettings::default(),
             admission: None,
+            needs_late_admission: false,
             spill_supply: SpillSupply::new(supervisor),
             idle_tracker: None,
             clean_page_clock: CleanPageClock::default(),
@@ -173,8 +177,12 @@ impl ControlThread {
         match request {
             Request::Connect { reply } => self.session.await_connection(reply),
             // The API serializes registrations, so at most one is pending.
-            Request::Register { region, populated_bytes, reply } => {
-                self.admission = Some(Admission::begin(&self.shared, region, populated_bytes, reply));
+            Request::Register { region, populated_bytes, is_hotplug, reply } => {
+                let may_skip_verdict = is_hotplug
+                    && *self.shared.eviction_mode.lock() == EvictionMode::On
+                    && !self.settings.is_drained;
+                self.admission =
+                    Some(Admission::begin(&self.shared, region, populated_bytes, may_skip_verdict, reply));
             }
             Request::Evict { ranges, deadline, progress, reply } => {
                 self.session.retry_now();
@@ -240,10 +248,25 @@ impl ControlThread {
     }
 
     fn advance_admission(&mut self) {
-        let Some(mut admission) = self.admission.take() else { return };
+        let Some(mut admission) = self.admission.take() else { return self.request_late_admission() };
         match admission.advance(&self.shared, self.session.get_established_connection()) {
-            Some(result) => admission.finish(&Arc::clone(&self.shared), result, || self.send_report()),
+            Some(result) => {
+                self.needs_late_admission |= admission.has_skipped_verdict && result.is_ok();
+                admission.finish(&Arc::clone(&self.shared), result, || self.send_report());
+            }
             None => self.admission = Some(admission),
+        }
+    }
+
+    /// Makes the VM's new size count toward the host's limits. The region stays whatever the verdict.
+    fn request_late_admission(&mut self) {
+        if self.needs_late_admission
+            && let Some(connection) = self.session.get_established_connection()
+            && !connection.is_awaiting_verdict
+        {
+            (self.needs_late_admission, connection.is_awaiting_verdict) = (false, true);
+            let needs = self.shared.pager.lock().get_needs();
+            connection.send(&ClientMessage::Admit { needs });
         }
     }
 

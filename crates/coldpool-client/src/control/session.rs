@@ -152,7 +152,7 @@ impl Session {
         let previous_state = self.membership.as_ref().map(|membership| PreviousState {
             client_id: membership.client_id,
             domain_id: membership.domain_id,
-            allowance_bytes: pager.allowance.get_bytes(),
+            allowance_bytes: pager.allowance.get_granted_bytes(),
             segments: held_segments.collect(),
         });
         drop(pager);

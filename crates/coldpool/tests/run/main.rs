@@ -6,6 +6,7 @@ mod confinement;
 mod deadlocks;
 mod forking;
 mod host_process;
+mod hotplug;
 mod hung_spill_disk;
 mod interposition;
 mod kernel_accesses;

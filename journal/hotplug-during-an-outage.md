@@ -1,0 +1,36 @@
+# RAM that was plugged in during an outage exceeded the budget
+
+## Symptom
+
+An independent model tester of the clients plugged a DIMM of 256 MiB into a guest on a full host while the service was dead or
+paused. The guest ran on, but the kernel counted up to 859 MiB in a budget of 720.
+
+## Cause
+
+Only the service could admit a region, and the advice succeeds without it. So the DIMM was unpooled, and nothing limited it.
+
+## Fix
+
+Under `run`, a VM that has started and has pooled RAM now admits new RAM by itself once the service is gone, or has been silent for
+500 ms. It reserves spill space for all that its allowance cannot hold, keeping the disk's floor, and then spills as usual. It asks
+for the admission when the service answers again, and keeps the region whatever the verdict.
+
+A VM at its minimum lacks the allowance for the metadata of the new pages, so it borrows that. The next grants repay it, and the
+client never states or returns it, so that the service's figure stays exact. Reconnecting with a higher claim was rejected, since a
+service lowers a claim that it cannot verify.
+
+The client does not do this in the modes `observe` and `off`, or after `restore`. Nor does it for RAM that was refused or released
+earlier, as for postcopy: that is charged as unpooled memory, and spilling it would stall the guest. A first version told the two
+apart by how much of the range was populated, which preallocation defeats.
+
+## Cost
+
+The loan exceeds the budget by up to 1.4% of the new RAM and 12 MiB. Beside a paused service the RAM is unlimited for about 1 s, because
+QEMU's `MADV_HUGEPAGE` cancels the first attempt. That is 22 s with release 0.2.0, which announces no verdict.
+RAM that the service refuses afterwards stays pooled, and counts toward
+`max_overcommit` only after the next restart. Without a usable spill file, or with the disk at its floor, the RAM is unpooled as before.
+
+## Tests
+
+Those of `tests/run/hotplug.rs` fail without the fix.
+`borrowed_allowance_is_never_reported_or_returned_and_grants_repay_it` checks the loan.
