@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use coldpool_linux::spill_directory::{SpillDirectoryError, check_reservation_support, create_spill_file};
+use coldpool_linux::spill_directory::{SpillDirectoryError, check_reservation_support};
 use coldpool_protocol::{DomainName, EvictionMode};
 use coldpool_segment::{Base, BaseError, MAX_BASES};
 use serde::{Deserialize, Serialize};
@@ -213,11 +213,6 @@ impl SpillConfig {
                 Ok(scale_bytes((status.f_blocks * status.f_frsize).try_into().unwrap_or(MAX_BYTES), fraction))
             }
         }
-    }
-
-    pub fn check_directory(&self) -> Result<(), ConfigError> {
-        let result = create_spill_file(&self.directory).and_then(|_| self.check_reservation_support());
-        result.map_err(|cause| self.describe_error(cause))
     }
 
     pub(crate) fn check_reservation_support(&self) -> Result<(), SpillDirectoryError> {

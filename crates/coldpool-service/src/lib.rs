@@ -15,5 +15,6 @@ pub use self::config::{
 };
 pub use self::core::MAX_INDEX_BYTES_PER_PAGE;
 pub use self::runtime::{
-    SPILL_HELPER_COMMAND, Service, ServiceHandle, StartError, configure_process, run_spill_helper,
+    SPILL_HELPER_COMMAND, Service, ServiceHandle, StartError, configure_process, probe_spill_directory,
+    run_spill_helper,
 };

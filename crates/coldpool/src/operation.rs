@@ -10,7 +10,7 @@ use crate::progress::start_progress_bar;
 use crate::service_address::ServiceAddress;
 use crate::units::parse_duration;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct OperationOptions {

@@ -58,10 +58,11 @@ use self::log::Log;
 use self::processes::Markers;
 use self::segments::Segments;
 use self::sockets::Sockets;
+pub use self::spill::probe_spill_directory;
 use self::spill::{SpillDirectory, SpillError};
 pub use self::spill_helper::{SPILL_HELPER_COMMAND, run_spill_helper};
 use self::workers::{Callback, Mailbox, Workers};
-use crate::core::{BaseInfo, Core, Event, Inheritance, Setup, SpillDiskStatus};
+use crate::core::{BaseInfo, Core, DISK_TIMEOUT, Event, Inheritance, Setup, SpillDiskStatus};
 use crate::{Config, ConfigError, DomainConfig};
 
 /// The service stays below this many descriptors, whatever its limit allows.
@@ -113,7 +114,7 @@ impl CheckedConfig {
             bases.insert(path.clone(), result.inspect_err(|error| log_skipped_base(&path, error)));
         }
         let (spill_directory, spill_status) =
-            config.spill.as_ref().map(SpillDirectory::open).transpose()?.unzip();
+            config.spill.as_ref().map(|spill| SpillDirectory::open(spill, DISK_TIMEOUT)).transpose()?.unzip();
         Ok(Self { config, spill_directory, spill_status, bases })
     }
 

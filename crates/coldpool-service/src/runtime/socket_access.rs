@@ -25,11 +25,13 @@ const ACL_UNDEFINED_ID: u32 = u32::MAX;
 const ACL_READ_WRITE: u16 = 0o6;
 
 pub fn restrict_socket(path: &Path, config: &DomainConfig) -> io::Result<()> {
-    if config.is_closed() {
-        // This also clears the mask of an earlier ACL.
-        return fs::set_permissions(path, Permissions::from_mode(0o600));
+    // This also clears the mask of an earlier ACL.
+    let restrict_to_owner = || fs::set_permissions(path, Permissions::from_mode(0o600));
+    if config.is_closed() && rustix::process::geteuid().is_root() {
+        return restrict_to_owner();
     }
     match rustix::fs::setxattr(path, ACL_ATTRIBUTE, &encode_acl(config), XattrFlags::empty()) {
+        Err(rustix::io::Errno::OPNOTSUPP) if config.is_closed() => restrict_to_owner(),
         // The check of the peer's credentials still keeps other users out of the domain.
         Err(rustix::io::Errno::OPNOTSUPP) => {
             tracing::warn!(domain = %config.name, "runtime_dir has no POSIX ACLs, so any user can fill this socket");

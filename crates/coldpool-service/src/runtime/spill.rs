@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::sync::mpsc;
+use std::time::Duration;
 
 use coldpool_linux::spill_directory::{SpillDirectoryError, create_spill_file};
 use coldpool_linux::thread::spawn_critical_thread;
@@ -12,7 +13,10 @@ use serde::{Deserialize, Serialize};
 use super::spill_helper::SpillHelper;
 use crate::SpillConfig;
 use crate::config::MAX_BYTES;
-use crate::core::{DISK_TIMEOUT, SpillDiskStatus};
+use crate::core::SpillDiskStatus;
+
+/// Longer than the service waits, because a command has only one attempt.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 type Task = Box<dyn FnOnce(&mut SpillHelper) + Send>;
 
@@ -73,9 +77,17 @@ pub fn check_directory(config: &SpillConfig, should_create: bool) -> Check<Spill
     Ok((SpillDiskStatus { policy, free_bytes }, file))
 }
 
+/// Creates a spill file as the service does. A disk that hangs gives an error, and keeps no thread of the caller.
+pub fn probe_spill_directory(config: &SpillConfig) -> io::Result<()> {
+    SpillDirectory::open(config, PROBE_TIMEOUT)?.1.map(drop).map_err(io::Error::other)
+}
+
 impl SpillDirectory {
-    /// Also returns the first status.
-    pub fn open(config: &SpillConfig) -> io::Result<(Self, Result<SpillDiskStatus, SpillError>)> {
+    /// Also returns the first status, for which it waits up to `timeout`.
+    pub fn open(
+        config: &SpillConfig,
+        timeout: Duration,
+    ) -> io::Result<(Self, Result<SpillDiskStatus, SpillError>)> {
         let (tasks, receiver) = mpsc::channel::<Task>();
         spawn_critical_thread("coldpool-spill", move || {
             let mut helper = SpillHelper::default();
@@ -85,7 +97,7 @@ impl SpillDirectory {
         let (sender, receiver) = mpsc::channel();
         directory.check(true, move |result| drop(sender.send(result.map(|(status, _)| status))));
         let timeout_error = SpillError::new(config, io::Error::from(ErrorKind::TimedOut).into());
-        Ok((directory, receiver.recv_timeout(DISK_TIMEOUT).unwrap_or(Err(timeout_error))))
+        Ok((directory, receiver.recv_timeout(timeout).unwrap_or(Err(timeout_error))))
     }
 
     /// Calls `complete` on the directory's thread.

@@ -2,12 +2,17 @@
 
 use std::cell::Cell;
 use std::io::{self, Write};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use coldpool_operator::OperatorRequest;
 
-use crate::operation::OperationOptions;
+use crate::operation::{OperationOptions, POLL_INTERVAL};
 use crate::text_table::format_bytes;
 use crate::vm_process::has_awaited_vm;
+
+/// New evictions can also enlarge the pool, so the wait for it to shrink is limited.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Rewrite the pool at its highest density now
 ///
@@ -20,7 +25,7 @@ pub struct Arguments {
 
 pub fn execute(Arguments { options }: Arguments) -> anyhow::Result<()> {
     let status = options.service.send_request(&OperatorRequest::Compact)?;
-    let size_before = format_bytes(status.usage.object_bytes);
+    let initial_bytes = status.usage.object_bytes;
     let (instance_id, has_missed_vm) = (status.instance_id, Cell::new(false));
     let status = options.wait_for_completion("compacting", status, |status| {
         anyhow::ensure!(
@@ -31,7 +36,15 @@ pub fn execute(Arguments { options }: Arguments) -> anyhow::Result<()> {
         has_missed_vm.set(has_missed_vm.get() || !status.is_recovering && has_awaited_vm(status));
         Ok(Some(status.compaction.requested_bytes).filter(|byte_count| *byte_count > 0))
     })?;
-    writeln!(io::stdout(), "stored {size_before} before, {} now", format_bytes(status.usage.object_bytes))?;
+    // A VM that shares pages closes its old segments only between two of its publications.
+    let (mut final_bytes, deadline) = (status.usage.object_bytes, Instant::now() + RELEASE_TIMEOUT);
+    while final_bytes > initial_bytes && Instant::now() < deadline {
+        thread::sleep(POLL_INTERVAL);
+        let Ok(summary) = options.service.send_request(&OperatorRequest::GetSummary) else { break };
+        final_bytes = summary.usage.object_bytes;
+    }
+    let [size_before, size_now] = [initial_bytes, final_bytes].map(format_bytes);
+    writeln!(io::stdout(), "stored {size_before} before, {size_now} now")?;
     anyhow::ensure!(
         status.compaction.skipped_bytes == 0,
         "{} were not compacted: a VM that holds them is paused, is disconnected or lost its ledger record, or the budget has no capacity",

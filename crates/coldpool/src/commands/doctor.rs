@@ -14,7 +14,7 @@ use coldpool_operator::{HostStatus, OperatorError, OperatorRequest, send_request
 use coldpool_protocol::DomainName;
 use coldpool_protocol::paths::get_domain_socket_path;
 use coldpool_segment::PAGE_SIZE;
-use coldpool_service::SpillConfig;
+use coldpool_service::{SpillConfig, probe_spill_directory};
 use rustix::fs::Access;
 use rustix::process::{Resource, getrlimit, getuid};
 
@@ -237,7 +237,7 @@ fn check_runtime_directory(directory: &Path) -> Outcome {
 }
 
 fn check_spill_directory(spill: &SpillConfig) -> Outcome {
-    match spill.check_directory() {
+    match probe_spill_directory(spill) {
         Ok(()) => Ok(format!("{} can hold spill files", spill.directory.display())),
         Err(error) => Err(Severity::Failure.with_remedy(
             error,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use coldpool_operator::OperatorRequest;
-use coldpool_service::{Config, Service, ServiceHandle, SpillConfig};
+use coldpool_service::{Config, Service, ServiceHandle, probe_spill_directory};
 use sd_notify::NotifyState;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
@@ -46,7 +46,7 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.check {
         let (settings, config) = load_config(&arguments, Err)?;
         let metrics_settings = settings.get_metrics_settings();
-        config.spill.as_ref().map(SpillConfig::check_directory).transpose()?;
+        config.spill.as_ref().map(probe_spill_directory).transpose()?;
         config.check_bases()?;
         return Ok(writeln!(io::stdout(), "{:#}", describe_config(&config, metrics_settings))?);
     }

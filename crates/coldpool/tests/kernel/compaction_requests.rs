@@ -1,5 +1,7 @@
 //! What the operator is told after `coldpool compact`.
 
+use std::process::Stdio;
+
 use coldpool_operator::OperatorRequest;
 use coldpool_protocol::{ClientMessage, ServiceMessage};
 
@@ -27,5 +29,33 @@ fn segment_that_is_released_during_its_round_does_not_count_as_skipped() -> Resu
         .peer
         .receive_until(|message, _| matches!(message, ServiceMessage::EndRelocation { .. }).then_some(()))?;
     assert_eq!(service.get_status()?.compaction.skipped_bytes, 0);
+    Ok(())
+}
+
+#[test]
+fn compact_prints_the_size_after_a_late_release_of_the_old_segment() -> Result<()> {
+    let mut service = start_service()?;
+    let mut client = MockClient::connect(&service.get_socket_path(DOMAIN))?;
+    let delivery = client.publish_bytes(&generate_bytes(1, 64 * PAGE_SIZE))?;
+    let option = format!("--runtime-dir={}", service.get_runtime_directory().display());
+    let mut command = create_launcher().spawn_process(["compact", &option], Stdio::null())?;
+    let (round, segment) = client.peer.receive_until(|message, _| match message {
+        ServiceMessage::LivenessQuery { round, segments } => Some((round, segments[0])),
+        _ => None,
+    })?;
+    client.peer.send_message(&ClientMessage::LivePages { round, segment, bitmap: vec![0xff] })?;
+    client
+        .peer
+        .receive_until(|message, _| matches!(message, ServiceMessage::EndRelocation { .. }).then_some(()))?;
+    client.peer.send_message(&ClientMessage::RelocationFinished { round })?;
+    service.wait_for_status(TIMEOUT, |status| status.compaction.requested_bytes == 0)?;
+    // Longer than the command's interval between two polls.
+    std::thread::sleep(TIMEOUT / 200);
+    drop(delivery);
+    client.peer.send_message(&ClientMessage::Release { segments: vec![segment] })?;
+
+    assert!(command.wait_for_exit()?.success(), "{}", command.read_log());
+    let sizes: Vec<f64> = command.read_log().split(' ').flat_map(str::parse).collect();
+    assert!(sizes[1] <= sizes[0], "{}", command.read_log());
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! The service restarts and reloads while its spill disk hangs, has failed or is gone.
 
 use std::fs;
+use std::process::Stdio;
 
 use anyhow::Context;
 use coldpool_operator::BaseState;
@@ -51,6 +52,30 @@ fn killed_service_exits_and_restarts_while_the_disk_hangs() -> Result<()> {
     check_restart_and_reload(&mut service, &mut vm)?;
     disk.root.thaw()?;
     service.wait_for_status(TIMEOUT, |status| status.spill_error.is_none()).map(drop)
+}
+
+#[test]
+fn doctor_and_the_check_of_a_file_fail_in_time_while_the_disk_hangs() -> Result<()> {
+    // Declared before the disk, whose destructor must thaw it before theirs wait.
+    let mut commands = Vec::new();
+    let (disk, file) = (LoopDisk::create("ext4")?, tempfile::NamedTempFile::new()?);
+    let runtime_directory = ServiceProcess::create_runtime_directory()?;
+    let directories = [runtime_directory.path(), &disk.root.get_spill_directory()];
+    fs::write(
+        &file,
+        format!("budget = '256M'\nruntime_dir = {:?}\nspill_dir = {:?}", directories[0], directories[1]),
+    )?;
+    disk.root.freeze()?;
+    let option = format!("--config={}", file.path().display());
+    for arguments in [&["doctor", &option][..], &["serve", "--check", &option]] {
+        commands.push(create_launcher().spawn_process(arguments, Stdio::null())?);
+    }
+    for command in &mut commands {
+        wait_until(TIMEOUT, "the exit", || Ok(command.poll_exit()?.is_some()))?;
+        let log = command.read_log();
+        assert!(command.wait_for_exit()?.code() == Some(1) && log.contains("timed out"), "{log}");
+    }
+    Ok(())
 }
 
 #[test]

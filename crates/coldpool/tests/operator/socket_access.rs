@@ -100,6 +100,25 @@ pub fn start_member_vm(service: &ServiceProcess) -> Result<VmHandle> {
     Ok(vm)
 }
 
+#[test]
+fn root_without_cap_dac_override_joins_a_domain_that_lists_no_user() -> Result<()> {
+    let mut service = start_service_from_config("budget = '1G'\ndomain = [{name = 'a'}]")?;
+    service.kill();
+    let mut chown = std::process::Command::new("chown");
+    run_command(chown.args(["-R", &MEMBER.to_string()]).arg(service.get_runtime_directory()))
+        .assert_success();
+    fs::set_permissions(service.get_runtime_directory(), PermissionsExt::from_mode(0o755))?;
+    service.launcher = create_user_launcher(MEMBER);
+    service.restart()?;
+
+    let wrapper = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-all"].map(Into::into).into();
+    let mut vm =
+        VmHandle::spawn(&Launcher { wrapper, ..Launcher::new(PROGRAM) }, &create_vm_spec("vm", VM_BYTES))?;
+    vm.attach(service.get_socket_path("a"))?;
+    assert!(!can_connect(&service, [NON_MEMBER, 0, 0]));
+    Ok(())
+}
+
 /// Runs `doctor --config` as `uid`, and returns its output.
 fn run_doctor_as(service: &ServiceProcess, uid: u32) -> Result<String> {
     fs::set_permissions(service.get_runtime_directory(), PermissionsExt::from_mode(0o755))?;

@@ -22,8 +22,13 @@ pub fn filter_system_call(number: i64, action: SeccompAction) -> Result<()> {
 
 /// Applies `action` to every `ioctl` with this `request`, in all threads.
 pub fn filter_ioctl(request: u64, action: SeccompAction) -> Result<()> {
+    filter_request(libc::SYS_ioctl, request, action)
+}
+
+/// Applies `action` to every call of system call `number` whose second argument is `request`, in all threads.
+pub fn filter_request(number: i64, request: u64, action: SeccompAction) -> Result<()> {
     let condition = SeccompCondition::new(1, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, request)?;
-    apply_filter(libc::SYS_ioctl, vec![SeccompRule::new(vec![condition])?], action)
+    apply_filter(number, vec![SeccompRule::new(vec![condition])?], action)
 }
 
 fn apply_filter(number: i64, rules: Vec<SeccompRule>, action: SeccompAction) -> Result<()> {
