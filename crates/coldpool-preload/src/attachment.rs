@@ -17,7 +17,7 @@ use crate::connection::{Connection, REFUSED_RETRY_DELAY, RegistrationOutcome};
 use crate::range_filter::ADVISED_FILTER;
 use crate::restriction::Restriction;
 use crate::startup::{count_zero_bytes, end_startup};
-use crate::{ALL_ADDRESSES, child_charge, print_warning};
+use crate::{ALL_ADDRESSES, print_warning};
 
 /// What a release does about pages for which the service grants no memory in time. They count as unpooled
 /// memory afterwards in either case.
@@ -445,9 +445,8 @@ impl Attachment {
     }
 
     pub fn report_unpooled_memory(&self) {
+        let Some(client) = self.get_client() else { return };
         let byte_count = self.ranges.sum_unpooled_bytes();
-        let Some(client) = self.get_client() else { return child_charge::update_charge(byte_count) };
-        child_charge::end_charge();
         let reason = match self.ranges.find_largest_unpooled() {
             None => "",
             Some(range) if range.state == State::OptedOut => "the program opted out with MADV_UNMERGEABLE",

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use crate::attachment::Attachment;
 use crate::process_state::{inspect_attachment, replace_state, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
-use crate::{ALL_ADDRESSES, child_charge, startup};
+use crate::{ALL_ADDRESSES, startup};
 
 /// The pid of this process while it is dormant, and otherwise 0. A child of `vfork` shares the variable.
 static DORMANT_PID: AtomicU32 = AtomicU32::new(0);
@@ -131,8 +131,6 @@ extern "C" fn handle_child_start() {
         let is_daemon = fork.child_attachment.is_daemon;
         // SAFETY: this is the child, in which `fork` has yet to return.
         unsafe { fork.finish_in_child() };
-        child_charge::end_charge();
-        inspect_attachment(|attachment| child_charge::begin_charge(attachment.ranges.sum_unpooled_bytes()));
         if is_daemon {
             resume_in_daemon();
         }

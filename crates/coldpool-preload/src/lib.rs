@@ -9,7 +9,6 @@
 mod advised_ranges;
 mod allocator;
 mod attachment;
-mod child_charge;
 mod connection;
 mod fork;
 mod interposers;

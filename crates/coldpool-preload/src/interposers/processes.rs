@@ -9,7 +9,6 @@ use libc::pid_t;
 use rustix::io::Errno;
 
 use super::{CallResult, get_errno, return_integer, set_errno};
-use crate::child_charge;
 use crate::fork::{PendingFork, end_dormancy, resume_in_daemon, suspend_daemon};
 use crate::process_state::update_attachment;
 
@@ -22,9 +21,6 @@ unsafe fn finish_in_child(fork: Option<PendingFork>, flags: c_int) {
         fork.finish_in_child();
         if flags & libc::CLONE_FILES == 0 {
             close_private_descriptors();
-            child_charge::end_charge();
-        } else {
-            child_charge::forget_charge();
         }
     }
 }

@@ -92,44 +92,27 @@ fn a_vm_is_uncharged_at_its_exit_although_its_child_lives() -> Result<()> {
 }
 
 #[test]
-fn a_child_that_only_rewrites_its_memory_is_charged_until_it_exits() -> Result<()> {
-    let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
-    let child_name = format!("{VM_NAME} (child)");
-    program.execute_all("continue_in_child; fill; check_one_thread")?;
-    let pid = pool.wait_for_mebibytes(&child_name, 0, 16)?.pid;
-    pool.service.send_request(&OperatorRequest::CommandVm { pid, command: VmCommand::Evict })?;
-    pool.wait_for_vm(&child_name, |vm| vm.command_count > 0 && !vm.is_command_pending)?;
-    program.execute_all("munmap 8 8")?;
-    pool.wait_for_mebibytes(&child_name, 0, 8)?;
-    pool.service.kill();
-    pool.service.restart()?;
-    let list_sizes = |status: &HostStatus| -> Vec<_> {
-        status.domains[0].vms.iter().map(|vm| vm.usage.unpooled_bytes).collect()
-    };
-    pool.service.wait_for_status(TIMEOUT, |status| list_sizes(status).iter().any(|size| *size >= 8 * MIB))?;
-    drop(program);
-    pool.service.wait_for_status(TIMEOUT, |status| list_sizes(status).is_empty()).map(drop)
+fn known_issue_a_child_that_only_rewrites_its_memory_is_not_charged() -> Result<()> {
+    let (pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    program.execute_all("continue_in_child; fill; sleep 2")?;
+    let vms = pool.service.get_status()?.domains.remove(0).vms;
+    let child = vms.iter().find(|vm| vm.pid != program.process.get_pid());
+    expect_failure("not listed", child.map(drop).context("the child is not listed"))
 }
 
 #[test]
-fn known_issue_a_child_that_closes_all_descriptors_is_not_charged() -> Result<()> {
+fn known_issue_unshare_fails_once_a_daemon_has_pooled_its_memory() -> Result<()> {
     let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
-    program.execute_all("continue_in_child")?;
-    pool.wait_for_mebibytes(&format!("{VM_NAME} (child)"), 0, 16)?;
-    program.execute_all("closefrom; fill")?;
-    // The wait ends only if the charge does, which is the bug.
-    let status = pool.service.wait_for_status(TIMEOUT, |status| status.domains[0].vms.is_empty());
-    program.execute_all("verify 0 16")?;
-    expect_failure("not charged", status.is_err().then_some(()).context("the child is not charged"))
+    program.execute_all("continue_in_child; munmap 15 1; unshare_thread; setsid")?;
+    pool.wait_for_mebibytes(VM_NAME, 15, 0)?;
+    expect_failure(&format!("failed with errno {}:", libc::EINVAL), program.execute_all("unshare_thread"))
 }
 
 #[test]
 fn a_child_can_enter_a_user_namespace_after_setsid() -> Result<()> {
     let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
     program.execute_all("run_child session; continue_in_child; munmap 15 1; unshare_in_new_session")?;
-    pool.wait_for_mebibytes(VM_NAME, 15, 0)?;
-    let has_one_vm = |status: &HostStatus| status.domains[0].vms.len() == 1;
-    pool.service.wait_for_status(TIMEOUT, has_one_vm).map(drop)
+    pool.wait_for_mebibytes(VM_NAME, 15, 0).map(drop)
 }
 
 #[test]

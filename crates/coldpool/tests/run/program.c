@@ -204,7 +204,7 @@ static int execute_command(char *line) {
     COMMAND("clone3_at", syscall(SYS_clone3, (long)offset, 64L));
     COMMAND("leave_child", leave_child());
     COMMAND("continue_in_child", continue_in_child());
-    COMMAND("check_one_thread", call_kernel(SYS_unshare, (long)CLONE_THREAD));
+    COMMAND("unshare_thread", unshare(CLONE_THREAD));
     COMMAND("unshare_in_new_session", unshare_in_new_session(CLONE_THREAD));
     COMMAND("setsid", setsid());
     COMMAND("verify_in_threads", verify_in_threads());
