@@ -36,5 +36,6 @@ extern "C" fn initialize_library() {
     interposers::get_next_syscall();
     if launch_options::get_launch_options().is_some() {
         coldpool_linux::pagemap::reserve_pagemap();
+        startup::identify_program();
     }
 }

@@ -49,6 +49,14 @@ static IS_QEMU: LazyLock<bool> = LazyLock::new(|| {
     names.any(|name| name.starts_with("qemu-system-") || name.starts_with("qemu-kvm"))
 });
 
+static HAS_PRECONFIG_OPTION: LazyLock<bool> =
+    LazyLock::new(|| env::args_os().any(|argument| argument == "-preconfig" || argument == "--preconfig"));
+
+/// Call it when the library is loaded, since the program can change its arguments and its root directory.
+pub fn identify_program() {
+    _ = (*IS_QEMU, *HAS_PRECONFIG_OPTION);
+}
+
 /// From now on, no refusal ends the VM.
 pub fn end_startup() {
     // Every vCPU calls this at each entry, so the cache line must stay shared.
@@ -62,9 +70,17 @@ pub fn has_started() -> bool {
 }
 
 /// QEMU's main thread creates all RAM before it enters the event loop from which a hotplug comes. Before
-/// that, GLib can poll for it while a character device waits for its client.
-pub fn record_poll(is_from_library: impl FnOnce() -> bool) {
-    if !has_started() && LAST_ADVICE_END.get().is_some() && !(*IS_QEMU && is_from_library()) {
+/// that, GLib can poll for it while a character device waits for its client, and block drivers poll before any advice.
+pub fn record_poll(is_from_library: impl FnOnce() -> bool, includes_signalfd: impl FnOnce() -> bool) {
+    if has_started() {
+        return;
+    }
+    let is_event_loop = match (LAST_ADVICE_END.get(), *IS_QEMU) {
+        (Some(_), is_qemu) => !(is_qemu && is_from_library()),
+        // Only the event loop polls the signalfd. With `-preconfig`, it runs before there is RAM.
+        (None, is_qemu) => is_qemu && includes_signalfd() && !*HAS_PRECONFIG_OPTION && !is_from_library(),
+    };
+    if is_event_loop {
         end_startup();
     }
 }

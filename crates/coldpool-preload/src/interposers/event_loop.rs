@@ -1,7 +1,19 @@
-//! The call by which QEMU waits for events, and so shows that it has started.
+//! The calls by which QEMU waits for events, and so shows that it has started.
 
 use std::ffi::{c_int, c_void};
 use std::mem::MaybeUninit;
+use std::sync::atomic::{AtomicI32, Ordering};
+
+static SIGNALFD_NUMBER: AtomicI32 = AtomicI32::new(-1);
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn signalfd(descriptor: c_int, signals: *const c_void, flags: c_int) -> c_int {
+    type Signalfd = unsafe extern "C" fn(c_int, *const c_void, c_int) -> c_int;
+    // SAFETY: the symbol has this signature, and the arguments are the caller's.
+    let number = unsafe { get_next_function!(signalfd: Signalfd)(descriptor, signals, flags) };
+    let _ = SIGNALFD_NUMBER.compare_exchange(-1, number, Ordering::Relaxed, Ordering::Relaxed);
+    number
+}
 
 // SAFETY: the jump leaves the stack as it is, and adds the return address as a fifth argument.
 #[cfg(target_arch = "x86_64")]
@@ -52,7 +64,13 @@ unsafe extern "C-unwind" fn poll_for_caller(
     // The cancellation of a thread unwinds through this call.
     type Ppoll =
         unsafe extern "C-unwind" fn(*mut c_void, libc::nfds_t, *const c_void, *const c_void) -> c_int;
-    crate::startup::record_poll(|| is_in_library(caller));
+    let includes_signalfd = || {
+        let number = SIGNALFD_NUMBER.load(Ordering::Relaxed);
+        // SAFETY: QEMU, the only program for which this is called, passes `count` valid entries.
+        let get_number = |index| unsafe { (*descriptors.cast::<libc::pollfd>().add(index)).fd };
+        number >= 0 && (0..count.try_into().unwrap_or(0)).map(get_number).any(|other| other == number)
+    };
+    crate::startup::record_poll(|| is_in_library(caller), includes_signalfd);
     // SAFETY: the symbol has this signature, and the arguments are the caller's.
     unsafe { get_next_function!(ppoll: Ppoll)(descriptors, count, timeout, signals) }
 }

@@ -13,6 +13,7 @@ use coldpool_sim::{Launcher, wait_until};
 use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};
 use crate::program::{Program, VM_NAME};
 
+const HOTPLUG: &str = "object_add memory-backend-ram,id=new,size=256M,merge=on";
 const ADD_BACKEND: &str = "set_size 32; map_untouched; mergeable 0 32";
 
 #[test]
@@ -82,15 +83,29 @@ fn a_guest_with_a_used_preallocated_file_does_not_skip_admission() -> Result<()>
 
 #[test]
 fn a_refused_hotplug_does_not_end_a_guest_whose_only_ram_is_a_file() -> Result<()> {
+    check_qemu_status("-M none,memory-backend=ram -object memory-backend-memfd,id=ram,size=16M", HOTPLUG, 0)
+}
+
+#[test]
+fn a_refused_first_advice_ends_qemu_only_before_its_machine_runs() -> Result<()> {
+    let options = "-M pc,mem-merge=off -m 256M";
+    check_qemu_status(options, HOTPLUG, 0)?;
+    check_qemu_status(options, "qom-set /objects/pc.ram merge true", 0)?;
+    check_qemu_status("-m 256M -preconfig", "exit_preconfig", 75)?;
+    check_qemu_status("-m 256M -drive if=none,driver=null-co,latency-ns=1000000", "info status", 75)
+}
+
+/// Runs QEMU with `options` in a budget of 96 MiB, and gives its monitor `command`.
+fn check_qemu_status(options: &str, command: &str, expected_status: i32) -> Result<()> {
     let pool = Pool::start(96 * MIB)?;
     let (monitor_input, mut commands) = std::io::pipe()?;
-    std::io::Write::write_all(&mut commands, b"object_add memory-backend-ram,id=new,size=256M\nquit\n")?;
-    let options = "qemu-system-x86_64 -accel tcg -display none -nodefaults -S -monitor stdio \
-                   -M none,memory-backend=ram -object memory-backend-memfd,id=ram,size=16M";
+    std::io::Write::write_all(&mut commands, format!("{command}\nquit\n").as_bytes())?;
+    let options =
+        format!("qemu-system-x86_64 -accel tcg -display none -nodefaults -S -monitor stdio {options}");
     let arguments = pool.build_run_arguments(VM_NAME).into_iter().chain(options.split(' ').map(Into::into));
     let mut process = pool.launcher.spawn_process(arguments, monitor_input.into())?;
     wait_until(TIMEOUT, "QEMU to exit", || Ok(process.poll_exit()?.is_some()))?;
-    assert!(process.wait_for_exit()?.success(), "{}", process.read_log());
+    assert_eq!(process.wait_for_exit()?.code(), Some(expected_status), "{options}: {}", process.read_log());
     Ok(())
 }
 
