@@ -18,6 +18,10 @@ The limit applies to the memfd that holds the library. Only the `execv` function
 few instructions turn the arguments into a list. The message remains on other architectures, for `system` and `popen`, and if a
 file action of `posix_spawn` closes the descriptor. It does no harm, and does not occur with an installed library.
 
+Another model tester found that these functions then needed 20 KiB of stack, and waited for the loader's lock. They now make their lookups
+when the library is loaded, and copy the environment only if they must, into 1.5 KiB if it fits.
+`a_thread_with_the_smallest_stack_can_spawn_a_helper` in `tests/run/forking.rs` checks the stack.
+
 ## Cost
 
 None.

@@ -7,14 +7,18 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::time::Duration;
-use std::{env, io, thread};
+use std::{env, fs, io, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, FdFlags};
-use rustix::process::{DumpableBehavior, PidfdFlags, getpid, pidfd_open, set_dumpable_behavior, setsid};
+use rustix::process::{
+    DumpableBehavior, PidfdFlags, child_subreaper, getpid, pidfd_open, set_child_subreaper,
+    set_dumpable_behavior, setsid,
+};
 use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
 
 use crate::mapping::get_address_limit;
+use crate::signals::hide_sigchld;
 use crate::socket::PacketSocket;
 use crate::userfaultfd::{Event, MIN_ADDRESS, Userfaultfd};
 
@@ -26,8 +30,14 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Starts `helper`, which must call [`run_exit_helper`], for `program` and its descendants. They inherit a descriptor
-/// from `min_number` on. The helper is no child of theirs, and is outside their session.
+/// from `min_number` on. The helper is outside their session, and is no child of theirs except for process 1.
+/// None is started if the children of this process enter another pid namespace.
 pub fn spawn_exit_helper(mut helper: Command, program: &mut Command, min_number: RawFd) -> io::Result<()> {
+    // The first child in a new pid namespace would become its process 1.
+    let read_namespace = |name| fs::read_link(format!("/proc/self/ns/{name}")).ok();
+    if read_namespace("pid") != read_namespace("pid_for_children") {
+        return Ok(());
+    }
     let (helper_socket, socket) = PacketSocket::create_pair()?;
     let socket = rustix::io::fcntl_dupfd_cloexec(socket, min_number)?;
     helper.env_clear().current_dir("/").stdin(OwnedFd::from(helper_socket));
@@ -42,8 +52,12 @@ pub fn spawn_exit_helper(mut helper: Command, program: &mut Command, min_number:
             }
         });
     }
+    let subreaper = child_subreaper()?;
+    set_child_subreaper(None)?;
     // The wait fails if `SIGCHLD` is ignored.
-    let _ = helper.spawn()?.wait();
+    let result = hide_sigchld(|| helper.spawn().map(|mut child| drop(child.wait())));
+    set_child_subreaper(subreaper)?;
+    result?;
     rustix::io::fcntl_setfd(&socket, FdFlags::empty())?;
     let inode_number = rustix::fs::fstat(&socket)?.st_ino;
     program.env(SOCKET_VARIABLE, format!("{}:{inode_number}", socket.into_raw_fd()));

@@ -32,6 +32,23 @@ impl Drop for BlockedSignals {
     }
 }
 
+/// Calls `run_child`, and takes the `SIGCHLD` that would otherwise stay pending if the signal is blocked.
+pub(crate) fn hide_sigchld<T>(run_child: impl FnOnce() -> T) -> T {
+    // SAFETY: any bits are a valid set, and the calls access only `signals` and the timeout.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigpending(&raw mut signals);
+        let was_pending = libc::sigismember(&raw const signals, libc::SIGCHLD) == 1;
+        let result = run_child();
+        if !was_pending {
+            libc::sigemptyset(&raw mut signals);
+            libc::sigaddset(&raw mut signals, libc::SIGCHLD);
+            libc::sigtimedwait(&raw const signals, ptr::null_mut(), &libc::timespec::default());
+        }
+        result
+    }
+}
+
 static WAS_SIGPIPE_IGNORED: AtomicBool = AtomicBool::new(false);
 
 /// Runs before Rust's runtime, which ignores `SIGPIPE`.

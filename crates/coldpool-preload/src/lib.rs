@@ -34,6 +34,7 @@ static CONSTRUCTOR: extern "C" fn() = initialize_library;
 
 extern "C" fn initialize_library() {
     interposers::get_next_syscall();
+    interposers::prepare_exec();
     if launch_options::get_launch_options().is_some() {
         coldpool_linux::pagemap::reserve_pagemap();
         startup::identify_program();

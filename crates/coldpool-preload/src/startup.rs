@@ -45,8 +45,7 @@ static HAS_STARTED: AtomicBool = AtomicBool::new(false);
 static IS_QEMU: LazyLock<bool> = LazyLock::new(|| {
     // The executable can also be the loader, and the first argument a link such as `kvm`.
     let paths = [env::current_exe().ok(), env::args_os().next().map(PathBuf::from)];
-    let mut names = paths.iter().filter_map(|path| path.as_ref()?.file_name()?.to_str());
-    names.any(|name| name.starts_with("qemu-system-") || name.starts_with("qemu-kvm"))
+    paths.iter().flatten().any(|path| launch::is_qemu_path(path))
 });
 
 static HAS_PRECONFIG_OPTION: LazyLock<bool> =

@@ -10,3 +10,9 @@ pub const ALLOW_UNPOOLED_VARIABLE: &str = "COLDPOOL_RUN_ALLOW_UNPOOLED";
 
 /// `EX_TEMPFAIL`, with which such a VM ends otherwise.
 pub const OUT_OF_CAPACITY_EXIT_STATUS: i32 = 75;
+
+/// Whether `path` is named like an executable of QEMU.
+pub fn is_qemu_path(path: &std::path::Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    name.starts_with("qemu-system-") || name.starts_with("qemu-kvm")
+}

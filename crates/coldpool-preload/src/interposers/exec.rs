@@ -6,7 +6,10 @@
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::io::Write;
 use std::mem::MaybeUninit;
-use std::{ptr, str};
+use std::sync::OnceLock;
+use std::{mem, ptr, str};
+
+use super::NextFunction;
 
 const PRELOAD_PREFIX: &[u8] = b"LD_PRELOAD=";
 /// An environment beyond these limits is passed on unchanged.
@@ -19,14 +22,30 @@ unsafe extern "C" {
     static environ: StringList;
 }
 
-/// Returns the path from which this library was loaded, unless the next program can open it too.
-fn find_unloadable_path() -> Option<&'static CStr> {
+static LIBRARY_PATH: OnceLock<&CStr> = OnceLock::new();
+
+static NEXT_EXECVE: NextFunction = NextFunction::new("execve\0");
+static NEXT_EXECVPE: NextFunction = NextFunction::new("execvpe\0");
+static NEXT_POSIX_SPAWN: NextFunction = NextFunction::new("posix_spawn\0");
+static NEXT_POSIX_SPAWNP: NextFunction = NextFunction::new("posix_spawnp\0");
+
+/// Makes the lookups that take the loader's lock, whose holder may later be waiting for the caller.
+pub fn prepare_exec() {
+    for function in [&NEXT_EXECVE, &NEXT_EXECVPE, &NEXT_POSIX_SPAWN, &NEXT_POSIX_SPAWNP] {
+        function.get_address();
+    }
     let mut information = MaybeUninit::<libc::Dl_info>::uninit();
     // SAFETY: `dladdr` initializes `information` if it succeeds, and a preloaded library is never unloaded.
-    let path = unsafe {
-        (libc::dladdr(find_unloadable_path as *const c_void, information.as_mut_ptr()) != 0)
-            .then(|| CStr::from_ptr(information.assume_init().dli_fname))?
-    };
+    unsafe {
+        if libc::dladdr(prepare_exec as *const c_void, information.as_mut_ptr()) != 0 {
+            LIBRARY_PATH.get_or_init(|| CStr::from_ptr(information.assume_init().dli_fname));
+        }
+    }
+}
+
+/// Returns the path from which this library was loaded, unless the next program can open it too.
+fn find_unloadable_path() -> Option<&'static CStr> {
+    let path = *LIBRARY_PATH.get()?;
     let descriptor = path.to_bytes().strip_prefix(b"/proc/self/fd/");
     let descriptor = descriptor.and_then(|number| str::from_utf8(number).ok()?.parse::<c_int>().ok());
     let is_closed_by_exec =
@@ -49,9 +68,35 @@ fn write_preload_variable(mut buffer: &mut [u8], preload_list: &[u8], library_pa
 /// # Safety
 /// `environment` is null, or a list of C strings that ends with null.
 unsafe fn execute_with_environment(environment: StringList, execute: impl Fn(StringList) -> c_int) -> c_int {
-    let (mut variables, mut preload_variable) = ([ptr::null(); MAX_VARIABLE_COUNT], [0; MAX_PRELOAD_LENGTH]);
+    let Some(library_path) = find_unloadable_path().filter(|_| !environment.is_null()) else {
+        return execute(environment);
+    };
+    // SAFETY: the caller's guarantee. The small copy fits on any thread's or signal handler's stack.
+    unsafe {
+        execute_with_copy::<128, 512>(environment, library_path, &execute)
+            .or_else(|| {
+                execute_with_copy::<MAX_VARIABLE_COUNT, MAX_PRELOAD_LENGTH>(
+                    environment,
+                    library_path,
+                    &execute,
+                )
+            })
+            .unwrap_or_else(|| execute(environment))
+    }
+}
+
+/// Returns `None` without a call of `execute` if the copy does not fit.
+///
+/// # Safety
+/// `environment` is a list of C strings that ends with null.
+#[inline(never)]
+unsafe fn execute_with_copy<const VARIABLE_COUNT: usize, const PRELOAD_LENGTH: usize>(
+    environment: StringList,
+    library_path: &CStr,
+    execute: &dyn Fn(StringList) -> c_int,
+) -> Option<c_int> {
+    let (mut variables, mut preload_variable) = ([ptr::null(); VARIABLE_COUNT], [0; PRELOAD_LENGTH]);
     let mut copy_environment = || {
-        let library_path = find_unloadable_path().filter(|_| !environment.is_null())?;
         for (index, variable) in variables.iter_mut().enumerate() {
             // SAFETY: the caller's guarantee; the loop ends at the null.
             let Some(text) =
@@ -69,17 +114,17 @@ unsafe fn execute_with_environment(environment: StringList, execute: impl Fn(Str
         }
         None
     };
-    execute(copy_environment().map_or(environment, |()| variables.as_ptr()))
+    copy_environment().map(|()| execute(variables.as_ptr()))
 }
 
 macro_rules! interpose_exec {
-    ($($name:ident, $name_without_environment:ident;)*) => {$(
+    ($($name:ident, $name_without_environment:ident => $next:ident;)*) => {$(
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name(path: *const c_char, arguments: StringList, environment: StringList) -> c_int {
             type Exec = unsafe extern "C" fn(*const c_char, StringList, StringList) -> c_int;
             // SAFETY: the symbol has this signature, and the arguments are the caller's.
             unsafe {
-                let next_exec = get_next_function!($name: Exec);
+                let next_exec = mem::transmute::<*mut c_void, Exec>($next.get_address());
                 execute_with_environment(environment, |environment| next_exec(path, arguments, environment))
             }
         }
@@ -93,12 +138,12 @@ macro_rules! interpose_exec {
 }
 
 interpose_exec! {
-    execve, execv;
-    execvpe, execvp;
+    execve, execv => NEXT_EXECVE;
+    execvpe, execvp => NEXT_EXECVPE;
 }
 
 macro_rules! interpose_spawn {
-    ($($name:ident),*) => {$(
+    ($($name:ident => $next:ident),*) => {$(
         #[unsafe(no_mangle)]
         unsafe extern "C" fn $name(
             pid: *mut libc::pid_t,
@@ -113,7 +158,7 @@ macro_rules! interpose_spawn {
             ) -> c_int;
             // SAFETY: the symbol has this signature, and the arguments are the caller's.
             unsafe {
-                let next_spawn = get_next_function!($name: Spawn);
+                let next_spawn = mem::transmute::<*mut c_void, Spawn>($next.get_address());
                 execute_with_environment(environment, |environment| {
                     next_spawn(pid, path, actions, attributes, arguments, environment)
                 })
@@ -122,7 +167,7 @@ macro_rules! interpose_spawn {
     )*};
 }
 
-interpose_spawn!(posix_spawn, posix_spawnp);
+interpose_spawn!(posix_spawn => NEXT_POSIX_SPAWN, posix_spawnp => NEXT_POSIX_SPAWNP);
 
 /// Stable Rust cannot define a variadic function, so these join the arguments in registers to those on the stack.
 #[cfg(target_arch = "x86_64")]

@@ -46,6 +46,7 @@ use std::sync::atomic::{AtomicPtr, Ordering};
 use rustix::io::Errno;
 use rustix::param::page_size;
 
+pub use self::exec::prepare_exec;
 pub use self::system_calls::get_next_syscall;
 use crate::attachment::{Attachment, Shortage};
 use crate::process_state::{inspect_attachment, update_attachment};

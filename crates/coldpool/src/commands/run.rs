@@ -20,7 +20,7 @@ use elf::ElfStream;
 use elf::endian::AnyEndian;
 use rustix::fs::{Mode, StatVfsMountFlags};
 use rustix::io::FdFlags;
-use rustix::process::{Resource, Rlimit, getegid, geteuid, getgid, getrlimit, getuid, setrlimit};
+use rustix::process::{Resource, Rlimit, getegid, geteuid, getgid, getpid, getrlimit, getuid, setrlimit};
 
 use crate::units::parse_duration;
 
@@ -96,8 +96,12 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     }
     let mut helper = Command::new(env::current_exe()?);
     helper.arg(EXIT_HELPER_COMMAND);
+    // Process 1 adopts the helper, and a supervisor would wait for it forever.
+    let may_start_helper = !getpid().is_init() || launch::is_qemu_path(program.as_ref());
     // Above the embedded library's descriptor.
-    if let Err(error) = spawn_exit_helper(helper, &mut command, MIN_LIBRARY_DESCRIPTOR + 1) {
+    if may_start_helper
+        && let Err(error) = spawn_exit_helper(helper, &mut command, MIN_LIBRARY_DESCRIPTOR + 1)
+    {
         eprintln!(
             "coldpool: cannot start the exit helper, so vhost-net can send zeros after a kill: {error}"
         );

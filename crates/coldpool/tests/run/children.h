@@ -25,6 +25,22 @@ static int confine_child(void) {
     return unshare(CLONE_THREAD) < 0 || (closefrom(3), verify_memory(NULL));
 }
 
+static void *spawn_helper(void *status) {
+    char *environment[] = {getenv("LD_PRELOAD") - strlen("LD_PRELOAD="), NULL};
+    pid_t pid;
+    CHECK(posix_spawn(&pid, "/bin/true", NULL, NULL, (char *[]){"true", NULL}, environment) == 0 && waitpid(pid, status, 0) == pid);
+    return NULL;
+}
+
+static int spawn_on_small_stack(void) {
+    pthread_t thread;
+    pthread_attr_t attributes;
+    int status;
+    CHECK(pthread_attr_init(&attributes) == 0 && pthread_attr_setstacksize(&attributes, sysconf(_SC_THREAD_STACK_MIN)) == 0);
+    CHECK(pthread_create(&thread, &attributes, spawn_helper, &status) == 0 && pthread_join(thread, NULL) == 0);
+    return errno = ECHILD, status ? -1 : 0;
+}
+
 static int unshare_in_new_session(int flags) {
     return setsid() < 0 ? -1 : unshare(flags);
 }

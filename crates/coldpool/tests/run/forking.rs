@@ -144,3 +144,45 @@ fn known_issue_a_fork_or_another_userfaultfd_restores_beyond_the_budget() -> Res
     }
     Ok(())
 }
+
+#[test]
+fn a_thread_with_the_smallest_stack_can_spawn_a_helper() -> Result<()> {
+    let pool = Pool::start(256 * MIB)?;
+    Program::spawn(&pool, VM_NAME, &[])?.execute_all("spawn_on_small_stack; closefrom; spawn_on_small_stack")
+}
+
+#[test]
+fn a_program_that_adopts_orphans_has_no_child_and_keeps_its_signals_and_namespace() -> Result<()> {
+    const SUBREAPER: &str = "import ctypes, os, sys; ctypes.CDLL(None).prctl(36, 1, 0, 0, 0); os.execv(sys.argv[1], sys.argv[1:])";
+    let mut pool = Pool::start(256 * MIB)?;
+    for wrapper in [
+        &["python3", "-c", SUBREAPER][..],
+        &["unshare", "--pid", "--kill-child", "--mount-proc"],
+        &["unshare", "--pid"],
+        &["env", "--block-signal=CHLD"],
+    ] {
+        pool.launcher.wrapper = wrapper.iter().map(Into::into).collect();
+        let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+        program.execute_all("check_no_child").with_context(|| wrapper.join(" "))?;
+        let status = procfs::process::Process::new(program.process.get_pid().cast_signed())?.status()?;
+        assert_eq!(status.shdpnd | status.sigpnd, 0, "{wrapper:?}");
+        program.execute_all("set_size 0; run_child fork").with_context(|| wrapper.join(" "))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn known_issue_a_supervisor_that_is_process_1_gets_no_exit_helper() -> Result<()> {
+    let mut pool = Pool::start(256 * MIB)?;
+    pool.launcher.wrapper = ["unshare", "--pid", "--kill-child", "--mount-proc"].map(Into::into).into();
+    let check_helper = |name: &str| {
+        let path = pool.scratch_directory.path().join(name);
+        std::os::unix::fs::symlink("/bin/sh", &path)?;
+        let arguments = [path.into(), "-c".into(), "test -e /proc/1/fd/101".into()];
+        let arguments = pool.build_run_arguments(VM_NAME).into_iter().chain(arguments);
+        let status = pool.launcher.spawn_process(arguments, std::process::Stdio::null())?.wait_for_exit()?;
+        status.success().then_some(()).context("no socket leads to a helper")
+    };
+    check_helper("qemu-system-test")?;
+    expect_failure("no socket leads to a helper", check_helper("supervisor"))
+}

@@ -206,6 +206,8 @@ static int execute_command(char *line) {
     COMMAND("continue_in_child", continue_in_child());
     COMMAND("unshare_thread", unshare(CLONE_THREAD));
     COMMAND("unshare_in_new_session", unshare_in_new_session(CLONE_THREAD));
+    COMMAND("spawn_on_small_stack", spawn_on_small_stack());
+    COMMAND("check_no_child", waitpid(-1, NULL, WNOHANG) < 0 ? 0 : (errno = EEXIST, -1));
     COMMAND("setsid", setsid());
     COMMAND("verify_in_threads", verify_in_threads());
     COMMAND("add_fork_handlers", add_fork_handlers());
