@@ -126,10 +126,10 @@ fn direct_transfers_of_overlapping_buffers_finish_within_the_minimum_allowance()
     });
 }
 
-/// Each of 16 buffers of 1 MiB is transferred again and again, each time with one new page, until all have been
+/// Each of 24 buffers of 1 MiB is transferred again and again, each time with one new page, until all have been
 /// transferred twice. `run_transfer` chooses the thread.
 fn check_reused_buffers(run_transfer: fn(&(dyn Fn() + Sync))) {
-    const BUFFER_COUNT: usize = 16;
+    const BUFFER_COUNT: usize = 24;
     run_isolated(|| {
         let (slots, finished_count) =
             (create_buffers(BUFFER_COUNT, 2 * PAGES_PER_MIB, 2 * PAGES_PER_MIB), AtomicUsize::new(0));
