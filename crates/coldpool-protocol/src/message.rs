@@ -13,7 +13,7 @@ use crate::{Capabilities, ClientStatistics, ExtendedStatistics, VmName};
 
 /// Limit on the pages of one publication.
 pub const MAX_BATCH_PAGES: usize = 4096;
-/// Limit on the segments that a client holds. With its other descriptors it stays within 256.
+/// Limit on the segments that a client holds.
 pub const MAX_HELD_SEGMENTS: usize = 236;
 /// Limit on the moves of one `Relocate`.
 pub const MAX_RELOCATION_MOVES: usize = 8192;

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
-use coldpool_protocol::{MAX_HELD_SEGMENTS, MAX_RELOCATION_MOVES, RoundId, ServiceMessage};
+use coldpool_protocol::{MAX_RELOCATION_MOVES, RoundId, ServiceMessage};
 use coldpool_segment::{CompressionProfile, EncodingSet, MAX_SEGMENT_PAGES, PageIndex, SegmentId};
 
 use super::score::Tolerance;
@@ -11,7 +11,7 @@ use super::selection::{Candidate, Reason, compute_bonus};
 use crate::core::budget::{Charge, Growth, Loan, Resource};
 use crate::core::publication::build_references;
 use crate::core::registry::{Scope, ScopeKey};
-use crate::core::store::{MAX_SEGMENTS_FOR_SHARING, Origin, Segment};
+use crate::core::store::{MAX_DELIVERED_SEGMENTS, MAX_SEGMENTS_FOR_SHARING, Origin, Segment};
 use crate::core::{
     Action, ClientKey, Context, Rewrite, RewriteError, RewriteSource, SegmentInfo, SegmentKey, Time,
 };
@@ -597,7 +597,7 @@ fn send_next_moves(source: &RewriteSource, holder: ClientKey, cursor: &mut Curso
             break;
         }
         let can_send = || {
-            held_count + new_count < MAX_HELD_SEGMENTS
+            held_count + new_count < MAX_DELIVERED_SEGMENTS
                 && store.get_segment(key).is_some_and(Segment::is_usable)
         };
         if *is_deliverable.entry(key).or_insert_with(|| !is_new || can_send()) {

@@ -30,6 +30,8 @@ use super::{
 
 /// A client with more segments than this gets duplicates instead of further shared ones, and has some merged.
 pub const MAX_SEGMENTS_FOR_SHARING: usize = 160;
+/// A client with this many segments is sent no more. With its other descriptors it stays within 256.
+pub const MAX_DELIVERED_SEGMENTS: usize = MAX_HELD_SEGMENTS - 12;
 /// A segment is verified at most this often, however many clients suspect it.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(30);
 /// What one thread indexes in about 40 ms.
@@ -468,7 +470,7 @@ impl Store {
     /// Returns those of `keys` that the client lacks, if it can be sent them.
     pub fn check_delivery(&self, client: ClientKey, keys: &[SegmentKey]) -> Result<Vec<SegmentKey>, Refusal> {
         let new_keys: Vec<_> = keys.iter().copied().filter(|key| !self.is_holder(client, *key)).collect();
-        if self.count_holdings(client) + new_keys.len() > MAX_HELD_SEGMENTS {
+        if self.count_holdings(client) + new_keys.len() > MAX_DELIVERED_SEGMENTS {
             return Err(RefusalReason::Descriptors.with_detail("the client cannot take more segments now"));
         }
         if !new_keys.iter().all(|key| self.get_segment(*key).is_some_and(Segment::is_usable)) {
