@@ -30,3 +30,4 @@ None.
 
 `a_file_size_limit_and_the_descriptors_of_a_script_are_left_to_the_program` and
 `a_helper_that_cannot_load_the_library_starts_without_an_error` in `tests/run/host_process.rs`.
+`known_issue_a_helper_of_system_that_cannot_load_the_library_prints_an_error` shows what remains.

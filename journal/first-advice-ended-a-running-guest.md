@@ -22,3 +22,4 @@ is renamed, or does not pass the signalfd to `ppoll`. QEMU 7.2 and 10.0 do.
 ## Tests
 
 `a_refused_first_advice_ends_qemu_only_before_its_machine_runs` in `tests/run/startup.rs` fails without the fix.
+`known_issue_a_refused_first_advice_ends_a_guest_after_preconfig` shows what remains.

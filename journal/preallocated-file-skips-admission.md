@@ -26,3 +26,4 @@ None. A renamed QEMU, and another VMM with such a file, still skip admission.
 
 `a_guest_with_a_used_preallocated_file_does_not_skip_admission` in `tests/run/startup.rs` fails without the fix.
 `a_refused_hotplug_does_not_end_a_guest_whose_only_ram_is_a_file` covers the other side.
+`known_issue_a_used_file_lets_another_program_skip_admission` shows what remains.

@@ -132,3 +132,15 @@ fn known_issue_setgid_aborts_with_a_capability_that_was_kept_across_setuid() -> 
     assert_eq!(program.process.wait_for_exit()?.signal(), Some(libc::SIGABRT));
     Ok(())
 }
+
+#[test]
+fn known_issue_a_helper_of_system_that_cannot_load_the_library_prints_an_error() -> Result<()> {
+    let pool = Pool::start(256 * MIB)?;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all("closefrom; run_shell")?;
+    let log = program.process.read_log();
+    coldpool_testbed::expect_failure(
+        "cannot be preloaded",
+        log.is_empty().then_some(()).ok_or(anyhow::anyhow!(log)),
+    )
+}

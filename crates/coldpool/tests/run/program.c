@@ -189,6 +189,7 @@ static int execute_command(char *line) {
     COMMAND("set_direct", fcntl(open(text, O_RDWR), F_SETFL, O_DIRECT));
     COMMAND("receive_direct", receive_direct(text));
     COMMAND("run_helper", run_helper(offset));
+    COMMAND("run_shell", system("true") ? -1 : 0);
     COMMAND("run_helper_with", run_helper_with(text));
     COMMAND("prepare_race", prepare_race(offset));
     COMMAND("run_race", run_race());

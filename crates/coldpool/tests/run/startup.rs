@@ -9,6 +9,7 @@ use coldpool_linux::socket::PacketListener;
 use coldpool_protocol::{Capabilities, Channel, ClientId, RefusalReason, ServiceMessage};
 use coldpool_segment::DomainId;
 use coldpool_sim::{Launcher, wait_until};
+use coldpool_testbed::expect_failure;
 
 use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};
 use crate::program::{Program, VM_NAME};
@@ -64,21 +65,13 @@ fn a_refusal_ends_a_vm_only_until_its_memory_has_held_data() -> Result<()> {
 
 #[test]
 fn a_guest_with_a_used_preallocated_file_does_not_skip_admission() -> Result<()> {
-    let pool = Pool::start(96 * MIB)?;
-    let file_path = pool.scratch_directory.path().join("nvdimm");
-    fs::write(&file_path, vec![1; 2 * MIB])?;
-    let (monitor_input, mut commands) = std::io::pipe()?;
-    std::io::Write::write_all(&mut commands, b"quit\n")?;
-    let options = format!(
-        "qemu-system-x86_64 -accel tcg -display none -nic none -S -monitor stdio -m 256M \
-         -object memory-backend-file,id=file,size=2M,share=on,prealloc=on,mem-path={}",
-        file_path.display()
+    let file = tempfile::NamedTempFile::new()?;
+    fs::write(&file, vec![1; 2 * MIB])?;
+    let backend = format!(
+        "memory-backend-file,id=file,size=2M,share=on,prealloc=on,mem-path={}",
+        file.path().display()
     );
-    let arguments = pool.build_run_arguments(VM_NAME).into_iter().chain(options.split(' ').map(Into::into));
-    let mut process = pool.launcher.spawn_process(arguments, monitor_input.into())?;
-    wait_until(TIMEOUT, "QEMU to exit", || Ok(process.poll_exit()?.is_some()))?;
-    assert_eq!(process.wait_for_exit()?.code(), Some(75), "{}", process.read_log());
-    Ok(())
+    check_qemu_status(&format!("-m 256M -object {backend}"), "info status", 75)
 }
 
 #[test]
@@ -105,7 +98,8 @@ fn check_qemu_status(options: &str, command: &str, expected_status: i32) -> Resu
     let arguments = pool.build_run_arguments(VM_NAME).into_iter().chain(options.split(' ').map(Into::into));
     let mut process = pool.launcher.spawn_process(arguments, monitor_input.into())?;
     wait_until(TIMEOUT, "QEMU to exit", || Ok(process.poll_exit()?.is_some()))?;
-    assert_eq!(process.wait_for_exit()?.code(), Some(expected_status), "{options}: {}", process.read_log());
+    let status = process.wait_for_exit()?.code();
+    anyhow::ensure!(status == Some(expected_status), "{options}: status {status:?}: {}", process.read_log());
     Ok(())
 }
 
@@ -219,4 +213,19 @@ fn only_a_poll_of_qemu_itself_ends_its_start() -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[test]
+fn known_issue_a_used_file_lets_another_program_skip_admission() -> Result<()> {
+    let pool = Pool::start(96 * MIB)?;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all("set_size 1; map_shared; mergeable 0 1; set_size 128; map_untouched")?;
+    let result = program.execute("mergeable 0 128").err().map(drop).context("the VM started");
+    expect_failure("the VM started", result)
+}
+
+#[test]
+fn known_issue_a_refused_first_advice_ends_a_guest_after_preconfig() -> Result<()> {
+    let commands = format!("exit_preconfig\n{HOTPLUG}");
+    expect_failure("status Some(75)", check_qemu_status("-M pc,mem-merge=off -preconfig", &commands, 0))
 }
