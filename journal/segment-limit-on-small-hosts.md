@@ -21,3 +21,18 @@ A reserve of about 1/50 would let one VM fill the budget, and would take that ca
 ## Test
 
 `kernel/full_host.rs`: `known_issue_vm_on_a_small_host_reaches_its_limit_of_segments_beside_free_budget`. The saturated host depends on speed, and has no test.
+
+## A second look at the saturated host
+
+Twelve sharing VMs with a full budget of 1.5 GiB on three cores got 2,700 `descriptors` refusals, all for 204 segments. That explains such refusals with few VMs. The pool was 1.34 times its compacted size.
+
+A trace showed that none of the last 60 rounds was a merge. Under load each segment's estimate of garbage reaches its size, which outranks every merge. Putting merges first was tried, in one run of a development build each:
+
+| After 66 s | Segments | Pool | Spilled | Refusals |
+|---|--:|--:|--:|--:|
+| As it is | 645 | Not recorded | 341 MiB | 1,248 |
+| Merges first | 395 | 1,109 MiB, from 848 | 258 MiB | 1,012 |
+
+The VMs stayed at the limit, and the pool grew, where it had stayed below 971 MiB in a release build. So that was dropped. The rounds of about 5 MiB are the bound.
+
+Incoming precopy had once stalled for 10 to 20 s on such a host. That did not recur: six stand-ins that wrote 512 MiB in order on full hosts waited at most 1.1 s for a page. No real QEMU was tried.

@@ -198,3 +198,53 @@ fn failed_spill_file_does_not_raise_the_limit_on_growth() {
         |_, usage: Usage| Usage { is_spill_failed: true, minimum_bytes: usage.demand_bytes, ..usage };
     assert!(get_growth_limit(fail_spill_file) <= get_growth_limit(|_, usage| usage));
 }
+
+/// Connects the second VM, whose segments and minimum take nearly all of its 64 MiB.
+fn start_full_owner(budget: &mut Budget) {
+    let footprint = Footprint { owned_segment_bytes: Some(50 * MIB), ..Footprint::new(256 * MIB, true) };
+    let usage = Usage { region_bytes: 256 * MIB, owned_segment_bytes: 50 * MIB, ..Usage::default() };
+    let usage = usage.with_needs(footprint.get_needs(usize::MAX / 2));
+    budget.raise_claim_limit(ClientKey(1), 1 << 40);
+    budget.begin_session(ClientKey(1), 64 * MIB, true, true);
+    budget.apply_report(ClientKey(1), usage, 0, false, Duration::ZERO, &mut Outbox::default()).unwrap();
+}
+
+#[test]
+fn allowance_of_a_client_that_has_not_reported_is_no_room_for_segments() {
+    for (budget_mib, has_room) in [(134, false), (144, true)] {
+        let mut budget = start_budget(budget_mib * MIB, [(64 * MIB, 0); 2], 0);
+        start_full_owner(&mut budget);
+        assert_eq!(budget.check_segment_headroom(ClientKey(1)).is_ok(), has_room);
+    }
+}
+
+#[test]
+fn memory_that_a_restored_vm_has_given_up_is_no_room_for_segments() {
+    let (mut budget, client) = (start_budget(124 * MIB, [(64 * MIB, 0); 2], 0), ClientKey(0));
+    start_full_owner(&mut budget);
+    budget.raise_claim_limit(client, 1 << 40);
+    budget.begin_session(client, 64 * MIB, true, true);
+    let send_report = |budget: &mut Budget, spilled_bytes: usize, is_restored| {
+        let bytes = 64 * MIB - spilled_bytes;
+        let usage = Usage {
+            minimum_bytes: bytes,
+            used_bytes: bytes,
+            demand_bytes: 128 * MIB,
+            region_bytes: 120 * MIB,
+            spilled_bytes,
+            is_restored,
+            ..Usage::default()
+        };
+        let returned_bytes = budget.get_allowance_bytes(client) - bytes;
+        budget
+            .apply_report(client, usage, returned_bytes, true, Duration::ZERO, &mut Outbox::default())
+            .unwrap();
+    };
+    send_report(&mut budget, 0, true);
+    budget.rebalance(Duration::ZERO, 100, &mut Outbox::default());
+    send_report(&mut budget, 10 * MIB, true);
+    budget.set_limits(build_limits(134 * MIB));
+    assert!(budget.check_segment_headroom(ClientKey(1)).is_err());
+    send_report(&mut budget, 10 * MIB, false);
+    assert!(budget.check_segment_headroom(ClientKey(1)).is_ok());
+}

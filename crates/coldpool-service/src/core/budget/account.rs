@@ -133,6 +133,8 @@ pub struct Account {
     pub peak_region_bytes: usize,
     /// Its guest size when it was last connected, or zero if that is unknown.
     pub last_region_bytes: usize,
+    /// What [`ReclaimKind::Restored`] has taken, as far as it is still on the disk and the client still restored.
+    pub displaced_bytes: usize,
     /// The RAM of its whole process at the last measurement.
     pub process_resident_bytes: usize,
     pub session: Option<Session>,

@@ -172,7 +172,9 @@ impl Budget {
     pub(super) fn get_segment_headroom(&self, domain: DomainId, planner: &AllowancePlanner<'_>) -> usize {
         let segment_bytes =
             planner.pool.get_segment_bytes().midpoint(self.domains[&domain].pool.get_segment_bytes());
-        let kept_bytes = planner.pool.get_total(Total::Floor) + segment_bytes / SEGMENT_MARGIN_DIVISOR;
+        let kept_bytes = planner.pool.get_total(Total::Floor)
+            + planner.pool.get_total(Total::Protected)
+            + segment_bytes / SEGMENT_MARGIN_DIVISOR;
         planner.add_balance(planner.unknown_bytes).get_fundable_bytes(kept_bytes)
     }
 

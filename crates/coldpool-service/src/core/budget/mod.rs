@@ -287,6 +287,10 @@ impl Budget {
             account.admitted_minimum_bytes = account.admitted_minimum_bytes.min(usage.minimum_bytes);
             let session = account.session.as_mut()?;
             session.usage = Some(usage);
+            let is_displaced = session.reclaim.is_some_and(|reclaim| reclaim.kind == ReclaimKind::Restored);
+            let displaced_bytes = account.displaced_bytes + if is_displaced { returned_bytes } else { 0 };
+            account.displaced_bytes =
+                if usage.is_restored { displaced_bytes.min(usage.spilled_bytes) } else { 0 };
             let reclaim = session.reclaim.as_mut()?;
             reclaim.returned_bytes += returned_bytes;
             if !answers_reclaim {

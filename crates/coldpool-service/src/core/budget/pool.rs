@@ -21,6 +21,8 @@ pub enum Total {
     Unfunded,
     /// What the connected clients keep however much they spill.
     Floor,
+    /// What segments must leave beside `Floor`: the allowances of unreported clients, and what restored VMs have given up.
+    Protected,
     /// What the clients keep however long an admission waits.
     Unreclaimable,
 
@@ -84,6 +86,7 @@ impl Standing {
         let Some((session, usage)) = account.get_usage() else {
             let demand_bytes = Footprint::new(region_bytes, true).get_demand_bytes();
             set_total(Total::Used, held_bytes);
+            set_total(Total::Protected, held_bytes);
             set_total(Total::Guests, if region_bytes == 0 { held_bytes } else { region_bytes });
             set_total(Total::Coverage, if region_bytes == 0 { held_bytes } else { demand_bytes });
             return standing;
@@ -117,6 +120,7 @@ impl Standing {
         let known_floor_bytes = account.get_spilling_minimum_bytes().min(usage.demand_bytes);
         let is_owner = usage.owned_segment_bytes > 0;
         set_total(Total::Floor, reported_floor_bytes.max(if is_owner { known_floor_bytes } else { 0 }));
+        set_total(Total::Protected, account.displaced_bytes);
         set_total(Total::Spilled, usage.spilled_bytes);
         set_total(Total::SpillReserved, usage.spill_reserved_bytes);
         set_total(Total::BlockedCount, usage.is_blocked.into());
