@@ -54,6 +54,15 @@ and is refused for a process that is not exiting. The delay is for robust mutexe
 One process per VM, with 0.7 MiB of private memory and page tables in a development build, which the budget does not count, and one inherited descriptor.
 A killed VM whose vhost worker has queued work exits 1 s later. If the helper is stopped, such a VM exits only once the helper continues or is killed.
 
+## Later finds
+
+An independent model tester of the helper found two bugs besides [its becoming a child](exit-helper-became-a-child.md).
+
+| Find | Cause | Fix |
+|---|---|---|
+| `SIGABRT` made a VM with vhost-net hang until `SIGKILL` | The core dump waits for the worker, before any descriptor is closed, and `process_mrelease` is refused meanwhile | Every 2 s the helper reads `CoreDumping` in the VM's status, and then poisons the pages that fault |
+| `kill -HUP $(pidof coldpool)`, or a filter against `capset`, ended the helper silently | Default signal actions, and a `capset` at its start | It blocks all signals, has its own `argv[0]`, and keeps its capabilities under a filter |
+
 ## What remains
 
 The bug returns if the helper dies first or with the VM, as when their cgroup is killed, and in a VMM that was not started through `run`.
@@ -61,4 +70,4 @@ The bug returns if the helper dies first or with the VM, as when their cgroup is
 ## Tests
 
 `a_remote_read_that_outlasts_the_vm_fails` and `known_issue_a_remote_read_that_outlasts_the_vm_and_its_helper_returns_zeros` in `tests/run/kernel_accesses.rs`.
-`tools/check-vhost-net` kills 16 VMs that send through a real device.
+`tools/check-vhost-net` ends 20 VMs that send through a real device, four of them with `SIGABRT`.

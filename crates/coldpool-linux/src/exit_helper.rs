@@ -3,11 +3,13 @@
 //! A vhost worker, or a `process_vm_readv` in another process, can outlast the VM's descriptors. Once the kernel has
 //! released the userfaultfd, they would read zeros. So the helper holds it, and acts only when the VM is exiting.
 
+use std::ffi::CStr;
+use std::fs::{self, File};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::time::Duration;
-use std::{env, fs, io, thread};
+use std::{env, io, mem, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, FdFlags};
@@ -15,15 +17,21 @@ use rustix::process::{
     DumpableBehavior, PidfdFlags, child_subreaper, getpid, pidfd_open, set_child_subreaper,
     set_dumpable_behavior, setsid,
 };
-use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities};
+use rustix::thread::{
+    CapabilitySet, CapabilitySets, SecureComputingMode, secure_computing_mode, set_capabilities,
+};
 
 use crate::mapping::get_address_limit;
-use crate::signals::hide_sigchld;
+use crate::process::read_text;
+use crate::signals::{block_signals, hide_sigchld};
 use crate::socket::PacketSocket;
 use crate::userfaultfd::{Event, MIN_ADDRESS, Userfaultfd};
 
 /// Has the number and the inode of the socket that leads to the helper, separated by a colon.
 const SOCKET_VARIABLE: &str = "COLDPOOL_EXIT_HELPER";
+const PROCESS_NAME: &CStr = c"coldpool-exit";
+/// No event reports the start of a core dump.
+const CORE_DUMP_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// How long the threads of a VM get to exit. They need its memory to release their robust mutexes.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 /// No event reports the end of an address space.
@@ -40,13 +48,21 @@ pub fn spawn_exit_helper(mut helper: Command, program: &mut Command, min_number:
     }
     let (helper_socket, socket) = PacketSocket::create_pair()?;
     let socket = rustix::io::fcntl_dupfd_cloexec(socket, min_number)?;
-    helper.env_clear().current_dir("/").stdin(OwnedFd::from(helper_socket));
+    helper
+        .arg0(PROCESS_NAME.to_string_lossy().as_ref())
+        .env_clear()
+        .current_dir("/")
+        .stdin(OwnedFd::from(helper_socket));
     // SAFETY: the closure makes only system calls, in a child with one thread.
     unsafe {
         helper.stdout(Stdio::null()).stderr(Stdio::null()).pre_exec(|| {
             libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC);
             match libc::fork() {
-                0 => Ok(setsid().map(drop)?),
+                0 => {
+                    // The helper ends with its VM. A signal to their unit must not end it earlier.
+                    mem::forget(block_signals());
+                    Ok(setsid().map(drop)?)
+                }
                 1.. => libc::_exit(0),
                 _ => Err(io::Error::last_os_error()),
             }
@@ -80,8 +96,9 @@ pub fn notify_exit_helper(userfaultfd: &Userfaultfd) -> Option<OwnedFd> {
     };
     let socket = is_helper_socket(socket).then(|| socket.try_clone_to_owned())?.ok()?;
     let (reader, writer) = io::pipe().ok()?;
+    let status = File::open("/proc/self/status").ok()?;
     let process = pidfd_open(getpid(), PidfdFlags::empty()).ok()?;
-    let descriptors = [userfaultfd.as_fd().try_clone_to_owned().ok()?, process, reader.into()];
+    let descriptors = [userfaultfd.as_fd().try_clone_to_owned().ok()?, process, reader.into(), status.into()];
     is_helper_socket(socket.as_fd())
         .then(|| PacketSocket::from(socket).send_packet(&[0], &descriptors))?
         .ok()?;
@@ -91,10 +108,13 @@ pub fn notify_exit_helper(userfaultfd: &Userfaultfd) -> Option<OwnedFd> {
 /// Serves the socket on standard input, and returns after the last of its users.
 pub fn run_exit_helper() -> io::Result<()> {
     let none = CapabilitySet::empty();
-    // A security module may deny it.
-    let _ = set_capabilities(None, CapabilitySets { effective: none, permitted: none, inheritable: none });
+    // A seccomp filter may kill the process for this call, and a security module may deny it.
+    if secure_computing_mode() == Ok(SecureComputingMode::Disabled) {
+        let _ =
+            set_capabilities(None, CapabilitySets { effective: none, permitted: none, inheritable: none });
+    }
     set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
-    rustix::thread::set_name(c"coldpool-exit")?;
+    rustix::thread::set_name(PROCESS_NAME)?;
     let socket = PacketSocket::from(io::stdin().as_fd().try_clone_to_owned()?);
     thread::scope(|scope| {
         loop {
@@ -103,8 +123,9 @@ pub fn run_exit_helper() -> io::Result<()> {
             if packet.length == 0 {
                 return Ok(());
             }
-            if let Ok([userfaultfd, process, pipe]) = <[OwnedFd; 3]>::try_from(packet.descriptors) {
-                let watch = move || watch_process(&userfaultfd.into(), process.as_fd(), pipe.as_fd());
+            if let Ok([userfaultfd, process, pipe, status]) = <[OwnedFd; 4]>::try_from(packet.descriptors) {
+                let watch =
+                    move || watch_process(&userfaultfd.into(), process.as_fd(), pipe.as_fd(), &status.into());
                 let _ = thread::Builder::new().spawn_scoped(scope, watch);
             }
         }
@@ -112,8 +133,13 @@ pub fn run_exit_helper() -> io::Result<()> {
 }
 
 /// Returns once nothing can read zeros after the release of `userfaultfd`, or `process` has closed its client.
-fn watch_process(userfaultfd: &Userfaultfd, process: BorrowedFd<'_>, pipe: BorrowedFd<'_>) {
-    wait_for_input([process, pipe], None);
+fn watch_process(userfaultfd: &Userfaultfd, process: BorrowedFd<'_>, pipe: BorrowedFd<'_>, status: &File) {
+    while !wait_for_input([process, pipe], Some(CORE_DUMP_CHECK_INTERVAL)) {
+        // The dump has killed the client's threads, and waits uninterruptibly for a vhost worker that may need them.
+        if read_text(status).is_ok_and(|text| text.lines().any(|line| line == "CoreDumping:\t1")) {
+            return fail_remote_faults(userfaultfd);
+        }
+    }
     if wait_for_input([process], Some(EXIT_TIMEOUT)) || release_memory(process) == Err(Errno::SRCH) {
         fail_remote_faults(userfaultfd);
     }
@@ -130,7 +156,7 @@ fn release_memory(process: BorrowedFd<'_>) -> Result<(), Errno> {
     }
 }
 
-/// Poisons each page that another process accesses, for as long as one keeps the address space alive.
+/// Poisons each page that a vhost worker or another process accesses, for as long as one keeps the address space alive.
 fn fail_remote_faults(userfaultfd: &Userfaultfd) {
     let (page_size, mut events) = (rustix::param::page_size(), Vec::new());
     // The client may have read a fault without resolving it.

@@ -2,7 +2,9 @@
 
 mod scratch;
 
+use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 
 use zerocopy::{FromBytes, IntoBytes};
 
@@ -37,4 +39,13 @@ pub fn configure_allocator() {
 pub fn trim_allocator() {
     // SAFETY: `malloc_trim` affects only free memory and is thread-safe.
     unsafe { libc::malloc_trim(0) };
+}
+
+/// Reads the present content of an open file of `/proc`.
+pub(crate) fn read_text(file: &File) -> io::Result<String> {
+    let (mut bytes, mut buffer) = (Vec::new(), [0; 1024]);
+    while let length @ 1.. = file.read_at(&mut buffer, bytes.len() as u64)? {
+        bytes.extend(&buffer[..length]);
+    }
+    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }

@@ -2,9 +2,10 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 
 use rustix::fs::Dev;
+
+use crate::process::read_text;
 
 const MISC_MAJOR: u32 = 10;
 const TAINT_OOT_MODULE: u64 = 1 << 12;
@@ -35,12 +36,4 @@ impl ModuleFiles {
         let taints: u64 = read_text(&self.taints)?.trim().parse().map_err(io::Error::other)?;
         Ok(taints & TAINT_OOT_MODULE != 0 || self.find_vhost_scsi_device()?.is_some())
     }
-}
-
-fn read_text(file: &File) -> io::Result<String> {
-    let (mut bytes, mut buffer) = (Vec::new(), [0; 1024]);
-    while let length @ 1.. = file.read_at(&mut buffer, bytes.len() as u64)? {
-        bytes.extend(&buffer[..length]);
-    }
-    Ok(String::from_utf8_lossy(&bytes).into_owned())
 }

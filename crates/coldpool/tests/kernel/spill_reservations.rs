@@ -250,6 +250,8 @@ fn check_late_grant(
             wait_until(TIMEOUT, "the thread for a freeze", || has_thread("coldpool-freeze"))?;
             marker.set_len(1)?;
             thread::sleep(grant_delay);
+            // Once a write through a mapping has begun, this waits for the thaw, and no grant is sent.
+            coldpool_linux::mapping::Mapping::new(PAGE_SIZE)?;
             service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
             Ok(transfer.join().unwrap()?)
         })

@@ -89,8 +89,8 @@ fn check_remote_read(kills_exit_helper: bool) -> Result<()> {
     })?;
     let reader = thread::spawn(move || read_remote_word(pid));
     wait_until(TIMEOUT, "the read to fault", || has_descriptor_with(pid, "pending:\t1"))?;
-    if kills_exit_helper {
-        rustix::process::kill_process(Pid::from_raw(helper.pid).unwrap(), Signal::KILL)?;
+    for signal in [Signal::HUP, if kills_exit_helper { Signal::KILL } else { Signal::TERM }] {
+        rustix::process::kill_process(Pid::from_raw(helper.pid).unwrap(), signal)?;
     }
     process.kill();
     ensure!(reader.join().unwrap() != Some(0), "the read succeeded with zeros");

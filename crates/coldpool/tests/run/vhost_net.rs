@@ -21,7 +21,13 @@ fn killed_vm_sends_no_zeros_and_exits() -> Result<()> {
             .success()
     );
     // The numbers decide whether the kernel closes the device before or after the userfaultfd.
-    let cases = [[libc::SIGKILL, 5], [libc::SIGKILL, 900], [libc::SIGTERM, 5], [libc::SIGTERM, 900]];
+    let cases = [
+        [libc::SIGKILL, 5],
+        [libc::SIGKILL, 900],
+        [libc::SIGTERM, 5],
+        [libc::SIGTERM, 900],
+        [libc::SIGABRT, 5],
+    ];
     for (index, case) in cases.repeat(4).into_iter().enumerate() {
         let (vm_name, (stream, input)) = (format!("vm{index}"), UnixStream::pair()?);
         let mut arguments = pool.build_run_arguments(&vm_name);
