@@ -384,6 +384,26 @@ mod tests {
     }
 
     #[test]
+    fn excess_without_a_victim_is_searched_again_only_after_a_delay() {
+        let (shared, mapping) = create_shared(1);
+        let mut spill_batch = crate::test_support::add_spill_file(&shared);
+        let (mut pager, address, start_time) =
+            (shared.pager.lock(), mapping.get_addresses().start, Instant::now());
+        pager.allowance = AllowanceController::default();
+        pager.record_spill_recovery();
+        let spill_bytes = pager.allowance.get_spill_target(&pager.get_footprint());
+        pager.allowance.set_reserved_spill_bytes(spill_bytes);
+        assert_eq!(pager.plan_spill_task(start_time, true), None);
+
+        crate::test_support::fill_page(&mut pager, address);
+        pager.victim_clock.protect_page(address);
+        assert_eq!(pager.plan_spill_task(start_time, true), Some(crate::pager::SpillTask::WriteBatch));
+        coldpool_linux::sync::MutexGuard::unlocked(&mut pager, &mut spill_batch);
+        pager.advance_reclaim(0);
+        assert_eq!(pager.plan_spill_task(start_time, true), None);
+    }
+
+    #[test]
     fn fault_takes_the_request_reserve_only_after_its_timeout() {
         let (shared, mapping) = create_shared(1);
         drop(crate::test_support::add_spill_file(&shared));

@@ -88,13 +88,17 @@ pub struct SpillState {
 
 impl SpillState {
     pub(super) fn begin_shortage(&mut self, start_time: Instant) {
+        self.victim_retry_time.take_if(|_| self.shortage_start_time.is_none());
         if self.shortage_start_time.is_none_or(|time| start_time < time) {
             (self.shortage_start_time, self.has_wake_request) = (Some(start_time), true);
         }
     }
 
+    /// Without a shortage, as for an excess, a search that has failed keeps its delay.
     pub(super) fn end_shortage(&mut self) {
-        (self.shortage_start_time, self.victim_retry_time) = (None, None);
+        if self.shortage_start_time.take().is_some() {
+            self.victim_retry_time = None;
+        }
     }
 
     /// Pages may have become spillable since the last search.
@@ -244,7 +248,9 @@ impl Pager {
             false => reserve_bytes,
         };
         let is_ahead = self.get_free_bytes() < ahead_bytes;
-        let is_short = is_due && self.has_shortage() || is_ahead || self.exceeds_allowance();
+        let is_short = is_due && self.has_shortage()
+            || is_ahead
+            || self.exceeds_allowance() && self.table.get_counts().charged > 0;
         (is_short && !self.needs_clean_eviction() || self.should_spill_for_refaults())
             && !self.is_pin_reserve_owner_running()
             && self.count_free_slots() > 0
