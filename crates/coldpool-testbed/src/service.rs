@@ -114,9 +114,15 @@ impl ServiceProcess {
 
     /// Rewrites the configuration file and sends `SIGHUP`. The reload completes later.
     pub fn reload_config(&mut self, text: &str) -> Result<()> {
+        self.write_config(text)?;
+        Ok(self.process.send_signal(rustix::process::Signal::HUP)?)
+    }
+
+    /// Replaces the configuration file, which the service reads at its next reload or start.
+    pub fn write_config(&mut self, text: &str) -> Result<()> {
         self.spec = ServiceSpec::from_config(text);
         self.spec.build_arguments(self.get_runtime_directory())?;
-        Ok(self.process.send_signal(rustix::process::Signal::HUP)?)
+        Ok(())
     }
 
     pub fn pause(&mut self) -> Result<()> {

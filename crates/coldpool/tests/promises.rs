@@ -72,16 +72,26 @@ fn vm_near_its_minimum_allowance_outlives_a_paused_service_and_parallel_direct_i
     faults::run_minimum_allowance(&create_isolating_environment(), 128 * MIB).unwrap();
 }
 
-#[test]
-fn full_host_keeps_its_budget_and_a_quota_and_makes_progress() {
+fn run_short_full_host(requires_spilling: bool) {
     let spec = FullHostSpec {
         seed: 1,
         vm_count: 9,
         vm_size_bytes: 64 * MIB,
+        requires_spilling,
         duration: Duration::ZERO,
         parent_cgroup: None,
     };
     println!("{:#?}", faults::run_full_host(&create_environment(), &spec).unwrap());
+}
+
+#[test]
+fn full_host_keeps_its_budget_and_a_quota_and_makes_progress() {
+    run_short_full_host(false);
+}
+
+#[test]
+fn full_host_that_spills_keeps_its_budget_and_a_quota_and_makes_progress() {
+    run_short_full_host(true);
 }
 
 #[test]

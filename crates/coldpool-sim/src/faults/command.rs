@@ -63,6 +63,9 @@ enum Scenario {
         vm_count: usize,
         #[arg(long, default_value_t = 64)]
         vm_size_mib: usize,
+        /// Give the guests 40% of incompressible pages, and keep the budget constant
+        #[arg(long)]
+        spilling: bool,
         #[arg(long, default_value = "15m", value_parser = humantime::parse_duration)]
         duration: Duration,
         #[arg(long, default_value_t = 1)]
@@ -156,9 +159,16 @@ impl FaultsCommand {
             Scenario::MinimumAllowance { vm_size_mib } => {
                 json!(run_minimum_allowance(environment, usize::from(vm_size_mib) << 20)?)
             }
-            Scenario::FullHost { vm_count, vm_size_mib, duration, seed, ref parent_cgroup } => {
+            Scenario::FullHost { vm_count, vm_size_mib, spilling, duration, seed, ref parent_cgroup } => {
                 let (vm_size_bytes, parent_cgroup) = (vm_size_mib << 20, parent_cgroup.clone());
-                let spec = FullHostSpec { seed, vm_count, vm_size_bytes, duration, parent_cgroup };
+                let spec = FullHostSpec {
+                    seed,
+                    vm_count,
+                    vm_size_bytes,
+                    requires_spilling: spilling,
+                    duration,
+                    parent_cgroup,
+                };
                 json!(run_full_host(environment, &spec)?)
             }
             Scenario::ReferenceRace { vm_count, seed } => {

@@ -7,6 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use coldpool_operator::{BaseState, OperatorRequest};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
@@ -17,8 +18,8 @@ use super::host::{Environment, HANG_TIMEOUT, Host, NO_PROGRESS};
 use super::monitor::MemoryReport;
 use crate::cgroup::{Cgroup, CgroupReport};
 use crate::{
-    AccessPattern, Command, ContentSource, Fleet, PageClass, SyntheticContent, VmError, VmHandle, VmSpec,
-    Workload, WorkloadReport, wait_until,
+    AccessPattern, Command, ContentMix, ContentSource, Fleet, PageClass, SyntheticContent, VmError, VmHandle,
+    VmSpec, Workload, WorkloadReport, wait_until,
 };
 
 /// Each name with its `isolate_vms`. The last domain has a quota.
@@ -28,6 +29,8 @@ const MAX_ACCESS_RATE: f64 = 1000.0;
 /// Most VMs have the default, so their pages fill the budget until memory is short.
 const IDLE_THRESHOLD_SECONDS: [u64; 4] = [1, 120, 120, 120];
 const ACTION_INTERVAL: Duration = Duration::from_secs(1);
+const SPILLING_CONTENT_MIX: ContentMix =
+    ContentMix { zero: 5, shared: 25, similar: 5, private: 25, random: 40, sparse: 0 };
 const RELOAD_INTERVAL: Duration = Duration::from_millis(200);
 const REFUSED_VM_COUNT: usize = 4;
 
@@ -37,6 +40,9 @@ pub struct FullHostSpec {
     /// A multiple of 3. The VMs total twice the budget, and those of one domain twice its quota.
     pub vm_count: usize,
     pub vm_size_bytes: usize,
+    /// The guests have so much incompressible data that they spill, and that segments fill the budget. A new base
+    /// may then be refused. The budget stays constant, because segments would prevent lowering it again.
+    pub requires_spilling: bool,
     /// Every action happens at least once.
     pub duration: Duration,
     /// A cgroup directory whose children have the memory controller.
@@ -57,6 +63,7 @@ impl FullHostSpec {
 #[derive(Debug, Default, Serialize)]
 pub struct FullHostReport {
     pub action_counts: BTreeMap<String, usize>,
+    pub refused_base_count: usize,
     pub max_spilled_bytes: usize,
     pub checked_page_count: usize,
     pub memory: MemoryReport,
@@ -92,7 +99,8 @@ pub fn run_full_host(environment: &Environment, spec: &FullHostSpec) -> Result<F
         spec,
         fleet: Fleet::default(),
         host: Host::start(&isolating_environment, spec.get_budget_bytes(), true)?,
-        base_file: BaseFile::build(environment, spec.vm_size_bytes)?,
+        // A full host refuses a base that takes much of its budget.
+        base_file: BaseFile::build(environment, spec.vm_size_bytes.min(spec.get_budget_bytes() / 32))?,
         generator: SmallRng::seed_from_u64(spec.seed),
         report: FullHostReport::default(),
         last_action: None,
@@ -120,25 +128,31 @@ impl FullHost<'_> {
             let vm = self.start_vm(index)?;
             self.fleet.push(vm);
         }
-        let mut actions = [
+        let mut actions = vec![
             Action::ReplaceVm,
             Action::RefuseVms,
             Action::ReplaceBase,
-            Action::RaiseAndLowerBudget,
             Action::RestartService(LedgerDamage::None),
             Action::RestartService(LedgerDamage::Deleted),
         ];
+        actions.extend((!self.spec.requires_spilling).then_some(Action::RaiseAndLowerBudget));
         let end_time = Instant::now() + self.spec.duration;
         while self.report.action_counts.is_empty() || Instant::now() < end_time {
             actions.shuffle(&mut self.generator);
-            for action in actions {
+            for &action in &actions {
                 self.perform_action(action)?;
                 *self.report.action_counts.entry(format!("{action:?}")).or_default() += 1;
                 thread::sleep(ACTION_INTERVAL);
                 self.check_host()?;
             }
             self.host.check_progress()?;
+            let committed_bytes = self.host.wait_for_recovery()?.committed_bytes;
+            ensure!(
+                committed_bytes > self.spec.get_budget_bytes() / 10 * 9,
+                "only {committed_bytes} bytes are committed"
+            );
         }
+        ensure!(self.report.max_spilled_bytes > 0 || !self.spec.requires_spilling, "no VM has spilled");
         ensure!(
             self.report.memory.peak_bytes > self.spec.get_budget_bytes() / 3 * 2,
             "the host was never full"
@@ -196,12 +210,24 @@ impl FullHost<'_> {
         }
     }
 
-    /// The service refuses a lower budget while retired bases still occupy it.
+    /// The service may refuse a reload for as long as retired bases occupy the budget.
     fn reload_config(&mut self, budget_bytes: usize) -> Result<()> {
-        wait_until(HANG_TIMEOUT, "the service to accept the budget", || {
-            self.host.service.reload_config(&self.format_config(budget_bytes))?;
+        self.host.service.write_config(&self.format_config(budget_bytes))?;
+        wait_until(HANG_TIMEOUT, "the service to accept the reload", || {
+            let bases = self.host.wait_for_recovery()?.bases;
+            match self.host.service.send_request(&OperatorRequest::Reload) {
+                Ok(_) => return Ok(true),
+                Err(error)
+                    if self.spec.requires_spilling && error.to_string().contains("cannot add the bases") =>
+                {
+                    self.report.refused_base_count += 1;
+                    return Ok(true);
+                }
+                Err(_) if bases.iter().any(|base| base.state == BaseState::Retired) => {}
+                Err(error) => return Err(error),
+            }
             thread::sleep(RELOAD_INTERVAL);
-            Ok(self.host.wait_for_recovery()?.budget_bytes == budget_bytes)
+            Ok(false)
         })
         .context(NO_PROGRESS)?;
         self.host.service.spec.budget_bytes = budget_bytes;
@@ -209,7 +235,8 @@ impl FullHost<'_> {
     }
 
     fn create_vm_spec(&mut self, size_bytes: usize) -> VmSpec {
-        let content = SyntheticContent::new(self.generator.random());
+        let mix = if self.spec.requires_spilling { SPILLING_CONTENT_MIX } else { ContentMix::default() };
+        let content = SyntheticContent { mix, ..SyntheticContent::new(self.generator.random()) };
         VmSpec::new(format!("vm-{:x}", content.vm_seed), size_bytes, ContentSource::Synthetic(content))
     }
 

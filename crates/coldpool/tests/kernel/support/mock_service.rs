@@ -5,6 +5,7 @@ use std::io::{PipeReader, Write};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use coldpool_linux::memfd::{SealedFile, create_memfd};
@@ -21,6 +22,9 @@ use super::segment::{DOMAIN_ID, assemble_segment, encode_blocks};
 use super::{
     LocalVm, MIB, Peer, create_filled_guest, create_options, create_vm_spec, list_segments, wait_for_socket,
 };
+
+/// After this long without an answer, the client requests the same pages again.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A valid segment until a test changes a field.
 pub struct SegmentDraft {
@@ -240,19 +244,27 @@ impl MockService {
     ) -> Result<usize> {
         let (completion, completion_writer) = std::io::pipe()?;
         thread::scope(|scope| {
+            let (page_count, start_time) = (pages.len(), Instant::now());
             let eviction = scope.spawn(|| (vm.evict_pages(pages), { completion_writer }).0);
-            answer_first(self).and_then(|()| self.serve_until_closed(&completion)).unwrap();
+            let published_count =
+                answer_first(self).and_then(|()| self.serve_until_closed(&completion)).unwrap();
+            assert!(
+                published_count <= page_count || start_time.elapsed() >= ANSWER_TIMEOUT,
+                "the client published {published_count} pages for a range of {page_count}"
+            );
             eviction.join().unwrap()
         })
     }
 
-    fn serve_until_closed(&mut self, pipe: &PipeReader) -> Result<()> {
+    /// Returns the number of pages in the requests.
+    fn serve_until_closed(&mut self, pipe: &PipeReader) -> Result<usize> {
+        let mut page_count = 0;
         loop {
             let mut entries =
                 [PollFd::new(pipe, PollFlags::IN), PollFd::new(self.peer.get_socket(), PollFlags::IN)];
             poll(&mut entries, None)?;
             if !entries[0].revents().is_empty() {
-                return Ok(());
+                return Ok(page_count);
             }
             match self.peer.receive_until(|message, descriptors| Some((message, descriptors)))? {
                 (ClientMessage::RequestCredit { page_count }, _) => self
@@ -260,6 +272,7 @@ impl MockService {
                     .send_message(&ServiceMessage::Credit { page_count, needs_segment_reservation: false })?,
                 (message, descriptors) => {
                     if let Some(publication) = Publication::from_message(message, descriptors) {
+                        page_count += publication.pages.len();
                         self.publish_pages(&publication.pages)?;
                     }
                 }
