@@ -14,7 +14,8 @@ use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
 use crossbeam_channel::Sender;
-use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit};
+use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
@@ -28,6 +29,9 @@ static SPAWNER: LazyLock<Sender<Option<SpawnRequest>>> = LazyLock::new(|| {
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).expect("the soft limit can be raised");
     let (sender, receiver) = crossbeam_channel::bounded::<Option<SpawnRequest>>(0);
     thread::spawn(move || {
+        // The first caller may be confined to one core, which all children would inherit.
+        let cpus = sched_getaffinity(Some(getpid())).expect("the main thread exists");
+        sched_setaffinity(None, &cpus).expect("the main thread's cores are permitted");
         while let Ok(Some((mut command, result_sender))) = receiver.recv() {
             let _ = result_sender.send(command.spawn());
         }
