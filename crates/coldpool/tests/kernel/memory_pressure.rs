@@ -27,20 +27,12 @@ fn reclaim_by_compression_frees_memory_and_never_spills() {
         let (mut service, vm, _) = MockService::start_with_spill_file(PAGE_COUNT)?;
         reclaim_unused_allowance(&mut service)?;
         service.peer.send_message(&ServiceMessage::ReclaimByCompression { bytes: 8 * MIB })?;
+        // The answer can arrive between a credit and its request.
         let report = loop {
-            let message = service.peer.receive_until(|message, _| Some(message))?;
-            match message {
-                ClientMessage::RequestCredit { page_count } => {
-                    service.peer.send_message(&ServiceMessage::Credit {
-                        page_count,
-                        needs_segment_reservation: false,
-                    })?;
-                    let pages = service.receive_publication()?.pages;
-                    service.publish_pages(&pages)?;
-                }
-                ClientMessage::Report(report) if report.answers_reclaim => break report,
-                _ => {}
-            }
+            match service.peer.receive_until(|message, descriptors| Some((message, descriptors)))? {
+                (ClientMessage::Report(report), _) if report.answers_reclaim => break report,
+                (message, descriptors) => service.serve_message(message, descriptors)?,
+            };
         };
         assert_eq!((report.returned_bytes, report.statistics.spilled_bytes), (8 * MIB, 0));
 

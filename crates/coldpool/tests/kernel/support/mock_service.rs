@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{PipeReader, Write};
 use std::ops::Range;
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -266,18 +267,22 @@ impl MockService {
             if !entries[0].revents().is_empty() {
                 return Ok(page_count);
             }
-            match self.peer.receive_until(|message, descriptors| Some((message, descriptors)))? {
-                (ClientMessage::RequestCredit { page_count }, _) => self
-                    .peer
-                    .send_message(&ServiceMessage::Credit { page_count, needs_segment_reservation: false })?,
-                (message, descriptors) => {
-                    if let Some(publication) = Publication::from_message(message, descriptors) {
-                        page_count += publication.pages.len();
-                        self.publish_pages(&publication.pages)?;
-                    }
-                }
-            }
+            let (message, descriptors) =
+                self.peer.receive_until(|message, descriptors| Some((message, descriptors)))?;
+            page_count += self.serve_message(message, descriptors)?;
         }
+    }
+
+    /// Answers a request for a credit or a publication, and returns the number of published pages.
+    pub fn serve_message(&mut self, message: ClientMessage, descriptors: Vec<OwnedFd>) -> Result<usize> {
+        if let ClientMessage::RequestCredit { page_count } = message {
+            self.peer
+                .send_message(&ServiceMessage::Credit { page_count, needs_segment_reservation: false })?;
+        }
+        let Some(Publication { pages, .. }) = Publication::from_message(message, descriptors) else {
+            return Ok(0);
+        };
+        self.publish_pages(&pages).map(|_| pages.len())
     }
 
     /// Evicts `pages` of a VM without segments, and returns the one segment that then holds them.
