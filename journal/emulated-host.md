@@ -86,3 +86,12 @@ A bound on the time beyond the VM's CPU time would accept a busy retry, as a rev
 
 `1bed4d4` passed 194 of 195 with six hosts, in 35 minutes. In the other task the test passed, and then its runner, which has no client, got `EFAULT` from writing its log to 9p.
 `netfs_perform_write` does not retry if reclaim unmaps the source buffer. Logs now go to the host's own disk first, and that task passed alone, as did the three tests that were tightened afterwards.
+
+`7f50522` passed 294 of 298 with five hosts, in 33 minutes on a loaded machine.
+
+| Failure | Cause |
+|---|---|
+| A test's handler of `SIGABRT` never ran | Probably Debian 13's `abort`, in a thread that blocks the signal. The test now holds the abort by a seccomp filter, and passes there |
+| `mkfs.xfs` was missing | The image now has it |
+| A retired base took a domain 2 MB above its quota | **A defect of the service.** It did not recur in 2 emulated and 20 native runs. Reading found two causes, which the budget model now shows |
+| Transfers of huge pages exceeded the allowance by 2 MB | Probably an overdraft after 1 s, while a slow transfer still held the pin reserve. That delay is now 10 s |

@@ -31,7 +31,12 @@ in VMs of 64 MiB, and one VM in eight writes random pages.
 With 30 VMs, a budget of 976 MiB and three saturated cores, the first two runs failed after 14 cycles of actions, because the service refused to lower a raised budget.
 The first guess was that the refusal would pass, so the scenario now repeats the reload. The second run was still refused after 120 s.
 The two alternating bases had grown to eight copies. Since the service reuses a retired copy, the same seed has passed once: 50 cycles in 15 minutes, and the cgroup never reached its limit.
-**The run with 300 VMs has not been made**, for lack of disk space.
+That version also passed with 300 VMs, with a cgroup peak of 93% of the budget.
+
+An independent model reviewer then found the scenario too weak: it compared only the budget after a reload, and 300 VMs spilled 12 MB.
+It now takes each reload's result, and repeats one only while a retired base exists. That showed that the short version's base, at 26 MiB of a budget of 304,
+had been refused at its replacement in 8 of 8 runs, [as the service intends](full-host-refused-a-base.md). The base now has at most 1/32 of the budget.
+`--spilling` restores the 40% of incompressible pages, with which 9 VMs spill about 180 MB. Segments then fill the budget, so a new base may be refused, and the budget stays constant.
 
 ## Loosened tests
 

@@ -18,3 +18,10 @@ Forty runs of the scripted tests on three saturated cores did not fail.
 ## Test
 
 `pages_are_requested_again_after_an_answer_that_timed_out`.
+
+## Two later corrections
+
+An independent model reviewer noticed that `evict_pages` answered any number of requests, and so missed pages that are published twice. It now bounds their sum, unless the client's timeout has passed.
+
+`reclaim_by_compression_frees_memory_and_never_spills` hung in 17 of 30 copies on three cores. It skipped every message between a credit and its request,
+and the answer to its reclaim could be among them. It now serves both kinds in one loop, and passed in 30 of 30.
