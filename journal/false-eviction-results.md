@@ -19,6 +19,12 @@ An operator's eviction waits for restores in progress, and fails if a later one 
 Keeping those segments instead would have left the VM with memory that it cannot spill. A declined segment is retried like a refusal.
 A call keeps a bitmap of the pages that it has counted.
 
+## What remains
+
+Up to 4 MiB can return without a failure: 2.6 MiB did, of a VM of 24 MiB with 3 MiB of incompressible pages on a full host. The count also includes the last pages of
+old segments, which any eviction of a rewritten VM can free, so a limit of 0 could fail evictions that saved all they can. It was not tried.
+`known_issue_evict_succeeds_although_a_few_mib_return_on_a_full_host` shows it.
+
 ## Cost
 
 `evict` exits with 1 in cases where it exited with 0. The bitmap takes less than a byte per page during the call.

@@ -42,6 +42,13 @@ had been refused at its replacement in 8 of 8 runs, [as the service intends](ful
 
 The prefetching tests can no longer skip themselves, a rewrite beside a damaged disk may take 30 s of CPU time, and one touch gets three attempts to return a huge page.
 Only the emulated host is exempt. `chunk_that_is_prepared_for_a_collapse_maps_no_shared_zero_page` checks directly what a collapse on Linux 7.3 does not need.
-The eviction that excludes the increments in `concurrent_faults.rs`, the retries in `idle.rs` and the timeouts per step remain.
+With prefetching disabled, both prefetching tests that wait for it fail, and so does that unit test without the unsharing.
+
+Three changes remain:
+
+- In `concurrent_faults.rs`, one eviction in four excludes the increments. Pauses that follow the machine's speed made every eviction race again, but with 12 copies
+  on three cores, 3 of 72 runs took 60 s, 85 s and 32 s, against about 6 s. That would fail now and then, so it was undone.
+- `idle.rs` repeats with a longer threshold only if the guest fell behind its own pace, which voids the test's premise. It fails if that happens at every threshold.
+- The timeouts per step only turn a hang into a failure. One timeout for a whole test would depend on the machine's load.
 
 `tools/check-release` needs idle cores. Beside the 30 VMs and further load, recompression exceeded its 60 s in both upgrade tests of 0.2.0, in two of two runs. They passed in two runs with less load.

@@ -19,6 +19,12 @@ Copying them would have stopped spilling for minutes, and cannot work on a disk 
 
 Until then the VM has a reservation on both disks.
 
+## What remains
+
+One thread makes all calls on the spill file, and also takes a new one. While a call on the old disk hangs, the VM does not move, and waits for memory.
+It moves once that call returns or fails, and loses no page. A second thread was not built: the hung call owns its batch, its slots and its buffer, and may still complete.
+`spill_settings::known_issue_vm_whose_spill_write_hangs_does_not_move_to_a_new_directory` shows it.
+
 ## Test
 
 `spill_reservations::vm_with_spilled_pages_moves_to_another_disk_and_then_closes_the_first_file`

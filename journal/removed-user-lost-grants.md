@@ -21,11 +21,14 @@ The VM cannot reconnect after a restart, since the socket must [refuse its user]
 Keeping the uid in the ACL while it has a VM was considered. The removed user could then keep that access for as long as one process runs,
 and fill the socket's backlog, which is what removing a user must end. Isolation ranks above waiting, so this is a known issue.
 
+If the ledger is lost too, the VM is not charged. Any process can take the name by which the service finds a client in `/proc`, so it believes only those of
+permitted users; otherwise any local user could fill the budget. A VM that `/proc` hides, or that knows the socket by another path, is missed as well.
+
 ## Cost
 
 Segments that such a VM holds are not compacted, as before.
 
 ## Test
 
-`operator/removed_user.rs`: `vm_of_a_removed_user_can_be_restored_but_not_evicted`, `sharing_vm_of_a_removed_user_gets_no_segment_until_the_user_is_added_again`
-and `known_issue_vm_of_a_removed_user_does_not_reconnect_after_a_restart`.
+`operator/removed_user.rs`: `vm_of_a_removed_user_can_be_restored_but_not_evicted`, `sharing_vm_of_a_removed_user_gets_no_segment_until_the_user_is_added_again`,
+`known_issue_vm_of_a_removed_user_does_not_reconnect_after_a_restart` and `known_issue_vm_of_a_removed_user_is_not_charged_without_a_ledger`.

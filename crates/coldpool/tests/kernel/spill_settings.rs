@@ -2,7 +2,9 @@
 
 use coldpool_protocol::{Capabilities, ClientId, ClientMessage, PreviousState, ServiceMessage, SpillPolicy};
 use coldpool_segment::{DomainId, EncodingSet};
-use coldpool_testbed::{ServiceProcess, ServiceSpec, VmHandle};
+use coldpool_testbed::{
+    Command, PageClass, ServiceProcess, ServiceSpec, VmHandle, expect_failure, wait_until,
+};
 
 use crate::support::*;
 
@@ -102,4 +104,32 @@ fn every_request_that_times_out_gets_a_file_once_the_disk_answers() -> Result<()
     }
     disk.root.thaw()?;
     peers.iter().try_for_each(|peer| wait_for_file(peer, &disk, 100))
+}
+
+#[test]
+fn known_issue_vm_whose_spill_write_hangs_does_not_move_to_a_new_directory() -> Result<()> {
+    // Declared before the disks, whose destructors must thaw them before theirs wait.
+    let (mut service, mut vm);
+    let disks = [LoopDisk::create("ext4")?, LoopDisk::create("ext4")?];
+    let format_small_config = |disk| format_config(disk, 1).replace("256M", "48M");
+    service =
+        ServiceProcess::start(&create_launcher(), ServiceSpec::from_config(&format_small_config(&disks[0])))?;
+    vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(1, 64 * MIB / PAGE_SIZE))?;
+    vm.attach(service.get_socket_path("default"))?;
+    disks[0].root.freeze()?;
+    vm.send_command(&Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Random })?;
+    service.wait_for_status(TIMEOUT, |status| status.domains[0].vms[0].memory_wait_reason.is_some())?;
+
+    let get_free_bytes =
+        || rustix::fs::statvfs(disks[1].root.get_path()).map(|space| space.f_bavail * space.f_frsize);
+    let initial_bytes = get_free_bytes()?;
+    let has_moved = || Ok(get_free_bytes()? + 8 * MIB as u64 <= initial_bytes);
+    service.reload_config(&format_small_config(&disks[1]))?;
+    service.wait_for_status(TIMEOUT, |status| status.spill_error.is_none())?;
+    let result = wait_until(TIMEOUT / 20, "a reservation on the new disk", has_moved);
+    disks[0].root.thaw()?;
+    wait_until(TIMEOUT, "the move after the thaw", has_moved)?;
+    vm.receive_reply::<()>(TIMEOUT)?;
+    vm.verify_all()?;
+    expect_failure("a reservation on the new disk", result)
 }

@@ -73,3 +73,22 @@ fn known_issue_vm_of_a_removed_user_does_not_reconnect_after_a_restart() -> Resu
     };
     expect_failure("the VM is disconnected", check_connection())
 }
+
+#[test]
+fn known_issue_vm_of_a_removed_user_is_not_charged_without_a_ledger() -> Result<()> {
+    let mut service = start_service_from_config(&format_config(true, &[MEMBER]))?;
+    let _vm = start_member_vm(&service)?;
+    reload_users(&mut service, true, &[])?;
+    service.kill();
+    std::fs::remove_dir_all(service.get_runtime_directory().join("ledger"))?;
+    service.restart()?;
+    let check_charge = || {
+        let status = service.get_status()?;
+        ensure!(
+            status.unknown_client_bytes + status.usage.allowance_bytes >= VM_BYTES,
+            "the VM is not charged"
+        );
+        Ok(())
+    };
+    expect_failure("the VM is not charged", check_charge())
+}

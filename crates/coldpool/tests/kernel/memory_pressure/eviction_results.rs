@@ -84,6 +84,25 @@ fn evict_fails_if_incompressible_pages_return_on_a_full_host() {
 }
 
 #[test]
+fn known_issue_evict_succeeds_although_a_few_mib_return_on_a_full_host() {
+    run_isolated(|| {
+        // Whether a segment is freed before the command ends depends on the timing.
+        let check_eviction = |attempt| {
+            let (service, vm, _directory) = start_incompressible_vm(40, 24)?;
+            (3 * MIB / PAGE_SIZE..vm.get_all_pages().end)
+                .try_for_each(|index| vm.guest.write_page(index, PageClass::Private).map(drop))?;
+            let is_success = spawn_command(&service, &["evict", "test"])?.wait_for_exit()?.success();
+            let resident_bytes = vm.client.get_statistics().resident_bytes;
+            vm.client.discard_region(vm.get_region())?;
+            report_progress();
+            anyhow::ensure!(!is_success || resident_bytes == 0, "pages are resident after attempt {attempt}");
+            Ok(())
+        };
+        coldpool_testbed::expect_failure("pages are resident", (0..20).try_for_each(check_eviction))
+    });
+}
+
+#[test]
 fn idle_eviction_leaves_incompressible_pages_spillable() {
     run_isolated(|| {
         let (mut service, vm, _directory) = start_incompressible_vm(256, 32)?;
