@@ -95,9 +95,13 @@ pub fn resume_in_daemon() {
     }
 }
 
-/// Makes a daemon dormant again unless it has a client already. Returns whether it did.
+/// Makes a daemon dormant again if it has memory to pool and no client yet. Returns whether it did.
 pub fn suspend_daemon() -> bool {
-    let is_waiting = |attachment: &Attachment| attachment.is_daemon && attachment.connection.is_none();
+    let is_waiting = |attachment: &Attachment| {
+        attachment.is_daemon
+            && attachment.connection.is_none()
+            && attachment.ranges.get_next_due_time().is_some()
+    };
     HAS_HANDLERS.load(Ordering::SeqCst)
         && inspect_attachment(|attachment| {
             is_waiting(attachment) && DORMANT_PID.swap(process::id(), Ordering::SeqCst) == 0
