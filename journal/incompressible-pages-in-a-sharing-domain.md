@@ -15,6 +15,9 @@ Segments cannot be spilled. A sharing VM committed every idle batch, because ano
 The service can. It sends `Incompressible` before a batch whose new pages take 7/8 of its size, once the domain's segments exceed a quarter of its guests.
 A VM with a spill file then drops that batch if it is an idle one, as an isolated VM does. A batch that matches stored pages is committed as before.
 
+The first version took the mean page size of the segment, which combines concurrent requests. An independent model tester of the fix found that 60 to 78% of the random pages
+were then stored. Each request now has its own size: `request_is_judged_by_its_own_pages_in_a_segment_that_it_shares`.
+
 Two other designs were dropped before they were built. Dropping every such batch would never store the first copy of identical encrypted or compressed files.
 Reserving the minimums of future VMs would stop compression on hosts of very small VMs, and would still leave hot pages on the disk.
 

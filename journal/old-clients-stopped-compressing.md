@@ -16,6 +16,9 @@ A client without a spill file keeps its full size, and can give up no allowance 
 Reclaims keep memory free for the next segments of such clients. That alone gave 48 of 144 MiB, and 116 beside incompressible VMs: the later VMs' segments and minimums had taken the rest.
 So those must now leave room for shared segments of up to 3/8 of the old guests, within 2/3 of the memory beside them. Without that second bound, a host that is full of old VMs would refuse their restarts.
 
+The first version of that bound subtracted the guests' sizes instead of their minimums. An independent model tester of the fix had to stop four of 76 VMs before one could start:
+`host_full_of_vms_without_spill_files_admits_the_restart_of_one`.
+
 A spill file would let these clients pay for their own segments. It was not built, because a later direct transfer on NFS would then kill the VM.
 
 On a host with a spill directory, `available_bytes` leaves out what any VM without spill space keeps.

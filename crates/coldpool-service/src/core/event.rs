@@ -72,7 +72,12 @@ pub enum Event {
         result: Result<SpillDiskStatus, String>,
     },
     /// One [`Action::Encode`] has finished. `Sealed` reports its errors.
-    Encoded(SegmentKey),
+    Encoded {
+        segment: SegmentKey,
+        first_block_index: usize,
+        /// The size of its blocks.
+        stored_bytes: usize,
+    },
     Sealed {
         segment: SegmentKey,
         result: Result<SegmentInfo, String>,

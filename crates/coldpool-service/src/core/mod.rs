@@ -281,7 +281,9 @@ impl Core {
             Event::SpillDiskChecked { connection, result } => {
                 self.spill_disk.finish_check(connection, result, context)
             }
-            Event::Encoded(segment) => self.publication.finish_encoding(segment),
+            Event::Encoded { segment, first_block_index, stored_bytes } => {
+                self.publication.finish_encoding(segment, first_block_index, stored_bytes)
+            }
             Event::Sealed { segment, result } => {
                 context.bases.unpin_copies(EncodingJob::Publication(segment));
                 self.publication.finish_segment(segment, result.map(Some), context)

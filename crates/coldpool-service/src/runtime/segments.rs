@@ -84,27 +84,33 @@ impl Segments {
             .writers
             .entry(key)
             .or_insert_with(|| SegmentWriter::create(identity, CompressionProfile::Fast).map(Arc::new));
+        let build_event =
+            move |stored_bytes| Event::Encoded { segment: key, first_block_index, stored_bytes };
         let Ok(writer) = writer else {
             self.closers.submit(|_| drop(request));
-            return self.mailbox.post_event(Event::Encoded(key));
+            return self.mailbox.post_event(build_event(0));
         };
         let (request, remaining_count) =
             (Arc::new(request), Arc::new(AtomicUsize::new(pages.len().div_ceil(TASK_PAGES))));
+        let stored_bytes = Arc::new(AtomicUsize::new(0));
         for (task_index, pages) in pages.chunks(TASK_PAGES).map(<[_]>::to_vec).enumerate() {
             let (writer, request, remaining_count, mailbox) =
                 (writer.clone(), request.clone(), remaining_count.clone(), self.mailbox.clone());
             let block_index =
                 first_block_index + task_index * TASK_PAGES / CompressionProfile::Fast.get_pages_per_block();
-            let bases = bases.clone();
+            let (bases, stored_bytes) = (bases.clone(), stored_bytes.clone());
             self.encoders.submit(move |buffer| {
                 let group = Group::new(CompressionProfile::Fast, encodings, &bases);
                 let result = encode_pages(&writer, group, block_index, &request, &pages, buffer);
                 drop((writer, request));
-                if let Err(error) = result {
-                    mailbox.post(move |service| drop(service.segments.writers.insert(key, Err(error))));
+                match result {
+                    Ok(bytes) => _ = stored_bytes.fetch_add(bytes, Ordering::Relaxed),
+                    Err(error) => {
+                        mailbox.post(move |service| drop(service.segments.writers.insert(key, Err(error))))
+                    }
                 }
                 if remaining_count.fetch_sub(1, Ordering::AcqRel) == 1 {
-                    mailbox.post_event(Event::Encoded(key));
+                    mailbox.post_event(build_event(stored_bytes.load(Ordering::Relaxed)));
                 }
             });
         }
@@ -183,6 +189,7 @@ impl Segments {
 }
 
 /// Encodes `pages` of `request`, given by ascending index and claimed fingerprint. Its client may be rewriting it, so they are copied.
+/// Returns the size of the blocks.
 fn encode_pages(
     writer: &SegmentWriter,
     mut group: Group,
@@ -190,8 +197,8 @@ fn encode_pages(
     request: &File,
     pages: &[(usize, Fingerprint)],
     buffer: &mut [Page],
-) -> io::Result<()> {
-    let pages_per_block = CompressionProfile::Fast.get_pages_per_block();
+) -> io::Result<usize> {
+    let (pages_per_block, mut stored_bytes) = (CompressionProfile::Fast.get_pages_per_block(), 0);
     for (group_index, pages) in pages.chunks(GROUP_PAGES).enumerate() {
         let (indexes, fingerprints): (Vec<_>, Vec<_>) = pages.iter().copied().unzip();
         let base_pages = group.find_base_pages(&fingerprints);
@@ -202,7 +209,8 @@ fn encode_pages(
         }
         let mut other_pages = &*buffer;
         base_pages.chunks(pages_per_block).for_each(|block| group.encode_block(block, &mut other_pages));
+        stored_bytes += group.get_byte_count();
         writer.write_group(first_block_index + group_index * GROUP_PAGES / pages_per_block, &mut group)?;
     }
-    Ok(())
+    Ok(stored_bytes)
 }

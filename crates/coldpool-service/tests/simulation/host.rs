@@ -12,7 +12,7 @@ use coldpool_service::{Config, DomainConfig, SpillConfig};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::kernel::Kernel;
+use crate::kernel::{Kernel, STORED_PAGE_BYTES};
 use crate::service::Service;
 use crate::vm::{PAGE_COUNT, Packet, Page, REGION_BYTES, Vm};
 
@@ -458,7 +458,14 @@ impl Host {
                     first_block_index,
                     pages.iter().map(|(index, _)| self.request[*index]),
                 );
-                (2000, Event::Encoded(segment))
+                (
+                    2000,
+                    Event::Encoded {
+                        segment,
+                        first_block_index,
+                        stored_bytes: pages.len() * STORED_PAGE_BYTES,
+                    },
+                )
             }
             Action::Seal(segment) => {
                 let (identity, pages) = service.open_segments.remove(&segment).unwrap();

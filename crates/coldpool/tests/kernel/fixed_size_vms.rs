@@ -5,7 +5,7 @@ use std::io::Read;
 
 use coldpool_operator::OperatorRequest;
 use coldpool_protocol::footprint::Footprint;
-use coldpool_protocol::{ClientMessage, ClientStatistics, EvictionMode, Report};
+use coldpool_protocol::{ClientMessage, ClientStatistics, EvictionMode, MemoryNeeds, Report};
 use coldpool_testbed::{PageClass, wait_until};
 
 use crate::support::*;
@@ -14,6 +14,9 @@ use crate::support::*;
 fn connect_legacy_client(host: &ConfiguredHost, size_mib: usize) -> Result<MockClient> {
     let mut client = MockClient::connect(&host.service.get_socket_path(DOMAIN))?;
     let (region_bytes, needs) = (size_mib * MIB, Footprint::new(size_mib * MIB, false).get_needs(0));
+    // That release has larger buffers.
+    let demand_bytes = needs.demand_bytes + region_bytes / 32;
+    let needs = MemoryNeeds { minimum_bytes: demand_bytes, demand_bytes, ..needs };
     client.request_admission(needs)?;
     let statistics = ClientStatistics { region_bytes, ..ClientStatistics::default() };
     client.peer.send_message(&ClientMessage::Report(Box::new(Report {
@@ -61,6 +64,19 @@ fn later_vms_leave_memory_for_the_segments_of_a_vm_without_a_spill_file() -> Res
     vm.evict_all(TIMEOUT)?;
     let _vms: Vec<_> = (2..).map_while(|seed| host.attach_vm(OTHER_DOMAIN, seed, 64).ok()).collect();
     publish_random_pages(&host, &mut client, 16)
+}
+
+#[test]
+fn host_full_of_vms_without_spill_files_admits_the_restart_of_one() -> Result<()> {
+    const VM_MIB: usize = 64;
+    let mut host =
+        ConfiguredHost::start(HostConfig { lacks_spill_directory: true, ..HostConfig::new(2048) })?;
+    let mut clients: Vec<_> = std::iter::from_fn(|| connect_legacy_client(&host, VM_MIB).ok()).collect();
+    host.reload_config(|config| config.lacks_spill_directory = false)?;
+    host.service.send_request(&OperatorRequest::Reload)?;
+    clients.pop();
+    host.service.wait_for_status(TIMEOUT, |status| status.usage.client_count == clients.len())?;
+    host.attach_vm(OTHER_DOMAIN, 1, VM_MIB).map(drop)
 }
 
 #[test]

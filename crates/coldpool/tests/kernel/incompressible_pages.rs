@@ -1,8 +1,12 @@
 //! A domain that shares pages stores incompressible ones once, and leaves those without a match spillable.
 
+use std::fs::File;
+use std::io::Read;
 use std::time::Duration;
 
-use coldpool_testbed::{Command, PageClass, VmHandle};
+use coldpool_protocol::{Capabilities, ClientMessage, ServiceMessage};
+use coldpool_segment::EncodingSet;
+use coldpool_testbed::{Command, PageClass, VmHandle, wait_until};
 
 use crate::support::*;
 
@@ -49,4 +53,36 @@ fn idle_incompressible_pages_with_a_match_leave_ram_beyond_the_share_of_their_do
         status.usage.statistics.evicted_bytes == 16 * MIB && status.usage.object_bytes < 12 * MIB
     })?;
     vms.iter_mut().try_for_each(|vm| vm.verify_all().map(drop))
+}
+
+#[test]
+fn request_is_judged_by_its_own_pages_in_a_segment_that_it_shares() -> Result<()> {
+    const PAGE_COUNT: usize = 64;
+    let host = start_sharing_host()?;
+    let hello = create_hello(Capabilities::ALL.announce_with(EncodingSet::SUPPORTED), None);
+    let connect_client = || MockClient::connect_with(&host.service.get_socket_path(DOMAIN), &hello);
+    let mut clients = [connect_client()?, connect_client()?];
+    // The requests share a segment if the second arrives within 60 ms.
+    wait_until(TIMEOUT, "a segment of both requests", || {
+        let mut requests = [(); 2].map(|()| vec![0; PAGE_COUNT * PAGE_SIZE]);
+        let mut random = File::open("/dev/urandom")?;
+        random.read_exact(&mut requests[0])?;
+        requests[1].chunks_mut(PAGE_SIZE).try_for_each(|page| random.read_exact(&mut page[..64]))?;
+        let files = requests.iter().map(|bytes| create_sealed_file(bytes)).collect::<Result<Vec<_>>>()?;
+        clients.iter_mut().try_for_each(|client| client.request_credit(PAGE_COUNT).map(drop))?;
+        clients.iter_mut().zip(files).try_for_each(|(client, file)| client.send_request(file, 0))?;
+        let mut answers = Vec::new();
+        for (client, is_expected) in clients.iter_mut().zip([true, false]) {
+            let mut has_notice = false;
+            let segments = client.peer.receive_until(|message, _| {
+                has_notice |= message == ServiceMessage::Incompressible;
+                if let ServiceMessage::Published { segments, .. } = message { Some(segments) } else { None }
+            })?;
+            assert_eq!(has_notice, is_expected);
+            client.peer.send_message(&ClientMessage::ReturnCredit)?;
+            client.peer.send_message(&ClientMessage::Release { segments: segments.clone() })?;
+            answers.push(segments);
+        }
+        Ok(answers[0] == answers[1])
+    })
 }

@@ -4,13 +4,15 @@
 //! for pages that they can spill.
 
 use coldpool_protocol::MAX_BATCH_PAGES;
-use coldpool_protocol::footprint::Footprint;
 use coldpool_segment::{PAGE_SIZE, get_max_segment_size};
 
 use super::account::Account;
 use super::planner::AllowancePlanner;
 use super::pool::Total;
 use super::{Budget, Resource};
+
+/// The requests of release 0.1.0 reach a sixteenth of the guest, and at least this size.
+const MIN_REQUEST_PAGES: usize = 512;
 
 impl Account {
     /// The size of its guest if it is such a client, and else zero.
@@ -25,7 +27,7 @@ impl Account {
     pub fn get_legacy_segment_bytes(&self) -> usize {
         match self.get_legacy_region_bytes() {
             0 => 0,
-            bytes => get_max_segment_size(Footprint::new(bytes, false).get_request_limit() / PAGE_SIZE),
+            bytes => get_max_segment_size((bytes / 16 / PAGE_SIZE).clamp(MIN_REQUEST_PAGES, MAX_BATCH_PAGES)),
         }
     }
 }
@@ -47,12 +49,12 @@ impl Budget {
     }
 
     /// What new VMs' minimums and other clients' segments must leave. The shared segments may grow to 3/8 of these
-    /// guests, within 2/3 of the memory beside them, so that a host full of them admits their restarts.
+    /// clients' demand, within 2/3 of the memory beside it, so that a host full of them admits their restarts.
     pub(super) fn get_legacy_share_bytes(&self, planner: &AllowancePlanner<'_>) -> usize {
-        let guest_bytes =
-            if self.may_displace_pages() { planner.pool.get_total(Total::LegacyGuests) } else { 0 };
+        let demand_bytes =
+            if self.may_displace_pages() { planner.pool.get_total(Total::LegacyDemand) } else { 0 };
         let segment_bytes = planner.pool.get_charge(Resource::Segments);
-        let remaining_bytes = (planner.get_capacity() + segment_bytes).saturating_sub(guest_bytes);
-        (guest_bytes / 8 * 3).min(remaining_bytes / 3 * 2).saturating_sub(segment_bytes)
+        let remaining_bytes = (planner.get_capacity() + segment_bytes).saturating_sub(demand_bytes);
+        (demand_bytes / 8 * 3).min(remaining_bytes / 3 * 2).saturating_sub(segment_bytes)
     }
 }

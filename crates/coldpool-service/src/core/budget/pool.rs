@@ -31,8 +31,8 @@ pub enum Total {
     Used,
     /// What the clients without spill space keep beyond `Used`.
     Idle,
-    /// The guests of the clients of release 0.1.0 without a spill file, and the size of their next segments.
-    LegacyGuests,
+    /// The demand of the clients of release 0.1.0 without a spill file, and the size of their next segments.
+    LegacyDemand,
     NextSegments,
     /// Disk space that the clients may be reserving for new regions.
     Reserving,
@@ -105,7 +105,10 @@ impl Standing {
         let is_adding_region = region_bytes > usage.region_bytes + RESIDENT_FLOOR;
         let missing_bytes = coverage_bytes.saturating_sub(usage.spill_reserved_bytes + minimum_bytes);
         set_total(Total::Reserving, if is_adding_region { missing_bytes } else { 0 });
-        set_total(Total::LegacyGuests, account.get_legacy_region_bytes());
+        set_total(
+            Total::LegacyDemand,
+            if account.get_legacy_region_bytes() > 0 { account.get_minimum_bytes() } else { 0 },
+        );
         set_total(Total::NextSegments, account.get_legacy_segment_bytes());
         let is_overdue = session.reclaim.is_some_and(|reclaim| reclaim.is_overdue);
         // A client without a spill file keeps its whole size, but can take the rest of that itself.

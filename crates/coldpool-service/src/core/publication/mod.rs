@@ -48,6 +48,8 @@ struct Job {
     /// What the client has paid.
     segment_reservation_bytes: usize,
     new_page_count: usize,
+    /// Where its new pages begin, if it has any.
+    first_block_index: Option<usize>,
     /// Its new pages take at least 7/8 of the size of all its pages.
     is_incompressible: bool,
     /// Pinned until the answer.
@@ -130,6 +132,7 @@ impl Publication {
             connection,
             segment_reservation_bytes,
             new_page_count: 0,
+            first_block_index: None,
             is_incompressible: false,
             segments: Vec::new(),
             references: Vec::new(),
@@ -164,6 +167,7 @@ impl Publication {
         (job.segments, job.references) = build_references(matches.into_iter().flatten());
         job.segments.iter().for_each(|key| context.store.pin_segment(*key));
         job.new_page_count = pages.len();
+        job.first_block_index = (!pages.is_empty()).then_some(first_block_index);
         job.charges.push(context.budget.charge(scope.domain, Resource::Descriptors, 1));
         segment.jobs.push(job);
         if !pages.is_empty() {
@@ -260,9 +264,17 @@ impl Publication {
         segments.back_mut().expect("the scope has an open segment")
     }
 
-    pub fn finish_encoding(&mut self, key: SegmentKey) {
-        let segments = self.open_segments.values_mut().flatten();
-        segments.filter(|segment| segment.key == key).for_each(|segment| segment.encoding_count -= 1);
+    pub fn finish_encoding(&mut self, key: SegmentKey, first_block_index: usize, stored_bytes: usize) {
+        let Some(segment) = self.open_segments.values_mut().flatten().find(|segment| segment.key == key)
+        else {
+            return;
+        };
+        segment.encoding_count -= 1;
+        if let Some(job) =
+            segment.jobs.iter_mut().find(|job| job.first_block_index == Some(first_block_index))
+        {
+            job.is_incompressible = stored_bytes >= job.references.len() * PAGE_SIZE / 8 * 7;
+        }
     }
 
     /// Seals the open segments that are complete, and grants credits if `may_grant`.
@@ -331,9 +343,7 @@ impl Publication {
             _ => job.charges.iter().map(Charge::get_amount).sum::<usize>() as u128,
         };
         let total_bytes = jobs.iter().map(get_reserved_bytes).sum::<u128>().max(1);
-        for mut job in jobs {
-            let stored_bytes = job.new_page_count * (segment_bytes / page_count.max(1));
-            job.is_incompressible = stored_bytes >= job.references.len() * PAGE_SIZE / 8 * 7;
+        for job in jobs {
             let share_bytes = (cost_bytes as u128 * get_reserved_bytes(&job)).div_ceil(total_bytes);
             self.finish_job(
                 job,
