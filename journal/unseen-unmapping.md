@@ -33,6 +33,11 @@ An `mremap` that grows a region in place raises no event, and a fault in the new
 now unregisters that part after 4,096 such faults. The first one proves nothing: it can be a late fault on a released region, which
 postcopy migration may have registered since.
 
+An independent model tester found what remains. If one such call shrinks a region in place and another grows it, the new part has the old
+evicted content instead of zeros, as on c2a0c93. The kernel reports the shrinking only as an unmap event, which would deadlock as described
+above; no fix was attempted. See `known_issue_an_unseen_shrink_and_growth_bring_back_evicted_pages`. Also, 3 of 294 moves failed with
+`EFAULT`, probably while readahead had split the mapping.
+
 ## A fork by a system call instruction
 
 It never gave zeros. A region has `MADV_DONTFORK`, so the child gets `SIGSEGV`. Inheriting the pages would take the fork event,

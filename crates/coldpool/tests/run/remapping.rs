@@ -52,3 +52,11 @@ fn a_child_of_an_unseen_fork_gets_a_signal_instead_of_zeros() -> Result<()> {
     assert_eq!(program.execute("verify_in_unseen_child")?, libc::EFAULT);
     program.execute_all("verify 0 16")
 }
+
+#[test]
+fn known_issue_an_unseen_shrink_and_growth_bring_back_evicted_pages() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted("map_arena; mergeable 0 16")?;
+    program.execute_all("set_size 8; shrink_in_place; grow_in_place")?;
+    let symptom = format!("failed with errno {}:", libc::EBADMSG);
+    coldpool_testbed::expect_failure(&symptom, program.execute_all("verify_zeros 8 8"))
+}
