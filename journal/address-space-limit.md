@@ -24,7 +24,8 @@ and the C library's allocator is retried after the reserve has made room.
 
 ## Cost
 
-64 MiB of address space per process, which are writable and so count as data only under `RLIMIT_DATA`. Each mapping costs two `getrlimit` calls, and under a limit a trial mapping.
+64 MiB of address space per process, which are writable and so count as data only under `RLIMIT_DATA`. Another model tester found that this ended a QEMU under a limit of 244 MiB,
+so the reserve now takes at most 1/32 of a limit that exists at the start. Each mapping costs two `getrlimit` calls, and under a limit a trial mapping.
 
 ## Limits
 

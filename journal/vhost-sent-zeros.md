@@ -63,7 +63,13 @@ An independent model tester of the helper found two bugs besides [its becoming a
 | `SIGABRT` made a VM with vhost-net hang until `SIGKILL` | The core dump waits for the worker, before any descriptor is closed, and `process_mrelease` is refused meanwhile | Every 2 s the helper reads `CoreDumping` in the VM's status, and then poisons the pages that fault |
 | `kill -HUP $(pidof coldpool)`, or a filter against `capset`, ended the helper silently | Default signal actions, and a `capset` at its start | It blocks all signals, has its own `argv[0]`, and keeps its capabilities under a filter |
 
+The tester also noted that a sandboxed VMM could make the helper start any number of threads, which now end at 512. A foreign pidfd gains it nothing:
+`process_mrelease` needs no privilege, and acts only on a process that is exiting. The helper sends nothing back.
+
 ## What remains
+
+A filter that kills the helper for `process_mrelease`, as systemd's `@system-service` does, brought zeros back after 2 of 32 kills.
+By reading, an `execve` beside a vhost worker that faults waits until `SIGKILL`, since the process is not exiting.
 
 The bug returns if the helper dies first or with the VM, as when their cgroup is killed, and in a VMM that was not started through `run`.
 

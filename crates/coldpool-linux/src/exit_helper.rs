@@ -30,6 +30,8 @@ use crate::userfaultfd::{Event, MIN_ADDRESS, Userfaultfd};
 /// Has the number and the inode of the socket that leads to the helper, separated by a colon.
 const SOCKET_VARIABLE: &str = "COLDPOOL_EXIT_HELPER";
 const PROCESS_NAME: &CStr = c"coldpool-exit";
+/// Limit on the clients of one helper, and so on the threads that a compromised VMM can make it start.
+const MAX_CLIENT_COUNT: usize = 512;
 /// No event reports the start of a core dump.
 const CORE_DUMP_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// How long the threads of a VM get to exit. They need its memory to release their robust mutexes.
@@ -117,16 +119,20 @@ pub fn run_exit_helper() -> io::Result<()> {
     rustix::thread::set_name(PROCESS_NAME)?;
     let socket = PacketSocket::from(io::stdin().as_fd().try_clone_to_owned()?);
     thread::scope(|scope| {
+        let mut threads = Vec::<thread::ScopedJoinHandle<()>>::new();
         loop {
             wait_for_input([socket.as_fd()], None);
             let packet = socket.receive_packet(&mut [0])?;
             if packet.length == 0 {
                 return Ok(());
             }
-            if let Ok([userfaultfd, process, pipe, status]) = <[OwnedFd; 4]>::try_from(packet.descriptors) {
+            threads.retain(|thread| !thread.is_finished());
+            if threads.len() < MAX_CLIENT_COUNT
+                && let Ok([userfaultfd, process, pipe, status]) = <[OwnedFd; 4]>::try_from(packet.descriptors)
+            {
                 let watch =
                     move || watch_process(&userfaultfd.into(), process.as_fd(), pipe.as_fd(), &status.into());
-                let _ = thread::Builder::new().spawn_scoped(scope, watch);
+                threads.extend(thread::Builder::new().spawn_scoped(scope, watch));
             }
         }
     })

@@ -41,10 +41,12 @@ pub fn trim_allocator() {
     unsafe { libc::malloc_trim(0) };
 }
 
-/// Reads the present content of an open file of `/proc`.
+/// Reads the present content of an open file of `/proc`, up to about 1 MiB: the exit helper gets its file from a VM.
 pub(crate) fn read_text(file: &File) -> io::Result<String> {
     let (mut bytes, mut buffer) = (Vec::new(), [0; 1024]);
-    while let length @ 1.. = file.read_at(&mut buffer, bytes.len() as u64)? {
+    while bytes.len() < 1 << 20
+        && let length @ 1.. = file.read_at(&mut buffer, bytes.len() as u64)?
+    {
         bytes.extend(&buffer[..length]);
     }
     Ok(String::from_utf8_lossy(&bytes).into_owned())

@@ -12,12 +12,15 @@ use rustix::process::{Resource, getrlimit};
 use super::{MappedRange, Mapping};
 
 /// Enough for the stacks and buffers of all of a client's threads.
-const RESERVE_BYTES: usize = 64 << 20;
+const MAX_RESERVE_BYTES: usize = 64 << 20;
+/// The reserve takes at most this fraction of a limit that exists at the start.
+const LIMIT_DIVISOR: u64 = 32;
 /// Left free for `malloc`, which the C library and zstd call.
 const SLACK_BYTES: usize = 2 << 20;
 
 /// Where the reserve starts, or 0 without one.
 static START: AtomicUsize = AtomicUsize::new(0);
+static CAPACITY: AtomicUsize = AtomicUsize::new(0);
 /// The prefix of the reserve that is still mapped.
 static LENGTH: AtomicUsize = AtomicUsize::new(0);
 /// Only writable mappings count towards `RLIMIT_DATA`. Without that limit, `mlockall` should not populate the reserve.
@@ -25,6 +28,13 @@ static IS_WRITABLE: AtomicBool = AtomicBool::new(false);
 
 fn has_limit(resource: Resource) -> bool {
     getrlimit(resource).current.is_some()
+}
+
+fn choose_capacity() -> usize {
+    let limits =
+        [Resource::As, Resource::Data].into_iter().filter_map(|resource| getrlimit(resource).current);
+    let shares = limits.filter_map(|limit| usize::try_from(limit / LIMIT_DIVISOR).ok());
+    shares.fold(MAX_RESERVE_BYTES, usize::min).next_multiple_of(rustix::param::page_size())
 }
 
 fn get_protection(is_writable: bool) -> ProtFlags {
@@ -37,13 +47,15 @@ fn has_room(length: usize) -> bool {
 
 /// Creates the reserve, or returns to it what has become free. A limit can be set at any time, so it exists without one.
 pub fn refill_address_reserve() {
-    let (start, length) = (START.load(SeqCst), LENGTH.load(SeqCst));
+    let (start, capacity, length) = (START.load(SeqCst), CAPACITY.load(SeqCst), LENGTH.load(SeqCst));
     if start == 0 {
-        if let Ok(mapping) = Mapping::with_protection(RESERVE_BYTES, ProtFlags::empty())
+        let capacity = choose_capacity();
+        if let Ok(mapping) = Mapping::with_protection(capacity, ProtFlags::empty())
             && START.compare_exchange(0, mapping.get_addresses().start, SeqCst, SeqCst).is_ok()
         {
             std::mem::forget(mapping);
-            LENGTH.store(RESERVE_BYTES, SeqCst);
+            LENGTH.store(capacity, SeqCst);
+            CAPACITY.store(capacity, SeqCst);
             refill_address_reserve();
         }
     } else if !IS_WRITABLE.load(SeqCst) && has_limit(Resource::Data) {
@@ -53,9 +65,9 @@ pub fn refill_address_reserve() {
         let result = unsafe { mprotect(start as _, length, MprotectFlags::READ | MprotectFlags::WRITE) };
         IS_WRITABLE.fetch_or(result.is_ok(), SeqCst);
         append_range(start..start + length, 0);
-    } else if length < RESERVE_BYTES && has_room(RESERVE_BYTES - length) {
+    } else if length < capacity && has_room(capacity - length) {
         let (missing, protection) =
-            (start + length..start + RESERVE_BYTES, get_protection(IS_WRITABLE.load(SeqCst)));
+            (start + length..start + capacity, get_protection(IS_WRITABLE.load(SeqCst)));
         let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::FIXED_NOREPLACE;
         // SAFETY: the call replaces no mapping.
         if unsafe { mmap_anonymous(missing.start as _, missing.len(), protection, flags) }.is_ok() {
@@ -73,7 +85,7 @@ fn append_range(addresses: Range<usize>, expected_length: usize) {
 
 /// Unmaps a part of the reserve if a limit leaves no room for `length` more bytes, and if that makes room.
 pub(super) fn make_room(length: usize) {
-    let bytes = length.min(RESERVE_BYTES).next_multiple_of(rustix::param::page_size()) + SLACK_BYTES;
+    let bytes = length.min(MAX_RESERVE_BYTES).next_multiple_of(rustix::param::page_size()) + SLACK_BYTES;
     if bytes <= LENGTH.load(SeqCst)
         && (has_limit(Resource::As) || has_limit(Resource::Data))
         && !has_room(length)

@@ -54,6 +54,15 @@ fn stacks_stay_out_of_a_hole_that_is_a_large_part_of_the_address_space_limit() -
     check_large_hole("--as=800000000", "verify 0 1")
 }
 
+#[test]
+fn address_reserve_leaves_a_small_data_limit_to_the_program() -> Result<()> {
+    let mut pool = Pool::start(256 * MIB)?;
+    let mut program = Program::spawn(&pool, VM_NAME, &["prlimit", "--data=200000000"])?;
+    program.execute_all("map_private; mergeable 0 16")?;
+    pool.evict_vm(VM_NAME, 16 * MIB)?;
+    program.execute_all("set_size 110; map_untouched")
+}
+
 /// The hole exists before the first advice.
 fn check_large_hole(limit_argument: &str, first_command: &str) -> Result<()> {
     let mut pool = Pool::start_with_spill_directory(512 * MIB)?;
