@@ -8,3 +8,17 @@ Independent model testers of the spill path and of the clients found these. Each
 | `SIGSTOP` does not complete while a system call waits for a page | The kernel repeats the fault, and the workers have stopped | It needs [a handler in another process](parallel-faults.md#stopping-a-vm) | `known_issue_vm_does_not_stop_while_a_system_call_waits_for_a_page` |
 | A killed VM does not exit while its spill disk hangs | The spill thread sleeps uninterruptibly in its write | It needs [the writes in another process](hung-disk-blocked-close.md) | `known_issue_killed_vm_does_not_exit_while_its_spill_disk_hangs` |
 | In a domain that shares pages, segments of incompressible pages fill the budget and end admission | Segments cannot be spilled | [Dropping such a batch](incompressible-idle-pages.md) would also end the deduplication of these pages | `known_issue_shared_segments_of_incompressible_pages_end_admission` |
+
+## A second look at pins beyond the allowance
+
+Neither known issue about pins was fixed. No code was tried; these ways were rejected on paper:
+
+| Idea | Why not |
+|---|---|
+| Make the transfer let go | A fault inside `pin_user_pages` ends only with a page, a fatal signal or poison. Poison fails the guest's I/O, and other threads' accesses too |
+| Refuse a large registration early | io_uring adds to `VmPin` only after it has pinned the whole buffer, so the client cannot tell it from a transfer |
+| No limit on the overdraft | Long-term pins never repay it, so one VM could exceed the budget by its whole size |
+| Keep a last few pages for the other threads | A guest cannot usefully run in them |
+
+The overdraft is at most 16 MiB, is reported as used, shows in `status` and on standard error, and is spilled when the pins end. Beyond it the VM waits visibly.
+[Ordinary transfers that reached the overdraft](reused-buffers-exhausted-the-pin-reserve.md) were a separate bug.

@@ -14,9 +14,12 @@ A client applies a policy at once and cannot fail to, so the error that `set` fo
 
 `set` does not read the error.
 
+The same field had the opposite fault, found by reading: a `set` or `resume` that finished just after a failed `evict` cleared the error, and `evict` exited with 0.
+They now leave it. That needs a capability, because after a rollback the old `set` would report the error for good.
+
 ## Cost
 
-None. `set` still waits for the commands that it overlaps.
+One capability bit. `set` still waits for the commands that it overlaps.
 
 ## Test
 

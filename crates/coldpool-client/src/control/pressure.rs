@@ -64,7 +64,9 @@ impl PressureReclaim {
         if may_publish && publisher.has_jobs() {
             return;
         }
-        let restored_pages = std::mem::take(&mut pager.spill.restored_pages);
+        // An explicit eviction takes these itself, even at the minimum allowance.
+        let restored_pages =
+            if publisher.has_jobs() { Vec::new() } else { std::mem::take(&mut pager.spill.restored_pages) };
         let (shortfall_bytes, is_reclaim) =
             (pager.get_compression_shortfall(), pager.has_reclaim_shortfall());
         drop(pager);

@@ -404,6 +404,25 @@ mod tests {
     }
 
     #[test]
+    fn stall_behind_a_disk_call_continues_if_its_fault_is_resumed_in_vain() {
+        let (shared, mapping) = create_shared(1);
+        let mut pager = shared.pager.lock();
+        pager.allowance = AllowanceController::default();
+        let used_bytes = pager.get_footprint().get_used_bytes();
+        pager.allowance.add_grant(used_bytes + PAGE_SIZE);
+        pager.charge_buffer(PAGE_SIZE);
+        pager.spill.call_start_time = Some(Instant::now());
+        assert!(begin_write_faults(&mut pager, &[mapping.get_addresses().start]).is_none());
+        let deadline = crate::spill_thread::get_stall_deadline(&pager).unwrap();
+
+        pager.release_buffer(PAGE_SIZE);
+        assert!(pager.resume_waiting_faults());
+        pager.charge_buffer(PAGE_SIZE);
+        assert!(pager.begin_next_fault().is_none());
+        assert_eq!(crate::spill_thread::get_stall_deadline(&pager), Some(deadline));
+    }
+
+    #[test]
     fn fault_takes_the_request_reserve_only_after_its_timeout() {
         let (shared, mapping) = create_shared(1);
         drop(crate::test_support::add_spill_file(&shared));

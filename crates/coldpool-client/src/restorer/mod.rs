@@ -88,7 +88,7 @@ pub fn restore_range(shared: &Shared, addresses: &Addresses) -> Result<(), Error
     // A shortage can spill pages that were just restored, and a discard can keep the kernel from mapping one.
     for _ in 0..MAX_PASS_COUNT {
         restore_range_until(shared, addresses, Instant::now() + ALLOWANCE_TIMEOUT)?;
-        missing_bytes = count_missing_bytes(shared, addresses);
+        missing_bytes = unstage_and_count_missing_bytes(shared, addresses);
         if missing_bytes == 0 {
             return Ok(());
         }
@@ -107,6 +107,15 @@ pub fn restore_range_until(
     restore.wait_for_memory(restore.estimate_growth(), grant_deadline)?;
     restore.restore_spilled_pages(addresses)?;
     split_aligned(addresses, MAX_PLAN_PAGES * PAGE_SIZE).try_for_each(|step| restore.restore_step(&step))
+}
+
+/// A shortage stages pages behind a restore too, and those of a spill batch are about to be missing.
+fn unstage_and_count_missing_bytes(shared: &Shared, addresses: &Addresses) -> usize {
+    let mut yielder = Yielder::default();
+    for part in split_aligned(addresses, CHUNK_SIZE) {
+        shared.run_step(&mut yielder, |pager| _ = pager.unstage_all(&part));
+    }
+    count_missing_bytes(shared, addresses)
 }
 
 fn count_missing_bytes(shared: &Shared, addresses: &Addresses) -> usize {
@@ -277,5 +286,23 @@ impl Drop for RangeRestore<'_> {
             pager.awaited_bytes -= self.awaited_bytes;
             pager.mark_changed();
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{create_shared, fill_page};
+
+    #[test]
+    fn last_check_of_a_restore_takes_pages_out_of_a_spill_batch() {
+        let (shared, mapping) = create_shared(1);
+        let (mut pager, region) = (shared.pager.lock(), mapping.get_addresses());
+        fill_page(&mut pager, region.start);
+        pager.stage_range(&region);
+        pager.apply(region.start, Transition::Publish(crate::page_state::Ticket(1)));
+        drop(pager);
+        assert_eq!(unstage_and_count_missing_bytes(&shared, &region), 0);
+        assert_eq!(shared.pager.lock().table.get_state(region.start), Some(PageState::Resident));
     }
 }

@@ -25,7 +25,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// When [`spill_during_freeze`] should start, if a fault and a disk call both last until then.
 pub fn get_stall_deadline(pager: &Pager) -> Option<Instant> {
-    Some(pager.spill.call_start_time?.max(pager.get_memory_wait_start()?) + STALL_DURATION)
+    // A fault keeps its own start if it is resumed in vain, as for the buffer of a worker that exits and starts again.
+    let wait_start_time = pager.get_memory_wait_start()?.min(pager.get_oldest_wait_start()?);
+    Some(pager.spill.call_start_time?.max(wait_start_time) + STALL_DURATION)
 }
 
 /// Returns with the spill thread's call, or once it has not been needed for [`STALL_DURATION`].

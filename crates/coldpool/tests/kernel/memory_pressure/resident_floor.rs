@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
 use coldpool_linux::mapping::Mapping;
-use coldpool_protocol::{ClientMessage, ServiceMessage, SpillPolicy, VmCommand};
+use coldpool_protocol::{ClientMessage, EvictionMode, ServiceMessage, SpillPolicy, VmCommand};
 use coldpool_testbed::{Guest, PageClass, VmSpec, expect_failure, measure_peak, wait_until};
 
 use crate::pinned_pages::register_buffer;
@@ -181,6 +181,18 @@ fn known_issue_transfer_larger_than_the_pin_reserve_exceeds_the_allowance() {
         ring.submitter().unregister_buffers()?;
         wait_until(TIMEOUT, "the end of the overdraft", || Ok(check_allowance().is_ok()))?;
         vm.verify_pages(pages)?;
+        Ok(vm.client.discard_region(vm.get_region())?)
+    });
+}
+
+#[test]
+fn eviction_at_the_minimum_allowance_takes_all_spilled_pages() {
+    run_isolated(|| {
+        let (mut service, vm) = start_vm(16 * PAGES_PER_MIB, false)?;
+        service.peer.send_message(&ServiceMessage::SetEvictionMode(EvictionMode::Off))?;
+        service.reclaim_allowance(1024 * MIB, true)?;
+        service.peer.send_message(&ServiceMessage::SetEvictionMode(EvictionMode::On))?;
+        assert_eq!(service.evict_pages(&vm, vm.get_all_pages())?, 16 * PAGES_PER_MIB);
         Ok(vm.client.discard_region(vm.get_region())?)
     });
 }
