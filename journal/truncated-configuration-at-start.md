@@ -15,6 +15,8 @@ A file without `[[domain]]` is valid, and means the domain `default`. Only a rel
 
 While VMs run, a start refuses such a file if it would remove a domain, and systemd repeats the start. `domain = []` still removes them all.
 
+An independent model tester showed that the first version also counted the directory that a removed domain can leave, and so failed every start. Only one with an identity counts now.
+
 Starting without deleting the identities was rejected: the VMs could not reconnect either way, and a later domain of the same name would inherit them.
 A file that ends between two tables, or within one, cannot be told from an intended edit. Replace the file by a rename.
 
@@ -24,4 +26,4 @@ As with a syntax error, all VMs are without the service until the file is correc
 
 ## Test
 
-`operator/start_conditions.rs`: `start_with_a_file_that_lacks_its_domains_removes_none_of_them`.
+`operator/start_conditions.rs`: `start_with_a_file_that_lacks_its_domains_removes_none_of_them` and `directory_that_a_removed_domain_has_left_prevents_no_start`.

@@ -114,6 +114,11 @@ impl RuntimeDirectory {
         list_domain_names(&paths::get_domains_directory(&self.path))
     }
 
+    /// False for a directory that a removed domain has left.
+    pub fn has_identity(&self, name: &DomainName) -> bool {
+        paths::get_domain_directory(&self.path, name).join("identity").exists()
+    }
+
     /// The removed domains that may still have VMs, and those that are about to be removed because `domains` lacks them.
     pub fn list_removed_domains(&self, domains: &[DomainConfig]) -> Vec<DomainConfig> {
         let directory = self.get_removed_directory();

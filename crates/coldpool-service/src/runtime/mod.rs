@@ -255,7 +255,9 @@ impl Service {
 
     /// Whether VMs are running, and [`Self::run`] would delete a domain that the configuration lacks.
     pub fn would_remove_domain_of_vms(&self) -> bool {
-        let is_unlisted = |name: &DomainName| self.sockets.find_listening_domain(name).is_none();
+        let is_unlisted = |name: &DomainName| {
+            self.sockets.find_listening_domain(name).is_none() && self.runtime_directory.has_identity(name)
+        };
         self.has_earlier_clients && self.runtime_directory.list_domains().iter().any(is_unlisted)
     }
 

@@ -44,3 +44,14 @@ fn user_whose_lookup_fails_at_the_start_joins_once_it_succeeds() -> Result<()> {
     evict_vm(&service, &vm);
     Ok(())
 }
+
+#[test]
+fn directory_that_a_removed_domain_has_left_prevents_no_start() -> Result<()> {
+    let mut service = start_service_from_config("budget = '1G'\ndomain = [{name = 'a'}]")?;
+    fs::write(service.get_socket_path("a").with_file_name("note"), "")?;
+    service.spec = ServiceSpec::from_config("budget = '1G'");
+    service.restart()?;
+    let _vm = start_vm(&service, "default", "vm")?;
+    service.restart()?;
+    service.wait_for_recovery(1, TIMEOUT).map(drop)
+}
