@@ -143,17 +143,22 @@ fn faults_wait_for_a_grant_when_the_disk_has_failed() -> Result<()> {
     })
 }
 
+/// Freezes `disk`, and rewrites all pages with a grant that comes once the spill thread's call has timed out.
+pub fn block_spill_thread(disk: &DiskRoot, service: &mut MockService, vm: &LocalVm) -> Result<()> {
+    disk.freeze()?;
+    thread::scope(|scope| {
+        let writes = scope.spawn(|| vm.rewrite_pages(vm.get_all_pages()));
+        receive_report_with(service, needs_full_size)?;
+        service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
+        writes.join().unwrap()
+    })
+}
+
 #[test]
 fn hung_disk_blocks_neither_grants_nor_faults_and_counts_again_when_it_answers() -> Result<()> {
     run_with_disk(|disk| {
         let (mut service, vm) = start_vm_at_minimum(disk)?;
-        disk.freeze()?;
-        thread::scope(|scope| {
-            let writes = scope.spawn(|| vm.rewrite_pages(vm.get_all_pages()));
-            receive_report_with(&service, needs_full_size)?;
-            service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
-            writes.join().unwrap()
-        })?;
+        block_spill_thread(disk, &mut service, &vm)?;
         vm.verify_all()?;
         disk.thaw()?;
         receive_report_with(&service, |report| !needs_full_size(report))?;

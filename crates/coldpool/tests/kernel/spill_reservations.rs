@@ -14,7 +14,9 @@ use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::explicit_restores::has_thread;
-use crate::spill_failures::{needs_full_size, receive_report_with, run_with_disk, write_and_verify};
+use crate::spill_failures::{
+    block_spill_thread, needs_full_size, receive_report_with, run_with_disk, write_and_verify,
+};
 use crate::support::*;
 
 const VM_BYTES: usize = 32 * MIB;
@@ -306,14 +308,7 @@ fn known_issue_read_from_the_frozen_spill_disk_waits_for_the_thaw_after_10_s_wit
 fn close_returns_beside_a_frozen_spill_disk() -> Result<()> {
     run_with_disk(|disk| {
         let (mut service, vm, _file) = start_covered_vm(disk, THICK)?;
-        disk.freeze()?;
-        thread::scope(|scope| {
-            let writes = scope.spawn(|| vm.rewrite_pages(vm.get_all_pages()));
-            // The client reports that once the spill thread's call has timed out.
-            receive_report_with(&service, needs_full_size)?;
-            service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
-            writes.join().unwrap()
-        })?;
+        block_spill_thread(disk, &mut service, &vm)?;
         let LocalVm { client, guest } = vm;
         let close = thread::spawn(move || {
             client
