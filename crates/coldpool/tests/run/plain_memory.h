@@ -61,6 +61,32 @@ static int move_repeatedly(void) {
     return 0;
 }
 
+static void *move_without_unmapping(void *source) {
+    return (void *)call_kernel(SYS_mremap, source, size, size, MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP, arena);
+}
+
+static void *read_first_byte(void *address) {
+    return (void *)(intptr_t)*(volatile char *)address;
+}
+
+/* Reads the source of an MREMAP_DONTUNMAP after the pages have moved and before the client's event. The kernel first
+ * reports the unmapping of the destination to the program's own userfaultfd, and waits until that is read. */
+static int read_source_during_move(void) {
+    pthread_t mover, reader;
+    struct uffd_msg message;
+    struct pollfd entry = {syscall(SYS_userfaultfd, O_NONBLOCK), POLLIN, 0};
+    struct uffdio_api api = {.api = UFFD_API, .features = UFFD_FEATURE_EVENT_UNMAP};
+    struct uffdio_register request = {{(uintptr_t)arena, size}, UFFDIO_REGISTER_MODE_MISSING, 0};
+    CHECK(mmap(arena, size, READ_WRITE, PRIVATE | MAP_FIXED, -1, 0) == arena);
+    CHECK(ioctl(entry.fd, UFFDIO_API, &api) == 0 && call_kernel(SYS_ioctl, (long)entry.fd, (long)UFFDIO_REGISTER, &request) == 0);
+    CHECK(pthread_create(&mover, NULL, move_without_unmapping, memory) == 0 && poll(&entry, 1, -1) == 1);
+    CHECK(pthread_create(&reader, NULL, read_first_byte, memory) == 0);
+    /* A correct client can make the reader wait for the event. */
+    pthread_timedjoin_np(reader, NULL, &(struct timespec){time(NULL) + 30, 0});
+    CHECK(read(entry.fd, &message, sizeof message) == sizeof message && pthread_join(mover, (void **)&memory) == 0);
+    return memory == arena ? 0 : -1;
+}
+
 static int find_absent_page(void) {
     unsigned char residency = 1;
     for (char *page = memory; page < memory + size && residency; page += PAGE) CHECK(call_kernel(SYS_mincore, page, (size_t)PAGE, &residency) == 0);

@@ -236,6 +236,7 @@ static int execute_command(char *line) {
     COMMAND("check_populated", check_populated(start, length, value));
     COMMAND("move_to_arena", move_to_arena(strcmp(text, "unseen") == 0 ? call_kernel : syscall));
     COMMAND("move_repeatedly", move_repeatedly());
+    COMMAND("read_source_during_move", read_source_during_move());
     COMMAND("shrink_in_place", call_kernel(SYS_mremap, memory, 2 * size, size, 0L) == (long)memory ? 0 : -1);
     COMMAND("grow_in_place", call_kernel(SYS_mremap, memory, size, 2 * size, 0L) == (long)memory ? 0 : -1);
     COMMAND("find_absent_page", find_absent_page());

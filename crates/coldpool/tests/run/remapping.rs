@@ -60,3 +60,11 @@ fn known_issue_an_unseen_shrink_and_growth_bring_back_evicted_pages() -> Result<
     let symptom = format!("failed with errno {}:", libc::EBADMSG);
     coldpool_testbed::expect_failure(&symptom, program.execute_all("verify_zeros 8 8"))
 }
+
+#[test]
+fn known_issue_a_fault_during_an_unseen_move_with_dontunmap_loses_its_page() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    program.execute_all("read_source_during_move; verify 4 12")?;
+    let symptom = format!("failed with errno {}:", libc::EBADMSG);
+    coldpool_testbed::expect_failure(&symptom, program.execute_all("verify 0 4"))
+}
