@@ -16,7 +16,7 @@ Under `run`, a VM that has started and has pooled RAM now admits new RAM by itse
 for the admission when the service answers again, and keeps the region whatever the verdict.
 
 A VM at its minimum lacks the allowance for the metadata of the new pages, so it borrows that. The next grants repay it, and the
-client never states or returns it, so that the service's figure stays exact. Reconnecting with a higher claim was rejected, since a
+client never states it as allowance or returns it, so that the service's figure stays exact. See also [the loan's end](hotplug-loan-outlives-its-ram.md). Reconnecting with a higher claim was rejected, since a
 service lowers a claim that it cannot verify.
 
 The client does not do this in the modes `observe` and `off`, or after `restore`. Nor does it for RAM that was refused or released

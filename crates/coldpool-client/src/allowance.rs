@@ -106,6 +106,20 @@ impl AllowanceController {
         self.bytes += missing_bytes;
     }
 
+    pub fn get_borrowed_bytes(&self) -> usize {
+        self.borrowed_bytes
+    }
+
+    /// Gives up the borrowed allowance that the floor no longer needs, as after the removal of a region.
+    /// The VM then spills what it uses beyond the rest. Returns whether the allowance fell.
+    pub fn repay_excess_loan(&mut self, footprint: &Footprint) -> bool {
+        let excess_bytes = self.bytes.saturating_sub(self.get_spillable_floor(footprint));
+        let repaid_bytes = excess_bytes.min(self.borrowed_bytes);
+        self.borrowed_bytes -= repaid_bytes;
+        self.bytes -= repaid_bytes;
+        repaid_bytes > 0
+    }
+
     /// The next `Hello` states the allowance in full, and its service knows of no reclaim.
     pub fn reset_connection(&mut self) {
         (self.returned_bytes, self.reclaim, self.is_reclaim_answer_due) = (0, None, false);
@@ -143,12 +157,14 @@ impl AllowanceController {
     }
 
     /// The allowance below which [`Self::is_covered`] would not hold, or spilling could not serve a fault.
-    fn get_covered_floor(&self, footprint: &Footprint) -> usize {
+    fn get_spillable_floor(&self, footprint: &Footprint) -> usize {
         let footprint = self.add_pending_region(footprint);
-        footprint
-            .get_floor_bytes(self.get_usable_spill_bytes())
-            .max(get_fault_floor(&footprint))
-            .max(self.borrowed_bytes)
+        footprint.get_floor_bytes(self.get_usable_spill_bytes()).max(get_fault_floor(&footprint))
+    }
+
+    /// The same, but a loan cannot be returned to the service.
+    fn get_covered_floor(&self, footprint: &Footprint) -> usize {
+        self.get_spillable_floor(footprint).max(self.borrowed_bytes)
     }
 
     /// What buffers may add, even if all other memory is free.
@@ -345,7 +361,9 @@ impl AllowanceController {
     pub fn get_spill_target(&self, footprint: &Footprint) -> usize {
         let is_admitted = self.pending_region.is_some_and(|region| region.is_admitted);
         let covered = if is_admitted { self.add_pending_region(footprint) } else { *footprint };
-        let planned_bytes = self.get_reclaim_target(footprint).saturating_sub(self.expected_segment_bytes);
+        let planned_bytes = self
+            .get_reclaim_target(footprint)
+            .saturating_sub(self.expected_segment_bytes + self.borrowed_bytes);
         let floor_bytes = covered.get_floor_bytes(MAX_SPILL_BYTES).min(self.bytes);
         let required_bytes = covered
             .get_required_spill_bytes(planned_bytes.max(floor_bytes))

@@ -180,6 +180,8 @@ impl ControlThread {
 
     fn handle_verdict(&mut self, verdict: Result<(), Refusal>) {
         self.session.connection.iter_mut().for_each(|connection| connection.is_awaiting_verdict = false);
+        // The next report states a loan that the verdict has left.
+        self.shared.pager.lock().mark_changed();
         if let Some(admission) = &mut self.admission {
             admission.handle_verdict(&self.shared, verdict);
         }

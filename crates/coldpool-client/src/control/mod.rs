@@ -235,6 +235,10 @@ impl ControlThread {
         let mode = *self.shared.eviction_mode.lock();
         let mut pager = self.shared.pager.lock();
         self.settings.update_protection(&mut pager, mode);
+        let footprint = pager.get_footprint();
+        if pager.allowance.repay_excess_loan(&footprint) {
+            pager.mark_changed();
+        }
         pager.advance_reclaim(0);
         let is_answer_due = pager.allowance.is_reclaim_answer_due();
         if is_answer_due {

@@ -124,15 +124,20 @@ impl ControlThread {
             (0, false)
         };
         let eviction_blocker = self.publisher.eviction_blocker.clone();
+        // An admission would grant the loan. Otherwise the service must charge it, as it does unpooled memory.
+        let awaits_admission = self.needs_late_admission || connection.is_awaiting_verdict;
+        let loan_bytes = if awaits_admission { 0 } else { pager.allowance.get_borrowed_bytes() };
+        let unpooled_reason = match self.reporter.unpooled_reason.as_str() {
+            "" if loan_bytes > 0 => "RAM that was added during an outage needs more than the allowance",
+            reason => reason,
+        };
         let report = Box::new(Report {
             needs: pager.get_needs(),
             returned_bytes,
             answers_reclaim,
             dropped_references: pager.segments.take_dropped_counts(),
-            unpooled_bytes: self.reporter.unpooled_bytes,
-            unpooled_reason: limit_text(
-                eviction_blocker.clone().or(Some(self.reporter.unpooled_reason.clone())),
-            ),
+            unpooled_bytes: self.reporter.unpooled_bytes + loan_bytes,
+            unpooled_reason: limit_text(eviction_blocker.clone().or(Some(unpooled_reason.to_owned()))),
             finished_command_count: connection.finished_command_count,
             is_drained: self.settings.is_drained,
             statistics: pager.get_statistics(),

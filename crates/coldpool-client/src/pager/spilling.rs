@@ -257,7 +257,7 @@ impl Pager {
             && victim_retry_time.is_none_or(|time| time <= now)
     }
 
-    /// Only a region that was populated before its registration, or an owner of the pin reserve, can cause this.
+    /// Only a region that was populated before its registration, a repaid loan or the pin reserve can cause this.
     pub fn exceeds_allowance(&self) -> bool {
         self.get_footprint().get_used_bytes() > self.allowance.get_bytes() + PUBLICATION_MARGIN
             && !self.has_full_allowance()

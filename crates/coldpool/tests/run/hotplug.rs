@@ -3,9 +3,10 @@
 use std::fs;
 
 use anyhow::{Result, ensure};
-use coldpool_sim::wait_until;
+use coldpool_sim::{ServiceSpec, wait_until};
+use tempfile::TempDir;
 
-use crate::pool::{MIB, Pool, TIMEOUT};
+use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};
 use crate::program::{Program, VM_NAME};
 
 const BUDGET_MEBIBYTES: usize = 96;
@@ -69,4 +70,44 @@ fn ram_that_is_added_beside_a_paused_service_stays_within_the_budget() -> Result
 #[test]
 fn ram_that_is_filled_while_the_service_is_silent_returns_to_the_budget() -> Result<()> {
     check_hotplug(false, true)
+}
+
+/// Plugs in `size_mebibytes` of untouched RAM beside a dead service. The VM borrows allowance for their metadata.
+fn spawn_with_loan(size_mebibytes: usize) -> Result<(TempDir, Pool, Program)> {
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let spec = ServiceSpec {
+        spill_directory: Some(directory.path().into()),
+        extra_arguments: vec!["--spill-thin".to_owned()],
+        ..ServiceSpec::new(BUDGET_MEBIBYTES * MIB, &["test"])
+    };
+    let mut pool = Pool::start_with(PROGRAM_PATH.as_ref(), spec)?;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all("set_size 1; map_private; mergeable 0 1; ppoll")?;
+    pool.wait_for_mebibytes(VM_NAME, 1, 0)?;
+    pool.service.kill();
+    program
+        .execute_all(&format!("set_size {size_mebibytes}; map_untouched; mergeable 0 {size_mebibytes}"))?;
+    wait_until(TIMEOUT, "the new RAM to be pooled", || {
+        Ok(sum_registered_mebibytes(&program)? == size_mebibytes + 1)
+    })?;
+    Ok((directory, pool, program))
+}
+
+#[test]
+fn an_unplug_ends_the_loan_for_its_ram() -> Result<()> {
+    let (_directory, _pool, mut program) = spawn_with_loan(4096)?;
+    program.execute_all("set_size 64; fill; munmap 64 4032; fill; verify 0 64")?;
+    wait_until(TIMEOUT, "the VM to spill its excess", || Ok(program.measure_mebibytes()? < 16))?;
+    program.execute_all("verify 0 64")
+}
+
+#[test]
+fn a_loan_that_no_grant_repays_is_charged() -> Result<()> {
+    let (_directory, mut pool, mut program) = spawn_with_loan(8192)?;
+    program.execute_all("set_size 64; fill")?;
+    pool.service.restart()?;
+    let vm = pool.wait_for_unpooled_reason(VM_NAME, "during an outage")?;
+    ensure!(vm.usage.allowance_bytes + vm.usage.unpooled_bytes > BUDGET_MEBIBYTES * MIB, "{vm:?}");
+    program.execute_all("munmap 64 8128; verify 0 64")?;
+    pool.wait_for_mebibytes(VM_NAME, 65, 0).map(drop)
 }
