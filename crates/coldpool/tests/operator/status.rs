@@ -54,7 +54,7 @@ fn the_table_shows_the_values_of_the_model() -> Result<()> {
     let active_row = find_row(&text, "active");
     assert_eq!(active_row[7], status.usage.statistics.refault_count.to_string());
     assert!(active_row[8].ends_with('s') && active_row[9].ends_with('s'), "{text}");
-    let stall_seconds = status.usage.extended_statistics.stall_microseconds as f64 / 1e6;
+    let stall_seconds = status.domains[1].usage.extended_statistics.stall_microseconds as f64 / 1e6;
     assert_eq!(active_row[10], format!("{stall_seconds:.2}s"));
 
     let text = run_against(&service, &["status", "--interval=100ms"]).assert_success();
