@@ -635,6 +635,7 @@ impl Core {
         let usage = Usage {
             owned_segment_bytes: owned_segments.map(|(_, segment)| segment.size).sum(),
             region_bytes: report.statistics.region_bytes,
+            has_evicted_pages: report.statistics.evicted_bytes > 0,
             spilled_bytes: report.statistics.spilled_bytes,
             spill_reserved_bytes: report.statistics.spill_reserved_bytes,
             is_blocked: extension.is_blocked,

@@ -248,3 +248,29 @@ fn memory_that_a_restored_vm_has_given_up_is_no_room_for_segments() {
     send_report(&mut budget, 10 * MIB, false);
     assert!(budget.check_segment_headroom(ClientKey(1)).is_ok());
 }
+
+#[test]
+fn vm_whose_restore_is_incomplete_pays_a_small_deficit_before_a_larger_restored_one() {
+    let sizes = [(100 * MIB, 0), (40 * MIB, 60 * MIB)];
+    let (mut budget, mut outbox) =
+        (start_budget(144 * MIB, sizes.map(|(bytes, _)| (bytes, 0)), 0), Outbox::default());
+    for (client, (bytes, spilled_bytes)) in (0..).map(ClientKey).zip(sizes) {
+        let usage = Usage {
+            minimum_bytes: bytes,
+            used_bytes: bytes,
+            demand_bytes: 128 * MIB,
+            region_bytes: 120 * MIB,
+            spilled_bytes,
+            is_restored: true,
+            ..Usage::default()
+        };
+        budget.raise_claim_limit(client, 1 << 40);
+        budget.begin_session(client, bytes, true, true);
+        budget.apply_report(client, usage, 0, false, Duration::ZERO, &mut outbox).unwrap();
+    }
+    budget.rebalance(Duration::ZERO, 100, &mut outbox);
+    assert!(matches!(
+        outbox.outputs[..],
+        [Output::Message(ClientKey(1), ServiceMessage::ReclaimRestored { .. }, _)]
+    ));
+}

@@ -55,6 +55,7 @@ pub struct Usage {
     pub region_bytes: usize,
     /// The segments in its allowance, as the service knows them.
     pub owned_segment_bytes: usize,
+    pub has_evicted_pages: bool,
     pub spilled_bytes: usize,
     pub spill_reserved_bytes: usize,
     pub is_under_pressure: bool,

@@ -147,12 +147,18 @@ impl Standing {
                 get_rank(Level::Minimum).filter(|_| !account.has_priority() && !session.has_turn),
             );
             if usage.is_restored
-                && session.declined_kind.is_none()
+                && session.declined_kind != Some(ReclaimKind::Restored)
                 && !usage.is_spill_failed
                 && !usage.is_blocked
             {
                 let bytes = held_bytes.saturating_sub(account.get_spilling_minimum_bytes());
-                set_rank(ReclaimKind::Restored, (bytes > 0).then_some((None, bytes)));
+                // A VM whose restore is incomplete precedes those that are wholly in RAM.
+                let is_incomplete =
+                    usage.has_evicted_pages || usage.spilled_bytes > account.displaced_bytes + RESIDENT_FLOOR;
+                set_rank(
+                    ReclaimKind::Restored,
+                    (bytes > 0).then_some((is_incomplete.then_some(Level::Minimum), bytes)),
+                );
             }
             if session.declined_kind.is_none() && !usage.is_under_pressure && !usage.is_blocked {
                 if usage.is_spill_failed {
