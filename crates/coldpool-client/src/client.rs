@@ -29,7 +29,7 @@ use crate::control::{ControlThread, EvictionProgress, Inheritance, MAX_EVICTION_
 use crate::endpoint::Endpoint;
 use crate::error::{Context, Error};
 use crate::pager::Pager;
-use crate::restorer::restore_range;
+use crate::restorer::restore_ranges;
 use crate::shared::{Shared, UNPINNED_IO_MESSAGE};
 use crate::supervisor::{SupervisorRequest, spawn_supervisor};
 use crate::workers::{WorkerKind, spawn_worker};
@@ -240,7 +240,7 @@ impl Client {
     /// Brings every page of `addresses` back into RAM. Needs no service unless the allowance is too small.
     pub fn restore_range(&self, addresses: Range<usize>) -> Result<(), Error> {
         let _signals = block_signals();
-        self.split_by_region(addresses)?.iter().try_for_each(|range| restore_range(&self.shared, range))
+        restore_ranges(&self.shared, &self.split_by_region(addresses)?)
     }
 
     /// Charges `bytes` of guest memory that cannot be pooled to the budget, and shows `reason` in the status.

@@ -81,14 +81,17 @@ impl Drop for RestoreGuard<'_> {
     }
 }
 
-/// Brings every page of `addresses`, which lie in one region, back into RAM. Zero pages stay absent.
-pub fn restore_range(shared: &Shared, addresses: &Addresses) -> Result<(), Error> {
+/// Brings every page of `ranges`, each of which lies in one region, back into RAM. Zero pages stay absent.
+pub fn restore_ranges(shared: &Shared, ranges: &[Addresses]) -> Result<(), Error> {
     const MAX_PASS_COUNT: usize = 4;
-    let (_guard, mut missing_bytes) = (RestoreGuard::new(shared, addresses.start), 0);
+    let _guards: Vec<_> = ranges.iter().map(|range| RestoreGuard::new(shared, range.start)).collect();
+    let mut missing_bytes = 0;
     // A shortage can spill pages that were just restored, and a discard can keep the kernel from mapping one.
     for _ in 0..MAX_PASS_COUNT {
-        restore_range_until(shared, addresses, Instant::now() + ALLOWANCE_TIMEOUT)?;
-        missing_bytes = unstage_and_count_missing_bytes(shared, addresses);
+        for range in ranges {
+            restore_range_until(shared, range, Instant::now() + ALLOWANCE_TIMEOUT)?;
+        }
+        missing_bytes = ranges.iter().map(|range| unstage_and_count_missing_bytes(shared, range)).sum();
         if missing_bytes == 0 {
             return Ok(());
         }
@@ -96,7 +99,7 @@ pub fn restore_range(shared: &Shared, addresses: &Addresses) -> Result<(), Error
     Err(Error::OutOfMemory(missing_bytes))
 }
 
-/// Like [`restore_range`], and waits for a larger allowance until `grant_deadline`.
+/// One pass of [`restore_ranges`] over `addresses`, which waits for a larger allowance until `grant_deadline`.
 pub fn restore_range_until(
     shared: &Shared,
     addresses: &Addresses,

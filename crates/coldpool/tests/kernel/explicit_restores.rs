@@ -63,6 +63,27 @@ fn restore_fails_if_its_grants_only_trickle() {
 }
 
 #[test]
+fn region_that_is_restored_stays_in_ram_during_the_restore_of_the_next() {
+    run_isolated(|| {
+        let (mut service, vm) = MockService::start(32)?;
+        vm.client.split_region(vm.guest.get_addresses(16..17).start)?;
+        service.evict_pages(&vm, 16..17)?;
+        let gate = ReadGate::new(list_segments(process::id())?[0].0)?;
+        thread::scope(|scope| {
+            let restore = scope.spawn(|| vm.client.restore_range(vm.get_region()));
+            let read = gate.wait_for_read()?;
+            assert_eq!(service.evict_pages(&vm, 0..16)?, 0);
+            gate.release_read(read)?;
+            thread::spawn(
+                move || while gate.wait_for_read().and_then(|read| gate.release_read(read)).is_ok() {},
+            );
+            anyhow::Ok(restore.join().unwrap()?)
+        })?;
+        vm.verify_all()
+    });
+}
+
+#[test]
 fn restore_includes_the_pages_of_a_batch_that_commits_meanwhile() {
     run_isolated(|| {
         let (mut service, vm) = MockService::start(16)?;
