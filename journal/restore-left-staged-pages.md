@@ -1,12 +1,25 @@
 # A restore succeeded with pages staged
 
+## How it showed
+
 An independent model tester of the pager restored a VM that barely fitted its budget. In 3 of 11 runs, `restore` exited with 0 while 276 or 512 pages were unmapped.
 
-The spill thread had staged a chunk behind the restore, whose last check counted only stored pages. A page in a spill batch could also have reached the disk
-just after that check. Moving staged pages back before the check did not help by itself: 5 of 19 restores still left some. The VM had two regions, and
-each was checked, and released for eviction, before the restore of the next began.
+## Cause and fix
 
-A restore now holds all its regions until its end, and checks them together. It does not fail for a page that is staged again later, since that page is in RAM.
-It costs one more pass over the page table.
+Three things could take pages from a restore. Only the last fix made the tester's script pass:
 
-Tests: `last_check_of_a_restore_takes_pages_out_of_a_spill_batch` and `region_that_is_restored_stays_in_ram_during_the_restore_of_the_next`.
+| Cause | Fix | Successful restores that still left pages |
+|---|---|---|
+| The last check counted no staged page, not even one in a spill batch | It moves them back first | 5 of 19 |
+| Each region was checked, and released for eviction, before the next was restored | All are held and checked together | 16 of 45 |
+| For a second after a write, a VM spills ahead of need, even right after its restore | Not while the service runs and the VM is at its resident minimum | 0 in three runs of 30 s |
+
+## Cost
+
+One more pass over the page table. At its resident minimum, a VM that is short of memory spills only when a fault waits.
+At the tester's fill level, about one restore in five fails for lack of memory. Before the last fix, 7 of 71 did.
+
+## Tests
+
+`last_check_of_a_restore_takes_pages_out_of_a_spill_batch`, `region_that_is_restored_stays_in_ram_during_the_restore_of_the_next` and
+`restored_vm_does_not_spill_ahead_of_need_beside_a_service`.

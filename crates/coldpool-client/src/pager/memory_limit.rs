@@ -423,6 +423,26 @@ mod tests {
     }
 
     #[test]
+    fn restored_vm_does_not_spill_ahead_of_need_beside_a_service() {
+        let (shared, mapping) = create_shared(1);
+        drop(crate::test_support::add_spill_file(&shared));
+        let (mut pager, now) = (shared.pager.lock(), Instant::now());
+        crate::test_support::fill_page(&mut pager, mapping.get_addresses().start);
+        let footprint = pager.get_footprint();
+        pager.allowance = AllowanceController::default();
+        pager.allowance.add_grant(footprint.get_used_bytes());
+        pager.record_spill_recovery();
+        let spill_bytes = pager.allowance.get_spill_target(&footprint);
+        pager.allowance.set_reserved_spill_bytes(spill_bytes);
+        pager.spill.begin_period(now);
+        // The growth must stay recent however slowly the test runs.
+        pager.growth_time = Some(now + Duration::from_secs(3600));
+        assert_eq!(pager.plan_spill_task(now, true), Some(crate::pager::SpillTask::WriteBatch));
+        pager.allowance.set_min_resident_bytes(PAGE_SIZE);
+        assert_eq!(pager.plan_spill_task(now, true), None);
+    }
+
+    #[test]
     fn fault_takes_the_request_reserve_only_after_its_timeout() {
         let (shared, mapping) = create_shared(1);
         drop(crate::test_support::add_spill_file(&shared));

@@ -242,7 +242,10 @@ impl Pager {
         let reserve_bytes = self.get_fault_reserve();
         // Without the service, writes come in bursts, between which the guest collects clean pages to drop.
         let ahead_bytes = match is_connected {
-            true if is_in_period => reserve_bytes.min(SPILL_AHEAD_BYTES),
+            // A restored VM would spill the pages that have just returned.
+            true if is_in_period && (self.count_evictable_pages() > 0 || self.awaited_bytes > 0) => {
+                reserve_bytes.min(SPILL_AHEAD_BYTES)
+            }
             true => 0,
             false if self.spill.is_in_burst => 2 * reserve_bytes,
             false => reserve_bytes,
