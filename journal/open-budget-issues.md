@@ -1,6 +1,6 @@
 # Open issues of the budget
 
-Models that reviewed the code found these. None loses a page. No fix was built for any; each section says why.
+Models that reviewed or tested the code found these. None loses a page. No fix was built for any; each section says why.
 
 ## A paused VM keeps its unused allowance
 
@@ -11,6 +11,13 @@ The service cannot revoke an allowance. The VM may resume while the service is d
 Granting less in advance would make every VM reserve disk space and wait for grants, even on an empty host. A quota bounds what a domain can hold.
 
 Test: `known_issue_paused_vm_keeps_its_unused_allowance_from_new_vms`.
+
+## A restore gets only a fair share of a full host
+
+An independent model tester found that a VM which had spilled for a deficit could not be restored again afterwards. A restore competes like any other use of memory, because
+[a reported minimum may displace others only up to an equal share](minimum-displaced-other-domains.md). The service would have to remember that the operator asked for it, also across restarts. That was not tried.
+
+Test: `known_issue_restore_gets_only_a_fair_share_of_a_full_host`.
 
 ## Unpooled memory is not limited
 

@@ -58,3 +58,13 @@ fn restored_vm_keeps_its_memory_if_another_vm_can_end_the_deficit() -> Result<()
     assert_eq!(get_domain_status(&status, DOMAIN).usage.statistics.resident_bytes, 48 * MIB);
     Ok(())
 }
+
+#[test]
+fn known_issue_restore_gets_only_a_fair_share_of_a_full_host() -> Result<()> {
+    let mut host = ConfiguredHost::start(HostConfig::new(96))?;
+    let _other_vm = host.start_filled_vm(OTHER_DOMAIN, 1, 64, PageClass::Random)?;
+    let _vm = start_restored_vm(&mut host, 2, 60)?;
+    let spilled_bytes = get_domain_status(&host.service.get_status()?, DOMAIN).usage.statistics.spilled_bytes;
+    let result = if spilled_bytes == 0 { Ok(()) } else { Err(anyhow::anyhow!("pages stay on the disk")) };
+    coldpool_testbed::expect_failure("pages stay on the disk", result)
+}
