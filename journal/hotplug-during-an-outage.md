@@ -23,6 +23,18 @@ The client does not do this in the modes `observe` and `off`, or after `restore`
 earlier, as for postcopy: that is charged as unpooled memory, and spilling it would stall the guest. A first version told the two
 apart by how much of the range was populated, which preallocation defeats.
 
+## Later finds
+
+An independent model tester of outages found three more ways past the budget.
+
+- Beside a paused service, each backend waited out the silence anew: 32 took 23 s, and 4 took 56 s with release 0.2.0. The silence now counts
+  from the unanswered `Admit`, even if that was for an earlier backend.
+- A backend that was plugged in within 5 s of a reservation that did not fit stayed unpooled for the whole outage, because the disk still counted as full.
+  The client now tries the reservation. A backend whose one attempt fails still waits for the service.
+- Open: the advice returns after 40 ms, and nothing limits the RAM until its verdict. Preallocating 512 MiB reached 1,293 MiB in a budget of 816 for up to 5 s,
+  with a running service too. Two fixes were considered, and not built. Waiting in the advice would stall a guest on a hung service. Pooling the RAM before the verdict
+  would keep every backend that the service refuses. See `known_issue_plugged_ram_is_unlimited_until_its_admission`.
+
 ## Cost
 
 The loan exceeds the budget by up to 1.4% of the new RAM and 12 MiB. Beside a paused service the RAM is unlimited for about 1 s, because
@@ -32,5 +44,5 @@ RAM that the service refuses afterwards stays pooled, and counts toward
 
 ## Tests
 
-Those of `tests/run/hotplug.rs` fail without the fix.
+Those of `tests/run/hotplug.rs` fail without the fixes.
 `borrowed_allowance_is_never_reported_or_returned_and_grants_repay_it` checks the loan.

@@ -3,7 +3,7 @@
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
-use coldpool_protocol::{Capabilities, ClientMessage, Refusal};
+use coldpool_protocol::{Capabilities, Refusal};
 
 use super::connection::Connection;
 use crate::allowance::SpillStatus;
@@ -97,7 +97,11 @@ impl Admission {
         shared: &Shared,
         mut connection: Option<&mut Connection>,
     ) -> Option<Result<(), Error>> {
-        let silence_start = shared.silence_start.lock().unwrap_or_else(Instant::now).max(self.start_time);
+        let silence_start = match &connection {
+            // The request may be that of an earlier region, which has waited already.
+            Some(connection) if connection.is_awaiting_verdict => connection.exchange_time,
+            _ => shared.silence_start.lock().unwrap_or_else(Instant::now).max(self.start_time),
+        };
         let mut pager = shared.pager.lock();
         if let Some(refusal) = self.refusal.take() {
             let cause = self.cover_error.take().or_else(|| {
@@ -123,10 +127,10 @@ impl Admission {
             (Phase::Preparing, Some(connection))
                 if !connection.is_awaiting_spill_file && !connection.is_awaiting_verdict =>
             {
-                (self.phase, connection.is_awaiting_verdict) = (Phase::AwaitingVerdict, true);
+                self.phase = Phase::AwaitingVerdict;
                 let needs = pager.get_needs();
                 drop(pager);
-                connection.send(&ClientMessage::Admit { needs });
+                connection.request_admission(needs);
                 None
             }
             _ => None,
@@ -148,10 +152,14 @@ impl Admission {
         };
         let may_skip = self.may_skip_verdict
             && matches!(self.phase, Phase::Preparing | Phase::AwaitingVerdict)
-            && pager.allowance.get_spill_status() == SpillStatus::Usable
+            && matches!(pager.allowance.get_spill_status(), SpillStatus::Usable | SpillStatus::Full)
             && !pager.allowance.has_unpinned_io();
         self.outage_time = may_skip.then_some(silence_start + timeout);
         if self.outage_time.take_if(|time| *time <= Instant::now()).is_some() {
+            // A disk that was full for an earlier reservation may have room for this one, which is the test.
+            if pager.allowance.get_spill_status() == SpillStatus::Full {
+                pager.record_spill_recovery();
+            }
             pager.allowance.mark_admitted();
             (self.phase, self.may_skip_verdict, self.has_skipped_verdict) =
                 (Phase::AwaitingSpillSpace, false, true);

@@ -1,8 +1,9 @@
 //! One connection to the service.
 
 use std::os::fd::OwnedFd;
+use std::time::Instant;
 
-use coldpool_protocol::{Capabilities, Channel, ClientMessage};
+use coldpool_protocol::{Capabilities, Channel, ClientMessage, MemoryNeeds};
 use coldpool_segment::SegmentId;
 
 pub struct Connection {
@@ -19,6 +20,8 @@ pub struct Connection {
     /// An `Admit` has no answer yet, possibly of a registration that timed out. A verdict names no request, and the
     /// service merges requests, so only one may be outstanding.
     pub is_awaiting_verdict: bool,
+    /// When the latest `Admit` was sent or the service's latest message arrived, whichever is later.
+    pub exchange_time: Instant,
     /// From the first message of a delivery to its last, the segments that it has brought.
     pub delivered_segments: Option<Vec<SegmentId>>,
     /// `Incompressible` has arrived, and its `Published` has not.
@@ -38,11 +41,17 @@ impl Connection {
             may_request_spill_file: false,
             is_awaiting_spill_file: false,
             is_awaiting_verdict: false,
+            exchange_time: Instant::now(),
             delivered_segments: None,
             is_delivery_incompressible: false,
             finished_command_count: 0,
             command_error: None,
         }
+    }
+
+    pub fn request_admission(&mut self, needs: MemoryNeeds) {
+        (self.is_awaiting_verdict, self.exchange_time) = (true, Instant::now());
+        self.send(&ClientMessage::Admit { needs });
     }
 
     pub fn send(&mut self, message: &ClientMessage) {

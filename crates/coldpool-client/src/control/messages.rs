@@ -56,6 +56,7 @@ impl ControlThread {
         let Some(connection) = self.session.get_established_connection() else {
             return self.handle_first_message(message, descriptors);
         };
+        connection.exchange_time = Instant::now();
         match message {
             ServiceMessage::LegacyHandshakeResponse { .. } | ServiceMessage::HandshakeResponse { .. } => {
                 self.close_connection()

@@ -27,7 +27,7 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::process::run_and_erase;
-use coldpool_protocol::{ClientMessage, EvictionMode, MAX_MESSAGE_SIZE, VmName};
+use coldpool_protocol::{EvictionMode, MAX_MESSAGE_SIZE, VmName};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use self::admission::Admission;
@@ -268,9 +268,9 @@ impl ControlThread {
             && let Some(connection) = self.session.get_established_connection()
             && !connection.is_awaiting_verdict
         {
-            (self.needs_late_admission, connection.is_awaiting_verdict) = (false, true);
+            self.needs_late_admission = false;
             let needs = self.shared.pager.lock().get_needs();
-            connection.send(&ClientMessage::Admit { needs });
+            connection.request_admission(needs);
         }
     }
 

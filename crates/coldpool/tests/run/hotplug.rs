@@ -72,8 +72,8 @@ fn ram_that_is_filled_while_the_service_is_silent_returns_to_the_budget() -> Res
     check_hotplug(false, true)
 }
 
-/// Plugs in `size_mebibytes` of untouched RAM beside a dead service. The VM borrows allowance for their metadata.
-fn spawn_with_loan(size_mebibytes: usize) -> Result<(TempDir, Pool, Program)> {
+/// Starts a VM of 1 MiB in a pool whose reservations take no disk space.
+fn spawn_on_thin_spill_file(wrapper: &[&str]) -> Result<(TempDir, Pool, Program)> {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
     let spec = ServiceSpec {
         spill_directory: Some(directory.path().into()),
@@ -81,15 +81,23 @@ fn spawn_with_loan(size_mebibytes: usize) -> Result<(TempDir, Pool, Program)> {
         ..ServiceSpec::new(BUDGET_MEBIBYTES * MIB, &["test"])
     };
     let mut pool = Pool::start_with(PROGRAM_PATH.as_ref(), spec)?;
-    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    let mut program = Program::spawn(&pool, VM_NAME, wrapper)?;
     program.execute_all("set_size 1; map_private; mergeable 0 1; ppoll")?;
     pool.wait_for_mebibytes(VM_NAME, 1, 0)?;
+    Ok((directory, pool, program))
+}
+
+fn wait_for_registration(program: &Program, mebibytes: usize) -> Result<()> {
+    wait_until(TIMEOUT, "the new RAM to be pooled", || Ok(sum_registered_mebibytes(program)? == mebibytes))
+}
+
+/// Plugs in `size_mebibytes` of untouched RAM beside a dead service. The VM borrows allowance for their metadata.
+fn spawn_with_loan(size_mebibytes: usize) -> Result<(TempDir, Pool, Program)> {
+    let (directory, mut pool, mut program) = spawn_on_thin_spill_file(&[])?;
     pool.service.kill();
     program
         .execute_all(&format!("set_size {size_mebibytes}; map_untouched; mergeable 0 {size_mebibytes}"))?;
-    wait_until(TIMEOUT, "the new RAM to be pooled", || {
-        Ok(sum_registered_mebibytes(&program)? == size_mebibytes + 1)
-    })?;
+    wait_for_registration(&program, size_mebibytes + 1)?;
     Ok((directory, pool, program))
 }
 
@@ -110,4 +118,43 @@ fn a_loan_that_no_grant_repays_is_charged() -> Result<()> {
     ensure!(vm.usage.allowance_bytes + vm.usage.unpooled_bytes > BUDGET_MEBIBYTES * MIB, "{vm:?}");
     program.execute_all("munmap 64 8128; verify 0 64")?;
     pool.wait_for_mebibytes(VM_NAME, 65, 0).map(drop)
+}
+
+#[test]
+fn backends_do_not_each_wait_for_a_paused_service() -> Result<()> {
+    // A wait of 500 ms for each would exceed `TIMEOUT`.
+    const BACKEND_COUNT: usize = 400;
+    let (_directory, mut pool, mut program) = spawn_on_thin_spill_file(&[])?;
+    pool.service.pause()?;
+    program.execute_all(&format!("set_size {}; map_untouched", 2 * BACKEND_COUNT))?;
+    (0..BACKEND_COUNT).try_for_each(|index| program.execute_all(&format!("mergeable {} 1", 2 * index)))?;
+    wait_for_registration(&program, BACKEND_COUNT + 1)?;
+    pool.service.resume()?;
+    pool.wait_for_mebibytes(VM_NAME, BACKEND_COUNT + 1, 0).map(drop)
+}
+
+#[test]
+fn ram_that_fits_on_the_disk_is_pooled_right_after_ram_that_did_not() -> Result<()> {
+    let (_directory, mut pool, mut program) = spawn_on_thin_spill_file(&["prlimit", "--fsize=536870912"])?;
+    pool.service.kill();
+    program.execute_all("set_size 1024; map_untouched; mergeable 0 1024")?;
+    wait_until(TIMEOUT, "the reservation to fail", || Ok(program.process.read_log().contains("not pooled")))?;
+    program.execute_all("munmap 0 1024; set_size 16; map_untouched; mergeable 0 16")?;
+    wait_for_registration(&program, 17)?;
+    program.execute_all("fill; verify 0 16")
+}
+
+/// The new RAM is unlimited for only 500 ms, which a busy machine can miss, so several VMs try.
+#[test]
+fn known_issue_plugged_ram_is_unlimited_until_its_admission() -> Result<()> {
+    let check_peak = |_| {
+        let (_directory, mut pool, mut program) = spawn_on_thin_spill_file(&[])?;
+        pool.service.pause()?;
+        program.execute_all("set_size 48; map_untouched; mergeable 0 48; fill")?;
+        let process = procfs::process::Process::new(program.process.get_pid().cast_signed())?;
+        let peak_mebibytes = process.status()?.vmhwm.unwrap_or(0) / 1024;
+        ensure!(peak_mebibytes < 40, "the peak of {peak_mebibytes} MiB exceeds the allowance and the loan");
+        Ok(())
+    };
+    coldpool_testbed::expect_failure("exceeds the allowance and the loan", (0..30).try_for_each(check_peak))
 }
