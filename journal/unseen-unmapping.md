@@ -34,9 +34,25 @@ now unregisters that part after 4,096 such faults. The first one proves nothing:
 postcopy migration may have registered since.
 
 An independent model tester found what remains. If one such call shrinks a region in place and another grows it, the new part has the old
-evicted content instead of zeros, as on c2a0c93. The kernel reports the shrinking only as an unmap event, which would deadlock as described
-above; no fix was attempted. See `known_issue_an_unseen_shrink_and_growth_bring_back_evicted_pages`. Also, 3 of 294 moves failed with
+evicted content instead of zeros, as on c2a0c93. The kernel reports the shrinking only as an unmap event, and two attempts with it failed:
+
+- Treating that event as a discard fixes the case, but an ordinary `munmap` of pooled memory then hangs. It holds the lock, so that no page moves, and waits for the event to be read.
+- Unregistering before the client's own unmapping ends the hang. But the call can fail, and a thread that reads an evicted page meanwhile gets zeros.
+  A loop of failing `MAP_FIXED` calls through the C library lost pages at once, which is worse than the bug.
+
+What remains untried is a thread that reads events on behalf of the lock's holder. Every unplug would depend on it.
+See `known_issue_an_unseen_shrink_and_growth_bring_back_evicted_pages`. Also, 3 of 294 moves failed with
 `EFAULT`, probably while readahead had split the mapping.
+
+## MREMAP_DONTUNMAP
+
+The source stays registered. Between the move and its event the kernel refuses fills with `EAGAIN`, as it does during a discard, so the client fills
+through its second userfaultfd. A fault on the source then gets the evicted page, which counts as restored, and the destination reads zeros.
+`known_issue_a_fault_during_an_unseen_move_with_dontunmap_loses_its_page` holds the call at that point.
+
+Removing the second way to fill fixes that test. It was not kept: `EAGAIN` does not say which event is pending, so every fault of an ordinary guest would
+wait for a gap between its balloon's discards. The test with two balloons still passed on three cores; more cores were not tried.
+Moving the page afterwards cannot be exact, since reading the event releases the caller.
 
 ## A fork by a system call instruction
 
@@ -47,7 +63,7 @@ which needs `CAP_SYS_PTRACE`.
 
 One more `ioctl` per staged run, one more function call for each use of `syscall`, and one more search of the regions per fault.
 All faults wait while a moved region is restored. Its memory is then neither pooled nor limited, and the old range stays charged
-as an empty region. With `MREMAP_DONTUNMAP`, a page that is being restored during the call can still end up at the old address.
+as an empty region.
 
 ## Tests
 
