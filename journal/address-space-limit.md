@@ -25,12 +25,13 @@ and the C library's allocator is retried after the reserve has made room.
 ## Cost
 
 64 MiB of address space per process, which are writable and so count as data only under `RLIMIT_DATA`. Another model tester found that this ended a QEMU under a limit of 244 MiB,
-so the reserve now takes at most 1/32 of a limit that exists at the start. Each mapping costs two `getrlimit` calls, and under a limit a trial mapping.
+so the reserve now takes at most 1/32 of a limit that exists at the start. A third found that the 4 MiB under a limit of 128 MiB served one mapping, and that
+the next fault panicked, so it has at least 8 MiB. Each mapping costs two `getrlimit` calls, and under a limit a trial mapping.
 
 ## Limits
 
 The reserve is finite. It does not cover a limit below the present size of the process, a program that takes each freed byte, or a table of over two million spill slots.
-A Rust program's own allocator does not know it.
+The smallest reserve was measured on three cores only; more cores start more workers. A Rust program's own allocator does not know it.
 
 ## Tests
 

@@ -13,7 +13,9 @@ use super::{MappedRange, Mapping};
 
 /// Enough for the stacks and buffers of all of a client's threads.
 const MAX_RESERVE_BYTES: usize = 64 << 20;
-/// The reserve takes at most this fraction of a limit that exists at the start.
+/// Enough for a few workers, since each mapping takes `SLACK_BYTES` too.
+const MIN_RESERVE_BYTES: usize = 8 << 20;
+/// Above its minimum, the reserve takes at most this fraction of a limit that exists at the start.
 const LIMIT_DIVISOR: u64 = 32;
 /// Left free for `malloc`, which the C library and zstd call.
 const SLACK_BYTES: usize = 2 << 20;
@@ -34,7 +36,10 @@ fn choose_capacity() -> usize {
     let limits =
         [Resource::As, Resource::Data].into_iter().filter_map(|resource| getrlimit(resource).current);
     let shares = limits.filter_map(|limit| usize::try_from(limit / LIMIT_DIVISOR).ok());
-    shares.fold(MAX_RESERVE_BYTES, usize::min).next_multiple_of(rustix::param::page_size())
+    shares
+        .fold(MAX_RESERVE_BYTES, usize::min)
+        .max(MIN_RESERVE_BYTES)
+        .next_multiple_of(rustix::param::page_size())
 }
 
 fn get_protection(is_writable: bool) -> ProtFlags {

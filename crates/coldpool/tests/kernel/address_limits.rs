@@ -48,6 +48,18 @@ fn vm_at_its_data_limit_reads_its_evicted_pages() {
 }
 
 #[test]
+fn vm_that_starts_under_a_small_data_limit_reads_an_evicted_page_at_that_limit() {
+    run_isolated(|| {
+        let service = ServiceProcess::start(&create_launcher(), ServiceSpec::new(256 * MIB, &[""; 0]))?;
+        setrlimit(Resource::Data, Rlimit { current: Some(64 << 20), maximum: None })?;
+        let vm = LocalVm::connect(&service.get_socket_path("default"), 4 * MIB / PAGE_SIZE)?;
+        vm.evict_all()?;
+        // A single page starts no readahead, whose number of workers depends on the machine.
+        run_at_limit(&vm, Resource::Data, || vm.verify_pages(0..1))
+    });
+}
+
+#[test]
 fn vm_at_its_address_space_limit_spills_and_starts_a_disk_worker() {
     run_isolated(|| {
         let (mut service, vm, _) = MockService::start_with_spill_file(8192)?;
