@@ -15,11 +15,12 @@ A client applies a policy at once and cannot fail to, so the error that `set` fo
 `set` does not read the error.
 
 The same field had the opposite fault, found by reading: a `set` or `resume` that finished just after a failed `evict` cleared the error, and `evict` exited with 0.
-They now leave it. That needs a capability, because after a rollback the old `set` would report the error for good.
+The service now counts failures. A second fix, in which the client kept its error across those commands, was removed: the service counted the repeated
+error as a new failure, so that a complete `evict` exited with 1, as an independent model tester found.
 
 ## Cost
 
-One capability bit. `set` still waits for the commands that it overlaps.
+None. `set` still waits for the commands that it overlaps.
 
 ## Test
 

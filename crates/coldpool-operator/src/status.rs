@@ -129,7 +129,7 @@ pub struct VmStatus {
     pub eviction_blocker: Option<String>,
     /// Set while the VM's faults wait for memory that spilling does not free.
     pub memory_wait_reason: Option<String>,
-    /// Why the last finished `evict` or `restore` was incomplete. In a client of release 0.2.0, any command clears it.
+    /// Why the last finished command was incomplete.
     pub command_error: Option<String>,
     /// `object_bytes` is the VM's share: each segment's size divided among its holders.
     #[serde(flatten)]

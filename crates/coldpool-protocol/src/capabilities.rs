@@ -22,8 +22,6 @@ impl Capabilities {
     pub const RESTORED_RECLAIM: Self = Self(1 << 3);
     /// `Incompressible`.
     pub const INCOMPRESSIBLE_NOTICE: Self = Self(1 << 4);
-    /// `SetPolicy` and `Resume`, which cannot fail, leave a report's `command_error` as it is.
-    pub const LASTING_COMMAND_ERROR: Self = Self(1 << 5);
     /// Not a capability, and never negotiated: the VM runs with unpooled memory, which only a connection can report.
     pub const HAS_UNPOOLED_MEMORY: Self = Self(1 << 15);
     /// What this build's service implements.
@@ -31,8 +29,7 @@ impl Capabilities {
         .union(Self::OWNED_SEGMENTS)
         .union(Self::ADMISSION_PROGRESS)
         .union(Self::RESTORED_RECLAIM)
-        .union(Self::INCOMPRESSIBLE_NOTICE)
-        .union(Self::LASTING_COMMAND_ERROR);
+        .union(Self::INCOMPRESSIBLE_NOTICE);
 
     pub const fn union(self, other: Self) -> Self {
         Self(self.0 | other.0)

@@ -65,7 +65,7 @@ impl ControlThread {
             ServiceMessage::SetEvictionMode(mode) => *shared.eviction_mode.lock() = mode,
             ServiceMessage::SetPolicy(policy) => {
                 self.settings.apply_policy(&mut shared.pager.lock(), policy);
-                self.finish_infallible_command();
+                self.finish_command(self.connection_index, None);
             }
             ServiceMessage::SpillFile(answer) => {
                 // After a refusal, the service sends a file unrequested.
@@ -318,15 +318,6 @@ impl ControlThread {
         }
     }
 
-    /// An `evict` may have yet to read its error. The `set` of release 0.2.0 would take that for its own.
-    fn finish_infallible_command(&mut self) {
-        let connection = self.session.connection.as_ref();
-        let error = connection
-            .filter(|connection| connection.capabilities.contains(Capabilities::LASTING_COMMAND_ERROR))
-            .and_then(|connection| connection.command_error.clone());
-        self.finish_command(self.connection_index, error);
-    }
-
     fn handle_command(&mut self, command: VmCommand) {
         let connection_index = self.connection_index;
         self.settings.is_drained = command == VmCommand::Restore;
@@ -335,7 +326,7 @@ impl ControlThread {
             VmCommand::Evict => {
                 self.begin_explicit_eviction(JobOrigin::Operator { connection_index }, regions)
             }
-            VmCommand::Resume => self.finish_infallible_command(),
+            VmCommand::Resume => self.finish_command(connection_index, None),
             VmCommand::Restore => {
                 self.advance_publisher();
                 // A restore may wait for a grant, which only this thread can receive.
