@@ -35,7 +35,7 @@ That version also passed with 300 VMs, with a cgroup peak of 93% of the budget.
 
 An independent model reviewer then found the scenario too weak: it compared only the budget after a reload, and 300 VMs spilled 12 MB.
 It now takes each reload's result, and repeats one only while a retired base exists. That showed that the short version's base, at 26 MiB of a budget of 304,
-had been refused at its replacement in 8 of 8 runs, [as the service intends](full-host-refused-a-base.md). The base now has at most 1/32 of the budget.
+had been refused at its replacement in 8 of 8 runs, [as the service intends](full-host-refused-a-base.md). The short version's base now has an eighth of that size.
 `--spilling` restores the 40% of incompressible pages, with which 9 VMs spill about 180 MB. Segments then fill the budget, so a new base may be refused, and the budget stays constant.
 
 ## Loosened tests

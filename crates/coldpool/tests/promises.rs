@@ -77,6 +77,7 @@ fn run_short_full_host(requires_spilling: bool) {
         seed: 1,
         vm_count: 9,
         vm_size_bytes: 64 * MIB,
+        base_size_bytes: 8 * MIB,
         requires_spilling,
         duration: Duration::ZERO,
         parent_cgroup: None,

@@ -165,6 +165,7 @@ impl FaultsCommand {
                     seed,
                     vm_count,
                     vm_size_bytes,
+                    base_size_bytes: vm_size_bytes,
                     requires_spilling: spilling,
                     duration,
                     parent_cgroup,

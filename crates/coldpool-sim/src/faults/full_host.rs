@@ -40,6 +40,8 @@ pub struct FullHostSpec {
     /// A multiple of 3. The VMs total twice the budget, and those of one domain twice its quota.
     pub vm_count: usize,
     pub vm_size_bytes: usize,
+    /// The size of the base's image. A full host refuses a base that takes much of its budget.
+    pub base_size_bytes: usize,
     /// The guests have so much incompressible data that they spill, and that segments fill the budget. A new base
     /// may then be refused. The budget stays constant, because segments would prevent lowering it again.
     pub requires_spilling: bool,
@@ -99,8 +101,7 @@ pub fn run_full_host(environment: &Environment, spec: &FullHostSpec) -> Result<F
         spec,
         fleet: Fleet::default(),
         host: Host::start(&isolating_environment, spec.get_budget_bytes(), true)?,
-        // A full host refuses a base that takes much of its budget.
-        base_file: BaseFile::build(environment, spec.vm_size_bytes.min(spec.get_budget_bytes() / 32))?,
+        base_file: BaseFile::build(environment, spec.base_size_bytes)?,
         generator: SmallRng::seed_from_u64(spec.seed),
         report: FullHostReport::default(),
         last_action: None,

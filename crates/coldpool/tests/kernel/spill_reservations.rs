@@ -276,6 +276,9 @@ fn create_image(directory: impl AsRef<Path>) -> Result<File> {
     Ok(image.write_all_at(&generate_bytes(3, VM_BYTES), 0).map(|()| image)?)
 }
 
+/// Shorter than the 10 s after which the client writes through a mapping.
+const GRANT_EFFECT_TIMEOUT: Duration = Duration::from_secs(9);
+
 #[test]
 fn grant_ends_the_wait_of_a_transfer_beside_a_frozen_spill_disk() -> Result<()> {
     check_late_grant(GRANT_DELAY, TIMEOUT, 0, |_| Ok(File::open("/dev/urandom")?))
@@ -284,17 +287,19 @@ fn grant_ends_the_wait_of_a_transfer_beside_a_frozen_spill_disk() -> Result<()> 
 /// After a change of uid, `/proc` hides the system call of a faulting thread.
 #[test]
 fn grant_ends_the_wait_of_an_unidentified_call_beside_a_frozen_spill_disk() -> Result<()> {
-    check_late_grant(GRANT_DELAY, TIMEOUT / 4, 65534, |_| create_image(env!("CARGO_TARGET_TMPDIR")))
+    check_late_grant(GRANT_DELAY, GRANT_EFFECT_TIMEOUT, 65534, |_| create_image(env!("CARGO_TARGET_TMPDIR")))
 }
 
 #[test]
 fn grant_ends_the_wait_of_a_read_from_the_frozen_spill_disk() -> Result<()> {
-    check_late_grant(GRANT_DELAY, TIMEOUT / 4, 0, |disk| create_image(disk.get_spill_directory()))
+    check_late_grant(GRANT_DELAY, GRANT_EFFECT_TIMEOUT, 0, |disk| create_image(disk.get_spill_directory()))
 }
 
 #[test]
 fn grant_ends_the_wait_of_an_unidentified_read_from_the_frozen_spill_disk() -> Result<()> {
-    check_late_grant(GRANT_DELAY, TIMEOUT / 4, 65534, |disk| create_image(disk.get_spill_directory()))
+    check_late_grant(GRANT_DELAY, GRANT_EFFECT_TIMEOUT, 65534, |disk| {
+        create_image(disk.get_spill_directory())
+    })
 }
 
 #[test]
