@@ -282,9 +282,15 @@ fn idle_vm_reports_its_lower_minimum_once_a_full_disk_has_space_again() -> Resul
         let (mut service, _vm) =
             MockService::start_with_admission(PAGE_COUNT, spill_file, MockService::admit_region)?;
         let filler = disk.fill()?;
-        assert!(needs_full_size(&service.reclaim_allowance(1024 * MIB, true)?));
+        let report = service.reclaim_allowance(1024 * MIB, true)?;
+        // The client may have reserved a few MiB before its first grant.
+        let (needs, reserved_bytes) = (report.needs, report.statistics.spill_reserved_bytes);
+        assert!(
+            needs.minimum_bytes + reserved_bytes >= needs.demand_bytes && reserved_bytes < 8 * MIB,
+            "{report:?}"
+        );
         drop(filler);
-        receive_report_with(&service, |report| !needs_full_size(report))
+        receive_report_with(&service, |report| report.needs.minimum_bytes < needs.demand_bytes / 2)
     })
 }
 
