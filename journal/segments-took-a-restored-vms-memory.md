@@ -16,6 +16,9 @@ What it gave up lowered its floor, so segments took that too.
 
 Segments leave the whole allowance of an unreported VM, and what a restored VM has spilled for a deficit. The service counts that amount itself, since a reported one would let any client stop all compression.
 
+In the first version, a VM beside a paused one could not compress at all, and `restart_with_a_paused_vm_and_a_lost_or_stale_ledger_does_not_overgrant` failed in 12 of 24 parallel runs.
+Counting that memory toward the margin of 1/16 cured that, but the restored VM spilled 4 to 6 MiB again. A VM's first segment is now exempt instead.
+
 ## Cost
 
 Compression stops earlier beside such VMs. A restart forgets what a restored VM has given up. Its pages do not return by themselves, and another `restore` on a full host gets only a fair share.

@@ -162,7 +162,7 @@ fn vm_whose_spill_file_cannot_grow_goes_on_compressing_within_its_allowance() {
             ..Usage::default()
         };
         budget.apply_report(client, usage, 0, false, Duration::ZERO, &mut Outbox::default()).unwrap();
-        assert_eq!(budget.check_segment_headroom(client).is_err(), has_resident_minimum);
+        assert_eq!(budget.check_segment_headroom(client, false).is_err(), has_resident_minimum);
     }
 }
 
@@ -214,7 +214,7 @@ fn allowance_of_a_client_that_has_not_reported_is_no_room_for_segments() {
     for (budget_mib, has_room) in [(134, false), (144, true)] {
         let mut budget = start_budget(budget_mib * MIB, [(64 * MIB, 0); 2], 0);
         start_full_owner(&mut budget);
-        assert_eq!(budget.check_segment_headroom(ClientKey(1)).is_ok(), has_room);
+        assert_eq!(budget.check_segment_headroom(ClientKey(1), false).is_ok(), has_room);
     }
 }
 
@@ -244,9 +244,9 @@ fn memory_that_a_restored_vm_has_given_up_is_no_room_for_segments() {
     budget.rebalance(Duration::ZERO, 100, &mut Outbox::default());
     send_report(&mut budget, 10 * MIB, true);
     budget.set_limits(build_limits(134 * MIB));
-    assert!(budget.check_segment_headroom(ClientKey(1)).is_err());
+    assert!(budget.check_segment_headroom(ClientKey(1), false).is_err());
     send_report(&mut budget, 10 * MIB, false);
-    assert!(budget.check_segment_headroom(ClientKey(1)).is_ok());
+    assert!(budget.check_segment_headroom(ClientKey(1), false).is_ok());
 }
 
 #[test]

@@ -225,14 +225,21 @@ impl Budget {
     }
 
     /// Refuses a publication once segments and minimums have nearly filled a limit. The client then spills instead.
-    pub fn check_segment_headroom(&self, client: ClientKey) -> Result<(), Refusal> {
+    ///
+    /// With `is_first_segment`, protected memory does not count, or a paused VM would stop all compression.
+    pub fn check_segment_headroom(&self, client: ClientKey, is_first_segment: bool) -> Result<(), Refusal> {
         let (domain, account) = &self.accounts[&client];
         // An owner that releases a segment without closing it moves it out of its allowance.
         let may_have_leaked = account.session.as_ref().is_some_and(|session| session.owns_segments)
             && self.get_domain_charge(*domain, Resource::Segments)
                 > self.get_domain_charge(*domain, Resource::Closing);
         let is_full = |planner: AllowancePlanner<'_>| match account.has_fixed_minimum() {
-            false => self.get_segment_headroom(*domain, &planner) <= self.get_legacy_share_bytes(&planner),
+            false => {
+                let exempt_bytes =
+                    if is_first_segment { planner.pool.get_total(Total::Protected) } else { 0 };
+                self.get_segment_headroom(*domain, &planner.add_balance(exempt_bytes))
+                    <= self.get_legacy_share_bytes(&planner)
+            }
             // The client keeps its pages in RAM in any case, and compressed ones take less.
             true => may_have_leaked && planner.get_fundable_bytes(planner.pool.get_total(Total::Floor)) == 0,
         };

@@ -228,6 +228,6 @@ fn check_publication(client: ClientKey, context: &Context) -> Result<(), Refusal
         Err(RefusalReason::Budget.with_detail("the client's segments exceed its allowance"))
     } else {
         budget.check_publication_descriptors(scope.domain)?;
-        budget.check_segment_headroom(client)
+        budget.check_segment_headroom(client, held_count == 0)
     }
 }
