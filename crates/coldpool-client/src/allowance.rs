@@ -237,7 +237,13 @@ impl AllowanceController {
             return 0;
         }
         let target_bytes = self.get_reclaim_target(footprint).max(self.get_covered_floor(footprint));
-        if self.bytes <= target_bytes { 0 } else { footprint.get_used_bytes().saturating_sub(target_bytes) }
+        // The minimum omits buffers, for which no protected page may leave.
+        let is_protected = (1..=self.min_resident_bytes).contains(&footprint.charged_bytes);
+        if self.bytes <= target_bytes || is_protected {
+            0
+        } else {
+            footprint.get_used_bytes().saturating_sub(target_bytes)
+        }
     }
 
     /// Ends the reclaim with what it has given up so far.

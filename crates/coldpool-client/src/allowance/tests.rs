@@ -135,3 +135,19 @@ fn borrowed_allowance_is_never_reported_or_returned_and_grants_repay_it() {
     allowance.add_grant(floor_bytes);
     assert_eq!((allowance.get_bytes(), allowance.get_granted_bytes()), (floor_bytes, floor_bytes));
 }
+
+#[test]
+fn reclaim_takes_no_protected_page_for_a_buffer() {
+    let (region_bytes, buffer_bytes) = (48 << 20, 256 << 10);
+    let footprint =
+        Footprint { region_bytes, charged_bytes: region_bytes, buffer_bytes, ..Footprint::default() };
+    for (min_resident_bytes, has_shortfall) in [(region_bytes, false), (region_bytes / 2, true)] {
+        let mut allowance = AllowanceController::default();
+        allowance.add_grant(footprint.get_demand_bytes());
+        allowance.set_spill_status(SpillStatus::Usable);
+        allowance.set_reserved_spill_bytes(region_bytes);
+        allowance.set_min_resident_bytes(min_resident_bytes);
+        allowance.begin_reclaim(region_bytes, ReclaimKind::InUse);
+        assert_eq!(allowance.get_reclaim_shortfall(&footprint) > 0, has_shortfall);
+    }
+}
