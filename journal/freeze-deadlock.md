@@ -56,3 +56,9 @@ the first fix had found missing.
 
 With those, a freeze now takes 10 s longer instead of 1 s. A grant that comes after 10 s is still too late, which is a known issue.
 Tests: `grant_ends_the_wait_of_a_read_from_the_frozen_spill_disk`, its variant for an unidentified read, and `freeze_completes_while_a_write_through_a_closed_descriptor_faults`.
+
+## What still hangs
+
+A QEMU guest that writes to a buffered image beside the spill files was frozen five times per run. On a loaded machine, one freeze exceeded 40 s in 3 of 7 runs of `d76827b` and `5f1a8b7`,
+and in 2 of 4 runs of `9c31053`. In samples of freezes that had lasted 18 s or more, the freeze thread was still working, and QEMU's writes queued behind one that faulted.
+So the writes through the mapping may only be too slow, but no run waited for the end. No fix has been tried, and no test shows it.

@@ -19,3 +19,12 @@ A reclaim has no shortfall while all resident pages are protected. It ends with 
 ## Test
 
 `reclaim_takes_no_protected_page_for_a_buffer` in the client's `allowance/tests.rs`, which fails without the fix.
+
+## What remains
+
+An independent model tester of this fix found two more routes, for which no fix has been tried.
+
+| Route | Result | Cause |
+|---|---|---|
+| In a sharing domain, the VM reads RAM that it never wrote while the budget is lowered | 0.4 to 15 MiB spilled, in 9 of 10 runs | By reading: `charged_bytes` includes zero-mapped pages and the protected minimum does not, so one such page disables the fix |
+| After a restart, ten neighbors write all their RAM at once | 2 to 3 MiB spilled, in 2 of 16 runs | Unknown |
