@@ -170,10 +170,12 @@ fn base_that_is_configured_again_reuses_its_retired_copy() -> Result<()> {
     service.wait_for_bases()?;
     let (mut vm, base_bytes) = (start_image_vm(&service)?, service.get_status()?.base_bytes);
     evict_vm(&service, &vm);
-    vm.pause()?;
+    vm.pause_and_wait()?;
     for paths in [Vec::new(), vec![path]] {
         service.reload_config(&format!("{text}\nbases = {paths:?}"))?;
-        service.wait_for_status(TIMEOUT, |status| status.bases[0].path.is_none() == paths.is_empty())?;
+        service.wait_for_status(TIMEOUT, |status| {
+            status.bases.first().is_some_and(|base| base.path.is_none() == paths.is_empty())
+        })?;
     }
     service.wait_for_bases()?;
     assert_eq!(service.get_status()?.base_bytes, base_bytes);
