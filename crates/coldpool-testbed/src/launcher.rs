@@ -124,16 +124,28 @@ impl ChildProcess {
         Ok(())
     }
 
-    pub fn pause(&mut self) -> io::Result<()> {
-        self.send_signal(Signal::STOP)
+    /// Returns once one thread has stopped. Until then all others run on; afterwards they only finish a system call.
+    pub fn pause(&mut self) -> Result<()> {
+        self.send_signal(Signal::STOP)?;
+        self.wait_for_thread_states(|states| states.iter().any(|state| matches!(state, 'T' | 't')))
     }
 
     /// Returns once every thread has stopped.
     pub fn pause_and_wait(&mut self) -> Result<()> {
-        self.pause()?;
-        let process = procfs::process::Process::new(self.get_pid().cast_signed())?;
+        self.send_signal(Signal::STOP)?;
+        self.wait_for_thread_states(|states| states.iter().all(|state| *state == 'T'))
+    }
+
+    /// Also returns if the child has exited.
+    fn wait_for_thread_states(&mut self, is_paused: impl Fn(&[char]) -> bool) -> Result<()> {
         crate::wait_until(Duration::from_secs(60), "the pause", || {
-            Ok(process.tasks()?.flatten().flat_map(|task| task.stat()).all(|stat| stat.state == 'T'))
+            if self.poll_exit()?.is_some() {
+                return Ok(true);
+            }
+            let tasks = procfs::process::Process::new(self.get_pid().cast_signed())?.tasks()?;
+            let states: Vec<_> =
+                tasks.flatten().flat_map(|task| task.stat()).map(|stat| stat.state).collect();
+            Ok(is_paused(&states))
         })
     }
 

@@ -126,7 +126,7 @@ impl ServiceProcess {
     }
 
     pub fn pause(&mut self) -> Result<()> {
-        Ok(self.process.pause()?)
+        self.process.pause()
     }
 
     pub fn resume(&mut self) -> Result<()> {

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::Exp1;
+use rustix::process::Signal;
 use serde::Serialize;
 
 use super::damage::{BaseChange, BaseFile, LedgerDamage, LedgerSnapshot, SpillDamage, damage_spill_file};
@@ -315,12 +316,12 @@ impl Round {
                 self.ledger_snapshot.damage_ledger(&self.host.service, damage)?;
             }
             Action::PauseService => {
-                self.host.service.pause()?;
+                self.host.service.get_process().send_signal(Signal::STOP)?;
                 self.begin_outage();
             }
             Action::KillVm => self.replace_vm(slot_index)?,
             Action::PauseVm => {
-                slot.vm.handle.pause()?;
+                slot.vm.handle.send_signal(Signal::STOP)?;
                 slot.is_paused = true;
             }
             Action::DamageSpillFile(damage) => {
@@ -332,7 +333,7 @@ impl Round {
                 self.base_file.as_mut().expect("the host has a base").apply_change(change)?;
                 // A service that does not answer yet may not handle the signal yet.
                 if self.outage.is_none() && self.host.service.get_status().is_ok() {
-                    self.host.service.get_process().send_signal(rustix::process::Signal::HUP)?;
+                    self.host.service.get_process().send_signal(Signal::HUP)?;
                 }
             }
             Action::RaiseBudget => self.host.change_budget(self.spec.get_budget_bytes() / 4 * 5)?,
