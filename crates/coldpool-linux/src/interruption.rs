@@ -4,6 +4,8 @@
 use std::sync::Once;
 use std::{mem, ptr};
 
+use crate::signals::unblock_signal;
+
 /// Its default action is to be ignored, and no other code of the service uses it.
 const SIGNAL: libc::c_int = libc::SIGURG;
 const INTERVAL: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 1_000_000 };
@@ -20,12 +22,7 @@ pub fn interrupt_waits<T>(operation: impl FnOnce() -> T) -> T {
         // SAFETY: the handler does nothing, so it is async-signal-safe.
         unsafe { libc::signal(SIGNAL, ignore_signal as *const () as libc::sighandler_t) };
     });
-    // SAFETY: zeros are an empty set, which the last call only reads.
-    unsafe {
-        let mut signals = mem::zeroed();
-        libc::sigaddset(&raw mut signals, SIGNAL);
-        libc::pthread_sigmask(libc::SIG_UNBLOCK, &raw const signals, ptr::null_mut());
-    }
+    unblock_signal(SIGNAL);
     // SAFETY: zeros are a valid `sigevent`.
     let (mut event, mut timer) = (unsafe { mem::zeroed::<libc::sigevent>() }, ptr::null_mut());
     (event.sigev_notify, event.sigev_signo) = (libc::SIGEV_THREAD_ID, SIGNAL);

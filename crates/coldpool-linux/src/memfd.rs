@@ -111,6 +111,7 @@ impl From<SealedFile> for OwnedFd {
 }
 
 /// A read-only view of part of a [`SealedFile`]. It pins the file as a descriptor does.
+/// With [`crate::memory_errors`], a page that the hardware loses reads as zeros.
 pub struct SealedMapping {
     range: MappedRange,
     padding: usize,

@@ -32,6 +32,15 @@ impl Drop for BlockedSignals {
     }
 }
 
+pub(crate) fn unblock_signal(signal: libc::c_int) {
+    // SAFETY: zeros are an empty set, which the last call only reads.
+    unsafe {
+        let mut signals = std::mem::zeroed();
+        libc::sigaddset(&raw mut signals, signal);
+        libc::pthread_sigmask(libc::SIG_UNBLOCK, &raw const signals, ptr::null_mut());
+    }
+}
+
 /// Calls `run_child`, and takes the `SIGCHLD` that would otherwise stay pending if the signal is blocked.
 pub(crate) fn hide_sigchld<T>(run_child: impl FnOnce() -> T) -> T {
     // SAFETY: any bits are a valid set, and the calls access only `signals` and the timeout.

@@ -5,8 +5,10 @@ use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 
+use coldpool_linux::memory_errors::{take_damaged_inodes, unblock_memory_errors};
 use coldpool_linux::thread::spawn_critical_thread;
 use coldpool_protocol::{RefusalReason, ServiceMessage};
+use coldpool_segment::SegmentId;
 
 use super::Service;
 use super::bases::log_skipped_base;
@@ -177,6 +179,17 @@ impl Service {
             .for_each(|key| self.dispatch(Event::SegmentDeleted(key)));
     }
 
+    /// Stops offering the segments and bases whose mappings have lost a page.
+    pub(super) fn report_memory_errors(&mut self) {
+        for id in take_damaged_inodes().map(SegmentId) {
+            tracing::error!(%id, "a memory error has damaged a segment or a base, which is no longer handed out");
+            if self.bases.get_file(id).is_some() {
+                self.dispatch(Event::BaseVerified { id, is_intact: false });
+            }
+            self.segments.list_keys(id).into_iter().for_each(|key| self.dispatch(Event::SegmentCorrupt(key)));
+        }
+    }
+
     fn begin_rewrite(&mut self, rewrite: Rewrite) -> Option<Event> {
         let get_file = |key| self.segments.get_file(key).cloned().expect("a source is open");
         let files = rewrite.sources.iter().map(|source| get_file(source.key)).collect();
@@ -190,6 +203,7 @@ impl Service {
             for_encoding: self.bases.list_mappings(&rewrite.bases),
         };
         let spawned = spawn_critical_thread("coldpool-round", move || {
+            unblock_memory_errors();
             let Ok(rewrite) = receiver.recv() else { return };
             let (sources, outputs) = run_rewrite(rewrite, files, bases, &workers, is_cancelled);
             mailbox.post(move |service| {

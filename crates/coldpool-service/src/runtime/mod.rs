@@ -33,6 +33,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
+use coldpool_linux::memory_errors::{install_memory_error_handler, unblock_memory_errors};
 use coldpool_linux::process::{configure_allocator, generate_random, trim_allocator};
 use coldpool_linux::thread::request_high_priority;
 use coldpool_linux::waker::Waker;
@@ -172,6 +173,7 @@ impl Service {
     pub fn start(config: Config) -> Result<Self, StartError> {
         let checked = CheckedConfig::new(config, None)?;
         let runtime_directory = RuntimeDirectory::lock(&checked.config.runtime_directory)?;
+        install_memory_error_handler()?;
         let (sender, callbacks) = crossbeam_channel::unbounded();
         let mailbox = Mailbox { sender, waker: Arc::new(Waker::new()?) };
         let (mut sockets, segments) =
@@ -274,6 +276,7 @@ impl Service {
     pub fn run(mut self) -> io::Result<()> {
         // Every client waits for this one thread, which busy guests and their fault threads would starve.
         request_high_priority();
+        unblock_memory_errors();
         // Only a start that has succeeded may make a removal permanent.
         delete_closed_domains(&self.runtime_directory, &self.sockets);
         let (mut events, mut buffer) = (Vec::with_capacity(64), vec![0; MAX_MESSAGE_SIZE]);
@@ -297,6 +300,7 @@ impl Service {
             }
             if self.start_time.elapsed() >= retry_time {
                 retry_time = self.start_time.elapsed() + RETRY_INTERVAL;
+                self.report_memory_errors();
                 self.sockets.list_stalled_connections().into_iter().for_each(|key| self.advance_output(key));
                 [&self.segments.encoders, &self.segments.closers, &self.bases.workers]
                     .into_iter()

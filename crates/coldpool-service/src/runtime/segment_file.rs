@@ -87,7 +87,7 @@ impl SegmentFile {
         let id = SegmentId(file.get_inode_number());
         let header = read_header(file.get_file(), file.get_size(), id, identity).map_err(io::Error::other)?;
         let allocated_bytes = measure_own_file(&file)?;
-        // A page with a memory error fails a read, but would end each start of the service through the mapping.
+        // A page with a memory error fails a read, but would look like unused pages through the mapping.
         let (range, mut buffer) = (header.get_fingerprint_range(), [0]);
         range
             .clone()

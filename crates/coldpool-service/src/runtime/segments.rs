@@ -10,7 +10,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use coldpool_linux::memfd::SealedFile;
-use coldpool_segment::{Base, CompressionProfile, DomainId, EncodingSet, Fingerprint, PAGE_SIZE, Page};
+use coldpool_segment::{
+    Base, CompressionProfile, DomainId, EncodingSet, Fingerprint, PAGE_SIZE, Page, SegmentId,
+};
 use rustix::fs::inotify;
 
 use super::segment_file::{SegmentFile, SegmentView};
@@ -65,6 +67,11 @@ impl Segments {
 
     pub fn get_file(&self, key: SegmentKey) -> Option<&Arc<SegmentFile>> {
         self.files.get(&key)
+    }
+
+    /// Several scopes can have one file open.
+    pub fn list_keys(&self, id: SegmentId) -> Vec<SegmentKey> {
+        self.files.iter().filter(|(_, file)| file.header.get_id() == id).map(|(key, _)| *key).collect()
     }
 
     pub fn insert_file(&mut self, key: SegmentKey, file: SegmentFile) -> SegmentInfo {

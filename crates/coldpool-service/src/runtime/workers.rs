@@ -6,6 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use coldpool_linux::mapping::MappedArray;
+use coldpool_linux::memory_errors::unblock_memory_errors;
 use coldpool_linux::thread::{PriorityBoost, request_long_slice, spawn_critical_thread};
 use coldpool_linux::waker::Waker;
 use coldpool_segment::Page;
@@ -144,6 +145,7 @@ impl Workers {
 
 fn run_worker((queue, condition): &(Mutex<Queue>, Condvar), mut buffer: MappedArray<Page>) {
     request_long_slice();
+    unblock_memory_errors();
 
     let mut queue = queue.lock();
     while queue.thread_count <= queue.max_thread_count {

@@ -1,9 +1,17 @@
-//! The kernel poisons a page of a segment, or keeps one from being sealed.
+//! The kernel poisons a page of a segment or a base, or keeps a segment from being sealed.
 
-use coldpool_operator::OperatorRequest;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use coldpool_linux::mapping::Mapping;
+use coldpool_linux::userfaultfd::Userfaultfd;
+use coldpool_operator::{BaseState, HostStatus, OperatorRequest};
+use coldpool_protocol::ClientStatistics;
 use coldpool_protocol::paths::get_domain_socket_path;
-use coldpool_service::{Config, DomainConfig};
-use coldpool_testbed::{Command, PageClass, VmHandle};
+use coldpool_service::{Config, DomainConfig, ServiceHandle};
+use coldpool_testbed::{Command, PageClass, ServiceProcess, VmHandle, build_base, wait_until};
+use procfs::process::Process;
+use rustix::fs::stat;
 use rustix::mm::Advice;
 
 use crate::support::*;
@@ -30,21 +38,123 @@ fn service_restarts_beside_a_poisoned_fingerprint_table() -> Result<()> {
     spawn_evicted_vm(&socket_path, 1, 256)?.verify_all().map(drop)
 }
 
+/// Starts a service in this process, and returns it with its socket.
+fn start_local_service(directory: &Path, bases: Vec<PathBuf>) -> Result<(ServiceHandle, PathBuf)> {
+    let domain = DomainConfig::new(DOMAIN.parse()?);
+    let socket_path = get_domain_socket_path(directory, &domain.name);
+    let config = Config { bases, ..Config::new(directory, 1024 * MIB, vec![domain]) };
+    Ok((spawn_service_thread(config)?, socket_path))
+}
+
+fn list_mappings(memfd_name: &str) -> Result<Vec<Range<usize>>> {
+    let maps = Process::myself()?.maps()?.into_iter();
+    maps.filter(|map| format!("{:?}", map.pathname).contains(memfd_name))
+        .map(|map| Ok(map.address.0.try_into()?..map.address.1.try_into()?))
+        .collect()
+}
+
+/// Makes each access to `addresses` raise `SIGBUS`, as a memory error does. The emulated host loses the real pages.
+fn poison_mapping(addresses: Range<usize>) -> Result<Option<Userfaultfd>> {
+    if is_emulated_host() {
+        return advise_memory(addresses, Advice::LinuxHwPoison).map(|()| None);
+    }
+    let userfaultfd = Userfaultfd::open_without_events()?;
+    // SAFETY: no page is ever supplied, so the content does not change.
+    unsafe { userfaultfd.register(addresses.clone()) }?;
+    advise_memory(addresses.clone(), Advice::LinuxDontNeed)?;
+    assert_eq!(userfaultfd.poison_pages(addresses.clone())?, addresses.len());
+    Ok(Some(userfaultfd))
+}
+
+fn get_status(service: &ServiceHandle) -> Result<HostStatus> {
+    service.execute(OperatorRequest::GetStatus).map_err(anyhow::Error::msg)
+}
+
+#[test]
+fn memory_error_in_a_mapped_fingerprint_table_does_not_end_the_service() {
+    run_isolated(|| {
+        let directory = ServiceProcess::create_runtime_directory()?;
+        let (service, socket_path) = start_local_service(directory.path(), Vec::new())?;
+        let mut first_vm = spawn_evicted_vm(&socket_path, 1, 2048)?;
+        // The first page of a mapping also has the end of the block table, which the VM needs.
+        let tables = list_mappings("coldpool-segment")?.into_iter().filter(|table| table.len() > PAGE_SIZE);
+        let poison_table = |table: Range<usize>| poison_mapping(table.start + PAGE_SIZE..table.end);
+        let userfaultfds = tables.map(poison_table).collect::<Result<Vec<_>>>()?;
+        assert!(!userfaultfds.is_empty());
+
+        // The event loop compares this VM's fingerprints with the tables.
+        let mut second_vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(1, 2048))?;
+        second_vm.fill()?;
+        second_vm.attach(&socket_path)?;
+        wait_until(TIMEOUT, "the eviction", || {
+            second_vm.evict_all(TIMEOUT)?;
+            Ok(second_vm.execute::<ClientStatistics>(&Command::GetStatistics)?.resident_bytes == 0)
+        })?;
+        first_vm.verify_all()?;
+        second_vm.verify_all()?;
+        drop((first_vm, second_vm));
+        wait_until(TIMEOUT, "the release of the segments", || {
+            Ok(get_status(&service)?.usage.object_bytes == 0)
+        })
+    });
+}
+
+#[test]
+fn memory_error_in_a_mapped_base_makes_the_service_load_it_again() {
+    run_isolated(|| {
+        let directory = ServiceProcess::create_runtime_directory()?;
+        let base_path = directory.path().join("image.base");
+        build_base(&create_launcher(), 1, 0..256, &base_path)?;
+        let (service, socket_path) = start_local_service(directory.path(), vec![base_path])?;
+        let is_loaded = || Ok(get_status(&service)?.bases.iter().all(|base| base.state == BaseState::Loaded));
+        let list_inodes = || -> Result<Vec<_>> {
+            let descriptors = list_descriptors(std::process::id())?.into_iter();
+            let bases = descriptors.filter(|(_, target)| target.contains("coldpool-base"));
+            Ok(bases
+                .flat_map(|(number, _)| stat(format!("/proc/self/fd/{number}")))
+                .map(|base| base.st_ino)
+                .collect())
+        };
+        wait_until(TIMEOUT, "the base", is_loaded)?;
+        let damaged_inodes = list_inodes()?;
+        let _userfaultfd = poison_mapping(list_mappings("coldpool-base")?.remove(0))?;
+
+        // An encoder thread searches the base for this VM's pages.
+        spawn_evicted_vm(&socket_path, 2, 256)?.verify_all()?;
+        wait_until(TIMEOUT, "a new copy of the base", || {
+            Ok(matches!(list_inodes()?[..], [inode] if !damaged_inodes.contains(&inode)) && is_loaded()?)
+        })
+    });
+}
+
+#[test]
+fn memory_error_in_writable_memory_ends_the_service() {
+    let outcome = observe_isolated(|| {
+        let directory = ServiceProcess::create_runtime_directory()?;
+        start_local_service(directory.path(), Vec::new())?;
+        let mapping = Mapping::new(PAGE_SIZE)?;
+        write_memory(mapping.get_addresses().start, &[1; 8]);
+        let _userfaultfd = poison_mapping(mapping.get_addresses())?;
+        read_memory(mapping.get_addresses());
+        Ok(())
+    });
+    outcome.assert_signal(libc::SIGBUS);
+}
+
 /// The kernel gives `EBUSY` while reclaim holds a page of the file.
 #[test]
 fn segment_that_cannot_be_sealed_costs_only_its_batch() {
     run_isolated(|| {
-        let (directory, domain) = (tempfile::tempdir_in("/dev/shm")?, DomainConfig::new(DOMAIN.parse()?));
-        let socket_path = get_domain_socket_path(directory.path(), &domain.name);
+        let directory = tempfile::tempdir_in("/dev/shm")?;
         // The VM starts first, so that only the service has the filter.
         let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(1, 256))?;
         filter_request(libc::SYS_fcntl, libc::F_ADD_SEALS.try_into()?, fail_with(libc::EBUSY))?;
-        let service = spawn_service_thread(Config::new(directory.path(), 1024 * MIB, vec![domain]))?;
+        let (service, socket_path) = start_local_service(directory.path(), Vec::new())?;
         vm.attach(socket_path)?;
         vm.execute::<()>(&Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Private })?;
 
         assert_eq!(vm.evict_all(TIMEOUT)?, 0);
-        let status = service.execute(OperatorRequest::GetStatus).map_err(anyhow::Error::msg)?;
+        let status = get_status(&service)?;
         let refusal = status.domains[0].vms[0].eviction_refusal.clone();
         assert!(refusal.as_ref().is_some_and(|text| text.contains("busy")), "{refusal:?}");
         assert_eq!(status.usage.object_bytes, 0);
