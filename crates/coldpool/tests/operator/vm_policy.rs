@@ -58,8 +58,9 @@ fn pages_that_were_only_read_are_evicted_down_to_the_minimum_and_no_further() ->
     let service = start_service(&[])?;
     let mut vm = start_vm(&service, "a", "vm")?;
     evict_vm(&service, &vm);
-    vm.verify_all()?;
+    // A sequential read evicts pages behind it, so the minimum is set first.
     run_against(&service, &["set", "vm", "--min-resident=8MiB"]).assert_success();
+    vm.verify_all()?;
     evict_vm(&service, &vm);
     assert_eq!(service.get_status()?.usage.statistics.resident_bytes, MIN_RESIDENT_BYTES);
     vm.verify_all().map(drop)
