@@ -26,18 +26,6 @@ the host exceeds its budget. Only a memory cgroup could stop that, by killing th
 
 Test: `known_issue_unpooled_memory_exceeds_the_budget`.
 
-## A record that is overwritten within 20 ms passes for current
-
-It takes a privileged process that copies a ledger record and writes it back within 20 ms of the first write, then a restart of the service while that VM is paused. The VM is then undercharged by the grants in between.
-
-| Option | Why not |
-|---|---|
-| Mark each write with a second call, such as `futimens` | A kill between the two calls looks the same, so an ordinary crash would lose a record |
-| Write through a mapping, which leaves `ctime` alone | A kill can tear the record |
-| A shorter tolerance | A preempted service would have to write again more often, and a window would remain |
-
-Test: `known_issue_record_that_is_overwritten_within_20_ms_passes_for_current`.
-
 ## Each VM has an uncharged copy of the embedded library
 
 Without an installed library, `run` [writes one to a memfd](embedding-the-preload-library.md): 1.6 MB in a release build. The service derives a guest's size from its demand, so a client cannot add to

@@ -5,6 +5,10 @@
 //!
 //! A record is `version (u16) | postcard(write time, Record) | XXH3-64 of the preceding bytes`, little-endian.
 //! Its extension and a second such checksum may follow. Later bytes are left over from a longer record and mean nothing.
+//!
+//! After each write, the file gets an extended attribute whose name has the write time. An older copy that overwrites
+//! the file does not remove it, and is thus recognized. A record that is newer than its attribute is valid: the service
+//! was killed in between, or was of an earlier release.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Read};
@@ -14,6 +18,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use coldpool_protocol::ClientId;
+use rustix::fs::{XattrFlags, flistxattr, fremovexattr, fsetxattr};
 use serde::de::DeserializeOwned;
 use twox_hash::XxHash3_64;
 
@@ -24,6 +29,8 @@ const LEDGER_VERSION: u16 = 1;
 /// A file whose change time is later than its record's write time by more than this was replaced by
 /// something other than the service, for example by an older copy.
 const MAX_WRITE_DURATION: Duration = Duration::from_millis(20);
+/// The write time in nanoseconds follows.
+const ATTRIBUTE_PREFIX: &str = "user.coldpool.written.";
 
 /// `write_time` is the time since the Unix epoch.
 fn encode_record(write_time: Duration, record: &Record) -> Vec<u8> {
@@ -63,6 +70,23 @@ fn is_current(file: &File, write_time: Duration) -> io::Result<bool> {
     Ok(change_time.saturating_sub(write_time) <= MAX_WRITE_DURATION)
 }
 
+/// Returns the write times, in nanoseconds, that the file's attributes name.
+fn list_write_times(file: &File) -> Vec<u128> {
+    let mut buffer = [0; 1024];
+    let length = flistxattr(file, &mut buffer).unwrap_or(0);
+    let parse_name = |name| str::from_utf8(name).ok()?.strip_prefix(ATTRIBUTE_PREFIX)?.parse().ok();
+    buffer[..length].split(|byte| *byte == 0).filter_map(parse_name).collect()
+}
+
+/// Without extended attributes, only the change time shows that a record is stale.
+fn set_write_time(file: &File, write_time: Duration) {
+    // Those of later times go too, because the clock may have been set back.
+    for nanoseconds in list_write_times(file) {
+        let _ = fremovexattr(file, format!("{ATTRIBUTE_PREFIX}{nanoseconds}"));
+    }
+    let _ = fsetxattr(file, format!("{ATTRIBUTE_PREFIX}{}", write_time.as_nanos()), &[], XattrFlags::empty());
+}
+
 /// `get_time` returns the time since the Unix epoch. A starved service writes again, so that its record is believed.
 fn write_current_record(
     file: &File,
@@ -72,6 +96,7 @@ fn write_current_record(
     for _ in 0..8 {
         let write_time = get_time();
         file.write_all_at(&encode_record(write_time, record), 0)?;
+        set_write_time(file, write_time);
         if is_current(file, write_time)? {
             break;
         }
@@ -112,7 +137,8 @@ impl Ledger {
         let (mut file, mut bytes) = (File::open(self.get_path(id))?, Vec::new());
         file.read_to_end(&mut bytes)?;
         let Some((write_time, record)) = decode_record(&bytes) else { return Ok(None) };
-        Ok(is_current(&file, write_time)?.then_some(record))
+        let is_latest = list_write_times(&file).iter().all(|time| *time <= write_time.as_nanos());
+        Ok((is_latest && is_current(&file, write_time)?).then_some(record))
     }
 
     /// Writes in place, because the client's lock belongs to the inode.
@@ -239,8 +265,7 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the stale record is believed")]
-    fn known_issue_record_that_is_overwritten_within_20_ms_passes_for_current() {
+    fn record_that_is_overwritten_within_20_ms_is_rejected() {
         let directory = tempfile::tempdir().unwrap();
         let (ledger, id) = (Ledger::new(directory.path().to_owned()), ClientId(1));
         let overwrite_record = |_| {
@@ -253,6 +278,24 @@ mod tests {
         };
         assert!((0..10_000).any(overwrite_record), "no attempt was fast enough");
         assert_eq!(ledger.read_record(id).unwrap(), None, "the stale record is believed");
+    }
+
+    #[test]
+    fn record_is_current_without_its_attribute_and_after_the_clock_was_set_back() {
+        let directory = tempfile::tempdir().unwrap();
+        let (ledger, id) = (Ledger::new(directory.path().to_owned()), ClientId(1));
+        let file = File::create(ledger.get_path(id)).unwrap();
+        set_write_time(&file, get_unix_time() + Duration::from_secs(3600));
+        ledger.write_record(id, &build_record()).unwrap();
+        assert_eq!(
+            (ledger.read_record(id).unwrap(), list_write_times(&file).len()),
+            (Some(build_record()), 1)
+        );
+
+        // As a service does that is killed before it sets the attribute. The time allows for a slow test.
+        let later_time = get_unix_time() + Duration::from_secs(3600);
+        file.write_all_at(&encode_record(later_time, &build_record()), 0).unwrap();
+        assert_eq!(ledger.read_record(id).unwrap(), Some(build_record()));
     }
 
     #[test]
