@@ -15,20 +15,24 @@ A reload disconnected every peer that the new lists would refuse, and no documen
 The VM keeps its connection, and so its grants and commands, but can neither evict nor register. The first fix still disconnected a VM that shares pages,
 because compaction would send it other VMs' later pages. Now the one function that delivers segments refuses it, and compaction treats it as paused.
 
+That left two bugs after a restart. The VM could not reconnect, since the socket must [refuse its user](refused-user-blocked-domain.md). And without a ledger it was not charged:
+any process can take the name by which the service finds a client in `/proc`, so it believes only those of permitted users.
+
+The service now lists the pid and start time of each such VM in `former-members` when the user is removed, by a reload or by a start. Those processes stay charged, and may reconnect
+but not join. The socket lets their user in only while one of them is disconnected, and the service refuses the user's other processes. Simply keeping the uid in the ACL had been
+rejected, because the user could fill the backlog. So a user who connects 256 times within 200 ms loses that access until the next start.
+
 ## What remains
 
-The VM cannot reconnect after a restart, since the socket must [refuse its user](refused-user-blocked-domain.md). It keeps its pages and its allowance.
-Keeping the uid in the ACL while it has a VM was considered. The removed user could then keep that access for as long as one process runs,
-and fill the socket's backlog, which is what removing a user must end. Isolation ranks above waiting, so this is a known issue.
-
-If the ledger is lost too, the VM is not charged. Any process can take the name by which the service finds a client in `/proc`, so it believes only those of
-permitted users; otherwise any local user could fill the budget. A VM that `/proc` hides, or that knows the socket by another path, is missed as well.
+If the whole runtime directory is lost, the list goes with the ledger, and nothing tells such a VM from any local user's process. It is then neither charged nor reconnected.
+A paused VM that `/proc` hides, or that knows the socket by another path, is missed without a ledger as well.
 
 ## Cost
 
-Segments that such a VM holds are not compacted, as before.
+Segments that such a VM holds are not compacted, as before. A reload that removes a user reads every thread's name in `/proc` once, on the event loop.
 
 ## Test
 
 `operator/removed_user.rs`: `vm_of_a_removed_user_can_be_restored_but_not_evicted`, `sharing_vm_of_a_removed_user_gets_no_segment_until_the_user_is_added_again`,
-`known_issue_vm_of_a_removed_user_does_not_reconnect_after_a_restart` and `known_issue_vm_of_a_removed_user_is_not_charged_without_a_ledger`.
+`vm_of_a_removed_user_reconnects_after_a_restart_and_no_new_one_joins`, `vm_of_a_removed_user_is_charged_without_a_ledger_until_it_exits`,
+`removed_user_who_floods_the_socket_loses_access_although_a_vm_waits` and `known_issue_vm_of_a_removed_user_is_not_charged_without_the_runtime_directory`.

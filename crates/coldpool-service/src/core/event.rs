@@ -233,6 +233,8 @@ pub struct Peer {
     pub groups: Vec<u32>,
     /// The peer is root or the service's own user.
     pub is_privileged: bool,
+    /// The process had a client of the domain when its user was removed. It may reconnect, but not join.
+    pub is_former_member: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

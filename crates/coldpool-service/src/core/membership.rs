@@ -210,6 +210,9 @@ impl Membership {
             announcement.contains_all(EncodingSet::REQUIRED),
             "a client must announce the raw and zstd encodings",
         )?;
+        if previous_state.is_none() {
+            context.registry.check_permission(domain, &socket.peer)?;
+        }
         let isolates_vms = context.registry.get_domains()[&domain].config.isolate_vms;
         let is_reconnection = previous_state.is_some();
         let mut state = previous_state.unwrap_or_else(|| PreviousState {

@@ -265,6 +265,7 @@ impl Registry {
             .range((peer.pid, ConnectionKey(0))..=(peer.pid, ConnectionKey(u64::MAX)));
         let result = self
             .check_permission(domain, &peer)
+            .or_else(|refusal| peer.is_former_member.then_some(()).ok_or(refusal))
             .and_then(|()| check_process_limit(siblings.take_while(|_| peer.pid != 0).count(), "connections"))
             .and_then(|()| budget.check_connection(domain));
         self.process_connections.insert((peer.pid, key));

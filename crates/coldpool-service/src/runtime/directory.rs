@@ -11,7 +11,7 @@ use coldpool_linux::socket::PacketListener;
 use coldpool_protocol::{DomainName, EvictionMode, paths};
 use coldpool_segment::DomainId;
 
-use super::socket_access::{read_socket_policy, restrict_socket};
+use super::socket_access::{read_socket_policy, restrict_socket, write_acl};
 use crate::config::{ConfigError, DomainConfig};
 
 #[derive(Debug, thiserror::Error)]
@@ -107,6 +107,19 @@ impl RuntimeDirectory {
     pub fn update_socket_mode(&self, config: &DomainConfig) -> Result<(), StartError> {
         let path = paths::get_domain_socket_path(&self.path, &config.name);
         set_up(&path, |path| restrict_socket(path, config))
+    }
+
+    /// Does nothing without POSIX ACLs.
+    pub fn allow_former_users(&self, config: &DomainConfig, uids: impl IntoIterator<Item = u32>) {
+        let _ = write_acl(&paths::get_domain_socket_path(&self.path, &config.name), config, uids);
+    }
+
+    /// Returns `domains` with the users and groups that their sockets allow now.
+    pub fn read_socket_policies(&self, domains: &[DomainConfig]) -> Vec<DomainConfig> {
+        let read_policy = |DomainConfig { name, .. }: &DomainConfig| {
+            read_socket_policy(&paths::get_domain_socket_path(&self.path, name), name.clone())
+        };
+        domains.iter().map(read_policy).collect()
     }
 
     /// The domains that have a directory.

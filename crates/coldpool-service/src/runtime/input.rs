@@ -49,7 +49,17 @@ impl Service {
         let mut groups =
             if is_privileged { Vec::new() } else { socket.get_peer_groups().unwrap_or_default() };
         groups.push(credentials.gid);
-        let peer = Peer { pid: credentials.pid, uid: credentials.uid, groups, is_privileged };
+        let name = self.sockets.get_domain_name(domain);
+        let is_former_member = self.former_members.is_member(name, credentials.pid);
+        if self.former_members.count_connection(name, credentials.uid) {
+            tracing::warn!(
+                uid = credentials.uid,
+                "a removed user floods a socket, so its VMs cannot reconnect"
+            );
+            self.update_former_access();
+        }
+        let peer =
+            Peer { pid: credentials.pid, uid: credentials.uid, groups, is_privileged, is_former_member };
         if let Some(connection) = self.sockets.add_connection(socket, domain, &peer) {
             self.dispatch(Event::Connected { connection, domain, peer, fresh_id });
         }

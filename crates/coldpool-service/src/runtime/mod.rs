@@ -8,6 +8,7 @@ mod base_inspection;
 mod bases;
 mod directory;
 mod domains;
+mod former_members;
 mod handle;
 mod input;
 mod ledger;
@@ -52,6 +53,7 @@ use self::bases::{BaseFiles, log_skipped_base};
 use self::directory::RuntimeDirectory;
 pub use self::directory::StartError;
 use self::domains::{delete_closed_domains, open_domains};
+use self::former_members::FormerMembers;
 use self::handle::ReloadHandler;
 pub use self::handle::ServiceHandle;
 use self::ledger::Ledger;
@@ -152,6 +154,7 @@ pub struct Service {
     runtime_directory: RuntimeDirectory,
     ledger: Ledger,
     markers: Markers,
+    former_members: FormerMembers,
     sockets: Sockets,
     segments: Segments,
     bases: BaseFiles,
@@ -188,9 +191,15 @@ impl Service {
             epoll::add(&sockets.epoll, descriptor, epoll::EventData::new_u64(token), epoll::EventFlags::IN)
                 .map_err(io::Error::from)?;
         }
+        let ledger = Ledger::new(runtime_directory.create_ledger_directory()?);
+        let (records, mut former_members) = (ledger.load_records()?, FormerMembers::load(&runtime_directory));
+        former_members.add_members(
+            &runtime_directory,
+            (&runtime_directory.read_socket_policies(&checked.config.domains), &checked.config.domains),
+            &records.iter().map(|(_, record)| (record.domain_name.clone(), record.pid)).collect(),
+        );
         let identities = open_domains(&checked.config.domains, &[], &runtime_directory, &mut sockets)?;
         segments.set_worker_count(checked.config.get_worker_count());
-        let ledger = Ledger::new(runtime_directory.create_ledger_directory()?);
         let assign_identity = |domain| Ok((DomainId(generate_random()?), domain));
         let mut removed_domains = runtime_directory
             .list_removed_domains(&checked.config.domains)
@@ -201,7 +210,8 @@ impl Service {
         let domains = domains.chain(removed_domains.iter().map(|(id, domain)| (domain, id)));
         let unknown_domain =
             assign_identity(DomainConfig::new("unknown".parse().expect("the name is valid")))?;
-        let (markers, processes) = Markers::discover(runtime_directory.get_path(), domains, &unknown_domain);
+        let (markers, processes) =
+            Markers::discover(runtime_directory.get_path(), domains, &unknown_domain, &former_members);
         let has_process =
             |id| processes.values().any(|process| process.estimate.is_some_and(|(domain, _)| domain == id));
         for (_, domain) in removed_domains.extract_if(.., |(id, _)| !has_process(*id)) {
@@ -209,7 +219,7 @@ impl Service {
         }
         removed_domains.extend(Some(unknown_domain).filter(|(id, _)| has_process(*id)));
         let inheritance = Inheritance {
-            records: ledger.load_records()?,
+            records,
             processes,
             removed_domains,
             mode_override: runtime_directory.read_mode_override(),
@@ -234,6 +244,7 @@ impl Service {
             runtime_directory,
             ledger,
             markers,
+            former_members,
             sockets,
             segments,
             bases,
@@ -301,6 +312,7 @@ impl Service {
             if self.start_time.elapsed() >= retry_time {
                 retry_time = self.start_time.elapsed() + RETRY_INTERVAL;
                 self.report_memory_errors();
+                self.update_former_access();
                 self.sockets.list_stalled_connections().into_iter().for_each(|key| self.advance_output(key));
                 [&self.segments.encoders, &self.segments.closers, &self.bases.workers]
                     .into_iter()
@@ -324,6 +336,11 @@ impl Service {
         }
     }
 
+    fn update_former_access(&mut self) {
+        let domains = &self.core.get_config().domains;
+        self.former_members.update_access(&self.runtime_directory, domains, || self.sockets.list_peers());
+    }
+
     fn apply_config(&mut self, checked: CheckedConfig) -> Result<(), StartError> {
         if std::path::absolute(&checked.config.runtime_directory)? != self.runtime_directory.get_path() {
             return Err(StartError::RuntimeDirectoryChanged);
@@ -341,7 +358,9 @@ impl Service {
             .map(|domain| &domain.name)
             .filter(is_new)
             .try_for_each(|name| directory.remove_domain(name))?;
-        let result = open_domains(domains, &self.core.get_config().domains, directory, &mut self.sockets);
+        let previous_domains = &self.core.get_config().domains;
+        self.former_members.add_members(directory, (previous_domains, domains), &self.sockets.list_peers());
+        let result = open_domains(domains, previous_domains, directory, &mut self.sockets);
         delete_closed_domains(directory, &self.sockets);
         let identities = result?;
         self.segments.set_worker_count(checked.config.get_worker_count());

@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use coldpool_protocol::{HostMarker, MARKER_THREAD_PREFIX, get_marker_thread_name, paths};
+use coldpool_protocol::{DomainName, HostMarker, MARKER_THREAD_PREFIX, get_marker_thread_name, paths};
 use coldpool_segment::DomainId;
 use procfs::FromRead;
-use procfs::process::{MountInfos, Status};
+use procfs::process::{MountInfos, Stat, Status};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
+use super::former_members::FormerMembers;
 use super::segments::SEALER_THREAD_NAME;
 use crate::config::{DomainConfig, MAX_BYTES};
 use crate::core::{EarlierProcess, ProcessMemory};
@@ -70,6 +71,30 @@ fn list_processes(runtime_directory: &Path) -> Vec<(u32, Vec<Marker>)> {
     processes
 }
 
+/// Returns the processes with a client of one of `domains` that allows their user.
+pub fn list_socket_clients(runtime_directory: &Path, domains: &[&DomainConfig]) -> Vec<(DomainName, u32)> {
+    if domains.is_empty() {
+        return Vec::new();
+    }
+    let domains: HashMap<_, _> =
+        domains.iter().map(|domain| (build_marker_content(runtime_directory, domain), domain)).collect();
+    let find_client = |pid, (_, name): &Marker| {
+        let domain = domains.get(name)?;
+        read_user(pid)
+            .filter(|(uid, groups)| domain.allows_user(*uid, groups))
+            .map(|_| (domain.name.clone(), pid))
+    };
+    let processes = list_processes(runtime_directory);
+    processes
+        .iter()
+        .flat_map(|(pid, threads)| threads.iter().filter_map(|thread| find_client(*pid, thread)))
+        .collect()
+}
+
+fn build_marker_content(runtime_directory: &Path, domain: &DomainConfig) -> String {
+    get_marker_thread_name(&paths::get_domain_socket_path(runtime_directory, &domain.name)) + "\n"
+}
+
 impl Markers {
     /// Of several `domains` with one name, a process counts for the first that allows it. One whose socket belongs to
     /// none of them counts for `unknown_domain`.
@@ -77,24 +102,26 @@ impl Markers {
         runtime_directory: &Path,
         domains: impl Iterator<Item = (&'a DomainConfig, &'a DomainId)>,
         (unknown_identity, unknown_domain): &(DomainId, DomainConfig),
+        former_members: &FormerMembers,
     ) -> (Self, BTreeMap<u32, EarlierProcess>) {
-        let get_socket_path =
-            |domain: &DomainConfig| paths::get_domain_socket_path(runtime_directory, &domain.name);
-        let host_marker = HostMarker::new(&get_socket_path(unknown_domain));
+        let host_marker =
+            HostMarker::new(&paths::get_domain_socket_path(runtime_directory, &unknown_domain.name));
         let mut domains_by_marker = HashMap::<_, Vec<_>>::new();
         for entry in domains {
             domains_by_marker
-                .entry(get_marker_thread_name(&get_socket_path(entry.0)) + "\n")
+                .entry(build_marker_content(runtime_directory, entry.0))
                 .or_default()
                 .push(entry);
         }
         // The private writable mappings include each region twice, so they exceed the allowance.
         let estimate_charge = |pid: u32, (_, name): &Marker, held_bytes: usize| {
             let status = read_status(pid)?;
-            let groups = [&status.groups[..], &[status.egid]].concat();
+            let groups = list_groups(&status);
             // Any process can take the name, so only those that could have joined are believed.
             let is_allowed = |(domain, _): &&(&DomainConfig, &DomainId)| {
-                is_privileged(status.euid) || domain.allows_user(status.euid, &groups)
+                is_privileged(status.euid)
+                    || domain.allows_user(status.euid, &groups)
+                    || former_members.is_member(&domain.name, pid)
             };
             let identity = match domains_by_marker.get(name) {
                 Some(domains) => domains.iter().find(is_allowed)?.1,
@@ -156,14 +183,29 @@ pub fn is_process_running(pid: u32) -> bool {
     list_own_threads(pid).iter().any(is_marker)
 }
 
+/// Returns the effective uid and all groups.
+pub fn read_user(pid: u32) -> Option<(u32, Vec<u32>)> {
+    read_status(pid).map(|status| (status.euid, list_groups(&status)))
+}
+
+fn list_groups(status: &Status) -> Vec<u32> {
+    [&status.groups[..], &[status.egid]].concat()
+}
+
+/// In clock ticks since the boot.
+pub fn read_start_time(pid: u32) -> Option<u64> {
+    read_proc_file::<Stat>(format!("/proc/{pid}/stat").into()).map(|stat| stat.starttime)
+}
+
+fn read_proc_file<T: FromRead>(path: PathBuf) -> Option<T> {
+    // The kernel can cut the thread's name within a character.
+    T::from_read(String::from_utf8_lossy(&fs::read(path).ok()?).as_bytes()).ok()
+}
+
 /// Returns the status of a thread that has an address space. The main thread loses its own if it exits first.
 fn read_status(pid: u32) -> Option<Status> {
     let read_thread_status = |directory: PathBuf| {
-        // The kernel can cut the thread's name within a character.
-        let bytes = fs::read(directory.join("status")).ok()?;
-        Status::from_read(String::from_utf8_lossy(&bytes).as_bytes())
-            .ok()
-            .filter(|status| status.vmsize.is_some())
+        read_proc_file::<Status>(directory.join("status")).filter(|status| status.vmsize.is_some())
     };
     read_thread_status(format!("/proc/{pid}").into())
         .or_else(|| iterate_threads(pid).find_map(read_thread_status))

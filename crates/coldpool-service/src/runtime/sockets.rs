@@ -9,7 +9,7 @@
 //! service reads nothing more from that user until they are closed.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 
@@ -119,6 +119,14 @@ impl Sockets {
 
     pub fn get_domain_name(&self, id: DomainId) -> &DomainName {
         &self.domains[&id].name
+    }
+
+    /// Returns the domain and the pid of each open connection.
+    pub fn list_peers(&self) -> HashSet<(DomainName, u32)> {
+        let connections = self.connections.values().filter(|connection| !connection.is_closing);
+        connections
+            .map(|connection| (self.get_domain_name(connection.domain).clone(), connection.pid))
+            .collect()
     }
 
     /// Does the part of [`Self::add_domain`] that can fail. Dropping the result undoes it.

@@ -336,6 +336,7 @@ impl Host {
                     uid: 0,
                     groups: Vec::new(),
                     is_privileged: true,
+                    is_former_member: false,
                 };
                 let fresh_id = ClientId(self.random.random());
                 self.service.as_mut().unwrap().connections.insert(connection, index);

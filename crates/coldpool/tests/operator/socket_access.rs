@@ -19,7 +19,7 @@ pub const MEMBER: u32 = 61_001;
 const NON_MEMBER: u32 = 61_002;
 
 /// Whether the kernel lets a thread with these credentials enter the backlog of domain `a`.
-fn can_connect(service: &ServiceProcess, [uid, gid, supplementary_gid]: [u32; 3]) -> bool {
+pub fn can_connect(service: &ServiceProcess, [uid, gid, supplementary_gid]: [u32; 3]) -> bool {
     let socket_path = service.get_socket_path("a");
     let connect = move || {
         set_thread_groups(&[Gid::from_raw(supplementary_gid)]).unwrap();

@@ -7,7 +7,7 @@ use coldpool_sim::{ServiceProcess, ServiceSpec, wait_until};
 
 use crate::service_faults::create_namespace_launcher;
 use crate::socket_access::{MEMBER, start_member_vm};
-use crate::support::{TIMEOUT, evict_vm, start_service_from_config, start_vm};
+use crate::support::{TIMEOUT, evict_vm, run_against, start_service_from_config, start_vm};
 
 #[test]
 fn start_with_a_file_that_lacks_its_domains_removes_none_of_them() -> Result<()> {
@@ -38,11 +38,14 @@ fn user_whose_lookup_fails_at_the_start_joins_once_it_succeeds() -> Result<()> {
     fs::write(&accounts, "")?;
     service.restart()?;
     wait_until(TIMEOUT, "the log", || Ok(service.read_log().contains("\"tenant\" does not exist")))?;
-    assert_eq!(service.get_status()?.usage.client_count, 0);
-    add_account()?;
+    // The running VM is treated like that of a removed user.
     service.wait_for_recovery(1, TIMEOUT)?;
+    run_against(&service, &["evict", "vm"]).assert_failure("may not join");
+    assert!(start_member_vm(&service).is_err());
+    add_account()?;
+    wait_until(TIMEOUT, "the lookup", || Ok(service.read_log().contains("allowing an account")))?;
     evict_vm(&service, &vm);
-    Ok(())
+    start_member_vm(&service).map(drop)
 }
 
 #[test]
