@@ -38,7 +38,4 @@ In this state a VM stays slow. With 128 reused buffers, a transfer waited up to 
 `threads_that_reuse_their_buffers_take_turns_within_the_minimum_allowance` and `buffers_that_other_threads_reuse_take_turns_within_the_minimum_allowance`.
 The slow disk has no test.
 
-## What still stalls
-
-`buffers_that_other_threads_reuse_take_turns_within_the_minimum_allowance` timed out in one full run of the tests: for 120 s, no buffer that still lacked its first two transfers finished one.
-The cause is not traced. By reading, threads that may hold a loan are preferred to the oldest waiter for as long as the reserve is not whole, which can starve the others. The test is unchanged.
+This choice of an owner still [starved transfers](transfers-starved-at-the-pin-reserve.md), and has been refined.

@@ -47,6 +47,7 @@ impl Pager {
     }
 
     pub(super) fn add_memory_waiter(&mut self, mut fault: Fault) {
+        self.pin_reserve.queue.add_thread(fault.thread_id, &self.memory_waiters.faults);
         if self.memory_waiters.faults.iter().all(|other| other.address != fault.address) {
             let now = Instant::now();
             self.spill.begin_shortage(*fault.wait_start_time.get_or_insert(now));

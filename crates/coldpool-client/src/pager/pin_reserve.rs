@@ -6,6 +6,7 @@
 //! it cannot, the threads that still pin the reserve's pages go first, since they need the least to finish.
 
 mod loans;
+mod scheduling;
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -17,6 +18,7 @@ use coldpool_segment::PAGE_SIZE;
 use rustix::fs::{Mode, OFlags};
 
 use self::loans::Loan;
+use self::scheduling::WaitQueue;
 use super::Pager;
 use super::faults::Fault;
 use super::victims::PROTECTED_FAULT_COUNT;
@@ -31,10 +33,6 @@ const PINNED_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const OVERDRAFT_DELAY: Duration = Duration::from_secs(1);
 /// The same while the transfers of earlier owners pin part of the reserve. Their disk may only be slow.
 const LOAN_OVERDRAFT_DELAY: Duration = Duration::from_secs(10);
-/// How long a thread that may have pinned an earlier owner's buffer again waits. That transfer may only be in flight.
-const REUSE_DELAY: Duration = Duration::from_millis(50);
-/// How long a reserve that is partly pinned waits to be refilled, before it goes to any thread.
-const REFILL_TIMEOUT: Duration = Duration::from_secs(1);
 /// Limit on [`PinReserve::vcpu_thread_ids`].
 const MAX_VCPU_COUNT: usize = 1024;
 const OVERDRAFT_STEP_BYTES: usize = 1 << 20;
@@ -49,6 +47,7 @@ struct Owner {
     fault_time: Instant,
     /// The latest of its earlier pages that was found pinned.
     pinned_address: Option<usize>,
+    fault_count: usize,
     unpinned_fault_count: usize,
     has_overdraft: bool,
 }
@@ -71,13 +70,14 @@ pub struct PinReserve {
     /// Threads that have pinned nothing in a whole turn. They get every other turn, which costs no transfer its memory.
     vcpu_thread_ids: Vec<usize>,
     was_vcpu_owner: bool,
+    pub(super) queue: WaitQueue,
 }
 
 impl PinReserve {
     /// Call it when the reserve is entirely free.
     pub(super) fn end_use(&mut self) {
-        let vcpu_thread_ids = std::mem::take(&mut self.vcpu_thread_ids);
-        *self = Self { vcpu_thread_ids, was_vcpu_owner: self.was_vcpu_owner, ..Self::default() };
+        let Self { vcpu_thread_ids, was_vcpu_owner, queue, .. } = std::mem::take(self);
+        *self = Self { vcpu_thread_ids, was_vcpu_owner, queue, ..Self::default() };
     }
 
     /// KVM resolves a vCPU's asynchronous faults in threads of the kernel.
@@ -166,39 +166,8 @@ impl Pager {
         }
     }
 
-    /// A new transfer may begin only with a whole reserve. Otherwise it could pin the rest, and finish no more than
-    /// the transfers that hold the other part.
-    fn find_next_owner(&self, now: Instant) -> Option<&Fault> {
-        let (faults, reserve) = (self.get_waiting_faults(), &self.pin_reserve);
-        let find_fault = |thread_id: &usize| faults.iter().find(|fault| fault.thread_id == *thread_id);
-        let mut transfers = faults.iter().filter(|fault| !reserve.is_vcpu_fault(fault));
-        let footprint = self.get_footprint();
-        let is_whole =
-            footprint.get_allocated_bytes() + footprint.get_pin_reserve() <= self.get_owner_limit();
-        let transfer = match reserve.loans.first().filter(|_| !is_whole) {
-            None => transfers.next(),
-            Some(oldest_loan) => {
-                // A thread that has waited since before the loans cannot have pinned their pages.
-                let is_later = |time| time > oldest_loan.start_time && time + REUSE_DELAY <= now;
-                let may_hold_loan = |fault: &&Fault| {
-                    self.has_loan(fault.thread_id) || fault.wait_start_time.is_some_and(is_later)
-                };
-                let has_timed_out = reserve.release_time.is_none_or(|time| time + REFILL_TIMEOUT <= now);
-                let mut holders = transfers.clone().filter(may_hold_loan);
-                // A fault on a recalled page is probably the first of its transfer.
-                (holders.clone().find(|fault| !reserve.recalled_addresses.contains(&fault.address)))
-                    .or(holders.next().or(transfers.next()).filter(|_| has_timed_out))
-            }
-        };
-        let transfer = reserve.overlapping_thread_ids.iter().find_map(find_fault).or(transfer);
-        let has_vcpu_memory =
-            footprint.get_allocated_bytes() + PROTECTED_FAULT_COUNT * PAGE_SIZE <= self.get_owner_limit();
-        let vcpu = faults.iter().find(|fault| reserve.is_vcpu_fault(fault));
-        vcpu.filter(|_| has_vcpu_memory && !reserve.was_vcpu_owner).or(transfer).or(vcpu)
-    }
-
     fn select_pin_reserve_owner(&mut self, now: Instant) {
-        let Some(&fault @ Fault { thread_id, address, .. }) = self.find_next_owner(now) else { return };
+        let Some(fault @ Fault { thread_id, address, .. }) = self.dequeue_next_owner(now) else { return };
         self.pin_reserve.was_vcpu_owner = self.pin_reserve.is_vcpu_fault(&fault);
         self.pin_reserve.overlapping_thread_ids.retain(|other| *other != thread_id);
         self.pin_reserve.overdraft_bytes = self.get_pin_overdraft();
@@ -208,6 +177,7 @@ impl Pager {
             address,
             fault_time: now,
             pinned_address: None,
+            fault_count: 0,
             unpinned_fault_count: 0,
             has_overdraft: false,
         });
@@ -224,7 +194,7 @@ impl Pager {
         let pinned_address = self.find_latest_pin(&owner);
         let unpinned_fault_count = owner.unpinned_fault_count + usize::from(pinned_address.is_none());
         if let Some(address) = pinned_address {
-            self.record_loan(owner.thread_id, address);
+            self.record_loan(owner.thread_id, address, owner.fault_time);
             self.pin_reserve.vcpu_thread_ids.retain(|other| *other != owner.thread_id);
         } else if self.has_loan(owner.thread_id) {
             self.recall_loans();
@@ -234,12 +204,19 @@ impl Pager {
             thread_ids.insert(0, owner.thread_id);
             thread_ids.truncate(MAX_VCPU_COUNT);
         }
-        if self.pin_reserve.owner.is_none() || unpinned_fault_count == PROTECTED_FAULT_COUNT {
+        // No single transfer can pin more.
+        let max_fault_count =
+            (self.get_footprint().get_pin_reserve() + PUBLICATION_MARGIN + MAX_OVERDRAFT_BYTES) / PAGE_SIZE;
+        let fault_count = owner.fault_count + 1;
+        if self.pin_reserve.owner.is_none()
+            || unpinned_fault_count == PROTECTED_FAULT_COUNT
+            || fault_count > max_fault_count
+        {
             return self.release_pin_reserve();
         }
         let (address, fault_time) = (fault.address, Instant::now());
         self.pin_reserve.owner =
-            Some(Owner { address, fault_time, pinned_address, unpinned_fault_count, ..owner });
+            Some(Owner { address, fault_time, pinned_address, fault_count, unpinned_fault_count, ..owner });
     }
 
     /// Takes back what finished transfers and idle owners hold of the reserve. Returns when to call it again.
@@ -259,9 +236,12 @@ impl Pager {
             };
             let is_due = owner.fault_time + PINNED_IDLE_TIMEOUT <= now
                 || !self.pin_reserve.overlapping_thread_ids.is_empty()
+                || self.is_queue_head_due(now)
                 || self.get_waiting_faults().iter().any(is_later);
             let pinned_address = self.find_latest_pin(&owner);
-            pinned_address.into_iter().for_each(|address| self.record_loan(owner.thread_id, address));
+            pinned_address
+                .into_iter()
+                .for_each(|address| self.record_loan(owner.thread_id, address, owner.fault_time));
             if is_due || pinned_address.is_none() {
                 self.release_pin_reserve();
             }

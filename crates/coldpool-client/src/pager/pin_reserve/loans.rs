@@ -5,10 +5,13 @@
 
 use std::time::{Duration, Instant};
 
+use coldpool_segment::PAGE_SIZE;
+
 use crate::addresses::{CHUNK_SIZE, iterate_runs, split_aligned};
 use crate::page_state::PageState;
 use crate::pager::Pager;
 use crate::pager::faults::Fault;
+use crate::pager::victims::PROTECTED_FAULT_COUNT;
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -21,22 +24,50 @@ const MAX_RECALLED_COUNT: usize = 4096;
 pub(super) struct Loan {
     pub(super) thread_id: usize,
     pub(super) start_time: Instant,
+    /// The latest fault of its thread, or when its successor got the reserve.
+    pub(super) use_time: Instant,
     /// In the order in which they were pinned.
     addresses: Vec<usize>,
 }
 
+impl Loan {
+    /// The first thread that began to wait after the loan's last use. If the pages are still pinned, it has probably
+    /// pinned them again.
+    pub(super) fn find_successor(&self, faults: &[Fault]) -> Option<usize> {
+        let later_faults = faults.iter().filter(|fault| fault.wait_start_time > Some(self.use_time));
+        later_faults.min_by_key(|fault| fault.wait_start_time).map(|fault| fault.thread_id)
+    }
+}
+
 impl Pager {
-    pub(super) fn record_loan(&mut self, thread_id: usize, address: usize) {
+    pub(super) fn record_loan(&mut self, thread_id: usize, address: usize, fault_time: Instant) {
         let loans = &mut self.pin_reserve.loans;
-        match loans.iter_mut().find(|loan| loan.thread_id == thread_id) {
-            Some(loan) if loan.addresses.last() == Some(&address) => {}
-            Some(loan) => loan.addresses.push(address),
-            None => loans.push(Loan { thread_id, start_time: Instant::now(), addresses: vec![address] }),
+        let Some(loan) = loans.iter_mut().find(|loan| loan.thread_id == thread_id) else {
+            return loans.push(Loan {
+                thread_id,
+                start_time: fault_time,
+                use_time: fault_time,
+                addresses: vec![address],
+            });
+        };
+        loan.use_time = fault_time;
+        if loan.addresses.last() != Some(&address) {
+            loan.addresses.push(address);
         }
     }
 
     pub(super) fn has_loan(&self, thread_id: usize) -> bool {
         self.pin_reserve.loans.iter().any(|loan| loan.thread_id == thread_id)
+    }
+
+    /// Whether a contiguous transfer would have pinned a lent page just before the one at `address`.
+    pub(super) fn follows_loan(&self, address: usize) -> bool {
+        let preceding_pages = address.saturating_sub(PROTECTED_FAULT_COUNT * PAGE_SIZE)..address;
+        self.pin_reserve
+            .loans
+            .iter()
+            .flat_map(|loan| &loan.addresses)
+            .any(|page| preceding_pages.contains(page))
     }
 
     /// Stages the pages of each loan whose transfer has ended. Its thread then loses the reserve.
