@@ -121,6 +121,9 @@ pub struct VmStatus {
     pub connection_id: Option<u64>,
     /// How often a command of the present connection was incomplete, and the latest cause. Later commands keep both.
     pub command_failures: Option<(u64, String)>,
+    /// The allowance at which the VM can never need to spill. Zero until it has reported, and from release 0.2.0.
+    #[serde(default)]
+    pub demand_bytes: usize,
     pub segment_count: usize,
     pub unpooled_reason: Option<String>,
     /// Why the service refused the VM's latest batch. The next delivery or command clears it.

@@ -22,6 +22,11 @@ pub fn has_awaited_vm(status: &HostStatus) -> bool {
     status.unknown_client_bytes > 0 || list_vms(status).any(is_awaited)
 }
 
+/// What the VMs would spill if they used all of their RAM while no service runs.
+pub fn sum_uncovered_bytes(status: &HostStatus) -> usize {
+    list_vms(status).map(|vm| vm.demand_bytes.saturating_sub(vm.usage.allowance_bytes)).sum()
+}
+
 /// VMs choose their own names, so a selector that fits two processes is an error.
 pub fn select_vm<'a>(status: &'a HostStatus, selector: &str) -> anyhow::Result<&'a VmStatus> {
     let is_selected = |vm: &&VmStatus| match selector.split_once(':') {

@@ -173,6 +173,7 @@ impl Core {
             command_count: session.map_or(0, |session| session.sent_command_count),
             connection_id: session.map(|session| session.connection.0),
             command_failures: session.map(|session| session.command_failures.clone()),
+            demand_bytes: report.needs.demand_bytes.min(budget.get_claim_limit_bytes(key)),
             segment_count: store.count_holdings(key),
             unpooled_reason: keep_text(&report.unpooled_reason),
             eviction_refusal: session

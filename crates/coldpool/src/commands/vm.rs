@@ -1,15 +1,20 @@
 //! `coldpool evict`, `restore` and `resume`: commands to one VM.
 
 use std::io::{self, Write};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
-use coldpool_operator::{OperatorRequest, VmStatus};
+use coldpool_operator::{HostStatus, OperatorRequest, VmStatus};
 use coldpool_protocol::{ClientStatistics, EvictionMode, VmCommand};
 
-use crate::operation::OperationOptions;
+use crate::operation::{OperationOptions, POLL_INTERVAL};
 use crate::status_table::get_variant_name;
 use crate::text_table::format_bytes;
-use crate::vm_process::{select_vm, summarize_process};
+use crate::vm_process::{select_vm, sum_uncovered_bytes, summarize_process};
+
+/// How long the service gets to free the last segments and hand out their memory.
+const GRANT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -72,6 +77,28 @@ pub fn execute(command: VmCommand, Arguments { vm: selector, options }: Argument
             "{} of {name} did not return to RAM; raise the budget or the quota, or evict another VM, and repeat",
             format_bytes(after.get_absent_bytes())
         ),
+        VmCommand::Restore => check_back_out(&options, status),
         _ => Ok(()),
     }
+}
+
+/// In the mode `off`, the restore that leaves no page outside RAM completes a back-out. Without the service, no
+/// allowance will grow, so it fails unless each covers its whole VM.
+fn check_back_out(options: &OperationOptions, mut status: HostStatus) -> anyhow::Result<()> {
+    let ClientStatistics { evicted_bytes, spilled_bytes, .. } = status.usage.statistics;
+    if status.eviction_mode != EvictionMode::Off || evicted_bytes > 0 || spilled_bytes > 0 {
+        return Ok(());
+    }
+    let deadline = Instant::now() + GRANT_TIMEOUT;
+    while let uncovered_bytes @ 1.. = sum_uncovered_bytes(&status) {
+        ensure!(
+            Instant::now() < deadline,
+            "all pages are in RAM, but the VMs are {} larger than their allowances, and would spill that without the \
+             service; before you stop it, raise the budget or the quota, or migrate VMs away, and repeat",
+            format_bytes(uncovered_bytes)
+        );
+        thread::sleep(POLL_INTERVAL);
+        status = options.service.get_status()?;
+    }
+    Ok(())
 }

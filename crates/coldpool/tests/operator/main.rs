@@ -1,5 +1,6 @@
 //! Runs the operator's subcommands against real services and stand-in VMs.
 
+mod back_out;
 mod base;
 mod base_delivery;
 mod base_inputs;
