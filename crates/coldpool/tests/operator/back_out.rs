@@ -9,7 +9,8 @@ use crate::support::*;
 
 #[test]
 fn back_out_succeeds_only_if_the_vms_can_use_all_their_ram_without_the_service() -> Result<()> {
-    let (mut service, _spill_directory) = start_packaged_service(&[("\"75%\"", "\"200M\"")])?;
+    let (mut service, _spill_directory) =
+        start_packaged_service(&[("\"75%\"", "\"200M\""), ("\"10%\"", "\"1M\"")])?;
     let start_sparse_vm = |name| -> Result<VmHandle> {
         let mut vm = spawn_vm(name, 64 * MIB)?;
         vm.attach(service.get_socket_path("default"))?;
