@@ -6,6 +6,7 @@ mod regions;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -270,6 +271,11 @@ impl Client {
     pub fn get_silence_start(&self) -> Instant {
         let _signals = block_signals();
         self.shared.silence_start.lock().unwrap_or_else(Instant::now)
+    }
+
+    /// Whether a registration is in progress that cannot continue without the service.
+    pub fn is_registration_awaiting_service(&self) -> bool {
+        self.shared.is_registration_awaiting_service.load(Ordering::Relaxed)
     }
 
     /// The mode that the service set last.

@@ -54,6 +54,7 @@ pub struct Shared {
     pub eviction_mode: Mutex<EvictionMode>,
     /// Since when the service has sent nothing. `None` while an admission works without it.
     pub silence_start: Mutex<Option<Instant>>,
+    pub is_registration_awaiting_service: AtomicBool,
     /// The size of the bases and the shared segments that the client holds.
     pub shared_file_bytes: AtomicUsize,
     is_connected: AtomicBool,
@@ -81,6 +82,7 @@ impl Shared {
             threads: ThreadDirectory::open().ok(),
             eviction_mode: Mutex::default(),
             silence_start: Mutex::new(Some(Instant::now())),
+            is_registration_awaiting_service: AtomicBool::new(false),
             shared_file_bytes: AtomicUsize::new(0),
             is_connected: AtomicBool::new(false),
             is_shut_down: AtomicBool::new(false),

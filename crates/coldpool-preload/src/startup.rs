@@ -26,6 +26,9 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(1800);
 const MAX_ADVICE_INTERVAL: Duration = Duration::from_secs(1);
 /// After a longer pause, an advice that the service does not answer is taken for a hotplug.
 const MAX_STARTUP_PAUSE: Duration = Duration::from_secs(10);
+/// How long a hotplug waits for the client's own threads. They give up on a hung spill disk after 2 s.
+const HOTPLUG_TIMEOUT: Duration = Duration::from_secs(10);
+const HOTPLUG_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// What a search for data reads in about 30 ms.
 const MAX_QUICK_SEARCH_BYTES: usize = 256 << 20;
 /// A VM starts with this much refused memory, since an operator does not know the size of its ROMs.
@@ -93,6 +96,7 @@ pub fn await_admission(refusals: &Receiver<usize>, start: Instant, timeout: Dura
     if is_first || result != Err(RecvTimeoutError::Timeout) || !may_be_unanswered_hotplug(start, pause) {
         await_verdicts(refusals, result, start, is_first, pause > MAX_ADVICE_INTERVAL);
     }
+    await_hotplug(refusals);
     // The data may be gone by the next advice.
     let has_data = |attachment: &Attachment| {
         attachment.ranges.sum_unpooled_bytes() == 0
@@ -103,6 +107,22 @@ pub fn await_admission(refusals: &Receiver<usize>, start: Instant, timeout: Dura
         end_startup();
     }
     LAST_ADVICE_END.set(Some(Instant::now()));
+}
+
+/// Holds up the advice of a pooled guest while its registration proceeds without the service. Nothing limits the RAM
+/// before that ends.
+fn await_hotplug(refusals: &Receiver<usize>) {
+    let is_independent = |attachment: &Attachment| {
+        attachment.get_client().is_some_and(|client| {
+            !client.is_registration_awaiting_service() && !client.get_regions().is_empty()
+        })
+    };
+    let deadline = Instant::now() + HOTPLUG_TIMEOUT;
+    while has_started()
+        && Instant::now() < deadline
+        && inspect_attachment(is_independent)
+        && refusals.recv_timeout(HOTPLUG_POLL_INTERVAL) != Err(RecvTimeoutError::Disconnected)
+    {}
 }
 
 /// Whether the service has sent nothing since `start`, and the guest may be running although no quick search shows it.

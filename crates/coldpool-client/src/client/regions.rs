@@ -54,8 +54,8 @@ impl Client {
         unsafe { self.add_region(addresses, cancellation, false) }
     }
 
-    /// Like [`Self::register_region_unless_cancelled`], for memory that a running guest will use in any case. If the
-    /// service is down or silent, the client tries to cover the range with spill space instead of failing.
+    /// Like [`Self::register_region_unless_cancelled`], for memory that a running guest will use in any case. Unless
+    /// the service admits it at once, the client tries to cover the range with spill space instead of waiting or failing.
     ///
     /// # Safety
     /// As for that function.

@@ -3,7 +3,7 @@
 use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
-use coldpool_protocol::{Capabilities, Refusal};
+use coldpool_protocol::Refusal;
 
 use super::connection::Connection;
 use crate::allowance::SpillStatus;
@@ -14,10 +14,8 @@ use crate::shared::Shared;
 
 /// Longer than the service takes to reclaim memory from other clients or to give up.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(15);
-/// A service that announces its verdicts has missed two announcements after this long.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(500);
-/// The same for one that does not, which decides within 10 s.
-const UNANNOUNCED_VERDICT_TIMEOUT: Duration = Duration::from_secs(11);
+/// How long a hotplug waits for its verdict. A prompt grant saves the reservation of spill space.
+const HOTPLUG_VERDICT_TIMEOUT: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -40,10 +38,13 @@ pub struct Admission {
     cover_error: Option<Error>,
     refusal: Option<Refusal>,
     start_time: Instant,
-    /// Spill space alone may cover the region if the service is down. See `journal/hotplug-during-an-outage.md`.
+    /// Spill space alone may cover the region, which the guest will use whatever the verdict.
+    /// See `journal/plugged-ram-before-its-admission.md`.
     may_skip_verdict: bool,
-    /// When the service counts as down, if it stays silent.
-    outage_time: Option<Instant>,
+    /// When the region is added without a verdict.
+    skip_time: Option<Instant>,
+    /// False for a hotplug, since the next backend is unlimited until this registration ends.
+    awaits_spilled_excess: bool,
     pub has_skipped_verdict: bool,
 }
 
@@ -69,7 +70,8 @@ impl Admission {
             refusal: None,
             start_time,
             may_skip_verdict,
-            outage_time: None,
+            skip_time: None,
+            awaits_spilled_excess: !may_skip_verdict,
             has_skipped_verdict: false,
         }
     }
@@ -77,7 +79,12 @@ impl Admission {
     /// The other phases end with an event of the spill thread, or with its timeout.
     pub fn get_deadline(&self) -> Option<Instant> {
         matches!(self.phase, Phase::Preparing | Phase::AwaitingVerdict)
-            .then_some(self.outage_time.map_or(self.deadline, |time| time.min(self.deadline)))
+            .then_some(self.skip_time.map_or(self.deadline, |time| time.min(self.deadline)))
+    }
+
+    /// Whether only the service, or [`ADMISSION_TIMEOUT`], can end the present phase.
+    pub fn depends_on_service(&self) -> bool {
+        self.get_deadline().is_some() && self.skip_time.is_none()
     }
 
     pub fn handle_verdict(&mut self, shared: &Shared, verdict: Result<(), Refusal>) {
@@ -97,12 +104,8 @@ impl Admission {
         shared: &Shared,
         mut connection: Option<&mut Connection>,
     ) -> Option<Result<(), Error>> {
-        let silence_start = match &connection {
-            // The request may be that of an earlier region, which has waited already.
-            Some(connection) if connection.is_awaiting_verdict => connection.exchange_time,
-            _ => shared.silence_start.lock().unwrap_or_else(Instant::now).max(self.start_time),
-        };
         let mut pager = shared.pager.lock();
+        self.skip_verdict_if_due(&mut pager, connection.as_deref());
         if let Some(refusal) = self.refusal.take() {
             let cause = self.cover_error.take().or_else(|| {
                 let is_caused_by_io =
@@ -111,7 +114,6 @@ impl Admission {
             });
             return Some(Err(cause.unwrap_or(refusal.into())));
         }
-        self.skip_verdict_in_outage(&mut pager, connection.as_deref(), silence_start);
         if self.phase == Phase::AwaitingSpillSpace
             && let Err(error) = self.add_region_if_covered(&mut pager)
         {
@@ -120,7 +122,8 @@ impl Admission {
         match (self.phase, &mut connection) {
             (Phase::AwaitingSpillSpace, _) => None,
             (Phase::SpillingExcess, _) => {
-                (!pager.exceeds_allowance() || !pager.can_spill()).then_some(Ok(()))
+                (!self.awaits_spilled_excess || !pager.exceeds_allowance() || !pager.can_spill())
+                    .then_some(Ok(()))
             }
             (_, None) => Some(Err(self.cover_error.take().unwrap_or(Error::NotConnected))),
             _ if self.deadline <= Instant::now() => Some(Err(Error::NotConnected)),
@@ -137,30 +140,27 @@ impl Admission {
         }
     }
 
-    fn skip_verdict_in_outage(
-        &mut self,
-        pager: &mut Pager,
-        connection: Option<&Connection>,
-        silence_start: Instant,
-    ) {
-        let timeout = match connection {
-            None => Duration::ZERO,
-            Some(connection) if connection.capabilities.contains(Capabilities::ADMISSION_PROGRESS) => {
-                SILENCE_TIMEOUT
+    fn skip_verdict_if_due(&mut self, pager: &mut Pager, connection: Option<&Connection>) {
+        let skip_time = match connection.filter(|_| self.refusal.is_none()) {
+            None => self.start_time,
+            // The request may be that of an earlier region, which has waited already.
+            Some(connection) if connection.is_awaiting_verdict => {
+                connection.admit_time.min(self.start_time) + HOTPLUG_VERDICT_TIMEOUT
             }
-            Some(_) => UNANNOUNCED_VERDICT_TIMEOUT,
+            Some(_) => self.start_time + HOTPLUG_VERDICT_TIMEOUT,
         };
         let may_skip = self.may_skip_verdict
             && matches!(self.phase, Phase::Preparing | Phase::AwaitingVerdict)
             && matches!(pager.allowance.get_spill_status(), SpillStatus::Usable | SpillStatus::Full)
             && !pager.allowance.has_unpinned_io();
-        self.outage_time = may_skip.then_some(silence_start + timeout);
-        if self.outage_time.take_if(|time| *time <= Instant::now()).is_some() {
+        self.skip_time = may_skip.then_some(skip_time);
+        if self.skip_time.take_if(|time| *time <= Instant::now()).is_some() {
             // A disk that was full for an earlier reservation may have room for this one, which is the test.
             if pager.allowance.get_spill_status() == SpillStatus::Full {
                 pager.record_spill_recovery();
             }
             pager.allowance.mark_admitted();
+            self.refusal = None;
             (self.phase, self.may_skip_verdict, self.has_skipped_verdict) =
                 (Phase::AwaitingSpillSpace, false, true);
         }

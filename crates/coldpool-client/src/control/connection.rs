@@ -20,8 +20,8 @@ pub struct Connection {
     /// An `Admit` has no answer yet, possibly of a registration that timed out. A verdict names no request, and the
     /// service merges requests, so only one may be outstanding.
     pub is_awaiting_verdict: bool,
-    /// When the latest `Admit` was sent or the service's latest message arrived, whichever is later.
-    pub exchange_time: Instant,
+    /// When the latest `Admit` was sent.
+    pub admit_time: Instant,
     /// From the first message of a delivery to its last, the segments that it has brought.
     pub delivered_segments: Option<Vec<SegmentId>>,
     /// `Incompressible` has arrived, and its `Published` has not.
@@ -41,7 +41,7 @@ impl Connection {
             may_request_spill_file: false,
             is_awaiting_spill_file: false,
             is_awaiting_verdict: false,
-            exchange_time: Instant::now(),
+            admit_time: Instant::now(),
             delivered_segments: None,
             is_delivery_incompressible: false,
             finished_command_count: 0,
@@ -50,7 +50,7 @@ impl Connection {
     }
 
     pub fn request_admission(&mut self, needs: MemoryNeeds) {
-        (self.is_awaiting_verdict, self.exchange_time) = (true, Instant::now());
+        (self.is_awaiting_verdict, self.admit_time) = (true, Instant::now());
         self.send(&ClientMessage::Admit { needs });
     }
 

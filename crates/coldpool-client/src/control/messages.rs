@@ -56,7 +56,6 @@ impl ControlThread {
         let Some(connection) = self.session.get_established_connection() else {
             return self.handle_first_message(message, descriptors);
         };
-        connection.exchange_time = Instant::now();
         match message {
             ServiceMessage::LegacyHandshakeResponse { .. } | ServiceMessage::HandshakeResponse { .. } => {
                 self.close_connection()
@@ -183,6 +182,7 @@ impl ControlThread {
         self.session.connection.iter_mut().for_each(|connection| connection.is_awaiting_verdict = false);
         // The next report states a loan that the verdict has left.
         self.shared.pager.lock().mark_changed();
+        self.late_admission.handle_verdict(verdict.is_ok());
         if let Some(admission) = &mut self.admission {
             admission.handle_verdict(&self.shared, verdict);
         }

@@ -10,6 +10,7 @@ mod discard_tracker;
 mod eviction_job;
 mod idle_tracker;
 mod inheritance;
+mod late_admission;
 mod messages;
 mod pressure;
 mod publisher;
@@ -22,6 +23,7 @@ mod settings;
 mod spill_supply;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
@@ -37,6 +39,7 @@ pub use self::eviction_job::EvictionProgress;
 use self::eviction_job::{EvictionJob, JobOrigin};
 use self::idle_tracker::IdleTracker;
 pub use self::inheritance::Inheritance;
+use self::late_admission::LateAdmission;
 use self::pressure::PressureReclaim;
 pub use self::publisher::MAX_EVICTION_DELAY;
 use self::publisher::Publisher;
@@ -102,8 +105,7 @@ pub struct ControlThread {
     connection_index: u64,
     settings: EvictionSettings,
     admission: Option<Admission>,
-    /// A region was added during an outage, and the service has yet to be asked for it.
-    needs_late_admission: bool,
+    late_admission: LateAdmission,
     spill_supply: SpillSupply,
     idle_tracker: Option<IdleTracker>,
     clean_page_clock: CleanPageClock,
@@ -131,7 +133,7 @@ impl ControlThread {
             connection_index: 0,
             settings: EvictionSettings::default(),
             admission: None,
-            needs_late_admission: false,
+            late_admission: LateAdmission::default(),
             spill_supply: SpillSupply::new(supervisor),
             idle_tracker: None,
             clean_page_clock: CleanPageClock::default(),
@@ -225,6 +227,7 @@ impl ControlThread {
         self.relocator.apply_moves(&self.shared);
         self.session.connection = None;
         self.connection_index += 1;
+        self.late_admission.reset_connection();
         self.shared.set_connected(false);
         self.shared.pager.lock().allowance.finish_reclaim();
         self.publisher.end_exchange(&self.shared);
@@ -252,26 +255,17 @@ impl ControlThread {
     }
 
     fn advance_admission(&mut self) {
-        let Some(mut admission) = self.admission.take() else { return self.request_late_admission() };
-        match admission.advance(&self.shared, self.session.get_established_connection()) {
-            Some(result) => {
-                self.needs_late_admission |= admission.has_skipped_verdict && result.is_ok();
-                admission.finish(&Arc::clone(&self.shared), result, || self.send_report());
+        if let Some(mut admission) = self.admission.take() {
+            let result = admission.advance(&self.shared, self.session.get_established_connection());
+            let depends_on_service = result.is_none() && admission.depends_on_service();
+            self.shared.is_registration_awaiting_service.store(depends_on_service, Ordering::Relaxed);
+            let Some(result) = result else { return self.admission = Some(admission) };
+            if admission.has_skipped_verdict && result.is_ok() {
+                self.late_admission = LateAdmission::Due;
             }
-            None => self.admission = Some(admission),
+            admission.finish(&Arc::clone(&self.shared), result, || self.send_report());
         }
-    }
-
-    /// Makes the VM's new size count toward the host's limits. The region stays whatever the verdict.
-    fn request_late_admission(&mut self) {
-        if self.needs_late_admission
-            && let Some(connection) = self.session.get_established_connection()
-            && !connection.is_awaiting_verdict
-        {
-            self.needs_late_admission = false;
-            let needs = self.shared.pager.lock().get_needs();
-            connection.request_admission(needs);
-        }
+        self.late_admission.advance(&self.shared, self.session.get_established_connection());
     }
 
     fn update_silence_start(&self) {
@@ -388,6 +382,8 @@ impl ControlThread {
             self.session.get_next_deadline(),
             self.spill_supply.get_next_deadline(),
             self.admission.as_ref().and_then(Admission::get_deadline),
+            self.late_admission
+                .get_deadline(self.session.connection.as_ref().filter(|_| self.admission.is_none())),
             self.idle_tracker.as_ref().map(IdleTracker::get_next_deadline),
             self.clean_page_clock.get_next_deadline(),
             self.discard_tracker.get_next_deadline(),

@@ -125,10 +125,12 @@ impl ControlThread {
         };
         let eviction_blocker = self.publisher.eviction_blocker.clone();
         // An admission would grant the loan. Otherwise the service must charge it, as it does unpooled memory.
-        let awaits_admission = self.needs_late_admission || connection.is_awaiting_verdict;
+        let awaits_admission = self.late_admission.is_undecided();
         let loan_bytes = if awaits_admission { 0 } else { pager.allowance.get_borrowed_bytes() };
         let unpooled_reason = match self.reporter.unpooled_reason.as_str() {
-            "" if loan_bytes > 0 => "RAM that was added during an outage needs more than the allowance",
+            "" if loan_bytes > 0 => {
+                "added RAM that the service has not admitted needs more than the allowance"
+            }
             reason => reason,
         };
         let report = Box::new(Report {

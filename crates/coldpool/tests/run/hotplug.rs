@@ -1,8 +1,8 @@
-//! RAM that a running VM adds while the service is down stays within the budget.
+//! RAM that a running VM adds stays within the budget, whatever the service does.
 
 use std::fs;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use coldpool_sim::{ServiceSpec, wait_until};
 use tempfile::TempDir;
 
@@ -74,10 +74,14 @@ fn ram_that_is_filled_while_the_service_is_silent_returns_to_the_budget() -> Res
 
 /// Starts a VM of 1 MiB in a pool whose reservations take no disk space.
 fn spawn_on_thin_spill_file(wrapper: &[&str]) -> Result<(TempDir, Pool, Program)> {
+    spawn_with_options(wrapper, &[])
+}
+
+fn spawn_with_options(wrapper: &[&str], options: &[&str]) -> Result<(TempDir, Pool, Program)> {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
     let spec = ServiceSpec {
         spill_directory: Some(directory.path().into()),
-        extra_arguments: vec!["--spill-thin".to_owned()],
+        extra_arguments: ["--spill-thin"].iter().chain(options).map(ToString::to_string).collect(),
         ..ServiceSpec::new(BUDGET_MEBIBYTES * MIB, &["test"])
     };
     let mut pool = Pool::start_with(PROGRAM_PATH.as_ref(), spec)?;
@@ -114,7 +118,7 @@ fn a_loan_that_no_grant_repays_is_charged() -> Result<()> {
     let (_directory, mut pool, mut program) = spawn_with_loan(8192)?;
     program.execute_all("set_size 64; fill")?;
     pool.service.restart()?;
-    let vm = pool.wait_for_unpooled_reason(VM_NAME, "during an outage")?;
+    let vm = pool.wait_for_unpooled_reason(VM_NAME, "has not admitted")?;
     ensure!(vm.usage.allowance_bytes + vm.usage.unpooled_bytes > BUDGET_MEBIBYTES * MIB, "{vm:?}");
     program.execute_all("munmap 64 8128; verify 0 64")?;
     pool.wait_for_mebibytes(VM_NAME, 65, 0).map(drop)
@@ -144,17 +148,45 @@ fn ram_that_fits_on_the_disk_is_pooled_right_after_ram_that_did_not() -> Result<
     program.execute_all("fill; verify 0 16")
 }
 
-/// The new RAM is unlimited for only 500 ms, which a busy machine can miss, so several VMs try.
+/// Plugs in `backend_count` backends with QEMU's calls and preallocates each at once.
+fn check_preallocation_peak(
+    program: &mut Program,
+    backend_count: usize,
+    mebibytes: usize,
+    max_mebibytes: usize,
+) -> Result<()> {
+    for _ in 0..backend_count {
+        program.execute_all(&format!("set_size {mebibytes}; map_untouched"))?;
+        for advice in ["mergeable", "hugepage", "dontfork", "mergeable"] {
+            program.execute_all(&format!("{advice} 0 {mebibytes}"))?;
+        }
+        program.execute_all("fill")?;
+    }
+    let process = procfs::process::Process::new(program.process.get_pid().cast_signed())?;
+    let peak_kib = process.status()?.vmhwm.context("the process has no VmHWM")?;
+    let peak_mebibytes = usize::try_from(peak_kib)? / 1024;
+    ensure!(peak_mebibytes < max_mebibytes, "the peak of {peak_mebibytes} MiB exceeds {max_mebibytes}");
+    program.execute_all(&format!("verify 0 {mebibytes}"))
+}
+
 #[test]
-fn known_issue_plugged_ram_is_unlimited_until_its_admission() -> Result<()> {
-    let check_peak = |_| {
+fn plugged_ram_is_limited_from_its_advice_beside_a_paused_service() -> Result<()> {
+    for (backend_count, mebibytes) in [(1, 48), (4, 12)] {
         let (_directory, mut pool, mut program) = spawn_on_thin_spill_file(&[])?;
         pool.service.pause()?;
-        program.execute_all("set_size 48; map_untouched; mergeable 0 48; fill")?;
-        let process = procfs::process::Process::new(program.process.get_pid().cast_signed())?;
-        let peak_mebibytes = process.status()?.vmhwm.unwrap_or(0) / 1024;
-        ensure!(peak_mebibytes < 40, "the peak of {peak_mebibytes} MiB exceeds the allowance and the loan");
-        Ok(())
-    };
-    coldpool_testbed::expect_failure("exceeds the allowance and the loan", (0..30).try_for_each(check_peak))
+        check_preallocation_peak(&mut program, backend_count, mebibytes, 40)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn plugged_ram_beyond_max_overcommit_is_limited_and_counts_toward_it() -> Result<()> {
+    const PLUGGED_MEBIBYTES: usize = BUDGET_MEBIBYTES * 2;
+    let (_directory, mut pool, mut program) = spawn_with_options(&[], &["--max-overcommit=1.5"])?;
+    // The margin is for the program's own code and data.
+    check_preallocation_peak(&mut program, 1, PLUGGED_MEBIBYTES, BUDGET_MEBIBYTES + 24)?;
+    pool.wait_for_vm(VM_NAME, |vm| vm.usage.statistics.region_bytes == (PLUGGED_MEBIBYTES + 1) * MIB)?;
+    pool.service.wait_for_status(TIMEOUT, |status| status.admissible_bytes == 0)?;
+    program.execute_all(&format!("munmap 0 {PLUGGED_MEBIBYTES}"))?;
+    pool.service.wait_for_status(TIMEOUT, |status| status.admissible_bytes > 0).map(drop)
 }

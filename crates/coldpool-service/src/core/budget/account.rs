@@ -130,6 +130,8 @@ pub struct Account {
     pub admitted_minimum_bytes: usize,
     /// `None` if an earlier service admitted the client, and it has yet to report its size.
     pub admitted_region_bytes: Option<usize>,
+    /// The guest size of the last refused request, as far as its quota has room. A hotplug stays pooled all the same.
+    pub refused_region_bytes: usize,
     /// The largest guest size that any service has admitted.
     pub peak_region_bytes: usize,
     /// Its guest size when it was last connected, or zero if that is unknown.

@@ -317,6 +317,7 @@ impl Budget {
     ) {
         let Some((request, usage)) = self.build_admission_request(client, needs, siblings) else { return };
         if let Err(shortage) = self.check_request(&request) {
+            self.record_refused_size(client, &request);
             let bytes = if matches!(shortage, Shortage::Quota | Shortage::Budget) {
                 usage.minimum_bytes
             } else {
@@ -329,13 +330,27 @@ impl Budget {
         }
         self.deadlines.set((Timer::FullShare, client), now + ADMISSION_TIMEOUT / 2);
         self.deadlines.set((Timer::Admission, client), now + ADMISSION_TIMEOUT);
-        self.update_account(client, |account| account.admitted_region_bytes = Some(request.region_bytes));
+        self.update_account(client, |account| {
+            (account.admitted_region_bytes, account.refused_region_bytes) = (Some(request.region_bytes), 0);
+        });
         self.update_session(client, |session| {
             (session.usage, session.requested_minimum_bytes) = (Some(usage), Some(usage.minimum_bytes));
         });
         self.update_unpooled_memory(client, outbox, UnpooledMemory::release_unreported_bytes);
         self.grant(client, request.joining_bytes, outbox);
         outbox.changed_records.insert(client);
+    }
+
+    /// Makes the size of `request` count toward `max_overcommit` if the client reports it as pooled. The claim cannot be
+    /// verified, so it is limited to what the domain could have been admitted on an empty host.
+    fn record_refused_size(&mut self, client: ClientKey, request: &Request) {
+        let Domain { quota_bytes, pool } = &self.domains[&request.domain];
+        let own_bytes = pool.get_standing(client).map_or(0, |own| own.get_total(Total::Guests));
+        let others_bytes = quota_bytes.map_or(0, |_| pool.get_total(Total::Guests) - own_bytes);
+        let max_bytes = self.get_max_guest_bytes(request.domain).saturating_sub(others_bytes);
+        self.update_account(client, |account| {
+            account.refused_region_bytes = request.region_bytes.min(max_bytes)
+        });
     }
 
     pub fn is_admission_pending(&self, client: ClientKey) -> bool {

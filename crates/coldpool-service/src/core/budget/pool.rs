@@ -98,9 +98,10 @@ impl Standing {
         // The charged part of released memory counts as unpooled.
         let released_bytes =
             account.get_released_bytes().saturating_sub(account.unpooled.get_charged_bytes());
-        set_total(Total::Guests, region_bytes + released_bytes);
+        let refused_bytes = usage.region_bytes.min(account.refused_region_bytes).saturating_sub(region_bytes);
+        set_total(Total::Guests, region_bytes + released_bytes + refused_bytes);
         let coverage_bytes = usage.demand_bytes.min(admitted_bytes);
-        set_total(Total::Coverage, coverage_bytes + released_bytes);
+        set_total(Total::Coverage, coverage_bytes + released_bytes + refused_bytes);
         // The reservation for a new region may have begun before any grant above the minimum.
         let is_adding_region = region_bytes > usage.region_bytes + RESIDENT_FLOOR;
         let missing_bytes = coverage_bytes.saturating_sub(usage.spill_reserved_bytes + minimum_bytes);
