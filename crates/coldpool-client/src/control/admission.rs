@@ -12,7 +12,7 @@ use crate::page_table::Region;
 use crate::pager::Pager;
 use crate::shared::Shared;
 
-/// Longer than the service takes to reclaim memory from other clients or to give up.
+/// Longer than a service takes to give its verdict or to announce it.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a hotplug waits for its verdict. A prompt grant saves the reservation of spill space.
 const HOTPLUG_VERDICT_TIMEOUT: Duration = Duration::from_millis(20);
@@ -85,6 +85,11 @@ impl Admission {
     /// Whether only the service, or [`ADMISSION_TIMEOUT`], can end the present phase.
     pub fn depends_on_service(&self) -> bool {
         self.get_deadline().is_some() && self.skip_time.is_none()
+    }
+
+    /// The service has announced a verdict, possibly on an earlier request.
+    pub fn restart_timeout(&mut self) {
+        self.deadline = Instant::now() + ADMISSION_TIMEOUT;
     }
 
     pub fn handle_verdict(&mut self, shared: &Shared, verdict: Result<(), Refusal>) {

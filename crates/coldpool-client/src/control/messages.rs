@@ -14,6 +14,7 @@ use coldpool_protocol::{
 use coldpool_segment::{PAGE_SIZE, SegmentId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
+use super::admission::Admission;
 use super::eviction_job::JobOrigin;
 use super::session::Membership;
 use super::{ControlThread, Request, batch, relocation};
@@ -97,8 +98,9 @@ impl ControlThread {
                 self.settings.suspend_protection(&mut shared.pager.lock());
                 self.begin_reclaim(bytes, ReclaimKind::InUse)
             }
-            // Like every message, it has moved `silence_start`.
-            ServiceMessage::AdmissionPending => {}
+            ServiceMessage::AdmissionPending => {
+                self.admission.iter_mut().for_each(Admission::restart_timeout)
+            }
             ServiceMessage::Incompressible => connection.is_delivery_incompressible = true,
             ServiceMessage::Admitted => self.handle_verdict(Ok(())),
             ServiceMessage::AdmissionRefused(refusal) => self.handle_verdict(Err(refusal)),

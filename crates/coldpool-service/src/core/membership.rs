@@ -30,6 +30,8 @@ const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(5);
 
 /// How long a refusal waits for the memory of a client that has exited, or may have. It exceeds [`POLL_INTERVAL`].
 const EXIT_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a refusal waits for a stalled client or disk, which may only be slow.
+const STALL_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The fields of `Hello`, and what the kernel says about its sender.
 pub struct Hello {
@@ -63,6 +65,12 @@ pub struct Membership {
     polls: Deadlines<Poll>,
     /// When each client that awaits a verdict is next told that the service is working on it.
     progress_times: Deadlines<ClientKey>,
+}
+
+/// Whether the client waits for its verdict for as long as it receives `AdmissionPending`. Others give up after 15 s.
+fn accepts_admission_progress(client: ClientKey, context: &Context) -> bool {
+    let session = context.registry.get_session(client);
+    session.is_some_and(|session| session.capabilities.contains(Capabilities::ADMISSION_PROGRESS))
 }
 
 impl Membership {
@@ -392,12 +400,19 @@ impl Membership {
     }
 
     pub fn request_admission(&mut self, client: ClientKey, needs: MemoryNeeds, context: &mut Context) {
-        let session = context.registry.get_session(client);
-        if session.is_some_and(|session| session.capabilities.contains(Capabilities::ADMISSION_PROGRESS)) {
+        let accepts_progress = accepts_admission_progress(client, context);
+        if accepts_progress {
             self.progress_times.set_earliest(client, context.now + POLL_INTERVAL);
         }
-        let has_unnoticed_exit = context.budget.has_disconnected_clients();
-        let deadline = if has_unnoticed_exit { context.now + EXIT_TIMEOUT } else { self.exit_deadline };
+        let siblings = context.registry.list_process_clients(context.registry.get_client(client).pid);
+        let deadline =
+            if accepts_progress && context.budget.refuses_admission_for_stall(client, needs, &siblings) {
+                context.now + STALL_WAIT_TIMEOUT
+            } else if context.budget.has_disconnected_clients() {
+                context.now + EXIT_TIMEOUT
+            } else {
+                self.exit_deadline
+            };
         self.deferred_admissions.remove(&client);
         self.decide_admission(client, needs, deadline, context);
     }
@@ -419,6 +434,9 @@ impl Membership {
             self.deferred_admissions.insert(client, (needs, deadline));
         } else {
             context.budget.request_admission(client, needs, &siblings, context.now, &mut context.outbox);
+            if accepts_admission_progress(client, context) {
+                context.budget.allow_admission_extensions(client);
+            }
         }
     }
 

@@ -407,7 +407,7 @@ impl BudgetModel {
             }
             Step::Publish(0) => {
                 consume(&mut bounds.publication_count)?;
-                budget.check_segment_headroom(ClientKey(0), false).ok()?;
+                budget.check_segment_headroom(ClientKey(0), owned_bytes == 0).ok()?;
                 let vm = &mut vms[0];
                 vm.footprint.charged_bytes = vm.footprint.charged_bytes.checked_sub(2 * SEGMENT_BYTES)?;
                 vm.allowance.can_own_segment(&vm.footprint, SEGMENT_BYTES, 0).then_some(())?;

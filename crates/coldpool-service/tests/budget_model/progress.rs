@@ -192,6 +192,44 @@ fn segments_that_a_slow_client_has_yet_to_report_limit_the_growth_of_others() {
     assert!(get_growth_limit(add_segments) <= limit_bytes - 3 * MIB);
 }
 
+/// Returns the verdict on a new VM and its time, while the other VM pays a deficit at `step_bytes` a second.
+fn admit_beside_slow_client(step_bytes: usize) -> (bool, Duration) {
+    let (mut budget, slow_client, new_client) =
+        (start_budget(100 * MIB, [(160 * MIB, 0), (0, 0)], 0), ClientKey(0), ClientKey(1));
+    let mut outbox = Outbox::default();
+    for (client, bytes) in [(slow_client, 160 * MIB), (new_client, 0)] {
+        budget.raise_claim_limit(client, 1 << 40);
+        budget.begin_session(client, bytes, false, false);
+    }
+    let send_report = |budget: &mut Budget, returned_bytes, now| {
+        let used_bytes = budget.get_allowance_bytes(slow_client) - returned_bytes;
+        let usage = Usage { minimum_bytes: 8 * MIB, used_bytes, demand_bytes: 256 * MIB, ..Usage::default() };
+        budget.apply_report(slow_client, usage, returned_bytes, false, now, &mut Outbox::default()).unwrap();
+    };
+    send_report(&mut budget, 0, Duration::ZERO);
+    let needs = Footprint::new(32 * MIB, false).get_needs(usize::MAX / 2);
+    budget.request_admission(new_client, needs, &[], Duration::ZERO, &mut outbox);
+    budget.allow_admission_extensions(new_client);
+    let find_verdict = |now| {
+        budget.rebalance(now, 100, &mut outbox);
+        send_report(&mut budget, step_bytes, now);
+        outbox.outputs.drain(..).find_map(|output| match output {
+            Output::Message(_, ServiceMessage::Admitted, _) => Some((true, now)),
+            Output::Message(_, ServiceMessage::AdmissionRefused(_), _) => Some((false, now)),
+            _ => None,
+        })
+    };
+    (0..100).map(Duration::from_secs).find_map(find_verdict).expect("the admission has a verdict")
+}
+
+#[test]
+fn admission_waits_for_up_to_a_minute_while_reclaims_make_progress() {
+    let (is_admitted, time) = admit_beside_slow_client(2 * MIB);
+    assert!(is_admitted && time > Duration::from_secs(30), "{is_admitted} at {time:?}");
+    assert_eq!(admit_beside_slow_client(MIB / 2), (false, Duration::from_secs(60)));
+    assert_eq!(admit_beside_slow_client(0), (false, Duration::from_secs(10)));
+}
+
 #[test]
 fn failed_spill_file_does_not_raise_the_limit_on_growth() {
     let fail_spill_file =
@@ -215,6 +253,16 @@ fn allowance_of_a_client_that_has_not_reported_is_no_room_for_segments() {
         let mut budget = start_budget(budget_mib * MIB, [(64 * MIB, 0); 2], 0);
         start_full_owner(&mut budget);
         assert_eq!(budget.check_segment_headroom(ClientKey(1), false).is_ok(), has_room);
+    }
+}
+
+#[test]
+fn first_segment_ignores_an_unreported_client_but_not_the_minimums() {
+    for (budget_mib, has_room) in [(134, true), (64, false)] {
+        let mut budget = start_budget(budget_mib * MIB, [(64 * MIB, 0); 2], 0);
+        start_full_owner(&mut budget);
+        assert!(budget.check_segment_headroom(ClientKey(1), false).is_err());
+        assert_eq!(budget.check_segment_headroom(ClientKey(1), true).is_ok(), has_room);
     }
 }
 

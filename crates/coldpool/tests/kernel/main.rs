@@ -49,6 +49,7 @@ mod restored_vms;
 mod rewritten_discards;
 mod secrets;
 mod segment_reservations;
+mod slow_neighbors;
 mod spill_failures;
 mod spill_reservations;
 mod spill_settings;

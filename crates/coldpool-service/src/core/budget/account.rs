@@ -111,6 +111,9 @@ pub struct Session {
     pub declined_kind: Option<ReclaimKind>,
     /// The minimum of the admission in progress.
     pub requested_minimum_bytes: Option<usize>,
+    /// How often the timeout of that admission may still restart, and what was missing when it last began.
+    pub admission_extension_count: usize,
+    pub admission_shortfall_bytes: usize,
     /// Allowance that is reserved for the outputs of a compaction round.
     pub output_reservation_bytes: usize,
     /// If it is blocked, it precedes the other blocked clients.

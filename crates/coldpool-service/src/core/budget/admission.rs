@@ -6,7 +6,7 @@ use coldpool_protocol::footprint::Footprint;
 use coldpool_protocol::{EvictionMode, MemoryNeeds, Refusal, RefusalReason, ServiceMessage};
 use coldpool_segment::{DomainId, PAGE_SIZE};
 
-use super::account::Level;
+use super::account::{Level, MIN_TRANSFER_BYTES};
 use super::planner::AllowancePlanner;
 use super::pool::{Standing, Total};
 use super::unpooled::UnpooledMemory;
@@ -16,6 +16,8 @@ use crate::core::{ClientKey, Outbox, Time};
 
 /// How long an admission waits for its minimum. Within half of it, it also waits for what it uses already.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often that timeout restarts because reclaims have made progress.
+const MAX_ADMISSION_EXTENSIONS: usize = 5;
 /// An equal share of the budget counts as no less than one of this many, so that a large VM can join many small ones.
 const MAX_SHARE_COUNT: usize = 16;
 
@@ -44,6 +46,8 @@ struct Request {
     /// The client's unpooled charge that ends with the admission, and the part of it that becomes allowance.
     released_bytes: usize,
     joining_bytes: usize,
+    /// Takes [`Total::Stalled`] for reclaimable.
+    ignores_stalls: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -82,7 +86,12 @@ impl Budget {
         let get_capacity =
             |planner: &AllowancePlanner<'_>| planner.add_balance(get_ignored_bytes(planner)).get_capacity();
         let lacks_memory = |planner: &AllowancePlanner<'_>| {
-            let kept_bytes = get_others(planner, kept_total).max(get_others(planner, Total::Unreclaimable));
+            let stalled_bytes = match (request.ignores_stalls, kept_total) {
+                (true, Total::Unreclaimable) => get_others(planner, Total::Stalled),
+                _ => 0,
+            };
+            let kept_bytes = get_others(planner, kept_total).max(get_others(planner, Total::Unreclaimable))
+                - stalled_bytes;
             let legacy_bytes = if is_growth { self.get_legacy_share_bytes(planner) } else { 0 };
             !is_join && kept_bytes + legacy_bytes + needed_bytes + connection_bytes > get_capacity(planner)
         };
@@ -172,6 +181,7 @@ impl Budget {
             sibling_bytes: others.map(|standing| standing.claims[Level::Minimum as usize]).sum(),
             released_bytes: 0,
             joining_bytes: 0,
+            ignores_stalls: false,
         }
     }
 
@@ -270,6 +280,7 @@ impl Budget {
                 sibling_bytes: 0,
                 released_bytes: 0,
                 joining_bytes: 0,
+                ignores_stalls: false,
             };
             self.check_request(&request).is_ok()
         })
@@ -299,6 +310,19 @@ impl Budget {
     pub fn refuses_admission(&self, client: ClientKey, needs: MemoryNeeds, siblings: &[ClientKey]) -> bool {
         self.build_admission_request(client, needs, siblings)
             .is_some_and(|(request, _)| self.check_request(&request).is_err())
+    }
+
+    /// Whether it would do so only because other clients, or their disks, have stopped making progress with reclaims.
+    pub fn refuses_admission_for_stall(
+        &self,
+        client: ClientKey,
+        needs: MemoryNeeds,
+        siblings: &[ClientKey],
+    ) -> bool {
+        self.build_admission_request(client, needs, siblings).is_some_and(|(request, _)| {
+            self.check_request(&request).is_err()
+                && self.check_request(&Request { ignores_stalls: true, ..request }).is_ok()
+        })
     }
 
     /// Whether some charge may be that of a client which has exited unnoticed.
@@ -335,6 +359,7 @@ impl Budget {
         });
         self.update_session(client, |session| {
             (session.usage, session.requested_minimum_bytes) = (Some(usage), Some(usage.minimum_bytes));
+            session.admission_extension_count = 0;
         });
         self.update_unpooled_memory(client, outbox, UnpooledMemory::release_unreported_bytes);
         self.grant(client, request.joining_bytes, outbox);
@@ -351,6 +376,40 @@ impl Budget {
         self.update_account(client, |account| {
             account.refused_region_bytes = request.region_bytes.min(max_bytes)
         });
+    }
+
+    /// Lets the pending admission of a client that has no fixed timeout wait for as long as reclaims make progress.
+    pub fn allow_admission_extensions(&mut self, client: ClientKey) {
+        self.set_admission_extensions(client, MAX_ADMISSION_EXTENSIONS);
+    }
+
+    fn set_admission_extensions(&mut self, client: ClientKey, count: usize) {
+        let bytes = self.get_admission_shortfall(client);
+        self.update_session(client, |session| {
+            (session.admission_extension_count, session.admission_shortfall_bytes) = (count, bytes);
+        });
+    }
+
+    /// What reclaims must return before all minimums under the client's limits are granted.
+    fn get_admission_shortfall(&self, client: ClientKey) -> usize {
+        let get_shortfall = |planner: AllowancePlanner<'_>| {
+            planner.get_deficit(Level::Minimum).saturating_add_signed(-planner.balance)
+        };
+        self.iterate_planners(self.accounts[&client].0).map(get_shortfall).max().unwrap_or(0)
+    }
+
+    /// Ends the admission in progress, unless its timeout restarts.
+    pub(super) fn expire_admission(&mut self, client: ClientKey, now: Time, outbox: &mut Outbox) {
+        if let Some(session) = &self.accounts[&client].1.session
+            && let Some(count) = session.admission_extension_count.checked_sub(1)
+            && !self.admissible_clients.contains(&client)
+            && self.get_admission_shortfall(client) + MIN_TRANSFER_BYTES <= session.admission_shortfall_bytes
+        {
+            self.set_admission_extensions(client, count);
+            self.deadlines.set((Timer::Admission, client), now + ADMISSION_TIMEOUT);
+        } else {
+            self.finish_admission(client, outbox);
+        }
     }
 
     pub fn is_admission_pending(&self, client: ClientKey) -> bool {

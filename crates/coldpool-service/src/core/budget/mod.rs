@@ -350,7 +350,8 @@ impl Budget {
             match timer {
                 Timer::Reclaim => self.expire_reclaim(client, now),
                 Timer::FullShare if !self.admissible_clients.contains(&client) => {}
-                Timer::FullShare | Timer::Admission => self.finish_admission(client, outbox),
+                Timer::FullShare => self.finish_admission(client, outbox),
+                Timer::Admission => self.expire_admission(client, now, outbox),
                 Timer::Turn => drop(self.update_session(client, |session| session.has_turn = false)),
                 Timer::Join => {
                     self.update_unpooled_memory(client, outbox, UnpooledMemory::release_unreported_bytes)

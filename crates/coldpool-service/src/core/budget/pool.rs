@@ -25,7 +25,8 @@ pub enum Total {
     Protected,
     /// What the clients keep however long an admission waits.
     Unreclaimable,
-
+    /// The part of `Unreclaimable` that returns if the clients and their disks are only slow.
+    Stalled,
     OwnedSegments,
     /// What the clients use, or keep without using it.
     Used,
@@ -93,6 +94,8 @@ impl Standing {
         };
         let confirmed_bytes = account.get_confirmed_minimum_bytes().min(minimum_bytes);
 
+        let lasting_bytes = if usage.is_spill_failed { confirmed_bytes } else { account.get_minimum_bytes() };
+        set_total(Total::Stalled, account.get_unreclaimable_bytes().saturating_sub(lasting_bytes));
         set_total(Total::OwnedSegments, usage.owned_segment_bytes.min(held_bytes));
         let admitted_bytes = Footprint::new(region_bytes, session.owns_segments).get_demand_bytes();
         // The charged part of released memory counts as unpooled.
