@@ -31,16 +31,11 @@ An independent model tester of outages found three more ways past the budget.
   from the unanswered `Admit`, even if that was for an earlier backend.
 - A backend that was plugged in within 5 s of a reservation that did not fit stayed unpooled for the whole outage, because the disk still counted as full.
   The client now tries the reservation. A backend whose one attempt fails still waits for the service.
-- Open: the advice returns after 40 ms, and nothing limits the RAM until its verdict. Preallocating 512 MiB reached 1,293 MiB in a budget of 816 for up to 5 s,
-  with a running service too. Two fixes were considered, and not built. Waiting in the advice would stall a guest on a hung service. Pooling the RAM before the verdict
-  would keep every backend that the service refuses. See `known_issue_plugged_ram_is_unlimited_until_its_admission`.
+- Nothing limited the RAM until its verdict. [That fix](plugged-ram-before-its-admission.md) replaced the wait for a silence.
 
 ## Cost
 
-The loan exceeds the budget by up to 1.4% of the new RAM and 12 MiB. Beside a paused service the RAM is unlimited for about 1 s, because
-QEMU's `MADV_HUGEPAGE` cancels the first attempt. That is 22 s with release 0.2.0, which announces no verdict.
-RAM that the service refuses afterwards stays pooled, and counts toward
-`max_overcommit` only after the next restart. Without a usable spill file, or with the disk at its floor, the RAM is unpooled as before.
+The loan exceeds the budget by up to 1.4% of the new RAM and 12 MiB. Without a usable spill file, or with the disk at its floor, the RAM is unpooled as before.
 
 ## Tests
 

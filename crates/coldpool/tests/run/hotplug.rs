@@ -190,3 +190,12 @@ fn plugged_ram_beyond_max_overcommit_is_limited_and_counts_toward_it() -> Result
     program.execute_all(&format!("munmap 0 {PLUGGED_MEBIBYTES}"))?;
     pool.service.wait_for_status(TIMEOUT, |status| status.admissible_bytes > 0).map(drop)
 }
+
+#[test]
+fn known_issue_metadata_of_plugged_ram_exceeds_the_allowance() -> Result<()> {
+    let (_directory, _pool, mut program) = spawn_with_loan(16384)?;
+    program.execute_all("set_size 128; fill")?;
+    let mebibytes = program.measure_mebibytes()?;
+    let result = (mebibytes < BUDGET_MEBIBYTES).then_some(()).context("the loan exceeds the budget");
+    coldpool_testbed::expect_failure("the loan exceeds the budget", result)
+}
