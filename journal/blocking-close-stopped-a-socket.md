@@ -22,11 +22,17 @@ A FUSE file waits in its flush, which not even `SIGKILL` ends, but only a descri
 
 Clearing `SO_LINGER` before the `close` was rejected: it misses sockets that are queued inside another one. More threads per domain only raise the number that it takes.
 
+That first fix closed a FUSE file on a thread, which kept a killed or stopped service from exiting, and so from restarting. No task can remove a descriptor from its table without the flush,
+and the last user of a table flushes at its exit. So the thread now starts two children that share the service's table and memory. One closes the descriptors. The other waits for the service's exit,
+and then closes the lock, the sockets and the memfds, and unmaps the memory. Neither exists unless a client sends something other than a memfd.
+
+Peeking at each packet in a helper process would keep such files out of the table altogether. It was not built, because it would add a round trip to every publication.
+
 ## What remains
 
-A client with a FUSE server still stops the VMs of its own uid. The waiting thread also keeps a killed service from exiting, and so from restarting,
-because it shares the descriptor table. No thread can remove a descriptor from that table without the flush.
-Both end when the server does. A VMM that cannot open `/dev/fuse` can do neither.
+A client with a FUSE server still stops the VMs of its own uid, which [it can reach anyway](../docs/operations.md#separating-tenants). If the second child is killed too, as by `systemctl kill`,
+the first keeps the lock, and no service starts. A service that dies in the moment between the packet and the children does not exit.
+All of that ends when the server does. A VMM that cannot open `/dev/fuse` can cause none of it.
 
 ## Cost
 
@@ -35,4 +41,5 @@ Four more system calls for each packet that the service receives, and for each b
 ## Test
 
 `kernel/blocking_close.rs`: `lingering_sockets_stop_no_vm_of_any_domain`, `lingering_socket_beyond_the_descriptor_limit_does_not_stop_the_service`,
-`flush_that_blocks_stops_no_other_user_and_its_own_only_until_it_ends` and `known_issue_flush_that_blocks_keeps_a_killed_service_from_exiting`.
+`flush_that_blocks_stops_no_other_user_and_its_own_only_until_it_ends`, `flush_that_blocks_keeps_neither_a_service_from_restarting_nor_its_segments_alive`
+and `known_issue_flush_that_blocks_keeps_the_lock_of_a_service_that_is_killed_with_its_children`.

@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 pub mod child;
+pub mod closing_process;
 pub mod direct_io;
 pub mod directory;
 pub mod exit_helper;

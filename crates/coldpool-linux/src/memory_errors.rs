@@ -5,6 +5,7 @@
 
 use std::ffi::{c_int, c_void};
 use std::fs::File;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, mem, ptr};
@@ -16,7 +17,7 @@ use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
 use crate::signals::unblock_signal;
 
 const PROCMAP_QUERY: Opcode = opcode::read_write::<procmap_query>(b'f', 17);
-const MEMFD_NAME_PREFIX: &[u8] = b"/memfd:coldpool-";
+pub(crate) const MEMFD_NAME_PREFIX: &[u8] = b"/memfd:coldpool-";
 
 /// Opened in advance, because the process may be at its descriptor limit when an error occurs.
 static MAPS_FILE: OnceLock<File> = OnceLock::new();
@@ -67,16 +68,7 @@ extern "C" fn handle_sigbus(_: c_int, information: *mut libc::siginfo_t, _: *mut
 /// Returns `None` unless `address` is in a read-only mapping of a segment or a base.
 fn replace_page(address: usize) -> Option<()> {
     let (mut name, page_size) = ([0_u8; 64], rustix::param::page_size());
-    let mut query = procmap_query {
-        size: size_of::<procmap_query>() as u64,
-        query_addr: address as u64,
-        vma_name_size: name.len().try_into().ok()?,
-        vma_name_addr: name.as_mut_ptr().expose_provenance() as u64,
-        // SAFETY: all fields are integers.
-        ..unsafe { mem::zeroed() }
-    };
-    // SAFETY: the request takes a `procmap_query`, and writes at most `vma_name_size` bytes to `name`.
-    unsafe { ioctl(MAPS_FILE.get()?, Updater::<PROCMAP_QUERY, _>::new(&mut query)) }.ok()?;
+    let query = query_mapping(MAPS_FILE.get()?.as_fd(), address as u64, 0, &mut name)?;
     // A mapping without a name is the replacement that another thread has made since the fault.
     let is_sealed_mapping = name.starts_with(MEMFD_NAME_PREFIX) || query.vma_name_size == 0;
     if query.vma_flags != procmap_query_flags::PROCMAP_QUERY_VMA_READABLE as u64 || !is_sealed_mapping {
@@ -92,4 +84,25 @@ fn replace_page(address: usize) -> Option<()> {
     };
     DAMAGED_INODES.iter().any(record_inode);
     Some(())
+}
+
+/// Describes the mapping at `address`, and writes its name, if it has one, to `name`. Fails if that does not fit.
+pub(crate) fn query_mapping(
+    maps_file: BorrowedFd<'_>,
+    address: u64,
+    query_flags: u64,
+    name: &mut [u8],
+) -> Option<procmap_query> {
+    let mut query = procmap_query {
+        size: size_of::<procmap_query>() as u64,
+        query_flags,
+        query_addr: address,
+        vma_name_size: name.len().try_into().ok()?,
+        vma_name_addr: name.as_mut_ptr().expose_provenance() as u64,
+        // SAFETY: all fields are integers.
+        ..unsafe { mem::zeroed() }
+    };
+    // SAFETY: the request takes a `procmap_query`, and writes at most `vma_name_size` bytes to `name`.
+    unsafe { ioctl(maps_file, Updater::<PROCMAP_QUERY, _>::new(&mut query)) }.ok()?;
+    Some(query)
 }

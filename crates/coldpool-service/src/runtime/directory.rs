@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, Permissions, TryLockError};
 use std::io;
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, lchown};
 use std::os::unix::net::UnixListener;
 use std::path::{Path, PathBuf};
@@ -40,7 +41,7 @@ fn set_up<T>(path: &Path, operation: impl FnOnce(&Path) -> io::Result<T>) -> Res
 pub struct RuntimeDirectory {
     path: PathBuf,
     /// Held for the life of the service; the kernel drops it when the process dies.
-    _lock: File,
+    lock: File,
 }
 
 impl RuntimeDirectory {
@@ -62,11 +63,15 @@ impl RuntimeDirectory {
             Err(TryLockError::Error(cause)) => return Err(StartError::File { path: lock_path, cause }),
         }
         set_up(&paths::get_domains_directory(&path), |path| create_subdirectory(path, 0o711))?;
-        let directory = Self { path, _lock: lock };
+        let directory = Self { path, lock };
         set_up(&directory.get_removed_directory(), |path| create_subdirectory(path, 0o700))?;
         // The file gets its block now, so that the mode can change even when the file system is full.
         let _ = directory.write_mode_override(directory.read_mode_override());
         Ok(directory)
+    }
+
+    pub fn get_lock(&self) -> RawFd {
+        self.lock.as_raw_fd()
     }
 
     pub fn get_path(&self) -> &Path {

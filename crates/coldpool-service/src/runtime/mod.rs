@@ -179,8 +179,10 @@ impl Service {
         install_memory_error_handler()?;
         let (sender, callbacks) = crossbeam_channel::unbounded();
         let mailbox = Mailbox { sender, waker: Arc::new(Waker::new()?) };
-        let (mut sockets, segments) =
-            (Sockets::new(DELETION_TOKEN, mailbox.clone())?, Segments::new(mailbox.clone())?);
+        let (mut sockets, segments) = (
+            Sockets::new(DELETION_TOKEN, runtime_directory.get_lock(), mailbox.clone())?,
+            Segments::new(mailbox.clone())?,
+        );
         let operator_listener = runtime_directory.bind_operator_socket()?;
         let sources = [
             (MAILBOX_TOKEN, mailbox.waker.as_fd()),

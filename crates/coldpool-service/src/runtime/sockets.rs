@@ -5,14 +5,15 @@
 //! which leaves the main one while that thread is behind.
 //!
 //! A signal ends the wait of a socket, but nothing ends a flush. Only a descriptor that the service has received is
-//! flushed, and a correct client sends only memfds. So a user's other descriptors get a thread of their own, and the
+//! flushed, and a correct client sends only memfds. So a user's other descriptors get a process of their own, and the
 //! service reads nothing more from that user until they are closed.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd, RawFd};
 
+use coldpool_linux::closing_process::close_in_child;
 use coldpool_linux::interruption::interrupt_waits;
 use coldpool_linux::socket::{Packet, PacketListener, PacketSocket};
 use coldpool_protocol::{Channel, DomainName, Refusal, ServiceMessage, encode_message};
@@ -93,12 +94,14 @@ pub struct Sockets {
     /// Connections whose progress may raise no event: the uid has too many descriptors in flight.
     stalled_connections: BTreeSet<ConnectionKey>,
     last_key: u64,
+    /// That of the runtime directory.
+    lock: RawFd,
     mailbox: Mailbox,
 }
 
 impl Sockets {
     /// The tokens up to `last_token` in [`Self::epoll`] are the caller's.
-    pub fn new(last_token: u64, mailbox: Mailbox) -> io::Result<Self> {
+    pub fn new(last_token: u64, lock: RawFd, mailbox: Mailbox) -> io::Result<Self> {
         Ok(Self {
             epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?,
             domains: BTreeMap::new(),
@@ -106,6 +109,7 @@ impl Sockets {
             connections: HashMap::new(),
             stalled_connections: BTreeSet::new(),
             last_key: last_token,
+            lock,
             mailbox,
         })
     }
@@ -343,8 +347,9 @@ impl Sockets {
         self.close_in_background(id, descriptors, counts.0);
         if !foreign.is_empty() {
             let (closer, mailbox) = (Workers::new("coldpool-close"), self.mailbox.clone());
+            let lock = self.lock;
             closer.submit(move |_| {
-                interrupt_waits(|| drop(foreign));
+                close_in_child(foreign, lock);
                 mailbox.post(move |service| service.sockets.unblock_user(id, uid));
             });
             self.update_domain(id, |domain| drop(domain.blocked_users.insert(uid, (closer, counts.1))));

@@ -5,15 +5,16 @@ use std::io::Write;
 use std::net::{Ipv4Addr, TcpListener, TcpStream};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
 use std::sync::mpsc;
 use std::thread;
 
 use coldpool_protocol::{ClientMessage, ServiceMessage, encode_message};
 use coldpool_segment::EncodingSet;
 use coldpool_testbed::{ServiceProcess, ServiceSpec, expect_failure, wait_until};
+use procfs::process::Process;
 use rustix::io::ioctl_fionread;
 use rustix::mount::MountPropagationFlags;
+use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::UnshareFlags;
 
 use crate::domains::connect_as;
@@ -88,7 +89,8 @@ fn lingering_socket_beyond_the_descriptor_limit_does_not_stop_the_service() {
     });
 }
 
-/// A file system whose root is a regular file. It passes on the flushes of one process instead of answering them.
+/// A file system whose root is a regular file. It passes on the flushes of one process and its children
+/// instead of answering them.
 struct HeldFlushes {
     pid: u32,
     sender: mpsc::Sender<fuser::ReplyEmpty>,
@@ -103,7 +105,8 @@ impl fuser::Filesystem for HeldFlushes {
         _: fuser::LockOwner,
         reply: fuser::ReplyEmpty,
     ) {
-        match Path::new(&format!("/proc/{}/task/{}", self.pid, request.pid())).exists() {
+        let status = Process::new(request.pid().cast_signed()).and_then(|process| process.status());
+        match status.is_ok_and(|status| [status.tgid, status.ppid].contains(&self.pid.cast_signed())) {
             true => drop(self.sender.send(reply)),
             false => reply.ok(),
         }
@@ -123,12 +126,16 @@ fn run_during_flush<T>(host: &mut Host, body: impl FnOnce(&mut Host) -> Result<T
     };
     let (_session, file) = thread::scope(|scope| scope.spawn(mount).join().unwrap())?;
     let mut descriptors = (0..200).map(|_| create_sealed_file(&[])).collect::<Result<Vec<_>>>()?;
-    descriptors.insert(0, file.into());
+    // Whichever is closed first, the other is still open during its flush.
+    descriptors.insert(0, file.try_clone()?.into());
+    descriptors.push(file.into());
     let client = connect_as(&host.socket_path, FAULTY_UID, FAULTY_UID)?;
     client.peer.get_socket().send_packet(b"malformed", &{ descriptors })?;
-    // Dropping it answers the flush.
-    let _reply = receiver.recv_timeout(TIMEOUT)?;
-    body(host)
+    let reply = receiver.recv_timeout(TIMEOUT)?;
+    let result = body(host);
+    // That answers this flush and the later ones.
+    drop((receiver, reply));
+    result
 }
 
 fn start_host_with_faulty_user() -> Result<Host> {
@@ -158,11 +165,44 @@ fn flush_that_blocks_stops_no_other_user_and_its_own_only_until_it_ends() -> Res
     host.check_recovery()
 }
 
+/// Sends `signal` to the service, waits for its exit, and returns the children that it had.
+fn stop_service(host: &mut Host, signal: Signal, should_kill_children: bool) -> Result<Vec<Process>> {
+    let pid = host.service.get_process().get_pid().cast_signed();
+    let is_child = |process: &Process| process.stat().is_ok_and(|stat| stat.ppid == pid);
+    let children: Vec<_> = procfs::process::all_processes()?.flatten().filter(is_child).collect();
+    for child in children.iter().filter(|_| should_kill_children) {
+        kill_process(Pid::from_raw(child.pid).unwrap(), Signal::KILL)?;
+    }
+    host.service.get_process().send_signal(signal)?;
+    wait_until(TIMEOUT, "the exit", || Ok(host.service.get_process().poll_exit()?.is_some()))?;
+    Ok(children)
+}
+
 #[test]
-fn known_issue_flush_that_blocks_keeps_a_killed_service_from_exiting() -> Result<()> {
+fn flush_that_blocks_keeps_neither_a_service_from_restarting_nor_its_segments_alive() -> Result<()> {
+    for signal in [Signal::KILL, Signal::TERM] {
+        run_during_flush(&mut start_host_with_faulty_user()?, |host| {
+            let mut children = stop_service(host, signal, false)?;
+            wait_until(TIMEOUT, "all children but the blocked one to exit", || {
+                children.retain(|child| child.status().is_ok_and(|status| status.vmsize.is_some()));
+                Ok(children.len() == 1)
+            })?;
+            let files = (children[0].maps()?, list_descriptors(children[0].pid.cast_unsigned())?);
+            assert!(!format!("{files:?}").contains("coldpool-segment"), "{files:#?}");
+            host.service.restart()?;
+            host.service.wait_for_recovery(2, TIMEOUT)?;
+            host.check_bystanders()
+        })?;
+    }
+    Ok(())
+}
+
+#[test]
+fn known_issue_flush_that_blocks_keeps_the_lock_of_a_service_that_is_killed_with_its_children() -> Result<()>
+{
     let result = run_during_flush(&mut start_host_with_faulty_user()?, |host| {
-        host.service.get_process().send_signal(rustix::process::Signal::KILL)?;
-        Ok(wait_until(TIMEOUT / 30, "the exit", || Ok(host.service.get_process().poll_exit()?.is_some())))
+        stop_service(host, Signal::KILL, true)?;
+        Ok(host.service.restart())
     })?;
-    expect_failure("waiting for the exit", result)
+    expect_failure("already running", result)
 }
