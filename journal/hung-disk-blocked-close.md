@@ -12,7 +12,8 @@ The spill thread sleeps uninterruptibly in its call. Closing joined it. An exiti
 
 ## Fix
 
-A temporary thread joins the client's threads and closes the spill file, and the caller waits for it for 10 s at most.
+The guard thread joins the client's threads and closes the spill file, and the caller waits for it for 10 s at most.
+At first a [temporary thread](close-started-a-thread.md) did that.
 Under `run`, [the exit helper](vhost-sent-zeros.md) frees a killed VM's memory with `process_mrelease` after 1 s.
 
 ## What remains

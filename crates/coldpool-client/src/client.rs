@@ -17,7 +17,7 @@ use coldpool_linux::memory_map::MemoryMapFile;
 use coldpool_linux::private_descriptors::reserve_standard_streams;
 use coldpool_linux::signals::block_signals;
 use coldpool_linux::sync::Mutex;
-use coldpool_linux::thread::{DescriptorKeeper, ObservedThread, ThreadHandle, spawn_critical_thread};
+use coldpool_linux::thread::{DescriptorKeeper, ObservedThread, ThreadHandle};
 use coldpool_linux::userfaultfd::FaultScope;
 use coldpool_protocol::{
     ClientStatistics, EvictionMode, HostMarker, MAX_MESSAGE_SIZE, VmName, get_marker_thread_name,
@@ -399,15 +399,9 @@ impl Drop for Client {
         let _ = self.send(Request::ShutDown);
         self.shared.shut_down_workers();
         // The spill thread's call can wait for a disk that hangs, and so can closing the spill file.
-        let (mut supervisor, shared) = (self.supervisor.take(), Arc::clone(&self.shared));
-        let release_disk = move || {
-            supervisor.iter_mut().for_each(ThreadHandle::join);
-            let mut pager = shared.pager.lock();
-            let files = (pager.spill_file.take(), std::mem::take(&mut pager.spill.offered_files));
-            drop((pager, files));
-        };
-        let _ = spawn_critical_thread("coldpool-close", release_disk)
-            .map(|mut thread| thread.join_within(CLOSE_TIMEOUT));
+        if let Some(mut supervisor) = self.supervisor.take() {
+            supervisor.join_within(CLOSE_TIMEOUT);
+        }
     }
 }
 

@@ -65,12 +65,13 @@ impl Shared {
     pub fn new(fault_scope: FaultScope, failure_action: FailureAction) -> Result<Self, Error> {
         raise_descriptor_limit();
         let checksum_key = ChecksumKey(generate_random().context("generate a checksum key")?);
-        let open_descriptors =
-            |timeout| DescriptorDirectory::open(timeout).context("open /proc/thread-self/fd");
-        let descriptors = open_descriptors(Duration::ZERO)?;
+        let descriptors =
+            DescriptorDirectory::open(FILE_SYSTEM_TIMEOUT).context("open /proc/thread-self/fd")?;
+        let pager_descriptors =
+            descriptors.open_with_shared_cache(Duration::ZERO).context("open /proc/thread-self/fd")?;
         let handles = Arc::new(KernelHandles::open(fault_scope)?);
         Ok(Self {
-            pager: Mutex::new(Pager::new(descriptors, failure_action)),
+            pager: Mutex::new(Pager::new(pager_descriptors, failure_action)),
             fault_poller: FaultPoller::new(&handles.guest_faults).context("create an epoll set")?,
             handles,
             checksum_key,
@@ -78,7 +79,7 @@ impl Shared {
             disk_condition: Condvar::new(),
             readahead_condition: Condvar::new(),
             spill_condition: Condvar::new(),
-            descriptors: Mutex::new(open_descriptors(FILE_SYSTEM_TIMEOUT)?),
+            descriptors: Mutex::new(descriptors),
             threads: ThreadDirectory::open().ok(),
             eviction_mode: Mutex::default(),
             silence_start: Mutex::new(Some(Instant::now())),

@@ -37,13 +37,22 @@ pub fn spawn_supervisor(
 ) -> io::Result<ThreadHandle> {
     let exit_monitor = ProgramExitMonitor::open()?;
     let (sender, receiver) = mpsc::channel::<ObservedThread>();
+    let guard_shared = Arc::clone(&shared);
     let guard = spawn_critical_thread("coldpool-guard", move || {
         receiver.iter().for_each(|mut supervisor| abort_if_killed(supervisor.join()));
+        close_spill_files(&guard_shared);
     })?;
     let _ = sender.send(ObservedThread::spawn(&marker.format_name(0), move || {
         supervise_threads(&shared, &requests, &exit_monitor, &marker)
     })?);
     Ok(guard)
+}
+
+/// That can wait for the disk, and the thread that closes the client may neither wait nor start a thread.
+fn close_spill_files(shared: &Shared) {
+    let mut pager = shared.pager.lock();
+    let files = (pager.spill_file.take(), std::mem::take(&mut pager.spill.offered_files));
+    drop((pager, files));
 }
 
 fn supervise_threads(

@@ -24,6 +24,7 @@ use self::modules::ModuleFiles;
 use crate::directory::open_confined_directory;
 use crate::file_system_type::{FileSystemCache, find_visible_magic};
 use crate::memory_policy::migrate_pages;
+use crate::private_descriptors::is_private;
 
 /// File systems whose direct I/O pins user pages.
 pub(crate) const PINNING_FILE_SYSTEMS: [u32; 4] =
@@ -100,7 +101,12 @@ impl DescriptorDirectory {
 
     /// Makes the directory usable until the calling thread exits.
     pub fn reopen(&mut self) -> io::Result<()> {
-        Self::open(self.query_timeout).map(|reopened| *self = reopened)
+        self.open_with_shared_cache(self.query_timeout).map(|reopened| *self = reopened)
+    }
+
+    /// Like [`Self::open`]. The result knows every file system that a scan of `self` has waited for.
+    pub fn open_with_shared_cache(&self, query_timeout: Duration) -> io::Result<Self> {
+        Ok(Self { file_systems: Arc::clone(&self.file_systems), ..Self::open(query_timeout)? })
     }
 
     /// The kernel reports the number as the size of the directory.
@@ -248,8 +254,8 @@ fn is_direct_file_without_pinning(
         [kernel::TMPFS_MAGIC, kernel::PIPEFS_MAGIC].contains(&magic) || PINNING_FILE_SYSTEMS.contains(&magic)
     };
     let is_direct = rustix::fs::fcntl_getfl(descriptor).is_ok_and(|flags| flags.contains(OFlags::DIRECT));
-    // An unknown file system is unsafe.
-    is_direct && !find_magic().is_some_and(is_safe)
+    // An unknown file system is unsafe. The client's spill file never transfers pages of a region.
+    is_direct && !is_private(descriptor) && !find_magic().is_some_and(is_safe)
 }
 
 fn is_tls_socket(descriptor: BorrowedFd<'_>) -> bool {

@@ -163,3 +163,17 @@ fn uncounted_move_into_the_staging_area_aborts() {
     });
     assert!(outcome.assert_stopped_by(libc::SIGABRT).contains("only copy"));
 }
+
+#[test]
+fn thread_that_may_not_start_threads_closes_the_client() {
+    run_isolated(|| {
+        let vm = LocalVm::start_evicted(64)?;
+        let close_client = || {
+            filter_own_thread(libc::SYS_clone, SeccompAction::KillProcess)?;
+            filter_own_thread(libc::SYS_clone3, SeccompAction::KillProcess)?;
+            drop(vm);
+            Ok(())
+        };
+        thread::scope(|scope| scope.spawn(close_client).join().unwrap())
+    });
+}

@@ -25,6 +25,7 @@ mod handler_failure;
 mod huge_pages;
 mod incompressible_pages;
 mod invalid_deliveries;
+mod invisible_mounts;
 mod kernel_bugs;
 mod memory_errors;
 mod memory_placement;

@@ -31,10 +31,19 @@ pub fn filter_request(number: i64, request: u64, action: SeccompAction) -> Resul
     apply_filter(number, vec![SeccompRule::new(vec![condition])?], action)
 }
 
+/// Applies `action` to every call of system call `number` in the calling thread.
+pub fn filter_own_thread(number: i64, action: SeccompAction) -> Result<()> {
+    Ok(seccompiler::apply_filter(&compile_filter(number, Vec::new(), action)?)?)
+}
+
 fn apply_filter(number: i64, rules: Vec<SeccompRule>, action: SeccompAction) -> Result<()> {
+    Ok(seccompiler::apply_filter_all_threads(&compile_filter(number, rules, action)?)?)
+}
+
+fn compile_filter(number: i64, rules: Vec<SeccompRule>, action: SeccompAction) -> Result<BpfProgram> {
     let architecture = std::env::consts::ARCH.try_into()?;
-    let filter = SeccompFilter::new([(number, rules)].into(), SeccompAction::Allow, action, architecture)?;
-    Ok(seccompiler::apply_filter_all_threads(&BpfProgram::try_from(filter)?)?)
+    Ok(SeccompFilter::new([(number, rules)].into(), SeccompAction::Allow, action, architecture)?
+        .try_into()?)
 }
 
 /// Makes the `userfaultfd` system call fail unless it has `UFFD_USER_MODE_ONLY`.
