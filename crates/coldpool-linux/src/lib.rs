@@ -8,6 +8,7 @@ pub mod direct_io;
 pub mod directory;
 pub mod exit_helper;
 pub mod file_system_type;
+mod guarded_copy;
 pub mod interruption;
 pub mod kernel;
 pub mod kvm;

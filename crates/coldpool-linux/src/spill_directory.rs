@@ -2,13 +2,15 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::path::Path;
 
 use linux_raw_sys::general as kernel;
 use rustix::fs::{AtFlags, IFlags, Mode, OFlags, StatxFlags};
-use rustix::mm::{Advice, MapFlags, MsyncFlags, ProtFlags};
+use rustix::mm::{Advice, MapFlags, ProtFlags};
 
 use crate::direct_io::PINNING_FILE_SYSTEMS;
+use crate::guarded_copy::copy_to_mapping;
 use crate::mapping::{MappedRange, advise};
 
 #[derive(Debug, thiserror::Error)]
@@ -78,25 +80,32 @@ pub fn write_through_mapping(file: &File, bytes: &[u8], offset: u64) -> io::Resu
     check_block_size(file).map_err(io::Error::other)?;
     let start = usize::try_from(offset).map_err(io::Error::other)?;
     let protection = ProtFlags::READ | ProtFlags::WRITE;
-    let mapping = MappedRange::map_file(file, start..start + bytes.len(), protection, MapFlags::SHARED)?;
-    let source = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
-    let destination = libc::iovec { iov_base: mapping.as_ptr().cast(), iov_len: bytes.len() };
-    // SAFETY: the calls read `bytes` and write only `mapping`, into which no reference points.
-    unsafe {
-        // Without readahead, each folio is one page.
-        advise(mapping.get_addresses(), Advice::Random)?;
-        // Where a store would raise `SIGBUS`, the kernel's copy is short.
-        let length =
-            libc::process_vm_writev(libc::gettid(), &raw const source, 1, &raw const destination, 1, 0);
-        let result = rustix::mm::msync(destination.iov_base, bytes.len(), MsyncFlags::SYNC);
-        drop(mapping);
-        rustix::fs::fadvise(
-            file,
-            offset,
-            (bytes.len() as u64).try_into().ok(),
-            rustix::fs::Advice::DontNeed,
-        )?;
-        if length.cast_unsigned() == bytes.len() { Ok(result?) } else { Err(io::ErrorKind::WriteZero.into()) }
+    let mut mapping = MappedRange::map_file(file, start..start + bytes.len(), protection, MapFlags::SHARED)?;
+    let advise_file =
+        |advice| rustix::fs::fadvise(file, offset, (bytes.len() as u64).try_into().ok(), advice);
+    // SAFETY: neither advice changes the content of memory.
+    let advise_mapping = |advice| unsafe { advise(mapping.get_addresses(), advice) };
+    // Without readahead, no folio includes a neighbouring slot.
+    advise_mapping(Advice::Random)?;
+    advise_file(rustix::fs::Advice::WillNeed)?;
+    // A store that must first read its page is retried with the mmap lock.
+    let result =
+        advise_mapping(Advice::LinuxPopulateRead).and_then(|()| copy_to_mapping(&mut mapping, bytes));
+    drop(mapping);
+    let writeback_result = write_back_range(file, offset, bytes.len());
+    advise_file(rustix::fs::Advice::DontNeed)?;
+    result.and(writeback_result)
+}
+
+/// Like a direct write, and unlike `msync`, it neither commits the journal nor flushes the disk's cache.
+fn write_back_range(file: &File, offset: u64, length: usize) -> io::Result<()> {
+    let flags =
+        libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    let (offset, length) = (offset.cast_signed(), (length as u64).cast_signed());
+    // SAFETY: the call accesses no memory.
+    match unsafe { libc::sync_file_range(file.as_raw_fd(), offset, length, flags) } {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A freeze stops new `write` calls, waits for those in progress, and only then stops writes through mappings. The
 //! program's `write` from guest memory can need a fault, and that fault a spill, which therefore uses a mapping.
-//! On a file system that is frozen completely, such a write would wait with the mmap lock, so it is the last resort.
+//! On a file system that is frozen completely, such a write waits for the thaw, and so does a `fork`. It is the last resort.
 
 use std::fs::File;
 use std::os::unix::fs::MetadataExt;
@@ -10,6 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::spill_directory::write_through_mapping;
+use coldpool_linux::thread_states::ThreadDirectory;
 
 use super::{SPILL_THREAD_NAME, write_batch};
 use crate::pager::Pager;
@@ -20,6 +21,8 @@ use crate::spill_file::{SpillFile, SpillWriter};
 const STALL_DURATION: Duration = Duration::from_secs(1);
 /// How long it waits if no write is seen that holds off the freeze, which may then be complete.
 const UNCERTAIN_STALL_DURATION: Duration = Duration::from_secs(10);
+/// How long the result of a scan of all threads holds. The scan takes longer than a batch.
+const SCAN_INTERVAL: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_micros(200);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -35,13 +38,17 @@ pub fn spill_during_freeze(shared: &Shared, mut writer: SpillWriter) {
     let (call_start_time, mut write_time) = (shared.pager.lock().spill.call_start_time, Instant::now());
     let Some(file) = shared.pager.lock().spill_file.as_ref().map(SpillFile::get_file) else { return };
     let Ok(device) = file.metadata().map(|metadata| metadata.dev()) else { return };
-    let mut requires_write = true;
+    let (mut requires_write, mut scan_time) = (true, None::<Instant>);
     while write_time.elapsed() < STALL_DURATION {
         let pager = shared.pager.lock();
         if call_start_time.is_none() || pager.spill.call_start_time != call_start_time {
             return;
         }
-        let is_short = pager.get_memory_wait_start().is_some() && pager.count_reserved_free_slots() > 0;
+        scan_time.take_if(|time| time.elapsed() >= SCAN_INTERVAL);
+        // Writing ahead of need lets the faults, which then read ahead, overlap with the disk.
+        let is_low = scan_time.is_some() && pager.get_free_bytes() < pager.get_fault_reserve();
+        let is_short =
+            (is_low || pager.get_memory_wait_start().is_some()) && pager.count_reserved_free_slots() > 0;
         let stall_duration = get_stall_deadline(&pager).map(|deadline| STALL_DURATION + deadline.elapsed());
         requires_write &= stall_duration.is_none_or(|duration| duration < UNCERTAIN_STALL_DURATION);
         drop(pager);
@@ -52,12 +59,13 @@ pub fn spill_during_freeze(shared: &Shared, mut writer: SpillWriter) {
         let write_pages = |writer: &mut SpillWriter, file: &File| {
             writer.write_batch_with(|bytes, offset| write_through_mapping(file, bytes, offset))
         };
-        if shared
-            .threads
-            .as_ref()
-            .is_some_and(|threads| threads.may_fault_block_freeze(SPILL_THREAD_NAME, device, requires_write))
-            && write_batch(shared, &mut writer, write_pages).unwrap_or(false)
-        {
+        if scan_time.is_none() {
+            let may_block = |threads: &ThreadDirectory| {
+                threads.may_fault_block_freeze(SPILL_THREAD_NAME, device, requires_write)
+            };
+            scan_time = shared.threads.as_ref().is_some_and(may_block).then(Instant::now);
+        }
+        if scan_time.is_some() && write_batch(shared, &mut writer, write_pages).unwrap_or(false) {
             write_time = Instant::now();
         } else {
             thread::sleep(RETRY_INTERVAL);

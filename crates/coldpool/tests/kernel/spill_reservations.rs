@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use coldpool_linux::spill_directory::create_spill_file;
 use coldpool_protocol::{ServiceMessage, SpillPolicy};
-use coldpool_testbed::{Guest, ServiceProcess, ServiceSpec, VmHandle, expect_failure, wait_until};
+use coldpool_testbed::{Guest, ServiceProcess, ServiceSpec, VmHandle, wait_until};
 use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use rustix::process::{Resource, Rlimit, setrlimit};
 
@@ -252,7 +252,7 @@ fn check_late_grant(
             wait_until(TIMEOUT, "the thread for a freeze", || has_thread("coldpool-freeze"))?;
             marker.set_len(1)?;
             thread::sleep(grant_delay);
-            // Once a write through a mapping has begun, this waits for the thaw, and no grant is sent.
+            // If a write through a mapping holds the mmap lock, this waits for the thaw, and no grant is sent.
             coldpool_linux::mapping::Mapping::new(PAGE_SIZE)?;
             service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
             Ok(transfer.join().unwrap()?)
@@ -303,10 +303,33 @@ fn grant_ends_the_wait_of_an_unidentified_read_from_the_frozen_spill_disk() -> R
 }
 
 #[test]
-fn known_issue_read_from_the_frozen_spill_disk_waits_for_the_thaw_after_10_s_without_memory() -> Result<()> {
+fn grant_ends_the_wait_of_a_read_from_the_frozen_spill_disk_after_a_mapped_write_has_begun() -> Result<()> {
     let open_image = |disk: &DiskRoot| create_image(disk.get_spill_directory());
-    let result = check_late_grant(Duration::from_secs(16), Duration::from_secs(19), 0, open_image);
-    expect_failure("waiting for the transfer", result)
+    check_late_grant(Duration::from_secs(16), TIMEOUT, 0, open_image)
+}
+
+/// The store that has waited for the thaw then gets `SIGBUS`.
+#[test]
+fn disk_that_fails_during_a_mapped_write_does_not_stop_the_vm() -> Result<()> {
+    run_with_disk(|disk| {
+        let ((mut service, vm, _file), image) =
+            (start_covered_vm(disk, THICK)?, create_image(disk.get_spill_directory())?);
+        let has_mapping = || Ok(std::fs::read_to_string("/proc/self/maps")?.contains("/spill/#"));
+        disk.freeze()?;
+        thread::scope(|scope| {
+            // SAFETY: the call writes only guest memory, which holds no Rust value.
+            let transfer = scope
+                .spawn(|| unsafe { libc::read(image.as_raw_fd(), vm.get_region().start as _, VM_BYTES) });
+            let result = wait_until(TIMEOUT, "a mapped write", has_mapping).and_then(|()| disk.shut_down());
+            disk.thaw()?;
+            wait_until(TIMEOUT, "the end of the mapped write", || Ok(!has_mapping()?))?;
+            service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
+            let length = transfer.join().unwrap().cast_unsigned();
+            assert!(read_memory(vm.get_region())[..length] == generate_bytes(3, VM_BYTES)[..length]);
+            result
+        })?;
+        Ok(vm.client.discard_region(vm.get_region())?)
+    })
 }
 
 #[test]
@@ -337,12 +360,20 @@ fn freeze_completes_while_a_write_through_a_closed_descriptor_faults() -> Result
     check_freeze_during_write(true)
 }
 
+/// The number of cache flushes that the device of `file` has completed.
+fn count_disk_flushes(file: &File) -> Result<usize> {
+    let device = file.metadata()?.dev();
+    let path = format!("/sys/dev/block/{}:{}/stat", rustix::fs::major(device), rustix::fs::minor(device));
+    Ok(std::fs::read_to_string(path)?.split_whitespace().nth(15).unwrap().parse()?)
+}
+
 fn check_freeze_during_write(closes_descriptor: bool) -> Result<()> {
     run_with_disk(|disk| {
         let (mut service, vm, _file) = start_covered_vm(disk, THICK)?;
         let (region, image) = (vm.get_region(), tempfile::tempfile_in(disk.get_spill_directory())?);
         let content = generate_bytes(3, region.len());
         write_memory(region.start, &content);
+        let initial_flush_count = count_disk_flushes(&image)?;
         thread::scope(|scope| {
             let duplicate = image.try_clone()?;
             let (number, vm) = (duplicate.as_raw_fd(), &vm);
@@ -356,6 +387,9 @@ fn check_freeze_during_write(closes_descriptor: bool) -> Result<()> {
             assert_eq!(write.join().unwrap(), region.len().cast_signed());
             freeze.join().unwrap().and(result)
         })?;
+        // The write spills over 200 batches, and a flush for each made the freeze of a busy guest take minutes.
+        let flush_count = count_disk_flushes(&image)? - initial_flush_count;
+        assert!(flush_count < 100, "{flush_count} flushes");
         assert!(std::fs::read(format!("/proc/self/fd/{}", image.as_raw_fd()))? == content);
         assert!(read_memory(region.clone()) == content);
         Ok(vm.client.discard_region(region)?)
