@@ -66,6 +66,7 @@ fn supervise_threads(
         match requests.recv_timeout(CHECK_INTERVAL) {
             Ok(SupervisorRequest::Observe(thread)) => threads.push(thread),
             Ok(SupervisorRequest::SpawnWorker(kind, sender)) => {
+                refill_address_reserve();
                 threads.extend(spawn_worker(shared, kind, sender))
             }
             Err(RecvTimeoutError::Timeout) => refill_address_reserve(),

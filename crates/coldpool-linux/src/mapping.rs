@@ -19,7 +19,7 @@ use zerocopy::FromBytes;
 pub use self::allocator::{MappingAllocator, is_mapped};
 pub(crate) use self::placement::get_address_limit;
 use self::placement::place_mapping;
-pub use self::reserve::refill_address_reserve;
+pub use self::reserve::{is_near_address_limit, refill_address_reserve};
 use crate::HUGE_PAGE_SIZE;
 use crate::kernel::bugs::PAGE_TABLE_RECLAIM_FLUSH;
 use crate::kernel::split_to_avoid;
@@ -185,10 +185,19 @@ pub struct MappedArray<T> {
 }
 
 impl<T: FromBytes> MappedArray<T> {
+    /// At `vm.max_map_count`, an array of the size of a worker's buffer draws on the reserve too.
     pub fn new(length: usize) -> io::Result<Self> {
-        let mapping = Mapping::new(length.checked_mul(size_of::<T>()).ok_or(io::ErrorKind::OutOfMemory)?)?;
-        mapping.set_huge_pages(false);
-        mapping.exclude_from_core_dumps()?;
+        let byte_count = length.checked_mul(size_of::<T>()).ok_or(io::ErrorKind::OutOfMemory)?;
+        let map_array = || {
+            let mapping = Mapping::new(byte_count)?;
+            mapping.set_huge_pages(false);
+            mapping.exclude_from_core_dumps().map(|()| mapping)
+        };
+        let mapping = if byte_count <= reserve::WORKER_BYTES {
+            reserve::retry_with_reserve(map_array)
+        } else {
+            map_array()
+        }?;
         Ok(Self { mapping, length, element_type: PhantomData })
     }
 

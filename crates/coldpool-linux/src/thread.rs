@@ -61,7 +61,7 @@ pub enum ThreadStatus {
     Killed,
 }
 
-/// A critical thread whose death can be observed. Dropping it waits for the thread.
+/// A critical thread whose death can be observed. Dropping it waits for the thread, or aborts during a panic.
 pub struct ObservedThread {
     handle: ThreadHandle,
     has_returned: Arc<AtomicBool>,
@@ -95,6 +95,10 @@ impl ObservedThread {
 
 impl Drop for ObservedThread {
     fn drop(&mut self) {
+        // The thread may run forever, and the unwinding would never reach the abort of a critical thread.
+        if thread::panicking() {
+            std::process::abort();
+        }
         self.join();
     }
 }

@@ -15,6 +15,7 @@ mod references;
 #[cfg(test)]
 mod tests;
 
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -245,10 +246,8 @@ pub struct DecodeError {
     page_count: usize,
 }
 
-/// Maps a buffer for guest bytes. Like any failed allocation, a failure ends the process.
-pub(crate) fn map_buffer(length: usize) -> MappedArray<u8> {
-    MappedArray::new(length).expect("a decoder's buffer fits in the address space")
-}
+/// For callers in which a failed mapping ends the process, like any failed allocation.
+pub(crate) const MAPPING_EXPECTATION: &str = "a decoder's buffer fits in the address space";
 
 /// Decodes untrusted blocks that need no base, without allocating.
 /// Filters are undone only up to the page that is asked for.
@@ -266,18 +265,22 @@ pub struct BlockDecoder {
 
 impl Default for BlockDecoder {
     fn default() -> Self {
-        Self {
-            context: Decompressor::new(),
-            streams: map_buffer(MAX_BLOCK_PAGES * filtered::MAX_RECORD_SIZE),
-            pages: map_buffer(MAX_BLOCK_PAGES * PAGE_SIZE),
-            page_count: 0,
-            decoded_count: 0,
-            stream_ranges: [0..0, 0..0],
-        }
+        Self::new().expect(MAPPING_EXPECTATION)
     }
 }
 
 impl BlockDecoder {
+    pub(crate) fn new() -> io::Result<Self> {
+        Ok(Self {
+            context: Decompressor::new()?,
+            streams: MappedArray::new(MAX_BLOCK_PAGES * filtered::MAX_RECORD_SIZE)?,
+            pages: MappedArray::new(MAX_BLOCK_PAGES * PAGE_SIZE)?,
+            page_count: 0,
+            decoded_count: 0,
+            stream_ranges: [0..0, 0..0],
+        })
+    }
+
     /// Replaces the current block by `input`, the encoding of `page_count` pages. After an error there is none.
     pub fn load_block(
         &mut self,

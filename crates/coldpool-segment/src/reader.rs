@@ -8,7 +8,7 @@ use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::memfd::{SealedFile, SealedMapping};
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::codec::{BlockLayout, Reference, apply_delta, map_buffer};
+use crate::codec::{BlockLayout, MAPPING_EXPECTATION, Reference, apply_delta};
 use crate::{
     Base, BaseError, BaseId, BaseLocation, BlockDecoder, BlockEntry, DecodeError, DomainId, Encoding,
     FormatError, Header, MAX_BLOCK_PAGES, PAGE_SIZE, Page, PageIndex, SegmentId,
@@ -138,17 +138,22 @@ pub struct PageReader {
 
 impl Default for PageReader {
     fn default() -> Self {
-        Self {
-            decoder: BlockDecoder::default(),
-            encoded: map_buffer(MAX_BLOCK_PAGES * PAGE_SIZE),
-            base_buffers: map_buffer(2 * PAGE_SIZE),
-            cached_block: None,
-            loaded_key: None,
-        }
+        Self::new().expect(MAPPING_EXPECTATION)
     }
 }
 
 impl PageReader {
+    /// Fails if the buffers cannot be mapped. A VM's process must survive that, so it does not use `default`.
+    pub fn new() -> io::Result<Self> {
+        Ok(Self {
+            decoder: BlockDecoder::new()?,
+            encoded: MappedArray::new(MAX_BLOCK_PAGES * PAGE_SIZE)?,
+            base_buffers: MappedArray::new(2 * PAGE_SIZE)?,
+            cached_block: None,
+            loaded_key: None,
+        })
+    }
+
     /// Returns page `index` of the segment that `header` was read from.
     pub fn read_page(
         &mut self,

@@ -136,9 +136,13 @@ impl Batch {
             .filter_map(|equal| segments.get(usize::from(references[equal[0]].segment_index))?.as_ref())
             .map(|(_, segment)| segment.get_page_cost())
             .sum();
-        let (mut reader, mut yielder) = (PageReader::default(), Yielder::default());
-        let mut decoded_pages =
-            MappedArray::<Page>::new(COMPARE_STEP_PAGES).expect("a buffer fits in the address space");
+        let (Ok(mut reader), Ok(mut decoded_pages)) =
+            (PageReader::new(), MappedArray::<Page>::new(COMPARE_STEP_PAGES))
+        else {
+            // No page has a proof, so all stay in RAM.
+            return validation;
+        };
+        let mut yielder = Yielder::default();
         for step in order.chunks(COMPARE_STEP_PAGES) {
             let mut proofs = [None; COMPARE_STEP_PAGES];
             for ((index, decoded), proof) in step.iter().zip(&mut *decoded_pages).zip(&mut proofs) {

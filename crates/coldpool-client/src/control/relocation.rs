@@ -112,7 +112,9 @@ fn validate_moves(
 ) -> Vec<(PageIndex, PageReference)> {
     let Some(Some((_, source))) = resolve_segments(shared, &[source_id]).pop() else { return Vec::new() };
     let targets = resolve_segments(shared, target_ids);
-    let (mut source_reader, mut target_reader) = (PageReader::default(), PageReader::default());
+    let (Ok(mut source_reader), Ok(mut target_reader)) = (PageReader::new(), PageReader::new()) else {
+        return Vec::new();
+    };
     let mut yielder = Yielder::default();
     let move_count = moves.len();
     // The target's blocks are the larger ones, so they are read in order.

@@ -1,6 +1,6 @@
 //! Decides when a worker starts, and charges its memory.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::Pager;
 use crate::workers::WorkerKind;
@@ -9,19 +9,22 @@ const MAX_WORKER_COUNT: usize = 16;
 /// The lock serializes a quarter of each fault. More workers would only wait for it, and leave no backlog that lets one
 /// read take many events. `journal/parallel-faults.md` has the measurements.
 const MAX_FAULT_WORKER_COUNT: usize = 4;
+/// How long only essential workers start after one could not.
+const SPAWN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct WorkerCounts {
     /// Indexed by [`WorkerKind`]. It includes the workers that are about to start.
     counts: [usize; 3],
     charged_bytes: usize,
     cpu_count: usize,
+    spawn_retry_time: Option<Instant>,
 }
 
 impl WorkerCounts {
     /// The client starts with one fault worker.
     pub fn new() -> Self {
         let cpu_count = rustix::thread::sched_getaffinity(None).map_or(1, |cpus| cpus.count() as usize);
-        Self { counts: [1, 0, 0], charged_bytes: 0, cpu_count }
+        Self { counts: [1, 0, 0], charged_bytes: 0, cpu_count, spawn_retry_time: None }
     }
 
     pub fn get_count(&self, kind: WorkerKind) -> usize {
@@ -68,6 +71,7 @@ impl Pager {
         }
         bytes == 0
             || !self.faults.may_be_discarding(now)
+                && self.workers.spawn_retry_time.is_none_or(|time| time <= now)
                 && self.workers.charged_bytes + bytes <= self.get_footprint().get_readahead_limit()
                 && bytes <= self.get_available_buffer_bytes(0)
                 // A disk worker is small, and the only way to overlap reads when memory is short.
@@ -92,6 +96,10 @@ impl Pager {
         if self.workers.get_count(WorkerKind::Disk) == 0 {
             self.faults.requeue_disk_faults();
         }
+    }
+
+    pub fn delay_optional_workers(&mut self) {
+        self.workers.spawn_retry_time = Some(Instant::now() + SPAWN_RETRY_INTERVAL);
     }
 
     pub fn count_workers(&self, kind: WorkerKind) -> usize {

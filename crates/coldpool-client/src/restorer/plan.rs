@@ -80,7 +80,7 @@ impl Loader {
 
     fn new(key: ChecksumKey, page_count: usize, yielder: Option<Yielder>) -> io::Result<Self> {
         let (pages, slots) = (MappedArray::new(page_count)?, MappedArray::new(page_count)?);
-        Ok(Self { key, reader: PageReader::default(), pages, slots, yielder })
+        Ok(Self { key, reader: PageReader::new()?, pages, slots, yielder })
     }
 
     pub fn get_pages(&mut self) -> &mut [Page] {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Duration;
 
+use coldpool_linux::mapping::is_near_address_limit;
 use coldpool_linux::sync::MutexGuard;
 use coldpool_linux::thread::ObservedThread;
 
@@ -60,7 +61,10 @@ pub fn spawn_worker(
     supervisor: Sender<SupervisorRequest>,
 ) -> io::Result<ObservedThread> {
     let worker_shared = Arc::clone(shared);
+    let is_optional = shared.pager.lock().count_workers(kind) > kind.get_essential_count();
     let result = match kind {
+        // The address reserve is for what a fault cannot do without.
+        _ if is_optional && is_near_address_limit() => Err(io::ErrorKind::OutOfMemory.into()),
         WorkerKind::Fault => FaultWorker::new(worker_shared, supervisor)
             .and_then(|worker| ObservedThread::spawn("coldpool-fault", || worker.run())),
         WorkerKind::Disk => Loader::for_faults(shared.checksum_key).and_then(|loader| {
@@ -75,6 +79,7 @@ pub fn spawn_worker(
     if result.is_err() {
         let mut pager = shared.pager.lock();
         pager.release_worker(kind);
+        pager.delay_optional_workers();
         shared.unlock(pager);
         shared.fault_poller.wake_worker();
     }

@@ -2,11 +2,11 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::mem::ManuallyDrop;
-use std::ptr;
+use std::ptr::{self, NonNull};
 
 use rustix::mm::{MremapFlags, mremap_fixed};
 
-use super::reserve::make_room;
+use super::reserve::retry_with_reserve;
 use super::{MappedRange, Mapping};
 
 /// Just below the default `M_MMAP_THRESHOLD`.
@@ -19,13 +19,8 @@ pub fn is_mapped(layout: Layout) -> bool {
     layout.size() >= MIN_MAPPED_BYTES && layout.align() <= rustix::param::page_size()
 }
 
-fn retry_with_reserve(layout: Layout, allocate: impl Fn() -> *mut u8) -> *mut u8 {
-    let block = allocate();
-    if !block.is_null() {
-        return block;
-    }
-    make_room(layout.size());
-    allocate()
+fn allocate_with_reserve(allocate: impl Fn() -> *mut u8) -> *mut u8 {
+    retry_with_reserve(|| NonNull::new(allocate()).ok_or(())).map_or(ptr::null_mut(), NonNull::as_ptr)
 }
 
 // SAFETY: a block's layout decides who owns it. A mapping is page-aligned, zeroed and of at least the layout's size.
@@ -33,10 +28,12 @@ unsafe impl GlobalAlloc for MappingAllocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         if !is_mapped(layout) {
             // SAFETY: the caller's guarantee.
-            return retry_with_reserve(layout, || unsafe { System.alloc(layout) });
+            return allocate_with_reserve(|| unsafe { System.alloc(layout) });
         }
-        Mapping::new(layout.size())
-            .map_or(ptr::null_mut(), |mapping| ManuallyDrop::new(mapping).0.as_ptr().cast())
+        allocate_with_reserve(|| {
+            Mapping::new(layout.size())
+                .map_or(ptr::null_mut(), |mapping| ManuallyDrop::new(mapping).0.as_ptr().cast())
+        })
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
@@ -45,7 +42,7 @@ unsafe impl GlobalAlloc for MappingAllocator {
             if is_mapped(layout) {
                 self.alloc(layout)
             } else {
-                retry_with_reserve(layout, || System.alloc_zeroed(layout))
+                allocate_with_reserve(|| System.alloc_zeroed(layout))
             }
         }
     }
@@ -64,21 +61,23 @@ unsafe impl GlobalAlloc for MappingAllocator {
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
             if !is_mapped(layout) && !is_mapped(new_layout) {
-                return retry_with_reserve(new_layout, || System.realloc(block, layout, new_size));
+                return allocate_with_reserve(|| System.realloc(block, layout, new_size));
             }
             let new_block = self.alloc(new_layout);
             if new_block.is_null() {
                 return new_block;
             }
             if is_mapped(layout) && is_mapped(new_layout) {
-                return mremap_fixed(
-                    block.cast(),
-                    layout.size(),
-                    new_size,
-                    MremapFlags::MAYMOVE,
-                    new_block.cast(),
-                )
-                .map_or(ptr::null_mut(), <*mut _>::cast);
+                return allocate_with_reserve(|| {
+                    mremap_fixed(
+                        block.cast(),
+                        layout.size(),
+                        new_size,
+                        MremapFlags::MAYMOVE,
+                        new_block.cast(),
+                    )
+                    .map_or(ptr::null_mut(), <*mut _>::cast)
+                });
             }
             new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
             self.dealloc(block, layout);

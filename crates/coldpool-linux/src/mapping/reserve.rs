@@ -1,4 +1,4 @@
-//! Address space that is set aside for a process which reaches `RLIMIT_AS` or `RLIMIT_DATA`.
+//! Address space that is set aside for a process which reaches `RLIMIT_AS`, `RLIMIT_DATA` or `vm.max_map_count`.
 //!
 //! Faults need buffers and threads that are created on demand. The allocator calls this module, so it takes no lock.
 
@@ -6,10 +6,10 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
+use rustix::mm::{Advice, MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect};
 use rustix::process::{Resource, getrlimit};
 
-use super::{MappedRange, Mapping};
+use super::{MappedRange, Mapping, advise};
 
 /// Enough for the stacks and buffers of all of a client's threads.
 const MAX_RESERVE_BYTES: usize = 64 << 20;
@@ -19,6 +19,10 @@ const MIN_RESERVE_BYTES: usize = 8 << 20;
 const LIMIT_DIVISOR: u64 = 32;
 /// Left free for `malloc`, which the C library and zstd call.
 const SLACK_BYTES: usize = 2 << 20;
+/// More than any worker maps.
+pub(super) const WORKER_BYTES: usize = 2 << 20;
+/// The reserve consists of this many mappings, each of which makes room for another at `vm.max_map_count`.
+const PART_COUNT: usize = 32;
 
 /// Where the reserve starts, or 0 without one.
 static START: AtomicUsize = AtomicUsize::new(0);
@@ -39,7 +43,7 @@ fn choose_capacity() -> usize {
     shares
         .fold(MAX_RESERVE_BYTES, usize::min)
         .max(MIN_RESERVE_BYTES)
-        .next_multiple_of(rustix::param::page_size())
+        .next_multiple_of(PART_COUNT * rustix::param::page_size())
 }
 
 fn get_protection(is_writable: bool) -> ProtFlags {
@@ -50,6 +54,25 @@ fn has_room(length: usize) -> bool {
     Mapping::with_protection(length + SLACK_BYTES, get_protection(has_limit(Resource::Data))).is_ok()
 }
 
+fn lacks_room(length: usize) -> bool {
+    (has_limit(Resource::As) || has_limit(Resource::Data)) && !has_room(length)
+}
+
+/// Whether another worker would draw on the reserve, or the process has needed it and has not yet refilled it.
+pub fn is_near_address_limit() -> bool {
+    LENGTH.load(SeqCst) < CAPACITY.load(SeqCst) || lacks_room(WORKER_BYTES)
+}
+
+/// Gives every other part of the reserve within `addresses` a flag, which keeps the kernel from merging them.
+fn split_into_parts(addresses: &Range<usize>, start: usize, capacity: usize) {
+    let part_bytes = capacity / PART_COUNT;
+    for part_start in (start..start + capacity).step_by(2 * part_bytes) {
+        let part = part_start.max(addresses.start)..(part_start + part_bytes).min(addresses.end);
+        // SAFETY: the advice does not change the content of memory.
+        let _ = (!part.is_empty()).then(|| unsafe { advise(part, Advice::LinuxDontDump) });
+    }
+}
+
 /// Creates the reserve, or returns to it what has become free. A limit can be set at any time, so it exists without one.
 pub fn refill_address_reserve() {
     let (start, capacity, length) = (START.load(SeqCst), CAPACITY.load(SeqCst), LENGTH.load(SeqCst));
@@ -58,6 +81,7 @@ pub fn refill_address_reserve() {
         if let Ok(mapping) = Mapping::with_protection(capacity, ProtFlags::empty())
             && START.compare_exchange(0, mapping.get_addresses().start, SeqCst, SeqCst).is_ok()
         {
+            split_into_parts(&mapping.get_addresses(), mapping.get_addresses().start, capacity);
             std::mem::forget(mapping);
             LENGTH.store(capacity, SeqCst);
             CAPACITY.store(capacity, SeqCst);
@@ -76,6 +100,7 @@ pub fn refill_address_reserve() {
         let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::FIXED_NOREPLACE;
         // SAFETY: the call replaces no mapping.
         if unsafe { mmap_anonymous(missing.start as _, missing.len(), protection, flags) }.is_ok() {
+            split_into_parts(&missing, start, capacity);
             append_range(missing, length);
         }
     }
@@ -91,12 +116,26 @@ fn append_range(addresses: Range<usize>, expected_length: usize) {
 /// Unmaps a part of the reserve if a limit leaves no room for `length` more bytes, and if that makes room.
 pub(super) fn make_room(length: usize) {
     let bytes = length.min(MAX_RESERVE_BYTES).next_multiple_of(rustix::param::page_size()) + SLACK_BYTES;
-    if bytes <= LENGTH.load(SeqCst)
-        && (has_limit(Resource::As) || has_limit(Resource::Data))
-        && !has_room(length)
-        && let Ok(old_length) = LENGTH.fetch_update(SeqCst, SeqCst, |length| length.checked_sub(bytes))
-    {
-        let end = START.load(SeqCst) + old_length;
-        drop(MappedRange(end - bytes..end));
+    if bytes <= LENGTH.load(SeqCst) && lacks_room(length) {
+        release_bytes(bytes);
     }
+}
+
+/// Repeats `allocate` until it succeeds, and unmaps one more part of the reserve before each repetition.
+pub(super) fn retry_with_reserve<T, E>(allocate: impl Fn() -> Result<T, E>) -> Result<T, E> {
+    loop {
+        let (result, part_bytes) = (allocate(), CAPACITY.load(SeqCst) / PART_COUNT);
+        if result.is_ok() || part_bytes == 0 || !release_bytes(part_bytes) {
+            return result;
+        }
+    }
+}
+
+fn release_bytes(bytes: usize) -> bool {
+    let Ok(old_length) = LENGTH.fetch_update(SeqCst, SeqCst, |length| length.checked_sub(bytes)) else {
+        return false;
+    };
+    let end = START.load(SeqCst) + old_length;
+    drop(MappedRange(end - bytes..end));
+    true
 }

@@ -1,9 +1,9 @@
 //! A zstd decompression context outside the heap: it keeps literals, which no core dump may include.
 
+use std::io;
+
 use coldpool_linux::mapping::MappedArray;
 use zstd::zstd_safe::zstd_sys;
-
-use super::map_buffer;
 
 /// The context occupies the start of the workspace, and needs no destructor.
 pub(crate) struct Decompressor {
@@ -11,14 +11,14 @@ pub(crate) struct Decompressor {
 }
 
 impl Decompressor {
-    pub fn new() -> Self {
+    pub fn new() -> io::Result<Self> {
         // SAFETY: the call has no arguments and returns a constant.
-        let mut workspace = map_buffer(unsafe { zstd_sys::ZSTD_estimateDCtxSize() });
+        let mut workspace = MappedArray::<u8>::new(unsafe { zstd_sys::ZSTD_estimateDCtxSize() })?;
         // SAFETY: the call writes only to the workspace, which is page-aligned and never moves.
         let context =
             unsafe { zstd_sys::ZSTD_initStaticDCtx(workspace.as_mut_ptr().cast(), workspace.len()) };
         assert_eq!(context.cast(), workspace.as_mut_ptr());
-        Self { workspace }
+        Ok(Self { workspace })
     }
 
     /// Returns the length of the output, or `None` if `frames` are malformed or do not fit in `output`.

@@ -23,7 +23,7 @@ impl BaseMatcher {
         Self {
             bases: bases.to_vec(),
             matched_count: 0,
-            decompressor: Decompressor::new(),
+            decompressor: Decompressor::new().expect(super::MAPPING_EXPECTATION),
             buffer: Box::new([0; PAGE_SIZE]),
             record: Vec::new(),
         }

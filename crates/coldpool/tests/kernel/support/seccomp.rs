@@ -60,3 +60,13 @@ pub fn filter_long_discards(min_length: usize, action: SeccompAction) -> Result<
     ];
     apply_filter(libc::SYS_madvise, vec![SeccompRule::new(conditions)?], action)
 }
+
+/// Applies `action` to every `mmap` of at least `min_length` bytes that the client places, in all threads.
+pub fn filter_long_placed_mappings(min_length: usize, action: SeccompAction) -> Result<()> {
+    let flag = libc::MAP_FIXED_NOREPLACE.try_into()?;
+    let conditions = vec![
+        SeccompCondition::new(1, SeccompCmpArgLen::Qword, SeccompCmpOp::Ge, min_length as u64)?,
+        SeccompCondition::new(3, SeccompCmpArgLen::Dword, SeccompCmpOp::MaskedEq(flag), flag)?,
+    ];
+    apply_filter(libc::SYS_mmap, vec![SeccompRule::new(conditions)?], action)
+}
