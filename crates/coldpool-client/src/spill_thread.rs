@@ -1,6 +1,7 @@
 //! The thread that reserves and writes the spill file, and empties it when memory is available. It holds no lock during a call, so a disk that hangs
 //! blocks neither the control thread nor a fault that a grant can serve.
 
+mod abandonment;
 mod freeze;
 mod reservation;
 
@@ -9,10 +10,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
-use coldpool_linux::thread::Yielder;
+use coldpool_linux::thread::{Yielder, spawn_critical_thread};
 
+pub use self::abandonment::should_abandon_call;
+use self::abandonment::{CallAbandoned, abandon_call, get_device, is_abandoned};
 pub use self::freeze::{get_stall_deadline, spill_during_freeze};
-use self::reservation::{is_disk_full, resize_file, retry_disk, take_offered_file};
+use self::reservation::{is_disk_full, move_to_file, resize_file, retry_disk, take_offered_file};
 use crate::allowance::SpillStatus;
 use crate::pager::{Pager, SpillBatch, SpillTask, UNSPILL_BATCH_PAGES};
 use crate::restorer::Loader;
@@ -21,10 +24,30 @@ use crate::spill_file::{SpillFile, SpillWriter};
 
 pub const SPILL_THREAD_NAME: &str = "coldpool-spill";
 
-/// Returns when the client shuts down.
+/// Returns when the client shuts down, or when a call returns that has been abandoned.
 pub fn run_spill_thread(shared: &Shared, mut writer: SpillWriter) {
-    while let Some(task) = wait_for_task(shared) {
-        run_task(shared, task, &mut writer);
+    while wait_for_task(shared).is_some_and(|task| run_task(shared, task, &mut writer)) {}
+}
+
+/// Takes the place of the spill thread, if its call still hangs.
+pub fn replace_spill_thread(shared: &Shared, mut writer: SpillWriter) {
+    let mut pager = shared.pager.lock();
+    if !should_abandon_call(&pager) {
+        return;
+    }
+    let (file, older_files) = abandon_call(&mut pager);
+    drop(pager);
+    close_in_background(older_files);
+    let result = move_to_file(shared, &mut writer, file, true);
+    if finish_task(shared, SpillTask::Retry, result) {
+        run_spill_thread(shared, writer);
+    }
+}
+
+/// Closes `files`, whose disk may hang while the spill thread's works.
+pub fn close_in_background(files: Vec<impl Send + 'static>) {
+    if !files.is_empty() {
+        let _ = spawn_critical_thread("coldpool-close", || drop(files));
     }
 }
 
@@ -43,12 +66,10 @@ fn wait_for_task(shared: &Shared) -> Option<SpillTask> {
     None
 }
 
-pub fn run_task(shared: &Shared, task: SpillTask, writer: &mut SpillWriter) {
+/// Returns whether the caller is still the spill thread.
+pub fn run_task(shared: &Shared, task: SpillTask, writer: &mut SpillWriter) -> bool {
     let result = match task {
-        SpillTask::CloseOfferedFiles => {
-            take_offered_file(shared, writer);
-            Ok(())
-        }
+        SpillTask::CloseOfferedFiles => take_offered_file(shared, writer),
         SpillTask::Retry => retry_disk(shared, writer),
         SpillTask::Resize => resize_file(shared, writer),
         SpillTask::WriteBatch => {
@@ -57,8 +78,13 @@ pub fn run_task(shared: &Shared, task: SpillTask, writer: &mut SpillWriter) {
         }
         SpillTask::ReadBatch => read_batch(shared),
     };
+    finish_task(shared, task, result)
+}
+
+fn finish_task(shared: &Shared, task: SpillTask, result: io::Result<()>) -> bool {
     let mut pager = shared.pager.lock();
-    if let Err(error) = &result {
+    let was_abandoned = result.as_ref().is_err_and(is_abandoned);
+    if !was_abandoned && let Err(error) = &result {
         let status = if task == SpillTask::Resize && is_disk_full(error) {
             SpillStatus::Full
         } else {
@@ -72,17 +98,39 @@ pub fn run_task(shared: &Shared, task: SpillTask, writer: &mut SpillWriter) {
     if is_awaited {
         shared.control_waker.wake();
     }
+    !was_abandoned
 }
 
-/// Runs `call` with the spill file and without the lock. The control thread notices if it hangs.
-fn call_disk<T>(shared: &Shared, call: impl FnOnce(&File) -> T) -> T {
+/// Runs `call` with the spill file. See [`call_device`].
+fn call_disk<T>(shared: &Shared, call: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
+    let file: Arc<File> = get_spill_file(&mut shared.pager.lock()).get_file();
+    let device = get_device(&file);
+    // After a move that has failed, a late truncation could cut off what this call adds.
+    if shared.pager.lock().spill.abandoned_devices.contains(&device) {
+        return Err(io::Error::new(io::ErrorKind::TimedOut, "an earlier call has not returned"));
+    }
+    call_device(shared, device, || call(&file))
+}
+
+/// Runs `call`, which uses the file system on `device`, without the lock. The control thread notices if it hangs. After
+/// an error for which [`is_abandoned`] holds, the caller may only free what it owns.
+fn call_device<T>(
+    shared: &Shared,
+    device: Option<u64>,
+    call: impl FnOnce() -> io::Result<T>,
+) -> io::Result<T> {
     let mut pager = shared.pager.lock();
-    let file: Arc<File> = get_spill_file(&mut pager).get_file();
-    pager.spill.call_start_time = Some(Instant::now());
+    let start_time = Instant::now();
+    (pager.spill.call_start_time, pager.spill.call_device) = (Some(start_time), device);
     drop(pager);
-    let result = call(&file);
-    shared.pager.lock().spill.call_start_time = None;
-    result
+    let result = call();
+    let spill = &mut shared.pager.lock().spill;
+    if spill.call_start_time.take_if(|time| *time == start_time).is_some() {
+        return result;
+    }
+    let index = spill.abandoned_devices.iter().position(|other| *other == device);
+    spill.abandoned_devices.swap_remove(index.expect("an abandoned call is listed"));
+    Err(io::Error::other(CallAbandoned))
 }
 
 fn get_spill_file(pager: &mut Pager) -> &mut SpillFile {
@@ -124,9 +172,12 @@ fn read_batch(shared: &Shared) -> io::Result<()> {
     let (mut loader, mut yielder) =
         (Loader::for_background(shared.checksum_key, UNSPILL_BATCH_PAGES)?, Yielder::default());
     let Some(mut plan) = shared.run_step(&mut yielder, Pager::plan_unspill_batch) else { return Ok(()) };
-    call_disk(shared, |_| loader.load_pages(&mut plan.pages));
+    let result = call_disk(shared, |_| {
+        loader.load_pages(&mut plan.pages);
+        Ok(())
+    });
     shared.run_step(&mut yielder, |pager| pager.finish_unspill_batch(plan, loader.get_pages()));
-    Ok(())
+    result
 }
 
 /// Stages a chunk of later victims along with each batch. Without a victim, it tries every chunk once.

@@ -40,7 +40,7 @@ pub fn add_spill_file(shared: &Shared) -> impl FnMut() {
     let region_bytes = pager.table.get_region_bytes();
     pager.allowance.set_reserved_spill_bytes(region_bytes);
     let mut writer = SpillWriter::new().unwrap();
-    move || run_task(shared, SpillTask::WriteBatch, &mut writer)
+    move || _ = run_task(shared, SpillTask::WriteBatch, &mut writer)
 }
 
 /// Maps content that is no fill pattern at the untouched page `address`.

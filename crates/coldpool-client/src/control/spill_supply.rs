@@ -1,6 +1,7 @@
 //! Obtains spill files from the service, starts the spill thread, and watches whether spill space is usable.
 
 use std::fs::File;
+use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
@@ -11,7 +12,10 @@ use coldpool_protocol::{ClientMessage, SpillPolicy};
 use super::connection::Connection;
 use crate::shared::Shared;
 use crate::spill_file::{SpillFile, SpillWriter};
-use crate::spill_thread::{SPILL_THREAD_NAME, get_stall_deadline, run_spill_thread, spill_during_freeze};
+use crate::spill_thread::{
+    SPILL_THREAD_NAME, close_in_background, get_stall_deadline, replace_spill_thread, run_spill_thread,
+    should_abandon_call, spill_during_freeze,
+};
 use crate::supervisor::SupervisorRequest;
 
 /// How often an active VM looks for descriptors that the program has opened or closed without telling the client.
@@ -26,6 +30,8 @@ pub struct SpillSupply {
     /// The spill thread could not start, so no file is requested before then.
     request_time: Option<Instant>,
     freeze_thread: Option<ThreadHandle>,
+    /// No thread starts to replace the spill thread before then.
+    replacement_time: Instant,
 }
 
 impl SpillSupply {
@@ -36,6 +42,7 @@ impl SpillSupply {
             next_deadline: None,
             request_time: None,
             freeze_thread: None,
+            replacement_time: Instant::now(),
         }
     }
 
@@ -51,15 +58,10 @@ impl SpillSupply {
             return pager.spill.offered_files.push(file);
         }
         drop(pager);
-        let thread_shared = Arc::clone(shared);
-        let spawn_thread = |writer| {
-            ObservedThread::spawn(SPILL_THREAD_NAME, move || run_spill_thread(&thread_shared, writer))
-        };
-        let thread = SpillWriter::new().and_then(spawn_thread);
+        let result = self.spawn_spill_thread(shared, run_spill_thread);
         let mut pager = shared.pager.lock();
-        match thread {
-            Ok(thread) => {
-                let _ = self.supervisor.send(SupervisorRequest::Observe(thread));
+        match result {
+            Ok(()) => {
                 pager.spill_file = Some(SpillFile::new(file));
                 pager.record_spill_recovery();
             }
@@ -68,6 +70,13 @@ impl SpillSupply {
                 self.request_time = Some(Instant::now() + THREAD_RETRY_INTERVAL);
             }
         }
+    }
+
+    fn spawn_spill_thread(&self, shared: &Arc<Shared>, body: fn(&Shared, SpillWriter)) -> io::Result<()> {
+        let (shared, writer) = (Arc::clone(shared), SpillWriter::new()?);
+        let thread = ObservedThread::spawn(SPILL_THREAD_NAME, move || body(&shared, writer))?;
+        let _ = self.supervisor.send(SupervisorRequest::Observe(thread));
+        Ok(())
     }
 
     /// Notices direct I/O and a disk that hangs, and asks for a spill file if the client needs one.
@@ -80,10 +89,7 @@ impl SpillSupply {
         let needs_file = pager.needs_spill_file() && self.request_time.is_none();
         let unused_files = pager.spill_file.as_mut().map_or(Vec::new(), SpillFile::take_unused_files);
         drop(pager);
-        if !unused_files.is_empty() {
-            // Their disk may hang, while the spill thread's works.
-            let _ = spawn_critical_thread("coldpool-close", || drop(unused_files));
-        }
+        close_in_background(unused_files);
         if needs_check && self.next_check_time <= now {
             self.next_check_time = now + DIRECT_IO_CHECK_INTERVAL;
             let _ = shared.check_direct_io();
@@ -106,11 +112,21 @@ impl SpillSupply {
         let is_stalled = stall_time.is_some_and(|time| time <= now);
         let stall_check_time = if is_stalled { Some(now + THREAD_RETRY_INTERVAL) } else { stall_time };
         let disk_deadline = pager.get_disk_deadline(has_task.then_some(now));
+        let needs_replacement = should_abandon_call(&pager) && self.replacement_time <= now;
+        // The test of a failed disk can hang too, and has no deadline.
+        let offer_check_time = (!pager.spill.offered_files.is_empty()).then_some(now + THREAD_RETRY_INTERVAL);
         self.next_deadline =
-            [disk_deadline, check_time, stall_check_time, self.request_time].into_iter().flatten().min();
+            [disk_deadline, check_time, stall_check_time, offer_check_time, self.request_time]
+                .into_iter()
+                .flatten()
+                .min();
         shared.unlock(pager);
         if has_task {
             shared.spill_condition.notify_one();
+        }
+        if needs_replacement {
+            self.replacement_time = now + THREAD_RETRY_INTERVAL;
+            let _ = self.spawn_spill_thread(shared, replace_spill_thread);
         }
         if is_stalled && self.freeze_thread.as_mut().is_none_or(ThreadHandle::try_join) {
             let shared = Arc::clone(shared);

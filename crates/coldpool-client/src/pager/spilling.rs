@@ -58,6 +58,10 @@ pub struct SpillState {
     pub error: String,
     /// Set while the spill thread waits for the disk.
     pub call_start_time: Option<Instant>,
+    /// The file system of that call.
+    pub call_device: Option<u64>,
+    /// The same for each earlier spill thread whose call still hangs.
+    pub abandoned_devices: Vec<Option<u64>>,
     pub is_shut_down: bool,
     /// Pages that have returned from the disk, for the publisher.
     pub restored_pages: Vec<Addresses>,
@@ -181,7 +185,8 @@ impl Pager {
     fn can_unspill(&self) -> bool {
         let bytes = UNSPILL_BATCH_PAGES * PAGE_SIZE;
         // A disk that rejects writes may still be readable, but not for long.
-        self.spill.call_start_time.is_none_or(|time| time.elapsed() < DISK_TIMEOUT)
+        !self.is_disk_call_overdue()
+            && self.spill.abandoned_devices.is_empty()
             // An explicit restore reads them in file order.
             && self.awaited_bytes == 0
             && (self.get_free_bytes() >= 2 * self.get_low_watermark() + bytes || self.has_full_allowance())
@@ -321,6 +326,10 @@ impl Pager {
     pub fn get_disk_deadline(&self, next_call_time: Option<Instant>) -> Option<Instant> {
         let start_time = self.spill.call_start_time.or(next_call_time)?;
         (self.allowance.get_spill_status() != SpillStatus::Failed).then_some(start_time + DISK_TIMEOUT)
+    }
+
+    pub fn is_disk_call_overdue(&self) -> bool {
+        self.spill.call_start_time.is_some_and(|time| time.elapsed() >= DISK_TIMEOUT)
     }
 
     /// Marks a disk that hangs as failed. The spill thread tests it as soon as the call returns.

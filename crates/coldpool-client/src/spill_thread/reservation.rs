@@ -4,13 +4,13 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::MetadataExt;
 
 use coldpool_protocol::SpillPolicy;
 use coldpool_segment::PAGE_SIZE;
 use rustix::fs::FallocateFlags;
 
-use super::{call_disk, get_spill_file};
+use super::abandonment::{get_device, is_abandoned};
+use super::{call_device, call_disk, get_spill_file};
 use crate::allowance::SpillStatus;
 use crate::error::print_error;
 use crate::pager::Pager;
@@ -29,21 +29,45 @@ fn get_policy(pager: &Pager) -> SpillPolicy {
 }
 
 fn is_on_same_file_system(shared: &Shared, offered_file: &File) -> bool {
-    let get_device = |file: &File| file.metadata().ok().map(|metadata| metadata.dev());
-    call_disk(shared, |file| get_device(file) == get_device(offered_file))
+    let file = get_spill_file(&mut shared.pager.lock()).get_file();
+    get_device(&file) == get_device(offered_file)
+}
+
+fn close_file(shared: &Shared, file: File) -> io::Result<()> {
+    call_device(shared, get_device(&file), || {
+        drop(file);
+        Ok(())
+    })
 }
 
 /// Closes the oldest file that the service has offered. If it is the only one and on another file system, the
 /// operator has changed the directory, and it becomes the spill file instead.
-pub fn take_offered_file(shared: &Shared, writer: &mut SpillWriter) {
+pub fn take_offered_file(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
     let mut pager = shared.pager.lock();
-    let (file, policy) = (pager.spill.offered_files.remove(0), get_policy(&pager));
+    let file = pager.spill.offered_files.remove(0);
     let is_latest = pager.spill.offered_files.is_empty();
     drop(pager);
-    if !is_latest || is_on_same_file_system(shared, &file) {
-        call_disk(shared, |_| drop(file));
-    } else if let Err(error) = replace_file(shared, writer, file, policy, false) {
-        print_error(format_args!("cannot move to the new spill directory: {error}"));
+    if is_latest { move_to_file(shared, writer, file, false) } else { close_file(shared, file) }
+}
+
+/// Replaces the spill file by `file` if that is on another file system, and closes `file` otherwise. The old file stays
+/// in use if the move fails.
+pub fn move_to_file(
+    shared: &Shared,
+    writer: &mut SpillWriter,
+    file: File,
+    accepts_less: bool,
+) -> io::Result<()> {
+    if is_on_same_file_system(shared, &file) {
+        return close_file(shared, file);
+    }
+    let policy = get_policy(&shared.pager.lock());
+    match replace_file(shared, writer, file, policy, accepts_less) {
+        Err(error) if !is_abandoned(&error) => {
+            print_error(format_args!("cannot move to the new spill directory: {error}"));
+            Ok(())
+        }
+        result => result,
     }
 }
 
@@ -52,7 +76,9 @@ pub fn retry_disk(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
     let has_failed = shared.pager.lock().allowance.get_spill_status() == SpillStatus::Failed;
     if has_failed && let Err(error) = test_file(shared, writer) {
         let mut pager = shared.pager.lock();
-        let Some(file) = pager.spill.offered_files.pop() else { return Err(error) };
+        let Some(file) = pager.spill.offered_files.pop_if(|_| !is_abandoned(&error)) else {
+            return Err(error);
+        };
         let (policy, is_empty) = (get_policy(&pager), get_spill_file(&mut pager).get_used_count() == 0);
         drop(pager);
         if !is_on_same_file_system(shared, &file) {
@@ -61,8 +87,7 @@ pub fn retry_disk(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
             // The original is about to free as much as the replacement takes.
             replace_file(shared, writer, file, SpillPolicy { free_floor_bytes: 0, ..policy }, false)?;
         } else {
-            call_disk(shared, |_| drop(file));
-            return Err(error);
+            return close_file(shared, file).and(Err(error));
         }
     }
     let mut pager = shared.pager.lock();
@@ -106,7 +131,7 @@ fn replace_file(
     accepts_less: bool,
 ) -> io::Result<()> {
     let reserved_bytes = shared.pager.lock().allowance.get_reserved_spill_bytes();
-    let (file, new_bytes) = call_disk(shared, |_| {
+    let (file, new_bytes) = call_device(shared, get_device(&file), || {
         test_append(&file, writer)?;
         match grow_file(&file, 0..reserved_bytes, policy) {
             (_, Err(error)) if !accepts_less || !is_disk_full(&error) => Err(error),
@@ -134,7 +159,7 @@ pub fn resize_file(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> 
     }
     drop(pager);
     let (new_bytes, result) =
-        call_disk(shared, |file| grow_file(file, allocated_bytes..target_bytes, policy));
+        call_disk(shared, |file| Ok(grow_file(file, allocated_bytes..target_bytes, policy)))?;
     let mut pager = shared.pager.lock();
     let spill_file = get_spill_file(&mut pager);
     if !policy.is_thin {

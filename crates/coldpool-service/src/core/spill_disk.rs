@@ -26,6 +26,8 @@ pub struct SpillDisk {
     status: Option<Result<SpillDiskStatus, String>>,
     /// The checks in progress, and whether each is within its timeout. `None` is the periodic one.
     checks: BTreeMap<Option<ConnectionKey>, bool>,
+    /// Those of `checks` that began with an earlier configuration.
+    outdated_checks: BTreeSet<Option<ConnectionKey>>,
     /// The timeout of each check in progress, and else the start of the next periodic one.
     deadlines: Deadlines<Option<ConnectionKey>>,
     /// The connections that get a file as soon as there is one.
@@ -62,6 +64,7 @@ impl SpillDisk {
     pub fn reset(&mut self, status: Option<Result<SpillDiskStatus, String>>, context: &mut Context) {
         // A check that hangs on the earlier disk must not keep its connection from the new one.
         self.checks.retain(|connection, is_awaited| connection.is_some() && *is_awaited);
+        self.outdated_checks = self.checks.keys().copied().collect();
         self.deadlines.set(None, context.now + MEASUREMENT_INTERVAL);
         self.set_status(status, context);
     }
@@ -118,6 +121,7 @@ impl SpillDisk {
         context: &mut Context,
     ) {
         let is_awaited = self.checks.remove(&connection) == Some(true);
+        self.outdated_checks.remove(&connection);
         match connection {
             Some(key) if is_awaited => {
                 self.deadlines.remove(connection);
@@ -161,7 +165,12 @@ impl SpillDisk {
                 *is_awaited = false;
                 let error = format!("the spill directory has not answered for {} s", DISK_TIMEOUT.as_secs());
                 self.answers.extend(connection.map(|key| (key, Err(error.clone()))));
-                self.set_status(context.config.spill.as_ref().map(|_| Err(error)), context);
+                if self.outdated_checks.remove(&connection) {
+                    // It says nothing about the present disk, and must not keep its connection from it.
+                    self.checks.remove(&connection);
+                } else {
+                    self.set_status(context.config.spill.as_ref().map(|_| Err(error)), context);
+                }
             } else if context.config.spill.is_some() {
                 // Only a new file shows whether the disk works: a file system that is shut down still reports its size.
                 self.is_probing = self.get_error().is_some() || self.next_probe_time <= context.now;

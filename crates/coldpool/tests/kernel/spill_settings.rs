@@ -2,9 +2,7 @@
 
 use coldpool_protocol::{Capabilities, ClientId, ClientMessage, PreviousState, ServiceMessage, SpillPolicy};
 use coldpool_segment::{DomainId, EncodingSet};
-use coldpool_testbed::{
-    Command, PageClass, ServiceProcess, ServiceSpec, VmHandle, expect_failure, wait_until,
-};
+use coldpool_testbed::{Command, PageClass, ServiceProcess, ServiceSpec, VmHandle, wait_until};
 
 use crate::support::*;
 
@@ -107,29 +105,46 @@ fn every_request_that_times_out_gets_a_file_once_the_disk_answers() -> Result<()
 }
 
 #[test]
-fn known_issue_vm_whose_spill_write_hangs_does_not_move_to_a_new_directory() -> Result<()> {
+fn request_that_hangs_during_a_reload_gets_a_file_of_the_new_directory() -> Result<()> {
+    let disks = [LoopDisk::create("ext4")?, LoopDisk::create("ext4")?];
+    let mut service = start_service_on(&disks[0], 100)?;
+    let (mut peer, _) = reconnect_peer(&service, 1)?;
+    wait_for_file(&peer, &disks[0], 100)?;
+    disks[0].root.freeze()?;
+    peer.send_message(&ClientMessage::RequestSpillFile)?;
+    service.reload_config(&format_config(&disks[1], 100))?;
+    wait_for_file(&peer, &disks[1], 100)
+}
+
+/// Freezes the disks of a VM one after the other, and gives it a new directory each time.
+#[test]
+fn vm_whose_spill_write_hangs_moves_to_a_new_directory() -> Result<()> {
     // Declared before the disks, whose destructors must thaw them before theirs wait.
     let (mut service, mut vm);
-    let disks = [LoopDisk::create("ext4")?, LoopDisk::create("ext4")?];
+    let disks = [LoopDisk::create("ext4")?, LoopDisk::create("ext4")?, LoopDisk::create("ext4")?];
     let format_small_config = |disk| format_config(disk, 1).replace("256M", "48M");
     service =
         ServiceProcess::start(&create_launcher(), ServiceSpec::from_config(&format_small_config(&disks[0])))?;
     vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(1, 64 * MIB / PAGE_SIZE))?;
     vm.attach(service.get_socket_path("default"))?;
-    disks[0].root.freeze()?;
-    vm.send_command(&Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Random })?;
-    service.wait_for_status(TIMEOUT, |status| status.domains[0].vms[0].memory_wait_reason.is_some())?;
+    let rewrite = Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Random };
+    for (old_disk, new_disk) in disks.iter().zip(&disks[1..]) {
+        old_disk.root.freeze()?;
+        vm.send_command(&rewrite)?;
+        service.wait_for_status(TIMEOUT, |status| status.domains[0].vms[0].memory_wait_reason.is_some())?;
+        service.reload_config(&format_small_config(new_disk))?;
+        vm.receive_reply::<()>(2 * TIMEOUT)?;
+        service.wait_for_status(TIMEOUT, |status| status.domains[0].vms[0].memory_wait_reason.is_none())?;
+    }
 
-    let get_free_bytes =
-        || rustix::fs::statvfs(disks[1].root.get_path()).map(|space| space.f_bavail * space.f_frsize);
-    let initial_bytes = get_free_bytes()?;
-    let has_moved = || Ok(get_free_bytes()? + 8 * MIB as u64 <= initial_bytes);
-    service.reload_config(&format_small_config(&disks[1]))?;
-    service.wait_for_status(TIMEOUT, |status| status.spill_error.is_none())?;
-    let result = wait_until(TIMEOUT / 20, "a reservation on the new disk", has_moved);
-    disks[0].root.thaw()?;
-    wait_until(TIMEOUT, "the move after the thaw", has_moved)?;
-    vm.receive_reply::<()>(TIMEOUT)?;
-    vm.verify_all()?;
-    expect_failure("a reservation on the new disk", result)
+    // The abandoned calls now fail or complete, which must affect neither the new file nor any page.
+    disks[0].root.shut_down()?;
+    disks[..2].iter().try_for_each(|disk| disk.root.thaw())?;
+    let process = procfs::process::Process::new(vm.get_pid().cast_signed())?;
+    wait_until(TIMEOUT, "the exit of the abandoned threads", || {
+        let statuses = process.tasks()?.flatten().flat_map(|task| task.stat());
+        Ok(statuses.filter(|status| status.comm == "coldpool-spill").count() == 1)
+    })?;
+    service.kill();
+    vm.verify_all().map(drop)
 }
