@@ -19,6 +19,7 @@ use zerocopy::FromBytes;
 pub use self::allocator::{MappingAllocator, is_mapped};
 pub(crate) use self::placement::get_address_limit;
 use self::placement::place_mapping;
+pub(crate) use self::reserve::make_room_for_thread;
 pub use self::reserve::{is_near_address_limit, refill_address_reserve};
 use crate::HUGE_PAGE_SIZE;
 use crate::kernel::bugs::PAGE_TABLE_RECLAIM_FLUSH;

@@ -2,6 +2,7 @@
 //!
 //! Faults need buffers and threads that are created on demand. The allocator calls this module, so it takes no lock.
 
+use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
@@ -23,6 +24,8 @@ const SLACK_BYTES: usize = 2 << 20;
 pub(super) const WORKER_BYTES: usize = 2 << 20;
 /// The reserve consists of this many mappings, each of which makes room for another at `vm.max_map_count`.
 const PART_COUNT: usize = 32;
+/// Left free for the heaps that `malloc` maps for new threads.
+const SPARE_MAPPING_COUNT: usize = 6;
 
 /// Where the reserve starts, or 0 without one.
 static START: AtomicUsize = AtomicUsize::new(0);
@@ -56,6 +59,20 @@ fn has_room(length: usize) -> bool {
 
 fn lacks_room(length: usize) -> bool {
     (has_limit(Resource::As) || has_limit(Resource::Data)) && !has_room(length)
+}
+
+/// Fails unless the process can create about `count` more mappings.
+fn probe_mapping_count(count: usize) -> io::Result<()> {
+    let page_size = rustix::param::page_size();
+    let mapping = Mapping::with_protection(count * page_size, ProtFlags::empty())?;
+    // SAFETY: the advice does not change the content of memory.
+    let split_off_page = |start| unsafe { advise(start..start + page_size, Advice::LinuxDontDump) };
+    mapping.get_addresses().step_by(2 * page_size).try_for_each(split_off_page)
+}
+
+/// Fails unless a new thread can get a heap at `vm.max_map_count`. Without one, any of its allocations could fail.
+pub(crate) fn make_room_for_thread() -> io::Result<()> {
+    retry_with_reserve(|| probe_mapping_count(SPARE_MAPPING_COUNT))
 }
 
 /// Whether another worker would draw on the reserve, or the process has needed it and has not yet refilled it.
@@ -94,7 +111,10 @@ pub fn refill_address_reserve() {
         let result = unsafe { mprotect(start as _, length, MprotectFlags::READ | MprotectFlags::WRITE) };
         IS_WRITABLE.fetch_or(result.is_ok(), SeqCst);
         append_range(start..start + length, 0);
-    } else if length < capacity && has_room(capacity - length) {
+    } else if length < capacity
+        && has_room(capacity - length)
+        && probe_mapping_count((capacity - length) * PART_COUNT / capacity + SPARE_MAPPING_COUNT).is_ok()
+    {
         let (missing, protection) =
             (start + length..start + capacity, get_protection(IS_WRITABLE.load(SeqCst)));
         let flags = MapFlags::PRIVATE | MapFlags::NORESERVE | MapFlags::FIXED_NOREPLACE;

@@ -8,7 +8,7 @@ use std::{io, process, ptr, thread};
 
 use rustix::mm::{MprotectFlags, mprotect};
 
-use crate::mapping::Mapping;
+use crate::mapping::{Mapping, make_room_for_thread};
 
 type Body = Box<dyn FnOnce() + Send>;
 
@@ -40,6 +40,7 @@ impl ThreadHandle {
         let addresses = stack.get_addresses();
         // SAFETY: nothing uses the stack yet.
         unsafe { mprotect(addresses.start as _, guard_size, MprotectFlags::empty()) }?;
+        make_room_for_thread()?;
         let (mut attributes, mut pthread) = (MaybeUninit::uninit(), 0);
         let (attributes, body) = (attributes.as_mut_ptr(), Box::into_raw(Box::new(body)));
         // SAFETY: the stack stays mapped until the thread is joined, and `body` has one owner in either case.
