@@ -14,7 +14,7 @@ and the spill's write waited for the freeze.
 ## Fix
 
 A freeze stops writes through mappings only later. If a disk call and a fault have both waited for 1 s, a temporary thread writes batches to
-reserved slots through a shared mapping, with `msync`, and drops their page cache.
+reserved slots through a shared mapping, writes them back, and drops their page cache. The last two sections revise how.
 
 | Rejected | Why |
 |---|---|
@@ -30,9 +30,8 @@ File systems with blocks above 4 KiB are refused as spill directories, because t
 
 ## Tests
 
-`spill_reservations::freeze_completes_while_a_write_to_the_spill_file_system_faults`,
-`spill_reservations::grant_ends_the_wait_of_a_transfer_beside_a_frozen_spill_disk` and
-`spill_reservations::known_issue_read_from_the_frozen_spill_disk_waits_for_the_thaw_after_10_s_without_memory`
+`spill_reservations::freeze_completes_while_a_write_to_the_spill_file_system_faults` and
+`spill_reservations::grant_ends_the_wait_of_a_transfer_beside_a_frozen_spill_disk`
 
 ## A regression
 
@@ -54,11 +53,32 @@ the first fix had found missing.
 | Probe the freeze with a store, which holds only its mapping's lock | A disk error would raise `SIGBUS`. The kernel's own copies take the mmap lock. |
 | Never write for a call that is not such a write | Asynchronous I/O and `-runas` hide the write, and the freeze would deadlock. |
 
-With those, a freeze now takes 10 s longer instead of 1 s. A grant that comes after 10 s is still too late, which is a known issue.
+With those, a freeze now takes 10 s longer instead of 1 s. A grant that came after 10 s was still too late.
 Tests: `grant_ends_the_wait_of_a_read_from_the_frozen_spill_disk`, its variant for an unidentified read, and `freeze_completes_while_a_write_through_a_closed_descriptor_faults`.
 
-## What still hangs
+## A freeze that took over 40 s
 
-A QEMU guest that writes to a buffered image beside the spill files was frozen five times per run. On a loaded machine, one freeze exceeded 40 s in 3 of 7 runs of `d76827b` and `5f1a8b7`,
-and in 2 of 4 runs of `9c31053`. In samples of freezes that had lasted 18 s or more, the freeze thread was still working, and QEMU's writes queued behind one that faulted.
-So the writes through the mapping may only be too slow, but no run waited for the end. No fix has been tried, and no test shows it.
+A QEMU guest that writes 300 MiB at a time to a buffered image beside the spill files was frozen five times per run. On a loaded machine, one freeze exceeded 40 s in 3 of 7 runs.
+
+It was no deadlock. A freeze waits for all writes in progress, here about 25 that queued behind the inode's lock, and each faulted on spilled pages. Samples of the freeze thread's
+kernel stack showed it busy throughout: `msync` flushed the disk's cache for each batch of 128 KiB, each page was read on its own before its store, and each batch began with a scan of all threads in `/proc`.
+The thread also wrote only while a fault waited, so it never overlapped with one.
+
+Now `sync_file_range` writes the batch back, which gives what a direct write gives: nothing must survive a crash. One request reads the pages, a scan holds for 250 ms, and the thread writes ahead of need.
+It is then mostly idle, and the freeze takes as long as the guest's writes need to read their spilled pages back.
+
+The two `freeze_completes_while_*` tests count the disk's flushes, and allow 100. They saw 250 before.
+
+## A grant after the mapped writes had begun
+
+On a completely frozen file system, `process_vm_writev` waited for the thaw with the mmap lock. A plain store from user mode waits with only the lock of its own mapping
+(`do_user_addr_fault` takes that path only for `FAULT_FLAG_USER`), provided that its page is in the page cache. So the thread now populates the pages for reading, and stores.
+
+The `SIGBUS` for which this was rejected twice goes to a handler that exists only during the copy. It replaces the mapping by anonymous memory, and the batch fails like any write.
+For any other `SIGBUS` it restores the program's action and sends the signal again.
+
+While such a store waits, so does a `fork` or `mlockall` of the VM, since they lock every mapping. The delays of 1 s and 10 s therefore stay.
+The client now calls `sigaction` and `sync_file_range` in this state, and no longer `process_vm_writev`.
+
+Tests: `grant_ends_the_wait_of_a_read_from_the_frozen_spill_disk_after_a_mapped_write_has_begun`, which was expected to fail before, `disk_that_fails_during_a_mapped_write_does_not_stop_the_vm`,
+and `failed_store_is_an_error_and_other_signals_reach_the_program`.

@@ -19,12 +19,18 @@ Copying them would have stopped spilling for minutes, and cannot work on a disk 
 
 Until then the VM has a reservation on both disks.
 
-## What remains
+## A call that hangs
 
-One thread makes all calls on the spill file, and also takes a new one. While a call on the old disk hangs, the VM does not move, and waits for memory.
-It moves once that call returns or fails, and loses no page. A second thread was not built: the hung call owns its batch, its slots and its buffer, and may still complete.
-`spill_settings::known_issue_vm_whose_spill_write_hangs_does_not_move_to_a_new_directory` shows it.
+One thread made all calls on the spill file, and also took a new one. While a call on the old disk hung, the VM did not move, and waited for memory.
 
-## Test
+Now a call that has lasted 2 s is abandoned if the latest offered file is on another file system, and a new thread moves there. The old thread keeps its slots and its buffer, because its call may still complete.
+When that returns, it frees them and exits. Its pages are still staged, so a later batch takes them. Until then no call goes to that file system, since a late truncation could cut off later writes,
+and no page returns from a disk ahead of need. At most two threads are abandoned at a time, each with a buffer of 128 KiB.
 
-`spill_reservations::vm_with_spilled_pages_moves_to_another_disk_and_then_closes_the_first_file`
+The first version still hung in its test, because of the service. The VM had asked for a file just before the reload, and the check for it hung on the old disk. It then timed out, marked the new disk as failed,
+and kept the connection from any later file. A check of an earlier configuration is now forgotten at its timeout.
+
+## Tests
+
+`spill_reservations::vm_with_spilled_pages_moves_to_another_disk_and_then_closes_the_first_file`, `spill_settings::vm_whose_spill_write_hangs_moves_to_a_new_directory`,
+which replaces a test that was expected to fail, and `spill_settings::request_that_hangs_during_a_reload_gets_a_file_of_the_new_directory`.
