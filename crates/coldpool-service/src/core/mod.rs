@@ -333,7 +333,7 @@ impl Core {
             let [size, lowest_size] = [bytes, lowest_bytes].map(|bytes| bytesize::ByteSize(bytes as u64));
             match bytes < current_bytes.min(lowest_bytes) {
                 true => Err(format!(
-                    "cannot lower {name} to {size}: {lowest_size} must stay in RAM; stop or move VMs, or remove bases, first"
+                    "cannot lower {name} to {size}: {lowest_size} must stay in RAM; stop or move VMs, resume disconnected ones, or remove bases, first"
                 )),
                 false => Ok(()),
             }

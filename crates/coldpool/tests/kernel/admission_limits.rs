@@ -55,6 +55,25 @@ fn reload_fails_if_segments_exceed_the_new_budget_or_quota() -> Result<()> {
 }
 
 #[test]
+fn reload_fails_if_a_disconnected_vm_exceeds_the_new_budget_or_quota() -> Result<()> {
+    for should_lose_ledger in [false, true] {
+        let mut host =
+            ConfiguredHost::start(HostConfig { lacks_spill_directory: true, ..HostConfig::new(256) })?;
+        let mut vm = host.attach_vm(DOMAIN, 1, 128)?;
+        vm.pause()?;
+        host.service.kill();
+        if should_lose_ledger {
+            std::fs::remove_dir_all(host.service.get_runtime_directory().join("ledger"))?;
+        }
+        host.service.restart()?;
+        assert_reload_refused(&mut host, |config| config.budget_mib = 64, "cannot lower the budget")?;
+        let lower_quota = |config: &mut HostConfig| (config.budget_mib, config.quota_mib) = (256, Some(64));
+        assert_reload_refused(&mut host, lower_quota, "cannot lower the quota")?;
+    }
+    Ok(())
+}
+
+#[test]
 fn reload_fails_if_a_loaded_base_exceeds_the_new_budget() -> Result<()> {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
     let path = directory.path().join("base");

@@ -23,6 +23,8 @@ pub enum Total {
     Floor,
     /// What segments must leave beside `Floor`: the allowances of unreported clients, and what restored VMs have given up.
     Protected,
+    /// The allowances of unreported clients, which answer no reclaim.
+    Unreported,
     /// What the clients keep however long an admission waits.
     Unreclaimable,
     /// The part of `Unreclaimable` that returns if the clients and their disks are only slow.
@@ -88,6 +90,7 @@ impl Standing {
             let demand_bytes = Footprint::new(region_bytes, true).get_demand_bytes();
             set_total(Total::Used, held_bytes);
             set_total(Total::Protected, held_bytes);
+            set_total(Total::Unreported, held_bytes);
             set_total(Total::Guests, if region_bytes == 0 { held_bytes } else { region_bytes });
             set_total(Total::Coverage, if region_bytes == 0 { held_bytes } else { demand_bytes });
             return standing;
@@ -269,6 +272,8 @@ impl Pool {
     /// The memory that remains if every client spills all that it can.
     pub fn get_lowest_limit_bytes(&self) -> usize {
         self.get_total(Total::Floor)
+            + self.get_total(Total::Unreported)
+            + self.get_charge(Resource::UnknownClients)
             + self.get_total(Total::Unpooled)
             + self.get_charge(Resource::Segments)
             + self.get_service_bytes()
