@@ -16,8 +16,7 @@ also avoids `SIGPIPE`.
 
 ## Cost
 
-Such lines are lost. A write still blocks if another writer fills the pipe just after the poll, or if a log file's disk
-hangs.
+Such lines are lost. The poll does not help with [a log file whose disk hangs](log-file-blocked-the-control-thread.md).
 
 ## Tests
 

@@ -8,9 +8,10 @@ use coldpool_linux::kernel::UnsafeKernel;
 use coldpool_linux::memory_map::UnsupportedMapping;
 use coldpool_linux::userfaultfd::OpenError;
 use coldpool_protocol::{Refusal, RefusalReason};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 
+pub use crate::standard_error::print_error;
+use crate::standard_error::{format_line, write_line};
 use crate::{MAX_REGION_BYTES, MAX_REGIONS};
 
 #[derive(Debug, thiserror::Error)]
@@ -106,20 +107,10 @@ impl<T, E: Into<io::Error>> Context<T> for Result<T, E> {
     }
 }
 
-/// Writes a `coldpool:` line to standard error, bypassing the lock that a faulting thread may hold. Callers hold
-/// locks too, so the line is dropped if standard error is full or has no reader.
-pub fn print_error(message: impl std::fmt::Display) {
-    let mut descriptors = [PollFd::from_borrowed_fd(rustix::stdio::stderr(), PollFlags::OUT)];
-    if poll(&mut descriptors, Some(&Timespec::default())).is_err()
-        || descriptors[0].revents() == PollFlags::OUT
-    {
-        let _ = rustix::io::write(rustix::stdio::stderr(), format!("coldpool: {message}\n").as_bytes());
-    }
-}
-
 /// Stops the process when continuing could show the guest wrong bytes.
 pub(crate) fn abort_process(message: impl std::fmt::Display) -> ! {
-    print_error(format_args!("{message}; aborting"));
+    // No thread starts for this line, since a filter that kills threads can be the cause.
+    write_line(&format_line(format_args!("{message}; aborting")));
     std::process::abort()
 }
 

@@ -26,6 +26,7 @@ mod segment_table;
 mod shared;
 mod spill_file;
 mod spill_thread;
+mod standard_error;
 mod supervisor;
 mod sweep;
 mod workers;

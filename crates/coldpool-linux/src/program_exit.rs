@@ -1,5 +1,6 @@
 //! Ends the process after the host program's last thread. The C library does that only after the last of all threads.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -14,6 +15,14 @@ static COUNTED_PID: AtomicU32 = AtomicU32::new(0);
 static STARTED_THREAD_COUNT: AtomicI64 = AtomicI64::new(0);
 static FINISHED_THREAD_COUNT: AtomicI64 = AtomicI64::new(0);
 
+thread_local! {
+    static IS_LIBRARY_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+pub fn is_library_thread() -> bool {
+    IS_LIBRARY_THREAD.get()
+}
+
 /// Calls `body`, during which the calling thread does not count as one of the program.
 pub(crate) fn run_as_library_thread(body: impl FnOnce()) {
     if COUNTED_PID.load(SeqCst) != std::process::id() {
@@ -22,6 +31,7 @@ pub(crate) fn run_as_library_thread(body: impl FnOnce()) {
         COUNTED_PID.store(std::process::id(), SeqCst);
     }
     STARTED_THREAD_COUNT.fetch_add(1, SeqCst);
+    IS_LIBRARY_THREAD.set(true);
     body();
     FINISHED_THREAD_COUNT.fetch_add(1, SeqCst);
 }

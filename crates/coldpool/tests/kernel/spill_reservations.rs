@@ -332,6 +332,40 @@ fn disk_that_fails_during_a_mapped_write_does_not_stop_the_vm() -> Result<()> {
     })
 }
 
+/// Whether a thread of this process sleeps in a `write` to standard error.
+fn has_blocked_log_write() -> Result<bool> {
+    let prefix = format!("{} 0x2 ", libc::SYS_write);
+    let read_call = |task: std::fs::DirEntry| std::fs::read_to_string(task.path().join("syscall")).ok();
+    Ok(std::fs::read_dir("/proc/self/task")?
+        .flatten()
+        .filter_map(read_call)
+        .any(|call| call.starts_with(&prefix)))
+}
+
+#[test]
+fn grant_ends_the_wait_of_a_vm_whose_log_is_on_the_frozen_spill_disk() -> Result<()> {
+    run_with_disk(|disk| {
+        let (mut service, vm, _file) = start_covered_vm(disk, THICK)?;
+        let (log_path, original_log) = (disk.get_path().join("log"), rustix::io::dup(std::io::stderr())?);
+        rustix::stdio::dup2_stderr(File::create(&log_path)?)?;
+        disk.freeze()?;
+        let content = generate_bytes(3, VM_BYTES);
+        thread::scope(|scope| {
+            let writes = scope.spawn(|| write_memory(vm.get_region().start, &content));
+            let result = wait_until(TIMEOUT, "the report of the wait", has_blocked_log_write)
+                .and_then(|()| service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES }))
+                .and_then(|()| wait_until(TIMEOUT, "the guest's writes", || Ok(writes.is_finished())));
+            rustix::stdio::dup2_stderr(original_log)?;
+            disk.thaw().and(result)
+        })?;
+        wait_until(TIMEOUT, "the line in the log", || {
+            Ok(std::fs::read_to_string(&log_path)?.contains("waits for memory"))
+        })?;
+        assert!(read_memory(vm.get_region()) == content);
+        Ok(vm.client.discard_region(vm.get_region())?)
+    })
+}
+
 #[test]
 fn close_returns_beside_a_frozen_spill_disk() -> Result<()> {
     run_with_disk(|disk| {
