@@ -30,7 +30,7 @@ user time. Marked pages that no new discard has covered become `Resident`. The u
 the figure in `/proc` is scaled and can rise inside a system call.
 
 It costs one descriptor, and a pass over the threads every 200 ms (10 ms during a shortage) while a discarded page is present.
-A thread that never leaves the kernel and never sleeps delays the end. So does a security policy that denies `/proc/self/task`.
+A thread that never leaves the kernel and never sleeps delays the end, except [an io_uring's polling thread](polling-thread-kept-discards.md). So does a security policy that denies `/proc/self/task`.
 
 ## Tests
 

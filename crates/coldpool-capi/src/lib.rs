@@ -10,6 +10,7 @@ use std::time::Duration;
 use std::{fmt, process, ptr, slice};
 
 use ::coldpool_client::{Client, ClientOptions, Error, print_error};
+use coldpool_linux::cancellation::disable_cancellation;
 use coldpool_segment::PAGE_SIZE;
 
 /// At `RLIMIT_AS` it draws on the client's reserve, where `malloc` would fail.
@@ -48,6 +49,7 @@ impl From<Error> for Errno {
 /// Converts the result of `body` for C. After a panic the page table may be inconsistent, and an error
 /// code would let the guest read wrong bytes, so the process aborts.
 fn run_for_c<T: From<c_int>>(body: impl FnOnce() -> Result<T, Errno>) -> T {
+    let _cancellation = disable_cancellation();
     let result = catch_unwind(AssertUnwindSafe(body)).unwrap_or_else(|_| process::abort());
     result.unwrap_or_else(|Errno(errno)| T::from(-errno))
 }

@@ -2,6 +2,7 @@
 
 #include <coldpool.h>
 #include <errno.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -22,6 +23,15 @@ static char *map_memory(size_t size, int flags) {
     char *memory = mmap(NULL, size, PROT_READ | PROT_WRITE, flags | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
     EXPECT(memory == MAP_FAILED, 0);
     return memory;
+}
+
+/* No function is a cancellation point, so the thread returns. */
+static void *connect_with_pending_cancellation(void *socket_path) {
+    coldpool_client *client;
+    pthread_cancel(pthread_self());
+    EXPECT(coldpool_connect(socket_path, "cancelled", &client), 0);
+    EXPECT(coldpool_close(client), 0);
+    return NULL;
 }
 
 int main(int argc, char **argv) {
@@ -49,6 +59,12 @@ int main(int argc, char **argv) {
     EXPECT(coldpool_unregister_region(NULL, memory, SIZE), -EINVAL);
     EXPECT(coldpool_discard_region(NULL, memory, SIZE), -EINVAL);
     EXPECT(coldpool_close(NULL), -EINVAL);
+
+    pthread_t thread;
+    void *thread_result;
+    EXPECT(pthread_create(&thread, NULL, connect_with_pending_cancellation, argv[1]), 0);
+    EXPECT(pthread_join(thread, &thread_result), 0);
+    EXPECT(thread_result == NULL, 1);
 
     EXPECT(coldpool_connect(argv[1], "vm", &client), 0);
     EXPECT(coldpool_register_region(client, NULL, SIZE), -EINVAL);

@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+pub mod cancellation;
 pub mod child;
 pub mod closing_process;
 pub mod direct_io;

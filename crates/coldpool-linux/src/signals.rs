@@ -1,17 +1,19 @@
 //! Keeps the host program's signal handlers out of a thread, and its dispositions as they were.
 
-use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::ptr;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use crate::cancellation::{DisabledCancellation, disable_cancellation};
+
 /// Blocks all signals in the calling thread until it is dropped. A handler can touch an evicted page or change a
-/// mapping, which deadlocks if the thread that it interrupts holds a lock of the client.
+/// mapping, which deadlocks if the thread that it interrupts holds a lock of the client. The mask cannot block
+/// `pthread_cancel`, so that is disabled too.
 pub struct BlockedSignals {
     previous_mask: libc::sigset_t,
-    thread_marker: PhantomData<*const ()>,
+    _cancellation: DisabledCancellation,
 }
 
 pub fn block_signals() -> BlockedSignals {
@@ -22,7 +24,7 @@ pub fn block_signals() -> BlockedSignals {
         libc::pthread_sigmask(libc::SIG_SETMASK, all_signals.as_ptr(), previous_mask.as_mut_ptr());
         previous_mask.assume_init()
     };
-    BlockedSignals { previous_mask, thread_marker: PhantomData }
+    BlockedSignals { previous_mask, _cancellation: disable_cancellation() }
 }
 
 impl Drop for BlockedSignals {

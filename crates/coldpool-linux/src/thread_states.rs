@@ -156,7 +156,9 @@ impl ThreadDirectory {
                     .unwrap_or(None)
                     .is_some_and(|number| ![libc::SYS_madvise, libc::SYS_process_madvise].contains(&number))
         };
+        // An io_uring's polling thread may never sleep, and leaves every `madvise` to a worker.
         if get_field("State:").starts_with(['S', 'T', 't', 'Z', 'X'])
+            || get_field("Name:").starts_with("iou-sqp-")
             || own_id == rustix::thread::gettid().as_raw_pid()
             || get_field("State:").starts_with('D') && (self.is_in_userfault(thread) || is_in_other_call())
         {

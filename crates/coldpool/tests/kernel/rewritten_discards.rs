@@ -1,6 +1,7 @@
 //! A page that is written after its discard can leave RAM again, although the client never saw it absent.
 
 use coldpool_testbed::wait_until;
+use io_uring::{IoUring, opcode};
 use rustix::mm::Advice;
 
 use crate::support::*;
@@ -21,15 +22,33 @@ fn wait_for_eviction(vm: &LocalVm) -> Result<()> {
     wait_until(TIMEOUT, "the eviction of the rewritten pages", || Ok(vm.evict_all().is_ok()))
 }
 
-#[test]
-fn rewritten_pages_are_evicted_beside_a_thread_that_never_sleeps() {
+/// The result of `start_thread` keeps its thread running.
+fn check_eviction_beside_thread<T>(start_thread: fn() -> Result<T>) {
     run_isolated(|| {
         let (_service, vm) = LocalVm::start(256)?;
-        std::thread::spawn(|| std::iter::repeat_with(std::hint::spin_loop).for_each(drop));
+        let _thread = start_thread()?;
         let content = free_and_rewrite(&vm)?;
         wait_for_eviction(&vm)?;
         assert!(read_memory(vm.get_region()) == content);
         Ok(())
+    });
+}
+
+#[test]
+fn rewritten_pages_are_evicted_beside_a_thread_that_never_sleeps() {
+    check_eviction_beside_thread(|| {
+        Ok(std::thread::spawn(|| std::iter::repeat_with(std::hint::spin_loop).for_each(drop)))
+    });
+}
+
+#[test]
+fn rewritten_pages_are_evicted_beside_the_polling_thread_of_an_io_uring() {
+    check_eviction_beside_thread(|| {
+        let mut ring: IoUring = IoUring::builder().setup_sqpoll(600_000).build(4)?;
+        // SAFETY: the request refers to no memory.
+        unsafe { ring.submission().push(&opcode::Nop::new().build()) }?;
+        ring.submit_and_wait(1)?;
+        Ok(ring)
     });
 }
 

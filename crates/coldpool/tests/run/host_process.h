@@ -12,6 +12,19 @@ static int drop_privileges(int capability) {
     return prctl(PR_SET_KEEPCAPS, 1) < 0 || setuid(NOBODY) < 0 ? -1 : syscall(SYS_capset, &header, sets);
 }
 
+static void *cancel_and_protect(void *start) {
+    pthread_cancel(pthread_self());
+    return (void *)(long)mprotect(start, MIB, PROT_READ);
+}
+
+/* mprotect is no cancellation point, so the thread returns its result. */
+static int protect_with_pending_cancellation(void *start) {
+    pthread_t thread;
+    void *result;
+    CHECK(pthread_create(&thread, NULL, cancel_and_protect, start) == 0 && pthread_join(thread, &result) == 0);
+    return errno = ECANCELED, result ? -1 : 0;
+}
+
 static void *report_id_and_wait(void *pipes) {
     int *descriptors = pipes, id = gettid();
     return (void *)(long)(write(descriptors[1], &id, sizeof id) < 0 || read(descriptors[2], &id, 1) < 0);

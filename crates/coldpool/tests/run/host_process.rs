@@ -27,6 +27,15 @@ fn the_process_exits_with_the_last_thread_of_the_program() -> Result<()> {
 }
 
 #[test]
+fn a_pending_cancellation_does_not_end_a_thread_inside_the_library() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    for offset in [0, 2, 4, 6, 8, 10] {
+        program.execute_all(&format!("cancel_and_protect {offset} 1"))?;
+    }
+    program.execute_all("verify 0 16")
+}
+
+#[test]
 fn a_program_that_clears_its_environment_is_pooled() -> Result<()> {
     let (_pool, program) = Program::spawn_evicted(&format!("clearenv; {ADVISE}"))?;
     assert!(!program.has_mapping_flag(" mg")?);

@@ -219,6 +219,7 @@ static int execute_command(char *line) {
     COMMAND("close_standard_error", close(STDERR_FILENO));
     COMMAND("reopen_standard_error", (errno = EBUSY, open("/dev/null", O_WRONLY) == STDERR_FILENO ? 0 : -1));
     COMMAND("exit_thread", (pthread_exit(NULL), 0));
+    COMMAND("cancel_and_protect", protect_with_pending_cancellation(start));
     COMMAND("clearenv", clearenv());
     COMMAND("closefrom", (closefrom(3), 0));
     COMMAND("join_traced_thread", join_traced_thread());
