@@ -137,7 +137,7 @@ class Vm:
         """.split()
         command += [
             "-append",
-            "console=ttyS0 quiet mitigations=off cryptomgr.notests oops=panic panic=-1",
+            "console=ttyS0 quiet no_timer_check mitigations=off cryptomgr.notests oops=panic panic=-1",
         ]
         with self.console_path.open("wb") as console, qemu_connection:
             self.process = subprocess.Popen(

@@ -130,7 +130,7 @@ class Guest:
         ]
         command += [
             "-append",
-            "root=/dev/vda rw console=ttyS0 quiet systemd.default_timeout_start_sec=600",
+            "root=/dev/vda rw console=ttyS0 quiet no_timer_check systemd.default_timeout_start_sec=600",
         ]
         with qemu_connection:
             self.qemu = self.start_process(

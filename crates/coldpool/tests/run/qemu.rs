@@ -93,7 +93,7 @@ impl Guest {
         arguments.extend(["-initrd".into(), spec.image_directory.join("initrd.img").into()]);
         arguments.extend([
             "-append".into(),
-            format!("console=ttyS0 quiet panic=-1 {}", spec.kernel_arguments).into(),
+            format!("console=ttyS0 quiet no_timer_check panic=-1 {}", spec.kernel_arguments).into(),
         ]);
         let mut process = pool.launcher.spawn_process(arguments, Stdio::null())?;
 
