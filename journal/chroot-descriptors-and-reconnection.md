@@ -18,15 +18,27 @@ Found by independent model testers of `coldpool run` and of the request record.
 
 ## Fix
 
-1. A short-lived child with a user namespace of its own makes the mount. Under a seccomp filter, which may kill the process for such a child, or
-   without user namespaces, the bug remains. Closing the descriptors instead would end the scan for direct I/O, and with it all eviction.
+1. A short-lived child with a user namespace of its own makes the mount. A seccomp filter may kill the process for such a child, so under one the client sends the
+   descriptor to its exit helper, which predates the program's filter, and gets the mount back. Closing the descriptors instead would end the scan for direct I/O, and with it all eviction.
 2. Any error after a change of the root leads to the saved directory.
-3. Open. A filter cannot be probed safely. A thread that starts before the filter would not survive `-daemonize`.
-4. Open. A descriptor of a parent would show the chroot the other domains and the ledger.
+3. Under `run`, `open`, `openat` and `fopen` wait while the directory is changed, and the change waits for those in progress. It waits 200 ms at most,
+   because opening a FIFO could otherwise prevent every reconnection. The tester's loop of `open` calls across eight restarts no longer fails.
+4. The client asks the exit helper for the present directory, and takes the reply at its next attempt. The helper opens only the directory of the socket that `run` was given, and sends only a detached
+   mount. A descriptor of a parent would have shown the chroot the other domains and the ledger. The service lists the VM under the former domain of that name, as it does one without a chroot.
 
-The first fix costs such a process one `clone` per directory at its start.
+The earlier test of 4 looked only at the new domain, so it could never have passed.
+
+## What remains
+
+| Case | Why |
+|---|---|
+| 1 and 4 without `CAP_SYS_ADMIN`, if a filter precedes `run` or user namespaces are denied. Also without an exit helper | `open_tree` calls `may_mount`, which needs that capability in the user namespace of the mount namespace. The helper inherits the filter, and asking it changed nothing |
+| 3 for other calls, such as `stat` and `access`, and through the APIs | `unix_find_bsd` resolves a path only against the caller's root and working directory, and only `unshare`, `clone`, `setns` and `execve` give a thread its own. The C library makes too many calls on paths internally to hold up all of them. A connection that the helper makes has the helper's pid and uid |
+
+## Cost
+
+A process with `CAP_SYS_CHROOT` and without `CAP_SYS_ADMIN` needs one `clone` per directory at its start. Each `open` under `run` has two more atomic operations.
 
 ## Tests
 
-`confinement::descriptors_do_not_lead_out_of_a_chroot_without_cap_sys_admin`,
-`confinement::program_reconnects_from_a_root_directory_that_it_cannot_search` and `confinement::known_issue_*`
+The tests of `tests/run/confinement.rs` whose names have `chroot` or `root_directory`. The `known_issue_` ones show what remains.

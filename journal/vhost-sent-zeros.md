@@ -40,7 +40,7 @@ Only a running task can produce the third, and all threads of the process have `
 
 `coldpool run` starts a helper process before the program, and so before QEMU's sandbox. Each client sends it the userfaultfd, a pidfd, and a pipe that only the keeper thread holds open.
 If the process has not exited 1 s after that pipe's end of file, the helper calls `process_mrelease`. That sets `MMF_UNSTABLE`, which `do_anonymous_page` tests before the userfaultfd,
-and is refused for a process that is not exiting. The delay is for robust mutexes, whose lists the call frees. After the exit, the helper poisons each page that a
+and is refused for a process that is not exiting. The delay is for robust mutexes, whose lists the call frees. The helper then poisons each page that the worker or a
 [remote reader](remote-read-of-dying-vm.md) accesses. It ends with the address space. No fault of a running VM involves it.
 
 | Rejected | Why |
@@ -56,24 +56,25 @@ A killed VM whose vhost worker has queued work exits 1 s later. If the helper is
 
 ## Later finds
 
-An independent model tester of the helper found two bugs besides [its becoming a child](exit-helper-became-a-child.md).
+An independent model tester of the helper found these bugs besides [its becoming a child](exit-helper-became-a-child.md).
 
 | Find | Cause | Fix |
 |---|---|---|
 | `SIGABRT` made a VM with vhost-net hang until `SIGKILL` | The core dump waits for the worker, before any descriptor is closed, and `process_mrelease` is refused meanwhile | Every 2 s the helper reads `CoreDumping` in the VM's status, and then poisons the pages that fault |
 | `kill -HUP $(pidof coldpool)`, or a filter against `capset`, ended the helper silently | Default signal actions, and a `capset` at its start | It blocks all signals, has its own `argv[0]`, and keeps its capabilities under a filter |
+| A filter that kills for `process_mrelease`, as systemd's `@system-service` does, brought zeros back after 2 of 32 kills | The helper died with the userfaultfd | A child makes the call, and the helper poisons whatever its result |
+| An `execve` beside a vhost worker that faults waited until `SIGKILL`, and a remote reader got zeros | `process_mrelease` refuses a process that is not exiting, which the helper took for a closed client | A closed client says so with a byte in the pipe. Without one, the helper poisons |
 
 The tester also noted that a sandboxed VMM could make the helper start any number of threads, which now end at 512. A foreign pidfd gains it nothing:
-`process_mrelease` needs no privilege, and acts only on a process that is exiting. The helper sends nothing back.
+`process_mrelease` needs no privilege, and acts only on a process that is exiting.
 
 ## What remains
 
-A filter that kills the helper for `process_mrelease`, as systemd's `@system-service` does, brought zeros back after 2 of 32 kills.
-By reading, an `execve` beside a vhost worker that faults waits until `SIGKILL`, since the process is not exiting.
-
 The bug returns if the helper dies first or with the VM, as when their cgroup is killed, and in a VMM that was not started through `run`.
+The two failed attempts above, and the three ends of a fault, are about that case: it takes a living task that holds the userfaultfd.
 
 ## Tests
 
 `a_remote_read_that_outlasts_the_vm_fails` and `known_issue_a_remote_read_that_outlasts_the_vm_and_its_helper_returns_zeros` in `tests/run/kernel_accesses.rs`.
-`tools/check-vhost-net` ends 20 VMs that send through a real device, four of them with `SIGABRT`.
+`tests/run/exit_helper.rs` covers `execve`, the filter and the limit of threads. `tools/check-vhost-net` ends 24 VMs that send through a real device:
+four with `SIGABRT`, four with an `execve`, and half of all under that filter.

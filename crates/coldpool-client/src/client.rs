@@ -149,11 +149,8 @@ impl Client {
         let (requests, request_receiver) = mpsc::channel();
         let receive_buffer = MappedArray::new(MAX_MESSAGE_SIZE).context("map a message buffer")?;
         let exit_pipe = notify_exit_helper(&shared.handles.guest_faults);
-        let kept_files =
-            [shared.handles.guest_faults.as_fd()].into_iter().chain(exit_pipe.as_ref().map(AsFd::as_fd));
-        let keeper = DescriptorKeeper::spawn(&marker_name, &kept_files.collect::<Vec<_>>())
+        let keeper = DescriptorKeeper::spawn(&marker_name, shared.handles.guest_faults.as_fd(), exit_pipe)
             .context("start a thread")?;
-        drop(exit_pipe);
         let mut client = Self {
             shared: shared.clone(),
             requests: requests.clone(),

@@ -3,8 +3,10 @@
 use std::io;
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use coldpool_linux::directory::{open_confined_directory, run_in_directory};
+use coldpool_linux::exit_helper::{DirectoryRequest, ExitHelper};
 use coldpool_linux::socket::PacketSocket;
 use rustix::fs::{AtFlags, OFlags};
 
@@ -16,6 +18,9 @@ pub struct Endpoint {
     relative_path: PathBuf,
     /// Device and inode number of the root directory at the start.
     root_identity: (u64, u64),
+    exit_helper: Option<ExitHelper>,
+    /// Asks for a replacement of `directory`, which was deleted.
+    directory_request: Option<DirectoryRequest>,
 }
 
 impl Endpoint {
@@ -27,21 +32,38 @@ impl Endpoint {
         };
         let (directory, relative_path) =
             path.ancestors().skip(1).find_map(open_ancestor).ok_or(io::ErrorKind::NotFound)?;
-        Ok(Self { path, directory, relative_path, root_identity: get_root_identity()? })
+        let (root_identity, exit_helper) = (get_root_identity()?, ExitHelper::from_environment());
+        Ok(Self { path, directory, relative_path, root_identity, exit_helper, directory_request: None })
     }
 
     pub fn get_path(&self) -> &Path {
         &self.path
     }
 
-    pub fn connect(&self) -> io::Result<PacketSocket> {
+    pub fn connect(&mut self) -> io::Result<PacketSocket> {
         PacketSocket::connect(&self.path).or_else(|error| {
             if get_root_identity()? == self.root_identity {
                 return Err(error);
             }
+            self.replace_deleted_directory();
             rustix::fs::statat(&self.directory, &self.relative_path, AtFlags::empty())?;
             run_in_directory(self.directory.as_fd(), || PacketSocket::connect(&self.relative_path))
         })
+    }
+
+    /// Does not wait for the exit helper: a later call takes its reply.
+    fn replace_deleted_directory(&mut self) {
+        if let Some(request) = &self.directory_request {
+            let Some(directory) = request.receive_reply(Duration::ZERO) else { return };
+            self.directory_request = None;
+            if let Some((directory, file_name)) = directory.zip(self.path.file_name()) {
+                (self.directory, self.relative_path) = (directory, file_name.into());
+            }
+        }
+        if rustix::fs::fstat(&self.directory).is_ok_and(|status| status.st_nlink == 0) {
+            self.directory_request =
+                self.exit_helper.and_then(|helper| helper.request_socket_directory(&self.path));
+        }
     }
 }
 

@@ -1,18 +1,22 @@
 //! A process that makes accesses to a dead VM's missing pages fail. See `journal/vhost-sent-zeros.md`.
 //!
 //! A vhost worker, or a `process_vm_readv` in another process, can outlast the VM's descriptors. Once the kernel has
-//! released the userfaultfd, they would read zeros. So the helper holds it, and acts only when the VM is exiting.
+//! released the userfaultfd, they would read zeros. So the helper holds it, and acts only when the VM exits or calls `execve`.
+
+mod directories;
+mod pid_namespaces;
 
 use std::ffi::CStr;
-use std::fs::{self, File};
+use std::fs::File;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 use std::{env, io, mem, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::{Errno, FdFlags};
+use rustix::io::FdFlags;
 use rustix::process::{
     DumpableBehavior, PidfdFlags, child_subreaper, getpid, pidfd_open, set_child_subreaper,
     set_dumpable_behavior, setsid,
@@ -21,6 +25,9 @@ use rustix::thread::{
     CapabilitySet, CapabilitySets, SecureComputingMode, secure_computing_mode, set_capabilities,
 };
 
+pub use self::directories::DirectoryRequest;
+use self::directories::answer_directory_request;
+use self::pid_namespaces::{clone_hidden_helper, spawn_in_own_namespace};
 use crate::mapping::get_address_limit;
 use crate::process::read_text;
 use crate::signals::{block_signals, hide_sigchld};
@@ -29,6 +36,8 @@ use crate::userfaultfd::{Event, MIN_ADDRESS, Userfaultfd};
 
 /// Has the number and the inode of the socket that leads to the helper, separated by a colon.
 const SOCKET_VARIABLE: &str = "COLDPOOL_EXIT_HELPER";
+/// In the helper, the path of the socket with which `run` starts the program.
+const SERVICE_SOCKET_VARIABLE: &str = "COLDPOOL_EXIT_HELPER_SERVICE";
 const PROCESS_NAME: &CStr = c"coldpool-exit";
 /// Limit on the clients of one helper, and so on the threads that a compromised VMM can make it start.
 const MAX_CLIENT_COUNT: usize = 512;
@@ -40,31 +49,44 @@ const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Starts `helper`, which must call [`run_exit_helper`], for `program` and its descendants. They inherit a descriptor
-/// from `min_number` on. The helper is outside their session, and is no child of theirs except for process 1.
-/// None is started if the children of this process enter another pid namespace.
-pub fn spawn_exit_helper(mut helper: Command, program: &mut Command, min_number: RawFd) -> io::Result<()> {
-    // The first child in a new pid namespace would become its process 1.
-    let read_namespace = |name| fs::read_link(format!("/proc/self/ns/{name}")).ok();
-    if read_namespace("pid") != read_namespace("pid_for_children") {
-        return Ok(());
-    }
-    let (helper_socket, socket) = PacketSocket::create_pair()?;
-    let socket = rustix::io::fcntl_dupfd_cloexec(socket, min_number)?;
+/// from `min_number` on. The helper is outside their session, and their `wait` does not see it.
+///
+/// After the inner error, `program` can run without a helper. The calling process must have one thread.
+pub fn spawn_exit_helper(
+    helper: Command,
+    program: &mut Command,
+    min_number: RawFd,
+    service_socket_path: &Path,
+) -> io::Result<io::Result<()>> {
+    spawn_in_own_namespace(|| {
+        let (helper_socket, socket) = PacketSocket::create_pair()?;
+        let socket = rustix::io::fcntl_dupfd_cloexec(socket, min_number)?;
+        if getpid().is_init() {
+            // SAFETY: `run` has started no thread.
+            unsafe { clone_hidden_helper(helper_socket.into(), service_socket_path) }?;
+        } else {
+            spawn_orphan(helper, helper_socket.into(), service_socket_path)?;
+        }
+        rustix::io::fcntl_setfd(&socket, FdFlags::empty())?;
+        let inode_number = rustix::fs::fstat(&socket)?.st_ino;
+        program.env(SOCKET_VARIABLE, format!("{}:{inode_number}", socket.into_raw_fd()));
+        Ok(())
+    })
+}
+
+fn spawn_orphan(mut helper: Command, socket: OwnedFd, service_socket_path: &Path) -> io::Result<()> {
     helper
         .arg0(PROCESS_NAME.to_string_lossy().as_ref())
         .env_clear()
+        .env(SERVICE_SOCKET_VARIABLE, service_socket_path)
         .current_dir("/")
-        .stdin(OwnedFd::from(helper_socket));
+        .stdin(socket);
     // SAFETY: the closure makes only system calls, in a child with one thread.
     unsafe {
         helper.stdout(Stdio::null()).stderr(Stdio::null()).pre_exec(|| {
             libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_CLOEXEC);
             match libc::fork() {
-                0 => {
-                    // The helper ends with its VM. A signal to their unit must not end it earlier.
-                    mem::forget(block_signals());
-                    Ok(setsid().map(drop)?)
-                }
+                0 => detach_helper(),
                 1.. => libc::_exit(0),
                 _ => Err(io::Error::last_os_error()),
             }
@@ -75,40 +97,65 @@ pub fn spawn_exit_helper(mut helper: Command, program: &mut Command, min_number:
     // The wait fails if `SIGCHLD` is ignored.
     let result = hide_sigchld(|| helper.spawn().map(|mut child| drop(child.wait())));
     set_child_subreaper(subreaper)?;
-    result?;
-    rustix::io::fcntl_setfd(&socket, FdFlags::empty())?;
-    let inode_number = rustix::fs::fstat(&socket)?.st_ino;
-    program.env(SOCKET_VARIABLE, format!("{}:{inode_number}", socket.into_raw_fd()));
-    Ok(())
+    result
 }
 
-/// Gives `userfaultfd` to this process's helper, if it has one. A thread with a descriptor table of its own must be
-/// the only holder of the result: its end of file tells the helper that the client is gone or the process is exiting.
+/// The helper ends with its VM. A signal to their unit or their process group must not end it earlier.
+fn detach_helper() -> io::Result<()> {
+    mem::forget(block_signals());
+    Ok(setsid().map(drop)?)
+}
+
+/// The inherited socket that leads to the helper of this process. The program may close or replace it.
+#[derive(Clone, Copy)]
+pub struct ExitHelper {
+    number: RawFd,
+    inode_number: u64,
+}
+
+impl ExitHelper {
+    pub fn from_environment() -> Option<Self> {
+        // SAFETY: the call only reads the auxiliary vector. A set-user-ID program must not trust its environment.
+        let value =
+            env::var(SOCKET_VARIABLE).ok().filter(|_| unsafe { libc::getauxval(libc::AT_SECURE) } == 0)?;
+        let (number, inode_number) = value.split_once(':')?;
+        let number = number.parse().ok().filter(|number| *number >= 0)?;
+        Some(Self { number, inode_number: inode_number.parse().ok()? })
+    }
+
+    fn send_packet(self, bytes: &[u8], descriptors: &[OwnedFd]) -> Option<()> {
+        // SAFETY: the descriptor is only duplicated, which fails if the program has closed it.
+        let socket = unsafe { BorrowedFd::borrow_raw(self.number) };
+        // Closing a duplicate of another file would release the program's record locks.
+        let is_helper_socket = |socket: BorrowedFd<'_>| {
+            rustix::net::sockopt::socket_type(socket).is_ok()
+                && rustix::fs::fstat(socket).is_ok_and(|status| status.st_ino == self.inode_number)
+        };
+        let socket = is_helper_socket(socket).then(|| socket.try_clone_to_owned())?.ok()?;
+        is_helper_socket(socket.as_fd())
+            .then(|| PacketSocket::from(socket).send_packet(bytes, descriptors))?
+            .ok()
+    }
+}
+
+/// Gives `userfaultfd` to this process's helper, if it has one. A thread with a descriptor table of its own must be the
+/// only holder of the result. A byte in that pipe tells the helper that the client was closed, and an end of file
+/// without one that the thread was killed.
 pub fn notify_exit_helper(userfaultfd: &Userfaultfd) -> Option<OwnedFd> {
-    // SAFETY: the call only reads the auxiliary vector. A set-user-ID program must not trust its environment.
-    let value =
-        env::var(SOCKET_VARIABLE).ok().filter(|_| unsafe { libc::getauxval(libc::AT_SECURE) } == 0)?;
-    let (number, inode_number) = value.split_once(':')?;
-    // SAFETY: the descriptor is only duplicated, which fails if the program has closed it.
-    let socket = unsafe { BorrowedFd::borrow_raw(number.parse().ok().filter(|number| *number >= 0)?) };
-    // Closing a duplicate of another file would release the program's record locks.
-    let is_helper_socket = |socket: BorrowedFd<'_>| {
-        rustix::net::sockopt::socket_type(socket).is_ok()
-            && rustix::fs::fstat(socket).is_ok_and(|status| inode_number.parse() == Ok(status.st_ino))
-    };
-    let socket = is_helper_socket(socket).then(|| socket.try_clone_to_owned())?.ok()?;
+    let helper = ExitHelper::from_environment()?;
     let (reader, writer) = io::pipe().ok()?;
     let status = File::open("/proc/self/status").ok()?;
     let process = pidfd_open(getpid(), PidfdFlags::empty()).ok()?;
     let descriptors = [userfaultfd.as_fd().try_clone_to_owned().ok()?, process, reader.into(), status.into()];
-    is_helper_socket(socket.as_fd())
-        .then(|| PacketSocket::from(socket).send_packet(&[0], &descriptors))?
-        .ok()?;
-    Some(writer.into())
+    helper.send_packet(&[0], &descriptors).map(|()| writer.into())
 }
 
 /// Serves the socket on standard input, and returns after the last of its users.
 pub fn run_exit_helper() -> io::Result<()> {
+    serve_clients(env::var_os(SERVICE_SOCKET_VARIABLE).unwrap_or_default().as_ref())
+}
+
+fn serve_clients(service_socket_path: &Path) -> io::Result<()> {
     let none = CapabilitySet::empty();
     // A seccomp filter may kill the process for this call, and a security module may deny it.
     if secure_computing_mode() == Ok(SecureComputingMode::Disabled) {
@@ -122,17 +169,24 @@ pub fn run_exit_helper() -> io::Result<()> {
         let mut threads = Vec::<thread::ScopedJoinHandle<()>>::new();
         loop {
             wait_for_input([socket.as_fd()], None);
-            let packet = socket.receive_packet(&mut [0])?;
+            let mut bytes = [0; libc::PATH_MAX as usize];
+            let packet = socket.receive_packet(&mut bytes)?;
             if packet.length == 0 {
                 return Ok(());
             }
             threads.retain(|thread| !thread.is_finished());
-            if threads.len() < MAX_CLIENT_COUNT
-                && let Ok([userfaultfd, process, pipe, status]) = <[OwnedFd; 4]>::try_from(packet.descriptors)
-            {
-                let watch =
-                    move || watch_process(&userfaultfd.into(), process.as_fd(), pipe.as_fd(), &status.into());
-                threads.extend(thread::Builder::new().spawn_scoped(scope, watch));
+            match <[OwnedFd; 4]>::try_from(packet.descriptors) {
+                Ok([userfaultfd, process, pipe, status]) if threads.len() < MAX_CLIENT_COUNT => {
+                    let watch = move || {
+                        watch_process(&userfaultfd.into(), process.as_fd(), pipe.as_fd(), &status.into())
+                    };
+                    threads.extend(thread::Builder::new().spawn_scoped(scope, watch));
+                }
+                Ok(_) => {}
+                Err(descriptors) => {
+                    let bytes = bytes.get(..packet.length).unwrap_or_default();
+                    answer_directory_request(bytes, descriptors, service_socket_path);
+                }
             }
         }
     })
@@ -146,19 +200,28 @@ fn watch_process(userfaultfd: &Userfaultfd, process: BorrowedFd<'_>, pipe: Borro
             return fail_remote_faults(userfaultfd);
         }
     }
-    if wait_for_input([process], Some(EXIT_TIMEOUT)) || release_memory(process) == Err(Errno::SRCH) {
-        fail_remote_faults(userfaultfd);
+    if rustix::io::ioctl_fionread(pipe) != Ok(0) {
+        return;
     }
+    if !wait_for_input([process], Some(EXIT_TIMEOUT)) {
+        release_memory(process);
+    }
+    fail_remote_faults(userfaultfd);
 }
 
-/// Frees the memory of an exiting `process`, and makes its later faults fail. That frees a vhost worker, which
-/// repeats a fault forever once it has taken its `SIGKILL`. Gives `ESRCH` if no thread has the address space any more,
-/// and `EINVAL` if the process is not exiting.
-fn release_memory(process: BorrowedFd<'_>) -> Result<(), Errno> {
-    // SAFETY: the call accesses no memory of this process.
-    match unsafe { libc::syscall(libc::SYS_process_mrelease, process.as_raw_fd(), 0) } {
-        0 => Ok(()),
-        _ => Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::INVAL)),
+/// Frees the memory of `process` if it is exiting, and makes its later faults fail. A child makes the call, because a
+/// seccomp filter may kill the caller.
+fn release_memory(process: BorrowedFd<'_>) {
+    // SAFETY: the child makes two system calls, neither of which accesses its memory.
+    unsafe {
+        match libc::fork() {
+            0 => {
+                libc::syscall(libc::SYS_process_mrelease, process.as_raw_fd(), 0);
+                libc::_exit(0)
+            }
+            pid @ 1.. => _ = libc::waitpid(pid, std::ptr::null_mut(), 0),
+            _ => {}
+        }
     }
 }
 

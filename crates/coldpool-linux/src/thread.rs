@@ -4,7 +4,7 @@ mod cache;
 mod handle;
 
 use std::ffi::CString;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, mpsc};
 use std::time::{Duration, Instant};
@@ -107,15 +107,22 @@ impl Drop for ObservedThread {
 ///
 /// A parked thread holds the files in a descriptor table of its own until this value is dropped.
 pub struct DescriptorKeeper {
-    _release: mpsc::Sender<()>,
+    tasks: mpsc::Sender<Box<dyn FnOnce() + Send>>,
 }
 
 impl DescriptorKeeper {
-    pub fn spawn(thread_name: &str, descriptors: &[BorrowedFd<'_>]) -> io::Result<Self> {
-        let mut numbers: Vec<_> = descriptors.iter().map(|file| file.as_raw_fd().cast_unsigned()).collect();
+    /// The thread also holds `release_pipe`, to which it writes a byte unless it is killed.
+    pub fn spawn(
+        thread_name: &str,
+        descriptor: BorrowedFd<'_>,
+        release_pipe: Option<OwnedFd>,
+    ) -> io::Result<Self> {
+        let pipe_number = release_pipe.as_ref().map(AsRawFd::as_raw_fd);
+        let mut numbers: Vec<_> =
+            iter::once(descriptor.as_raw_fd()).chain(pipe_number).map(i32::cast_unsigned).collect();
         numbers.sort_unstable();
         let (result_sender, result_receiver) = mpsc::channel();
-        let (release, released) = mpsc::channel();
+        let (tasks, task_receiver) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
         spawn_critical_thread(thread_name, move || {
             let close_range = |first: u32, last: u32| {
                 // SAFETY: UNSHARE gives this thread a private table first, and the thread uses no descriptor.
@@ -132,11 +139,20 @@ impl DescriptorKeeper {
                 .rev()
                 .filter(|(start, end)| start < end)
                 .try_for_each(|(start, end)| close_range(start, end - 1));
+            let pipe_number = pipe_number.filter(|_| result.is_ok());
             let _ = result_sender.send(result);
-            let _ = released.recv();
+            task_receiver.iter().for_each(|task| task());
+            // SAFETY: the pipe is open in the table of this thread.
+            let _ =
+                pipe_number.map(|number| rustix::io::write(unsafe { BorrowedFd::borrow_raw(number) }, &[0]));
         })?;
         result_receiver.recv().map_err(io::Error::other)??;
-        Ok(Self { _release: release })
+        Ok(Self { tasks })
+    }
+
+    /// Makes the thread call `task`, which must neither use nor close any other descriptor than the kept ones.
+    pub fn submit_task(&self, task: impl FnOnce() + Send + 'static) {
+        let _ = self.tasks.send(Box::new(task));
     }
 }
 

@@ -6,6 +6,7 @@ use std::os::fd::BorrowedFd;
 use std::{iter, slice};
 
 use coldpool_linux::direct_io::report_descriptor;
+use coldpool_linux::directory::run_in_program_directory;
 use rustix::io::Errno;
 
 use super::residency::prepare_pagemap;
@@ -66,7 +67,10 @@ macro_rules! interpose_open {
             type Open =
                 unsafe extern "C" fn($($directory: c_int,)? *const c_char, c_int $(, $mode: libc::mode_t)?) -> c_int;
             // SAFETY: the symbol has this signature, and the arguments are the caller's.
-            unsafe { finish_open(get_next_function!($name: Open)($($directory,)? path, flags $(, $mode)?), path, flags) }
+            unsafe {
+                let next_open = get_next_function!($name: Open);
+                finish_open(run_in_program_directory(|| next_open($($directory,)? path, flags $(, $mode)?)), path, flags)
+            }
         }
     };
 }
@@ -85,7 +89,8 @@ macro_rules! interpose_fopen {
             type Fopen = unsafe extern "C" fn(*const c_char, *const c_char) -> *mut libc::FILE;
             // SAFETY: the symbol has this signature. If it succeeds, `path` is a C string and `stream` is open.
             unsafe {
-                let stream = get_next_function!($name: Fopen)(path, mode);
+                let next_fopen = get_next_function!($name: Fopen);
+                let stream = run_in_program_directory(|| next_fopen(path, mode));
                 if stream.is_null() || prepare_pagemap(libc::fileno(stream), CStr::from_ptr(path)).is_ok() {
                     return stream;
                 }

@@ -20,7 +20,7 @@ use elf::ElfStream;
 use elf::endian::AnyEndian;
 use rustix::fs::{Mode, StatVfsMountFlags};
 use rustix::io::FdFlags;
-use rustix::process::{Resource, Rlimit, getegid, geteuid, getgid, getpid, getrlimit, getuid, setrlimit};
+use rustix::process::{Resource, Rlimit, getegid, geteuid, getgid, getrlimit, getuid, setrlimit};
 
 use crate::units::parse_duration;
 
@@ -96,11 +96,11 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     }
     let mut helper = Command::new(env::current_exe()?);
     helper.arg(EXIT_HELPER_COMMAND);
-    // Process 1 adopts the helper, and a supervisor would wait for it forever.
-    let may_start_helper = !getpid().is_init() || launch::is_qemu_path(program.as_ref());
+    // The program may change its working directory before it connects.
+    let socket_path = path::absolute(&arguments.socket).context("--socket")?;
     // Above the embedded library's descriptor.
-    if may_start_helper
-        && let Err(error) = spawn_exit_helper(helper, &mut command, MIN_LIBRARY_DESCRIPTOR + 1)
+    if let Err(error) = spawn_exit_helper(helper, &mut command, MIN_LIBRARY_DESCRIPTOR + 1, &socket_path)
+        .context("cannot return to the pid namespace of the program's children")?
     {
         eprintln!(
             "coldpool: cannot start the exit helper, so vhost-net can send zeros after a kill: {error}"
@@ -109,8 +109,7 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     let error = command
         .args(program_arguments)
         .env("LD_PRELOAD", preload_list)
-        // The program may change its working directory before it connects.
-        .env(launch::SOCKET_VARIABLE, path::absolute(&arguments.socket).context("--socket")?)
+        .env(launch::SOCKET_VARIABLE, socket_path)
         .env(launch::VM_NAME_VARIABLE, vm_name.as_str())
         .env(
             launch::IDLE_THRESHOLD_VARIABLE,

@@ -26,6 +26,19 @@ static int emulate_device(void) {
     return install_filter(&(struct sock_fprog){6, instructions});
 }
 
+/* Makes every read of as many bytes as the client asks of its userfaultfd fail with EAGAIN, so that faults stay pending. */
+static int stall_fault_reads(void) {
+    struct sock_filter instructions[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_read, 0, 3),
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, args[2])),
+        BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 64 * sizeof(struct uffd_msg), 0, 1),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EAGAIN),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+    };
+    return install_filter(&(struct sock_fprog){6, instructions});
+}
+
 /* Enters an overlayfs, whose direct I/O is not known to pin pages, in a mount namespace of this thread. */
 static int mount_overlay(const char *directory) {
     if (unshare(CLONE_NEWNS) < 0 || mount(NULL, "/", NULL, MS_REC | MS_PRIVATE, NULL) < 0 || chdir(directory) < 0) return -1;

@@ -170,19 +170,3 @@ fn a_program_that_adopts_orphans_has_no_child_and_keeps_its_signals_and_namespac
     }
     Ok(())
 }
-
-#[test]
-fn known_issue_a_supervisor_that_is_process_1_gets_no_exit_helper() -> Result<()> {
-    let mut pool = Pool::start(256 * MIB)?;
-    pool.launcher.wrapper = ["unshare", "--pid", "--kill-child", "--mount-proc"].map(Into::into).into();
-    let check_helper = |name: &str| {
-        let path = pool.scratch_directory.path().join(name);
-        std::os::unix::fs::symlink("/bin/sh", &path)?;
-        let arguments = [path.into(), "-c".into(), "test -e /proc/1/fd/101".into()];
-        let arguments = pool.build_run_arguments(VM_NAME).into_iter().chain(arguments);
-        let status = pool.launcher.spawn_process(arguments, std::process::Stdio::null())?.wait_for_exit()?;
-        status.success().then_some(()).context("no socket leads to a helper")
-    };
-    check_helper("qemu-system-test")?;
-    expect_failure("no socket leads to a helper", check_helper("supervisor"))
-}

@@ -60,7 +60,7 @@ fn new_memory_at_the_address_of_a_robust_mutex_is_pooled() -> Result<()> {
     program.execute_all("verify 0 16")
 }
 
-fn has_descriptor_with(pid: i32, expected_text: &str) -> Result<bool> {
+pub fn has_descriptor_with(pid: i32, expected_text: &str) -> Result<bool> {
     let mut texts =
         fs::read_dir(format!("/proc/{pid}/fdinfo"))?.flat_map(|entry| fs::read_to_string(entry?.path()));
     Ok(texts.any(|text| text.contains(expected_text)))
@@ -68,7 +68,7 @@ fn has_descriptor_with(pid: i32, expected_text: &str) -> Result<bool> {
 
 /// Returns the second word of the memory of `map_arena`, which is not 0.
 #[allow(unsafe_code)]
-fn read_remote_word(pid: i32) -> Option<u64> {
+pub fn read_remote_word(pid: i32) -> Option<u64> {
     let mut word = 0_u64;
     let local = libc::iovec { iov_base: (&raw mut word).cast(), iov_len: 8 };
     let remote = libc::iovec { iov_base: std::ptr::without_provenance_mut((1 << 38) + 8), iov_len: 8 };

@@ -4,6 +4,7 @@ mod address_holes;
 mod admission;
 mod confinement;
 mod deadlocks;
+mod exit_helper;
 mod forking;
 mod host_process;
 mod hotplug;

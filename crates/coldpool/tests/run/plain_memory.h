@@ -61,6 +61,14 @@ static int move_repeatedly(void) {
     return 0;
 }
 
+/* Maps over the memory and far beyond it, which RLIMIT_AS refuses after the kernel has prepared its unmap event. */
+static int fail_to_replace(long (*call)(long, ...)) {
+    struct rlimit limit = {1UL << 39, RLIM_INFINITY};
+    CHECK(setrlimit(RLIMIT_AS, &limit) == 0);
+    CHECK(call(SYS_mmap, memory, 1UL << 40, (long)PROT_NONE, (long)(PRIVATE | MAP_FIXED), -1L, 0L) == -1);
+    return errno == ENOMEM ? 0 : -1;
+}
+
 static void *move_without_unmapping(void *source) {
     return (void *)call_kernel(SYS_mremap, source, size, size, MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP, arena);
 }
@@ -81,8 +89,14 @@ static int read_source_during_move(void) {
     CHECK(ioctl(entry.fd, UFFDIO_API, &api) == 0 && call_kernel(SYS_ioctl, (long)entry.fd, (long)UFFDIO_REGISTER, &request) == 0);
     CHECK(pthread_create(&mover, NULL, move_without_unmapping, memory) == 0 && poll(&entry, 1, -1) == 1);
     CHECK(pthread_create(&reader, NULL, read_first_byte, memory) == 0);
-    /* A correct client can make the reader wait for the event. */
-    pthread_timedjoin_np(reader, NULL, &(struct timespec){time(NULL) + 30, 0});
+    /* The client may make the reader wait for the event. It then wakes the reader to repeat its fault. */
+    struct rusage before, after;
+    getrusage(RUSAGE_SELF, &before);
+    for (long sleep_count = 0; pthread_tryjoin_np(reader, NULL) != 0; sleep_count++) {
+        getrusage(RUSAGE_SELF, &after);
+        if (after.ru_nvcsw - before.ru_nvcsw - sleep_count > 10000) break;
+        usleep(1000);
+    }
     CHECK(read(entry.fd, &message, sizeof message) == sizeof message && pthread_join(mover, (void **)&memory) == 0);
     return memory == arena ? 0 : -1;
 }

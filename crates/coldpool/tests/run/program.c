@@ -146,6 +146,8 @@ static int execute_command(char *line) {
     COMMAND("allocate", fill_memory(aligned_alloc(4096, size)));
     COMMAND("fill", fill_memory(memory));
     COMMAND("exit", (_exit(0), 0));
+    COMMAND("execute_cat", execlp("cat", "cat", NULL));
+    COMMAND("stall_fault_reads", stall_fault_reads());
     COMMAND("free", (free(memory), 0));
     COMMAND("realloc", (memory = realloc(memory, 2 * size)) ? 0 : -1);
     COMMAND("verify", verify_range(start, length, 0));
@@ -174,6 +176,7 @@ static int execute_command(char *line) {
     COMMAND("daemonize", daemon(1, 1));
     COMMAND("chroot", chroot(text) < 0 ? -1 : chdir("/"));
     COMMAND("access", access(text, F_OK));
+    COMMAND("open_to_read", open(text, O_RDONLY));
     COMMAND("deny_userfaultfd", filter_system_call(SYS_userfaultfd, SECCOMP_RET_ERRNO | EPERM));
     COMMAND("forbid_unshare", filter_system_call(SYS_unshare, SECCOMP_RET_KILL_PROCESS));
     COMMAND("replace_segments", (signal(SIGBUS, survive_sigbus), replace_segments()));
@@ -236,6 +239,7 @@ static int execute_command(char *line) {
     COMMAND("replace_memory", replace_memory(text));
     COMMAND("check_populated", check_populated(start, length, value));
     COMMAND("move_to_arena", move_to_arena(strcmp(text, "unseen") == 0 ? call_kernel : syscall));
+    COMMAND("fail_to_replace", fail_to_replace(strcmp(text, "unseen") == 0 ? call_kernel : syscall));
     COMMAND("move_repeatedly", move_repeatedly());
     COMMAND("read_source_during_move", read_source_during_move());
     COMMAND("shrink_in_place", call_kernel(SYS_mremap, memory, 2 * size, size, 0L) == (long)memory ? 0 : -1);

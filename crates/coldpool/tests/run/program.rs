@@ -66,9 +66,15 @@ impl Program {
 
     /// Returns the command's errno, or 0.
     pub fn execute(&mut self, command: &str) -> Result<i32> {
+        self.send_command(command).with_context(|| self.process.read_log())?;
+        self.receive_errno(command)
+    }
+
+    /// Returns the result of `command`, which was sent last.
+    pub fn receive_errno(&mut self, command: &str) -> Result<i32> {
         Ok(self
             .channel
-            .exchange_lines(command, "errno=")
+            .receive_answer(command, "errno=")
             .with_context(|| self.process.read_log())?
             .parse()?)
     }

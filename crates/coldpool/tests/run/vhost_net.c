@@ -1,6 +1,6 @@
 /* A VMM that sends its RAM through vhost-net, and a child that receives the frames and ends the VMM meanwhile.
  * Usage: vhost_net SIGNAL DESCRIPTOR, the number that the device gets. A line on standard input starts the transfer.
- * The child answers "zeros=N", the number of frames with a zero in their payload. */
+ * SIGUSR1 makes the VMM execute another program. The child answers "zeros=N", the number of frames with a zero in their payload. */
 
 #define _GNU_SOURCE
 #include <arpa/inet.h>
@@ -42,6 +42,10 @@ static void receive_frames(int receiver, int signal_number) {
     _exit(0);
 }
 
+static void execute_program(int signal_number) {
+    execlp("true", "true", NULL);
+}
+
 int main(int argument_count, char **arguments) {
     if (argument_count != 3) errx(2, "expected SIGNAL and DESCRIPTOR");
     struct ifreq interface = {.ifr_flags = IFF_TAP | IFF_NO_PI};
@@ -78,6 +82,7 @@ int main(int argument_count, char **arguments) {
     CHECK(ioctl(device, VHOST_SET_VRING_ADDR, &(struct vhost_vring_addr){TX_QUEUE, 0, (size_t)ring.desc, (size_t)ring.used, (size_t)ring.avail, 0}));
     CHECK(ioctl(device, VHOST_SET_VRING_KICK, &(struct vhost_vring_file){TX_QUEUE, kick}));
     CHECK(ioctl(device, VHOST_NET_SET_BACKEND, &(struct vhost_vring_file){TX_QUEUE, tap}));
+    signal(SIGUSR1, execute_program);
     CHECK(getchar());
     __atomic_store_n(&ring.avail->idx, PAGE_COUNT, __ATOMIC_RELEASE);
     /* Each kick queues work that the worker can run after its SIGKILL. */

@@ -6,6 +6,7 @@ use std::process::Command;
 
 use anyhow::{Result, ensure};
 
+use crate::exit_helper::build_filter_wrapper;
 use crate::pool::{LineChannel, MIB, Pool};
 
 #[test]
@@ -27,9 +28,13 @@ fn killed_vm_sends_no_zeros_and_exits() -> Result<()> {
         [libc::SIGTERM, 5],
         [libc::SIGTERM, 900],
         [libc::SIGABRT, 5],
+        [libc::SIGUSR1, 5],
     ];
     for (index, case) in cases.repeat(4).into_iter().enumerate() {
         let (vm_name, (stream, input)) = (format!("vm{index}"), UnixStream::pair()?);
+        let has_filter = index / cases.len() % 2 == 1;
+        pool.launcher.wrapper =
+            if has_filter { build_filter_wrapper(libc::SYS_process_mrelease) } else { Vec::new() };
         let mut arguments = pool.build_run_arguments(&vm_name);
         arguments.push(path.clone().into());
         arguments.extend(case.map(|number| number.to_string().into()));
