@@ -15,8 +15,7 @@ of a mapping whose faults it did not receive.
 
 The library interposes `sbrk`, `brk`, `shmat`, `shmdt` and `syscall`. No such list is complete, so the client also checks the
 registration before each move: `UFFDIO_CONTINUE` fails on anonymous memory in any case, but with `ENOENT` only if it is
-unregistered. `UFFD_FEATURE_EVENT_UNMAP` was rejected, because the client's own unmapping holds the lock under which events
-are read.
+unregistered. The unmap event, described below, comes too late for that.
 
 ## An mremap by a system call instruction
 
@@ -33,26 +32,37 @@ An `mremap` that grows a region in place raises no event, and a fault in the new
 now unregisters that part after 4,096 such faults. The first one proves nothing: it can be a late fault on a released region, which
 postcopy migration may have registered since.
 
-An independent model tester found what remains. If one such call shrinks a region in place and another grows it, the new part has the old
-evicted content instead of zeros, as on c2a0c93. The kernel reports the shrinking only as an unmap event, and two attempts with it failed:
+3 of 294 moves failed with `EFAULT`, probably while readahead had split the mapping.
 
-- Treating that event as a discard fixes the case, but an ordinary `munmap` of pooled memory then hangs. It holds the lock, so that no page moves, and waits for the event to be read.
-- Unregistering before the client's own unmapping ends the hang. But the call can fail, and a thread that reads an evicted page meanwhile gets zeros.
-  A loop of failing `MAP_FIXED` calls through the C library lost pages at once, which is worse than the bug.
+## A shrink and a growth in place
 
-What remains untried is a thread that reads events on behalf of the lock's holder. Every unplug would depend on it.
-See `known_issue_an_unseen_shrink_and_growth_bring_back_evicted_pages`. Also, 3 of 294 moves failed with
-`EFAULT`, probably while readahead had split the mapping.
+An independent model tester found that if one such call shrinks a region in place and another grows it, the new part had the old
+evicted content instead of zeros, as on c2a0c93. The kernel reports the shrinking only as an unmap event.
+
+| Attempt | Result |
+|---|---|
+| Treat that event as a discard | Fixes the case, but an ordinary `munmap` of pooled memory hangs. It holds the lock, so that no page moves, and waits for the event to be read |
+| Unregister before the client's own unmapping | Ends the hang. But a loop of failing `MAP_FIXED` calls lost pages at once, because a reader got zeros meanwhile |
+| The keeper thread reads events for the lock's holder, which applies them before it unlocks | Kept. It needs no new thread, and no page moves during the call |
+
+The event does not prove an unmapping. `vms_gather_munmap_vmas` queues it before `may_expand_vm` and other checks, and `vm_mmap_pgoff` sends it whatever the result
+(read in 6.12.124, reproduced on 7.3). For a call through the C library, the client goes by the result. For another call, it drops the content if the
+range is no longer registered. Reading the event has released the caller, so a range that is registered has either grown again or never left. If it
+has evicted pages, the client then aborts instead of choosing between stale and lost content. A program that grows the mapping within microseconds can meet that too.
 
 ## MREMAP_DONTUNMAP
 
-The source stays registered. Between the move and its event the kernel refuses fills with `EAGAIN`, as it does during a discard, so the client fills
-through its second userfaultfd. A fault on the source then gets the evicted page, which counts as restored, and the destination reads zeros.
-`known_issue_a_fault_during_an_unseen_move_with_dontunmap_loses_its_page` holds the call at that point.
+The source stays registered. Between the move and its event the kernel refuses fills with `EAGAIN`, as it does during a discard, so the client filled
+through its second userfaultfd. A fault on the source then got the evicted page, which counted as restored, and the destination read zeros.
 
-Removing the second way to fill fixes that test. It was not kept: `EAGAIN` does not say which event is pending, so every fault of an ordinary guest would
-wait for a gap between its balloon's discards. The test with two balloons still passed on three cores; more cores were not tried.
-Moving the page afterwards cannot be exact, since reading the event releases the caller.
+Removing the second way to fill fixed the test, but every fault of an ordinary guest would wait for a gap between its balloon's discards. The client now uses it only
+once the program has discarded a page. In such a program the race remains: `EAGAIN` comes from one counter, `mmap_changing`, for all kinds of event.
+Moving the page afterwards cannot be exact, since reading the event releases the caller. So the client aborts if it finds a page in the source, which the move has left empty.
+
+## Moved memory is not pooled again
+
+The library's ranges change under a lock that the program's calls take, and an inline call takes none. The pager could report the destination, but the
+registration would come later, when further inline calls may have put the heap or a stack there.
 
 ## A fork by a system call instruction
 
@@ -62,6 +72,7 @@ which needs `CAP_SYS_PTRACE`.
 ## Cost
 
 One more `ioctl` per staged run, one more function call for each use of `syscall`, and one more search of the regions per fault.
+An `munmap` of pooled memory waits for the keeper thread, as do the faults meanwhile. The faults that meet a program's first discard are repeated after 20 µs.
 All faults wait while a moved region is restored. Its memory is then neither pooled nor limited, and the old range stays charged
 as an empty region.
 
@@ -69,3 +80,4 @@ as an empty region.
 
 `new_memory_at_the_address_of_advised_memory_is_not_evicted` and `mremap_through_syscall_carries_evicted_pages` in
 `tests/run/plain_memory.rs` fail on c2a0c93. So do the tests of `mremap` in `tests/run/remapping.rs`.
+The `known_issue_` tests there show the two aborts and the unpooled memory.

@@ -28,6 +28,8 @@ pub struct KernelHandles {
     guest_faults_inode_number: u64,
     /// Registers the staging areas. It reports nothing, so freeing a staged page raises no event.
     staging_faults: Userfaultfd,
+    /// Whether `guest_faults` has ever reported a discard.
+    has_seen_discard: AtomicBool,
     pagemap: Pagemap,
     /// `None` without huge pages or without access to `/sys`.
     split_failure_counter: Option<SplitFailureCounter>,
@@ -35,16 +37,21 @@ pub struct KernelHandles {
 
 impl KernelHandles {
     pub fn open(scope: FaultScope) -> Result<Self, Error> {
-        let guest_faults = Userfaultfd::open_with_events(scope)?;
+        let guest_faults = Userfaultfd::open_with_unmap_events(scope)?;
         Ok(Self {
             guest_faults_inode_number: rustix::fs::fstat(&guest_faults)
                 .context("inspect the userfaultfd")?
                 .st_ino,
             guest_faults,
             staging_faults: Userfaultfd::open_without_events()?,
+            has_seen_discard: AtomicBool::new(false),
             pagemap: Pagemap::open().context("open /proc/self/pagemap")?,
             split_failure_counter: SplitFailureCounter::open().ok(),
         })
+    }
+
+    pub fn record_discard(&self) {
+        self.has_seen_discard.store(true, Ordering::Relaxed);
     }
 
     /// Aborts the process if the program has closed or replaced `guest_faults`. The keeper thread holds the file
@@ -458,7 +465,8 @@ impl GuestMemory {
     /// The kernel answers `EAGAIN` on the guest's userfaultfd while any discard is in progress, so a
     /// balloon that inflates without pause could starve every fault. The pager's lock already orders fills
     /// against discard events, so the fill may go through the other userfaultfd, which has none. On a
-    /// kernel that refuses this, `EAGAIN` stands and the caller retries.
+    /// kernel that refuses this, `EAGAIN` stands and the caller retries. So it does in a program that has never
+    /// discarded a page, where the cause may be an `mremap` that has taken the page's content elsewhere.
     fn fill_missing_pages(
         &self,
         addresses: &Addresses,
@@ -466,14 +474,16 @@ impl GuestMemory {
     ) -> Progress {
         retry_with_one_page(addresses, |addresses| {
             match fill(&self.handles.guest_faults, addresses.clone()) {
-                Err(Errno::AGAIN) => match fill(&self.handles.staging_faults, addresses.clone()) {
-                    Ok(byte_count) => {
-                        let _ = self.handles.guest_faults.wake(addresses);
-                        Ok(byte_count)
+                Err(Errno::AGAIN) if self.handles.has_seen_discard.load(Ordering::Relaxed) => {
+                    match fill(&self.handles.staging_faults, addresses.clone()) {
+                        Ok(byte_count) => {
+                            let _ = self.handles.guest_faults.wake(addresses);
+                            Ok(byte_count)
+                        }
+                        Err(Errno::EXIST) => Err(Errno::EXIST),
+                        Err(_) => Err(Errno::AGAIN),
                     }
-                    Err(Errno::EXIST) => Err(Errno::EXIST),
-                    Err(_) => Err(Errno::AGAIN),
-                },
+                }
                 result => result,
             }
         })

@@ -13,6 +13,7 @@ mod control;
 mod descriptor_limit;
 mod endpoint;
 mod error;
+mod events;
 #[allow(unsafe_code)]
 mod guest_memory;
 mod idle_policy;

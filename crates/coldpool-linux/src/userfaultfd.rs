@@ -28,6 +28,8 @@ const CONTINUE: Opcode = opcode::read_write::<kernel::uffdio_continue>(UFFDIO, 0
 const POISON: Opcode = opcode::read_write::<kernel::uffdio_poison>(UFFDIO, 0x08);
 const API: Opcode = opcode::read_write::<kernel::uffdio_api>(UFFDIO, 0x3F);
 const COPY_MODE_DONTWAKE: u64 = 1;
+const EVENT_FEATURES: u32 =
+    kernel::UFFD_FEATURE_EVENT_REMOVE | kernel::UFFD_FEATURE_EVENT_REMAP | kernel::UFFD_FEATURE_THREAD_ID;
 
 /// The usual `vm.mmap_min_addr`, below which some kernels refuse every range.
 pub(crate) const MIN_ADDRESS: usize = 64 << 10;
@@ -64,6 +66,8 @@ pub enum Event {
     Remove(Range<usize>),
     /// `mremap` has moved the pages and the registration. The mapping may have grown beyond `destination`.
     Remap { source: Range<usize>, destination: Range<usize> },
+    /// A call has unmapped an address range, or has tried to and failed.
+    Unmap(Range<usize>),
 }
 
 /// Bytes that an operation completed, which may be fewer than requested but never zero.
@@ -74,8 +78,12 @@ pub struct Userfaultfd(OwnedFd);
 impl Userfaultfd {
     /// Opens a non-blocking userfaultfd that reports faults, discards and moves.
     pub fn open_with_events(scope: FaultScope) -> Result<Self, OpenError> {
-        let events = kernel::UFFD_FEATURE_EVENT_REMOVE | kernel::UFFD_FEATURE_EVENT_REMAP;
-        Self::open(scope, events | kernel::UFFD_FEATURE_THREAD_ID)
+        Self::open(scope, EVENT_FEATURES)
+    }
+
+    /// Like [`Self::open_with_events`]. Unmapping a registered range also waits until its event is read.
+    pub fn open_with_unmap_events(scope: FaultScope) -> Result<Self, OpenError> {
+        Self::open(scope, EVENT_FEATURES | kernel::UFFD_FEATURE_EVENT_UNMAP)
     }
 
     /// Opens a userfaultfd that only serves as the destination of moves. It reports nothing, and an
@@ -280,6 +288,7 @@ impl Userfaultfd {
                     is_write: first & kernel::UFFD_PAGEFAULT_FLAG_WRITE as usize != 0,
                 },
                 kernel::UFFD_EVENT_REMOVE => Event::Remove(first..second),
+                kernel::UFFD_EVENT_UNMAP => Event::Unmap(first..second),
                 kernel::UFFD_EVENT_REMAP => {
                     Event::Remap { source: first..first + third, destination: second..second + third }
                 }

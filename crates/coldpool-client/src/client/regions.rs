@@ -5,11 +5,13 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::memory_map::MappingProperties;
 use coldpool_linux::signals::block_signals;
+use coldpool_linux::userfaultfd::Event;
 
 use super::{Client, MAX_REGION_BYTES, MAX_REGIONS};
 use crate::addresses::{Addresses, get_page_range, intersect};
 use crate::control::Request;
 use crate::error::{Context, Error};
+use crate::events::{apply_events, read_events_during};
 use crate::guest_memory::{AdoptedRange, Cancellation, GuestMemory};
 use crate::page_state::PageState;
 use crate::page_table::Region;
@@ -222,13 +224,17 @@ impl Client {
     /// No region crosses an end of `addresses`. `unmap` must not touch a region or call the client.
     #[allow(unsafe_code)]
     pub unsafe fn unmap_regions(&self, addresses: Range<usize>, unmap: impl FnOnce() -> bool) -> bool {
-        if self.check_process().is_err() {
-            return unmap();
-        }
+        let (Ok(()), Some(keeper)) = (self.check_process(), &self.keeper) else { return unmap() };
         let _serialized = self.lock_removals();
-        let mut pager = self.shared.pager.lock();
+        let (mut pager, mut events) = (self.shared.pager.lock(), Vec::new());
+        let unmap = || read_events_during(keeper, &self.shared.handles, &mut events, unmap);
         let removed_regions = pager.unmap_regions(&addresses, unmap);
+        // The kernel also reports a call that has failed.
+        events
+            .retain(|event| !matches!(event, Event::Unmap(range) if intersect(range, &addresses) == *range));
+        apply_events(&self.shared, &mut pager, &mut events, Instant::now());
         self.shared.unlock(pager);
+        self.shared.fault_poller.wake_worker();
         removed_regions.is_some()
     }
 

@@ -166,7 +166,7 @@ impl Pager {
                     self.faults.discard_end_time =
                         self.faults.discard_end_time.max(Some(event_time + duration));
                 }
-                Event::Remap { .. } => unreachable!("follow_remaps removes these events"),
+                Event::Remap { .. } | Event::Unmap(_) => unreachable!("follow_remaps removes these events"),
                 Event::Fault { address, is_write, thread_id } => {
                     let access = match is_write {
                         false => Access::Read,

@@ -1,4 +1,5 @@
-//! Keeps the content of a region that an unannounced `mremap` has moved. See `journal/unseen-unmapping.md`.
+//! Keeps the content of a region that an unannounced `mremap` has moved, and forgets what an unannounced call has
+//! unmapped. See `journal/unseen-unmapping.md`.
 //!
 //! The pages are restored at their new addresses, which then become ordinary memory. That happens under the lock,
 //! disk reads included, because reading the event has released the caller, and no other thread may read later ones.
@@ -25,7 +26,9 @@ fn translate_address(address: usize, event: &Event) -> Option<usize> {
         Event::Remap { source, destination } if source.contains(&address) => {
             Some(address - source.start + destination.start)
         }
-        Event::Remap { destination: dropped, .. } | Event::Remove(dropped) if dropped.contains(&address) => {
+        Event::Remap { destination: dropped, .. } | Event::Remove(dropped) | Event::Unmap(dropped)
+            if dropped.contains(&address) =>
+        {
             None
         }
         _ => Some(address),
@@ -44,6 +47,19 @@ impl EventQueue<'_> {
         thread::yield_now();
         if let Err(errno) = self.userfaultfd.read_events(self.events) {
             abort_process(format_args!("cannot read the userfaultfd: {errno}"));
+        }
+    }
+
+    /// Whether the page at `address` is registered, and no `mremap` after the event at `index` has put it there.
+    fn is_still_registered(&mut self, index: usize, address: usize) -> bool {
+        let is_replacement = |event: &Event| matches!(event, Event::Remap { destination, .. } if destination.contains(&address));
+        loop {
+            match self.userfaultfd.find_registered_mapping(get_page_range(address)) {
+                Ok(mapping) => {
+                    return !mapping.is_empty() && !self.events[index..].iter().any(is_replacement);
+                }
+                Err(_) => self.read_pending_events(),
+            }
         }
     }
 
@@ -69,7 +85,7 @@ impl EventQueue<'_> {
 }
 
 impl Pager {
-    /// Handles the remap events among `events`, which it may extend. Call it before [`Self::record_events`].
+    /// Handles the remap and unmap events among `events`, which it may extend. Call it before [`Self::record_events`].
     pub fn follow_remaps(&mut self, userfaultfd: &Userfaultfd, loader: &mut Loader, events: &mut Vec<Event>) {
         let mut queue = EventQueue { userfaultfd, events };
         let (mut index, mut destinations, mut is_inherited) = (0, Vec::new(), false);
@@ -79,11 +95,13 @@ impl Pager {
                     Event::Remap { source, destination } => {
                         let region = self.table.get_region(source.start);
                         is_inherited |= region.is_some_and(|region| region.memory.properties.is_inherited);
+                        self.check_vacated_source(&mut queue, index, &source);
                         self.restore_moved_pages(&mut queue, index, &source, loader);
                         self.forget_pages(&source);
                         self.forget_pages(&destination);
                         destinations.push(destination);
                     }
+                    Event::Unmap(addresses) => self.forget_unmapped_pages(&mut queue, index, &addresses),
                     Event::Remove(addresses) => self.discard_range(&addresses),
                     Event::Fault { .. } => {}
                 }
@@ -97,6 +115,29 @@ impl Pager {
                 Err(_) => queue.read_pending_events(),
             }
         }
+    }
+
+    /// `MREMAP_DONTUNMAP` leaves `source` registered and empty. A page there was filled after the move, and the caller,
+    /// which runs again, may have used it.
+    fn check_vacated_source(&self, queue: &mut EventQueue, index: usize, source: &Addresses) {
+        let Some(region) = self.table.get_region(source.start) else { return };
+        let mut first_address = None;
+        let _ = region.memory.visit_populated_pages(source, |run| _ = first_address.get_or_insert(run.start));
+        if let Some(address) = first_address.filter(|address| queue.is_still_registered(index, *address)) {
+            abort_process(format_args!(
+                "mremap has moved the page at {address:#x} while it was being restored"
+            ));
+        }
+    }
+
+    /// A mapping that has grown again over `addresses` cannot be told from one that a failed call has left intact.
+    fn forget_unmapped_pages(&mut self, queue: &mut EventQueue, index: usize, addresses: &Addresses) {
+        if let Some(run) = self.table.find_run(addresses, needs_restore)
+            && queue.is_still_registered(index, run.start)
+        {
+            abort_process(format_args!("cannot tell whether a system call has unmapped {addresses:#x?}"));
+        }
+        self.forget_pages(addresses);
     }
 
     fn restore_moved_pages(

@@ -19,6 +19,7 @@ use rustix::io::Errno;
 use super::{IDLE_TIMEOUT, WorkerKind};
 use crate::addresses::Addresses;
 use crate::error::abort_process;
+use crate::events::{apply_events, read_pending_events};
 use crate::guest_memory::ZeroedChunk;
 use crate::pager::{FaultTask, FaultWork, Pager, allocate_huge_page};
 use crate::restorer::Loader;
@@ -184,18 +185,9 @@ impl FaultWorker {
 /// Reads all events, since the epoll set reports only new ones. Returns the time of the read.
 fn read_events(shared: &Shared, pager: &mut Pager, events: &mut Vec<Event>) -> Instant {
     loop {
-        if let Err(errno) = shared.handles.guest_faults.read_events(events) {
-            abort_process(format_args!("cannot read the userfaultfd: {errno}"));
-        }
+        read_pending_events(&shared.handles, events);
         let (now, is_drained) = (Instant::now(), events.len() < MAX_EVENTS_PER_READ);
-        if events.iter().any(|event| matches!(event, Event::Remap { .. })) {
-            // The worker's own loader may hold the page of a finished task.
-            let mut loader = Loader::for_faults(shared.checksum_key)
-                .unwrap_or_else(|error| abort_process(format_args!("cannot follow an mremap: {error}")));
-            pager.follow_remaps(&shared.handles.guest_faults, &mut loader, events);
-        }
-        pager.release_grown_mappings(&shared.handles.guest_faults, events);
-        pager.record_events(events.drain(..), now);
+        apply_events(shared, pager, events, now);
         if is_drained {
             return now;
         }

@@ -1,7 +1,11 @@
 //! System calls that change mappings without the library's knowledge.
 
-use anyhow::Result;
+use std::os::unix::process::ExitStatusExt;
+
+use anyhow::{Context, Result, ensure};
 use coldpool_sim::wait_until;
+use coldpool_testbed::expect_failure;
+use procfs::process::{Process, VmFlags};
 
 use crate::pool::{MIB, Pool, TIMEOUT};
 use crate::program::{ADVISE, Program, VM_NAME};
@@ -54,17 +58,70 @@ fn a_child_of_an_unseen_fork_gets_a_signal_instead_of_zeros() -> Result<()> {
 }
 
 #[test]
-fn known_issue_an_unseen_shrink_and_growth_bring_back_evicted_pages() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_evicted("map_arena; mergeable 0 16")?;
-    program.execute_all("set_size 8; shrink_in_place; grow_in_place")?;
-    let symptom = format!("failed with errno {}:", libc::EBADMSG);
-    coldpool_testbed::expect_failure(&symptom, program.execute_all("verify_zeros 8 8"))
+fn an_unseen_shrink_and_growth_give_zeros() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_evicted("map_arena; mergeable 0 16")?;
+    program.execute_all("set_size 8; shrink_in_place")?;
+    // A fault is resolved after the event of the call.
+    program.execute_all("verify 0 1; grow_in_place; verify_zeros 8 8; verify 0 8; set_size 16; fill")?;
+    pool.evict_vm(VM_NAME, 16 * MIB)?;
+    program.execute_all("verify 0 16")
 }
 
 #[test]
-fn known_issue_a_fault_during_an_unseen_move_with_dontunmap_loses_its_page() -> Result<()> {
+fn an_unseen_move_can_replace_evicted_pages() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_evicted("map_arena; mergeable 0 16")?;
+    program.execute_all(&format!("set_seed 1; {ADVISE}"))?;
+    pool.evict_vm(VM_NAME, 32 * MIB)?;
+    program.execute_all("move_to_arena unseen; verify 0 16")
+}
+
+#[test]
+fn a_failed_replacement_through_the_library_keeps_evicted_pages() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted("map_arena; mergeable 0 16")?;
+    program.execute_all("fail_to_replace syscall; verify 0 16")
+}
+
+#[test]
+fn a_fault_during_an_unseen_move_with_dontunmap_keeps_its_page() -> Result<()> {
     let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
-    program.execute_all("read_source_during_move; verify 4 12")?;
-    let symptom = format!("failed with errno {}:", libc::EBADMSG);
-    coldpool_testbed::expect_failure(&symptom, program.execute_all("verify 0 4"))
+    program.execute_all("read_source_during_move; verify 0 16")
+}
+
+/// Expects that the client ends the program with `message` instead of guessing the content of its memory.
+fn expect_abort(program: &mut Program, commands: &str, message: &str) -> Result<()> {
+    let result = program.execute_all(commands);
+    if result.is_err() {
+        ensure!(program.process.wait_for_exit()?.signal() == Some(libc::SIGABRT), "{result:?}");
+    }
+    expect_failure(message, result.with_context(|| program.process.read_log()))
+}
+
+#[test]
+fn known_issue_an_unseen_replacement_that_fails_aborts_the_program() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted("map_arena; mergeable 0 16")?;
+    expect_abort(&mut program, "fail_to_replace unseen; verify 0 16", "cannot tell whether")
+}
+
+#[test]
+fn known_issue_a_fault_during_an_unseen_move_with_dontunmap_aborts_a_program_that_discards() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    let commands = "dontneed 15 1; read_source_during_move; verify 0 15";
+    expect_abort(&mut program, commands, "while it was being restored")
+}
+
+#[test]
+fn known_issue_an_unseen_move_leaves_memory_unpooled() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    program.execute_all("move_to_arena unseen; verify 0 16")?;
+    let process = Process::new(program.process.get_pid().cast_signed())?;
+    let has_registration = |is_expected: bool| {
+        let maps = process.smaps()?;
+        let arena = maps.iter().find(|map| map.address.0 == 1 << 38).context("the arena is not mapped")?;
+        Ok(arena.extension.vm_flags.contains(VmFlags::UM) == is_expected)
+    };
+    wait_until(TIMEOUT, "the end of the restore", || has_registration(false))?;
+    expect_failure(
+        "a new registration",
+        wait_until(TIMEOUT / 90, "a new registration", || has_registration(true)),
+    )
 }
