@@ -466,19 +466,28 @@ impl Attachment {
         })
     }
 
-    /// Restores the regions that the program expects a child to inherit, since a child has no fault handler.
-    /// Returns the child's attachment, whose ranges own no allocation. [`Self::end_change`] must follow for all addresses.
-    pub fn prepare_fork(&mut self) -> Self {
+    /// Restores the regions that the program expects a child to inherit, since a child has no fault handler. It fails
+    /// only for lack of memory: a region that stays pooled for another reason is unmapped in the child.
+    pub fn release_inherited_regions(&mut self, shortage: Shortage) -> Result<(), Errno> {
         self.cancel_registrations(&ALL_ADDRESSES);
-        self.changing_ranges.push(ALL_ADDRESSES);
         for index in 0..self.ranges.0.len() {
             let addresses = &self.ranges.0[index].addresses;
             let properties = self.get_client().and_then(|client| client.get_region_properties(addresses));
-            if properties.is_some_and(|properties| properties.is_inherited) {
-                // `fork` cannot be made to fail from here. A region that stays pooled is unmapped in the child.
-                let _ = self.release_region(index, Shortage::Overdraw);
+            if properties.is_some_and(|properties| properties.is_inherited)
+                && self.release_region(index, shortage) == Err(Errno::NOMEM)
+                && matches!(shortage, Shortage::Fail)
+            {
+                return Err(Errno::NOMEM);
             }
         }
+        Ok(())
+    }
+
+    /// Returns the child's attachment, whose ranges own no allocation. [`Self::end_change`] must follow for all addresses.
+    pub fn prepare_fork(&mut self) -> Self {
+        self.changing_ranges.push(ALL_ADDRESSES);
+        // A handler cannot make `fork` fail. The interposers have tried that, but do not see the call in `daemon`.
+        let _ = self.release_inherited_regions(Shortage::Overdraw);
         let copy_range = |range: &AdvisedRange| AdvisedRange {
             addresses: range.addresses.clone(),
             state: if range.state == State::OptedOut { State::OptedOut } else { State::new_changed() },

@@ -11,7 +11,9 @@ use std::mem::ManuallyDrop;
 use std::process;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
-use crate::attachment::Attachment;
+use rustix::io::Errno;
+
+use crate::attachment::{Attachment, Shortage};
 use crate::process_state::{inspect_attachment, replace_state, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
 use crate::{ALL_ADDRESSES, startup};
@@ -68,6 +70,14 @@ impl PendingFork {
         // SAFETY: the caller's guarantee.
         unsafe { replace_state(attachment) };
     }
+}
+
+/// Restores what a child would inherit, or fails if the budget has no room for it.
+pub fn restore_for_fork() -> Result<(), Errno> {
+    if HAS_HANDLERS.load(Ordering::SeqCst) && inspect_attachment(Attachment::has_inherited_region) {
+        return update_attachment(|attachment| attachment.release_inherited_regions(Shortage::Fail));
+    }
+    Ok(())
 }
 
 /// Waits for the first use of the library's state, so that an allocator's handlers are older and run inside these.

@@ -1,4 +1,4 @@
-//! The functions that create a child without the handlers of `fork`, and those that end a child's dormancy.
+//! The functions that create a child, and those that end a child's dormancy.
 
 use std::ffi::{c_int, c_void};
 use std::thread;
@@ -9,7 +9,7 @@ use libc::pid_t;
 use rustix::io::Errno;
 
 use super::{CallResult, get_errno, return_integer, set_errno};
-use crate::fork::{PendingFork, end_dormancy, resume_in_daemon, suspend_daemon};
+use crate::fork::{PendingFork, end_dormancy, restore_for_fork, resume_in_daemon, suspend_daemon};
 use crate::process_state::update_attachment;
 
 /// # Safety
@@ -43,6 +43,9 @@ pub(super) unsafe fn fork_process(flags: c_int, call: impl Fn() -> pid_t) -> pid
         }
         return pid;
     }
+    if let Err(errno) = restore_for_fork() {
+        return return_integer(Err(errno));
+    }
     let fork = PendingFork::begin();
     let pid = call();
     match pid {
@@ -51,6 +54,16 @@ pub(super) unsafe fn fork_process(flags: c_int, call: impl Fn() -> pid_t) -> pid
         _ => finish_in_parent(fork),
     }
     pid
+}
+
+/// The C library runs the handlers, which do the rest.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn fork() -> pid_t {
+    match restore_for_fork() {
+        // SAFETY: the symbol has this signature.
+        Ok(()) => unsafe { get_next_function!(fork: unsafe extern "C" fn() -> pid_t)() },
+        Err(errno) => return_integer(Err(errno)),
+    }
 }
 
 #[unsafe(no_mangle)]
@@ -97,6 +110,9 @@ unsafe extern "C" fn clone(
     let Some(function) = function.filter(|_| flags & libc::CLONE_VM == 0) else {
         return call(function, argument);
     };
+    if let Err(errno) = restore_for_fork() {
+        return return_integer(Err(errno));
+    }
     let mut start = ChildStart { fork: PendingFork::begin(), flags, function, argument };
     let pid = call(Some(start_child), (&raw mut start).cast());
     finish_in_parent(start.fork);

@@ -54,8 +54,9 @@ static int run_child(const char *kind) {
               : strcmp(kind, "_Fork") == 0 ? _Fork() : fork();
     if (pid == 0 && strcmp(kind, "session") == 0) _exit(unshare_in_new_session(CLONE_NEWUSER) != 0);
     if (pid == 0) _exit(strcmp(kind, "confined") == 0 ? confine_child() : verify_memory(NULL));
+    if (pid < 0) return -1;
     errno = ECHILD;
-    return pid > 0 && waitpid(pid, &status, 0) == pid && status == 0 ? 0 : -1;
+    return waitpid(pid, &status, 0) == pid && status == 0 ? 0 : -1;
 }
 
 /* The child lives until the test closes the socket. */

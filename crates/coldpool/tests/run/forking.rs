@@ -124,25 +124,38 @@ fn clone3_with_an_unmapped_argument_fails_with_efault() -> Result<()> {
     program.execute_all("verify 0 16")
 }
 
-#[test]
-fn known_issue_a_fork_or_another_userfaultfd_restores_beyond_the_budget() -> Result<()> {
-    // Between the budget of 96 MiB and the VM's 128 MiB.
+/// Runs `commands` in a VM of 128 MiB on a budget of 96 MiB. The inner result fails if its RAM exceeds that budget.
+fn measure_overcommitted(commands: impl FnOnce(&mut Program) -> Result<()>) -> Result<Result<()>> {
     const MAX_PEAK_KIB: u64 = 112 << 10;
-    for command in ["verify_in_child 0 128", "register_userfaultfd 0 128"] {
-        let (_pool, mut program) = Program::spawn_overcommitted()?;
-        let process = procfs::process::Process::new(program.process.get_pid().cast_signed())?;
-        let check_peak = || {
-            let peak_kib = process.status()?.vmhwm.context("no VmHWM")?;
-            anyhow::ensure!(peak_kib <= MAX_PEAK_KIB, "a peak of {peak_kib} KiB exceeds the budget");
-            Ok(())
-        };
-        // Resets the peak, which the set-up has raised.
-        process.clear_refs(procfs::process::ClearRefs::PeakRSS)?;
-        check_peak()?;
-        program.execute_all(&format!("{command}; verify 0 128"))?;
-        expect_failure("exceeds the budget", check_peak())?;
-    }
-    Ok(())
+    let (_pool, mut program) = Program::spawn_overcommitted()?;
+    let process = procfs::process::Process::new(program.process.get_pid().cast_signed())?;
+    let check_peak = || {
+        let peak_kib = process.status()?.vmhwm.context("no VmHWM")?;
+        anyhow::ensure!(peak_kib <= MAX_PEAK_KIB, "a peak of {peak_kib} KiB exceeds the budget");
+        Ok(())
+    };
+    // Resets the peak, which the set-up has raised.
+    process.clear_refs(procfs::process::ClearRefs::PeakRSS)?;
+    check_peak()?;
+    commands(&mut program)?;
+    program.execute_all("verify 0 128")?;
+    Ok(check_peak())
+}
+
+#[test]
+fn a_fork_whose_restore_does_not_fit_the_budget_fails() -> Result<()> {
+    measure_overcommitted(|program| {
+        for function in ["fork", "_Fork", "clone", "syscall", "clone3"] {
+            assert_eq!(program.execute(&format!("run_child {function}"))?, libc::ENOMEM, "{function}");
+        }
+        program.execute_all("dontfork 0 128; set_size 0; run_child fork; set_size 128")
+    })?
+}
+
+#[test]
+fn known_issue_another_userfaultfd_restores_beyond_the_budget() -> Result<()> {
+    let result = measure_overcommitted(|program| program.execute_all("register_userfaultfd 0 128"))?;
+    expect_failure("exceeds the budget", result)
 }
 
 #[test]
