@@ -19,7 +19,7 @@ while the next owner took another part. A transfer that was still in flight afte
 | Who may own a reserve that is partly pinned? | Only a thread that may hold those pins: an earlier owner, or one that began to wait after them. It needs no more than the rest. After 1 s without one, anyone |
 | How do the pages come back? | The client polls the first page of each owner's loan every millisecond. In the first moment without a pin it stages them all |
 | What keeps them from being pinned again? | While the reserve is refilled, a fault on a staged page waits like one on an absent page |
-| A slow disk? | The overdraft waits 10 s instead of 1 s while earlier owners' pages are pinned |
+| A slow disk? | The overdraft waits 10 s instead of 1 s while earlier owners' pages are pinned (`overdraft_waits_longer_while_another_transfer_may_be_on_a_slow_disk`) |
 | vCPUs? | A thread that has pinned nothing in a whole turn gets every other turn |
 
 The first version preferred the newest waiter. With a new thread for each transfer, as in QEMU's pool, an older holder then starved with its pins, and the

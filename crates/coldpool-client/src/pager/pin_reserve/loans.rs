@@ -130,3 +130,38 @@ impl Pager {
         self.is_refilling_pin_reserve() && !self.pin_reserve.is_owner_fault(fault)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::Owner;
+    use super::*;
+    use crate::allowance::AllowanceController;
+    use crate::test_support::create_shared;
+
+    /// Returns after how many seconds an owner that has no memory overdraws, while `lender_id` has a loan.
+    fn measure_overdraft_delay(lender_id: usize) -> Option<u64> {
+        let (shared, mapping) = create_shared(1);
+        let (mut pager, address, fault_time) =
+            (shared.pager.lock(), mapping.get_addresses().start, Instant::now());
+        pager.allowance = AllowanceController::default();
+        pager.record_loan(lender_id, address, fault_time);
+        pager.pin_reserve.owner = Some(Owner {
+            thread_id: 1,
+            address,
+            fault_time,
+            pinned_address: None,
+            fault_count: 0,
+            unpinned_fault_count: 0,
+            has_overdraft: false,
+        });
+        (0..60).find(|second_count| {
+            pager.assign_pin_reserve(fault_time + Duration::from_secs(*second_count));
+            pager.get_available_pin_reserve() > 0
+        })
+    }
+
+    #[test]
+    fn overdraft_waits_longer_while_another_transfer_may_be_on_a_slow_disk() {
+        assert_eq!([1, 2].map(measure_overdraft_delay), [Some(1), Some(10)]);
+    }
+}
