@@ -4,6 +4,7 @@ use std::process::Stdio;
 
 use coldpool_operator::OperatorRequest;
 use coldpool_protocol::{ClientMessage, ServiceMessage};
+use coldpool_testbed::{Command, PageClass};
 
 use crate::support::*;
 
@@ -58,4 +59,28 @@ fn compact_prints_the_size_after_a_late_release_of_the_old_segment() -> Result<(
     let sizes: Vec<f64> = command.read_log().split(' ').flat_map(str::parse).collect();
     assert!(sizes[1] <= sizes[0], "{}", command.read_log());
     Ok(())
+}
+
+#[test]
+fn compact_takes_no_more_segments_into_a_round_than_its_memory_can_hold() -> Result<()> {
+    let mut host = ConfiguredHost::start(HostConfig { shares_pages: true, ..HostConfig::new(190) })?;
+    let start_vm = |seed| {
+        host.start_filled_vm(if seed < 3 { DOMAIN } else { OTHER_DOMAIN }, seed, 24, PageClass::Private)
+    };
+    // Their allowances take the free budget, so the rounds have little more than the working reserve.
+    let mut vms = (0..6).map(start_vm).collect::<Result<Vec<_>>>()?;
+    vms.iter_mut().try_for_each(|vm| evict_in_steps(vm).map(drop))?;
+    // After the first request, the segments are dense, and their copies are nearly as large.
+    for seed in 0..2 {
+        for vm in &mut vms {
+            vm.execute::<()>(&Command::RewriteAbsentPages { page_count: vm.get_page_count() / 16, seed })?;
+        }
+        host.service.send_request(&OperatorRequest::Compact)?;
+        let status =
+            host.service.wait_for_status(5 * TIMEOUT, |status| status.compaction.requested_bytes == 0)?;
+        // On a saturated machine, a round can also skip the segments of a VM that answers late.
+        let log = host.service.read_log();
+        assert!(status.compaction.rewritten_bytes > 0 && !log.contains("exceed the reserved"), "{log}");
+    }
+    vms.iter_mut().try_for_each(|vm| vm.verify_all().map(drop))
 }

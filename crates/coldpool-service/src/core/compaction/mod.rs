@@ -370,7 +370,9 @@ fn plan_round(
         // Without its base, a page can take many times what it took.
         let size =
             if segment.is_obsolete { get_max_segment_size(candidate.page_count) } else { segment.size };
-        let live_bytes = candidate.score.get_copied_bytes().max(size / 2);
+        // A request has no estimate, and its segments are skipped if their round fails.
+        let is_requested = candidate.reason == Reason::Request;
+        let live_bytes = candidate.score.get_copied_bytes().max(if is_requested { size } else { size / 2 });
         let output_bytes = if source_bytes == 0 { 0 } else { (copied_bytes + live_bytes) / 4 * 5 };
         let fits = planning_bytes + bytes + output_bytes < available_bytes;
         if fits {
@@ -390,6 +392,9 @@ fn plan_round(
     {
         return None;
     }
+    let is_requested = candidates.first().is_some_and(|candidate| candidate.reason == Reason::Request);
+    let has_memory = available_bytes >= reserve_bytes / 2
+        && (!is_requested || planning_bytes + source_bytes / 4 * 5 <= available_bytes);
     let source_garbage_bytes: usize = candidates.iter().map(|candidate| candidate.score.garbage_bytes).sum();
     let tolerance = tolerance.subtract(garbage_bytes - source_garbage_bytes);
     let plan = Plan {
@@ -400,5 +405,5 @@ fn plan_round(
         task_count,
         max_segment_bytes,
     };
-    (count > 0 && (is_complete || is_alone || available_bytes >= reserve_bytes / 2)).then_some(plan)
+    (count > 0 && (is_complete || is_alone || has_memory)).then_some(plan)
 }
