@@ -11,7 +11,7 @@ use coldpool_protocol::{ClientStatistics, EvictionMode, VmCommand};
 use crate::operation::{OperationOptions, POLL_INTERVAL};
 use crate::status_table::get_variant_name;
 use crate::text_table::format_bytes;
-use crate::vm_process::{select_vm, sum_uncovered_bytes, summarize_process};
+use crate::vm_process::{has_awaited_vm, select_vm, sum_uncovered_bytes, summarize_process};
 
 /// How long the service gets to free the last segments and hand out their memory.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -90,9 +90,14 @@ fn check_back_out(options: &OperationOptions, mut status: HostStatus) -> anyhow:
         return Ok(());
     }
     let deadline = Instant::now() + GRANT_TIMEOUT;
-    while let uncovered_bytes @ 1.. = sum_uncovered_bytes(&status) {
+    while sum_uncovered_bytes(&status) > 0 || has_awaited_vm(&status) {
+        let (is_late, uncovered_bytes) = (Instant::now() >= deadline, sum_uncovered_bytes(&status));
         ensure!(
-            Instant::now() < deadline,
+            !is_late || !has_awaited_vm(&status),
+            "a VM has not reconnected since the service restarted, and may still need it; resume or stop that VM, and repeat"
+        );
+        ensure!(
+            !is_late,
             "all pages are in RAM, but the VMs are {} larger than their allowances, and would spill that without the \
              service; before you stop it, raise the budget or the quota, or migrate VMs away, and repeat",
             format_bytes(uncovered_bytes)

@@ -38,3 +38,16 @@ fn back_out_succeeds_only_if_the_vms_can_use_all_their_ram_without_the_service()
     }
     Ok(())
 }
+
+#[test]
+fn back_out_fails_while_a_vm_has_not_reconnected() -> Result<()> {
+    let mut service = start_service(&[])?;
+    let (_vm, mut paused_vm) = (start_vm(&service, "a", "vm")?, start_vm(&service, "b", "paused")?);
+    evict_vm(&service, &paused_vm);
+    run_against(&service, &["mode", "off"]).assert_success();
+    paused_vm.pause_and_wait()?;
+    service.restart()?;
+    service.wait_for_status(TIMEOUT, |status| !status.is_recovering && status.usage.client_count == 1)?;
+    run_against(&service, &["restore", "vm"]).assert_failure("has not reconnected");
+    Ok(())
+}
