@@ -42,6 +42,27 @@ fn previous_output_among_the_inputs_does_not_enter_the_base() -> Result<()> {
 }
 
 #[test]
+fn overlapping_builds_of_one_output_each_succeed_and_leave_one_whole_base() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let page_counts = [1024, 2048];
+    for count in page_counts {
+        fs::write(directory.path().join(count.to_string()), generate_random_bytes(count * PAGE_SIZE)?)?;
+    }
+    let path = directory.path();
+    std::thread::scope(|scope| {
+        for count in page_counts {
+            scope.spawn(move || {
+                run_base(path, &format!("build --output image.base {count}")).assert_success()
+            });
+        }
+    });
+    let page_count = run_base(path, "info --json image.base").parse_json()["page_count"].take();
+    assert!(page_counts.iter().any(|count| page_count == *count), "{page_count}");
+    assert_eq!(fs::read_dir(path)?.count(), 3);
+    Ok(())
+}
+
+#[test]
 fn truncated_qcow2_image_is_refused() -> Result<()> {
     let directory = tempfile::tempdir()?;
     fs::write(directory.path().join("disk.raw"), generate_random_bytes(2 * MIB + PAGE_SIZE)?)?;

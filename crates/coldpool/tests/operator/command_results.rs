@@ -189,6 +189,64 @@ fn overlapping_compactions_fail_while_a_vm_is_paused_and_succeed_after_its_exit(
 }
 
 #[test]
+fn compact_and_reload_succeed_if_a_vm_exits_meanwhile() -> Result<()> {
+    let (mut service, mut vm) = start_evicted_vm()?;
+    vm.pause_and_wait()?;
+    let (mut reload_command, mut pipe) = spawn_held_reload(&service)?;
+    let mut compact_command = spawn_command(&service, &["compact"])?;
+    service.wait_for_status(TIMEOUT, |status| {
+        status.compaction.requested_bytes > 1 || status.compaction.skipped_bytes > 0
+    })?;
+    drop(vm);
+    let status = service.wait_for_status(TIMEOUT, |status| status.domains[0].vms.is_empty())?;
+    let text = format!("runtime_dir = {:?}\n{ISOLATING_CONFIG}", service.get_runtime_directory());
+    pipe.write_all(text.replace("64M", "96M").as_bytes())?;
+    drop(pipe);
+
+    assert!(reload_command.wait_for_exit()?.success(), "{}", reload_command.read_log());
+    assert_eq!(service.get_status()?.budget_bytes, 96 * MIB);
+    // On a slow machine, the round gives up on the paused VM before that exits.
+    let expected = status.compaction.skipped_bytes == 0;
+    assert_eq!(compact_command.wait_for_exit()?.success(), expected, "{}", compact_command.read_log());
+    Ok(())
+}
+
+#[test]
+fn commands_with_one_request_fail_if_the_service_dies_before_it_answers() -> Result<()> {
+    let (mut service, _vm) = start_evicted_vm()?;
+    service.get_process().pause_and_wait()?;
+    let argument_lists: [&[&str]; 4] = [&["mode", "off"], &["capacity"], &["status"], &["compact"]];
+    let mut commands = Vec::new();
+    for arguments in argument_lists {
+        let mut command = spawn_command(&service, arguments)?;
+        let process = Process::new(command.get_pid().cast_signed())?;
+        wait_until(TIMEOUT, "the request", || {
+            let mut entries = process.fd().into_iter().flatten().flatten();
+            let has_socket = entries.any(|entry| entry.fd > 2 && matches!(entry.target, FDTarget::Socket(_)));
+            Ok(has_socket || command.poll_exit()?.is_some())
+        })?;
+        commands.push(command);
+    }
+    service.kill();
+    for mut command in commands {
+        assert_eq!(command.wait_for_exit()?.code(), Some(1), "{}", command.read_log());
+    }
+    service.restart()?;
+    assert_eq!(service.get_status()?.eviction_mode, EvictionMode::On);
+    Ok(())
+}
+
+#[test]
+fn mode_succeeds_for_later_vms_although_a_vm_exits_without_reading_it() -> Result<()> {
+    let (service, mut vm) = start_evicted_vm()?;
+    vm.pause_and_wait()?;
+    run_against(&service, &["mode", "off"]).assert_success();
+    drop(vm);
+    assert_eq!(start_vm(&service, "a", "next")?.evict_all(TIMEOUT)?, 0);
+    Ok(())
+}
+
+#[test]
 fn mode_holds_for_a_vm_that_is_paused_across_a_restart() -> Result<()> {
     let (mut service, mut vm) = start_evicted_vm()?;
     vm.fill()?;
