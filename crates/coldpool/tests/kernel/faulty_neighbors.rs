@@ -3,10 +3,10 @@
 use std::fs::File;
 use std::os::fd::AsRawFd;
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use coldpool_protocol::{Capabilities, ClientMessage, RefusalReason, ServiceMessage};
 use coldpool_segment::EncodingSet;
-use coldpool_testbed::{ServiceProcess, ServiceSpec, VmHandle, expect_failure};
+use coldpool_testbed::{PageClass, ServiceProcess, ServiceSpec, VmHandle, expect_failure};
 use rustix::fs::FallocateFlags;
 
 use crate::support::*;
@@ -66,4 +66,16 @@ fn known_issue_client_that_fills_the_spill_disk_ends_overcommit_in_other_domains
     earlier_vm.fill()?;
     earlier_vm.verify_all()?;
     expect_failure("no capacity", result)
+}
+
+#[test]
+fn known_issue_vm_that_uses_its_memory_makes_the_faults_of_another_domain_read_from_disk() -> Result<()> {
+    let mut host = ConfiguredHost::start(HostConfig::new(96))?;
+    let mut vm = host.start_filled_vm(OTHER_DOMAIN, 1, 64, PageClass::Random)?;
+    let _neighbor = host.start_filled_vm(DOMAIN, 2, 64, PageClass::Random)?;
+    let result = host.service.wait_for_status(TIMEOUT, |status| {
+        get_domain_status(status, OTHER_DOMAIN).usage.statistics.spilled_bytes > 0
+    });
+    vm.verify_all()?;
+    expect_failure("the VM has spilled", result.map_or(Ok(()), |_| Err(anyhow!("the VM has spilled"))))
 }
