@@ -140,6 +140,19 @@ No thread can be exempt: `do_signal_stop` marks every thread of the group, and `
 [The exit helper](vhost-sent-zeros.md) is outside the group, but has neither the page table nor the keys, and poisoning the page would lose it.
 The thread runs no code of the program meanwhile, so what fails is the report of the stop, and a core is wasted.
 
+A prototype tried the outside handler on Linux 7.3, as a `CLONE_VM` process, which shares the page table and the keys. Four threads called `pwrite` on absent pages, and each stop had 0.5 s.
+
+| Handler | Incomplete stops |
+|---|--:|
+| A thread | 60 of 60 |
+| A `CLONE_VM` process | 0 of 60 |
+| The same, with a lock that a thread of the VM holds now and then, as the pager's | 2 of 60 |
+| The same, while it cannot supply the page, as when a fault waits for memory | 5 of 5 |
+
+It was not adopted. A seccomp filter that the VM installed for all of its threads left that process unfiltered, with write access to all of the VM's memory, which would void QEMU's `-sandbox`.
+The freezer would stop it too, since it is in the VM's cgroup. The last row is the case of the test, and has no fix: `fault_signal_pending` in `include/linux/sched/signal.h` is
+`fatal_signal_pending(current) || (user_mode(regs) && signal_pending(current))`, so only the page, poison or death ends a fault in the kernel.
+
 ## First touches at random
 
 `do_anonymous_page` in `mm/memory.c` hands every fault on an empty entry of a registered mapping to `handle_userfault`. It cannot tell an untouched page from an evicted one,
