@@ -56,7 +56,7 @@ int coldpool_declare_nested_virtualization(struct coldpool_client *client);
  *
  * # Safety
  * `client` is open. The caller unregisters or discards the region before `munmap`, `mremap`,
- * `MAP_FIXED`, `mprotect`, `mlock` or `MADV_GUARD_INSTALL` touches it.
+ * `MAP_FIXED`, `mprotect`, `mlock`, `MADV_DOFORK` or `MADV_GUARD_INSTALL` touches it.
  */
 int coldpool_register_region(struct coldpool_client *client, void *address, size_t length);
 

@@ -11,15 +11,16 @@ A process's first advice always counted as its start. Polls before it were ignor
 
 ## Fix
 
-Only QEMU's event loop polls its signalfd, so such a poll now ends the start even without an advice. With `-preconfig` it does not,
-because that loop runs before the machine has RAM.
+Only QEMU's event loop polls its signalfd, so such a poll now ends the start even without an advice. With `-preconfig`, that loop also runs before
+the machine exists. There the poll counts once QEMU has advised `MADV_DONTFORK` for a block below 1 MiB, which it does for each ROM even with `mem-merge=off`.
+Any block would not do, because `-object` creates backends before that loop.
 
 ## Cost
 
-None. A guest without KVM that starts with both `-preconfig` and `mem-merge=off` can still be ended this way, and so can one whose QEMU
-is renamed, or does not pass the signalfd to `ppoll`. QEMU 7.2 and 10.0 do.
+None. A guest without KVM can still be ended this way if it has `-preconfig` and a machine without a ROM, or if its QEMU
+is renamed or does not pass the signalfd to `ppoll`. QEMU 7.2 and 10.0 do.
 
 ## Tests
 
 `a_refused_first_advice_ends_qemu_only_before_its_machine_runs` in `tests/run/startup.rs` fails without the fix.
-`known_issue_a_refused_first_advice_ends_a_guest_after_preconfig` shows what remains.
+So does `a_refused_first_advice_does_not_end_a_guest_after_preconfig`.

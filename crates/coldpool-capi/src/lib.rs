@@ -128,7 +128,7 @@ pub unsafe extern "C" fn coldpool_declare_nested_virtualization(client: *mut col
 ///
 /// # Safety
 /// `client` is open. The caller unregisters or discards the region before `munmap`, `mremap`,
-/// `MAP_FIXED`, `mprotect`, `mlock` or `MADV_GUARD_INSTALL` touches it.
+/// `MAP_FIXED`, `mprotect`, `mlock`, `MADV_DOFORK` or `MADV_GUARD_INSTALL` touches it.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn coldpool_register_region(
     client: *mut coldpool_client,

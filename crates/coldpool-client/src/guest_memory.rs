@@ -151,7 +151,7 @@ impl GuestMemory {
     ) -> Result<Self, Error> {
         let addresses = range.0;
         let staging =
-            Mapping::with_huge_page_offset(addresses.len(), addresses.start).context("map a staging area")?;
+            Mapping::for_moved_pages(addresses.len(), addresses.start).context("map a staging area")?;
         staging.set_huge_pages(false);
         staging.exclude_from_core_dumps().context("exclude the staging area from core dumps")?;
         // SAFETY: the advice does not change the content of memory.

@@ -193,6 +193,23 @@ impl Region {
         Ok(tail)
     }
 
+    /// Copies the states and the chunks of `part`, which follows the earlier parts and has no staged page.
+    fn absorb_part(&mut self, part: &Self) {
+        let start = part.get_addresses().start;
+        let (first_entry_index, first_chunk_index) =
+            (self.get_entry_index(start), self.get_chunk_index(start));
+        copy_populated_entries(&mut self.entries[first_entry_index..], &part.entries);
+        let previous_chunk = self.chunks[first_chunk_index].clone();
+        self.chunks[first_chunk_index..][..part.chunks.len()].clone_from_slice(&part.chunks);
+        if self.get_chunk_range(start).start < start {
+            let chunk = &mut self.chunks[first_chunk_index];
+            chunk.has_seen_discard |= previous_chunk.has_seen_discard;
+            chunk.was_populated |= previous_chunk.was_populated;
+            chunk.probe = ChunkProbe::new(Instant::now());
+            self.recount_chunk(start);
+        }
+    }
+
     fn recount_chunk(&mut self, address: usize) {
         let mut counts = PageCounts::default();
         self.iterate_states(&self.get_chunk_range(address)).for_each(|(_, state)| counts.update(state, 1));
@@ -216,11 +233,15 @@ impl Region {
     }
 }
 
-/// Writes no `Unpopulated` entry, so that the untouched part of the copy needs no memory.
 fn copy_entries(entries: &[u64]) -> Result<MappedArray<u64>, Error> {
     let mut copy = MappedArray::new(entries.len()).context("map a page table")?;
-    copy.iter_mut().zip(entries).filter(|(_, entry)| **entry != 0).for_each(|(slot, entry)| *slot = *entry);
+    copy_populated_entries(&mut copy, entries);
     Ok(copy)
+}
+
+/// Writes no `Unpopulated` entry, so that the untouched part of `copy` needs no memory.
+fn copy_populated_entries(copy: &mut [u64], entries: &[u64]) {
+    copy.iter_mut().zip(entries).filter(|(_, entry)| **entry != 0).for_each(|(slot, entry)| *slot = *entry);
 }
 
 #[derive(Default)]
@@ -333,6 +354,21 @@ impl PageTable {
     pub fn insert_region(&mut self, region: Region) {
         self.region_bytes += region.get_addresses().len();
         self.regions.insert(self.find_index(region.get_addresses().start), region);
+    }
+
+    /// Replaces the regions that cover the addresses of the new `merged` exactly, and returns them.
+    /// See [`Region::absorb_part`].
+    pub fn merge_regions(&mut self, mut merged: Region) -> Vec<Region> {
+        let addresses = merged.get_addresses();
+        let indexes = self.find_index(addresses.start)..self.find_index(addresses.end);
+        for index in indexes.start + 1..indexes.end {
+            // The chunks on both sides are counted anew.
+            let boundary = self.regions[index].get_addresses().start;
+            self.set_split_zero_count(boundary - PAGE_SIZE, 0);
+            self.set_split_zero_count(boundary, 0);
+        }
+        self.regions[indexes.clone()].iter().for_each(|part| merged.absorb_part(part));
+        self.regions.splice(indexes, [merged]).collect()
     }
 
     /// Divides the region that has pages on both sides of `address`. See [`Region::split_off`].

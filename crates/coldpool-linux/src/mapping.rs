@@ -80,10 +80,15 @@ impl Mapping {
     }
 
     fn with_protection(length: usize, protection: ProtFlags) -> io::Result<Self> {
+        Self::with_flags(length, protection, MapFlags::empty())
+    }
+
+    fn with_flags(length: usize, protection: ProtFlags, flags: MapFlags) -> io::Result<Self> {
+        let flags = flags | MapFlags::PRIVATE | MapFlags::NORESERVE;
         let length = length.max(1).next_multiple_of(rustix::param::page_size());
         // SAFETY: without `MAP_FIXED`, the kernel maps only unused addresses.
         let addresses = place_mapping(length, |address, placement| unsafe {
-            mmap_anonymous(address, length, protection, MapFlags::PRIVATE | MapFlags::NORESERVE | placement)
+            mmap_anonymous(address, length, protection, flags | placement)
         })?;
         Ok(Self(MappedRange(addresses)))
     }
@@ -91,7 +96,22 @@ impl Mapping {
     /// Maps `length` bytes that start `offset` bytes past a huge page boundary. An earlier `mlockall(MCL_FUTURE)`
     /// neither locks nor populates them, because they are inaccessible until they are unlocked.
     pub fn with_huge_page_offset(length: usize, offset: usize) -> io::Result<Self> {
-        let Self(mut head) = Self::with_protection(length + HUGE_PAGE_SIZE, ProtFlags::empty())?;
+        Self::with_offset_and_flags(length, offset, MapFlags::empty())
+    }
+
+    /// Like [`Self::with_huge_page_offset`], for pages that move here from another mapping, which `RLIMIT_DATA` counts
+    /// already. The kernel leaves out only shared mappings, which take no moved page, and those that grow down.
+    pub fn for_moved_pages(length: usize, offset: usize) -> io::Result<Self> {
+        let has_limit = rustix::process::getrlimit(rustix::process::Resource::Data).current.is_some();
+        Self::with_offset_and_flags(
+            length,
+            offset,
+            if has_limit { MapFlags::GROWSDOWN } else { MapFlags::empty() },
+        )
+    }
+
+    fn with_offset_and_flags(length: usize, offset: usize, flags: MapFlags) -> io::Result<Self> {
+        let Self(mut head) = Self::with_flags(length + HUGE_PAGE_SIZE, ProtFlags::empty(), flags)?;
         let start = head.0.start + offset.wrapping_sub(head.0.start) % HUGE_PAGE_SIZE;
         let _tail = head.split_off(start + length);
         let mapping = Self(head.split_off(start));

@@ -6,7 +6,7 @@
 use std::ffi::c_int;
 use std::iter;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicI32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering};
 
 use linux_raw_sys::general::{F_GETSIG, F_SETSIG};
 use rustix::fs::{Mode, OFlags};
@@ -17,6 +17,8 @@ const MARKER_SIGNAL: c_int = 32;
 
 /// The highest number that a marked descriptor has had.
 static MAX_NUMBER: AtomicI32 = AtomicI32::new(-1);
+/// Set before each `fork`, and cleared only in the child.
+static IS_CLOSE_DUE: AtomicBool = AtomicBool::new(false);
 
 /// Returns `descriptor` with a number above the standard streams. Forked children close it and its duplicates.
 pub fn make_private(mut descriptor: OwnedFd) -> OwnedFd {
@@ -24,8 +26,8 @@ pub fn make_private(mut descriptor: OwnedFd) -> OwnedFd {
         descriptor = rustix::io::fcntl_dupfd_cloexec(&descriptor, MIN_NUMBER).unwrap_or(descriptor);
     }
     if MAX_NUMBER.fetch_max(descriptor.as_raw_fd(), Ordering::SeqCst) < 0 {
-        // SAFETY: the handler takes no arguments and is async-signal-safe.
-        unsafe { libc::pthread_atfork(None, None, Some(close_private_descriptors)) };
+        // SAFETY: the handlers take no arguments and are async-signal-safe.
+        unsafe { libc::pthread_atfork(Some(prepare_fork), None, Some(close_inherited_descriptors)) };
     }
     // SAFETY: the call changes only a field of the open file.
     unsafe { libc::fcntl(descriptor.as_raw_fd(), F_SETSIG.cast_signed(), MARKER_SIGNAL) };
@@ -38,9 +40,24 @@ pub(crate) fn is_private(descriptor: BorrowedFd<'_>) -> bool {
     unsafe { libc::fcntl(descriptor.as_raw_fd(), F_GETSIG.cast_signed()) == MARKER_SIGNAL }
 }
 
+extern "C" fn prepare_fork() {
+    IS_CLOSE_DUE.store(true, Ordering::SeqCst);
+}
+
+/// Acts once per `fork`. Call it before an earlier handler of the program can make the child open its own descriptors.
+///
+/// # Safety
+/// The process is a new child of `fork`.
+pub unsafe extern "C" fn close_inherited_descriptors() {
+    if IS_CLOSE_DUE.swap(false, Ordering::SeqCst) {
+        // SAFETY: the caller's guarantee, and the child has no client before the first call.
+        unsafe { close_private_descriptors() };
+    }
+}
+
 /// # Safety
 /// The process is a new child, so the threads that own the descriptors do not exist.
-pub unsafe extern "C" fn close_private_descriptors() {
+pub unsafe fn close_private_descriptors() {
     for number in 0..=MAX_NUMBER.load(Ordering::SeqCst) {
         // SAFETY: the query has no effect, and the caller guarantees that a marked descriptor has no user.
         unsafe {

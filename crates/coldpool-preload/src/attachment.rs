@@ -1,5 +1,7 @@
 //! Keeps the client's regions, and its report of unpooled memory, in step with the advised ranges.
 
+mod merging;
+
 use std::collections::BTreeSet;
 use std::ffi::c_void;
 use std::mem;
@@ -210,6 +212,10 @@ impl Attachment {
         advice: FlagAdvice,
         call: impl FnOnce() -> Result<T, Errno>,
     ) -> Result<T, Errno> {
+        if let FlagAdvice::Other = advice {
+            self.cancel_registrations(addresses);
+            return call();
+        }
         self.isolate_range(addresses, Shortage::Fail)?;
         let result = call();
         // ENOMEM reports an unmapped part, and the kernel has applied the advice to the rest.
@@ -225,7 +231,7 @@ impl Attachment {
                 }
                 FlagAdvice::NoHugePage => properties.uses_huge_pages = false,
                 FlagAdvice::DontFork => properties.is_inherited = false,
-                FlagAdvice::Other => continue,
+                FlagAdvice::Other => {}
             }
             connection.client.set_region_properties(region, properties);
         }
@@ -283,6 +289,8 @@ impl Attachment {
             return Ok(());
         }
         self.cancel_registrations(addresses);
+        self.merge_pooled_ranges();
+        self.merge_pending_ranges();
         for address in [addresses.start, addresses.end] {
             let Some(index) = self.ranges.find_crossing_index(address) else { continue };
             if self.ranges.0[index].state == State::Pooled
@@ -334,6 +342,7 @@ impl Attachment {
     /// Returns the next range that is due. [`Self::finish_registration`] must follow.
     pub fn begin_registration(&mut self) -> Option<Registration> {
         self.restrictions.retain(Restriction::is_active);
+        self.merge_pooled_ranges();
         while let Some(index) = self.find_due_range(|state| matches!(state, State::Pending { .. })) {
             let connection = match self
                 .connection
@@ -402,6 +411,14 @@ impl Attachment {
                 self.changing_ranges.iter().any(|other| are_overlapping(other, &range.addresses));
             range.get_due_time().filter(|_| !is_changing).map(|due_time| (index, due_time))
         })
+    }
+
+    /// Counts the changed ranges whose registration is due.
+    pub fn count_due_changes(&self) -> usize {
+        let now = Instant::now();
+        let is_changed =
+            |index: usize| matches!(self.ranges.0[index].state, State::Pending { reason: None, .. });
+        self.iterate_due_times().filter(|(index, due_time)| *due_time <= now && is_changed(*index)).count()
     }
 
     pub fn get_next_due_time(&self) -> Option<Instant> {
@@ -500,6 +517,13 @@ impl Attachment {
             is_daemon: self.is_daemon && self.connection.is_none(),
             ..Self::new()
         }
+    }
+
+    /// Releases all memory, and gives up the client. The next one gets its settings.
+    pub fn take_connection(&mut self) -> Result<Option<Arc<Connection>>, Errno> {
+        self.release_range(&ALL_ADDRESSES, Shortage::Fail)?;
+        self.inheritance = self.get_client().map_or(self.inheritance, |client| client.get_inheritance().ok());
+        Ok(self.connection.take())
     }
 
     pub fn resume_in_daemon(&mut self) {

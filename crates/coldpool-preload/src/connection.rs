@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use coldpool_client::{Cancellation, Client, ClientOptions, Error, FailureAction, FaultScope, Inheritance};
+use coldpool_client::{
+    Cancellation, Client, ClientOptions, Error, FailureAction, FaultScope, Inheritance, MAX_REGIONS,
+};
 use coldpool_linux::memory_map::{MemoryMapFile, UnsupportedMapping};
 use coldpool_linux::private_descriptors::reserve_standard_streams;
 use coldpool_protocol::{EvictionMode, RefusalReason};
@@ -100,6 +102,10 @@ impl Connection {
             let is_out_of_capacity = prevents_start(&error);
             let state = State::new_retry(DISCONNECTED_RETRY_DELAY, error);
             return RegistrationOutcome { end: addresses.end, state, is_out_of_capacity };
+        }
+        // Reading the memory map for each of many ranges would take longer than their delay.
+        if self.client.get_regions().len() >= MAX_REGIONS {
+            return create_outcome(addresses.end, State::new_retry(REFUSED_RETRY_DELAY, Error::RegionLimit));
         }
         let inspection = self.lock_memory_map().inspect_prefix(addresses.clone());
         let end = match inspection {

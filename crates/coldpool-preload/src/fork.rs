@@ -13,6 +13,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 
 use rustix::io::Errno;
 
+use coldpool_linux::private_descriptors::close_inherited_descriptors;
+
 use crate::attachment::{Attachment, Shortage};
 use crate::process_state::{inspect_attachment, replace_state, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
@@ -66,7 +68,7 @@ impl PendingFork {
         if !attachment.ranges.0.is_empty() {
             startup::end_startup();
         }
-        DORMANT_PID.store(process::id(), Ordering::SeqCst);
+        begin_dormancy();
         // SAFETY: the caller's guarantee.
         unsafe { replace_state(attachment) };
     }
@@ -92,6 +94,11 @@ pub fn register_handlers() {
 
 pub fn is_dormant() -> bool {
     DORMANT_PID.load(Ordering::SeqCst) != 0
+}
+
+/// Ends the registration thread, and starts none until [`end_dormancy`].
+pub fn begin_dormancy() {
+    DORMANT_PID.store(process::id(), Ordering::SeqCst);
 }
 
 /// Returns whether this process was dormant.
@@ -144,7 +151,10 @@ extern "C" fn handle_child_start() {
     if let Some(fork) = PENDING_FORK.take().map(ManuallyDrop::into_inner) {
         let is_daemon = fork.child_attachment.is_daemon;
         // SAFETY: this is the child, in which `fork` has yet to return.
-        unsafe { fork.finish_in_child() };
+        unsafe {
+            close_inherited_descriptors();
+            fork.finish_in_child();
+        }
         if is_daemon {
             resume_in_daemon();
         }

@@ -18,6 +18,7 @@ mod process_state;
 mod range_filter;
 mod restriction;
 mod startup;
+mod suspension;
 
 use std::ops::Range;
 

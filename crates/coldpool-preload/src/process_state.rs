@@ -4,6 +4,7 @@
 
 use std::cell::UnsafeCell;
 use std::ops::Range;
+use std::sync::atomic::{AtomicI32, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex, OnceLock, RwLock, RwLockWriteGuard};
 use std::thread::{self, Thread};
@@ -11,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::signals::block_signals;
 use coldpool_linux::thread::spawn_critical_thread;
+use rustix::process::Pid;
 
 use crate::advised_ranges::State;
 use crate::attachment::Attachment;
@@ -21,6 +23,8 @@ use crate::{fork, print_warning};
 /// How long a call of a running VM waits for the service. One that queues behind another stays under the promised 100 ms.
 pub const SERVICE_TIMEOUT: Duration = Duration::from_millis(40);
 const UNPOISONED: &str = "a panic under the lock aborts the process";
+
+static REGISTRATION_THREAD_ID: AtomicI32 = AtomicI32::new(0);
 
 struct ProcessState {
     attachment: Attachment,
@@ -100,6 +104,29 @@ fn update_state<T>(update: impl FnOnce(&mut ProcessState) -> T) -> T {
     result
 }
 
+/// Slows a program that changes ranges faster than they are pooled again, since each is unlimited until then.
+pub fn await_registration_backlog() {
+    const MAX_BACKLOG_COUNT: usize = 16;
+    let (_signals, deadline) = (block_signals(), Instant::now() + SERVICE_TIMEOUT);
+    let has_backlog = |attachment: &Attachment| {
+        attachment.connection.is_some() && attachment.count_due_changes() > MAX_BACKLOG_COUNT
+    };
+    while inspect_attachment(has_backlog) && Instant::now() < deadline {
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
+pub fn wake_registration_thread() {
+    update_state(|state| {
+        state.registration_thread.iter().flat_map(|cell| cell.get()).for_each(Thread::unpark)
+    });
+}
+
+/// Returns the id of a thread that has the credentials of all the library's threads.
+pub fn get_registration_thread_id() -> Option<Pid> {
+    Pid::from_raw(REGISTRATION_THREAD_ID.load(Ordering::Relaxed))
+}
+
 /// Adds the mapped parts of `addresses` that are not advised yet.
 pub fn insert_range(addresses: &Range<usize>, range_state: &State) {
     insert_and_update(addresses, range_state, |_| {});
@@ -161,6 +188,7 @@ impl ProcessState {
         coldpool_linux::thread::fill_thread_caches();
         let cell = Arc::clone(self.registration_thread.insert(Arc::default()));
         let run_thread = move || {
+            REGISTRATION_THREAD_ID.store(rustix::thread::gettid().as_raw_pid(), Ordering::Relaxed);
             cell.get_or_init(thread::current);
             run_registration_loop();
         };

@@ -33,6 +33,8 @@ const HOTPLUG_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_QUICK_SEARCH_BYTES: usize = 256 << 20;
 /// A VM starts with this much refused memory, since an operator does not know the size of its ROMs.
 const MAX_FIRMWARE_BYTES: usize = 8 << 20;
+/// A smaller RAM block of QEMU is a ROM, which only the creation of the machine adds.
+const MIN_BACKEND_BYTES: usize = 1 << 20;
 /// A sample finds the data of a running guest without reading through its pages of zeros.
 const SAMPLE_STRIDE: usize = (64 << 10) + size_of::<u64>();
 const BLOCK_SIZE: usize = 4096;
@@ -42,6 +44,7 @@ thread_local! {
 }
 
 static HAS_SEEN_ADVICE: AtomicBool = AtomicBool::new(false);
+static HAS_SEEN_ROM: AtomicBool = AtomicBool::new(false);
 static HAS_STARTED: AtomicBool = AtomicBool::new(false);
 
 /// Whether the program is QEMU, whose start always ends with [`record_poll`].
@@ -71,6 +74,11 @@ pub fn has_started() -> bool {
     HAS_STARTED.load(Ordering::Relaxed)
 }
 
+/// Handles `MADV_DONTFORK`, which QEMU advises for every RAM block, even with `mem-merge=off`.
+pub fn record_ram_block(addresses: &Range<usize>) {
+    HAS_SEEN_ROM.fetch_or(addresses.len() < MIN_BACKEND_BYTES, Ordering::Relaxed);
+}
+
 /// QEMU's main thread creates all RAM before it enters the event loop from which a hotplug comes. Before
 /// that, GLib can poll for it while a character device waits for its client, and block drivers poll before any advice.
 pub fn record_poll(is_from_library: impl FnOnce() -> bool, includes_signalfd: impl FnOnce() -> bool) {
@@ -79,8 +87,11 @@ pub fn record_poll(is_from_library: impl FnOnce() -> bool, includes_signalfd: im
     }
     let is_event_loop = match (LAST_ADVICE_END.get(), *IS_QEMU) {
         (Some(_), is_qemu) => !(is_qemu && is_from_library()),
-        // Only the event loop polls the signalfd. With `-preconfig`, it runs before there is RAM.
-        (None, is_qemu) => is_qemu && includes_signalfd() && !*HAS_PRECONFIG_OPTION && !is_from_library(),
+        // Only the event loop polls the signalfd. With `-preconfig`, it also runs before there is a machine.
+        (None, is_qemu) => {
+            let has_machine = !*HAS_PRECONFIG_OPTION || HAS_SEEN_ROM.load(Ordering::Relaxed);
+            is_qemu && includes_signalfd() && has_machine && !is_from_library()
+        }
     };
     if is_event_loop {
         end_startup();

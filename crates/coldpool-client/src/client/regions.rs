@@ -131,6 +131,30 @@ impl Client {
         self.shared.pager.lock().split_region(address)
     }
 
+    /// Joins the regions that cover `addresses` exactly, and have equal properties. No page is restored.
+    #[allow(unsafe_code)]
+    pub fn merge_regions(&self, addresses: Range<usize>) -> Result<(), Error> {
+        self.check_range(&addresses)?;
+        let _serialized = self.lock_removals();
+        let mut parts = self.get_regions();
+        parts.retain(|part| intersect(part, &addresses) == *part);
+        let get_properties = |part: &Addresses| self.get_region_properties(part);
+        let properties = parts.first().and_then(get_properties).filter(|properties| {
+            parts.iter().map(Range::len).sum::<usize>() == addresses.len()
+                && parts.iter().all(|part| get_properties(part) == Some(*properties))
+        });
+        let properties = properties.ok_or(Error::NotRegion(addresses.clone()))?;
+        // SAFETY: every page of the range was adopted with its region.
+        let range = unsafe { AdoptedRange::new(addresses) };
+        let mut memory = GuestMemory::new(range, properties, self.shared.handles.clone())?;
+        memory.preserves_holes = self.preserves_holes;
+        let merged = Region::new(memory)?;
+        let mut pager = self.shared.pager.lock();
+        let result = pager.merge_regions(&parts, merged);
+        self.shared.unlock(pager);
+        result.map(drop)
+    }
+
     /// Returns `None` unless `addresses` is exactly one region.
     pub fn get_region_properties(&self, addresses: &Range<usize>) -> Option<MappingProperties> {
         self.inspect_pager(|pager| {

@@ -74,6 +74,24 @@ impl Pager {
         self.table.split_region(address)
     }
 
+    /// Replaces the adjacent regions `parts` with the new `merged`, and returns them. No page is restored, but staged
+    /// ones move back. After an error the regions stay.
+    pub fn merge_regions(&mut self, parts: &[Addresses], merged: Region) -> Result<Vec<Region>, Error> {
+        self.end_speculation();
+        for part in parts {
+            if self.get_region_mut(part.start).restore_count > 0 {
+                return Err(Errno::BUSY).context("merge a region that is being restored");
+            }
+            for chunk in split_aligned(part, CHUNK_SIZE) {
+                if self.get_region_mut(chunk.start).get_chunk(chunk.start).counts.staged > 0 {
+                    self.unstage_all(&chunk).context("move staged pages back")?;
+                }
+            }
+        }
+        self.mark_changed();
+        Ok(self.table.merge_regions(merged))
+    }
+
     /// Maps the shared zero page wherever the client unmapped zeros, ignoring the allowance: the region is
     /// about to be removed. The program may then register it with a userfaultfd of its own, as postcopy
     /// migration does, and expects no fault on a page that it has written.

@@ -1,5 +1,6 @@
 //! The functions that change the ids of all threads. The C library aborts if one succeeds in some threads only, as
 //! when the caller has dropped a capability that the library's threads still have. Such a call fails beforehand.
+//! If only the caller has the capability, those threads end for the call.
 
 use std::ffi::{c_char, c_int};
 
@@ -8,7 +9,9 @@ use libc::{gid_t, id_t};
 use rustix::io::Errno;
 use rustix::thread::CapabilitySet;
 
-use super::return_integer;
+use super::{get_errno, return_integer};
+use crate::process_state::get_registration_thread_id;
+use crate::suspension::run_without_threads;
 
 const UNCHANGED: id_t = id_t::MAX;
 
@@ -19,16 +22,32 @@ fn call_if_permitted(
     is_permitted: impl FnOnce([id_t; 3]) -> bool,
     call: impl FnOnce() -> c_int,
 ) -> c_int {
-    if !has_library_threads()
-        || !rustix::thread::capabilities(None).is_ok_and(|sets| !sets.effective.contains(capability))
-    {
+    let has_capability = |thread_id| {
+        rustix::thread::capabilities(thread_id).ok().map(|sets| sets.effective.contains(capability))
+    };
+    if !has_library_threads() {
         return call();
     }
+    let is_capable = match (has_capability(None), has_capability(get_registration_thread_id())) {
+        (Some(false), _) => false,
+        (Some(true), Some(false)) => true,
+        _ => return call(),
+    };
     let get_ids = if capability == CapabilitySet::SETUID { libc::getresuid } else { libc::getresgid };
     let [mut real, mut effective, mut saved] = [0; 3];
     // SAFETY: the call writes only the three ids.
     unsafe { get_ids(&raw mut real, &raw mut effective, &raw mut saved) };
-    if is_permitted([real, effective, saved]) { call() } else { return_integer(Err(Errno::PERM)) }
+    match (is_permitted([real, effective, saved]), is_capable) {
+        (true, _) => call(),
+        (false, true) => run_without_threads(|| (call(), get_errno())).map_or_else(
+            || return_integer(Err(Errno::PERM)),
+            |(result, errno)| match result {
+                0 => 0,
+                _ => return_integer(Err(Errno::from_raw_os_error(errno))),
+            },
+        ),
+        (false, false) => return_integer(Err(Errno::PERM)),
+    }
 }
 
 fn are_among(new_ids: &[id_t], ids: &[id_t]) -> bool {

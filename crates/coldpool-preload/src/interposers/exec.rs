@@ -1,7 +1,7 @@
 //! Takes the library out of `LD_PRELOAD` for a program that could not load it, and whose loader would print an
 //! error. QEMU's helpers close the descriptor of the embedded copy, and an installed file is outside a chroot.
 //!
-//! The functions can run after `vfork`, so they allocate nothing and leave `environ` as it is.
+//! The `exec` functions can run after `vfork`, so they allocate nothing and leave `environ` as it is.
 
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::io::Write;
@@ -56,7 +56,7 @@ fn find_unloadable_path() -> Option<&'static CStr> {
 /// Writes `preload_list` without `library_path` to `buffer` as a variable. Returns `None` if it does not fit.
 fn write_preload_variable(mut buffer: &mut [u8], preload_list: &[u8], library_path: &CStr) -> Option<()> {
     buffer.write_all(PRELOAD_PREFIX).ok()?;
-    let paths = preload_list.split(|byte| b": ".contains(byte));
+    let paths = preload_list.split(|byte| b": ".contains(byte)).filter(|path| !path.is_empty());
     for path in paths.filter(|path| *path != library_path.to_bytes()) {
         buffer.write_all(path).and_then(|()| buffer.write_all(b":")).ok()?;
     }
@@ -168,6 +168,37 @@ macro_rules! interpose_spawn {
 }
 
 interpose_spawn!(posix_spawn => NEXT_POSIX_SPAWN, posix_spawnp => NEXT_POSIX_SPAWNP);
+
+/// For the functions that start a shell with `environ` through a call within the C library.
+#[inline(never)]
+fn remove_unloadable_library() {
+    let Some(library_path) = find_unloadable_path() else { return };
+    let mut variable = [0; MAX_PRELOAD_LENGTH];
+    // SAFETY: the strings end with NUL. Replacing a value stores one pointer and frees nothing, so other threads may read.
+    unsafe {
+        if let Some(preload_list) = libc::getenv(c"LD_PRELOAD".as_ptr()).as_ref()
+            && write_preload_variable(&mut variable, CStr::from_ptr(preload_list).to_bytes(), library_path)
+                .is_some()
+        {
+            libc::setenv(c"LD_PRELOAD".as_ptr(), variable[PRELOAD_PREFIX.len()..].as_ptr().cast(), 1);
+        }
+    }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C-unwind" fn system(command: *const c_char) -> c_int {
+    remove_unloadable_library();
+    // SAFETY: the symbol has this signature, and the argument is the caller's.
+    unsafe { get_next_function!(system: unsafe extern "C-unwind" fn(*const c_char) -> c_int)(command) }
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C-unwind" fn popen(command: *const c_char, mode: *const c_char) -> *mut c_void {
+    type Popen = unsafe extern "C-unwind" fn(*const c_char, *const c_char) -> *mut c_void;
+    remove_unloadable_library();
+    // SAFETY: the symbol has this signature, and the arguments are the caller's.
+    unsafe { get_next_function!(popen: Popen)(command, mode) }
+}
 
 /// Stable Rust cannot define a variadic function, so these join the arguments in registers to those on the stack.
 #[cfg(target_arch = "x86_64")]

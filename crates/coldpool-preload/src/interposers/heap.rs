@@ -28,6 +28,8 @@ unsafe fn remove_heap_block(block: *mut c_void) -> Result<(), Errno> {
     update_attachment(|attachment| attachment.remove_ranges(&get_pages(block, bytes.len()))).map(drop)
 }
 
+/// Never inlined, like `realloc`: the library's own calls must reach the allocator that precedes it, as its `malloc` does.
+#[inline(never)]
 #[unsafe(no_mangle)]
 unsafe extern "C" fn free(block: *mut c_void) {
     static NEXT_FREE: NextFunction = NextFunction::new("free\0");
@@ -44,6 +46,7 @@ unsafe extern "C" fn free(block: *mut c_void) {
     }
 }
 
+#[inline(never)]
 #[unsafe(no_mangle)]
 unsafe extern "C" fn realloc(block: *mut c_void, size: usize) -> *mut c_void {
     type Realloc = unsafe extern "C" fn(*mut c_void, usize) -> *mut c_void;

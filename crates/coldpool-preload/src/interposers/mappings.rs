@@ -11,7 +11,7 @@ use crate::attachment::{Attachment, FlagAdvice, Shortage, check_mapped};
 use crate::launch_options::get_launch_options;
 use crate::process_state::{advise_range, inspect_attachment, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
-use crate::startup::end_startup;
+use crate::startup::{end_startup, record_ram_block};
 
 #[unsafe(no_mangle)]
 pub(super) unsafe extern "C" fn madvise(address: *mut c_void, length: usize, advice: c_int) -> c_int {
@@ -34,7 +34,10 @@ pub(super) unsafe extern "C" fn madvise(address: *mut c_void, length: usize, adv
         libc::MADV_FREE => discard_pages(&pages, call, |attachment| free_pages(attachment, &pages)),
         libc::MADV_HUGEPAGE => apply_advice(FlagAdvice::HugePage),
         libc::MADV_NOHUGEPAGE => apply_advice(FlagAdvice::NoHugePage),
-        libc::MADV_DONTFORK => apply_advice(FlagAdvice::DontFork),
+        libc::MADV_DONTFORK => {
+            record_ram_block(&pages);
+            apply_advice(FlagAdvice::DontFork)
+        }
         libc::MADV_NORMAL
         | libc::MADV_RANDOM
         | libc::MADV_SEQUENTIAL

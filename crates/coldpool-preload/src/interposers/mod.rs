@@ -25,6 +25,7 @@ macro_rules! get_next_function {
     }};
 }
 
+mod advice;
 mod credentials;
 mod descriptors;
 mod devices;
@@ -49,7 +50,7 @@ use rustix::param::page_size;
 pub use self::exec::prepare_exec;
 pub use self::system_calls::get_next_syscall;
 use crate::attachment::{Attachment, Shortage};
-use crate::process_state::{inspect_attachment, update_attachment};
+use crate::process_state::{await_registration_backlog, inspect_attachment, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
 use crate::restriction::Restriction;
 
@@ -98,6 +99,7 @@ fn change_mappings(
     if let Some(_unlocked_call) = ADVISED_FILTER.begin_unlocked_call(&[&addresses]) {
         return call();
     }
+    await_registration_backlog();
     update_attachment(|attachment| attachment.begin_change(&addresses, shortage))?;
     let result = call();
     update_attachment(|attachment| attachment.end_change(&addresses));

@@ -2,12 +2,19 @@
 
 use std::ffi::{c_int, c_long};
 
+use super::advice::process_madvise;
 use super::devices::ioctl;
 use super::futexes::call_futex;
 use super::mappings::{madvise, mlock, mlock2, mlockall, mprotect, munlock, munlockall, pkey_mprotect};
 use super::processes::{fork_process, setns, unshare};
 use super::residency::mincore;
 use super::unmapping::{mmap, mremap, munmap, shmat, shmdt};
+
+// `syscall` must reach this library's functions. Another definition of one may call `syscall` in turn.
+std::arch::global_asm!(
+    ".protected ioctl, madvise, mincore, mlock, mlock2, mlockall, mmap, mprotect, mremap, munlock, munlockall, munmap",
+    ".protected pkey_mprotect, process_madvise, setns, shmat, shmdt, unshare",
+);
 
 type Syscall = unsafe extern "C" fn(c_long, ...) -> c_long;
 
@@ -73,6 +80,9 @@ unsafe extern "C" fn syscall(
             libc::SYS_munlockall => munlockall().into(),
             libc::SYS_munmap => munmap(first as _, second as _).into(),
             libc::SYS_pkey_mprotect => pkey_mprotect(first as _, second as _, third as _, fourth as _).into(),
+            libc::SYS_process_madvise => {
+                process_madvise(first as _, second as _, third as _, fourth as _, fifth as _) as _
+            }
             libc::SYS_setns => setns(first as _, second as _).into(),
             libc::SYS_shmat => shmat(first as _, second as _, third as _) as _,
             libc::SYS_shmdt => shmdt(first as _).into(),

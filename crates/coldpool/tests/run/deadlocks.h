@@ -17,6 +17,12 @@ static int add_fork_handlers(void) {
     return -pthread_atfork(change_mapping_in_two_threads, change_mapping_in_two_threads, change_mapping_in_two_threads);
 }
 
+/* Pools all but the last MiB, and waits for the next command. */
+static void pool_memory_in_child(void) {
+    CHECK(munmap(memory + size - MIB, MIB) == 0 && madvise(memory, size - MIB, MADV_MERGEABLE) == 0);
+    CHECK(poll(&(struct pollfd){STDIN_FILENO, POLLIN, 0}, 1, -1) == 1);
+}
+
 /* Replaces `count` separate pages, so that the rest of the memory is as many advised ranges. */
 static int split_memory(size_t count) {
     for (size_t index = 0; index < count; index++) {

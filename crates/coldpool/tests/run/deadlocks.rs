@@ -1,8 +1,10 @@
 //! The library holds no lock while the program's own code runs, or while a call waits for it.
 
 use anyhow::Result;
+use coldpool_operator::{HostStatus, OperatorRequest};
+use coldpool_protocol::VmCommand;
 
-use crate::pool::{MIB, Pool};
+use crate::pool::{MIB, Pool, TIMEOUT};
 use crate::program::{ADVISE, Program, VM_NAME};
 
 #[test]
@@ -23,6 +25,26 @@ fn fork_handlers_that_precede_the_first_advice_can_change_mappings() -> Result<(
     let (mut pool, mut program) = Program::spawn_evicted(&format!("add_fork_handlers; {ADVISE}"))?;
     program.execute_all("verify_in_child 0 16; verify 0 16")?;
     pool.wait_for_mebibytes(VM_NAME, 16, 0).map(drop)
+}
+
+#[test]
+fn a_child_keeps_the_client_that_an_early_fork_handler_has_started() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_evicted(&format!("add_pooling_fork_handler; {ADVISE}"))?;
+    program.send_command("continue_in_child")?;
+    let parent_pid = program.process.get_pid();
+    let find_child = |status: &HostStatus| {
+        let mut vms = status.domains[0].vms.iter();
+        vms.find(|vm| vm.pid != parent_pid && vm.usage.statistics.region_bytes == 15 * MIB).map(|vm| vm.pid)
+    };
+    let status = pool.service.wait_for_status(TIMEOUT, |status| find_child(status).is_some())?;
+    let (pid, command) = (find_child(&status).unwrap(), VmCommand::Evict);
+    pool.service.send_request(&OperatorRequest::CommandVm { pid, command })?;
+    pool.service.wait_for_status(TIMEOUT, |status| {
+        status.domains[0].vms.iter().any(|vm| vm.pid == pid && vm.usage.statistics.evicted_bytes == 15 * MIB)
+    })?;
+    program.send_command("verify 0 15")?;
+    assert_eq!([program.receive_errno("continue_in_child")?, program.receive_errno("verify")?], [0, 0]);
+    Ok(())
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{PermissionsExt, chown};
-use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Stdio};
 
 use anyhow::Result;
@@ -134,22 +133,30 @@ fn changes_of_ids_are_refused_after_the_program_has_dropped_its_capabilities() -
 }
 
 #[test]
-fn known_issue_setgid_aborts_with_a_capability_that_was_kept_across_setuid() -> Result<()> {
+fn setgid_works_with_a_capability_that_was_kept_across_setuid() -> Result<()> {
     let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
-    let result = program.execute("set_group_with_kept_capability").map(drop);
-    coldpool_testbed::expect_failure("the peer exited", result)?;
-    assert_eq!(program.process.wait_for_exit()?.signal(), Some(libc::SIGABRT));
+    program.execute_all("set_group_with_kept_capability; verify 0 16")?;
+    for task in Process::new(program.process.get_pid().cast_signed())?.tasks()? {
+        // A thread may exit meanwhile.
+        assert!(task.and_then(|task| task.status()).map_or(true, |status| status.rgid == 1));
+    }
     Ok(())
 }
 
 #[test]
-fn known_issue_a_helper_of_system_that_cannot_load_the_library_prints_an_error() -> Result<()> {
+fn known_issue_setgid_fails_with_a_kept_capability_if_the_program_has_threads() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    let result = program.execute_all("set_group_in_two_threads");
+    coldpool_testbed::expect_failure(&format!("failed with errno {}:", libc::EPERM), result)
+}
+
+#[test]
+fn a_shell_that_cannot_load_the_library_starts_without_an_error() -> Result<()> {
     let pool = Pool::start(256 * MIB)?;
-    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
-    program.execute_all("closefrom; run_shell")?;
-    let log = program.process.read_log();
-    coldpool_testbed::expect_failure(
-        "cannot be preloaded",
-        log.is_empty().then_some(()).ok_or(anyhow::anyhow!(log)),
-    )
+    for command in ["run_shell", "run_shell_with_pipe"] {
+        let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+        program.execute_all(&format!("closefrom; {command}"))?;
+        assert_eq!(program.process.read_log(), "", "{command}");
+    }
+    Ok(())
 }

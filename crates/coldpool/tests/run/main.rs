@@ -13,6 +13,7 @@ mod interposition;
 mod kernel_accesses;
 mod kvm;
 mod nested_virtualization;
+mod other_callers;
 mod pinning;
 mod plain_memory;
 mod pool;

@@ -134,3 +134,26 @@ static int check_populated(char *start, size_t length, int uses_pagemap) {
     }
     return pagemap ? fclose(pagemap) : 0;
 }
+
+/* Advises two halves through a pidfd of this process. */
+static int advise_process(char *start, size_t length, int advice) {
+    struct iovec halves[] = {{start, length / 2}, {start + length / 2, length / 2}};
+    int process = syscall(SYS_pidfd_open, getpid(), 0);
+    CHECK(process_madvise(process, NULL, 1, advice, 0) == -1 && errno == EFAULT);
+    if (process_madvise(process, halves, 1, advice, 0) != (ssize_t)length / 2) return -1;
+    return syscall(SYS_process_madvise, process, halves + 1, 1L, advice, 0) == (long)length / 2 ? 0 : -1;
+}
+
+/* Changes every third page and undoes that, which makes more boundaries than the client has regions. */
+static int change_small_ranges(const char *function) {
+    for (char *page = memory + PAGE; page < memory + 3 * 700 * PAGE; page += 3 * PAGE) {
+        if (strcmp(function, "mprotect") == 0) {
+            CHECK(mprotect(page, PAGE, PROT_READ) == 0 && mprotect(page, PAGE, READ_WRITE) == 0);
+        } else if (strcmp(function, "dontdump") == 0) {
+            CHECK(madvise(page, PAGE, MADV_DONTDUMP) == 0 && madvise(page, PAGE, MADV_DODUMP) == 0);
+        } else {
+            CHECK(madvise(page, PAGE, MADV_NOHUGEPAGE) == 0);
+        }
+    }
+    return 0;
+}

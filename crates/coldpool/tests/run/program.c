@@ -193,6 +193,10 @@ static int execute_command(char *line) {
     COMMAND("receive_direct", receive_direct(text));
     COMMAND("run_helper", run_helper(offset));
     COMMAND("run_shell", system("true") ? -1 : 0);
+    COMMAND("run_shell_with_pipe", pclose(popen("true", "r")) ? -1 : 0);
+    COMMAND("advise_process", advise_process(start, length, value));
+    COMMAND("advise_by_posix", (errno = posix_madvise(start, length, value)) ? -1 : 0);
+    COMMAND("change_small_ranges", change_small_ranges(text));
     COMMAND("run_helper_with", run_helper_with(text));
     COMMAND("prepare_race", prepare_race(offset));
     COMMAND("run_race", run_race());
@@ -215,6 +219,7 @@ static int execute_command(char *line) {
     COMMAND("setsid", setsid());
     COMMAND("verify_in_threads", verify_in_threads());
     COMMAND("add_fork_handlers", add_fork_handlers());
+    COMMAND("add_pooling_fork_handler", -pthread_atfork(NULL, NULL, pool_memory_in_child));
     COMMAND("split_memory", split_memory(offset));
     COMMAND("unmap_during_signals", unmap_during_signals(start, length));
     COMMAND("serve_own_faults", serve_own_faults(start, length));
@@ -228,6 +233,7 @@ static int execute_command(char *line) {
     COMMAND("join_traced_thread", join_traced_thread());
     COMMAND("drop_privileges", drop_privileges(CAP_SYS_PTRACE));
     COMMAND("set_group_with_kept_capability", set_group_with_kept_capability());
+    COMMAND("set_group_in_two_threads", set_group_in_two_threads());
     COMMAND("set_group_without_capabilities", set_group_without_capabilities());
     COMMAND("duplicate_pagemap", duplicate_pagemap());
     COMMAND("check_duplicate", check_duplicate());

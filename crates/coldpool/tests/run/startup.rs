@@ -225,7 +225,6 @@ fn known_issue_a_used_file_lets_another_program_skip_admission() -> Result<()> {
 }
 
 #[test]
-fn known_issue_a_refused_first_advice_ends_a_guest_after_preconfig() -> Result<()> {
-    let commands = format!("exit_preconfig\n{HOTPLUG}");
-    expect_failure("status Some(75)", check_qemu_status("-M pc,mem-merge=off -preconfig", &commands, 0))
+fn a_refused_first_advice_does_not_end_a_guest_after_preconfig() -> Result<()> {
+    check_qemu_status("-M pc,mem-merge=off -preconfig", &format!("exit_preconfig\n{HOTPLUG}"), 0)
 }

@@ -1,0 +1,59 @@
+//! Joins the neighbours that many small changes have left, before they reach the client's limit of regions.
+
+use std::mem;
+
+use coldpool_client::MAX_REGIONS;
+
+use super::Attachment;
+use crate::advised_ranges::{AdvisedRange, State};
+
+/// QEMU has fewer ranges that touch. A merge makes the idle tracking of its staged pages start again.
+const MAX_UNMERGED_COUNT: usize = MAX_REGIONS / 8;
+
+impl Attachment {
+    /// Joins adjacent regions with equal properties.
+    pub(super) fn merge_pooled_ranges(&mut self) {
+        let Some(connection) = self.connection.clone() else { return };
+        let get_properties = |range: &AdvisedRange| connection.client.get_region_properties(&range.addresses);
+        self.merge_ranges(
+            |first, second| {
+                [&first.state, &second.state] == [&State::Pooled; 2]
+                    && get_properties(first) == get_properties(second)
+            },
+            |merged| connection.client.merge_regions(merged.addresses.clone()).is_ok(),
+        );
+    }
+
+    /// Joins adjacent ranges that await their registration. That divides them again where their mappings differ, so
+    /// the registration thread must not call this.
+    pub(super) fn merge_pending_ranges(&mut self) {
+        let is_waiting = |range: &AdvisedRange| matches!(range.state, State::Pending { reason: None, .. });
+        self.merge_ranges(|first, second| is_waiting(first) && is_waiting(second), |_| true);
+    }
+
+    /// Replaces each run of adjacent ranges for which `can_merge` holds with one, if `merge` then returns true.
+    fn merge_ranges(
+        &mut self,
+        can_merge: impl Fn(&AdvisedRange, &AdvisedRange) -> bool,
+        merge: impl Fn(&AdvisedRange) -> bool,
+    ) {
+        if self.ranges.0.len() <= MAX_UNMERGED_COUNT {
+            return;
+        }
+        let ranges = mem::take(&mut self.ranges.0);
+        for run in ranges.chunk_by(|first, second| {
+            first.addresses.end == second.addresses.start && can_merge(first, second)
+        }) {
+            let last = &run[run.len() - 1];
+            let merged = AdvisedRange {
+                addresses: run[0].addresses.start..last.addresses.end,
+                state: last.state.clone(),
+            };
+            if run.len() > 1 && merge(&merged) {
+                self.ranges.0.push(merged);
+            } else {
+                self.ranges.0.extend_from_slice(run);
+            }
+        }
+    }
+}
