@@ -25,10 +25,3 @@ The client has no userfaultfd on such memory, so nothing can delay a touch. The 
 the host exceeds its budget. Only a memory cgroup could stop that, by killing the VM.
 
 Test: `known_issue_unpooled_memory_exceeds_the_budget`.
-
-## Each VM has an uncharged copy of the embedded library
-
-Without an installed library, `run` [writes one to a memfd](embedding-the-preload-library.md): 1.6 MB in a release build. The service derives a guest's size from its demand, so a client cannot add to
-that without breaking older services. A shared file needs a directory that every VM's user trusts, which is what the package provides.
-
-Test: `known_issue_each_vm_has_an_uncharged_copy_of_the_embedded_library`.

@@ -12,6 +12,7 @@ pub mod reload;
 pub mod run;
 pub mod serve;
 pub mod set;
+mod shared_library;
 pub mod status;
 pub mod top;
 pub mod vm;

@@ -22,6 +22,7 @@ use rustix::fs::{Mode, StatVfsMountFlags};
 use rustix::io::FdFlags;
 use rustix::process::{Resource, Rlimit, getegid, geteuid, getgid, getrlimit, getuid, setrlimit};
 
+use super::shared_library::find_shared_copy;
 use crate::units::parse_duration;
 
 #[cfg(not(clippy))]
@@ -160,7 +161,7 @@ fn is_statically_linked(program: &OsStr) -> Option<bool> {
     Some(executable.segments().iter().all(|segment| segment.p_type != elf::abi::PT_INTERP))
 }
 
-/// Returns a path for `LD_PRELOAD`. All VMs share an installed file; the embedded copy is per VM.
+/// Returns a path for `LD_PRELOAD`. All VMs share an installed file; those of one user share the embedded copy.
 fn provide_library() -> anyhow::Result<PathBuf> {
     if let Some(prefix) = env::current_exe()?.ancestors().nth(2)
         && let installed_path = prefix.join(INSTALLED_LIBRARY_PATH)
@@ -181,8 +182,9 @@ fn provide_library() -> anyhow::Result<PathBuf> {
     setrlimit(Resource::Fsize, limit)?;
     // A wrapper may change the uid before it runs the VMM.
     rustix::fs::fchmod(&file, Mode::RUSR | Mode::RGRP | Mode::ROTH)?;
-    let descriptor =
-        rustix::io::fcntl_dupfd_cloexec(SealedFile::seal(file)?.get_file(), MIN_LIBRARY_DESCRIPTOR)?;
+    let own_copy = SealedFile::seal(file)?;
+    let copy = find_shared_copy(&own_copy, EMBEDDED_LIBRARY, MIN_LIBRARY_DESCRIPTOR).unwrap_or(own_copy);
+    let descriptor = rustix::io::fcntl_dupfd_cloexec(copy.get_file(), MIN_LIBRARY_DESCRIPTOR)?;
     rustix::io::fcntl_setfd(&descriptor, FdFlags::empty())?;
     Ok(format!("/proc/self/fd/{}", descriptor.into_raw_fd()).into())
 }

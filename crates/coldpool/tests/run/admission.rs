@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::Result;
 use coldpool_operator::OperatorRequest;
 use coldpool_protocol::EvictionMode;
-use procfs::process::{MMapPath, MemoryMap, Process};
 use rustix::io::Errno;
 use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
@@ -67,20 +66,34 @@ fn a_vm_with_allow_unpooled_is_charged_although_its_connection_does_not_fit() ->
     pool.wait_for_mebibytes(VM_NAME, 0, 128).map(drop)
 }
 
-#[test]
-fn known_issue_each_vm_has_an_uncharged_copy_of_the_embedded_library() -> Result<()> {
+/// Starts two VMs, each through `wrapper`, in a pid namespace that hides the VMs of other tests.
+fn check_library_copies(wrapper: &str) -> Result<()> {
     let mut pool = Pool::start(256 * MIB)?;
-    let mut start_program = |name| {
-        let mut program = Program::spawn(&pool, name, &[])?;
-        program.execute_all(ADVISE)?;
-        let maps = Process::new(pool.wait_for_mebibytes(name, 16, 0)?.pid.cast_signed())?.maps()?;
-        let is_library = |map: &&MemoryMap| matches!(&map.pathname, MMapPath::Path(path) if path.to_string_lossy().contains("libcoldpool_preload"));
-        anyhow::Ok((maps.iter().find(is_library).map(|map| map.inode), program))
-    };
-    let (first, second) = (start_program("first")?, start_program("second")?);
-    let result =
-        if first.0 == second.0 { Ok(()) } else { Err(anyhow::anyhow!("the library has two copies")) };
-    coldpool_testbed::expect_failure("the library has two copies", result)
+    let script = format!(
+        r#"{wrapper} "$@" sh -c 'stat -Lc %i /proc/self/fd/100; exec sleep 600' | {{
+            read first && test "$first" = "$({wrapper} "$@" stat -Lc %i /proc/self/fd/100)" && echo one copy >&2 || echo two copies >&2
+        }}"#
+    );
+    pool.launcher.wrapper = ["unshare", "--pid", "--kill-child", "--mount-proc", "sh", "-c", &script, "sh"]
+        .map(Into::into)
+        .into();
+    let process =
+        pool.launcher.spawn_process(pool.build_run_arguments(VM_NAME), std::process::Stdio::null())?;
+    coldpool_testbed::wait_until(TIMEOUT, "the comparison", || Ok(process.read_log().contains(" cop")))?;
+    let log = process.read_log();
+    anyhow::ensure!(log == "one copy\n", "{log:?}");
+    Ok(())
+}
+
+#[test]
+fn vms_share_the_embedded_library() -> Result<()> {
+    check_library_copies("")
+}
+
+#[test]
+fn known_issue_each_pid_namespace_has_an_uncharged_copy_of_the_embedded_library() -> Result<()> {
+    let result = check_library_copies("unshare --pid --kill-child --mount-proc");
+    coldpool_testbed::expect_failure("\"two copies\\n\"", result)
 }
 
 #[test]
