@@ -16,7 +16,12 @@ In QEMU, which the library tells by the name of its executable, memory that cann
 none, because it enters its event loop before any hotplug.
 
 Ignoring a file's data in every program was rejected: one without KVM whose RAM is a file shows no other sign of running, and a
-refused hotplug would end it. Comparing the content with that at the advice would read the whole file twice.
+refused hotplug would end it.
+
+A later attempt took a digest of such memory at its advice, and counted only a change as evidence. The guest with the used file was then refused, as it should be.
+But a program that had loaded its RAM before the advice, ran for 2 s and only read it, ended with status 75 at a refused hotplug, and
+`a_refusal_ends_a_vm_only_until_its_memory_has_held_data` failed. A guest restored from a snapshot makes the same calls on the same data as a new one with a used file. Ending a
+running guest is worse than admitting one too many, so the attempt was undone.
 
 ## Cost
 

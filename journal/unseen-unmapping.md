@@ -64,6 +64,9 @@ Moving the page afterwards cannot be exact, since reading the event releases the
 The library's ranges change under a lock that the program's calls take, and an inline call takes none. The pager could report the destination, but the
 registration would come later, when further inline calls may have put the heap or a stack there.
 
+One attempt had the pager make the destination a region at once, while it is still registered. The library did not know of that region, so a forked child got `SIGSEGV`, and
+`UFFDIO_REGISTER` failed with `EBUSY`. Telling the library comes too late for the caller's next call, because reading the event has released it. The attempt was undone.
+
 ## A fork by a system call instruction
 
 It never gave zeros. A region has `MADV_DONTFORK`, so the child gets `SIGSEGV`. Inheriting the pages would take the fork event,
