@@ -25,10 +25,7 @@ Reserving the minimums of future VMs would stop compression on hosts of very sma
 
 One message and one capability. Identical incompressible pages beyond that quarter are not shared. The clients of earlier releases still store them.
 
-## Still open
-
-An explicit eviction stores what it is asked to, so it can still end admission: `known_issue_shared_segments_of_incompressible_pages_end_admission`.
-Its VMs of 16 MiB need three quarters of the budget for their minimums. Admitting them all would take an `evict` that fails on a nearly empty host.
+[Explicit evictions](explicit-eviction-ended-admission.md) were fixed later.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # Open issues of the budget
 
-Models that reviewed or tested the code found these. None loses a page. No fix was built for any; each section says why.
+Models that reviewed or tested the code found these. None loses a page. Each section says why it is open.
 
 ## A paused VM keeps its unused allowance
 
@@ -12,16 +12,19 @@ Granting less in advance would make every VM reserve disk space and wait for gra
 
 Test: `known_issue_paused_vm_keeps_its_unused_allowance_from_new_vms`.
 
-## A restore gets only a fair share of a full host
-
-An independent model tester found that a VM which had spilled for a deficit could not be restored again afterwards. A restore competes like any other use of memory, because
-[a reported minimum may displace others only up to an equal share](minimum-displaced-other-domains.md). The service would have to remember that the operator asked for it, also across restarts. That was not tried.
-
-Test: `known_issue_restore_gets_only_a_fair_share_of_a_full_host`.
-
 ## Unpooled memory is not limited
 
 The client has no userfaultfd on such memory, so nothing can delay a touch. The service charges it, admits nothing into it, and has pooled VMs spill for it. Once they are at their minimums,
-the host exceeds its budget. Only a memory cgroup could stop that, by killing the VM.
+the host exceeds its budget. One source is gone: [a hotplug that does not fit](plugged-ram-before-its-admission.md) is now pooled.
+
+For the rest, a prototype tried to hold a process that writes 96 MiB to 48 MiB from outside. It ran once per case on Debian's Linux 6.12, without swap.
+
+| Means | Locked memory | Shared memfd |
+|---|---|---|
+| `process_madvise` with `MADV_PAGEOUT` | `EINVAL`; `can_madv_lru_vma` excludes `VM_LOCKED`, `VM_PFNMAP` and `VM_HUGETLB` | Succeeds, and frees nothing |
+| `memory.high` | 80 MiB after 30 s, and the writer nearly stops | 57 MiB, and the writer nearly stops |
+| `memory.max` | Killed at 48 MiB | Killed at 48 MiB |
+
+None frees a page. The limits freeze or kill a VM whose pages are intact, which is worse than the excess, so none went into the service.
 
 Test: `known_issue_unpooled_memory_exceeds_the_budget`.

@@ -7,7 +7,6 @@ Independent model testers of the spill path and of the clients found these. Each
 | Buffers registered with io_uring or RDMA fill the allowance, and the VM waits for a grant | Pinned pages cannot be spilled | Only memory beyond the budget could serve them. The VM used to be [stopped](waiting-for-memory.md) | `known_issue_long_term_pins_beyond_the_allowance_block_the_vm` |
 | `SIGSTOP` does not complete while a system call waits for a page | The kernel repeats the fault, and the workers have stopped | [A handler in another process](parallel-faults.md#stopping-a-vm) was tried, and does not end such a wait | `known_issue_vm_does_not_stop_while_a_system_call_waits_for_a_page` |
 | A killed VM does not exit while its spill disk hangs | The spill thread sleeps uninterruptibly in its write | [Four other writers](hung-disk-blocked-close.md#what-remains) were tried | `known_issue_killed_vm_does_not_exit_while_its_spill_disk_hangs` |
-| In a domain that shares pages, segments of incompressible pages fill the budget and end admission | Segments cannot be spilled | [Dropping such a batch](incompressible-idle-pages.md) would also end the deduplication of these pages | `known_issue_shared_segments_of_incompressible_pages_end_admission` |
 
 ## A second look at pins beyond the allowance
 

@@ -1,6 +1,6 @@
 # VMs reach their limit of segments on small or saturated hosts
 
-Found by an independent model tester of long runs. It is not fixed.
+Found by an independent model tester of long runs. It is fixed for isolated VMs beside free budget.
 
 ## Symptom
 
@@ -14,13 +14,22 @@ Their pool was 1.31 times its compacted size, real memory stayed within the budg
 A segment must be small enough to be rewritten within the working reserve, which is 1/128 of the budget and at least 8 MiB. On a small host, 204 of them hold a fraction of the budget.
 The same reserve bounds the speed of compaction on a full host. Ending the [permanent loans](compaction-exceeded-budget.md) changed neither.
 
-## Options
+## Fix
 
-A reserve of about 1/50 would let one VM fill the budget, and would take that capacity from every host. Larger segments need a round that can free a part of its source, which a sealed file does not allow. Neither was built.
+Once an isolated VM holds more than 160 segments, a merge may make segments of 1/32 of all that it holds, as far as the free budget pays for the round.
+On a full host compaction passes over such segments. Their garbage stays bounded, because the VM frees its sparsest segment by itself.
 
-## Test
+A VM of a sharing domain cannot do that, so its large segments could keep their garbage for good. It keeps the old limit. A reserve of about 1/50 would lift that, and would take
+the capacity from every host.
 
-`kernel/full_host.rs`: `known_issue_vm_on_a_small_host_reaches_its_limit_of_segments_beside_free_budget`. The saturated host depends on speed, and has no test.
+## Cost
+
+`compact` skips the large segments while the host is full. No format or message changes, and running VMs get the fix.
+
+## Tests
+
+`kernel/full_host.rs`: `vm_on_a_small_host_evicts_more_than_segments_of_the_usual_size_can_hold`, which stopped at 204 segments before, and
+`known_issue_sharing_vm_on_a_small_host_reaches_its_limit_of_segments`. The saturated host depends on speed, and has no test.
 
 ## A second look at the saturated host
 

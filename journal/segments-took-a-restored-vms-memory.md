@@ -21,7 +21,7 @@ Counting that memory toward the margin of 1/16 cured that, but the restored VM s
 
 ## Cost
 
-Compression stops earlier beside such VMs. A restart forgets what a restored VM has given up. Its pages do not return by themselves, and another `restore` on a full host gets only a fair share.
+Compression stops earlier beside such VMs. A restart forgets what a restored VM has given up. On a full host its pages return only with [another `restore`](restore-got-only-a-fair-share.md).
 
 ## Tests
 

@@ -187,8 +187,11 @@ pub enum ServiceMessage {
         bytes: usize,
     },
     /// The next `Published` saves nothing by compression or sharing, and the domain has no room to store such pages
-    /// for a later match. A client that can spill them should keep them.
-    Incompressible,
+    /// for a later match. A client that can spill them should keep them: in an idle eviction, or with `is_room_reserved`
+    /// in any, because segments would then keep out VMs that `max_overcommit` admits.
+    Incompressible {
+        is_room_reserved: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -26,6 +26,8 @@ pub struct Connection {
     pub delivered_segments: Option<Vec<SegmentId>>,
     /// `Incompressible` has arrived, and its `Published` has not.
     pub is_delivery_incompressible: bool,
+    /// The flag of that message.
+    pub is_segment_room_reserved: bool,
     pub finished_command_count: u64,
     /// Why the last finished command was incomplete.
     pub command_error: Option<String>,
@@ -44,6 +46,7 @@ impl Connection {
             admit_time: Instant::now(),
             delivered_segments: None,
             is_delivery_incompressible: false,
+            is_segment_room_reserved: false,
             finished_command_count: 0,
             command_error: None,
         }

@@ -93,6 +93,8 @@ pub struct EvictionJob {
     counted_pages: BTreeMap<usize, u128>,
     /// Idle parts whose batch was dropped for lack of gain.
     pub incompressible_parts: Vec<Addresses>,
+    /// Pages of an explicit eviction whose batch was dropped for lack of gain.
+    pub kept_count: usize,
     /// Pages that have been restored while the job ran, to free their segments.
     pub returned_count: usize,
     pub evicted_count: usize,
@@ -114,6 +116,7 @@ impl EvictionJob {
             busy_retry_count: 0,
             counted_pages: BTreeMap::new(),
             incompressible_parts: Vec::new(),
+            kept_count: 0,
             returned_count: 0,
             evicted_count: 0,
             error: None,
@@ -272,14 +275,23 @@ impl EvictionJob {
     }
 
     /// Says what remains after the last retry.
-    pub fn describe_busy_parts(&self) -> Option<String> {
+    fn describe_busy_parts(&self) -> Option<String> {
         let bytes: usize = self.busy_parts.iter().map(Addresses::len).sum();
         (bytes > 0)
             .then(|| format!("the kernel does not move {bytes} bytes, which are pinned or write-protected"))
     }
 
+    /// Says why pages are in RAM at the end of the job.
+    pub fn describe_remaining_pages(&self) -> Option<String> {
+        let bytes = self.kept_count * PAGE_SIZE;
+        let kept_pages = (bytes > 0).then(|| {
+            format!("{bytes} bytes do not compress, and storing them would keep out VMs that max_overcommit admits")
+        });
+        kept_pages.or(self.describe_busy_parts()).or(self.describe_returned_pages())
+    }
+
     /// Says what has undone the operator's eviction, if anything.
-    pub fn describe_returned_pages(&self) -> Option<String> {
+    fn describe_returned_pages(&self) -> Option<String> {
         let bytes = self.returned_count * PAGE_SIZE;
         (matches!(self.origin, JobOrigin::Operator { .. }) && bytes > MAX_RETURNED_BYTES)
             .then(|| format!("{bytes} bytes returned to RAM, because their segments saved no memory"))

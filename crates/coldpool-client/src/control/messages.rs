@@ -101,7 +101,10 @@ impl ControlThread {
             ServiceMessage::AdmissionPending => {
                 self.admission.iter_mut().for_each(Admission::restart_timeout)
             }
-            ServiceMessage::Incompressible => connection.is_delivery_incompressible = true,
+            ServiceMessage::Incompressible { is_room_reserved } => {
+                (connection.is_delivery_incompressible, connection.is_segment_room_reserved) =
+                    (true, is_room_reserved);
+            }
             ServiceMessage::Admitted => self.handle_verdict(Ok(())),
             ServiceMessage::AdmissionRefused(refusal) => self.handle_verdict(Err(refusal)),
             ServiceMessage::Credit { page_count, needs_segment_reservation } => {

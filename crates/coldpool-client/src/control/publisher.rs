@@ -61,6 +61,7 @@ pub struct Delivery {
     pub segments: Vec<SegmentId>,
     references: Vec<PageReference>,
     is_incompressible: bool,
+    is_room_reserved: bool,
 }
 
 /// Why a credit was returned unspent.
@@ -212,8 +213,7 @@ impl Publisher {
                 break;
             }
             if page_count == 0 {
-                match (job.requeue_busy_parts(), job.describe_busy_parts().or(job.describe_returned_pages()))
-                {
+                match (job.requeue_busy_parts(), job.describe_remaining_pages()) {
                     (Some(delay), _) => self.retry_time = Some(Instant::now() + delay),
                     (None, error) => self.finish_front_job(error),
                 }
@@ -414,19 +414,25 @@ impl Publisher {
         references: Vec<PageReference>,
     ) -> Option<Delivery> {
         let is_incompressible = std::mem::take(&mut connection.is_delivery_incompressible);
+        let is_room_reserved = std::mem::take(&mut connection.is_segment_room_reserved);
         let Exchange::AwaitingAnswer { batch, .. } = &mut self.exchange else { return None };
         let sent = batch.take();
         self.return_request(shared);
         if sent.is_none() {
             connection.send(&ClientMessage::ReturnCredit);
         }
-        Some(Delivery { sent: sent?, segments, references, is_incompressible })
+        Some(Delivery { sent: sent?, segments, references, is_incompressible, is_room_reserved })
     }
 
     /// Validates `delivery`, and frees the pages that match. A mismatch also aborts the batch behind it.
     pub fn commit_delivery(&mut self, shared: &Shared, delivery: Delivery) {
-        let Delivery { sent: SentBatch { mut batch, parts, .. }, segments, references, is_incompressible } =
-            delivery;
+        let Delivery {
+            sent: SentBatch { mut batch, parts, .. },
+            segments,
+            references,
+            is_incompressible,
+            is_room_reserved,
+        } = delivery;
         let validation = batch.validate(shared, &segments, &references);
         let job = self.jobs.front().expect("the job of a delivery is still at the front");
         let progress = job.get_progress();
@@ -453,6 +459,11 @@ impl Publisher {
         if let Some(job) = idle_job.filter(|_| prefers_spilling) {
             batch.commit(shared, &[]);
             return job.incompressible_parts.extend(parts);
+        }
+        if let Some(job) = self.jobs.front_mut().filter(|_| prefers_spilling && is_room_reserved) {
+            job.kept_count += batch.get_page_count();
+            batch.commit(shared, &[]);
+            return unstage_parts(shared, &parts);
         }
         let committed_count = batch.commit(shared, &validation.pages);
         if let freed_bytes @ 1.. = (committed_count * PAGE_SIZE).saturating_sub(validation.stored_bytes) {

@@ -23,6 +23,8 @@ use crate::shared::Shared;
 pub const ALLOWANCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A restore regains this much of its timeout with each page, so it fails if grants average less than 4 MiB/s.
 const PAGE_GRANT_DURATION: Duration = Duration::from_millis(1);
+/// What that rate grants within [`ALLOWANCE_TIMEOUT`].
+const MIN_GRANT_BYTES: usize = 12 << 20;
 /// How long an explicit restore waits for one owned segment to be freed, which needs no service.
 const HEADROOM_TIMEOUT: Duration = Duration::from_secs(30);
 /// Limit on the spilled pages that are sorted together. Their list takes 256 KiB.
@@ -89,7 +91,7 @@ pub fn restore_ranges(shared: &Shared, ranges: &[Addresses]) -> Result<(), Error
     // A shortage can spill pages that were just restored, and a discard can keep the kernel from mapping one.
     for _ in 0..MAX_PASS_COUNT {
         for range in ranges {
-            restore_range_until(shared, range, Instant::now() + ALLOWANCE_TIMEOUT)?;
+            restore_range_while_granted(shared, range)?;
         }
         missing_bytes = ranges.iter().map(|range| unstage_and_count_missing_bytes(shared, range)).sum();
         if missing_bytes == 0 {
@@ -97,6 +99,19 @@ pub fn restore_ranges(shared: &Shared, ranges: &[Addresses]) -> Result<(), Error
         }
     }
     Err(Error::OutOfMemory(missing_bytes))
+}
+
+/// A pass waits for all of its memory before it begins, which can take the other VMs longer than one timeout.
+fn restore_range_while_granted(shared: &Shared, addresses: &Addresses) -> Result<(), Error> {
+    let get_allowance_bytes =
+        || shared.run_step(&mut Yielder::default(), |pager| pager.allowance.get_bytes());
+    loop {
+        let expected_bytes = get_allowance_bytes() + MIN_GRANT_BYTES;
+        match restore_range_until(shared, addresses, Instant::now() + ALLOWANCE_TIMEOUT) {
+            Err(Error::OutOfMemory(_)) if get_allowance_bytes() >= expected_bytes => {}
+            result => return result,
+        }
+    }
 }
 
 /// One pass of [`restore_ranges`] over `addresses`, which waits for a larger allowance until `grant_deadline`.

@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use coldpool_protocol::{
     Capabilities, ClientId, ClientMessage, EvictionMode, MAX_HELD_SEGMENTS, MAX_REASON_LENGTH, Refusal,
-    RefusalReason, Report, ReportExtension, ServiceMessage, SpillPolicy, is_control_character,
+    RefusalReason, Report, ReportExtension, ServiceMessage, SpillPolicy, VmCommand, is_control_character,
 };
 use coldpool_segment::{DomainId, SegmentId};
 
@@ -322,7 +322,12 @@ impl Core {
                 "the VM with pid {pid} runs the client of release 0.1.0, whose settings cannot change"
             ));
         }
-        keys.into_iter().for_each(|key| self.context.outbox.send(key, message.clone()));
+        for key in keys {
+            if let ServiceMessage::Command(command) = message {
+                self.context.budget.set_restore_request(key, *command == VmCommand::Restore);
+            }
+            self.context.outbox.send(key, message.clone());
+        }
         Ok(self.take_actions())
     }
 

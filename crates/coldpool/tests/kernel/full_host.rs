@@ -4,9 +4,7 @@ use std::time::{Duration, Instant};
 
 use coldpool_operator::{BaseState, HostStatus};
 use coldpool_protocol::RefusalReason;
-use coldpool_testbed::{
-    Command, PageClass, SyntheticContent, VmHandle, build_base, expect_failure, wait_until,
-};
+use coldpool_testbed::{Command, PageClass, SyntheticContent, VmHandle, build_base, wait_until};
 
 use crate::support::*;
 
@@ -106,28 +104,46 @@ fn publication_stops_before_segments_and_minimums_fill_the_budget() -> Result<()
     vm.execute::<usize>(&Command::Verify { pages: 0..end + 256 }).map(drop)
 }
 
-#[test]
-fn known_issue_vm_on_a_small_host_reaches_its_limit_of_segments_beside_free_budget() -> Result<()> {
+/// Writes and evicts `vm` in steps. `check_stall` gets the number of segments after an eviction without progress.
+fn evict_new_pages(
+    host: &ConfiguredHost,
+    vm: &mut VmHandle,
+    class: PageClass,
+    check_stall: fn(usize) -> Result<()>,
+) -> Result<()> {
     const STEP_PAGE_COUNT: usize = 16 * MIB / PAGE_SIZE;
-    let host = ConfiguredHost::start(HostConfig::new(1024))?;
-    let mut vm = host.attach_vm(DOMAIN, 1, 1280)?;
-    let result = vm.get_all_pages().step_by(STEP_PAGE_COUNT).try_for_each(|start| {
+    vm.get_all_pages().step_by(STEP_PAGE_COUNT).try_for_each(|start| {
         let (pages, mut evicted_count) = (start..start + STEP_PAGE_COUNT, 0);
-        vm.execute::<()>(&Command::Rewrite { pages: pages.clone(), class: PageClass::Private })?;
-        wait_until(TIMEOUT, "the eviction of one step", || {
+        vm.execute::<()>(&Command::Rewrite { pages: pages.clone(), class })?;
+        wait_until(TIMEOUT, &format!("the eviction of the step at page {start}"), || {
             let count = vm.execute::<usize>(&Command::Evict {
                 pages: pages.clone(),
                 timeout: Duration::from_secs(5),
             })?;
-            let segment_count = get_domain_status(&host.service.get_status()?, DOMAIN).segment_count;
-            anyhow::ensure!(
-                count > 0 || segment_count < 200,
-                "eviction has stopped at the limit of segments, at page {start}"
-            );
+            if count == 0 {
+                check_stall(get_domain_status(&host.service.get_status()?, DOMAIN).segment_count)?;
+            }
             evicted_count += count;
             Ok(evicted_count >= STEP_PAGE_COUNT / 2)
         })
-    });
+    })
+}
 
-    expect_failure("eviction has stopped at the limit of segments", result)
+#[test]
+fn vm_on_a_small_host_evicts_more_than_segments_of_the_usual_size_can_hold() -> Result<()> {
+    let host = ConfiguredHost::start(HostConfig::new(1024))?;
+    let mut vm = host.attach_vm(DOMAIN, 1, 1280)?;
+    evict_new_pages(&host, &mut vm, PageClass::Private, |_| Ok(()))?;
+    vm.verify_all().map(drop)
+}
+
+#[test]
+fn known_issue_sharing_vm_on_a_small_host_reaches_its_limit_of_segments() -> Result<()> {
+    let host = ConfiguredHost::start(HostConfig { shares_pages: true, ..HostConfig::new(1024) })?;
+    let result =
+        evict_new_pages(&host, &mut host.attach_vm(DOMAIN, 1, 768)?, PageClass::Random, |segment_count| {
+            anyhow::ensure!(segment_count < 200, "eviction has stopped at the limit of segments");
+            Ok(())
+        });
+    coldpool_testbed::expect_failure("eviction has stopped at the limit of segments", result)
 }

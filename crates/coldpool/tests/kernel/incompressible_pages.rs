@@ -42,6 +42,27 @@ fn idle_incompressible_pages_leave_room_for_vms_up_to_max_overcommit() -> Result
     vms.iter_mut().try_for_each(|vm| vm.verify_all().map(drop))
 }
 
+fn check_admission_after_explicit_evictions(shares_pages: bool) -> Result<()> {
+    let host =
+        ConfiguredHost::start(HostConfig { shares_pages, max_overcommit: Some(2), ..HostConfig::new(128) })?;
+    let start_evicted_vm = |seed| {
+        let mut vm = host.start_filled_vm(DOMAIN, seed, 16, PageClass::Random)?;
+        vm.evict_all(TIMEOUT).map(|_| vm)
+    };
+    let mut vms = (0..12).map(start_evicted_vm).collect::<Result<Vec<_>>>()?;
+    vms.iter_mut().try_for_each(|vm| vm.verify_all().map(drop))
+}
+
+#[test]
+fn explicit_evictions_of_sharing_vms_leave_room_for_vms_up_to_max_overcommit() -> Result<()> {
+    check_admission_after_explicit_evictions(true)
+}
+
+#[test]
+fn explicit_evictions_of_isolated_vms_leave_room_for_vms_up_to_max_overcommit() -> Result<()> {
+    check_admission_after_explicit_evictions(false)
+}
+
 #[test]
 fn idle_incompressible_pages_with_a_match_leave_ram_beyond_the_share_of_their_domain() -> Result<()> {
     let mut host = start_sharing_host()?;
@@ -75,7 +96,7 @@ fn request_is_judged_by_its_own_pages_in_a_segment_that_it_shares() -> Result<()
         for (client, is_expected) in clients.iter_mut().zip([true, false]) {
             let mut has_notice = false;
             let segments = client.peer.receive_until(|message, _| {
-                has_notice |= message == ServiceMessage::Incompressible;
+                has_notice |= matches!(message, ServiceMessage::Incompressible { .. });
                 if let ServiceMessage::Published { segments, .. } = message { Some(segments) } else { None }
             })?;
             assert_eq!(has_notice, is_expected);

@@ -8,12 +8,16 @@ use crate::support::*;
 
 fn start_restored_vm(host: &mut ConfiguredHost, seed: u64, size_mib: usize) -> Result<VmHandle> {
     let vm = host.start_filled_vm(DOMAIN, seed, size_mib, PageClass::Random)?;
+    restore_vm(host, &vm).map(|()| vm)
+}
+
+fn restore_vm(host: &mut ConfiguredHost, vm: &VmHandle) -> Result<()> {
     host.service
         .send_request(&OperatorRequest::CommandVm { pid: vm.get_pid(), command: VmCommand::Restore })?;
     host.service.wait_for_status(TIMEOUT, |status| {
         get_domain_status(status, DOMAIN).vms.iter().all(|vm| vm.is_drained && !vm.is_command_pending)
     })?;
-    Ok(vm)
+    Ok(())
 }
 
 fn has_every_vm_spilled(status: &HostStatus) -> bool {
@@ -60,11 +64,15 @@ fn restored_vm_keeps_its_memory_if_another_vm_can_end_the_deficit() -> Result<()
 }
 
 #[test]
-fn known_issue_restore_gets_only_a_fair_share_of_a_full_host() -> Result<()> {
+fn restore_makes_another_vm_spill_below_its_fair_share() -> Result<()> {
     let mut host = ConfiguredHost::start(HostConfig::new(96))?;
-    let _other_vm = host.start_filled_vm(OTHER_DOMAIN, 1, 64, PageClass::Random)?;
-    let _vm = start_restored_vm(&mut host, 2, 60)?;
-    let spilled_bytes = get_domain_status(&host.service.get_status()?, DOMAIN).usage.statistics.spilled_bytes;
-    let result = if spilled_bytes == 0 { Ok(()) } else { Err(anyhow::anyhow!("pages stay on the disk")) };
-    coldpool_testbed::expect_failure("pages stay on the disk", result)
+    let mut other_vm = host.start_filled_vm(OTHER_DOMAIN, 1, 64, PageClass::Random)?;
+    let mut vm = host.start_filled_vm(DOMAIN, 2, 60, PageClass::Random)?;
+    // A restore fails if the other VM spills less than 4 MiB/s, as on a saturated machine.
+    coldpool_testbed::wait_until(TIMEOUT, "a complete restore", || {
+        restore_vm(&mut host, &vm)?;
+        Ok(get_domain_status(&host.service.get_status()?, DOMAIN).usage.statistics.resident_bytes == 60 * MIB)
+    })?;
+    other_vm.verify_all()?;
+    vm.verify_all().map(drop)
 }

@@ -141,6 +141,8 @@ pub struct Account {
     pub last_region_bytes: usize,
     /// What [`ReclaimKind::Restored`] has taken, as far as it is still on the disk and the client still restored.
     pub displaced_bytes: usize,
+    /// Its demand when the operator asked for its restore, or zero. Up to that, its minimum may displace others.
+    pub restore_limit_bytes: usize,
     /// The RAM of its whole process at the last measurement.
     pub process_resident_bytes: usize,
     pub session: Option<Session>,

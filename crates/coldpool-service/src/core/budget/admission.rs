@@ -18,6 +18,8 @@ use crate::core::{ClientKey, Outbox, Time};
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often that timeout restarts because reclaims have made progress.
 const MAX_ADMISSION_EXTENSIONS: usize = 5;
+/// Segments may take this fraction of the capacity even if the minimums of very small VMs could fill all of it.
+const UNRESERVED_SEGMENT_DIVISOR: usize = 10;
 /// An equal share of the budget counts as no less than one of this many, so that a large VM can join many small ones.
 const MAX_SHARE_COUNT: usize = 16;
 
@@ -134,11 +136,22 @@ impl Budget {
     }
 
     /// With spill space a minimum is about 1% of a VM, so a process that asks for more than an equal share may make no
-    /// other VM spill.
+    /// other VM spill, unless the operator has asked for its restore.
     fn may_displace(&self, request: &Request) -> bool {
+        let account = request.client.map(|client| &self.accounts[&client].1);
+        if account.is_some_and(|account| request.minimum_bytes <= account.restore_limit_bytes) {
+            return true;
+        }
         let client_count = self.accounts.len() + usize::from(request.client.is_none());
         request.minimum_bytes + request.sibling_bytes
             <= self.limits.budget_bytes / client_count.min(MAX_SHARE_COUNT)
+    }
+
+    /// Follows each command of the operator to `client`.
+    pub fn set_restore_request(&mut self, client: ClientKey, is_requested: bool) {
+        let own = self.host.get_standing(client).filter(|_| is_requested);
+        let bytes = own.map_or(0, |own| own.get_total(Total::Coverage));
+        self.update_account(client, |account| account.restore_limit_bytes = bytes);
     }
 
     /// A quota is overcommitted by no more than the budget, so that one domain cannot take all of `max_overcommit`.
@@ -261,6 +274,25 @@ impl Budget {
             return Ok(());
         };
         Err(reason.with_detail(format_args!("{limit} is full of memory that cannot be spilled")))
+    }
+
+    /// Whether more segments of `domain` would leave no room for the minimums of the VMs that `max_overcommit` still
+    /// admits, if those have the mean size of the present ones.
+    pub fn is_segment_room_reserved(&self, domain: DomainId) -> bool {
+        let is_reserved = |planner: AllowancePlanner<'_>, max_guest_bytes: usize| {
+            let guest_bytes = planner.pool.get_total(Total::Guests);
+            let mean_bytes = (guest_bytes / planner.pool.get_client_count().max(1)).max(PAGE_SIZE);
+            let vm_count = max_guest_bytes.saturating_sub(guest_bytes) / mean_bytes;
+            let minimum_bytes = Footprint::new(mean_bytes, true).get_needs(MAX_BYTES).minimum_bytes;
+            planner.pool.get_segment_bytes() > planner.get_capacity() / UNRESERVED_SEGMENT_DIVISOR
+                && self.get_segment_headroom(domain, &planner) < vm_count.saturating_mul(minimum_bytes)
+        };
+        self.limits.can_spill
+            && self.limits.max_guest_bytes < usize::MAX
+            && (is_reserved(self.get_host_planner(), self.limits.max_guest_bytes)
+                || self
+                    .get_quota_planner(domain)
+                    .is_some_and(|quota| is_reserved(quota, self.get_max_guest_bytes(domain))))
     }
 
     /// The largest VM that `domain` would admit now.

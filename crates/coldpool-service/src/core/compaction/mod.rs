@@ -31,6 +31,8 @@ const EXAMINATION_DELAY: Duration = Duration::from_millis(300);
 /// A query costs each holder a scan of its page table, so a fruitless one delays the next by this much per holder.
 const QUERY_INTERVAL_PER_HOLDER: Duration = Duration::from_millis(10);
 const MAX_ROUNDS_PER_SCOPE: usize = 4;
+/// Segments that exceed the usual size are no larger than it takes for this many to hold all of their owner's pages.
+const LARGE_SEGMENT_COUNT: usize = 32;
 
 #[derive(Default)]
 pub struct Compaction {
@@ -327,6 +329,12 @@ fn get_max_segment_bytes(scope: Scope, context: &Context) -> usize {
     let max_bytes = context.config.get_max_segment_bytes(scope.is_owned);
     let (ScopeKey::Private(owner), true) = (scope.key, scope.is_owned) else { return max_bytes };
     let report = context.registry.get_clients().get(&owner).and_then(|client| client.report.as_ref());
+    // Beside free budget, an owner that runs out of segments gets larger ones than the reserve could rewrite. It can
+    // free those by itself.
+    let is_near_limit = context.store.iterate_clients_near_descriptor_limit(scope.key).next().is_some();
+    let needed_bytes =
+        if is_near_limit { context.store.sum_held_bytes(owner) / LARGE_SEGMENT_COUNT } else { 0 };
+    let max_bytes = max_bytes.max(needed_bytes.min(context.budget.get_available_working_bytes() / 4));
     max_bytes.min(get_segment_limit(report.map_or(0, |(report, _)| report.statistics.region_bytes)))
 }
 

@@ -133,6 +133,8 @@ pub fn select_sources(
     let is_near_descriptor_limit = !scope.is_private() && budget.is_near_descriptor_limit();
     let default_history = History::default();
     let (mut available, mut unreachable_keys, mut has_waiting_segments) = (Vec::new(), Vec::new(), false);
+    let max_source_bytes =
+        (2 * config.get_max_segment_bytes(true)).max(budget.get_available_working_bytes() / 2);
     let mut scope_bytes = 0;
     for (key, segment) in store.iterate_segments(scope.key) {
         let history = histories.get(&key).unwrap_or(&default_history);
@@ -143,7 +145,9 @@ pub fn select_sources(
         if history.is_claimed || segment.holders.is_empty() {
             continue;
         }
-        let is_reachable = is_reachable && store.count_scopes(segment) == 1;
+        // A segment that was merged beside free budget needs that again, and must not hold up the others meanwhile.
+        let is_oversized = scope.is_owned && segment.size > max_source_bytes;
+        let is_reachable = is_reachable && store.count_scopes(segment) == 1 && !is_oversized;
         unreachable_keys.extend((!is_reachable && history.requested_bytes > 0).then_some(key));
         has_waiting_segments |= !is_reachable || !is_ready;
         scope_bytes += if is_reachable { segment.size } else { 0 };

@@ -380,11 +380,11 @@ impl Publication {
                 let accepts_notice = context.registry.get_session(client).is_some_and(|session| {
                     session.capabilities.contains(Capabilities::INCOMPRESSIBLE_NOTICE)
                 });
-                if job.is_incompressible
-                    && accepts_notice
-                    && !context.budget.may_store_incompressible_pages(scope.domain)
-                {
-                    context.outbox.send(client, ServiceMessage::Incompressible);
+                if job.is_incompressible && accepts_notice {
+                    let is_room_reserved = context.budget.is_segment_room_reserved(scope.domain);
+                    if is_room_reserved || !context.budget.may_store_incompressible_pages(scope.domain) {
+                        context.outbox.send(client, ServiceMessage::Incompressible { is_room_reserved });
+                    }
                 }
                 context.outbox.send(client, ServiceMessage::Published { segments, references });
             }

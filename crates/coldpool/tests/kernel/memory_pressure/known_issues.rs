@@ -106,15 +106,3 @@ fn known_issue_killed_vm_does_not_exit_while_its_spill_disk_hangs() -> Result<()
     disk.root.thaw()?;
     expect_failure("the exit of the VM", result)
 }
-
-#[test]
-fn known_issue_shared_segments_of_incompressible_pages_end_admission() -> Result<()> {
-    let (service, _directory) = start_spilling_service(128 * MIB)?;
-    let start_idle_vm = |seed| {
-        let mut vm = attach_vm(&service, seed, 16)?;
-        vm.execute::<()>(&Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Random })?;
-        vm.evict_all(TIMEOUT).map(|_| vm)
-    };
-    let result = (0..12).map(start_idle_vm).collect::<Result<Vec<_>>>();
-    expect_failure("the host budget has no capacity", result.map(drop))
-}
