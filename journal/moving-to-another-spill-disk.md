@@ -30,6 +30,10 @@ and no page returns from a disk ahead of need. At most two threads are abandoned
 The first version still hung in its test, because of the service. The VM had asked for a file just before the reload, and the check for it hung on the old disk. It then timed out, marked the new disk as failed,
 and kept the connection from any later file. A check of an earlier configuration is now forgotten at its timeout.
 
+The second version accepted a smaller reservation, as after a write error. An independent model tester changed `spill_dir` to a disk without room, and later froze the old one for 3 s: a VM moved with 0 of its 51 MiB,
+and waited for memory for good. A disk that hangs is now left only for the whole reservation. Otherwise the VM returns to it within 5 s of its answer.
+`spill_reservations::vm_whose_disk_stalls_keeps_its_reservation_if_the_new_directory_has_no_room` shows it.
+
 ## Tests
 
 `spill_reservations::vm_with_spilled_pages_moves_to_another_disk_and_then_closes_the_first_file`, `spill_settings::vm_whose_spill_write_hangs_moves_to_a_new_directory`,

@@ -13,7 +13,7 @@ use std::time::Instant;
 use coldpool_linux::thread::{Yielder, spawn_critical_thread};
 
 pub use self::abandonment::should_abandon_call;
-use self::abandonment::{CallAbandoned, abandon_call, get_device, is_abandoned};
+use self::abandonment::{CallError, abandon_call, get_device, is_abandoned};
 pub use self::freeze::{get_stall_deadline, spill_during_freeze};
 use self::reservation::{is_disk_full, move_to_file, resize_file, retry_disk, take_offered_file};
 use crate::allowance::SpillStatus;
@@ -38,7 +38,7 @@ pub fn replace_spill_thread(shared: &Shared, mut writer: SpillWriter) {
     let (file, older_files) = abandon_call(&mut pager);
     drop(pager);
     close_in_background(older_files);
-    let result = move_to_file(shared, &mut writer, file, true);
+    let result = move_to_file(shared, &mut writer, file);
     if finish_task(shared, SpillTask::Retry, result) {
         run_spill_thread(shared, writer);
     }
@@ -107,7 +107,7 @@ fn call_disk<T>(shared: &Shared, call: impl FnOnce(&File) -> io::Result<T>) -> i
     let device = get_device(&file);
     // After a move that has failed, a late truncation could cut off what this call adds.
     if shared.pager.lock().spill.abandoned_devices.contains(&device) {
-        return Err(io::Error::new(io::ErrorKind::TimedOut, "an earlier call has not returned"));
+        return Err(io::Error::other(CallError::StillHanging));
     }
     call_device(shared, device, || call(&file))
 }
@@ -130,7 +130,7 @@ fn call_device<T>(
     }
     let index = spill.abandoned_devices.iter().position(|other| *other == device);
     spill.abandoned_devices.swap_remove(index.expect("an abandoned call is listed"));
-    Err(io::Error::other(CallAbandoned))
+    Err(io::Error::other(CallError::Abandoned))
 }
 
 fn get_spill_file(pager: &mut Pager) -> &mut SpillFile {

@@ -14,11 +14,23 @@ use crate::pager::Pager;
 const MAX_ABANDONED_THREADS: usize = 2;
 
 #[derive(Debug, thiserror::Error)]
-#[error("another thread has taken over the spill file")]
-pub(super) struct CallAbandoned;
+pub(super) enum CallError {
+    #[error("another thread has taken over the spill file")]
+    Abandoned,
+    #[error("an earlier call has not returned")]
+    StillHanging,
+}
+
+fn get_call_error(error: &io::Error) -> Option<&CallError> {
+    error.get_ref()?.downcast_ref()
+}
 
 pub(super) fn is_abandoned(error: &io::Error) -> bool {
-    error.get_ref().is_some_and(|cause| cause.is::<CallAbandoned>())
+    matches!(get_call_error(error), Some(CallError::Abandoned))
+}
+
+pub(super) fn is_still_hanging(error: &io::Error) -> bool {
+    matches!(get_call_error(error), Some(CallError::StillHanging))
 }
 
 /// The file systems that hold spill files answer this from memory.

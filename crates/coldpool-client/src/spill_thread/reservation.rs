@@ -9,7 +9,7 @@ use coldpool_protocol::SpillPolicy;
 use coldpool_segment::PAGE_SIZE;
 use rustix::fs::FallocateFlags;
 
-use super::abandonment::{get_device, is_abandoned};
+use super::abandonment::{get_device, is_abandoned, is_still_hanging};
 use super::{call_device, call_disk, get_spill_file};
 use crate::allowance::SpillStatus;
 use crate::error::print_error;
@@ -47,22 +47,17 @@ pub fn take_offered_file(shared: &Shared, writer: &mut SpillWriter) -> io::Resul
     let file = pager.spill.offered_files.remove(0);
     let is_latest = pager.spill.offered_files.is_empty();
     drop(pager);
-    if is_latest { move_to_file(shared, writer, file, false) } else { close_file(shared, file) }
+    if is_latest { move_to_file(shared, writer, file) } else { close_file(shared, file) }
 }
 
 /// Replaces the spill file by `file` if that is on another file system, and closes `file` otherwise. The old file stays
-/// in use if the move fails.
-pub fn move_to_file(
-    shared: &Shared,
-    writer: &mut SpillWriter,
-    file: File,
-    accepts_less: bool,
-) -> io::Result<()> {
+/// in use unless the whole reservation fits, since a disk that only hangs can answer again.
+pub fn move_to_file(shared: &Shared, writer: &mut SpillWriter, file: File) -> io::Result<()> {
     if is_on_same_file_system(shared, &file) {
         return close_file(shared, file);
     }
     let policy = get_policy(&shared.pager.lock());
-    match replace_file(shared, writer, file, policy, accepts_less) {
+    match replace_file(shared, writer, file, policy, false) {
         Err(error) if !is_abandoned(&error) => {
             print_error(format_args!("cannot move to the new spill directory: {error}"));
             Ok(())
@@ -81,7 +76,10 @@ pub fn retry_disk(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
         };
         let (policy, is_empty) = (get_policy(&pager), get_spill_file(&mut pager).get_used_count() == 0);
         drop(pager);
-        if !is_on_same_file_system(shared, &file) {
+        if is_still_hanging(&error) {
+            // The next retry tests the new file.
+            return move_to_file(shared, writer, file).and(Err(error));
+        } else if !is_on_same_file_system(shared, &file) {
             replace_file(shared, writer, file, policy, true)?;
         } else if is_empty {
             // The original is about to free as much as the replacement takes.

@@ -150,6 +150,33 @@ fn vm_with_spilled_pages_moves_to_another_disk_and_then_closes_the_first_file() 
 }
 
 #[test]
+fn vm_whose_disk_stalls_keeps_its_reservation_if_the_new_directory_has_no_room() -> Result<()> {
+    run_with_disk(|disk| {
+        let (mut service, vm, _file) = start_covered_vm(disk, THICK)?;
+        let offer_full_directory = |service: &mut MockService| {
+            let file = create_spill_file(env!("CARGO_TARGET_TMPDIR").as_ref())?;
+            let target = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+            send_file(service, &file, SpillPolicy { free_floor_bytes: 1 << 46, is_thin: false })?;
+            drop(file);
+            // The client has received the file once it answers a later message.
+            service.reclaim_allowance(0, false)?;
+            wait_until(TIMEOUT, "the close of the offered file", || {
+                Ok(list_descriptors(std::process::id())?.iter().all(|(_, other)| target != *other))
+            })
+        };
+        disk.freeze()?;
+        thread::scope(|scope| {
+            let writes = scope.spawn(|| write_and_verify(&vm));
+            receive_report_with(&service, needs_full_size)?;
+            // The first goes to the thread that replaces the hung one, and the second to its retry.
+            let result = (0..2).try_for_each(|_| offer_full_directory(&mut service));
+            disk.thaw().and(result).unwrap();
+            writes.join().unwrap()
+        })
+    })
+}
+
+#[test]
 fn thin_space_beyond_the_file_size_limit_covers_nothing() -> Result<()> {
     run_with_disk(|disk| {
         setrlimit(Resource::Fsize, Rlimit { current: Some(MIB as u64), maximum: None })?;
