@@ -19,11 +19,9 @@ An operator's eviction waits for restores in progress, and fails if a later one 
 Keeping those segments instead would have left the VM with memory that it cannot spill. A declined segment is retried like a refusal.
 A call keeps a bitmap of the pages that it has counted.
 
-## What remains
-
-Up to 4 MiB can return without a failure: 2.6 MiB did, of a VM of 24 MiB with 3 MiB of incompressible pages on a full host. The count also includes the last pages of
-old segments, which any eviction of a rewritten VM can free, so a limit of 0 could fail evictions that saved all they can. It was not tried.
-`known_issue_evict_succeeds_although_a_few_mib_return_on_a_full_host` shows it.
+That first fix let up to 4 MiB return without a failure: 2.6 MiB did, of a VM of 24 MiB with 3 MiB of incompressible pages on a full host. A limit of 0 would have failed good evictions,
+because any eviction of a rewritten VM can free the last pages of old segments. Now the eviction waits for a release in progress, and evicts the returned pages once more. It fails if one returns twice,
+or if more than 4 MiB return.
 
 ## Cost
 
@@ -32,4 +30,5 @@ old segments, which any eviction of a rewritten VM can free, so a limit of 0 cou
 ## Tests
 
 `evict_waits_for_an_earlier_restore_and_fails_if_a_later_one_cancels_it`, `evict_fails_if_incompressible_pages_return_on_a_full_host`,
+`evict_does_not_succeed_while_a_few_mib_have_returned_on_a_full_host`,
 `batch_whose_segment_has_no_room_is_repeated` and `page_that_leaves_twice_during_one_call_counts_once`.

@@ -1,6 +1,6 @@
 //! A queue of address ranges to evict. A storm waits here, as page numbers rather than copies.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::SyncSender;
@@ -11,7 +11,7 @@ use coldpool_linux::thread::Yielder;
 use coldpool_protocol::EvictionMode;
 use coldpool_segment::PAGE_SIZE;
 
-use crate::addresses::{Addresses, CHUNK_SIZE, intersect, split_aligned, subtract_pages};
+use crate::addresses::{Addresses, CHUNK_SIZE, intersect, iterate_runs, split_aligned, subtract_pages};
 use crate::page_state::PageState;
 use crate::pager::Pager;
 use crate::restorer::{Candidates, evict_clean_pages};
@@ -25,8 +25,8 @@ const BUSY_RETRY_DELAYS: [Duration; 4] = [
     Duration::from_millis(16),
     Duration::from_millis(64),
 ];
-/// An operator's eviction is incomplete if more than this returns to RAM meanwhile, without an access.
-const MAX_RETURNED_BYTES: usize = 4 << 20;
+/// An operator's eviction repeats up to this many pages that return to RAM meanwhile, without an access.
+const MAX_RETURNED_PAGES: usize = 1024;
 
 /// Gives a caller its exact result after the deadline, while the control thread is busy with other work.
 #[derive(Default)]
@@ -95,8 +95,13 @@ pub struct EvictionJob {
     pub incompressible_parts: Vec<Addresses>,
     /// Pages of an explicit eviction whose batch was dropped for lack of gain.
     pub kept_count: usize,
-    /// Pages that have been restored while the job ran, to free their segments.
-    pub returned_count: usize,
+    /// The pages that have been restored while the operator's job ran, to free their segments.
+    returned_pages: BTreeSet<usize>,
+    /// Those that it has yet to queue again, and the number of those that it has given up.
+    unqueued_pages: Vec<usize>,
+    abandoned_count: usize,
+    /// More pages are about to return.
+    is_release_running: bool,
     pub evicted_count: usize,
     /// Why the job ended before its last page.
     pub error: Option<String>,
@@ -117,7 +122,10 @@ impl EvictionJob {
             counted_pages: BTreeMap::new(),
             incompressible_parts: Vec::new(),
             kept_count: 0,
-            returned_count: 0,
+            returned_pages: BTreeSet::new(),
+            unqueued_pages: Vec::new(),
+            abandoned_count: 0,
+            is_release_running: false,
             evicted_count: 0,
             error: None,
             may_deduplicate: true,
@@ -290,11 +298,38 @@ impl EvictionJob {
         kept_pages.or(self.describe_busy_parts()).or(self.describe_returned_pages())
     }
 
+    /// The last pages of an old segment leave RAM again. Those of a segment that saves no memory would return again.
+    pub fn record_returned_pages(&mut self, pages: &[usize], is_releasing: bool) {
+        if !matches!(self.origin, JobOrigin::Operator { .. }) {
+            return;
+        }
+        self.is_release_running = is_releasing;
+        for page in pages {
+            if self.returned_pages.len() < MAX_RETURNED_PAGES && self.returned_pages.insert(*page) {
+                self.unqueued_pages.push(*page);
+            } else {
+                self.abandoned_count += 1;
+            }
+        }
+    }
+
+    /// Queues the pages that have returned for the first time, and returns whether the job must continue.
+    pub fn requeue_returned_pages(&mut self) -> bool {
+        if self.abandoned_count > 0 || self.is_release_running {
+            return self.abandoned_count == 0;
+        }
+        self.unqueued_pages.sort_unstable();
+        for run in iterate_runs(&std::mem::take(&mut self.unqueued_pages)) {
+            let parts = self.requested_ranges.iter().map(|range| intersect(range, &run));
+            self.ranges.extend(parts.filter(|part| !part.is_empty()));
+        }
+        !self.ranges.is_empty()
+    }
+
     /// Says what has undone the operator's eviction, if anything.
     fn describe_returned_pages(&self) -> Option<String> {
-        let bytes = self.returned_count * PAGE_SIZE;
-        (matches!(self.origin, JobOrigin::Operator { .. }) && bytes > MAX_RETURNED_BYTES)
-            .then(|| format!("{bytes} bytes returned to RAM, because their segments saved no memory"))
+        let bytes = (self.abandoned_count + self.unqueued_pages.len()) * PAGE_SIZE;
+        (bytes > 0).then(|| format!("{bytes} bytes returned to RAM, because their segments saved no memory"))
     }
 
     /// Queues the busy parts, and returns the delay before their retry.

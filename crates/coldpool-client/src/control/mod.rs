@@ -323,7 +323,11 @@ impl ControlThread {
         if self.segment_releaser.advance(&self.shared, delivered_ids, may_begin) {
             self.release_segments(&[]);
         }
-        self.publisher.record_returned_pages(std::mem::take(&mut self.segment_releaser.restored_count));
+        let (pages, is_releasing) = (
+            std::mem::take(&mut self.segment_releaser.restored_pages),
+            self.segment_releaser.get_next_deadline().is_some(),
+        );
+        self.publisher.record_returned_pages(&pages, is_releasing);
     }
 
     fn advance_pressure_reclaim(&mut self) {

@@ -106,9 +106,9 @@ impl Publisher {
         !self.jobs.is_empty()
     }
 
-    /// Records that the release of a segment has restored `page_count` pages.
-    pub fn record_returned_pages(&mut self, page_count: usize) {
-        self.jobs.iter_mut().take(1).for_each(|job| job.returned_count += page_count);
+    /// Records that the release of a segment has restored `pages`, and whether it continues.
+    pub fn record_returned_pages(&mut self, pages: &[usize], is_releasing: bool) {
+        self.jobs.iter_mut().take(1).for_each(|job| job.record_returned_pages(pages, is_releasing));
     }
 
     pub fn has_idle_job(&self) -> bool {
@@ -208,7 +208,7 @@ impl Publisher {
                 break;
             }
             let page_count = job.skip_to_candidates(shared);
-            if page_count == 0 && job.requeue_unspilled_pages(shared) {
+            if page_count == 0 && (job.requeue_unspilled_pages(shared) || job.requeue_returned_pages()) {
                 self.retry_time = Some(now + UNSPILL_POLL_INTERVAL);
                 break;
             }

@@ -25,15 +25,15 @@ struct Release {
     /// The pages below it have been visited in this pass.
     cursor: usize,
     loader: Loader,
-    restored_count: usize,
+    restored_pages: Vec<usize>,
 }
 
 #[derive(Default)]
 pub struct SegmentReleaser {
     release: Option<Release>,
     next_deadline: Option<Instant>,
-    /// The pages that have been restored since the caller last reset it.
-    pub restored_count: usize,
+    /// The pages that have been restored since the caller last took them.
+    pub restored_pages: Vec<usize>,
 }
 
 enum Step {
@@ -60,7 +60,7 @@ impl SegmentReleaser {
         while matches!(step, Step::Continue) && Instant::now() < end_time {
             step = release.run_step(shared, &mut yielder);
         }
-        self.restored_count += std::mem::take(&mut release.restored_count);
+        self.restored_pages.append(&mut release.restored_pages);
         self.next_deadline = Some(if matches!(step, Step::Retry) {
             Instant::now() + RETRY_INTERVAL
         } else {
@@ -84,7 +84,7 @@ fn begin_release(shared: &Shared, kept_ids: &[SegmentId]) -> Option<Release> {
     }
     drop(pager);
     let loader = Loader::for_background(shared.checksum_key, STEP_PAGES).ok()?;
-    Some(Release { segment_id: segment.id, cursor: 0, loader, restored_count: 0 })
+    Some(Release { segment_id: segment.id, cursor: 0, loader, restored_pages: Vec::new() })
 }
 
 impl Release {
@@ -102,13 +102,13 @@ impl Release {
                 return Err(if pager.get_memory_wait_start().is_some() { Step::Retry } else { Step::Finish });
             }
             let pages = self.list_next_pages(pager, slot, page_count).ok_or(Step::Retry)?;
+            self.restored_pages.extend(&pages);
             Ok(pager.plan_restore(pages, Access::Write))
         });
         let plan = match plan {
             Ok(plan) => plan,
             Err(step) => return step,
         };
-        self.restored_count += plan.pages.len();
         restore_pages(shared, &mut self.loader, yielder, plan, |pager, failures| {
             for (address, error) in failures.iter() {
                 match error {

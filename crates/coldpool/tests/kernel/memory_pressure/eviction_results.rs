@@ -84,7 +84,7 @@ fn evict_fails_if_incompressible_pages_return_on_a_full_host() {
 }
 
 #[test]
-fn known_issue_evict_succeeds_although_a_few_mib_return_on_a_full_host() {
+fn evict_does_not_succeed_while_a_few_mib_have_returned_on_a_full_host() {
     run_isolated(|| {
         // Whether a segment is freed before the command ends depends on the timing.
         let check_eviction = |attempt| {
@@ -98,7 +98,7 @@ fn known_issue_evict_succeeds_although_a_few_mib_return_on_a_full_host() {
             anyhow::ensure!(!is_success || resident_bytes == 0, "pages are resident after attempt {attempt}");
             Ok(())
         };
-        coldpool_testbed::expect_failure("pages are resident", (0..20).try_for_each(check_eviction))
+        (0..20).try_for_each(check_eviction)
     });
 }
 
