@@ -30,8 +30,8 @@ One system call for each 512 pages of a segment, and one descriptor. A damaged s
 
 `kernel/memory_errors.rs`: `memory_error_in_a_mapped_fingerprint_table_does_not_end_the_service` and `memory_error_in_a_mapped_base_makes_the_service_load_it_again`
 die of `SIGBUS` without the handler. `memory_error_in_writable_memory_ends_the_service` shows that it hides nothing else. They poison the mapping with `UFFDIO_POISON`,
-and in the emulated host the real pages. `service_restarts_beside_a_poisoned_fingerprint_table` runs only there:
+and on request the real pages of an emulated host. `service_restarts_beside_a_poisoned_fingerprint_table` runs only there:
 
 ```sh
-tools/emulated-host/run env COLDPOOL_TEST_EMULATED_HOST=1 target/debug/deps/kernel-HASH --include-ignored memory_errors
+tools/emulated-host/run env COLDPOOL_TEST_EMULATED_HOST=1 COLDPOOL_TEST_HARDWARE_POISON=1 target/debug/deps/kernel-HASH --include-ignored memory_errors
 ```

@@ -53,9 +53,10 @@ fn list_mappings(memfd_name: &str) -> Result<Vec<Range<usize>>> {
         .collect()
 }
 
-/// Makes each access to `addresses` raise `SIGBUS`, as a memory error does. The emulated host loses the real pages.
+/// Makes each access to `addresses` raise `SIGBUS`, as a memory error does. With `COLDPOOL_TEST_HARDWARE_POISON`, the
+/// emulated host loses the real pages, which fails with `EBUSY` whenever its kernel has a reference to one.
 fn poison_mapping(addresses: Range<usize>) -> Result<Option<Userfaultfd>> {
-    if is_emulated_host() {
+    if is_emulated_host() && std::env::var_os("COLDPOOL_TEST_HARDWARE_POISON").is_some() {
         return advise_memory(addresses, Advice::LinuxHwPoison).map(|()| None);
     }
     let userfaultfd = Userfaultfd::open_without_events()?;
