@@ -290,6 +290,16 @@ pub struct SpillDiskStatus {
     pub free_bytes: usize,
 }
 
+impl SpillDiskStatus {
+    /// The space above the floor.
+    pub fn get_unreserved_bytes(self) -> isize {
+        match self.policy.is_thin {
+            true => isize::MAX,
+            false => self.free_bytes.cast_signed().saturating_sub_unsigned(self.policy.free_floor_bytes),
+        }
+    }
+}
+
 /// One per page index. A real segment's are a mapping, which keeps its file alive.
 pub type Fingerprints = Arc<dyn AsRef<[Fingerprint]> + Send + Sync>;
 

@@ -332,18 +332,32 @@ impl Core {
     }
 
     /// Fails if `config` lowers the budget or a quota below the memory that no reclaim can free.
-    pub fn check_lowered_limits(&self, config: &Config) -> Result<(), String> {
+    /// `spill_status` is that of its spill directory, if that works.
+    pub fn check_lowered_limits(
+        &self,
+        config: &Config,
+        spill_status: Option<SpillDiskStatus>,
+    ) -> Result<(), String> {
         let Context { config: current, budget, registry, .. } = &self.context;
+        let [directory, current_directory] =
+            [config, current].map(|config| config.spill.as_ref().map(|spill| &spill.directory));
+        let reserved_bytes = if directory == current_directory || spill_status.is_none() {
+            budget.get_spill_reserved_bytes()
+        } else {
+            0
+        };
+        let unreserved_bytes = spill_status.map_or(0, SpillDiskStatus::get_unreserved_bytes);
+        let disk_bytes = reserved_bytes + unreserved_bytes.max(0).cast_unsigned();
         let check_limit = |name: &str, current_bytes: usize, bytes: usize, lowest_bytes: usize| {
             let [size, lowest_size] = [bytes, lowest_bytes].map(|bytes| bytesize::ByteSize(bytes as u64));
             match bytes < current_bytes.min(lowest_bytes) {
                 true => Err(format!(
-                    "cannot lower {name} to {size}: {lowest_size} must stay in RAM; stop or move VMs, resume disconnected ones, or remove bases, first"
+                    "cannot lower {name} to {size}: {lowest_size} must stay in RAM; stop or move VMs, resume disconnected ones, add spill space or remove bases first"
                 )),
                 false => Ok(()),
             }
         };
-        let lowest_bytes = budget.get_lowest_budget_bytes() + config.get_working_reserve_bytes();
+        let lowest_bytes = budget.get_lowest_budget_bytes(disk_bytes) + config.get_working_reserve_bytes();
         check_limit("the budget", current.budget_bytes, config.budget_bytes, lowest_bytes)?;
         for DomainConfig { name, quota_bytes, .. } in &config.domains {
             let Some((bytes, id)) = quota_bytes.and_then(|bytes| Some((bytes, registry.find_domain(name)?)))
@@ -355,7 +369,7 @@ impl Core {
                 &format!("the quota of {name}"),
                 current_bytes,
                 bytes,
-                budget.get_lowest_quota_bytes(id),
+                budget.get_lowest_quota_bytes(id, disk_bytes),
             )?;
         }
         Ok(())

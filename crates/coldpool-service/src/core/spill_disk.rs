@@ -140,11 +140,9 @@ impl SpillDisk {
 
     /// Adds the latest free space to the reservations that the clients have reported by now.
     pub fn update_capacity(&self, context: &mut Context) {
-        let get_unreserved_bytes = |status: SpillDiskStatus| match status.policy.is_thin {
-            true => isize::MAX,
-            false => status.free_bytes.cast_signed().saturating_sub_unsigned(status.policy.free_floor_bytes),
-        };
-        context.budget.set_spill_space(self.status.clone().and_then(Result::ok).map(get_unreserved_bytes));
+        context.budget.set_spill_space(
+            self.status.clone().and_then(Result::ok).map(SpillDiskStatus::get_unreserved_bytes),
+        );
     }
 
     fn set_status(&mut self, status: Option<Result<SpillDiskStatus, String>>, context: &mut Context) {

@@ -58,7 +58,8 @@ impl ServiceHandle {
         let current_bases = self.call(|service| Ok(service.core.get_base_files().clone()))?;
         let checked = CheckedConfig::new(config, Some(current_bases)).map_err(|error| error.to_string())?;
         self.call(|service| {
-            service.core.check_lowered_limits(&checked.config)?;
+            let spill_status = checked.spill_status.clone().and_then(Result::ok);
+            service.core.check_lowered_limits(&checked.config, spill_status)?;
             let result = service
                 .core
                 .check_base_capacity(checked.bases.values().flatten().copied(), checked.config.budget_bytes);

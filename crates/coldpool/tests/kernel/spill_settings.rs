@@ -1,5 +1,6 @@
 //! The service and its running VMs agree on the spill settings after a reload or a restart.
 
+use coldpool_operator::OperatorRequest;
 use coldpool_protocol::{Capabilities, ClientId, ClientMessage, PreviousState, ServiceMessage, SpillPolicy};
 use coldpool_segment::{DomainId, EncodingSet};
 use coldpool_testbed::{Command, PageClass, ServiceProcess, ServiceSpec, VmHandle, wait_until};
@@ -147,4 +148,30 @@ fn vm_whose_spill_write_hangs_moves_to_a_new_directory() -> Result<()> {
     })?;
     service.kill();
     vm.verify_all().map(drop)
+}
+
+#[test]
+fn reload_fails_if_the_disk_cannot_cover_the_lower_budget_or_quota() -> Result<()> {
+    let disk = LoopDisk::create("ext4")?;
+    let space = rustix::fs::statvfs(disk.root.get_spill_directory())?;
+    let free_mib = usize::try_from(space.f_bavail * space.f_frsize)? / MIB;
+    // The floor leaves 32 MiB of the disk.
+    let mut service = start_service_on(&disk, free_mib - 32)?;
+    let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(1, 160 * MIB / PAGE_SIZE))?;
+    vm.attach(service.get_socket_path("default"))?;
+    service.wait_for_status(TIMEOUT, |status| status.usage.statistics.region_bytes > 0)?;
+    let mut reload_config = |text: String| {
+        service.write_config(&text)?;
+        service.send_request(&OperatorRequest::Reload).map(drop)
+    };
+    let text = format_config(&disk, free_mib - 32);
+    for (text, limit) in [
+        (text.replace("256M", "96M"), "budget"),
+        (text + "\ndomain = [{name = 'default', quota = '96M'}]", "quota"),
+    ] {
+        let error = reload_config(text).expect_err("the reload has succeeded");
+        assert!(format!("{error:#}").contains(&format!("cannot lower the {limit}")), "{error:#}");
+    }
+    reload_config(format_config(&disk, 1).replace("256M", "96M"))?;
+    service.wait_for_status(TIMEOUT, |status| status.committed_bytes <= 96 * MIB).map(drop)
 }

@@ -553,14 +553,20 @@ impl Budget {
             + self.limits.reserve_bytes.saturating_sub(self.get_reserve_use())
     }
 
-    /// The lowest budget that reclaims can reach, without the working reserve.
-    pub fn get_lowest_budget_bytes(&self) -> usize {
-        self.host.get_lowest_limit_bytes() + self.base_bytes + self.get_fixed_service_bytes()
+    /// The lowest budget that reclaims can reach with `disk_bytes` for all reservations, without the working reserve.
+    pub fn get_lowest_budget_bytes(&self, disk_bytes: usize) -> usize {
+        self.host.get_lowest_limit_bytes(disk_bytes) + self.base_bytes + self.get_fixed_service_bytes()
     }
 
     /// The lowest quota that reclaims can reach.
-    pub fn get_lowest_quota_bytes(&self, domain: DomainId) -> usize {
-        self.domains[&domain].pool.get_lowest_limit_bytes()
+    pub fn get_lowest_quota_bytes(&self, domain: DomainId, disk_bytes: usize) -> usize {
+        let pool = &self.domains[&domain].pool;
+        let foreign_bytes = self.get_spill_reserved_bytes() - pool.get_total(Total::SpillReserved);
+        pool.get_lowest_limit_bytes(disk_bytes.saturating_sub(foreign_bytes))
+    }
+
+    pub fn get_spill_reserved_bytes(&self) -> usize {
+        self.host.get_total(Total::SpillReserved)
     }
 
     pub fn is_within_limit(&self) -> bool {

@@ -269,10 +269,10 @@ impl Pool {
             + self.get_charge(Resource::Index)
     }
 
-    /// The memory that remains if every client spills all that it can.
-    pub fn get_lowest_limit_bytes(&self) -> usize {
-        self.get_total(Total::Floor)
-            + self.get_total(Total::Unreported)
+    /// The memory that remains if every client spills all that it can, into at most `disk_bytes`.
+    pub fn get_lowest_limit_bytes(&self, disk_bytes: usize) -> usize {
+        (self.get_total(Total::Floor) + self.get_total(Total::Unreported))
+            .max(self.get_total(Total::Coverage).saturating_sub(disk_bytes))
             + self.get_charge(Resource::UnknownClients)
             + self.get_total(Total::Unpooled)
             + self.get_charge(Resource::Segments)
