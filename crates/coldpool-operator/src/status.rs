@@ -40,6 +40,9 @@ pub struct HostStatus {
     #[serde(flatten)]
     pub usage: Usage,
     pub domains: Vec<DomainStatus>,
+    /// The removed domains that have nothing left but their counters.
+    #[serde(skip)]
+    pub empty_domains: Vec<DomainStatus>,
 }
 
 /// A configured base, or a copy in RAM that only VMs keep.

@@ -3,11 +3,12 @@
 use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::num::NonZeroUsize;
+use std::os::unix::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use coldpool_linux::spill_directory::{SpillDirectoryError, check_reservation_support};
-use coldpool_protocol::{DomainName, EvictionMode};
+use coldpool_protocol::{DomainName, EvictionMode, paths};
 use coldpool_segment::{Base, BaseError, MAX_BASES};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +19,8 @@ pub const MIN_BUDGET_BYTES: usize = 24 << 20;
 /// Far above any host, and low enough that sums of byte counts cannot overflow.
 pub(crate) const MAX_BYTES: usize = 1 << 48;
 pub const MAX_DOMAINS: usize = 4096;
+/// What a POSIX ACL of 64 KiB holds beside the five entries of every socket.
+const MAX_ACCOUNTS: usize = 8186;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -29,6 +32,10 @@ pub enum ConfigError {
     DomainCount(usize),
     #[error("{0} bases exceed the limit of {MAX_BASES}")]
     BaseCount(usize),
+    #[error("socket path {} exceeds the kernel's limit of 107 bytes", .0.display())]
+    SocketPathLength(PathBuf),
+    #[error("domain {0} may list at most {MAX_ACCOUNTS} users and groups, and none with the ID 4294967295")]
+    Accounts(DomainName),
     #[error("cannot use base {}: {cause}", path.display())]
     BaseUnusable { path: PathBuf, cause: BaseError },
     #[error("cannot use spill directory {}: {cause}", path.display())]
@@ -90,6 +97,24 @@ impl Config {
 
     pub(crate) fn list_base_paths(&self) -> BTreeSet<&PathBuf> {
         self.domains.iter().flat_map(|domain| domain.bases.iter().flatten()).chain(&self.bases).collect()
+    }
+
+    /// Fails if a start could not create a domain's socket.
+    pub fn check_sockets(&self) -> Result<(), ConfigError> {
+        let directory = std::path::absolute(&self.runtime_directory).unwrap_or_default();
+        for DomainConfig { name, allowed_uids, allowed_gids, .. } in &self.domains {
+            let path = paths::get_domain_socket_path(&directory, name);
+            if SocketAddr::from_pathname(&path).is_err() {
+                return Err(ConfigError::SocketPathLength(path));
+            }
+            let id_sets = [allowed_uids, allowed_gids].map(BTreeSet::from_iter);
+            if id_sets[0].len() + id_sets[1].len() > MAX_ACCOUNTS
+                || id_sets.iter().any(|ids| ids.contains(&u32::MAX))
+            {
+                return Err(ConfigError::Accounts(name.clone()));
+            }
+        }
+        Ok(())
     }
 
     /// Reads every base whole, and compares it with its digest.

@@ -45,14 +45,17 @@ impl Order {
 /// The counters of an earlier status, from which rates are computed.
 pub struct Baseline {
     age: Duration,
+    instance_id: u32,
     usages: HashMap<Scope, Usage>,
 }
 
 impl Baseline {
-    /// Returns `None` if a client's first report has since added the counts of its whole life.
-    fn get_comparable_usage(&self, scope: &Scope, current: &Usage) -> Option<&Usage> {
+    /// Returns `None` if a client's first report has since added the counts of its whole life, or a restart has
+    /// dropped those of exited VMs from a sum.
+    fn get_comparable_usage(&self, scope: &Scope, current: &Usage, instance_id: u32) -> Option<&Usage> {
         self.usages
             .get(scope)
+            .filter(|_| instance_id == self.instance_id || !matches!(scope, Scope::Host | Scope::Domain(_)))
             .filter(|usage| usage.unreported_client_count <= current.unreported_client_count)
     }
 
@@ -62,7 +65,7 @@ impl Baseline {
             usages.insert(Scope::Domain(domain.name.clone()), domain.usage.clone());
             usages.extend(domain.vms.iter().map(|vm| (get_vm_scope(vm), vm.usage.clone())));
         }
-        Self { age, usages }
+        Self { age, instance_id: status.instance_id, usages }
     }
 }
 
@@ -77,6 +80,7 @@ pub struct Row {
 pub struct StatusTable<'a> {
     pub rows: Vec<Row>,
     baseline: Option<&'a Baseline>,
+    instance_id: u32,
     order: Order,
     is_observing: bool,
 }
@@ -111,7 +115,8 @@ impl<'a> StatusTable<'a> {
     /// With a `baseline`, the fault columns cover the time since then; without, each VM's lifetime.
     pub fn new(status: &HostStatus, baseline: Option<&'a Baseline>, order: Order) -> Self {
         let is_observing = status.eviction_mode == EvictionMode::Observe;
-        let mut table = Self { rows: Vec::new(), baseline, order, is_observing };
+        let mut table =
+            Self { rows: Vec::new(), baseline, instance_id: status.instance_id, order, is_observing };
         table.add_row(Scope::Host, &status.usage, list_host_notes(status));
         for domain in &status.domains {
             table.add_row(Scope::Domain(domain.name.clone()), &domain.usage, list_domain_notes(domain));
@@ -189,10 +194,11 @@ impl<'a> StatusTable<'a> {
         let current = &usage.statistics;
         let mut latency = current.refault_latency.clone();
         let Some(baseline) = self.baseline else { return (Some(current.refault_count.into()), latency) };
-        let Some(earlier) = baseline.get_comparable_usage(scope, usage).map(|usage| &usage.statistics) else {
+        let Some(earlier) =
+            baseline.get_comparable_usage(scope, usage, self.instance_id).map(|usage| &usage.statistics)
+        else {
             return (None, LatencyHistogram::default());
         };
-        // The counters of a domain and of the host can fall when the service restarts.
         for (count, earlier_count) in
             latency.bucket_counts.iter_mut().zip(earlier.refault_latency.bucket_counts)
         {
@@ -209,7 +215,7 @@ impl<'a> StatusTable<'a> {
         let Some(baseline) = self.baseline else {
             return format!("{:.2}s", get_stall_time(usage).as_secs_f64());
         };
-        baseline.get_comparable_usage(scope, usage).map_or("-".to_owned(), |earlier| {
+        baseline.get_comparable_usage(scope, usage, self.instance_id).map_or("-".to_owned(), |earlier| {
             let stall_time = get_stall_time(usage).saturating_sub(get_stall_time(earlier));
             format!("{:.1}%", 100.0 * stall_time.div_duration_f64(baseline.age.max(Duration::from_millis(1))))
         })
@@ -281,4 +287,21 @@ fn list_vm_notes(vm: &VmStatus, domain: &DomainStatus) -> Vec<Option<String>> {
             .map(|reason| format!("{} unpooled: {reason}", format_bytes(vm.usage.unpooled_bytes))),
         vm.eviction_blocker.as_ref().map(|blocker| format!("not evicting: {blocker}")),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn host_has_no_rate_across_a_restart() {
+        let mut status = HostStatus::default();
+        let baseline = Baseline::new(&status, Duration::from_secs(1));
+        status.usage.statistics.refault_count = 7;
+        for (instance_id, expected) in [(0, Some(7)), (1, None)] {
+            status.instance_id = instance_id;
+            let table = StatusTable::new(&status, Some(&baseline), Order::Name);
+            assert_eq!(table.measure_faults(&Scope::Host, &status.usage).0, expected);
+        }
+    }
 }

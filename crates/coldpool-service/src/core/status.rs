@@ -40,9 +40,10 @@ impl StatusBuilder {
             }
             add_usage(&mut status.usage, &domain.usage);
         }
-        status
-            .domains
-            .retain(|domain| !domain.is_removed || !domain.vms.is_empty() || domain.usage.object_bytes > 0);
+        let is_empty = |domain: &mut DomainStatus| {
+            domain.is_removed && domain.vms.is_empty() && domain.usage.object_bytes == 0
+        };
+        status.empty_domains = status.domains.extract_if(.., is_empty).collect();
         status
             .domains
             .sort_by(|first, second| (&first.name, first.is_removed).cmp(&(&second.name, second.is_removed)));
@@ -94,6 +95,7 @@ impl Core {
             .map(|(id, domain)| self.build_domain_status(*id, domain))
             .collect();
         HostStatus {
+            empty_domains: Vec::new(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
             // The runtime sets it.
             instance_id: 0,

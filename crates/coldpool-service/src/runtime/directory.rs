@@ -23,8 +23,6 @@ pub enum StartError {
     SpillDirectory(String),
     #[error("another service is already running on runtime directory {}", .0.display())]
     AlreadyRunning(PathBuf),
-    #[error("socket path {} exceeds the kernel's limit of 107 bytes", .0.display())]
-    SocketPathLength(PathBuf),
     #[error("cannot set up {}: {cause}", path.display())]
     File { path: PathBuf, cause: io::Error },
     #[error("the runtime directory cannot change without a restart")]
@@ -221,7 +219,7 @@ fn bind_socket<T>(
     bind: impl FnOnce(&Path) -> io::Result<T>,
 ) -> Result<T, StartError> {
     if std::os::unix::net::SocketAddr::from_pathname(path).is_err() {
-        return Err(StartError::SocketPathLength(path.to_owned()));
+        return Err(ConfigError::SocketPathLength(path.to_owned()).into());
     }
     set_up(path, |path| {
         remove_file(path)?;

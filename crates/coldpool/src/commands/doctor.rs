@@ -75,8 +75,11 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     let mut directories = Some((arguments.runtime_dir, arguments.spill_dir.map(SpillConfig::new)));
     let mut domain_names = None;
     if let Some(path) = &arguments.config {
-        let config =
-            Settings::read_file(path).and_then(|settings| Ok((settings.resolve_config()?, settings)));
+        let config = Settings::read_file(path).and_then(|settings| {
+            let config = settings.resolve_config()?;
+            config.check_sockets()?;
+            Ok((config, settings))
+        });
         let outcome = match &config {
             Ok((_, settings)) if settings.is_default_domain_shared_implicitly() => Err(Severity::Warning.with_remedy(
                 "the VMs of the domain default can read each other's pooled pages",

@@ -47,6 +47,7 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
         let (settings, config) = load_config(&arguments, Err)?;
         let metrics_settings = settings.get_metrics_settings();
         config.spill.as_ref().map(probe_spill_directory).transpose()?;
+        config.check_sockets()?;
         config.check_bases()?;
         return Ok(writeln!(io::stdout(), "{:#}", describe_config(&config, metrics_settings))?);
     }

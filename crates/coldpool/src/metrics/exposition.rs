@@ -4,7 +4,7 @@
 //! so that a sum over one name counts nothing twice. A VM has the `DETAILED_` metrics only on request, which keeps
 //! 300 VMs under 3,000 series.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 
 use coldpool_operator::{BaseState, HostStatus, Usage, VmStatus};
@@ -76,7 +76,11 @@ const DETAILED_VM_METRICS: &[Definition<VmStatus>] = &[
 pub fn encode_metrics(mut status: HostStatus, is_detailed: bool) -> String {
     // A restart resets each sum. A VM's earlier counts would then look like a burst when it reports.
     status.usage.subtract_initial_counters();
-    status.domains.iter_mut().for_each(|domain| domain.usage.subtract_initial_counters());
+    status
+        .domains
+        .iter_mut()
+        .chain(&mut status.empty_domains)
+        .for_each(|domain| domain.usage.subtract_initial_counters());
     let mut registry = Registry::with_prefix("coldpool");
     registry.register_collector(Box::new(StatusCollector { status, is_detailed }));
     let mut text = String::new();
@@ -122,6 +126,10 @@ impl Collector for StatusCollector {
             domains.iter().map(|(labels, domain)| (labels.clone(), domain.admissible_bytes as f64));
         let help = "The largest VM that the domain would admit.";
         writer.write_family("domain_admissible_bytes", Gauge, help, admissible_sizes)?;
+        // The counters of a name must not fall when the last VM of a removed domain of that name exits.
+        let names: HashSet<_> = host.domains.iter().map(|domain| &domain.name).collect();
+        let predecessors = host.empty_domains.iter().filter(|domain| names.contains(&domain.name));
+        domains.extend(predecessors.map(|domain| (vec![("domain", domain.name.to_string())], domain)));
         let usages: Vec<_> = domains.into_iter().map(|(labels, domain)| (labels, &domain.usage)).collect();
         writer.write_usage("domain", &usages)?;
 

@@ -171,3 +171,14 @@ fn the_packaged_file_is_closed_isolates_and_overcommits_and_its_examples_are_val
     let uncommented = lines.collect::<Vec<_>>().join("\n").replace("kvm", "root");
     assert_eq!(check_file(uncommented).parse_json()["metrics_address"], "127.0.0.1:9847");
 }
+
+#[test]
+fn check_refuses_a_socket_that_a_start_could_not_create() {
+    for (domain, expected_text) in [
+        (format!("name = '{}'", "x".repeat(90)), "107 bytes"),
+        (format!("name = 'a', users = [{}]", u32::MAX), "4294967295"),
+        (format!("name = 'a', groups = {:?}", Vec::from_iter(0..9000)), "users and groups"),
+    ] {
+        check_file(format!("budget = '1G'\ndomain = [{{{domain}}}]")).assert_failure(expected_text);
+    }
+}

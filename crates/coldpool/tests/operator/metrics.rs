@@ -9,7 +9,10 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result};
 use coldpool_sim::{ServiceProcess, VmHandle, wait_until};
 
-use crate::support::{MIB, TIMEOUT, evict_vm, get_packaging_path, run_command, start_service, start_vm};
+use crate::support::{
+    MIB, TIMEOUT, evict_vm, get_packaging_path, run_against, run_command, start_service,
+    start_service_from_config, start_vm,
+};
 
 const ENDPOINT_OPTION: &str = "--metrics-address=127.0.0.1:0";
 
@@ -238,5 +241,26 @@ fn host_and_domain_counters_start_at_zero_after_a_restart_and_then_count_only_ne
     drop(vm);
     service.wait_for_status(TIMEOUT, |status| status.domains[0].vms.is_empty())?;
     assert_counters(&service, new_count);
+    Ok(())
+}
+
+#[test]
+fn domain_counters_do_not_fall_when_the_last_vm_of_a_removed_predecessor_exits() -> Result<()> {
+    let format_config =
+        |name| format!("budget = '1G'\nmetrics_address = '127.0.0.1:0'\ndomain = [{{name = '{name}'}}]");
+    let mut service = start_service_from_config(&format_config("a"))?;
+    let mut vm = start_vm(&service, "a", "vm")?;
+    evict_vm(&service, &vm);
+    vm.verify_all()?;
+    evict_vm(&service, &vm);
+    for name in ["b", "a"] {
+        service.write_config(&format_config(name))?;
+        run_against(&service, &["reload"]).assert_success();
+    }
+    let series = r#"coldpool_domain_refaults_total{domain="a"}"#;
+    let earlier_count = scrape_metrics(&service)?[series];
+    drop(vm);
+    service.wait_for_status(TIMEOUT, |status| status.domains.len() == 1)?;
+    assert!(earlier_count > 0.0 && scrape_metrics(&service)?[series] >= earlier_count);
     Ok(())
 }
