@@ -18,8 +18,7 @@ memory. The service charges and shows that, and reclaims from other VMs for it.
 
 ## Cost
 
-No change of the protocol. A VM spills after such an unplug. Until the RAM has been spilled, guest pages can occupy the part of the loan
-that is meant for the metadata of spill slots; that stays within the documented bound.
+No change of the protocol. A VM spills after such an unplug.
 
 ## Tests
 

@@ -8,7 +8,16 @@ A VM that is stopped by a signal or the freezer answers no reclaim. If it holds 
 QEMU's `stop` does not stop the client.
 
 The service cannot revoke an allowance. The VM may resume while the service is dead, and it has reserved disk space only for what lies beyond that allowance.
-Granting less in advance would make every VM reserve disk space and wait for grants, even on an empty host. A quota bounds what a domain can hold.
+Two ways to grant less in advance were built. In a budget of 1 GiB, an untouched VM of 940 MiB was paused, and VMs of 128 MiB were started beside it, in one run each.
+
+| The service | The paused VM holds | Its disk space | Admitted of 8 | The last one spills of 64 MiB |
+|---|--:|--:|--:|--:|
+| As it is | 986 MiB | 0 | 2 | 55 MiB |
+| Withholds 1/32 of the guest memory that may still come, and 16 MiB | 961 MiB | 33 MiB | 4 | 50 MiB |
+| Grants no VM more unused allowance than a quarter of the budget | 279 MiB | 719 MiB | 8 | 0 |
+
+The first only moves the limit. The second ends the issue, but a dead service then keeps the memory instead of a paused VM: a lone VM of 768 MiB that woke up during an outage
+kept 263 MiB in RAM and spilled the rest, on an otherwise empty host. That is worse, so both were dropped. A quota bounds what a domain can hold.
 
 Test: `known_issue_paused_vm_keeps_its_unused_allowance_from_new_vms`.
 

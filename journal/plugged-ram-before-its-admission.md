@@ -33,6 +33,14 @@ Each figure is one run of QEMU 7.2 in a budget of 816 MiB.
 Two related suspicions need no change of their own. RAM that is unplugged and plugged in again can pass for admitted memory that returns, but it is pooled and counted in either case.
 A hotplug during an outage cannot pass a quota's RAM, since the VM keeps its allowance. It can pass the quota's share of `max_overcommit`, as any hotplug can.
 
+## The loan
+
+A backend of 32 GiB in a budget of 96 MiB showed that guest pages took the part of the loan that is meant for future spill slots: the VM reached 239 MiB. Those slots now count as
+allocated, as far as the loan covers them. What exceeds the allowance is then real metadata, which grows as the RAM is used.
+
+The VM still reports all of the metadata as used, and gets a fair share for it. Its neighbour fell from 40 MiB to 10 while the backend was untouched. Leaving such a backend unpooled,
+as before, avoids that, but costs its full size once it is used. So this stays: `known_issue_metadata_of_refused_ram_makes_another_vm_spill`.
+
 ## Cost
 
 - No change of the protocol. A VM needs the new client.
@@ -42,4 +50,5 @@ A hotplug during an outage cannot pass a quota's RAM, since the VM keeps its all
 
 ## Tests
 
-`run/hotplug.rs`: `plugged_ram_is_limited_from_its_advice_beside_a_paused_service` and `plugged_ram_beyond_max_overcommit_is_limited_and_counts_toward_it`.
+`run/hotplug.rs`: `plugged_ram_is_limited_from_its_advice_beside_a_paused_service`, `guest_pages_do_not_occupy_the_loan_for_metadata` and
+`plugged_ram_beyond_max_overcommit_is_limited_and_counts_toward_it`.

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use coldpool_protocol::footprint::Footprint;
+use coldpool_protocol::footprint::{Footprint, SPILL_SLOT_OVERHEAD};
 use coldpool_protocol::{ClientStatistics, MemoryNeeds};
 use coldpool_segment::PAGE_SIZE;
 
@@ -14,12 +14,19 @@ const PRESSURE_DURATION: Duration = Duration::from_secs(1);
 
 impl Pager {
     pub fn get_footprint(&self) -> Footprint {
+        // A loan is for metadata. Guest pages must not take the part for slots that do not exist yet.
+        let borrowed_slot_count = (self.allowance.get_borrowed_bytes() / SPILL_SLOT_OVERHEAD)
+            .min(self.table.get_region_bytes() / PAGE_SIZE);
         Footprint {
             region_bytes: self.table.get_region_bytes(),
             charged_bytes: (self.table.get_counts().charged * PAGE_SIZE + self.reserved_bytes)
                 .saturating_sub(self.exempt_bytes),
             buffer_bytes: self.buffer_bytes,
-            spill_slot_count: self.spill_file.as_ref().map_or(0, SpillFile::get_slot_count),
+            spill_slot_count: self
+                .spill_file
+                .as_ref()
+                .map_or(0, SpillFile::get_slot_count)
+                .max(borrowed_slot_count),
             owned_segment_bytes: self.segments.get_owned_bytes(),
             largest_segment_bytes: self.segments.get_largest_bytes(),
             spilled_bytes: self.table.get_counts().spilled * PAGE_SIZE,

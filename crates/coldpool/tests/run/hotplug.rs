@@ -192,10 +192,26 @@ fn plugged_ram_beyond_max_overcommit_is_limited_and_counts_toward_it() -> Result
 }
 
 #[test]
-fn known_issue_metadata_of_plugged_ram_exceeds_the_allowance() -> Result<()> {
+fn guest_pages_do_not_occupy_the_loan_for_metadata() -> Result<()> {
     let (_directory, _pool, mut program) = spawn_with_loan(16384)?;
-    program.execute_all("set_size 128; fill")?;
+    program.execute_all("set_size 128; fill; verify 0 128")?;
     let mebibytes = program.measure_mebibytes()?;
-    let result = (mebibytes < BUDGET_MEBIBYTES).then_some(()).context("the loan exceeds the budget");
-    coldpool_testbed::expect_failure("the loan exceeds the budget", result)
+    ensure!(mebibytes < BUDGET_MEBIBYTES / 2, "the VM has {mebibytes} MiB");
+    Ok(())
+}
+
+#[test]
+fn known_issue_metadata_of_refused_ram_makes_another_vm_spill() -> Result<()> {
+    let (_directory, mut pool, mut program) = spawn_with_options(&[], &["--max-overcommit=2"])?;
+    let mut other_program = Program::spawn(&pool, "other", &[])?;
+    other_program.execute_all("set_size 56; map_untouched; mergeable 0 56")?;
+    pool.wait_for_vm("other", |vm| vm.usage.allowance_bytes > 60 * MIB)?;
+    other_program.execute_all("fill")?;
+    pool.wait_for_vm("other", |vm| vm.usage.statistics.resident_bytes >= 48 * MIB)?;
+    program.execute_all("set_size 16384; map_untouched; mergeable 0 16384")?;
+    let result = match pool.wait_for_vm("other", |vm| vm.usage.statistics.resident_bytes < 48 * MIB) {
+        Ok(_) => Err(anyhow::anyhow!("untouched RAM has displaced another VM")),
+        Err(_) => Ok(()),
+    };
+    coldpool_testbed::expect_failure("has displaced another VM", result)
 }
