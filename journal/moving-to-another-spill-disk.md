@@ -34,6 +34,9 @@ The second version accepted a smaller reservation, as after a write error. An in
 and waited for memory for good. A disk that hangs is now left only for the whole reservation. Otherwise the VM returns to it within 5 s of its answer.
 `spill_reservations::vm_whose_disk_stalls_keeps_its_reservation_if_the_new_directory_has_no_room` shows it.
 
+The same tester moved an idle VM off a disk that hung for reads too. When memory became free, the spill thread began to bring pages back from there. That call counted as one on the new disk, so it was never abandoned.
+A read now counts for the disk of its pages. `spill_reservations::read_that_hangs_on_the_old_disk_leaves_the_new_one_usable` shows it. The replacement needs a file from the service, so it waits while that is down.
+
 ## Tests
 
 `spill_reservations::vm_with_spilled_pages_moves_to_another_disk_and_then_closes_the_first_file`, `spill_settings::vm_whose_spill_write_hangs_moves_to_a_new_directory`,

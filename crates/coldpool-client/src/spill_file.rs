@@ -148,6 +148,10 @@ impl SpillRead {
         self.location.slot as usize
     }
 
+    pub fn get_file(&self) -> &Arc<File> {
+        &self.slot.storage.file
+    }
+
     /// Reads the ciphertext of this slot and the following ones. `pages` must be page-aligned.
     pub fn read_slots(&self, pages: &mut [Page]) -> io::Result<()> {
         read_slots(&self.slot.storage.file, self.location, pages)

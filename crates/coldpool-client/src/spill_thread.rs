@@ -18,7 +18,7 @@ pub use self::freeze::{get_stall_deadline, spill_during_freeze};
 use self::reservation::{is_disk_full, move_to_file, resize_file, retry_disk, take_offered_file};
 use crate::allowance::SpillStatus;
 use crate::pager::{Pager, SpillBatch, SpillTask, UNSPILL_BATCH_PAGES};
-use crate::restorer::Loader;
+use crate::restorer::{Loader, Source};
 use crate::shared::Shared;
 use crate::spill_file::{SpillFile, SpillWriter};
 
@@ -172,7 +172,13 @@ fn read_batch(shared: &Shared) -> io::Result<()> {
     let (mut loader, mut yielder) =
         (Loader::for_background(shared.checksum_key, UNSPILL_BATCH_PAGES)?, Yielder::default());
     let Some(mut plan) = shared.run_step(&mut yielder, Pager::plan_unspill_batch) else { return Ok(()) };
-    let result = call_disk(shared, |_| {
+    // A read that hangs on an earlier disk must not count against the present one.
+    let current_file = get_spill_file(&mut shared.pager.lock()).get_file();
+    let replaced_file = plan.pages.iter().find_map(|page| match &page.source {
+        Source::Spill(read) => Some(read.get_file()).filter(|file| !Arc::ptr_eq(file, &current_file)),
+        _ => None,
+    });
+    let result = call_device(shared, get_device(replaced_file.unwrap_or(&current_file)), || {
         loader.load_pages(&mut plan.pages);
         Ok(())
     });

@@ -177,6 +177,35 @@ fn vm_whose_disk_stalls_keeps_its_reservation_if_the_new_directory_has_no_room()
 }
 
 #[test]
+fn read_that_hangs_on_the_old_disk_leaves_the_new_one_usable() -> Result<()> {
+    run_with_disk(|disk| {
+        let (mut service, vm, first_file) = start_covered_vm(disk, THICK)?;
+        vm.rewrite_pages(vm.get_all_pages())?;
+        let create_second_file = || create_spill_file(env!("CARGO_TARGET_TMPDIR").as_ref());
+        let second_file = create_second_file()?;
+        send_file(&mut service, &second_file, THICK)?;
+        wait_for_allocation(&vm, &second_file)?;
+        let first_target = std::fs::read_link(format!("/proc/self/fd/{}", first_file.as_raw_fd()))?;
+        drop(first_file);
+        let mut descriptors = list_descriptors(std::process::id())?.into_iter();
+        let _gate = ReadGate::new(descriptors.find(|(_, target)| first_target == *target).unwrap().0)?;
+        // An idle client looks at its disk call only when something wakes it.
+        let wait_for_failure = |service: &mut MockService, has_failed: bool| {
+            wait_until(TIMEOUT, "the report of the disk's state", || {
+                Ok(needs_full_size(&service.reclaim_allowance(0, false)?) == has_failed)
+            })
+        };
+
+        // The pages begin to return, and the client asks for another file when that read times out.
+        service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
+        wait_for_failure(&mut service, true)?;
+        send_file(&mut service, &create_second_file()?, THICK)?;
+        wait_for_failure(&mut service, false).unwrap();
+        Ok(vm.client.discard_region(vm.get_region())?)
+    })
+}
+
+#[test]
 fn thin_space_beyond_the_file_size_limit_covers_nothing() -> Result<()> {
     run_with_disk(|disk| {
         setrlimit(Resource::Fsize, Rlimit { current: Some(MIB as u64), maximum: None })?;
