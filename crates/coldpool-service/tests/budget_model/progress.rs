@@ -249,20 +249,13 @@ fn start_full_owner(budget: &mut Budget) {
 
 #[test]
 fn allowance_of_a_client_that_has_not_reported_is_no_room_for_segments() {
-    for (budget_mib, has_room) in [(134, false), (144, true)] {
+    // A first segment ignores that client, but not the minimums.
+    for (budget_mib, is_first_segment, has_room) in
+        [(134, false, false), (144, false, true), (134, true, true), (64, true, false)]
+    {
         let mut budget = start_budget(budget_mib * MIB, [(64 * MIB, 0); 2], 0);
         start_full_owner(&mut budget);
-        assert_eq!(budget.check_segment_headroom(ClientKey(1), false).is_ok(), has_room);
-    }
-}
-
-#[test]
-fn first_segment_ignores_an_unreported_client_but_not_the_minimums() {
-    for (budget_mib, has_room) in [(134, true), (64, false)] {
-        let mut budget = start_budget(budget_mib * MIB, [(64 * MIB, 0); 2], 0);
-        start_full_owner(&mut budget);
-        assert!(budget.check_segment_headroom(ClientKey(1), false).is_err());
-        assert_eq!(budget.check_segment_headroom(ClientKey(1), true).is_ok(), has_room);
+        assert_eq!(budget.check_segment_headroom(ClientKey(1), is_first_segment).is_ok(), has_room);
     }
 }
 
