@@ -19,6 +19,9 @@ Copying them would have stopped spilling for minutes, and cannot work on a disk 
 
 Until then the VM has a reservation on both disks.
 
+Each move at first took a new file, also a move back. After four moves between two disks, a VM of 128 MiB had five files of 88 MiB. It now writes to its earlier file on that disk again,
+if that accepts a write. A thin file holds no reservation, and is not reused.
+
 ## A call that hangs
 
 One thread made all calls on the spill file, and also took a new one. While a call on the old disk hung, the VM did not move, and waited for memory.
@@ -39,5 +42,6 @@ A read now counts for the disk of its pages. `spill_reservations::read_that_hang
 
 ## Tests
 
-`spill_reservations::vm_with_spilled_pages_moves_to_another_disk_and_then_closes_the_first_file`, `spill_settings::vm_whose_spill_write_hangs_moves_to_a_new_directory`,
+`spill_reservations::vm_with_spilled_pages_moves_to_another_disk_and_then_closes_the_first_file`, `spill_settings::vm_that_moves_back_to_a_disk_reuses_its_file_there`,
+`spill_settings::vm_whose_spill_write_hangs_moves_to_a_new_directory`,
 which replaces a test that was expected to fail, and `spill_settings::request_that_hangs_during_a_reload_gets_a_file_of_the_new_directory`.

@@ -75,9 +75,15 @@ impl SpillFile {
         }
     }
 
-    pub fn replace_file(&mut self, file: File, allocated_bytes: usize) {
-        self.replaced_files.push(std::mem::replace(&mut self.file, Arc::new(file)));
+    pub fn replace_file(&mut self, file: Arc<File>, allocated_bytes: usize) {
+        self.replaced_files.retain(|other| !Arc::ptr_eq(other, &file));
+        self.replaced_files.push(std::mem::replace(&mut self.file, file));
         (self.allocated_bytes, self.storage) = (allocated_bytes, None);
+    }
+
+    /// One of them can take the writes again, because a slot's offset is the same in every file.
+    pub fn get_replaced_files(&self) -> &[Arc<File>] {
+        &self.replaced_files
     }
 
     /// Returns the replaced files that no slot and no read uses. Closing them waits for their disks.

@@ -4,13 +4,14 @@
 use std::fs::File;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use coldpool_protocol::SpillPolicy;
 use coldpool_segment::PAGE_SIZE;
 use rustix::fs::FallocateFlags;
 
 use super::abandonment::{get_device, is_abandoned, is_still_hanging};
-use super::{call_device, call_disk, get_spill_file};
+use super::{call_device, call_disk, close_in_background, get_spill_file};
 use crate::allowance::SpillStatus;
 use crate::error::print_error;
 use crate::pager::Pager;
@@ -57,6 +58,16 @@ pub fn move_to_file(shared: &Shared, writer: &mut SpillWriter, file: File) -> io
         return close_file(shared, file);
     }
     let policy = get_policy(&shared.pager.lock());
+    if let Some(earlier_file) = find_earlier_file(shared, &file).filter(|_| !policy.is_thin) {
+        match replace_file(shared, writer, earlier_file, policy, false) {
+            Ok(()) => return close_file(shared, file),
+            Err(error) if is_abandoned(&error) => {
+                close_in_background(vec![file]);
+                return Err(error);
+            }
+            Err(_) => {}
+        }
+    }
     match replace_file(shared, writer, file, policy, false) {
         Err(error) if !is_abandoned(&error) => {
             print_error(format_args!("cannot move to the new spill directory: {error}"));
@@ -64,6 +75,14 @@ pub fn move_to_file(shared: &Shared, writer: &mut SpillWriter, file: File) -> io
         }
         result => result,
     }
+}
+
+/// Returns a replaced file on the file system of `file`. It has kept its whole reservation, so another would double that.
+fn find_earlier_file(shared: &Shared, file: &File) -> Option<Arc<File>> {
+    let (device, mut pager) = (get_device(file), shared.pager.lock());
+    let is_hanging = pager.spill.abandoned_devices.contains(&device);
+    let mut files = get_spill_file(&mut pager).get_replaced_files().iter();
+    files.rfind(|other| !is_hanging && get_device(other) == device).cloned()
 }
 
 /// A full disk needs no test, since the next reservation is one. A failed disk must accept a write.
@@ -124,10 +143,11 @@ fn test_append(file: &File, writer: &mut SpillWriter) -> io::Result<()> {
 fn replace_file(
     shared: &Shared,
     writer: &mut SpillWriter,
-    file: File,
+    file: impl Into<Arc<File>>,
     policy: SpillPolicy,
     accepts_less: bool,
 ) -> io::Result<()> {
+    let file = file.into();
     let reserved_bytes = shared.pager.lock().allowance.get_reserved_spill_bytes();
     let (file, new_bytes) = call_device(shared, get_device(&file), || {
         test_append(&file, writer)?;

@@ -175,3 +175,33 @@ fn reload_fails_if_the_disk_cannot_cover_the_lower_budget_or_quota() -> Result<(
     reload_config(format_config(&disk, 1).replace("256M", "96M"))?;
     service.wait_for_status(TIMEOUT, |status| status.committed_bytes <= 96 * MIB).map(drop)
 }
+
+#[test]
+fn vm_that_moves_back_to_a_disk_reuses_its_file_there() -> Result<()> {
+    let disks = [LoopDisk::create("ext4")?, LoopDisk::create("ext4")?];
+    let format_small_config = |index: usize| format_config(&disks[index % 2], 1).replace("256M", "48M");
+    let mut service =
+        ServiceProcess::start(&create_launcher(), ServiceSpec::from_config(&format_small_config(0)))?;
+    let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(1, 64 * MIB / PAGE_SIZE))?;
+    vm.attach(service.get_socket_path("default"))?;
+    vm.execute::<()>(&Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Random })?;
+    let pid = vm.get_pid();
+    // Returns the number of the VM's files on a disk, and the time of their latest change.
+    let inspect_files = |index: usize| -> Result<_> {
+        let device = rustix::fs::stat(disks[index % 2].root.get_spill_directory())?.st_dev;
+        let descriptors = list_descriptors(pid)?.into_iter();
+        let files = descriptors.flat_map(|(number, _)| rustix::fs::stat(format!("/proc/{pid}/fd/{number}")));
+        let files: Vec<_> = files.filter(|file| file.st_dev == device && file.st_blocks > 0).collect();
+        Ok((files.len(), files.iter().map(|file| (file.st_mtime, file.st_mtime_nsec)).max()))
+    };
+    for index in 1..4 {
+        let (_, earlier_time) = inspect_files(index)?;
+        service.reload_config(&format_small_config(index))?;
+        wait_until(TIMEOUT, "the move", || Ok(inspect_files(index)?.1 > earlier_time))?;
+        // Some pages go to each file, and most stay in the first.
+        let pages = index * 512..(index + 1) * 512;
+        vm.execute::<()>(&Command::Rewrite { pages, class: PageClass::Random })?;
+        wait_until(TIMEOUT, "a single file", || Ok(inspect_files(index)?.0 == 1))?;
+    }
+    vm.verify_all().map(drop)
+}
