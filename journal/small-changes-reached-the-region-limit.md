@@ -14,6 +14,7 @@ every 10 s and read `smaps` twice, so the registration thread never finished a r
 
 - Advice on dumps and access patterns splits nothing, since the client does not depend on it.
 - Beyond 128 ranges, adjacent regions with equal properties merge without a restore, and so do adjacent ranges that await their registration.
+- A short piece of memory with huge pages is examined again after its registration. While it was a mapping of its own the kernel called it ineligible, so the first version never merged it.
 - While more than 16 changed ranges are due for registration, the next change waits up to 40 ms. Without that, the tester's `mprotect` variant outran the registrations, and still had 184 MiB unpooled 22 s later.
 - At the limit of regions, a range is refused before `smaps` is read.
 
@@ -22,7 +23,7 @@ Merging at any number of ranges was rejected: it needs a new staging area, so st
 ## Cost
 
 A merge copies 8 bytes per page under the lock. A program that keeps changing distinct ranges runs at the pace of their registrations.
-More than 1,024 ranges that really differ stay partly unpooled, and `status` names the limit.
+More than 1,024 ranges that really differ stay partly unpooled, and `status` names the limit. That includes short pieces that `MAP_FIXED` has put among huge pages, if the kernel keeps them as separate mappings.
 
 ## Tests
 

@@ -227,7 +227,7 @@ impl Attachment {
             match advice {
                 FlagAdvice::HugePage => {
                     let eligibility = connection.lock_memory_map().is_huge_page_eligible(region.clone());
-                    properties.uses_huge_pages = eligibility.unwrap_or(false);
+                    properties.uses_huge_pages |= eligibility.unwrap_or(false);
                 }
                 FlagAdvice::NoHugePage => properties.uses_huge_pages = false,
                 FlagAdvice::DontFork => properties.is_inherited = false,
@@ -443,6 +443,7 @@ impl Attachment {
             self.ranges.split_range(index, outcome.end);
         }
         self.set_state(index, outcome.state);
+        self.recheck_huge_pages(index);
         let has_refusal = self.ranges.0.iter().any(|range| range.state.get_reason().is_some());
         self.has_printed_reason &= has_refusal;
     }

@@ -3,6 +3,7 @@
 use std::mem;
 
 use coldpool_client::MAX_REGIONS;
+use coldpool_linux::memory_map::MappingProperties;
 
 use super::Attachment;
 use crate::advised_ranges::{AdvisedRange, State};
@@ -22,6 +23,26 @@ impl Attachment {
             },
             |merged| connection.client.merge_regions(merged.addresses.clone()).is_ok(),
         );
+    }
+
+    /// A short mapping is not eligible for huge pages, but its registration can join it to a neighbour that is.
+    pub(super) fn recheck_huge_pages(&self, index: usize) {
+        let (Some(connection), addresses) = (&self.connection, &self.ranges.0[index].addresses) else {
+            return;
+        };
+        let is_huge_neighbour = |AdvisedRange { addresses: other, .. }: &AdvisedRange| {
+            (other.end == addresses.start || other.start == addresses.end)
+                && connection.client.get_region_properties(other).is_some_and(|other| other.uses_huge_pages)
+        };
+        if let Some(properties) = connection.client.get_region_properties(addresses)
+            && !properties.uses_huge_pages
+            && self.ranges.0.iter().any(is_huge_neighbour)
+            && let Ok(uses_huge_pages) = connection.lock_memory_map().is_huge_page_eligible(addresses.clone())
+        {
+            connection
+                .client
+                .set_region_properties(addresses, MappingProperties { uses_huge_pages, ..properties });
+        }
     }
 
     /// Joins adjacent ranges that await their registration. That divides them again where their mappings differ, so

@@ -68,8 +68,11 @@ fn an_earlier_library_can_define_the_allocator_and_mmap() -> Result<()> {
 
 #[test]
 fn memory_is_pooled_after_more_small_changes_than_the_client_has_regions() -> Result<()> {
-    for function in ["dontdump", "nohugepage", "mprotect"] {
-        let (mut pool, mut program) = Program::spawn_evicted(&format!("disable_huge_pages; {ADVISE}"))?;
+    for (function, setup) in
+        [("dontdump", "hugepage 0 16"), ("nohugepage", "disable_huge_pages"), ("mprotect", "hugepage 0 16")]
+    {
+        let (mut pool, mut program) =
+            Program::spawn_evicted(&format!("map_private; {setup}; mergeable 0 16"))?;
         program.execute_all(&format!("verify 2 1; change_small_ranges {function}"))?;
         pool.wait_for_mebibytes(VM_NAME, 16, 0)?;
         program.execute_all("verify 0 16")?;
