@@ -16,6 +16,11 @@ reclaim for another VM from one for a deficit.
 The new message `ReclaimRestored` lifts that protection for one reclaim. The service sends it only for the part of a deficit that remains once every client is at its
 minimum, under the budget or a quota. It takes a quarter at a time, so that all restored VMs share the loss. `--min-resident` still holds.
 
+## What remains
+
+A restored VM thus still spills in that one case. Both ways were built: without it the budget breaks, which ranks higher than a wait.
+`known_issue_deficit_makes_a_restored_vm_spill` shows it.
+
 ## Cost
 
 One message and one capability. Released clients have no such protection, and need neither.

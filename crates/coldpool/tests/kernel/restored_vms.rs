@@ -2,7 +2,7 @@
 
 use coldpool_operator::{HostStatus, OperatorRequest};
 use coldpool_protocol::VmCommand;
-use coldpool_testbed::{PageClass, VmHandle};
+use coldpool_testbed::{PageClass, VmHandle, expect_failure};
 
 use crate::support::*;
 
@@ -46,6 +46,19 @@ fn restored_vm_spills_until_a_lowered_quota_holds() -> Result<()> {
         has_every_vm_spilled(status) && status.usage.allowance_bytes <= 32 * MIB
     })?;
     vm.verify_all().map(drop)
+}
+
+#[test]
+fn known_issue_deficit_makes_a_restored_vm_spill() -> Result<()> {
+    let mut host = ConfiguredHost::start(HostConfig::new(256))?;
+    let mut vm = start_restored_vm(&mut host, 1, 48)?;
+    host.restart_with_config(|config| config.budget_mib = 48)?;
+    let result = host.service.wait_for_status(TIMEOUT, has_every_vm_spilled);
+    vm.verify_all()?;
+    expect_failure(
+        "the VM has spilled",
+        result.map_or(Ok(()), |_| Err(anyhow::anyhow!("the VM has spilled"))),
+    )
 }
 
 #[test]
