@@ -4,10 +4,26 @@
 
 The fault harness was written together with the product, so the two can share a wrong assumption. A model that had written
 neither built a second check from the documents: a C program on the public API, a driver that injects failures, and an auditor
-that replays each VM's record. It shares no code with the harness and is not in the repository. Another such model reviewed
+that replays each VM's record. It shared no code with the harness and was not kept in the repository. Another such model reviewed
 every change since 0.1.0, extended the check, and repeated it; so did a third after `716a98d`, and a fourth after `8964a55`. A fifth wrote a new check for release 0.2,
 from the documents alone, because the earlier one was lost. The sections from [Release 0.1](#release-01) on describe the earlier one.
-A sixth model wrote [a third check](#after-696b44d), because the second was lost too.
+A sixth model wrote [a third check](#after-696b44d), because the second was lost too. So was the third, and none of their results below can be repeated.
+The fourth, `tools/independent-check`, is [in the repository](#the-check-in-the-repository).
+
+## The check in the repository
+
+A model wrote it from the user documents and the C header, without reading the product's source or the fault harness. It had read the load of a model tester,
+and the method sections of this page in part. The check is smaller than the lost ones; [Testing](../docs/testing.md#the-independent-check) lists what it omits.
+
+| Promise | A violation is |
+|---|---|
+| P1 | A read of half a page whose digest differs from that of the last write or discard. Loads, stores and direct I/O all count |
+| P2 | A guest thread that completes nothing for 5 s, while each outage of the service lasts 7 s. Pauses of the VM, freezes of the disk and the 5 s after a thaw do not count |
+| P3 | A segment that VMs of two trust domains hold, although all write some identical pages, or plaintext in the first 4 MiB of a spill file |
+| P4 | An exit of the service, or of a VM unless its own spill file was damaged and it reported an address |
+| P5 | Anonymous and shared memory of the cgroup above the budget, after 0.5 MiB is subtracted for each guest program |
+
+A run that saw no read, segment, spilled page or refused VM ends with an error. The seed fixes the random choices but not the timing, so runs of one seed differ.
 
 ## After `696b44d`
 
