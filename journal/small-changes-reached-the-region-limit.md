@@ -14,7 +14,8 @@ every 10 s and read `smaps` twice, so the registration thread never finished a r
 
 - Advice on dumps and access patterns splits nothing, since the client does not depend on it.
 - Beyond 128 ranges, adjacent regions with equal properties merge without a restore, and so do adjacent ranges that await their registration.
-- A short piece of memory with huge pages is examined again after its registration. While it was a mapping of its own the kernel called it ineligible, so the first version never merged it.
+- The kernel calls a short mapping ineligible for huge pages, so the first version never merged such a piece with its neighbours. Examining only the piece again missed those that
+  were registered beside a pending one. Each registration beside a region now examines all regions again.
 - While more than 16 changed ranges are due for registration, the next change waits up to 40 ms. Without that, the tester's `mprotect` variant outran the registrations, and still had 184 MiB unpooled 22 s later.
 - At the limit of regions, a range is refused before `smaps` is read.
 

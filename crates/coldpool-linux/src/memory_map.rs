@@ -71,6 +71,12 @@ impl MemoryMapFile {
         Ok(iterate_overlapping(&self.read_maps()?, &addresses).all(|map| get_properties(map).uses_huge_pages))
     }
 
+    /// Returns the mappings that are eligible for huge pages.
+    pub fn list_huge_page_mappings(&mut self) -> io::Result<Vec<Range<u64>>> {
+        let maps = self.read_maps()?.into_iter().filter(|map| get_properties(map).uses_huge_pages);
+        Ok(maps.map(|map| map.address.0..map.address.1).collect())
+    }
+
     fn read_maps(&mut self) -> io::Result<MemoryMaps> {
         let mut bytes = Vec::new();
         self.0.rewind()?;

@@ -25,23 +25,33 @@ impl Attachment {
         );
     }
 
-    /// A short mapping is not eligible for huge pages, but its registration can join it to a neighbour that is.
+    /// A short mapping is not eligible for huge pages. The registration of the range at `index` can join it and its
+    /// neighbours into one that is.
     pub(super) fn recheck_huge_pages(&self, index: usize) {
         let (Some(connection), addresses) = (&self.connection, &self.ranges.0[index].addresses) else {
             return;
         };
-        let is_huge_neighbour = |AdvisedRange { addresses: other, .. }: &AdvisedRange| {
-            (other.end == addresses.start || other.start == addresses.end)
-                && connection.client.get_region_properties(other).is_some_and(|other| other.uses_huge_pages)
+        let iterate_regions = || {
+            let all_addresses = self.ranges.0.iter().map(|range| &range.addresses);
+            all_addresses
+                .filter_map(|region| Some((region, connection.client.get_region_properties(region)?)))
         };
-        if let Some(properties) = connection.client.get_region_properties(addresses)
-            && !properties.uses_huge_pages
-            && self.ranges.0.iter().any(is_huge_neighbour)
-            && let Ok(uses_huge_pages) = connection.lock_memory_map().is_huge_page_eligible(addresses.clone())
+        if self.ranges.0[index].state != State::Pooled
+            || !iterate_regions()
+                .any(|(other, _)| other.end == addresses.start || other.start == addresses.end)
+            || !iterate_regions().any(|(_, properties)| properties.uses_huge_pages)
         {
-            connection
-                .client
-                .set_region_properties(addresses, MappingProperties { uses_huge_pages, ..properties });
+            return;
+        }
+        let mappings = connection.lock_memory_map().list_huge_page_mappings().unwrap_or_default();
+        for (region, properties) in iterate_regions().filter(|(_, properties)| !properties.uses_huge_pages) {
+            if mappings
+                .iter()
+                .any(|mapping| mapping.start <= region.start as u64 && region.end as u64 <= mapping.end)
+            {
+                let properties = MappingProperties { uses_huge_pages: true, ..properties };
+                connection.client.set_region_properties(region, properties);
+            }
         }
     }
 

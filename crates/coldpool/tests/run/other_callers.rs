@@ -75,6 +75,10 @@ fn memory_is_pooled_after_more_small_changes_than_the_client_has_regions() -> Re
             Program::spawn_evicted(&format!("map_private; {setup}; mergeable 0 16"))?;
         program.execute_all(&format!("verify 2 1; change_small_ranges {function}"))?;
         pool.wait_for_mebibytes(VM_NAME, 16, 0)?;
+        if function == "mprotect" {
+            // Each such change takes a registration, so faster ones fill the rest of the limit.
+            program.execute_all("exclude_small_ranges")?;
+        }
         program.execute_all("verify 0 16")?;
         pool.evict_vm(VM_NAME, 16 * MIB)?;
         program.execute_all("verify 0 16")?;

@@ -144,15 +144,15 @@ static int advise_process(char *start, size_t length, int advice) {
     return syscall(SYS_process_madvise, process, halves + 1, 1L, advice, 0) == (long)length / 2 ? 0 : -1;
 }
 
-/* Changes every third page and undoes that, which makes more boundaries than the client has regions. */
-static int change_small_ranges(const char *function) {
-    for (char *page = memory + PAGE; page < memory + 3 * 700 * PAGE; page += 3 * PAGE) {
+/* Changes `count` pages from `start` on, each with two new boundaries. Only "dontfork" makes them differ for good. */
+static int change_small_ranges(const char *function, char *start, size_t count) {
+    for (char *page = start + PAGE; page < start + 3 * count * PAGE; page += 3 * PAGE) {
         if (strcmp(function, "mprotect") == 0) {
             CHECK(mprotect(page, PAGE, PROT_READ) == 0 && mprotect(page, PAGE, READ_WRITE) == 0);
         } else if (strcmp(function, "dontdump") == 0) {
             CHECK(madvise(page, PAGE, MADV_DONTDUMP) == 0 && madvise(page, PAGE, MADV_DODUMP) == 0);
         } else {
-            CHECK(madvise(page, PAGE, MADV_NOHUGEPAGE) == 0);
+            CHECK(madvise(page, PAGE, strcmp(function, "dontfork") == 0 ? MADV_DONTFORK : MADV_NOHUGEPAGE) == 0);
         }
     }
     return 0;

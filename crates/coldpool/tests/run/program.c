@@ -196,7 +196,8 @@ static int execute_command(char *line) {
     COMMAND("run_shell_with_pipe", pclose(popen("true", "r")) ? -1 : 0);
     COMMAND("advise_process", advise_process(start, length, value));
     COMMAND("advise_by_posix", (errno = posix_madvise(start, length, value)) ? -1 : 0);
-    COMMAND("change_small_ranges", change_small_ranges(text));
+    COMMAND("change_small_ranges", change_small_ranges(text, memory, strcmp(text, "mprotect") ? 700 : 120));
+    COMMAND("exclude_small_ranges", change_small_ranges("dontfork", memory + size / 2, 420));
     COMMAND("run_helper_with", run_helper_with(text));
     COMMAND("prepare_race", prepare_race(offset));
     COMMAND("run_race", run_race());
