@@ -423,12 +423,9 @@ mod tests {
         assert_eq!(crate::spill_thread::get_stall_deadline(&pager), Some(deadline));
     }
 
-    #[test]
-    fn restored_vm_does_not_spill_ahead_of_need_beside_a_service() {
-        let (shared, mapping) = create_shared(1);
-        drop(crate::test_support::add_spill_file(&shared));
-        let (mut pager, now) = (shared.pager.lock(), Instant::now());
-        crate::test_support::fill_page(&mut pager, mapping.get_addresses().start);
+    /// Leaves a growing VM without free memory, just after a write. Returns the time of that write.
+    fn use_up_allowance(pager: &mut Pager) -> Instant {
+        let now = Instant::now();
         let footprint = pager.get_footprint();
         pager.allowance = AllowanceController::default();
         pager.allowance.add_grant(footprint.get_used_bytes());
@@ -438,9 +435,32 @@ mod tests {
         pager.spill.begin_period(now);
         // The growth must stay recent however slowly the test runs.
         pager.growth_time = Some(now + Duration::from_secs(3600));
+        now
+    }
+
+    #[test]
+    fn restored_vm_does_not_spill_ahead_of_need_beside_a_service() {
+        let (shared, mapping) = create_shared(1);
+        drop(crate::test_support::add_spill_file(&shared));
+        let mut pager = shared.pager.lock();
+        crate::test_support::fill_page(&mut pager, mapping.get_addresses().start);
+        let now = use_up_allowance(&mut pager);
         assert_eq!(pager.plan_spill_task(now, true), Some(crate::pager::SpillTask::WriteBatch));
         pager.allowance.set_min_resident_bytes(PAGE_SIZE);
         assert_eq!(pager.plan_spill_task(now, true), None);
+    }
+
+    #[test]
+    fn protected_vm_that_has_spilled_pages_spills_ahead_of_need() {
+        let (shared, mapping) = create_shared(1);
+        let mut spill_batch = crate::test_support::add_spill_file(&shared);
+        crate::test_support::fill_page(&mut shared.pager.lock(), mapping.get_addresses().start);
+        spill_batch();
+        let mut pager = shared.pager.lock();
+        assert_eq!(pager.table.get_counts().spilled, 1);
+        let now = use_up_allowance(&mut pager);
+        pager.allowance.set_min_resident_bytes(mapping.get_addresses().len());
+        assert_eq!(pager.plan_spill_task(now, true), Some(crate::pager::SpillTask::WriteBatch));
     }
 
     #[test]

@@ -245,12 +245,13 @@ impl Pager {
             .get_service_deadline()
             .is_some_and(|time| time <= now || is_in_period || !is_connected);
         let reserve_bytes = self.get_fault_reserve();
+        let is_restored = self.count_evictable_pages() == 0
+            && self.awaited_bytes == 0
+            && self.table.get_counts().spilled == 0;
         // Without the service, writes come in bursts, between which the guest collects clean pages to drop.
         let ahead_bytes = match is_connected {
             // A restored VM would spill the pages that have just returned.
-            true if is_in_period && (self.count_evictable_pages() > 0 || self.awaited_bytes > 0) => {
-                reserve_bytes.min(SPILL_AHEAD_BYTES)
-            }
+            true if is_in_period && !is_restored => reserve_bytes.min(SPILL_AHEAD_BYTES),
             true => 0,
             false if self.spill.is_in_burst => 2 * reserve_bytes,
             false => reserve_bytes,
