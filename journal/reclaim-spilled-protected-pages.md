@@ -22,9 +22,6 @@ A reclaim has no shortfall while all resident pages are protected. It ends with 
 
 ## What remains
 
-An independent model tester of this fix found two more routes, for which no fix has been tried.
-
-| Route | Result | Cause |
-|---|---|---|
-| In a sharing domain, the VM reads RAM that it never wrote while the budget is lowered | 0.4 to 15 MiB spilled, in 9 of 10 runs | By reading: `charged_bytes` includes zero-mapped pages and the protected minimum does not, so one such page disables the fix |
-| After a restart, ten neighbors write all their RAM at once | 2 to 3 MiB spilled, in 2 of 16 runs | Unknown |
+An independent model tester of this fix found two more routes. [One is fixed](zero-pages-displaced-restored-pages.md).
+In the other, ten neighbors wrote all their RAM at once after a restart of the service, and the restored VM spilled 2 to 3 MiB in 2 of 16 runs.
+A build that logged each spill and each reclaim of restored memory showed neither in 16 more runs on saturated cores. The cause is unknown, no fix has been tried, and it has no test.

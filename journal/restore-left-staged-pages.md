@@ -16,7 +16,7 @@ Three things could take pages from a restore. Only the last fix made the tester'
 
 ## Cost
 
-One more pass over the page table. At its resident minimum, a VM that is short of memory spills only when a fault waits.
+One more pass over the page table. At its resident minimum, a VM [without spilled pages](protected-vm-waited-for-each-write.md) spills only when a fault waits.
 At the tester's fill level, about one restore in five fails for lack of memory. Before the last fix, 7 of 71 did. [That VM does not quite fit](restore-got-only-a-fair-share.md#a-vm-that-barely-fits).
 
 ## Tests

@@ -28,7 +28,7 @@ The hard part is to learn the result, since such a page is mapped like base page
 
 One more descriptor per VM. On a host with swap, the rest of a ballooned chunk counts as cold for the kernel. A process that fails splits without pause
 keeps other VMs' discarded pages charged until the rest of their chunk leaves RAM. Without access to the counter, a failed split still goes unnoticed.
-A discarded page that the guest writes again before the split is charged once instead of twice.
+A discarded page that the guest wrote again before the split [was at first charged once instead of twice](discards-of-pinned-huge-pages.md).
 
 ## Tests
 

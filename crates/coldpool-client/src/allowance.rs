@@ -353,6 +353,10 @@ impl AllowanceController {
         self.get_spill_limit().min(self.reserved_spill_bytes)
     }
 
+    pub fn can_extend_spill_file(&self) -> bool {
+        self.get_spill_limit() == MAX_SPILL_BYTES
+    }
+
     /// The largest spill file that the client can count on.
     fn get_spill_limit(&self) -> usize {
         match self.spill_status {

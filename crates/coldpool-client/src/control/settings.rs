@@ -87,3 +87,27 @@ impl EvictionSettings {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::addresses::{CHUNK_SIZE, get_page_range, iterate_pages};
+    use crate::allowance::ReclaimKind;
+    use crate::test_support::{add_spill_file, create_shared, fill_page};
+
+    #[test]
+    fn reclaim_takes_no_restored_page_for_a_zero_page() {
+        let (shared, mapping) = create_shared(16);
+        drop(add_spill_file(&shared));
+        let (mut pager, region) = (shared.pager.lock(), mapping.get_addresses());
+        let restored_pages = region.start..region.start + 8 * CHUNK_SIZE;
+        iterate_pages(&restored_pages).for_each(|address| fill_page(&mut pager, address));
+        pager.record_zero_pages(&get_page_range(restored_pages.end));
+        let mut settings = EvictionSettings { is_drained: true, ..EvictionSettings::default() };
+        settings.update_protection(&mut pager, EvictionMode::On);
+        pager.allowance.set_reserved_spill_bytes(2 * region.len());
+        let allowance_bytes = pager.allowance.get_bytes();
+        pager.allowance.begin_reclaim(allowance_bytes, ReclaimKind::InUse);
+        assert!(!pager.has_reclaim_shortfall());
+    }
+}

@@ -17,7 +17,7 @@ impl Pager {
         // A loan is for metadata. Guest pages must not take the part for slots that do not exist yet.
         let borrowed_slot_count = (self.allowance.get_borrowed_bytes() / SPILL_SLOT_OVERHEAD)
             .min(self.table.get_region_bytes() / PAGE_SIZE);
-        Footprint {
+        let mut footprint = Footprint {
             region_bytes: self.table.get_region_bytes(),
             charged_bytes: (self.table.get_counts().charged * PAGE_SIZE + self.reserved_bytes)
                 .saturating_sub(self.exempt_bytes),
@@ -30,7 +30,16 @@ impl Pager {
             owned_segment_bytes: self.segments.get_owned_bytes(),
             largest_segment_bytes: self.segments.get_largest_bytes(),
             spilled_bytes: self.table.get_counts().spilled * PAGE_SIZE,
+        };
+        // Remainders can take a VM beyond its size. Like buffers, they then raise its demand, unless it could only wait.
+        let remainder_bytes = self.remainder_pages.get_bytes();
+        let absent_bytes =
+            footprint.region_bytes.saturating_sub(footprint.charged_bytes + footprint.spilled_bytes);
+        footprint.charged_bytes += remainder_bytes.min(absent_bytes);
+        if self.allowance.can_extend_spill_file() {
+            footprint.buffer_bytes += remainder_bytes.saturating_sub(absent_bytes);
         }
+        footprint
     }
 
     /// Counts the memory that restores are waiting for as in use.
@@ -66,7 +75,8 @@ impl Pager {
         let counts = self.table.get_counts();
         ClientStatistics {
             region_bytes: self.table.get_region_bytes(),
-            resident_bytes: (counts.charged - counts.zero_mapped - counts.split_zero) * PAGE_SIZE,
+            resident_bytes: (counts.charged - counts.zero_mapped - counts.split_zero) * PAGE_SIZE
+                + self.remainder_pages.get_bytes(),
             evicted_bytes: (counts.evicted + counts.filled) * PAGE_SIZE,
             filled_bytes: counts.filled * PAGE_SIZE,
             spilled_bytes: counts.spilled * PAGE_SIZE,

@@ -214,6 +214,7 @@ impl Pager {
 
     fn begin_fault(&mut self, fault: Fault) -> Option<FaultTask> {
         let address = fault.address;
+        self.confirm_discard_of_page(address);
         let Some(state) = self.table.get_state(address) else {
             self.faults.ready.push(get_page_range(address));
             return None;

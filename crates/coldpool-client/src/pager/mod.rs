@@ -38,6 +38,7 @@ use self::memory_limit::MemoryWaiters;
 use self::pin_reserve::PinReserve;
 use self::refaults::RefaultTracker;
 use self::regions::UnconfirmedDiscard;
+use self::remainders::RemainderPages;
 pub use self::restoring::{InstallError, RestoreError, RestorePlan};
 use self::spilling::SpillState;
 pub use self::spilling::{SpillBatch, SpillTask, UNSPILL_BATCH_PAGES};
@@ -77,6 +78,7 @@ pub struct Pager {
     outside_fault_count: usize,
     /// The chunks that a discard may have left with part of a huge page, by their first address.
     unsplit_chunks: BTreeSet<usize>,
+    remainder_pages: RemainderPages,
     buffer_bytes: usize,
     /// Use at which the client asks for a larger allowance.
     pressure_threshold_bytes: usize,
@@ -125,6 +127,7 @@ impl Pager {
             unconfirmed_discards: Vec::new(),
             outside_fault_count: 0,
             unsplit_chunks: BTreeSet::new(),
+            remainder_pages: RemainderPages::default(),
             buffer_bytes: 0,
             pressure_threshold_bytes: usize::MAX,
             pressure_time: None,

@@ -256,11 +256,11 @@ impl Pager {
         } else if region.iterate_states(&chunk).any(is_dropped) {
             self.record_partial_discard(chunk.start);
         }
-        if !self.split_remainder(&chunk) {
-            return;
-        }
+        let is_split = self.split_remainder(&chunk);
         for address in iterate_pages(&chunk).filter(|address| !is_populated[get_index(*address)]) {
-            self.apply(address, Transition::FindAbsent);
+            if self.apply(address, Transition::FindAbsent) && !is_split {
+                self.remainder_pages.add_page(address);
+            }
         }
     }
 }
