@@ -55,7 +55,11 @@ impl EvictionSettings {
         let keeps_restored_memory = self.is_drained && !self.is_protection_suspended;
         let bytes = self.min_resident_bytes.max(match (self.keeps_full_size, keeps_restored_memory) {
             (true, _) => MAX_REGION_BYTES,
-            (false, true) => (counts.charged - counts.zero_mapped) * PAGE_SIZE + pager.awaited_bytes,
+            (false, true) => {
+                (counts.charged - counts.zero_mapped) * PAGE_SIZE
+                    + pager.awaited_bytes
+                    + pager.get_zero_page_headroom()
+            }
             (false, false) => 0,
         });
         if bytes != pager.allowance.get_min_resident_bytes() {

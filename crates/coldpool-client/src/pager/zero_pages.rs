@@ -59,6 +59,11 @@ impl Pager {
         }
     }
 
+    /// The memory with which a guest that reads untouched pages needs no other page to leave RAM.
+    pub fn get_zero_page_headroom(&self) -> usize {
+        if self.table.get_counts().zero_mapped > 0 { 2 * MIN_MAPPED_BYTES } else { 0 }
+    }
+
     /// Unmaps the oldest zero pages, if `bytes` more would pass the limit on their number.
     pub fn limit_zero_pages(&mut self, bytes: usize) {
         // An excess that a new region brought along is left to the expiry.
