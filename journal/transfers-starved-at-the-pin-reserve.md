@@ -30,4 +30,11 @@ A guest that never leaves a gap between the transfers of a buffer holds it like 
 ## Tests
 
 `thread_that_reuses_a_lent_buffer_precedes_new_transfers`, `transfer_that_gets_a_single_page_keeps_its_position_in_the_queue` and
-`holder_of_a_loan_overtakes_each_waiter_for_a_bounded_time` are deterministic. The test that timed out is unchanged.
+`holder_of_a_loan_overtakes_each_waiter_for_a_bounded_time` are deterministic. The test that timed out is unchanged. It passed every run on a loaded machine:
+
+| Runs | Minimum | Median | p90 | p99 | Maximum |
+|---|---|---|---|---|---|
+| 216, 24 at a time on 4 cores | 22 s | 43 s | 62 s | 76 s | 79 s |
+| 200, one at a time on 32 cores | 7 s | 12 s | 16 s | 29 s | 36 s |
+
+The wait is bounded, but not short. With 128 scattered buffers in huge pages on saturated cores, a third of the threads still waited for their first turn after 90 s, and an access took 27 s.
