@@ -25,6 +25,15 @@ and the method sections of this page in part. The check is smaller than the lost
 
 A run that saw no read, segment, spilled page or refused VM ends with an error. The seed fixes the random choices but not the timing, so runs of one seed differ.
 
+| Build | Runs | Reads | Longest stall | Peak of the budget | Violations |
+|---|--:|--:|--:|--:|---|
+| `a45ef58` | 4 | 5.4 million | 2.1 s | 93.9% | None. Ten VMs with a damaged spill file stopped and reported the address |
+| 0.2.0 | 4 | 3.9 million | 1.9 s | 97.1% | None |
+
+Up to three runs shared four cores. **The check finds none of the bugs of 0.2.0**, so a pass says only that plain use survives these faults.
+It does report all eight doctored records of `--self-test`. With real processes, it reported P3 and P5 for a service that had no `isolate_vms` and 32 MiB more budget than the checker assumed.
+No bug was planted in the product to test it.
+
 ## After `696b44d`
 
 ### Method
