@@ -16,11 +16,13 @@ When a split fails, the discarded pages are charged apart from the page table un
 A fault that comes before the first attempt to split makes that attempt itself. Where such pages take a VM beyond its own size, they raise its demand like a buffer,
 so it reserves spill space and spills.
 
-The tester's load now peaks at 315 to 316 MiB, in 4 of 4 runs.
+The tester's load now peaks at 315 to 318 MiB, in 7 runs. Two longer runs without the fix reached 348 and 368 MiB.
 
 ## Cost
 
 The first fault in a chunk that was partly discarded just before scans its page table and advises it at least twice. That was not timed.
+The tester's VM no longer has the uncharged memory, and is slower. In 220 s on saturated cores, it finished about 350 transfers (a debug build) instead of about 2,000 (a release build),
+and a transfer waited up to 215 s instead of 110. Neither finished its rewrite of all memory in that time.
 A VM whose spill file is missing or cannot grow is charged no more than its size, since it could only wait for the pins, perhaps for its own.
 
 ## Tests
