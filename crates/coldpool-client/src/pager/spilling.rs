@@ -62,6 +62,8 @@ pub struct SpillState {
     pub call_device: Option<u64>,
     /// The same for each earlier spill thread whose call still hangs.
     pub abandoned_devices: Vec<Option<u64>>,
+    /// When the latest of those calls began.
+    pub abandoned_call_time: Option<Instant>,
     pub is_shut_down: bool,
     /// Pages that have returned from the disk, for the publisher.
     pub restored_pages: Vec<Addresses>,

@@ -6,6 +6,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
+use std::time::Instant;
 
 use crate::allowance::SpillStatus;
 use crate::pager::Pager;
@@ -46,9 +47,22 @@ pub fn should_abandon_call(pager: &Pager) -> bool {
         && pager.spill.offered_files.last().is_some_and(|file| get_device(file) != pager.spill.call_device)
 }
 
+/// When the call began that keeps the spill file from being written. After a failed move, that is an abandoned one.
+pub(super) fn get_blocking_call_time(pager: &Pager) -> Option<Instant> {
+    let spill = &pager.spill;
+    let is_on_spill_disk = |device: &Option<u64>| {
+        pager.spill_file.as_ref().is_some_and(|file| get_device(&file.get_file()) == *device)
+    };
+    if spill.abandoned_devices.iter().any(is_on_spill_disk) {
+        spill.abandoned_call_time
+    } else {
+        spill.call_start_time
+    }
+}
+
 /// Returns the latest offered file, and the older ones, whose close may hang too. [`should_abandon_call`] must hold.
 pub(super) fn abandon_call(pager: &mut Pager) -> (File, Vec<File>) {
-    pager.spill.call_start_time = None;
+    pager.spill.abandoned_call_time = pager.spill.call_start_time.take();
     pager.spill.abandoned_devices.push(pager.spill.call_device);
     let mut files = std::mem::take(&mut pager.spill.offered_files);
     (files.pop().expect("a file has been offered"), files)

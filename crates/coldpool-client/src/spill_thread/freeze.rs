@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use coldpool_linux::spill_directory::write_through_mapping;
 use coldpool_linux::thread_states::ThreadDirectory;
 
+use super::abandonment::get_blocking_call_time;
 use super::{SPILL_THREAD_NAME, write_batch};
 use crate::pager::Pager;
 use crate::shared::Shared;
@@ -30,18 +31,18 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub fn get_stall_deadline(pager: &Pager) -> Option<Instant> {
     // A fault keeps its own start if it is resumed in vain, as for the buffer of a worker that exits and starts again.
     let wait_start_time = pager.get_memory_wait_start()?.min(pager.get_oldest_wait_start()?);
-    Some(pager.spill.call_start_time?.max(wait_start_time) + STALL_DURATION)
+    Some(get_blocking_call_time(pager)?.max(wait_start_time) + STALL_DURATION)
 }
 
 /// Returns with the spill thread's call, or once it has not been needed for [`STALL_DURATION`].
 pub fn spill_during_freeze(shared: &Shared, mut writer: SpillWriter) {
-    let (call_start_time, mut write_time) = (shared.pager.lock().spill.call_start_time, Instant::now());
+    let (call_start_time, mut write_time) = (get_blocking_call_time(&shared.pager.lock()), Instant::now());
     let Some(file) = shared.pager.lock().spill_file.as_ref().map(SpillFile::get_file) else { return };
     let Ok(device) = file.metadata().map(|metadata| metadata.dev()) else { return };
     let (mut requires_write, mut scan_time) = (true, None::<Instant>);
     while write_time.elapsed() < STALL_DURATION {
         let pager = shared.pager.lock();
-        if call_start_time.is_none() || pager.spill.call_start_time != call_start_time {
+        if call_start_time.is_none() || get_blocking_call_time(&pager) != call_start_time {
             return;
         }
         scan_time.take_if(|time| time.elapsed() >= SCAN_INTERVAL);

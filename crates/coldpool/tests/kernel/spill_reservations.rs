@@ -149,21 +149,22 @@ fn vm_with_spilled_pages_moves_to_another_disk_and_then_closes_the_first_file() 
     })
 }
 
+fn offer_full_directory(service: &mut MockService) -> Result<()> {
+    let file = create_spill_file(env!("CARGO_TARGET_TMPDIR").as_ref())?;
+    let target = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+    send_file(service, &file, SpillPolicy { free_floor_bytes: 1 << 46, is_thin: false })?;
+    drop(file);
+    // The client has received the file once it answers a later message.
+    service.reclaim_allowance(0, false)?;
+    wait_until(TIMEOUT, "the close of the offered file", || {
+        Ok(list_descriptors(std::process::id())?.iter().all(|(_, other)| target != *other))
+    })
+}
+
 #[test]
 fn vm_whose_disk_stalls_keeps_its_reservation_if_the_new_directory_has_no_room() -> Result<()> {
     run_with_disk(|disk| {
         let (mut service, vm, _file) = start_covered_vm(disk, THICK)?;
-        let offer_full_directory = |service: &mut MockService| {
-            let file = create_spill_file(env!("CARGO_TARGET_TMPDIR").as_ref())?;
-            let target = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
-            send_file(service, &file, SpillPolicy { free_floor_bytes: 1 << 46, is_thin: false })?;
-            drop(file);
-            // The client has received the file once it answers a later message.
-            service.reclaim_allowance(0, false)?;
-            wait_until(TIMEOUT, "the close of the offered file", || {
-                Ok(list_descriptors(std::process::id())?.iter().all(|(_, other)| target != *other))
-            })
-        };
         disk.freeze()?;
         thread::scope(|scope| {
             let writes = scope.spawn(|| write_and_verify(&vm));
@@ -364,21 +365,48 @@ fn grant_ends_the_wait_of_a_read_from_the_frozen_spill_disk_after_a_mapped_write
     check_late_grant(Duration::from_secs(16), TIMEOUT, 0, open_image)
 }
 
+fn has_spill_mapping() -> Result<bool> {
+    Ok(std::fs::read_to_string("/proc/self/maps")?.contains("/spill/#"))
+}
+
+/// Only such a write lets a freeze complete that waits for the transfer.
+#[test]
+fn mapped_write_begins_although_a_move_from_the_frozen_disk_has_failed() -> Result<()> {
+    run_with_disk(|disk| {
+        let ((mut service, vm, _file), image) =
+            (start_covered_vm(disk, THICK)?, create_image(disk.get_spill_directory())?);
+        disk.freeze()?;
+        thread::scope(|scope| {
+            // SAFETY: the call writes only guest memory, which holds no Rust value.
+            let transfer = scope
+                .spawn(|| unsafe { libc::read(image.as_raw_fd(), vm.get_region().start as _, VM_BYTES) });
+            let result = receive_report_with(&service, needs_full_size)
+                .and_then(|()| offer_full_directory(&mut service))
+                .and_then(|()| wait_until(TIMEOUT, "a mapped write", has_spill_mapping));
+            disk.thaw()?;
+            assert_eq!(transfer.join().unwrap(), VM_BYTES.cast_signed());
+            result
+        })?;
+        assert!(read_memory(vm.get_region()) == generate_bytes(3, VM_BYTES));
+        Ok(vm.client.discard_region(vm.get_region())?)
+    })
+}
+
 /// The store that has waited for the thaw then gets `SIGBUS`.
 #[test]
 fn disk_that_fails_during_a_mapped_write_does_not_stop_the_vm() -> Result<()> {
     run_with_disk(|disk| {
         let ((mut service, vm, _file), image) =
             (start_covered_vm(disk, THICK)?, create_image(disk.get_spill_directory())?);
-        let has_mapping = || Ok(std::fs::read_to_string("/proc/self/maps")?.contains("/spill/#"));
         disk.freeze()?;
         thread::scope(|scope| {
             // SAFETY: the call writes only guest memory, which holds no Rust value.
             let transfer = scope
                 .spawn(|| unsafe { libc::read(image.as_raw_fd(), vm.get_region().start as _, VM_BYTES) });
-            let result = wait_until(TIMEOUT, "a mapped write", has_mapping).and_then(|()| disk.shut_down());
+            let result =
+                wait_until(TIMEOUT, "a mapped write", has_spill_mapping).and_then(|()| disk.shut_down());
             disk.thaw()?;
-            wait_until(TIMEOUT, "the end of the mapped write", || Ok(!has_mapping()?))?;
+            wait_until(TIMEOUT, "the end of the mapped write", || Ok(!has_spill_mapping()?))?;
             service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
             let length = transfer.join().unwrap().cast_unsigned();
             assert!(read_memory(vm.get_region())[..length] == generate_bytes(3, VM_BYTES)[..length]);
