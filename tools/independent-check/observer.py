@@ -15,22 +15,23 @@ from record import MIB, PLAINTEXT_MARKER
 GUEST_PROGRAM_BYTES = MIB // 2
 
 
-def list_open_files(vm: Vm) -> Iterator[tuple[str, int]]:
-    """Yields the name and an O_PATH descriptor of each file, valid until the next one."""
+def list_open_files(vm: Vm) -> Iterator[tuple[str, os.stat_result, int]]:
+    """Yields each file's name, status and an O_PATH descriptor, valid until the next one."""
     with suppress(FileNotFoundError, ProcessLookupError, PermissionError):
         for path in Path(f"/proc/{vm.process.pid}/fd").iterdir():
             with suppress(FileNotFoundError):
                 descriptor = os.open(path, os.O_PATH)
                 try:
-                    yield os.readlink(f"/proc/self/fd/{descriptor}"), descriptor
+                    # fstat fails with ENOENT on a /proc file whose task has exited.
+                    status = os.fstat(descriptor)
+                    yield os.readlink(f"/proc/self/fd/{descriptor}"), status, descriptor
                 finally:
                     os.close(descriptor)
 
 
 def open_spill_files(host: Host, vm: Vm) -> Iterator[int]:
     """Yields a descriptor for direct I/O on each spill file of the VM."""
-    for _, path_descriptor in list_open_files(vm):
-        status = os.fstat(path_descriptor)
+    for _, status, path_descriptor in list_open_files(vm):
         if (
             stat.S_ISREG(status.st_mode)
             and status.st_dev == host.disk.mount_path.stat().st_dev
@@ -70,8 +71,7 @@ def observe_host(host: Host, stop_event: threading.Event) -> None:
         if sample_count % 10:
             continue
         for vm in list(host.vms):
-            for name, descriptor in list_open_files(vm):
-                status = os.fstat(descriptor)
+            for name, status, _ in list_open_files(vm):
                 is_segment = (
                     name.startswith("/memfd:") and stat.S_IMODE(status.st_mode) == 0o400
                 )
