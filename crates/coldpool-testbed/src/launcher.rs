@@ -133,7 +133,9 @@ impl ChildProcess {
     /// Returns once every thread has stopped.
     pub fn pause_and_wait(&mut self) -> Result<()> {
         self.send_signal(Signal::STOP)?;
-        self.wait_for_thread_states(|states| states.iter().all(|state| *state == 'T'))
+        self.wait_for_thread_states(|states| states.iter().all(|state| *state == 'T'))?;
+        anyhow::ensure!(self.poll_exit()?.is_none(), "process {} exited instead of stopping", self.get_pid());
+        Ok(())
     }
 
     /// Also returns if the child has exited.

@@ -134,6 +134,7 @@ fn vm_whose_spill_write_hangs_moves_to_a_new_directory() -> Result<()> {
         vm.send_command(&rewrite)?;
         service.wait_for_status(TIMEOUT, |status| status.domains[0].vms[0].memory_wait_reason.is_some())?;
         service.reload_config(&format_small_config(new_disk))?;
+        service.wait_for_status(TIMEOUT, |status| status.spill_error.is_none())?;
         vm.receive_reply::<()>(2 * TIMEOUT)?;
         service.wait_for_status(TIMEOUT, |status| status.domains[0].vms[0].memory_wait_reason.is_none())?;
     }

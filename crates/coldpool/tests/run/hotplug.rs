@@ -179,6 +179,20 @@ fn plugged_ram_is_limited_from_its_advice_beside_a_paused_service() -> Result<()
     Ok(())
 }
 
+/// A busy machine can hide a short time without a limit, so several VMs try.
+#[test]
+fn plugged_ram_that_is_filled_right_after_its_advice_is_limited() -> Result<()> {
+    for _ in 0..30 {
+        let (_directory, mut pool, mut program) = spawn_on_thin_spill_file(&[])?;
+        pool.service.pause()?;
+        program.execute_all("set_size 48; map_untouched; mergeable 0 48; fill")?;
+        let process = procfs::process::Process::new(program.process.get_pid().cast_signed())?;
+        let peak_mebibytes = process.status()?.vmhwm.unwrap_or(0) / 1024;
+        ensure!(peak_mebibytes < 40, "the peak of {peak_mebibytes} MiB exceeds the allowance and the loan");
+    }
+    Ok(())
+}
+
 #[test]
 fn plugged_ram_beyond_max_overcommit_is_limited_and_counts_toward_it() -> Result<()> {
     const PLUGGED_MEBIBYTES: usize = BUDGET_MEBIBYTES * 2;

@@ -67,6 +67,22 @@ fn an_unseen_shrink_and_growth_give_zeros() -> Result<()> {
     program.execute_all("verify 0 16")
 }
 
+/// The growth races with the client's check of the shrinking.
+#[test]
+fn an_unseen_shrink_and_immediate_growth_give_zeros_or_abort() -> Result<()> {
+    let (_pool, mut program) = Program::spawn_evicted("map_arena; mergeable 0 16")?;
+    let result = program.execute_all("set_size 8; shrink_in_place; grow_in_place; verify_zeros 8 8");
+    if result.is_ok() {
+        return Ok(());
+    }
+    wait_until(TIMEOUT, "the abort", || Ok(program.process.poll_exit()?.is_some()))
+        .with_context(|| format!("{result:?}"))?;
+    let (status, log) = (program.process.wait_for_exit()?, program.process.read_log());
+    ensure!(status.signal() == Some(libc::SIGABRT) && log.contains("cannot tell whether"), "{status}: {log}");
+    ensure!(!format!("{result:?}").contains(&format!("errno {}:", libc::EBADMSG)), "{result:?}");
+    Ok(())
+}
+
 #[test]
 fn an_unseen_move_can_replace_evicted_pages() -> Result<()> {
     let (mut pool, mut program) = Program::spawn_evicted("map_arena; mergeable 0 16")?;
