@@ -42,5 +42,5 @@ thread to report it. `known_issue_a_child_that_only_rewrites_its_memory_is_not_c
 The same tester found that `setsid` starts the registration thread at once. If `unshare` or `setns` fails within the second before the
 daemon gets its client, the library now ends that thread, repeats the call, and starts the thread again. `a_child_can_enter_a_user_namespace_after_setsid` fails without that.
 
-Later calls failed as in any pooled process. If the program itself has one thread, the library now restores its memory, closes the client, repeats the call and pools the memory again.
-That needs room in the budget, and a new admission. A failing call in a program with threads takes 200 ms longer. `unshare_works_after_a_daemon_has_pooled_its_memory` fails without it.
+Later calls fail as in any pooled process, which `known_issue_unshare_fails_once_a_daemon_has_pooled_its_memory` shows.
+[Closing the client for the call](closing-the-client-for-a-call.md) was built and undone.

@@ -52,21 +52,12 @@ impl ProgramExitMonitor {
 
     /// Whether the main thread has exited, and all others are the library's.
     pub fn has_program_exited(&self) -> bool {
-        self.count_program_threads() == Some((1, 'Z'))
-    }
-
-    /// Whether the calling main thread is the only one besides the library's.
-    pub fn is_program_single_threaded(&self) -> bool {
-        self.count_program_threads().is_some_and(|(thread_count, _)| thread_count == 1)
-    }
-
-    /// Also returns the state of the main thread, which counts even after its exit.
-    fn count_program_threads(&self) -> Option<(i64, char)> {
         let get_counts = || (STARTED_THREAD_COUNT.load(SeqCst), FINISHED_THREAD_COUNT.load(SeqCst));
         let (counts, mut text) = (get_counts(), [0; 2048]);
         let length = self.0.read_at(&mut text, 0).unwrap_or(0);
         // The kernel can cut the process's name inside a UTF-8 character.
-        let stat = Stat::from_read(String::from_utf8_lossy(&text[..length]).as_bytes()).ok()?;
-        (get_counts() == counts).then_some((stat.num_threads - counts.0 + counts.1, stat.state))
+        Stat::from_read(String::from_utf8_lossy(&text[..length]).as_bytes())
+            .is_ok_and(|stat| stat.state == 'Z' && stat.num_threads == 1 + counts.0 - counts.1)
+            && get_counts() == counts
     }
 }

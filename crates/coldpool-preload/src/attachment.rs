@@ -520,13 +520,6 @@ impl Attachment {
         }
     }
 
-    /// Releases all memory, and gives up the client. The next one gets its settings.
-    pub fn take_connection(&mut self) -> Result<Option<Arc<Connection>>, Errno> {
-        self.release_range(&ALL_ADDRESSES, Shortage::Fail)?;
-        self.inheritance = self.get_client().map_or(self.inheritance, |client| client.get_inheritance().ok());
-        Ok(self.connection.take())
-    }
-
     pub fn resume_in_daemon(&mut self) {
         self.is_daemon = true;
         for range in self.ranges.0.iter_mut().filter(|range| matches!(range.state, State::Pending { .. })) {

@@ -68,7 +68,7 @@ impl PendingFork {
         if !attachment.ranges.0.is_empty() {
             startup::end_startup();
         }
-        begin_dormancy();
+        DORMANT_PID.store(process::id(), Ordering::SeqCst);
         // SAFETY: the caller's guarantee.
         unsafe { replace_state(attachment) };
     }
@@ -94,11 +94,6 @@ pub fn register_handlers() {
 
 pub fn is_dormant() -> bool {
     DORMANT_PID.load(Ordering::SeqCst) != 0
-}
-
-/// Ends the registration thread, and starts none until [`end_dormancy`].
-pub fn begin_dormancy() {
-    DORMANT_PID.store(process::id(), Ordering::SeqCst);
 }
 
 /// Returns whether this process was dormant.

@@ -18,7 +18,6 @@ mod process_state;
 mod range_filter;
 mod restriction;
 mod startup;
-mod suspension;
 
 use std::ops::Range;
 
@@ -34,7 +33,6 @@ static ALLOCATOR: allocator::LibraryAllocator = allocator::LibraryAllocator::new
 static CONSTRUCTOR: extern "C" fn() = initialize_library;
 
 extern "C" fn initialize_library() {
-    interposers::get_next_syscall();
     interposers::prepare_exec();
     if launch_options::get_launch_options().is_some() {
         coldpool_linux::pagemap::reserve_pagemap();

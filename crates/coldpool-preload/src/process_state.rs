@@ -116,12 +116,6 @@ pub fn await_registration_backlog() {
     }
 }
 
-pub fn wake_registration_thread() {
-    update_state(|state| {
-        state.registration_thread.iter().flat_map(|cell| cell.get()).for_each(Thread::unpark)
-    });
-}
-
 /// Returns the id of a thread that has the credentials of all the library's threads.
 pub fn get_registration_thread_id() -> Option<Pid> {
     Pid::from_raw(REGISTRATION_THREAD_ID.load(Ordering::Relaxed))

@@ -1,6 +1,6 @@
 //! The functions that change the ids of all threads. The C library aborts if one succeeds in some threads only, as
 //! when the caller has dropped a capability that the library's threads still have. Such a call fails beforehand.
-//! If only the caller has the capability, those threads end for the call.
+//! So does one that needs a capability that only the caller has.
 
 use std::ffi::{c_char, c_int};
 
@@ -9,9 +9,8 @@ use libc::{gid_t, id_t};
 use rustix::io::Errno;
 use rustix::thread::CapabilitySet;
 
-use super::{get_errno, return_integer};
+use super::return_integer;
 use crate::process_state::get_registration_thread_id;
-use crate::suspension::run_without_threads;
 
 const UNCHANGED: id_t = id_t::MAX;
 
@@ -25,29 +24,16 @@ fn call_if_permitted(
     let has_capability = |thread_id| {
         rustix::thread::capabilities(thread_id).ok().map(|sets| sets.effective.contains(capability))
     };
-    if !has_library_threads() {
+    if !has_library_threads()
+        || has_capability(None) != Some(false) && has_capability(get_registration_thread_id()) != Some(false)
+    {
         return call();
     }
-    let is_capable = match (has_capability(None), has_capability(get_registration_thread_id())) {
-        (Some(false), _) => false,
-        (Some(true), Some(false)) => true,
-        _ => return call(),
-    };
     let get_ids = if capability == CapabilitySet::SETUID { libc::getresuid } else { libc::getresgid };
     let [mut real, mut effective, mut saved] = [0; 3];
     // SAFETY: the call writes only the three ids.
     unsafe { get_ids(&raw mut real, &raw mut effective, &raw mut saved) };
-    match (is_permitted([real, effective, saved]), is_capable) {
-        (true, _) => call(),
-        (false, true) => run_without_threads(|| (call(), get_errno())).map_or_else(
-            || return_integer(Err(Errno::PERM)),
-            |(result, errno)| match result {
-                0 => 0,
-                _ => return_integer(Err(Errno::from_raw_os_error(errno))),
-            },
-        ),
-        (false, false) => return_integer(Err(Errno::PERM)),
-    }
+    if is_permitted([real, effective, saved]) { call() } else { return_integer(Err(Errno::PERM)) }
 }
 
 fn are_among(new_ids: &[id_t], ids: &[id_t]) -> bool {

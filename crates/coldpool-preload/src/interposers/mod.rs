@@ -21,6 +21,13 @@ macro_rules! get_next_function {
     ($name:ident: $signature:ty) => {{
         static NEXT_FUNCTION: super::NextFunction =
             super::NextFunction::new(concat!(stringify!($name), "\0"));
+        // The lookup takes the loader's lock, for which the caller's thread might wait in vain.
+        extern "C" fn resolve_function() {
+            NEXT_FUNCTION.get_address();
+        }
+        #[used]
+        #[unsafe(link_section = ".init_array")]
+        static CONSTRUCTOR: extern "C" fn() = resolve_function;
         std::mem::transmute::<*mut libc::c_void, $signature>(NEXT_FUNCTION.get_address())
     }};
 }

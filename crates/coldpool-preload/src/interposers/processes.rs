@@ -11,7 +11,6 @@ use rustix::io::Errno;
 use super::{CallResult, get_errno, return_integer, set_errno};
 use crate::fork::{PendingFork, end_dormancy, restore_for_fork, resume_in_daemon, suspend_daemon};
 use crate::process_state::update_attachment;
-use crate::suspension::run_without_threads;
 
 /// # Safety
 /// The process is a new child that was created with the `clone` flags `flags`.
@@ -136,7 +135,7 @@ unsafe extern "C" fn setsid() -> pid_t {
     return_integer((forward_call!(SYS_setsid))().inspect(|_| resume_in_daemon()))
 }
 
-/// Makes a call that may need a process with one thread. The library ends its threads for it.
+/// Makes a call that may need a process with one thread. A new daemon ends its registration thread for it.
 fn change_namespaces(call: impl Fn() -> CallResult) -> c_int {
     /// The program may have other threads.
     const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -150,8 +149,6 @@ fn change_namespaces(call: impl Fn() -> CallResult) -> c_int {
         }
         result = call();
         resume_in_daemon();
-    } else if matches!(result, Err(Errno::INVAL | Errno::USERS)) {
-        result = run_without_threads(&call).unwrap_or(result);
     }
     return_integer(result)
 }

@@ -18,7 +18,6 @@ std::arch::global_asm!(
 
 type Syscall = unsafe extern "C" fn(c_long, ...) -> c_long;
 
-/// The first call takes the loader's lock, so the library's constructor makes it.
 pub fn get_next_syscall() -> Syscall {
     // SAFETY: the symbol has this signature.
     unsafe { get_next_function!(syscall: Syscall) }

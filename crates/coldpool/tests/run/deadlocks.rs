@@ -95,3 +95,20 @@ fn changes_of_advised_memory_do_not_use_the_heap() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_first_call_does_not_wait_for_the_loader() -> Result<()> {
+    let pool = Pool::start(256 * MIB)?;
+    let [program_path, library_path] =
+        ["loader", "library.so"].map(|name| pool.scratch_directory.path().join(name));
+    for (path, options) in [(&program_path, &[][..]), (&library_path, &["-DLIBRARY", "-shared", "-fPIC"])] {
+        let mut compiler = std::process::Command::new("cc");
+        assert!(compiler.args(options).args(["tests/run/loader_lock.c", "-o"]).arg(path).status()?.success());
+    }
+    let arguments =
+        pool.build_run_arguments(VM_NAME).into_iter().chain([program_path.into(), library_path.into()]);
+    let mut process = pool.launcher.spawn_process(arguments, std::process::Stdio::null())?;
+    coldpool_testbed::wait_until(crate::pool::TIMEOUT, "the exit", || Ok(process.poll_exit()?.is_some()))?;
+    assert!(process.wait_for_exit()?.success(), "{}", process.read_log());
+    Ok(())
+}

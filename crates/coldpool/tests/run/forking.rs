@@ -101,16 +101,11 @@ fn known_issue_a_child_that_only_rewrites_its_memory_is_not_charged() -> Result<
 }
 
 #[test]
-fn unshare_works_after_a_daemon_has_pooled_its_memory() -> Result<()> {
+fn known_issue_unshare_fails_once_a_daemon_has_pooled_its_memory() -> Result<()> {
     let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
     program.execute_all("continue_in_child; munmap 15 1; unshare_thread; setsid")?;
     pool.wait_for_mebibytes(VM_NAME, 15, 0)?;
-    pool.evict_vm(VM_NAME, 15 * MIB)?;
-    // The smaller size marks the reports of the next client.
-    program.execute_all("unshare_thread; verify 0 15; munmap 14 1")?;
-    pool.wait_for_mebibytes(VM_NAME, 14, 0)?;
-    pool.evict_vm(VM_NAME, 14 * MIB)?;
-    program.execute_all("verify 0 14")
+    expect_failure(&format!("failed with errno {}:", libc::EINVAL), program.execute_all("unshare_thread"))
 }
 
 #[test]

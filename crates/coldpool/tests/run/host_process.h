@@ -61,14 +61,3 @@ static int set_group_with_kept_capability(void) {
     CHECK(drop_privileges(CAP_SETGID) == 0);
     return setgid(1);
 }
-
-static void *wait_forever(void *unused) {
-    for (;;) pause();
-    return unused;
-}
-
-/* The second thread inherits the capability. */
-static int set_group_in_two_threads(void) {
-    CHECK(drop_privileges(CAP_SETGID) == 0 && pthread_create(&(pthread_t){0}, NULL, wait_forever, NULL) == 0);
-    return setgid(1);
-}

@@ -133,21 +133,12 @@ fn changes_of_ids_are_refused_after_the_program_has_dropped_its_capabilities() -
 }
 
 #[test]
-fn setgid_works_with_a_capability_that_was_kept_across_setuid() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
-    program.execute_all("set_group_with_kept_capability; verify 0 16")?;
-    for task in Process::new(program.process.get_pid().cast_signed())?.tasks()? {
-        // A thread may exit meanwhile.
-        assert!(task.and_then(|task| task.status()).map_or(true, |status| status.rgid == 1));
-    }
-    Ok(())
-}
-
-#[test]
-fn known_issue_setgid_fails_with_a_kept_capability_if_the_program_has_threads() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
-    let result = program.execute_all("set_group_in_two_threads");
-    coldpool_testbed::expect_failure(&format!("failed with errno {}:", libc::EPERM), result)
+fn known_issue_setgid_fails_with_a_capability_that_was_kept_across_setuid() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    let result = program.execute_all("set_group_with_kept_capability");
+    coldpool_testbed::expect_failure(&format!("failed with errno {}:", libc::EPERM), result)?;
+    program.execute_all("verify 0 16; munmap 15 1")?;
+    pool.wait_for_mebibytes(VM_NAME, 15, 0).map(drop)
 }
 
 #[test]

@@ -234,7 +234,6 @@ static int execute_command(char *line) {
     COMMAND("join_traced_thread", join_traced_thread());
     COMMAND("drop_privileges", drop_privileges(CAP_SYS_PTRACE));
     COMMAND("set_group_with_kept_capability", set_group_with_kept_capability());
-    COMMAND("set_group_in_two_threads", set_group_in_two_threads());
     COMMAND("set_group_without_capabilities", set_group_without_capabilities());
     COMMAND("duplicate_pagemap", duplicate_pagemap());
     COMMAND("check_duplicate", check_duplicate());
