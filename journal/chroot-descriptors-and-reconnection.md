@@ -41,4 +41,8 @@ A process with `CAP_SYS_CHROOT` and without `CAP_SYS_ADMIN` needs one `clone` pe
 
 ## Tests
 
-The tests of `tests/run/confinement.rs` whose names have `chroot` or `root_directory`. The `known_issue_` ones show what remains.
+The tests of `tests/run/confinement.rs` whose names have `chroot` or `root_directory`. These show what remains:
+
+- `known_issue_descriptors_lead_out_of_a_chroot_if_a_filter_precedes_run`
+- `known_issue_reconnecting_with_seccomp_and_a_chroot_changes_the_working_directory`
+- `known_issue_chrooted_program_does_not_reconnect_to_a_recreated_directory_if_a_filter_precedes_run`

@@ -83,4 +83,8 @@ as an empty region.
 
 `new_memory_at_the_address_of_advised_memory_is_not_evicted` and `mremap_through_syscall_carries_evicted_pages` in
 `tests/run/plain_memory.rs` fail on c2a0c93. So do the tests of `mremap` in `tests/run/remapping.rs`.
-The `known_issue_` tests there show the two aborts and the unpooled memory.
+These show the two aborts and the unpooled memory:
+
+- `known_issue_an_unseen_replacement_that_fails_aborts_the_program`
+- `known_issue_a_fault_during_an_unseen_move_with_dontunmap_aborts_a_program_that_discards`
+- `known_issue_an_unseen_move_leaves_memory_unpooled`

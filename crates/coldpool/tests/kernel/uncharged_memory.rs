@@ -1,8 +1,7 @@
 //! Memory that the budget has missed, or cannot take back.
 
-use std::time::Duration;
-
-use coldpool_testbed::{ServiceProcess, ServiceSpec, expect_failure, wait_until};
+use anyhow::Context;
+use coldpool_testbed::{ServiceProcess, ServiceSpec, expect_failure};
 use procfs::process::Process;
 
 use crate::support::*;
@@ -26,7 +25,10 @@ fn known_issue_paused_vm_keeps_its_unused_allowance_from_new_vms() -> Result<()>
     let mut vm = host.attach_vm(DOMAIN, 1, 256)?;
     host.service.wait_for_status(TIMEOUT, |status| status.usage.allowance_bytes > 200 * MIB)?;
     vm.pause()?;
-    expect_failure("the host budget has no capacity", host.attach_vm(OTHER_DOMAIN, 2, 1024).map(drop))
+    expect_failure("the host budget has no capacity", host.attach_vm(OTHER_DOMAIN, 2, 1024).map(drop))?;
+    // Only the pause keeps the new VM out.
+    vm.resume()?;
+    host.attach_vm(OTHER_DOMAIN, 2, 1024).map(drop)
 }
 
 #[test]
@@ -37,10 +39,9 @@ fn known_issue_unpooled_memory_exceeds_the_budget() {
             &mut host,
             create_filled_guest(&create_vm_spec(1, 96 * MIB / PAGE_SIZE))?,
         )?;
-        let is_within_budget = || Ok(host.service.get_status()?.committed_bytes <= 64 * MIB);
-        expect_failure(
-            "the budget to hold",
-            wait_until(Duration::from_secs(2), "the budget to hold", is_within_budget),
-        )
+        // The service has accepted the memory, and no pooled VM exists that could make room later.
+        let committed_bytes = host.service.get_status()?.committed_bytes;
+        let result = (committed_bytes <= 64 * MIB).then_some(()).context("the budget is exceeded");
+        expect_failure("the budget is exceeded", result)
     });
 }

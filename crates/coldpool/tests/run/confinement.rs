@@ -130,6 +130,8 @@ fn known_issue_reconnecting_with_seccomp_and_a_chroot_changes_the_working_direct
 /// `wrapper` precedes `coldpool run`.
 fn check_recreated_directory(wrapper: Vec<OsString>, timeout: Duration) -> Result<()> {
     let mut pool = Pool::start(256 * MIB)?;
+    let mut control_program = Program::spawn(&pool, "control", &[])?;
+    control_program.execute_all(ADVISE)?;
     pool.launcher.wrapper = wrapper;
     let mut program = Program::spawn(&pool, VM_NAME, &[])?;
     program.execute_all(&format!("forbid_unshare; {ADVISE}"))?;
@@ -139,10 +141,13 @@ fn check_recreated_directory(wrapper: Vec<OsString>, timeout: Duration) -> Resul
     fs::remove_dir_all(pool.service.get_socket_path("test").parent().unwrap())?;
     pool.service.restart()?;
     // The service lists the VM under the former domain of that name.
-    let is_connected = || {
-        Ok(pool.service.get_status()?.domains.iter().flat_map(|domain| &domain.vms).any(|vm| vm.is_connected))
+    let is_connected = |program: &Program| {
+        let mut vms = pool.service.get_status()?.domains.into_iter().flat_map(|domain| domain.vms);
+        Ok(vms.any(|vm| vm.is_connected && vm.pid == program.process.get_pid()))
     };
-    wait_until(timeout, "the reconnection", is_connected)?;
+    // `timeout` starts once a program without a chroot is back, so it does not measure the machine's load.
+    wait_until(TIMEOUT, "the control program", || is_connected(&control_program))?;
+    wait_until(timeout, "the reconnection", || is_connected(&program))?;
     check_confinement(&program)?;
     program.execute_all("verify 0 16")
 }

@@ -97,6 +97,13 @@ fn known_issue_a_child_that_only_rewrites_its_memory_is_not_charged() -> Result<
     program.execute_all("continue_in_child; fill; sleep 2")?;
     let vms = pool.service.get_status()?.domains.remove(0).vms;
     let child = vms.iter().find(|vm| vm.pid != program.process.get_pid());
+    let parent = procfs::process::Process::new(program.process.get_pid().cast_signed())?;
+    let thread_count =
+        |pid: u32| anyhow::Ok(procfs::process::Process::new(pid.cast_signed())?.stat()?.num_threads);
+    // A child with the client's threads would only be slow to connect.
+    for pid in parent.task_main_thread()?.children()? {
+        anyhow::ensure!(child.is_some() || thread_count(pid)? == 1, "child {pid} has started a client");
+    }
     expect_failure("not listed", child.map(drop).context("the child is not listed"))
 }
 

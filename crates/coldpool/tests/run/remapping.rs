@@ -127,7 +127,7 @@ fn known_issue_a_fault_during_an_unseen_move_with_dontunmap_aborts_a_program_tha
 
 #[test]
 fn known_issue_an_unseen_move_leaves_memory_unpooled() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
     program.execute_all("move_to_arena unseen; verify 0 16")?;
     let process = Process::new(program.process.get_pid().cast_signed())?;
     let has_registration = |is_expected: bool| {
@@ -136,6 +136,8 @@ fn known_issue_an_unseen_move_leaves_memory_unpooled() -> Result<()> {
         Ok(arena.extension.vm_flags.contains(VmFlags::UM) == is_expected)
     };
     wait_until(TIMEOUT, "the end of the restore", || has_registration(false))?;
+    // The report shows that the client's threads have run since the move.
+    pool.wait_for_vm(VM_NAME, |vm| vm.usage.statistics.evicted_bytes == 0)?;
     expect_failure(
         "a new registration",
         wait_until(TIMEOUT / 90, "a new registration", || has_registration(true)),

@@ -220,7 +220,14 @@ fn known_issue_a_used_file_lets_another_program_skip_admission() -> Result<()> {
     let pool = Pool::start(96 * MIB)?;
     let mut program = Program::spawn(&pool, VM_NAME, &[])?;
     program.execute_all("set_size 1; map_shared; mergeable 0 1; set_size 128; map_untouched")?;
-    let result = program.execute("mergeable 0 128").err().map(drop).context("the VM started");
+    let result = match program.execute("mergeable 0 128") {
+        Ok(0) => Err(anyhow::anyhow!("the VM started")),
+        Ok(errno) => Err(anyhow::anyhow!("the advice failed with errno {errno}")),
+        Err(_) => {
+            assert_eq!(program.process.wait_for_exit()?.code(), Some(75));
+            Ok(())
+        }
+    };
     expect_failure("the VM started", result)
 }
 

@@ -73,8 +73,12 @@ fn known_issue_vm_does_not_stop_while_a_system_call_waits_for_a_page() {
             let state = read_state_while_stopped(*thread_id.wait());
             service.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB }).and(state)
         })?;
-        let result = if state.contains("stopped") { Ok(()) } else { Err(anyhow!(state)) };
-        expect_failure("State:", result)
+        let is_faulting = ["(running)", "(sleeping)", "(disk sleep)"].iter().any(|name| state.contains(name));
+        ensure!(is_faulting || state.contains("(stopped)"), "unexpected thread state {state:?}");
+        expect_failure(
+            "has not stopped",
+            if is_faulting { Err(anyhow!("has not stopped: {state}")) } else { Ok(()) },
+        )
     });
 }
 
