@@ -288,6 +288,8 @@ pub struct RecordExtension {
 pub struct SpillDiskStatus {
     pub policy: SpillPolicy,
     pub free_bytes: usize,
+    /// A client keeps its spill file if the new one has the same device number.
+    pub device: u64,
 }
 
 impl SpillDiskStatus {

@@ -341,11 +341,9 @@ impl Core {
         let Context { config: current, budget, registry, .. } = &self.context;
         let [directory, current_directory] =
             [config, current].map(|config| config.spill.as_ref().map(|spill| &spill.directory));
-        let reserved_bytes = if directory == current_directory || spill_status.is_none() {
-            budget.get_spill_reserved_bytes()
-        } else {
-            0
-        };
+        let keeps_files = directory == current_directory
+            || spill_status.is_none_or(|status| Some(status.device) == self.spill_disk.get_device());
+        let reserved_bytes = if keeps_files { budget.get_spill_reserved_bytes() } else { 0 };
         let unreserved_bytes = spill_status.map_or(0, SpillDiskStatus::get_unreserved_bytes);
         let disk_bytes = reserved_bytes + unreserved_bytes.max(0).cast_unsigned();
         let check_limit = |name: &str, current_bytes: usize, bytes: usize, lowest_bytes: usize| {

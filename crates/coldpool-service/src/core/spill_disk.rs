@@ -36,6 +36,8 @@ pub struct SpillDisk {
     connections: BTreeSet<ConnectionKey>,
     /// The directory and the policy of the latest successful check.
     settings: Option<(PathBuf, SpillPolicy)>,
+    /// The device of that check.
+    device: Option<u64>,
     /// The periodic check creates a file.
     is_probing: bool,
     next_probe_time: Time,
@@ -54,6 +56,10 @@ impl SpillDisk {
         let free_floor_bytes =
             self.settings.as_ref().map_or(MAX_BYTES, |(_, policy)| policy.free_floor_bytes);
         Some(SpillPolicy { free_floor_bytes, is_thin: context.config.spill.as_ref()?.is_thin })
+    }
+
+    pub fn get_device(&self) -> Option<u64> {
+        self.device
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
@@ -147,6 +153,7 @@ impl SpillDisk {
 
     fn set_status(&mut self, status: Option<Result<SpillDiskStatus, String>>, context: &mut Context) {
         if let (Some(Ok(status)), Some(config)) = (&status, &context.config.spill) {
+            self.device = Some(status.device);
             let settings = Some((config.directory.clone(), status.policy));
             if std::mem::replace(&mut self.settings, settings) != self.settings {
                 self.refused_connections.extend(&self.connections);

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::MetadataExt;
 use std::sync::mpsc;
 use std::time::Duration;
 
@@ -74,7 +75,8 @@ pub fn check_directory(config: &SpillConfig, should_create: bool) -> Check<Spill
     let policy = SpillPolicy { free_floor_bytes: config.get_free_floor_bytes()?, is_thin: config.is_thin };
     let free_bytes =
         usize::try_from(disk.f_bavail.saturating_mul(disk.f_frsize)).unwrap_or(MAX_BYTES).min(MAX_BYTES);
-    Ok((SpillDiskStatus { policy, free_bytes }, file))
+    let device = config.directory.metadata()?.dev();
+    Ok((SpillDiskStatus { policy, free_bytes, device }, file))
 }
 
 /// Creates a spill file as the service does. A disk that hangs gives an error, and keeps no thread of the caller.

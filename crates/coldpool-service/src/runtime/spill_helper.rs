@@ -48,7 +48,7 @@ pub fn run_spill_helper(directory: &Path) -> Result<(), ProtocolError> {
             Ok((Request::Check { config, file_id }, _)) => {
                 let config = SpillConfig { directory: directory.to_owned(), ..config };
                 let (answer, file) = match check_directory(&config, file_id.is_some()) {
-                    Ok((status, file)) => (Ok((status.policy, status.free_bytes)), file),
+                    Ok((status, file)) => (Ok((status.policy, status.free_bytes, status.device)), file),
                     Err(cause) => (Err(SpillError::new(&config, cause)), None),
                 };
                 send_message(socket.as_fd(), &answer, file.as_ref().map(AsFd::as_fd).as_slice())?;
@@ -99,7 +99,8 @@ impl SpillHelper {
                 return Err(ProtocolError::Io(rustix::io::Errno::MFILE.into()));
             }
             self.0 = Some(process);
-            Ok(answer.map(|(policy, free_bytes)| (SpillDiskStatus { policy, free_bytes }, file)))
+            Ok(answer
+                .map(|(policy, free_bytes, device)| (SpillDiskStatus { policy, free_bytes, device }, file)))
         };
         // The second attempt replaces a process that was killed.
         send_request().or_else(|_| send_request()).unwrap_or_else(|error| {

@@ -18,8 +18,11 @@ use crate::vm::{PAGE_COUNT, Packet, Page, REGION_BYTES, Vm};
 
 /// The first domain isolates its VMs, and the second has a quota.
 const DOMAIN_COUNT: usize = 4;
-const DISK: SpillDiskStatus =
-    SpillDiskStatus { policy: SpillPolicy { free_floor_bytes: 0, is_thin: false }, free_bytes: 1 << 44 };
+const DISK: SpillDiskStatus = SpillDiskStatus {
+    policy: SpillPolicy { free_floor_bytes: 0, is_thin: false },
+    free_bytes: 1 << 44,
+    device: 1,
+};
 const MEMORY: ProcessMemory =
     ProcessMemory { claim_limit_bytes: 4 * REGION_BYTES, resident_bytes: 0, is_hidden: false };
 

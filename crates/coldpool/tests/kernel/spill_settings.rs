@@ -178,6 +178,30 @@ fn reload_fails_if_the_disk_cannot_cover_the_lower_budget_or_quota() -> Result<(
 }
 
 #[test]
+fn reload_that_lowers_the_budget_counts_the_reservations_only_within_their_file_system() -> Result<()> {
+    let disks = [LoopDisk::create("ext4")?, LoopDisk::create("ext4")?];
+    let format_moved_config = |disk: &LoopDisk| -> Result<String> {
+        let directory = disk.root.get_spill_directory().join("moved");
+        std::fs::create_dir(&directory)?;
+        let space = rustix::fs::statvfs(&directory)?;
+        // The floor leaves 64 MiB of the disk.
+        let floor_bytes = usize::try_from(space.f_bavail * space.f_frsize)? - 64 * MIB;
+        Ok(format!("budget = '240M'\nspill_dir = {directory:?}\nspill_free_floor = {floor_bytes}"))
+    };
+    let mut service = start_service_on(&disks[0], 1)?;
+    let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(1, 384 * MIB / PAGE_SIZE))?;
+    vm.attach(service.get_socket_path("default"))?;
+    service.wait_for_status(TIMEOUT, |status| status.usage.statistics.spill_reserved_bytes > 128 * MIB)?;
+
+    service.write_config(&format_moved_config(&disks[1])?)?;
+    let error = service.send_request(&OperatorRequest::Reload).expect_err("the reload has succeeded");
+    assert!(format!("{error:#}").contains("cannot lower the budget"), "{error:#}");
+    service.write_config(&format_moved_config(&disks[0])?)?;
+    service.send_request(&OperatorRequest::Reload)?;
+    service.wait_for_status(TIMEOUT, |status| status.committed_bytes <= 240 * MIB).map(drop)
+}
+
+#[test]
 fn vm_that_moves_back_to_a_disk_reuses_its_file_there() -> Result<()> {
     let disks = [LoopDisk::create("ext4")?, LoopDisk::create("ext4")?];
     let format_small_config = |index: usize| format_config(&disks[index % 2], 1).replace("256M", "48M");
