@@ -9,8 +9,11 @@ use coldpool_operator::HostStatus;
 use crate::progress::start_progress_bar;
 use crate::service_address::ServiceAddress;
 use crate::units::parse_duration;
+use crate::vm_process::is_selection_awaited;
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest recovery of a service.
+const RECONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct OperationOptions {
@@ -22,6 +25,18 @@ pub struct OperationOptions {
 }
 
 impl OperationOptions {
+    /// Returns the status once the VM that `selector` names has had the time to reconnect to a restarted service.
+    pub fn wait_for_reconnection(&self, selector: &str) -> anyhow::Result<HostStatus> {
+        let deadline = Instant::now() + self.timeout.min(RECONNECTION_TIMEOUT);
+        loop {
+            let status = self.service.get_status()?;
+            if !is_selection_awaited(&status, selector) || Instant::now() >= deadline {
+                return Ok(status);
+            }
+            thread::sleep(POLL_INTERVAL);
+        }
+    }
+
     /// Polls from `status` on until `get_remaining_bytes` returns `None`, and returns the last status.
     pub fn wait_for_completion(
         &self,

@@ -27,6 +27,20 @@ pub fn sum_uncovered_bytes(status: &HostStatus) -> usize {
     list_vms(status).map(|vm| vm.demand_bytes.saturating_sub(vm.usage.allowance_bytes)).sum()
 }
 
+/// The VMs that have pages outside RAM.
+pub fn list_vms_with_absent_pages(status: &HostStatus) -> impl Iterator<Item = &VmStatus> {
+    list_vms(status)
+        .filter(|vm| vm.usage.statistics.evicted_bytes > 0 || vm.usage.statistics.spilled_bytes > 0)
+}
+
+/// Whether the VM that `selector` names may be one that has yet to reconnect. Without a ledger, it is not listed.
+pub fn is_selection_awaited(status: &HostStatus, selector: &str) -> bool {
+    match select_vm(status, selector) {
+        Ok(VmStatus { pid, .. }) => list_vms(status).any(|vm| vm.pid == *pid && is_awaited(vm)),
+        Err(_) => status.unknown_client_bytes > 0,
+    }
+}
+
 /// VMs choose their own names, so a selector that fits two processes is an error.
 pub fn select_vm<'a>(status: &'a HostStatus, selector: &str) -> anyhow::Result<&'a VmStatus> {
     let is_selected = |vm: &&VmStatus| match selector.split_once(':') {
@@ -59,6 +73,7 @@ pub struct ProcessSummary {
     pub eviction_refusal: Option<String>,
     command_error: Option<String>,
     pub unpooled_bytes: usize,
+    pub unpooled_reason: Option<String>,
     pub statistics: ClientStatistics,
 }
 
@@ -106,6 +121,8 @@ pub fn summarize_process(status: &HostStatus, pid: u32) -> anyhow::Result<Proces
         summary.command_error = summary.command_error.take().or(command_error);
         summary.policy = vm.policy;
         summary.unpooled_bytes = summary.unpooled_bytes.saturating_add(vm.usage.unpooled_bytes);
+        let unpooled_reason = vm.unpooled_reason.as_deref().map(remove_control_characters);
+        summary.unpooled_reason = summary.unpooled_reason.take().or(unpooled_reason);
         summary.statistics.merge(&vm.usage.statistics);
     }
     summary.with_context(|| format!("the VM with pid {pid} has exited or is not connected"))

@@ -40,7 +40,7 @@ pub fn execute(Arguments { target, changes }: Arguments) -> anyhow::Result<()> {
         idle_threshold_ms: changes.idle_threshold.map(convert_to_milliseconds).transpose()?,
         min_resident_bytes: changes.min_resident,
     };
-    let status = target.options.service.get_status()?;
+    let status = target.options.wait_for_reconnection(&target.vm)?;
     let VmStatus { pid, name, .. } = select_vm(&status, &target.vm)?;
     let status = target.options.service.send_request(&OperatorRequest::SetVmPolicy { pid: *pid, policy })?;
     let initial = summarize_process(&status, *pid)?;

@@ -4,14 +4,17 @@ use std::io::{self, Write};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use coldpool_operator::{HostStatus, OperatorRequest, VmStatus};
 use coldpool_protocol::{ClientStatistics, EvictionMode, VmCommand};
 
 use crate::operation::{OperationOptions, POLL_INTERVAL};
 use crate::status_table::get_variant_name;
 use crate::text_table::format_bytes;
-use crate::vm_process::{has_awaited_vm, select_vm, sum_uncovered_bytes, summarize_process};
+use crate::vm_process::{
+    ProcessSummary, has_awaited_vm, list_vms_with_absent_pages, select_vm, sum_uncovered_bytes,
+    summarize_process,
+};
 
 /// How long the service gets to free the last segments and hand out their memory.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,30 +29,15 @@ pub struct Arguments {
 }
 
 pub fn execute(command: VmCommand, Arguments { vm: selector, options }: Arguments) -> anyhow::Result<()> {
-    let status = options.service.get_status()?;
-    let VmStatus { pid, name, .. } = select_vm(&status, &selector)?;
+    let status = options.wait_for_reconnection(&selector)?;
+    let vm @ VmStatus { pid, name, .. } = select_vm(&status, &selector)?;
     ensure!(
         command != VmCommand::Evict || status.eviction_mode == EvictionMode::On,
         "the eviction mode is {}; change it with `coldpool mode on`",
         get_variant_name(status.eviction_mode)
     );
 
-    let action = match command {
-        VmCommand::Evict => "evicting",
-        VmCommand::Restore => "restoring",
-        VmCommand::Resume => "resuming",
-    };
-    let status = options.service.send_request(&OperatorRequest::CommandVm { pid: *pid, command })?;
-    let initial = summarize_process(&status, *pid)?;
-    let status = options.wait_for_completion(&format!("{action} {name}"), status, |status| {
-        let process = summarize_process(status, *pid)?;
-        Ok(process.is_command_pending(&initial)?.then(|| match command {
-            VmCommand::Evict => process.statistics.resident_bytes,
-            VmCommand::Restore => process.get_absent_bytes(),
-            VmCommand::Resume => 0,
-        }))
-    })?;
-
+    let (initial, status) = run_command(&options, vm, command)?;
     let after = summarize_process(&status, *pid)?;
     let ClientStatistics { resident_bytes, evicted_bytes, spilled_bytes, .. } = after.statistics;
     let [resident, evicted, spilled] = [resident_bytes, evicted_bytes, spilled_bytes].map(format_bytes);
@@ -70,6 +58,15 @@ pub fn execute(command: VmCommand, Arguments { vm: selector, options }: Argument
         VmCommand::Evict if let Some(error) = after.find_command_error(&initial) => {
             bail!("the eviction of {name} is incomplete: {error}")
         }
+        VmCommand::Evict
+            if after.unpooled_bytes > 0
+                && let Some(reason) = &after.unpooled_reason =>
+        {
+            bail!(
+                "{} of {name} is not pooled, and cannot be evicted: {reason}",
+                format_bytes(after.unpooled_bytes)
+            )
+        }
         VmCommand::Restore if after.get_absent_bytes() > 0 && !after.is_drained => {
             bail!("a later command resumed the eviction of {name}, and some of its memory is not in RAM")
         }
@@ -82,12 +79,53 @@ pub fn execute(command: VmCommand, Arguments { vm: selector, options }: Argument
     }
 }
 
-/// In the mode `off`, the restore that leaves no page outside RAM completes a back-out. Without the service, no
-/// allowance will grow, so it fails unless each covers its whole VM.
+/// Returns the summary of the process when it was sent `command`, and the status once it has finished that.
+fn run_command(
+    options: &OperationOptions,
+    VmStatus { pid, name, .. }: &VmStatus,
+    command: VmCommand,
+) -> anyhow::Result<(ProcessSummary, HostStatus)> {
+    let action = match command {
+        VmCommand::Evict => "evicting",
+        VmCommand::Restore => "restoring",
+        VmCommand::Resume => "resuming",
+    };
+    let status = options.service.send_request(&OperatorRequest::CommandVm { pid: *pid, command })?;
+    let initial = summarize_process(&status, *pid)?;
+    let status = options.wait_for_completion(&format!("{action} {name}"), status, |status| {
+        let process = summarize_process(status, *pid)?;
+        Ok(process.is_command_pending(&initial)?.then(|| match command {
+            VmCommand::Evict => process.statistics.resident_bytes,
+            VmCommand::Restore => process.get_absent_bytes(),
+            VmCommand::Resume => 0,
+        }))
+    })?;
+    Ok((initial, status))
+}
+
+/// In the mode `off`, the restore after which no VM awaits its own completes a back-out. Without the service, no
+/// allowance will grow, so it fails unless all pages are in RAM and each allowance covers its whole VM.
 fn check_back_out(options: &OperationOptions, mut status: HostStatus) -> anyhow::Result<()> {
-    let ClientStatistics { evicted_bytes, spilled_bytes, .. } = status.usage.statistics;
-    if status.eviction_mode != EvictionMode::Off || evicted_bytes > 0 || spilled_bytes > 0 {
+    if status.eviction_mode != EvictionMode::Off
+        || list_vms_with_absent_pages(&status).any(|vm| !vm.is_drained)
+    {
         return Ok(());
+    }
+    // These VMs have spilled since their restore, or it has failed. A repeated back-out may have yet to reach them.
+    for vm in list_vms_with_absent_pages(&status).cloned().collect::<Vec<_>>() {
+        let result = run_command(options, &vm, VmCommand::Restore);
+        status = options.service.get_status()?;
+        // An error does not matter if the VM has exited.
+        if list_vms_with_absent_pages(&status).any(|other| other.pid == vm.pid) {
+            result.context("the back-out is incomplete")?;
+            break;
+        }
+    }
+    if let Some(VmStatus { name, .. }) = list_vms_with_absent_pages(&status).next() {
+        bail!(
+            "the back-out is incomplete: {name} was restored, but some of its memory does not fit into RAM; raise the \
+             budget or the quota, or migrate VMs away, and repeat"
+        );
     }
     let deadline = Instant::now() + GRANT_TIMEOUT;
     while sum_uncovered_bytes(&status) > 0 || has_awaited_vm(&status) {

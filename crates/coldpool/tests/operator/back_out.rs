@@ -2,8 +2,9 @@
 
 use anyhow::Result;
 use coldpool_protocol::ClientStatistics;
-use coldpool_sim::{Command, PageClass, VmHandle, wait_until};
+use coldpool_sim::{Command, PageClass, ServiceProcess, VmHandle, wait_until};
 use coldpool_testbed::PAGE_SIZE;
+use tempfile::TempDir;
 
 use crate::support::*;
 
@@ -50,4 +51,58 @@ fn back_out_fails_while_a_vm_has_not_reconnected() -> Result<()> {
     service.wait_for_status(TIMEOUT, |status| !status.is_recovering && status.usage.client_count == 1)?;
     run_against(&service, &["restore", "vm"]).assert_failure("has not reconnected");
     Ok(())
+}
+
+/// Returns a service in the mode `off`, and the VMs `large`, `full` and `small`, which do not fit its budget.
+fn start_overcommitted_host() -> Result<(ServiceProcess, TempDir, Vec<VmHandle>)> {
+    let (service, spill_directory) =
+        start_packaged_service(&[("\"75%\"", "\"112M\""), ("\"10%\"", "\"1M\"")])?;
+    let mut vms = Vec::new();
+    for (name, size_mib, used_mib) in [("large", 64, 2), ("full", 48, 48), ("small", 8, 2)] {
+        let mut vm = spawn_vm(name, size_mib * MIB)?;
+        vm.attach(service.get_socket_path("default"))?;
+        let pages = 0..used_mib * MIB / PAGE_SIZE;
+        vm.execute::<()>(&Command::Rewrite { pages, class: PageClass::Private })?;
+        evict_vm(&service, &vm);
+        vms.push(vm);
+    }
+    run_against(&service, &["mode", "off"]).assert_success();
+    Ok((service, spill_directory, vms))
+}
+
+#[test]
+fn back_out_fails_if_a_vm_has_spilled_since_its_restore() -> Result<()> {
+    let (mut service, _spill_directory, mut vms) = start_overcommitted_host()?;
+    for name in ["large", "full"] {
+        run_against(&service, &["restore", name]).assert_success();
+    }
+    let pages = vms[0].get_all_pages();
+    vms[0].execute::<()>(&Command::Rewrite { pages, class: PageClass::Random })?;
+    service.wait_for_status(TIMEOUT, |status| status.usage.statistics.spilled_bytes > 0)?;
+    run_against(&service, &["restore", "small"]).assert_failure("the back-out is incomplete");
+    vms.iter_mut().try_for_each(|vm| vm.verify_all().map(drop))
+}
+
+/// The repeated loop starts with a VM that is in RAM, and must not end before it reaches the one that is not.
+#[test]
+fn back_out_succeeds_when_it_is_repeated_after_a_failed_restore() -> Result<()> {
+    let (mut service, _spill_directory, mut vms) = start_overcommitted_host()?;
+    let pages = vms[0].get_all_pages();
+    vms[0].execute::<()>(&Command::Rewrite { pages, class: PageClass::Random })?;
+    for name in ["small", "large"] {
+        // This set-up can need a neighbor to spill, which takes long on a busy machine.
+        wait_until(TIMEOUT, "the restore", || {
+            Ok(run_against(&service, &["restore", name]).exit_code == Some(0))
+        })?;
+    }
+    run_against(&service, &["restore", "full"]).assert_failure("did not return to RAM");
+
+    vms.remove(0);
+    service.wait_for_status(TIMEOUT, |status| status.domains[0].vms.len() == 2)?;
+    for name in ["small", "full"] {
+        run_against(&service, &["restore", name]).assert_success();
+        let ClientStatistics { evicted_bytes, spilled_bytes, .. } = service.get_status()?.usage.statistics;
+        assert_eq!((evicted_bytes, spilled_bytes), (0, 0));
+    }
+    vms.iter_mut().try_for_each(|vm| vm.verify_all().map(drop))
 }

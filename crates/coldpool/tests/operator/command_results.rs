@@ -101,6 +101,30 @@ fn vm_commands_do_not_take_later_commands_after_a_restart_for_their_own() -> Res
 }
 
 #[test]
+fn vm_commands_wait_for_a_vm_that_reconnects_after_a_restart() -> Result<()> {
+    let (mut service, mut vm) = start_evicted_vm()?;
+    for arguments in VM_COMMANDS {
+        vm.pause_and_wait()?;
+        service.restart()?;
+        let mut command = spawn_command(&service, arguments)?;
+        let process = Process::new(command.get_pid().cast_signed())?;
+        wait_until(TIMEOUT, "the first poll", || {
+            Ok(process.wchan().is_ok_and(|name| name.contains("nanosleep")) || command.poll_exit()?.is_some())
+        })?;
+        if command.poll_exit()?.is_some() {
+            anyhow::bail!("{arguments:?} has not waited: {}", command.read_log());
+        }
+        // A slow machine must not use up the command's timeout.
+        pause_between_polls(&mut command)?;
+        vm.resume()?;
+        service.wait_for_recovery(1, TIMEOUT)?;
+        command.resume()?;
+        assert!(command.wait_for_exit()?.success(), "{arguments:?}: {}", command.read_log());
+    }
+    Ok(())
+}
+
+#[test]
 fn evict_that_failed_does_not_take_the_result_of_a_later_command() -> Result<()> {
     for later_arguments in &VM_COMMANDS[2..] {
         let (service, mut vm) = start_evicted_vm()?;

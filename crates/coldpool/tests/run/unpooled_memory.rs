@@ -21,6 +21,19 @@ fn shared_memory_is_refused_by_name_and_charged() -> Result<()> {
 }
 
 #[test]
+fn evict_fails_for_unpooled_memory_and_names_the_reason() -> Result<()> {
+    let mut pool = Pool::start(256 * MIB)?;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all("map_shared; mergeable 0 16; verify 0 16")?;
+    pool.wait_for_mebibytes(VM_NAME, 0, 16)?;
+    let option = format!("--runtime-dir={}", pool.service.get_runtime_directory().display());
+    let mut command = pool.launcher.spawn_process(["evict", VM_NAME, &option], Stdio::null())?;
+    let (status, log) = (command.wait_for_exit()?, command.read_log());
+    assert!(status.code() == Some(1) && log.contains("shared memory"), "{status}: {log}");
+    Ok(())
+}
+
+#[test]
 fn hugetlb_memory_is_refused_by_name_and_charged() -> Result<()> {
     let mut pool = Pool::start(256 * MIB)?;
     let mut program = Program::spawn(&pool, VM_NAME, &[])?;
