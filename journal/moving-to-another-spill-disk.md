@@ -20,7 +20,7 @@ Copying them would have stopped spilling for minutes, and cannot work on a disk 
 Until then the VM has a reservation on both disks.
 
 Each move at first took a new file, also a move back. After four moves between two disks, a VM of 128 MiB had five files of 88 MiB. It now writes to its earlier file on that disk again,
-if that accepts a write. A thin file holds no reservation, and is not reused.
+if that accepts a write.
 
 ## A call that hangs
 

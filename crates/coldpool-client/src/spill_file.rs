@@ -51,8 +51,8 @@ pub struct SpillFile {
     file: Arc<File>,
     /// The prefix of `file` that has disk space.
     pub allocated_bytes: usize,
-    /// A page stays in the file to which it was written, until it returns.
-    replaced_files: Vec<Arc<File>>,
+    /// A page stays in the file to which it was written, until it returns. Each file has its `allocated_bytes`.
+    replaced_files: Vec<(Arc<File>, usize)>,
     /// That of the newest slot in `file`.
     storage: Option<Arc<Storage>>,
     /// The last entry is in use.
@@ -76,19 +76,22 @@ impl SpillFile {
     }
 
     pub fn replace_file(&mut self, file: Arc<File>, allocated_bytes: usize) {
-        self.replaced_files.retain(|other| !Arc::ptr_eq(other, &file));
-        self.replaced_files.push(std::mem::replace(&mut self.file, file));
+        self.replaced_files.retain(|(other, _)| !Arc::ptr_eq(other, &file));
+        self.replaced_files.push((std::mem::replace(&mut self.file, file), self.allocated_bytes));
         (self.allocated_bytes, self.storage) = (allocated_bytes, None);
     }
 
     /// One of them can take the writes again, because a slot's offset is the same in every file.
-    pub fn get_replaced_files(&self) -> &[Arc<File>] {
+    pub fn get_replaced_files(&self) -> &[(Arc<File>, usize)] {
         &self.replaced_files
     }
 
     /// Returns the replaced files that no slot and no read uses. Closing them waits for their disks.
     pub fn take_unused_files(&mut self) -> Vec<Arc<File>> {
-        self.replaced_files.extract_if(.., |file| Arc::strong_count(file) == 1).collect()
+        self.replaced_files
+            .extract_if(.., |(file, _)| Arc::strong_count(file) == 1)
+            .map(|(file, _)| file)
+            .collect()
     }
 
     pub fn get_file(&self) -> Arc<File> {

@@ -58,17 +58,7 @@ pub fn move_to_file(shared: &Shared, writer: &mut SpillWriter, file: File) -> io
         return close_file(shared, file);
     }
     let policy = get_policy(&shared.pager.lock());
-    if let Some(earlier_file) = find_earlier_file(shared, &file).filter(|_| !policy.is_thin) {
-        match replace_file(shared, writer, earlier_file, policy, false) {
-            Ok(()) => return close_file(shared, file),
-            Err(error) if is_abandoned(&error) => {
-                close_in_background(vec![file]);
-                return Err(error);
-            }
-            Err(_) => {}
-        }
-    }
-    match replace_file(shared, writer, file, policy, false) {
+    match switch_file_system(shared, writer, file, policy, false) {
         Err(error) if !is_abandoned(&error) => {
             print_error(format_args!("cannot move to the new spill directory: {error}"));
             Ok(())
@@ -77,12 +67,34 @@ pub fn move_to_file(shared: &Shared, writer: &mut SpillWriter, file: File) -> io
     }
 }
 
-/// Returns a replaced file on the file system of `file`. It has kept its whole reservation, so another would double that.
-fn find_earlier_file(shared: &Shared, file: &File) -> Option<Arc<File>> {
+/// Like [`replace_file`], but prefers a replaced file on the file system of `file`. That has kept its space, which
+/// another file would take a second time.
+fn switch_file_system(
+    shared: &Shared,
+    writer: &mut SpillWriter,
+    file: File,
+    policy: SpillPolicy,
+    accepts_less: bool,
+) -> io::Result<()> {
+    if let Some((earlier_file, allocated_bytes)) = find_earlier_file(shared, &file) {
+        match replace_file(shared, writer, earlier_file, allocated_bytes, policy, accepts_less) {
+            Ok(()) => return close_file(shared, file),
+            Err(error) if is_abandoned(&error) => {
+                close_in_background(vec![file]);
+                return Err(error);
+            }
+            Err(_) => {}
+        }
+    }
+    replace_file(shared, writer, file, 0, policy, accepts_less)
+}
+
+/// Returns a replaced file on the file system of `file`, and the length of its prefix that has disk space.
+fn find_earlier_file(shared: &Shared, file: &File) -> Option<(Arc<File>, usize)> {
     let (device, mut pager) = (get_device(file), shared.pager.lock());
     let is_hanging = pager.spill.abandoned_devices.contains(&device);
     let mut files = get_spill_file(&mut pager).get_replaced_files().iter();
-    files.rfind(|other| !is_hanging && get_device(other) == device).cloned()
+    files.rfind(|(other, _)| !is_hanging && get_device(other) == device).cloned()
 }
 
 /// A full disk needs no test, since the next reservation is one. A failed disk must accept a write.
@@ -99,10 +111,10 @@ pub fn retry_disk(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
             // The next retry tests the new file.
             return move_to_file(shared, writer, file).and(Err(error));
         } else if !is_on_same_file_system(shared, &file) {
-            replace_file(shared, writer, file, policy, true)?;
+            switch_file_system(shared, writer, file, policy, true)?;
         } else if is_empty {
             // The original is about to free as much as the replacement takes.
-            replace_file(shared, writer, file, SpillPolicy { free_floor_bytes: 0, ..policy }, false)?;
+            replace_file(shared, writer, file, 0, SpillPolicy { free_floor_bytes: 0, ..policy }, false)?;
         } else {
             return close_file(shared, file).and(Err(error));
         }
@@ -140,24 +152,27 @@ fn test_append(file: &File, writer: &mut SpillWriter) -> io::Result<()> {
 }
 
 /// Sends later writes to `file`, once it has the whole reservation, or as much as fits if `accepts_less`.
+/// Its first `allocated_bytes` have disk space already.
 fn replace_file(
     shared: &Shared,
     writer: &mut SpillWriter,
     file: impl Into<Arc<File>>,
+    allocated_bytes: usize,
     policy: SpillPolicy,
     accepts_less: bool,
 ) -> io::Result<()> {
     let file = file.into();
     let reserved_bytes = shared.pager.lock().allowance.get_reserved_spill_bytes();
+    let allocated_bytes = allocated_bytes.min(reserved_bytes);
     let (file, new_bytes) = call_device(shared, get_device(&file), || {
         test_append(&file, writer)?;
-        match grow_file(&file, 0..reserved_bytes, policy) {
+        match grow_file(&file, allocated_bytes..reserved_bytes, policy) {
             (_, Err(error)) if !accepts_less || !is_disk_full(&error) => Err(error),
             (new_bytes, _) => Ok((file, new_bytes)),
         }
     })?;
     let mut pager = shared.pager.lock();
-    get_spill_file(&mut pager).replace_file(file, if policy.is_thin { 0 } else { new_bytes });
+    get_spill_file(&mut pager).replace_file(file, if policy.is_thin { allocated_bytes } else { new_bytes });
     pager.allowance.set_reserved_spill_bytes(new_bytes);
     pager.mark_changed();
     Ok(())
@@ -202,8 +217,9 @@ pub fn resize_file(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> 
 /// Reserves `offsets`, as far as the policy's floor permits. Returns the end of the reserved part, and why it is short.
 fn grow_file(file: &File, offsets: Range<usize>, policy: SpillPolicy) -> (usize, io::Result<()>) {
     let result = if policy.is_thin {
-        // A mapping cannot write behind the file's end.
-        file.set_len(offsets.end as u64).map(|()| offsets.len())
+        // A mapping cannot write behind the file's end. An earlier file can hold pages behind `offsets`.
+        let length = file.metadata().map(|metadata| metadata.len().max(offsets.end as u64));
+        length.and_then(|length| file.set_len(length)).map(|()| offsets.len())
     } else {
         allocate_space(file, &offsets, policy)
     };

@@ -149,6 +149,46 @@ fn vm_with_spilled_pages_moves_to_another_disk_and_then_closes_the_first_file() 
     })
 }
 
+/// Moves a VM with spilled pages to a second disk, whose file then rejects writes, and back under `policy`.
+fn check_move_back(policy: SpillPolicy, waits_for_failure: bool) -> Result<()> {
+    run_with_disk(|disk| {
+        let second_disk = LoopDisk::create("ext4")?;
+        let (mut service, vm, _first_file) = start_covered_vm(disk, THICK)?;
+        vm.rewrite_pages(vm.get_all_pages())?;
+        let second_file = offer_file(&mut service, &second_disk.root, THICK)?;
+        wait_for_allocation(&vm, &second_file)?;
+        ioctl_setflags(&second_file, ioctl_getflags(&second_file)? | IFlags::IMMUTABLE)?;
+        thread::scope(|scope| {
+            let start_writes = || scope.spawn(|| write_and_verify(&vm));
+            let writes = waits_for_failure.then(start_writes);
+            if waits_for_failure {
+                receive_report_with(&service, needs_full_size)?;
+            }
+            let offered_file = offer_file(&mut service, disk, policy)?;
+            // The client has received the file once it answers a later message.
+            service.reclaim_allowance(0, false)?;
+            writes.unwrap_or_else(start_writes).join().unwrap()?;
+            assert_eq!(get_allocated_bytes(&offered_file)?, 0, "the VM has a second file on its first disk");
+            Ok(())
+        })
+    })
+}
+
+#[test]
+fn vm_moves_back_to_its_reservation_on_a_disk_below_its_floor() -> Result<()> {
+    check_move_back(BELOW_FLOOR, false)
+}
+
+#[test]
+fn vm_moves_back_to_its_reservation_after_the_second_disk_has_failed() -> Result<()> {
+    check_move_back(THICK, true)
+}
+
+#[test]
+fn vm_moves_back_to_its_earlier_file_in_thin_mode() -> Result<()> {
+    check_move_back(THIN, false)
+}
+
 fn offer_full_directory(service: &mut MockService) -> Result<()> {
     let file = create_spill_file(env!("CARGO_TARGET_TMPDIR").as_ref())?;
     let target = std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
@@ -417,7 +457,7 @@ fn disk_that_fails_during_a_mapped_write_does_not_stop_the_vm() -> Result<()> {
 }
 
 /// Whether a thread of this process sleeps in a `write` to standard error.
-fn has_blocked_log_write() -> Result<bool> {
+pub fn has_blocked_log_write() -> Result<bool> {
     let prefix = format!("{} 0x2 ", libc::SYS_write);
     let read_call = |task: std::fs::DirEntry| std::fs::read_to_string(task.path().join("syscall")).ok();
     Ok(std::fs::read_dir("/proc/self/task")?
