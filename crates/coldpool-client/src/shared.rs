@@ -15,7 +15,7 @@ use coldpool_linux::waker::Waker;
 use coldpool_protocol::EvictionMode;
 
 use crate::descriptor_limit::raise_descriptor_limit;
-use crate::error::{Context, Error};
+use crate::error::{Context, Error, print_error};
 use crate::guest_memory::KernelHandles;
 use crate::pager::Pager;
 use crate::segment_table::ChecksumKey;
@@ -196,6 +196,7 @@ impl Shared {
         let should_wake = pager.take_wake_request();
         let has_spill_work = pager.spill.take_wake_request();
         let ready_ranges = pager.take_ready_faults();
+        let messages = pager.deferred_lines.take_messages();
         unlock(pager);
         if has_resumed_faults {
             self.fault_poller.wake_worker();
@@ -207,6 +208,11 @@ impl Shared {
             self.spill_condition.notify_one();
         }
         if should_wake {
+            self.control_waker.wake();
+        }
+        if !messages.is_empty() {
+            messages.iter().for_each(print_error);
+            self.pager.lock().deferred_lines.finish_printing(messages.len());
             self.control_waker.wake();
         }
     }

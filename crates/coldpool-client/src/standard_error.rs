@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use coldpool_linux::program_exit::is_library_thread;
 use coldpool_linux::thread::spawn_critical_thread;
@@ -13,8 +13,42 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Later lines are dropped while this many wait.
 const MAX_WRITER_COUNT: usize = 4;
+/// How long the stop of a VM waits for a line that a thread of the program writes.
+const DEFERRED_LINE_TIMEOUT: Duration = Duration::from_secs(10);
 
 static WRITER_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Messages that arise under the pager's lock. The thread that releases it prints them, since a write can block.
+#[derive(Default)]
+pub struct DeferredLines {
+    messages: Vec<String>,
+    /// Includes those that a thread has taken.
+    unprinted_count: usize,
+    deadline: Option<Instant>,
+}
+
+impl DeferredLines {
+    pub fn push_message(&mut self, message: String) {
+        self.messages.push(message);
+        self.unprinted_count += 1;
+        self.deadline.get_or_insert_with(|| Instant::now() + DEFERRED_LINE_TIMEOUT);
+    }
+
+    /// The caller prints them without the lock, and then calls [`Self::finish_printing`].
+    pub fn take_messages(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.messages)
+    }
+
+    pub fn finish_printing(&mut self, message_count: usize) {
+        self.unprinted_count -= message_count;
+        self.deadline.take_if(|_| self.unprinted_count == 0);
+    }
+
+    /// Whether a line would be lost if the process stopped now, and has not timed out.
+    pub fn is_printing(&self) -> bool {
+        self.deadline.is_some_and(|time| Instant::now() < time)
+    }
+}
 
 /// Writes a `coldpool:` line to standard error, unless that is full or has no reader.
 ///

@@ -291,7 +291,8 @@ impl ControlThread {
         // One delivery can bring many segments. The bound is looser than for staging, so that compaction can
         // still replace them with fewer.
         let segment_count = self.shared.pager.lock().segments.iterate_segments().count();
-        if let Err(error) = check_free_descriptors(&self.shared.descriptors.lock(), segment_count / 2) {
+        let result = check_free_descriptors(&self.shared.descriptors.lock(), segment_count / 2);
+        if let Err(error) = result {
             return print_error(format_args!("refused a segment: {error}"));
         }
         let segment =

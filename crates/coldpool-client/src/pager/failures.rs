@@ -8,7 +8,7 @@ use super::Pager;
 use super::restoring::{InstallError, RestoreError};
 use crate::FailureAction;
 use crate::addresses::get_page_range;
-use crate::error::{abort_process, print_error};
+use crate::error::abort_process;
 use crate::page_state::{PageState, Transition};
 use crate::restorer::LoadError;
 
@@ -47,7 +47,9 @@ impl Pager {
 
     /// Makes every access to a page in the `Poisoned` state raise `SIGBUS`.
     pub(super) fn poison_page(&mut self, address: usize) -> Result<(), KernelBusy> {
-        if self.failure_report_deadline.is_some_and(|time| Instant::now() < time) {
+        if self.failure_report_deadline.is_some_and(|time| Instant::now() < time)
+            || self.deferred_lines.is_printing()
+        {
             return Err(KernelBusy);
         }
         self.apply_failure_action();
@@ -59,7 +61,7 @@ impl Pager {
 
     /// Records that the page is lost. The VM runs on until it accesses the page.
     pub fn fail_page(&mut self, address: usize, error: &RestoreError) {
-        print_error(format_args!("cannot restore the page at {address:#x}: {error}"));
+        self.deferred_lines.push_message(format!("cannot restore the page at {address:#x}: {error}"));
         let state = self.get_region_mut(address).get_state(address);
         if let (PageState::Evicted { location, .. }, RestoreError::Load(LoadError::Segment(_))) =
             (state, error)
@@ -71,8 +73,9 @@ impl Pager {
         self.free_unused_staging(&get_page_range(address));
     }
 
+    /// The report can stop the VM, so it follows the line on standard error.
     pub fn has_unreported_failure(&self) -> bool {
-        self.failure_report_deadline.is_some()
+        self.failure_report_deadline.is_some() && !self.deferred_lines.is_printing()
     }
 
     /// The service has been sent the first failure, or cannot be sent it now.

@@ -54,6 +54,7 @@ use crate::prefetch::Prefetcher;
 use crate::readahead::Readahead;
 use crate::segment_table::SegmentTable;
 use crate::spill_file::SpillFile;
+use crate::standard_error::DeferredLines;
 
 pub struct Pager {
     pub table: PageTable,
@@ -104,6 +105,7 @@ pub struct Pager {
     /// Chunks that are not registered with the userfaultfd at the moment.
     bypassed_chunks: Option<Addresses>,
     descriptors: DescriptorDirectory,
+    pub deferred_lines: DeferredLines,
     failure_action: FailureAction,
     /// Set from the first failed page until it is reported.
     failure_report_deadline: Option<Instant>,
@@ -148,6 +150,7 @@ impl Pager {
             reserved_bytes: 0,
             bypassed_chunks: None,
             descriptors,
+            deferred_lines: DeferredLines::default(),
             failure_action,
             failure_report_deadline: None,
         }

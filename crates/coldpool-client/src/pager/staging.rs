@@ -10,7 +10,7 @@ use rustix::io::Errno;
 
 use super::Pager;
 use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, intersect, iterate_pages};
-use crate::error::{abort_process, print_error};
+use crate::error::abort_process;
 use crate::page_state::{PageState, Transition};
 
 /// Whether a huge page survives a move. If not, it must be split first.
@@ -49,9 +49,10 @@ impl Pager {
             if !region.memory.is_populated(run) {
                 abort_process(format_args!("the staging area may hold the only copy of {leftover:x?}"));
             }
-            print_error(format_args!("freeing leftover staging pages behind {leftover:x?}"));
             region.memory.free_staged_pages(run);
+            self.deferred_lines.push_message(format!("freeing leftover staging pages behind {leftover:x?}"));
         }
+        let region = self.get_region_mut(run.start);
         if is_moved_whole {
             // A page table there would make the kernel split the huge page, which spins if it is pinned.
             region.memory.free_staged_pages(run);

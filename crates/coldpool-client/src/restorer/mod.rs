@@ -14,7 +14,7 @@ pub use self::clean_pages::{Candidates, evict_clean_pages, evict_clean_parts};
 pub use self::huge_pages::restore_huge_page;
 pub use self::plan::{LoadError, Loader, MAX_PLAN_PAGES, PlannedPage, Source};
 use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned};
-use crate::error::{Context, Error, print_error};
+use crate::error::{Context, Error};
 use crate::page_state::{Access, PageState, Transition};
 use crate::pager::{InstallError, Pager, RestoreError, RestorePlan};
 use crate::shared::Shared;
@@ -274,7 +274,9 @@ impl<'a> RangeRestore<'a> {
             if !matches!(error, RestoreError::Load(LoadError::Spill(_))) {
                 let _ = pager.handle_restore_error(*address, error);
             } else {
-                print_error(format_args!("the page at {address:#x} stays on the spill disk: {error}"));
+                pager
+                    .deferred_lines
+                    .push_message(format!("the page at {address:#x} stays on the spill disk: {error}"));
             }
             Err(Error::Unrestorable(*address))
         })

@@ -11,6 +11,8 @@ use coldpool_segment::HEADER_SIZE;
 use coldpool_service::{Config, DomainConfig, ServiceHandle};
 use coldpool_sim::{Command, wait_until};
 
+use crate::spill_failures::run_with_disk;
+use crate::spill_reservations::has_blocked_log_write;
 use crate::support::*;
 
 const PAGE_COUNT: usize = 64;
@@ -276,6 +278,31 @@ fn service_is_notified_of_an_unrestorable_page_before_it_stops_the_vm() -> Resul
         assert_eq!(status.usage.statistics.poisoned_page_count, 1, "signal {signal}");
     }
     Ok(())
+}
+
+#[test]
+fn other_pages_return_while_the_line_about_a_lost_page_waits_for_a_frozen_log() -> Result<()> {
+    run_with_disk(|disk| {
+        let vm = LocalVm::start_evicted(PAGE_COUNT)?;
+        corrupt_first_block()?;
+        let (log_path, original_log) = (disk.get_path().join("log"), rustix::io::dup(std::io::stderr())?);
+        rustix::stdio::dup2_stderr(fs::File::create(&log_path)?)?;
+        disk.freeze()?;
+        std::thread::scope(|scope| {
+            let restore = scope.spawn(|| vm.client.restore_range(vm.guest.get_addresses(0..1)));
+            let result = wait_until(TIMEOUT, "the write of the line", has_blocked_log_write).and_then(|()| {
+                let reads = scope.spawn(|| vm.verify_pages(16..PAGE_COUNT).unwrap());
+                wait_until(TIMEOUT, "the guest's reads", || Ok(reads.is_finished()))
+            });
+            rustix::stdio::dup2_stderr(original_log)?;
+            disk.thaw()?;
+            assert_eq!(restore.join().unwrap().unwrap_err().get_errno(), libc::EIO);
+            result
+        })?;
+        assert!(fs::read_to_string(&log_path)?.contains("cannot restore the page"));
+        assert_eq!(vm.write_first_page_to_pipe().unwrap_err().raw_os_error(), Some(libc::EFAULT));
+        Ok(vm.client.discard_region(vm.get_region())?)
+    })
 }
 
 #[test]
