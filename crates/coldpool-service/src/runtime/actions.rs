@@ -12,7 +12,7 @@ use coldpool_segment::SegmentId;
 
 use super::Service;
 use super::bases::log_skipped_base;
-use super::processes::{is_process_running, measure_process};
+use super::processes::measure_process;
 use super::rewrite::{RewriteBases, run_rewrite};
 use super::segment_file::reopen_file;
 use crate::core::{
@@ -35,6 +35,7 @@ impl Service {
     fn execute_action(&mut self, action: Action) -> Option<Event> {
         match action {
             Action::WriteRecord { id, record, connection } => {
+                self.client_processes.record_process(id, record.pid);
                 let error = self.ledger.write_record(id, &record).err()?;
                 return self.fail_connection(connection?, "write the ledger record", &error);
             }
@@ -64,8 +65,15 @@ impl Service {
                     .then_some(Event::SocketClosed(connection));
             }
             Action::CheckClient { client, id, pid } => {
-                if !self.ledger.is_locked(id).unwrap_or_else(|| is_process_running(pid)) {
-                    [id, get_base_record_id(id)].into_iter().for_each(|id| self.ledger.remove_record(id));
+                if !self
+                    .ledger
+                    .is_locked(id)
+                    .unwrap_or_else(|| self.client_processes.is_client_running(id, pid))
+                {
+                    for id in [id, get_base_record_id(id)] {
+                        self.ledger.remove_record(id);
+                        self.client_processes.remove_client(id);
+                    }
                     return Some(Event::ClientExited(client));
                 }
             }

@@ -58,7 +58,7 @@ use self::handle::ReloadHandler;
 pub use self::handle::ServiceHandle;
 use self::ledger::Ledger;
 use self::log::Log;
-use self::processes::Markers;
+use self::processes::{ClientProcesses, Markers};
 use self::segments::Segments;
 use self::sockets::Sockets;
 pub use self::spill::probe_spill_directory;
@@ -154,6 +154,7 @@ pub struct Service {
     runtime_directory: RuntimeDirectory,
     ledger: Ledger,
     markers: Markers,
+    client_processes: ClientProcesses,
     former_members: FormerMembers,
     sockets: Sockets,
     segments: Segments,
@@ -195,6 +196,8 @@ impl Service {
         }
         let ledger = Ledger::new(runtime_directory.create_ledger_directory()?);
         let (records, mut former_members) = (ledger.load_records()?, FormerMembers::load(&runtime_directory));
+        let mut client_processes = ClientProcesses::default();
+        records.iter().for_each(|(id, record)| client_processes.record_process(*id, record.pid));
         former_members.add_members(
             &runtime_directory,
             (&runtime_directory.read_socket_policies(&checked.config.domains), &checked.config.domains),
@@ -246,6 +249,7 @@ impl Service {
             runtime_directory,
             ledger,
             markers,
+            client_processes,
             former_members,
             sockets,
             segments,

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use coldpool_protocol::{DomainName, HostMarker, MARKER_THREAD_PREFIX, get_marker_thread_name, paths};
+use coldpool_protocol::{
+    ClientId, DomainName, HostMarker, MARKER_THREAD_PREFIX, get_marker_thread_name, paths,
+};
 use coldpool_segment::DomainId;
 use procfs::FromRead;
 use procfs::process::{MountInfos, Stat, Status};
@@ -181,6 +183,30 @@ pub fn measure_process(pid: u32) -> ProcessMemory {
 /// Whether process `pid` runs a client. The pid alone may have been reused.
 pub fn is_process_running(pid: u32) -> bool {
     list_own_threads(pid).iter().any(is_marker)
+}
+
+/// The start time of each client's process, which tells it from a later one with its pid.
+#[derive(Default)]
+pub struct ClientProcesses(HashMap<ClientId, (u32, u64)>);
+
+impl ClientProcesses {
+    /// Call it while client `id` is known to run in process `pid`.
+    pub fn record_process(&mut self, id: ClientId, pid: u32) {
+        if self.0.get(&id).is_none_or(|(known_pid, _)| *known_pid != pid) {
+            self.0.extend(read_start_time(pid).map(|start_time| (id, (pid, start_time))));
+        }
+    }
+
+    pub fn remove_client(&mut self, id: ClientId) {
+        self.0.remove(&id);
+    }
+
+    /// Whether process `pid` runs a client, and is not known to have started after that of client `id`.
+    pub fn is_client_running(&self, id: ClientId, pid: u32) -> bool {
+        let known_time = self.0.get(&id).filter(|(known_pid, _)| *known_pid == pid).map(|(_, time)| *time);
+        is_process_running(pid)
+            && known_time.zip(read_start_time(pid)).is_none_or(|(known, time)| known == time)
+    }
 }
 
 /// Returns the effective uid and all groups.

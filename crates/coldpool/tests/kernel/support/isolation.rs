@@ -65,8 +65,14 @@ pub fn report_progress() {
 
 /// Runs the current test again in a child process, and waits for it.
 pub fn spawn_child(argument: &str) -> Outcome {
+    spawn_wrapped_child(&[], argument)
+}
+
+/// Like [`spawn_child`], through the command `wrapper`.
+pub fn spawn_wrapped_child(wrapper: &[&str], argument: &str) -> Outcome {
     let wait_for_outcome = || -> Result<Outcome> {
         let mut launcher = Launcher::new(env::current_exe()?);
+        launcher.wrapper.extend(wrapper.iter().map(Into::into));
         launcher.environment.push((ARGUMENT_VARIABLE.into(), argument.into()));
         let runtime_parent = coldpool_sim::ServiceProcess::create_runtime_directory()?;
         launcher.environment.push((
