@@ -14,7 +14,7 @@ that the operator had asked. The client also waited for all of a region's memory
 ## Fix
 
 The command records the VM's admitted demand, up to which its minimum may displace others until the next command. A client cannot set that itself.
-The client keeps waiting for as long as its allowance grows by 4 MiB/s. A restart of the service forgets the record, but the VM keeps what it holds.
+It ends earlier [if the restore fails](failed-restore-displaces-neighbors.md). The client keeps waiting for [as long as its allowance grows](restore-failed-beside-a-slow-neighbor.md). A restart of the service forgets the record, but the VM keeps what it holds.
 
 ## Cost
 
@@ -27,4 +27,4 @@ and a restore needs room for a segment beside its pages. With 0.8 MiB less, 174 
 
 ## Test
 
-`kernel/restored_vms.rs`: `restore_makes_another_vm_spill_below_its_fair_share`. The longer wait depends on speed, and has no test.
+`kernel/restored_vms.rs`: `restore_makes_another_vm_spill_below_its_fair_share`.

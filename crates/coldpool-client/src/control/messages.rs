@@ -22,7 +22,7 @@ use crate::allowance::ReclaimKind;
 use crate::descriptor_limit::check_free_descriptors;
 use crate::error::print_error;
 use crate::pager::Pager;
-use crate::restorer::restore_ranges;
+use crate::restorer::restore_ranges_for_operator;
 use crate::segment_table::ValidatedSegment;
 
 /// Messages per turn of the event loop, so that requests and timers are not starved.
@@ -338,7 +338,7 @@ impl ControlThread {
                 // A restore may wait for a grant, which only this thread can receive.
                 let (shared, requests) = (Arc::clone(&self.shared), self.request_sender.clone());
                 let spawned = spawn_critical_thread("coldpool-drain", move || {
-                    let result = restore_ranges(&shared, &regions);
+                    let result = restore_ranges_for_operator(&shared, &regions);
                     if let Err(error) = &result {
                         print_error(format_args!("the restore command failed: {error}"));
                     }

@@ -25,6 +25,8 @@ pub const ALLOWANCE_TIMEOUT: Duration = Duration::from_secs(3);
 const PAGE_GRANT_DURATION: Duration = Duration::from_millis(1);
 /// What that rate grants within [`ALLOWANCE_TIMEOUT`].
 const MIN_GRANT_BYTES: usize = 12 << 20;
+/// How long the operator's restore waits for the next grant. A VM that spills for it can stall behind its disk.
+const NEXT_GRANT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long an explicit restore waits for one owned segment to be freed, which needs no service.
 const HEADROOM_TIMEOUT: Duration = Duration::from_secs(30);
 /// Limit on the spilled pages that are sorted together. Their list takes 256 KiB.
@@ -85,14 +87,30 @@ impl Drop for RestoreGuard<'_> {
 
 /// Brings every page of `ranges`, each of which lies in one region, back into RAM. Zero pages stay absent.
 pub fn restore_ranges(shared: &Shared, ranges: &[Addresses]) -> Result<(), Error> {
+    run_restore_passes(shared, ranges, |range| restore_range_while_granted(shared, range))
+}
+
+/// Like [`restore_ranges`], but waits for as long as the allowance grows, however slowly. No thread of the program
+/// waits for the operator's command.
+pub fn restore_ranges_for_operator(shared: &Shared, ranges: &[Addresses]) -> Result<(), Error> {
+    run_restore_passes(shared, ranges, |range| {
+        let mut restore = RangeRestore::begin(shared, range, Instant::now())?;
+        restore.next_grant_timeout = Some(NEXT_GRANT_TIMEOUT);
+        restore.run_pass(range, Instant::now())
+    })
+}
+
+fn run_restore_passes(
+    shared: &Shared,
+    ranges: &[Addresses],
+    restore_range: impl Fn(&Addresses) -> Result<(), Error>,
+) -> Result<(), Error> {
     const MAX_PASS_COUNT: usize = 4;
     let _guards: Vec<_> = ranges.iter().map(|range| RestoreGuard::new(shared, range.start)).collect();
     let mut missing_bytes = 0;
     // A shortage can spill pages that were just restored, and a discard can keep the kernel from mapping one.
     for _ in 0..MAX_PASS_COUNT {
-        for range in ranges {
-            restore_range_while_granted(shared, range)?;
-        }
+        ranges.iter().try_for_each(&restore_range)?;
         missing_bytes = ranges.iter().map(|range| unstage_and_count_missing_bytes(shared, range)).sum();
         if missing_bytes == 0 {
             return Ok(());
@@ -121,10 +139,7 @@ pub fn restore_range_until(
     grant_deadline: Instant,
 ) -> Result<(), Error> {
     let _guard = RestoreGuard::new(shared, addresses.start);
-    let mut restore = RangeRestore::begin(shared, addresses, grant_deadline)?;
-    restore.wait_for_memory(restore.estimate_growth(), grant_deadline)?;
-    restore.restore_spilled_pages(addresses)?;
-    split_aligned(addresses, MAX_PLAN_PAGES * PAGE_SIZE).try_for_each(|step| restore.restore_step(&step))
+    RangeRestore::begin(shared, addresses, grant_deadline)?.run_pass(addresses, grant_deadline)
 }
 
 /// A shortage stages pages behind a restore too, and those of a spill batch are about to be missing.
@@ -158,6 +173,8 @@ struct RangeRestore<'a> {
     /// How long the next group of pages waits for a larger allowance.
     grant_timeout: Duration,
     max_grant_timeout: Duration,
+    /// Replaces the deadline of each wait, and restarts whenever the allowance reaches a new maximum.
+    next_grant_timeout: Option<Duration>,
 }
 
 impl<'a> RangeRestore<'a> {
@@ -171,7 +188,21 @@ impl<'a> RangeRestore<'a> {
             pager.awaited_bytes += awaited_bytes;
             pager.mark_changed();
         });
-        Ok(Self { shared, loader, yielder, awaited_bytes, grant_timeout, max_grant_timeout: grant_timeout })
+        Ok(Self {
+            shared,
+            loader,
+            yielder,
+            awaited_bytes,
+            grant_timeout,
+            max_grant_timeout: grant_timeout,
+            next_grant_timeout: None,
+        })
+    }
+
+    fn run_pass(&mut self, addresses: &Addresses, grant_deadline: Instant) -> Result<(), Error> {
+        self.wait_for_memory(self.estimate_growth(), grant_deadline)?;
+        self.restore_spilled_pages(addresses)?;
+        split_aligned(addresses, MAX_PLAN_PAGES * PAGE_SIZE).try_for_each(|step| self.restore_step(&step))
     }
 
     /// The awaited memory, less the share of the segments that restoring it empties.
@@ -187,8 +218,15 @@ impl<'a> RangeRestore<'a> {
         self.awaited_bytes.saturating_sub(freed_bytes)
     }
 
-    fn wait_for_memory(&mut self, bytes: usize, deadline: Instant) -> Result<(), Error> {
+    fn wait_for_memory(&mut self, bytes: usize, mut deadline: Instant) -> Result<(), Error> {
+        let mut max_allowance_bytes = None;
         while bytes > 0 && !self.shared.run_step(&mut self.yielder, |pager| may_restore(pager, bytes)) {
+            if let Some(timeout) = self.next_grant_timeout
+                && let allowance_bytes = Some(self.shared.pager.lock().allowance.get_bytes())
+                && allowance_bytes > max_allowance_bytes
+            {
+                (max_allowance_bytes, deadline) = (allowance_bytes, Instant::now() + timeout);
+            }
             if Instant::now() >= deadline || !self.shared.is_connected() {
                 return Err(Error::OutOfMemory(self.awaited_bytes.max(bytes)));
             }

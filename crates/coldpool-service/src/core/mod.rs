@@ -674,6 +674,10 @@ impl Core {
             &mut context.outbox,
         )?;
         let pid = context.registry.get_client(client).pid;
+        let has_absent_pages = usage.has_evicted_pages || usage.spilled_bytes > 0;
+        if has_absent_pages && context.registry.finishes_last_command(client, &report) {
+            context.budget.set_restore_request(client, false);
+        }
         context.budget.confirm_minimum(client, &context.registry.list_process_clients(pid));
         for (id, count) in std::mem::take(&mut report.dropped_references) {
             context.store.record_dropped_references(client, id, count);

@@ -412,6 +412,16 @@ impl Registry {
         self.set_responsive(key, true);
     }
 
+    /// Whether `report` is the first to state that the client has finished all of its commands.
+    pub fn finishes_last_command(&self, key: ClientKey, report: &Report) -> bool {
+        let Client { session: Some(session), report: previous, .. } = self.get_client(key) else {
+            return false;
+        };
+        let previous_count = previous.as_ref().map_or(0, |(report, _)| report.finished_command_count);
+        previous_count < session.sent_command_count
+            && session.sent_command_count <= report.finished_command_count
+    }
+
     pub fn set_report(&mut self, key: ClientKey, report: Report, extension: ReportExtension) {
         if self.unreported_clients.remove(&key) {
             let counters = &mut self.get_domain_mut(self.get_client(key).scope.domain).initial_counters;

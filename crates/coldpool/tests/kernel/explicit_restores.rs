@@ -63,6 +63,26 @@ fn restore_fails_if_its_grants_only_trickle() {
 }
 
 #[test]
+fn restore_command_waits_for_as_long_as_its_grants_trickle() {
+    run_isolated(|| {
+        let (mut service, vm, _file) = MockService::start_with_spill_file(32 * MIB / PAGE_SIZE)?;
+        service.reclaim_allowance(1024 * MIB, true)?;
+        service.peer.send_message(&ServiceMessage::Command(VmCommand::Restore))?;
+        // The grants last longer than the command's timeout.
+        wait_until(TIMEOUT, "the start of the restore", || has_thread("coldpool-drain"))?;
+        for _ in 0..48 {
+            service.peer.send_message(&ServiceMessage::Grant { bytes: MIB / 16 })?;
+            thread::sleep(std::time::Duration::from_millis(250));
+        }
+        assert!(has_thread("coldpool-drain")?, "the restore has ended before its memory was granted");
+        service.peer.send_message(&ServiceMessage::Grant { bytes: 1024 * MIB })?;
+        wait_until(TIMEOUT, "the end of the restore", || Ok(!has_thread("coldpool-drain")?))?;
+        assert_eq!(vm.client.get_statistics().spilled_bytes, 0);
+        vm.verify_all()
+    });
+}
+
+#[test]
 fn region_that_is_restored_stays_in_ram_during_the_restore_of_the_next() {
     run_isolated(|| {
         let (mut service, vm) = MockService::start(32)?;

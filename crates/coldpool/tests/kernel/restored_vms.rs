@@ -80,12 +80,24 @@ fn restored_vm_keeps_its_memory_if_another_vm_can_end_the_deficit() -> Result<()
 fn restore_makes_another_vm_spill_below_its_fair_share() -> Result<()> {
     let mut host = ConfiguredHost::start(HostConfig::new(96))?;
     let mut other_vm = host.start_filled_vm(OTHER_DOMAIN, 1, 64, PageClass::Random)?;
-    let mut vm = host.start_filled_vm(DOMAIN, 2, 60, PageClass::Random)?;
-    // A restore fails if the other VM spills less than 4 MiB/s, as on a saturated machine.
-    coldpool_testbed::wait_until(TIMEOUT, "a complete restore", || {
-        restore_vm(&mut host, &vm)?;
-        Ok(get_domain_status(&host.service.get_status()?, DOMAIN).usage.statistics.resident_bytes == 60 * MIB)
-    })?;
+    let mut vm = start_restored_vm(&mut host, 2, 60)?;
+    assert_eq!(
+        get_domain_status(&host.service.get_status()?, DOMAIN).usage.statistics.resident_bytes,
+        60 * MIB
+    );
     other_vm.verify_all()?;
     vm.verify_all().map(drop)
+}
+
+#[test]
+fn failed_restore_leaves_another_vm_its_fair_share() -> Result<()> {
+    let mut host = ConfiguredHost::start(HostConfig::new(80))?;
+    let _other_vm = host.start_filled_vm(OTHER_DOMAIN, 1, 40, PageClass::Random)?;
+    let mut vm = start_restored_vm(&mut host, 2, 76)?;
+    assert!(get_domain_status(&host.service.get_status()?, DOMAIN).usage.statistics.spilled_bytes > 0);
+    vm.verify_all()?;
+    // The service funds any minimum up to half of the budget, which leaves about 28 MiB.
+    let allowance_bytes = get_domain_status(&host.service.get_status()?, OTHER_DOMAIN).usage.allowance_bytes;
+    assert!(allowance_bytes > 16 * MIB, "the other VM has an allowance of {allowance_bytes} bytes");
+    Ok(())
 }

@@ -147,7 +147,7 @@ impl Budget {
             <= self.limits.budget_bytes / client_count.min(MAX_SHARE_COUNT)
     }
 
-    /// Follows each command of the operator to `client`.
+    /// Follows each command of the operator to `client`, and the failure of a restore.
     pub fn set_restore_request(&mut self, client: ClientKey, is_requested: bool) {
         let own = self.host.get_standing(client).filter(|_| is_requested);
         let bytes = own.map_or(0, |own| own.get_total(Total::Coverage));

@@ -253,7 +253,8 @@ impl Budget {
 
     pub fn end_session(&mut self, client: ClientKey) {
         self.update_account(client, |account| account.last_region_bytes = account.get_guest_bytes());
-        self.update_account(client, |account| account.session = None);
+        // A restore that waits for memory fails without a connection, and its result is never reported.
+        self.update_account(client, |account| (account.session, account.restore_limit_bytes) = (None, 0));
         for timer in [Timer::Reclaim, Timer::FullShare, Timer::Admission] {
             self.deadlines.remove((timer, client));
         }
