@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use coldpool_sim::{ServiceProcess, VmHandle, wait_until};
 
 use crate::support::{
-    MIB, TIMEOUT, evict_vm, get_packaging_path, run_against, run_command, start_service,
+    MIB, TIMEOUT, evict_vm, get_packaging_path, get_repository_path, run_against, run_command, start_service,
     start_service_from_config, start_vm,
 };
 
@@ -106,6 +106,30 @@ fn three_hundred_vms_need_under_3000_series_and_every_metric_is_available_on_req
         ["refault_latency", "refusals", "admissible"].iter().any(|prefix| name.starts_with(prefix))
     };
     assert_eq!(missing_metrics.find(|name| !is_domain_only(name)), None);
+    Ok(())
+}
+
+#[test]
+fn documentation_has_the_number_of_series() -> Result<()> {
+    let count_series = |arguments: &[&str], prefix| -> Result<usize> {
+        let mut service = start_service(&[&[ENDPOINT_OPTION], arguments].concat())?;
+        let _vm = start_vm(&service, "a", "vm")?;
+        service.wait_for_status(TIMEOUT, |status| status.usage.unreported_client_count == 0)?;
+        let is_counted = |series: &&String| series.starts_with(prefix) && !series.contains(r#"domain="b""#);
+        Ok(scrape_metrics(&service)?.keys().filter(is_counted).count())
+    };
+    let text = fs::read_to_string(get_repository_path("docs/operations.md"))?;
+    for expected_cells in [
+        format!("`coldpool_host_*` | | {} |", count_series(&[], "coldpool_host_")?),
+        format!("`domain` | {} each |", count_series(&[], "coldpool_domain_")?),
+        format!(
+            "| {} each, or {} with",
+            count_series(&[], "coldpool_vm_")?,
+            count_series(&["--metrics-detailed"], "coldpool_vm_")?
+        ),
+    ] {
+        assert!(text.contains(&expected_cells), "operations.md lacks {expected_cells:?}");
+    }
     Ok(())
 }
 
