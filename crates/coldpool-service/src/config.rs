@@ -8,8 +8,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use coldpool_linux::spill_directory::{SpillDirectoryError, check_reservation_support};
+use coldpool_protocol::footprint::count_reservable_pages;
 use coldpool_protocol::{DomainName, EvictionMode, paths};
 use coldpool_segment::{Base, BaseError, MAX_BASES};
+use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
 
 /// A worker's page buffer, fast encoder, decoder and stack.
@@ -18,6 +20,8 @@ const WORKER_BYTES: usize = 3 << 19;
 pub const MIN_BUDGET_BYTES: usize = 24 << 20;
 /// Far above any host, and low enough that sums of byte counts cannot overflow.
 pub(crate) const MAX_BYTES: usize = 1 << 48;
+/// Smaller segments would be useless, so a lower `RLIMIT_FSIZE` makes their writes fail instead.
+const MIN_FILE_BYTES: usize = 1 << 20;
 pub const MAX_DOMAINS: usize = 4096;
 /// What a POSIX ACL of 64 KiB holds beside the five entries of every socket.
 const MAX_ACCOUNTS: usize = 8186;
@@ -57,6 +61,8 @@ pub struct Config {
     pub eviction_mode: EvictionMode,
     /// The public bases of every domain without a list of its own.
     pub bases: Vec<PathBuf>,
+    /// Bounds each segment. The default follows `RLIMIT_FSIZE`, which also applies to memfds.
+    pub max_file_bytes: usize,
 }
 
 impl Config {
@@ -65,6 +71,8 @@ impl Config {
         budget_bytes: usize,
         domains: Vec<DomainConfig>,
     ) -> Self {
+        let file_size_limit =
+            getrlimit(Resource::Fsize).current.and_then(|limit| usize::try_from(limit).ok());
         Self {
             runtime_directory: runtime_directory.into(),
             budget_bytes,
@@ -74,6 +82,7 @@ impl Config {
             settle_after: Duration::from_secs(300),
             eviction_mode: EvictionMode::On,
             bases: Vec::new(),
+            max_file_bytes: file_size_limit.unwrap_or(MAX_BYTES).clamp(MIN_FILE_BYTES, MAX_BYTES),
         }
     }
 
@@ -142,6 +151,11 @@ impl Config {
     /// A segment of this size can be rewritten within the compaction reserve, which also pays for an owned source.
     pub(crate) fn get_max_segment_bytes(&self, is_owned: bool) -> usize {
         self.get_compaction_reserve_bytes() / if is_owned { 3 } else { 2 }
+    }
+
+    /// A number of pages whose segment stays within `max_file_bytes`, whatever their content.
+    pub(crate) fn get_max_file_page_count(&self) -> usize {
+        count_reservable_pages(self.max_file_bytes, 0)
     }
 }
 

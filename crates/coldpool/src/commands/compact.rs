@@ -47,7 +47,7 @@ pub fn execute(Arguments { options }: Arguments) -> anyhow::Result<()> {
     writeln!(io::stdout(), "stored {size_before} before, {size_now} now")?;
     anyhow::ensure!(
         status.compaction.skipped_bytes == 0,
-        "{} were not compacted: a VM that holds them is paused, is disconnected or lost its ledger record, or the budget has no capacity",
+        "{} were not compacted: a VM that holds them is paused, is disconnected or lost its ledger record, the budget has no capacity, or the service has logged a failed round",
         format_bytes(status.compaction.skipped_bytes)
     );
     anyhow::ensure!(

@@ -3,8 +3,8 @@
 use std::process::Stdio;
 
 use coldpool_operator::OperatorRequest;
-use coldpool_protocol::{ClientMessage, ServiceMessage};
-use coldpool_testbed::{Command, PageClass};
+use coldpool_protocol::{ClientMessage, RefusalReason, ServiceMessage};
+use coldpool_testbed::{Command, Launcher, PageClass, ServiceProcess, ServiceSpec, VmHandle};
 
 use crate::support::*;
 
@@ -83,4 +83,25 @@ fn compact_takes_no_more_segments_into_a_round_than_its_memory_can_hold() -> Res
         assert!(status.compaction.rewritten_bytes > 0 && !log.contains("exceed the reserved"), "{log}");
     }
     vms.iter_mut().try_for_each(|vm| vm.verify_all().map(drop))
+}
+
+#[test]
+fn segments_stay_within_the_file_size_limit_of_the_service() -> Result<()> {
+    let wrapper = vec!["prlimit".into(), format!("--fsize={MIB}").into()];
+    let mut service = ServiceProcess::start(
+        &Launcher { wrapper, ..create_launcher() },
+        ServiceSpec::new(1024 * MIB, &[DOMAIN]),
+    )?;
+    let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(1, 16 * MIB / PAGE_SIZE))?;
+    vm.attach(service.get_socket_path(DOMAIN))?;
+    // The first class compresses, and the second fills a segment with fewer pages.
+    for class in [PageClass::Private, PageClass::Random] {
+        vm.execute::<()>(&Command::Rewrite { pages: vm.get_all_pages(), class })?;
+        assert_eq!(vm.evict_all(TIMEOUT)?, vm.get_page_count());
+        let status = service.compact(TIMEOUT)?;
+        let log = service.read_log();
+        assert!(!log.contains("File too large"), "{log}");
+        assert!(!status.usage.refusals.contains_key(&RefusalReason::Internal), "{log}");
+    }
+    vm.verify_all().map(drop)
 }

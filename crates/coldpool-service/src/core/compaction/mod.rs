@@ -272,7 +272,7 @@ impl Compaction {
         let background_count =
             plans.iter().filter(|plan| plan.is_background_work()).map(|plan| plan.task_count).sum();
         let idle_task_count = worker_count.div_ceil(4).saturating_sub(background_count);
-        let max_segment_bytes = get_max_segment_bytes(scope, context);
+        let max_segment_bytes = get_max_segment_bytes(scope, context).min(context.config.max_file_bytes);
         // A segment that is due for recompression is not merged, so it must not wait for memory that a full host lacks.
         let may_recompress = idle_task_count > 0
             && context.budget.get_available_working_bytes()

@@ -190,6 +190,7 @@ impl Credits {
         // No segment may be too large for compaction to rewrite within its reserve.
         let mut page_count = page_count
             .min(MAX_BATCH_PAGES)
+            .min(context.config.get_max_file_page_count())
             .min(context.config.get_max_segment_bytes(scope.is_owned) / PAGE_SIZE);
         let (resource, available_bytes) = get_available_segment_bytes(client, scope, &context.budget);
         let share_bytes =

@@ -233,8 +233,9 @@ impl Publication {
         page_count: usize,
         context: &mut Context,
     ) -> &mut OpenSegment {
-        let max_index_count =
-            MAX_SEGMENT_PAGES.min(2 * context.config.get_max_segment_bytes(false) / PAGE_SIZE);
+        let max_index_count = MAX_SEGMENT_PAGES
+            .min(2 * context.config.get_max_segment_bytes(false) / PAGE_SIZE)
+            .min(context.config.get_max_file_page_count());
         let segments = self.open_segments.entry(scope.key).or_default();
         let can_join = |segment: &OpenSegment| {
             segment.encodings == encodings
