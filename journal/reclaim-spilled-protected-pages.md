@@ -20,8 +20,6 @@ A reclaim has no shortfall while all resident pages are protected. It ends with 
 
 `reclaim_takes_no_protected_page_for_a_buffer` in the client's `allowance/tests.rs`, which fails without the fix.
 
-## What remains
+## Later finds
 
-An independent model tester of this fix found two more routes. [One is fixed](zero-pages-displaced-restored-pages.md).
-In the other, ten neighbors wrote all their RAM at once after a restart of the service, and the restored VM spilled 2 to 3 MiB in 2 of 16 runs.
-A build that logged each spill and each reclaim of restored memory showed neither in 16 more runs on saturated cores. The cause is unknown, no fix has been tried, and it has no test.
+An independent model tester of this fix found two more routes: [zero pages](zero-pages-displaced-restored-pages.md), and [slow neighbors](restored-vm-paid-for-a-slow-neighbor.md).

@@ -6,6 +6,7 @@
 //! no capabilities. `tools/check-planted-bugs` shows that bugs in either half fail this test.
 
 mod progress;
+mod restored_clients;
 mod scarce_disk;
 
 use std::collections::VecDeque;

@@ -77,6 +77,22 @@ fn restored_vm_keeps_its_memory_if_another_vm_can_end_the_deficit() -> Result<()
 }
 
 #[test]
+fn restored_vm_keeps_its_memory_if_the_other_vm_reconnects_late() -> Result<()> {
+    let mut host = ConfiguredHost::start(HostConfig::new(256))?;
+    let _vm = start_restored_vm(&mut host, 1, 48)?;
+    let mut other_vm = host.start_filled_vm(OTHER_DOMAIN, 2, 96, PageClass::Random)?;
+    other_vm.pause()?;
+    host.restart_with_config(|config| config.budget_mib = 112)?;
+    host.service.wait_for_status(TIMEOUT, |status| {
+        !status.is_recovering && get_domain_status(status, DOMAIN).vms.iter().all(|vm| vm.is_drained)
+    })?;
+    other_vm.resume()?;
+    let status = host.service.wait_for_status(TIMEOUT, |status| status.committed_bytes <= 112 * MIB)?;
+    assert_eq!(get_domain_status(&status, DOMAIN).usage.statistics.resident_bytes, 48 * MIB);
+    Ok(())
+}
+
+#[test]
 fn restore_makes_another_vm_spill_below_its_fair_share() -> Result<()> {
     let mut host = ConfiguredHost::start(HostConfig::new(96))?;
     let mut other_vm = host.start_filled_vm(OTHER_DOMAIN, 1, 64, PageClass::Random)?;

@@ -14,6 +14,7 @@ mod legacy_clients;
 mod loans;
 mod planner;
 mod pool;
+mod restored_clients;
 mod unpooled;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,6 +29,7 @@ use self::loans::Debt;
 pub use self::loans::{Growth, Loan};
 use self::planner::AllowancePlanner;
 use self::pool::{Pool, Standing, Total};
+use self::restored_clients::DeficitWait;
 use self::unpooled::UnpooledMemory;
 use super::deadlines::Deadlines;
 use super::{ClientKey, Outbox, Time, check_protocol};
@@ -141,6 +143,9 @@ pub struct Budget {
     turn_client: Option<ClientKey>,
     debts: BTreeMap<DomainId, Debt>,
     deadlines: Deadlines<(Timer, ClientKey)>,
+    /// By the domain of the quota, or `None` for the budget.
+    deficit_waits: BTreeMap<Option<DomainId>, DeficitWait>,
+    deficit_deadlines: Deadlines<Option<DomainId>>,
 }
 
 impl Budget {
@@ -341,12 +346,13 @@ impl Budget {
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
-        self.deadlines.get_earliest()
+        self.deadlines.get_earliest().into_iter().chain(self.deficit_deadlines.get_earliest()).min()
     }
 
     /// Handles timeouts, and makes up to `max_step_count` grants and reclaims. Returns whether more may be due.
     pub fn rebalance(&mut self, now: Time, max_step_count: usize, outbox: &mut Outbox) -> bool {
         self.update_debts();
+        self.expire_deficit_waits(now);
         while let Some((timer, client)) = self.deadlines.pop_expired(now) {
             match timer {
                 Timer::Reclaim => self.expire_reclaim(client, now),
@@ -383,7 +389,7 @@ impl Budget {
     fn run_step(&mut self, now: Time, outbox: &mut Outbox) -> bool {
         if let Some(domain) = self.changed_quotas.pop_first() {
             let Some(quota) = self.get_quota_planner(domain) else { return true };
-            let (grant, reclaim) = (quota.plan_grant(), quota.plan_reclaim());
+            let (grant, reclaim) = (quota.plan_grant(), self.plan_reclaim(Some(domain), now));
             grant.into_iter().for_each(|(client, _)| _ = self.refresh_standing(client));
             reclaim
                 .into_iter()
@@ -393,7 +399,7 @@ impl Budget {
         } else if let Some((client, bytes)) = self.get_host_planner().plan_grant() {
             self.extend_turn(client, now);
             self.grant(client, bytes, outbox);
-        } else if let Some((client, kind, bytes)) = self.get_host_planner().plan_reclaim() {
+        } else if let Some((client, kind, bytes)) = self.plan_reclaim(None, now) {
             self.reclaim(client, kind, bytes, now, outbox);
         } else {
             return false;

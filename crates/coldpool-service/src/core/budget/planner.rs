@@ -202,6 +202,20 @@ impl AllowancePlanner<'_> {
         get_shortfall(0, free_bytes).saturating_sub(reclaimable_bytes)
     }
 
+    /// The deficit for which VMs spill, before any outstanding reclaim.
+    pub fn get_verified_deficit(&self) -> usize {
+        get_shortfall(0, self.add_balance(self.unknown_bytes + self.unverified_bytes).get_projected_balance())
+    }
+
+    /// The part of it that remains even if the clients that are slow or have yet to report give up their memory.
+    pub fn get_lasting_deficit(&self) -> usize {
+        let late_bytes = self.pool.get_total(Total::Stalled) + self.pool.get_total(Total::Unreported);
+        let pending_bytes = self.pool.get_total(Total::Reclaiming);
+        self.get_unreclaimable_deficit(
+            (late_bytes + pending_bytes).cast_signed() - self.get_verified_deficit().cast_signed(),
+        )
+    }
+
     /// What the largest user, with `offset` above its minimum, must give up.
     fn plan_spilling(&self, offset: usize, free_bytes: isize) -> usize {
         let shortfall_bytes = get_shortfall(self.get_deficit(Level::Minimum), free_bytes);

@@ -1,0 +1,101 @@
+//! A restored client pays only for a deficit that nothing else ends.
+
+use std::time::Duration;
+
+use coldpool_protocol::ServiceMessage;
+use coldpool_service::core::budget::{Budget, Resource, Usage};
+use coldpool_service::core::{ClientKey, Outbox, Output};
+
+use crate::{DOMAIN, MIB, build_limits, start_budget};
+
+const RESTORED_CLIENT: ClientKey = ClientKey(0);
+const OTHER_CLIENT: ClientKey = ClientKey(1);
+
+/// Two clients with an allowance of 64 MiB each.
+struct Host {
+    budget: Budget,
+    other_minimum_bytes: usize,
+}
+
+impl Host {
+    fn start(other_minimum_bytes: usize, deficit_bytes: usize, is_quota: bool) -> Self {
+        let mut host = Self { budget: start_budget(1024 * MIB, [(64 * MIB, 0); 2], 0), other_minimum_bytes };
+        for client in [RESTORED_CLIENT, OTHER_CLIENT] {
+            host.budget.raise_claim_limit(client, 1 << 40);
+            host.budget.begin_session(client, 64 * MIB, false, false);
+            host.send_report(client, 0, false, Duration::ZERO);
+        }
+        if is_quota {
+            let quota_bytes = host.budget.get_lowest_quota_bytes(DOMAIN, usize::MAX) + 64 * MIB
+                - other_minimum_bytes
+                - deficit_bytes;
+            host.budget.set_quota(DOMAIN, Some(quota_bytes), [RESTORED_CLIENT, OTHER_CLIENT].into_iter());
+        } else {
+            host.budget.set_limits(build_limits(host.budget.get_committed_bytes() - deficit_bytes));
+        }
+        host
+    }
+
+    fn send_report(&mut self, client: ClientKey, returned_bytes: usize, is_answer: bool, now: Duration) {
+        let (used_bytes, is_restored) =
+            (self.budget.get_allowance_bytes(client) - returned_bytes, client == RESTORED_CLIENT);
+        let minimum_bytes = if is_restored { used_bytes } else { self.other_minimum_bytes };
+        let usage =
+            Usage { minimum_bytes, used_bytes, demand_bytes: 128 * MIB, is_restored, ..Usage::default() };
+        self.budget
+            .apply_report(client, usage, returned_bytes, is_answer, now, &mut Outbox::default())
+            .unwrap();
+    }
+
+    /// Calls `run_step` once a second, and returns the second in which the restored client must first spill.
+    fn find_spill_time(&mut self, mut run_step: impl FnMut(&mut Self, Duration)) -> Option<u64> {
+        (0..60).find(|second| {
+            let (now, mut outbox) = (Duration::from_secs(*second), Outbox::default());
+            self.budget.rebalance(now, 100, &mut outbox);
+            run_step(self, now);
+            self.budget.rebalance(now, 100, &mut outbox);
+            let is_spill = |output: &Output| {
+                matches!(output, Output::Message(_, ServiceMessage::ReclaimRestored { .. }, _))
+            };
+            outbox.outputs.iter().any(is_spill)
+        })
+    }
+}
+
+#[test]
+fn restored_client_does_not_pay_while_another_one_pays_in_small_steps() {
+    for is_quota in [false, true] {
+        let mut host = Host::start(8 * MIB, 16 * MIB, is_quota);
+        let return_memory = |host: &mut Host, now| {
+            if host.budget.get_allowance_bytes(OTHER_CLIENT) > 48 * MIB {
+                host.send_report(OTHER_CLIENT, MIB / 2, true, now);
+            }
+        };
+        assert_eq!(host.find_spill_time(return_memory), None);
+    }
+}
+
+#[test]
+fn restored_client_pays_after_a_timeout_if_another_one_keeps_declining() {
+    for is_quota in [false, true] {
+        let mut host = Host::start(8 * MIB, 16 * MIB, is_quota);
+        assert_eq!(host.find_spill_time(|host, now| host.send_report(OTHER_CLIENT, 0, true, now)), Some(10));
+    }
+}
+
+#[test]
+fn restored_client_pays_at_once_if_the_minimums_exceed_the_limit() {
+    for is_quota in [false, true] {
+        assert_eq!(Host::start(64 * MIB, 16 * MIB, is_quota).find_spill_time(|_, _| {}), Some(0));
+    }
+}
+
+#[test]
+fn restored_client_does_not_pay_for_the_entry_of_a_temporary_segment() {
+    let (mut host, mut charge) = (Host::start(64 * MIB, 0, false), None);
+    let toggle_segment = |host: &mut Host, _| match charge.take() {
+        None => charge = Some(host.budget.charge(DOMAIN, Resource::SegmentCount, 1)),
+        charge => host.budget.release(charge),
+    };
+    assert_eq!(host.find_spill_time(toggle_segment), None);
+}
