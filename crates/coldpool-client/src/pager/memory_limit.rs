@@ -156,6 +156,7 @@ impl Pager {
         if self.pin_reserve.is_in_use() && !self.is_allowance_used_up() {
             self.pin_reserve.end_use();
         }
+        self.hand_over_pin_reserve();
         if self.memory_waiters.start_time.is_none() {
             return false;
         }

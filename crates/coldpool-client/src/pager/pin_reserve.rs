@@ -33,6 +33,8 @@ const PINNED_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const OVERDRAFT_DELAY: Duration = Duration::from_secs(1);
 /// The same while the transfers of earlier owners pin part of the reserve. Their disk may only be slow.
 const LOAN_OVERDRAFT_DELAY: Duration = Duration::from_secs(10);
+/// With fewer waiting faults, a refill after each turn delays none of them for long.
+const MIN_HANDOVER_FAULT_COUNT: usize = 32;
 /// Limit on [`PinReserve::vcpu_thread_ids`].
 const MAX_VCPU_COUNT: usize = 1024;
 const OVERDRAFT_STEP_BYTES: usize = 1 << 20;
@@ -61,6 +63,8 @@ pub struct PinReserve {
     overdraft_bytes: usize,
     /// The reserve has had an owner since it was last entirely free.
     is_in_use: bool,
+    /// An owner has lost the reserve since the last [`Pager::hand_over_pin_reserve`].
+    has_turn_ended: bool,
     /// Oldest first.
     loans: Vec<Loan>,
     /// The pages that have left a loan since there last was none.
@@ -166,6 +170,19 @@ impl Pager {
         }
     }
 
+    /// Lets the next turn follow the last one without a refill, whose search visits every pinned page. Without a loan,
+    /// what the earlier owners have used can still be spilled if the next one needs it.
+    pub(super) fn hand_over_pin_reserve(&mut self) {
+        if std::mem::take(&mut self.pin_reserve.has_turn_ended)
+            && self.pin_reserve.owner.is_none()
+            && self.pin_reserve.loans.is_empty()
+            && self.get_waiting_faults().len() >= MIN_HANDOVER_FAULT_COUNT
+            && 2 * self.get_unused_pin_reserve() >= self.get_footprint().get_pin_reserve()
+        {
+            self.assign_pin_reserve(Instant::now());
+        }
+    }
+
     fn select_pin_reserve_owner(&mut self, now: Instant) {
         let Some(fault @ Fault { thread_id, address, .. }) = self.dequeue_next_owner(now) else { return };
         self.pin_reserve.was_vcpu_owner = self.pin_reserve.is_vcpu_fault(&fault);
@@ -253,6 +270,7 @@ impl Pager {
         if self.pin_reserve.owner.take().is_some_and(|owner| self.has_loan(owner.thread_id)) {
             self.pin_reserve.release_time = Some(Instant::now());
         }
+        self.pin_reserve.has_turn_ended = true;
         self.spill.repeat_victim_search();
     }
 

@@ -123,7 +123,7 @@ impl Pager {
         queue.is_head_overtaken && queue.head_selection_time.is_some_and(|time| time + timeout <= now)
     }
 
-    fn get_unused_pin_reserve(&self) -> usize {
+    pub(super) fn get_unused_pin_reserve(&self) -> usize {
         self.get_owner_limit().saturating_sub(self.get_footprint().get_allocated_bytes())
     }
 }
@@ -184,6 +184,34 @@ mod tests {
         assert_eq!(pager.begin_next_fault().map(|task| task.get_address()), Some(pages[0]));
         add_waiter(&mut pager, 1, pages[1]);
         assert_eq!(pager.dequeue_next_owner(Instant::now()).unwrap().address, pages[1]);
+    }
+
+    #[test]
+    fn reserve_passes_along_a_long_queue_without_a_refill_while_half_of_it_is_free_and_none_is_lent() {
+        for (waiter_count, unused_bytes, has_loan, is_handed_over) in [
+            (64, 3 << 20, false, true),
+            (8, 3 << 20, false, false),
+            (64, 1 << 20, false, false),
+            (64, 3 << 20, true, false),
+        ] {
+            let (shared, mapping) = create_shared(CHUNK_COUNT);
+            let mut pager = shared.pager.lock();
+            let pages: Vec<_> = (1..=waiter_count).map(|index| evict_page(&mut pager, index, 0)).collect();
+            limit_allowance(&mut pager, unused_bytes);
+            (1..).zip(&pages).for_each(|(thread_id, address)| add_waiter(&mut pager, thread_id, *address));
+            let begin_fault = |pager: &mut Pager| {
+                pager.resume_waiting_faults();
+                pager.begin_next_fault().map(|task| task.get_address())
+            };
+            assert_eq!(begin_fault(&mut pager), None);
+            pager.assign_pin_reserve(Instant::now());
+            assert_eq!(begin_fault(&mut pager), Some(pages[0]));
+            if has_loan {
+                pager.record_loan(1, mapping.get_addresses().start, Instant::now());
+            }
+            pager.release_pin_reserve();
+            assert_eq!(begin_fault(&mut pager), is_handed_over.then_some(pages[1]));
+        }
     }
 
     #[test]
