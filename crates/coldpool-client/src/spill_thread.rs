@@ -23,6 +23,8 @@ use crate::shared::Shared;
 use crate::spill_file::{SpillFile, SpillWriter};
 
 pub const SPILL_THREAD_NAME: &str = "coldpool-spill";
+/// Limit on the additional chunks that are staged for one batch while the guest is throttled.
+const THROTTLE_CHUNK_COUNT: usize = 32;
 
 /// Returns when the client shuts down, or when a call returns that has been abandoned.
 pub fn run_spill_thread(shared: &Shared, mut writer: SpillWriter) {
@@ -188,6 +190,13 @@ fn read_batch(shared: &Shared) -> io::Result<()> {
 
 /// Stages a chunk of later victims along with each batch. Without a victim, it tries every chunk once.
 fn select_batch(shared: &Shared, yielder: &mut Yielder) -> Option<SpillBatch> {
+    // A throttle delays only the threads that touch a staged page.
+    let stage_for_throttle = |pager: &mut Pager| {
+        pager.get_throttle_deadline(Instant::now()).is_some()
+            && pager.lacks_victim_candidates()
+            && pager.stage_next_chunk(true)
+    };
+    let _ = (0..THROTTLE_CHUNK_COUNT).all(|_| shared.run_step(yielder, stage_for_throttle));
     // Returns `None` to continue the search.
     let mut run_step = |step_count: usize| {
         shared.run_step(yielder, |pager| {

@@ -228,6 +228,12 @@ impl Pager {
             self.add_memory_waiter(fault);
             return None;
         }
+        if state.is_staged()
+            && let Some(wake_time) = self.get_throttle_deadline(fault.event_time)
+        {
+            self.faults.deferred.push((fault, wake_time));
+            return None;
+        }
         // A touch proves a page hot, unless a read-only pass reads it a second time, or it was staged before the access
         // that brought it back had completed.
         if matches!(state, PageState::StagedKept(_))

@@ -1,6 +1,8 @@
 //! The last resort at the allowance: decides when the spill thread uses the disk, and does its steps that need
 //! the lock. Nothing here waits for the disk.
 
+mod throttle;
+
 use std::fs::File;
 use std::time::{Duration, Instant};
 
@@ -8,6 +10,7 @@ use coldpool_protocol::SpillPolicy;
 use coldpool_protocol::footprint::{PUBLICATION_MARGIN, SPILL_BATCH_PAGES};
 use coldpool_segment::{PAGE_SIZE, Page, find_fill_pattern};
 
+use self::throttle::ReclaimThrottle;
 use super::{Pager, RestorePlan};
 use crate::addresses::{Addresses, get_page_range, intersect, iterate_pages, iterate_runs};
 use crate::allowance::SpillStatus;
@@ -90,6 +93,7 @@ pub struct SpillState {
     /// The last write left less than twice the fault reserve free.
     is_in_burst: bool,
     batch_count: u64,
+    throttle: ReclaimThrottle,
 }
 
 impl SpillState {
@@ -103,7 +107,7 @@ impl SpillState {
     /// Without a shortage, as for an excess, a search that has failed keeps its delay.
     pub(super) fn end_shortage(&mut self) {
         if self.shortage_start_time.take().is_some() {
-            self.victim_retry_time = None;
+            (self.victim_retry_time, self.throttle) = Default::default();
         }
     }
 
@@ -154,6 +158,7 @@ impl SpillState {
 pub struct SpillBatch {
     addresses: Vec<usize>,
     ticket: Ticket,
+    start_time: Instant,
 }
 
 impl Pager {
@@ -373,7 +378,8 @@ impl Pager {
             }
             self.apply(address, Transition::Publish(ticket));
         }
-        Some(SpillBatch { addresses: pages.into_iter().map(|(address, _)| address).collect(), ticket })
+        let addresses = pages.into_iter().map(|(address, _)| address).collect();
+        Some(SpillBatch { addresses, ticket, start_time: Instant::now() })
     }
 
     /// Copies the pages of `batch` into `writer`. Those that repeat one word need no disk.
@@ -428,7 +434,13 @@ impl Pager {
             self.spill.is_in_burst = self.get_free_bytes() < 2 * self.get_fault_reserve();
             self.spill.begin_period(Instant::now());
             self.spill.read_time = self.spill.period_end_time;
-            self.advance_reclaim(batch.addresses.len() * PAGE_SIZE);
+            let is_freed =
+                |address: &&usize| !self.table.get_state(**address).is_some_and(PageState::is_charged);
+            let freed_count = batch.addresses.iter().filter(is_freed).count();
+            if 2 * freed_count < batch.addresses.len() {
+                self.record_futile_write(batch.start_time, Instant::now());
+            }
+            self.advance_reclaim(freed_count * PAGE_SIZE);
         }
     }
 

@@ -109,7 +109,7 @@ impl Pager {
         }
     }
 
-    pub(super) fn is_page_mapped(&self, address: usize) -> bool {
+    pub(in crate::pager) fn is_page_mapped(&self, address: usize) -> bool {
         self.table.get_state(address).is_some_and(PageState::can_stage)
     }
 
