@@ -51,7 +51,7 @@ and is refused for a process that is not exiting. The delay is for robust mutexe
 
 ## Cost
 
-One process per VM, with 0.7 MiB of private memory and page tables in a development build, which the budget does not count, and one inherited descriptor.
+One process per VM, with 0.7 MiB of private memory and page tables in a development build, which [the budget counts](exit-helper-was-not-charged.md), and one inherited descriptor.
 A killed VM whose vhost worker has queued work exits 1 s later. If the helper is stopped, such a VM exits only once the helper continues or is killed.
 
 ## Later finds

@@ -149,6 +149,7 @@ impl Client {
         let (requests, request_receiver) = mpsc::channel();
         let receive_buffer = MappedArray::new(MAX_MESSAGE_SIZE).context("map a message buffer")?;
         let exit_pipe = notify_exit_helper(&shared.handles.guest_faults);
+        let has_exit_helper = exit_pipe.is_some();
         let keeper = DescriptorKeeper::spawn(&marker_name, shared.handles.guest_faults.as_fd(), exit_pipe)
             .context("start a thread")?;
         let mut client = Self {
@@ -165,8 +166,14 @@ impl Client {
         // After an error, the sender must be dropped before `client`, which waits for the supervisor.
         let (supervisor, supervisor_requests) = mpsc::channel();
         let channel = (requests, request_receiver);
-        let mut control =
-            ControlThread::new(shared.clone(), endpoint, options.vm_name, channel, supervisor.clone());
+        let mut control = ControlThread::new(
+            shared.clone(),
+            endpoint,
+            options.vm_name,
+            has_exit_helper,
+            channel,
+            supervisor.clone(),
+        );
         control.apply_inheritance(inheritance)?;
         client.supervisor = Some(
             spawn_supervisor(shared.clone(), supervisor_requests, host_marker).context("start a thread")?,

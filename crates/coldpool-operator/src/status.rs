@@ -24,7 +24,7 @@ pub struct HostStatus {
     pub available_bytes: usize,
     /// Why no spill file can be created now.
     pub spill_error: Option<String>,
-    /// Memory of the service apart from segments, as the budget charges it.
+    /// Memory of the service apart from segments, and that of the exit helpers, as the budget charges it.
     pub service_bytes: usize,
     /// Part of the budget that is kept for encoding and compaction.
     pub working_reserve_bytes: usize,

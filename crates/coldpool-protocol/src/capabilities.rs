@@ -22,6 +22,8 @@ impl Capabilities {
     pub const RESTORED_RECLAIM: Self = Self(1 << 3);
     /// `Incompressible`.
     pub const INCOMPRESSIBLE_NOTICE: Self = Self(1 << 4);
+    /// Not a capability, and never negotiated: an exit helper watches the VM, and takes memory outside its allowance.
+    pub const HAS_EXIT_HELPER: Self = Self(1 << 14);
     /// Not a capability, and never negotiated: the VM runs with unpooled memory, which only a connection can report.
     pub const HAS_UNPOOLED_MEMORY: Self = Self(1 << 15);
     /// What this build's service implements.

@@ -122,6 +122,7 @@ impl ControlThread {
         shared: Arc<Shared>,
         endpoint: Endpoint,
         vm_name: VmName,
+        has_exit_helper: bool,
         (request_sender, requests): (Sender<Request>, Receiver<Request>),
         supervisor: Sender<SupervisorRequest>,
     ) -> Self {
@@ -129,7 +130,7 @@ impl ControlThread {
             shared,
             requests,
             request_sender,
-            session: Session::new(endpoint, vm_name),
+            session: Session::new(endpoint, vm_name, has_exit_helper),
             connection_index: 0,
             settings: EvictionSettings::default(),
             admission: None,

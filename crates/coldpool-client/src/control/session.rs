@@ -46,12 +46,13 @@ pub struct Session {
     pub connection: Option<Connection>,
     next_attempt_time: Instant,
     has_unpooled_memory: bool,
+    has_exit_helper: bool,
     /// Callers that wait for the connection, each with its deadline.
     waiters: Vec<(SyncSender<Result<(), Error>>, Instant)>,
 }
 
 impl Session {
-    pub fn new(endpoint: Endpoint, vm_name: VmName) -> Self {
+    pub fn new(endpoint: Endpoint, vm_name: VmName, has_exit_helper: bool) -> Self {
         let next_attempt_time = Instant::now();
         Self {
             endpoint,
@@ -61,6 +62,7 @@ impl Session {
             connection: None,
             next_attempt_time,
             has_unpooled_memory: false,
+            has_exit_helper,
             waiters: Vec::new(),
         }
     }
@@ -158,6 +160,7 @@ impl Session {
         drop(pager);
         let flags =
             if self.has_unpooled_memory { Capabilities::HAS_UNPOOLED_MEMORY } else { Capabilities::NONE };
+        let flags = if self.has_exit_helper { flags.union(Capabilities::HAS_EXIT_HELPER) } else { flags };
         let (vm_name, encodings) =
             (self.vm_name.clone(), CAPABILITIES.union(flags).announce_with(EncodingSet::SUPPORTED));
         connection.send(&ClientMessage::Hello { vm_name, encodings, previous_state });

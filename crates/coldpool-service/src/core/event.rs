@@ -282,6 +282,7 @@ pub struct RecordExtension {
     pub scope_identity: DomainId,
     /// The admitted size of its guest.
     pub region_bytes: usize,
+    pub has_exit_helper: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -110,6 +110,7 @@ impl Membership {
             if let Some(extension) = record.extension {
                 context.registry.set_scope_identity(key, extension.scope_identity);
                 context.budget.recover_region_bytes(key, extension.region_bytes);
+                context.budget.set_exit_helper(key, extension.has_exit_helper);
             }
             let scope = context.registry.get_client(key).scope;
             context.store.set_holdings(key, scope, &record.segments, context.now, &mut context.budget);
@@ -287,6 +288,10 @@ impl Membership {
         let (client_id, domain_id, is_extended) =
             (client.id, client.scope.identity, capabilities != Capabilities::NONE);
         budget.raise_claim_limit(key, memory.claim_limit_bytes);
+        budget.set_exit_helper(
+            key,
+            Capabilities::from_announcement(announcement).contains(Capabilities::HAS_EXIT_HELPER),
+        );
         budget.begin_session(key, state.allowance_bytes, is_extended, client.scope.is_owned);
         store.set_holdings(key, client.scope, &state.segments, *now, budget);
         if !client.scope.is_private() {
@@ -541,6 +546,7 @@ pub fn build_record(key: ClientKey, context: &Context) -> Record {
             domain: client.scope.domain,
             scope_identity: client.scope.identity,
             region_bytes: context.budget.get_region_bytes(key),
+            has_exit_helper: context.budget.has_exit_helper(key),
         }),
     }
 }

@@ -230,6 +230,7 @@ mod tests {
             domain: DomainId(1),
             scope_identity: DomainId(2),
             region_bytes: 3,
+            has_exit_helper: true,
         });
         let record = Record { extension, ..build_record() };
         let mut bytes = encode_record(WRITE_TIME, &record);

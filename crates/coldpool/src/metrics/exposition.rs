@@ -54,7 +54,7 @@ const HOST_METRICS: &[Definition<HostStatus>] = &[
     ("spill_failed", Gauge, "1 while no spill file can be created.", |host| host.spill_error.is_some().into()),
     ("waiting_vms", Gauge, "VMs whose faults wait for memory that spilling does not free.", |host| host.domains.iter().flat_map(|domain| &domain.vms).filter(|vm| vm.memory_wait_reason.is_some()).count() as f64),
     ("committed_bytes", Gauge, "Allowances, segments, service memory and reserves; near the budget at any load.", |host| host.committed_bytes as f64),
-    ("service_bytes", Gauge, "Memory of the service apart from segments.", |host| host.service_bytes as f64),
+    ("service_bytes", Gauge, "Memory of the service and exit helpers, without segments.", |host| host.service_bytes as f64),
     ("base_bytes", Gauge, "Memory of the public bases, including retired ones.", |host| host.base_bytes as f64),
     ("skipped_bases", Gauge, "Configured bases that could not be loaded.", |host| host.bases.iter().filter(|base| base.state == BaseState::Skipped).count() as f64),
     ("unknown_client_bytes", Gauge, "Charge for clients without a ledger record.", |host| host.unknown_client_bytes as f64),

@@ -9,6 +9,7 @@ use coldpool_linux::socket::PacketSocket;
 use coldpool_testbed::{Launcher, wait_until};
 use procfs::process::Process;
 use rustix::net::{AddressFamily, SocketFlags, SocketType, socketpair};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::kernel_accesses::{has_descriptor_with, read_remote_word};
 use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};
@@ -124,4 +125,22 @@ fn exit_helper_starts_no_thread_beyond_its_limit_of_clients() -> Result<()> {
     )?;
     assert_eq!(Process::new(helper.get_pid().cast_signed())?.stat()?.num_threads, 1 + MAX_CLIENT_COUNT);
     Ok(())
+}
+
+#[test]
+fn the_budget_counts_the_helper_of_a_vm_also_while_that_is_paused_after_a_restart() -> Result<()> {
+    const MIN_HELPER_BYTES: usize = 700 << 10;
+    let mut pool = Pool::start(256 * MIB)?;
+    let charged_bytes = pool.service.get_status()?.service_bytes + MIN_HELPER_BYTES;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all("map_arena; mergeable 0 16")?;
+    let pid = pool.wait_for_vm(VM_NAME, |vm| vm.usage.statistics.region_bytes > 0)?.pid;
+    assert!(pool.service.get_status()?.service_bytes >= charged_bytes);
+
+    let pid = Pid::from_raw(pid.cast_signed()).unwrap();
+    kill_process(pid, Signal::STOP)?;
+    pool.service.restart()?;
+    assert!(pool.service.get_status()?.service_bytes >= charged_bytes);
+    kill_process(pid, Signal::KILL)?;
+    pool.service.wait_for_status(TIMEOUT, |status| status.service_bytes < charged_bytes).map(drop)
 }

@@ -3,6 +3,7 @@
 use coldpool_protocol::MemoryNeeds;
 use coldpool_protocol::footprint::{Footprint, PUBLICATION_MARGIN, get_segment_limit};
 
+use super::EXIT_HELPER_BYTES;
 use super::admission::estimate_region_bytes;
 use super::unpooled::UnpooledMemory;
 use crate::config::MAX_BYTES;
@@ -145,6 +146,7 @@ pub struct Account {
     pub restore_limit_bytes: usize,
     /// The RAM of its whole process at the last measurement.
     pub process_resident_bytes: usize,
+    pub has_exit_helper: bool,
     pub session: Option<Session>,
 }
 
@@ -172,6 +174,12 @@ impl Account {
     /// The size up to which an admission is no growth.
     pub fn get_guest_bytes(&self) -> usize {
         self.get_region_bytes() + self.get_released_bytes()
+    }
+
+    /// The helper counts only beside memory that a limit has let in, so that mere connections take none from other VMs.
+    pub fn get_exit_helper_bytes(&self) -> usize {
+        let has_memory = self.get_guest_bytes() > 0 || self.unpooled.funded_bytes >= EXIT_HELPER_BYTES;
+        if self.has_exit_helper && has_memory { EXIT_HELPER_BYTES } else { 0 }
     }
 
     /// The minimum that admission has confirmed, or that follows from the client's size and segments. Whatever it

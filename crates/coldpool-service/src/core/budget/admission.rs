@@ -10,7 +10,7 @@ use super::account::{Level, MIN_TRANSFER_BYTES};
 use super::planner::AllowancePlanner;
 use super::pool::{Standing, Total};
 use super::unpooled::UnpooledMemory;
-use super::{Budget, CLIENT_BYTES, Domain, Limits, Resource, SEGMENT_BYTES, Timer, Usage};
+use super::{Budget, CLIENT_BYTES, Domain, EXIT_HELPER_BYTES, Limits, Resource, SEGMENT_BYTES, Timer, Usage};
 use crate::config::MAX_BYTES;
 use crate::core::{ClientKey, Outbox, Time};
 
@@ -67,9 +67,15 @@ impl Budget {
         let (host, quota, absent) =
             (self.get_host_planner(), self.get_quota_planner(request.domain), Standing::default());
         let own = request.client.and_then(|client| self.host.get_standing(client)).unwrap_or(&absent);
-        let connection_bytes = if request.client.is_none() { CLIENT_BYTES } else { 0 };
-        let is_growth =
-            request.region_bytes > request.client.map_or(0, |client| self.get_region_bytes(client));
+        let guest_bytes = request.client.map_or(0, |client| self.get_region_bytes(client));
+        let is_growth = request.region_bytes > guest_bytes;
+        // Every new VM needs room for an exit helper, so that one prediction holds with and without it.
+        let helper_bytes = if is_growth && guest_bytes == 0 {
+            EXIT_HELPER_BYTES - own.get_total(Total::ExitHelpers)
+        } else {
+            0
+        };
+        let connection_bytes = helper_bytes + if request.client.is_none() { CLIENT_BYTES } else { 0 };
         // Memory that is resident and charged already can only shrink in the pool. Unpooled VMs that together exceed a
         // limit must not keep each other out.
         let is_join = request.joining_bytes > 0

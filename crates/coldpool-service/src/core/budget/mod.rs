@@ -41,6 +41,8 @@ const BASE_BYTES: usize = 4 << 20;
 const DOMAIN_BYTES: usize = 16 << 10;
 /// A client's socket, ledger record and entries in the service.
 const CLIENT_BYTES: usize = 24 << 10;
+/// The private memory, page tables and kernel objects of an exit helper, which take up to 0.7 MiB.
+const EXIT_HELPER_BYTES: usize = 768 << 10;
 /// A segment's inode, its mapping and its entry in the service.
 const SEGMENT_BYTES: usize = 4 << 10;
 /// A new base may take this fraction of the memory that the clients hold above their minimums.
@@ -231,6 +233,14 @@ impl Budget {
     /// Includes admitted memory that is outside the pool for now.
     pub fn get_region_bytes(&self, client: ClientKey) -> usize {
         self.accounts[&client].1.get_guest_bytes()
+    }
+
+    pub fn set_exit_helper(&mut self, client: ClientKey, has_exit_helper: bool) {
+        self.update_account(client, |account| account.has_exit_helper = has_exit_helper);
+    }
+
+    pub fn has_exit_helper(&self, client: ClientKey) -> bool {
+        self.accounts[&client].1.has_exit_helper
     }
 
     pub fn close_account(&mut self, client: ClientKey) {
@@ -541,7 +551,7 @@ impl Budget {
         BASE_BYTES + self.limits.domain_count * DOMAIN_BYTES
     }
 
-    /// Memory of the service apart from segments and the working reserve.
+    /// Memory of the service and of the exit helpers, apart from segments and the working reserve.
     pub fn get_service_bytes(&self) -> usize {
         self.get_fixed_service_bytes() + self.host.get_service_bytes()
     }

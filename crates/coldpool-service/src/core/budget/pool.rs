@@ -52,6 +52,7 @@ pub enum Total {
     /// The admitted guests' size, and what RAM and spill space must cover for them.
     Guests,
     Coverage,
+    ExitHelpers,
     BlockedCount,
     DisconnectedCount,
 }
@@ -84,6 +85,7 @@ impl Standing {
         set_total(Total::Unpooled, account.unpooled.get_charged_bytes());
         set_total(Total::Unfunded, account.unpooled.get_charged_bytes() - account.unpooled.funded_bytes);
         set_total(Total::Occupied, used_bytes.min(held_bytes).max(minimum_bytes));
+        set_total(Total::ExitHelpers, account.get_exit_helper_bytes());
         set_total(Total::DisconnectedCount, account.session.is_none().into());
         let region_bytes = account.get_region_bytes();
         let Some((session, usage)) = account.get_usage() else {
@@ -262,11 +264,12 @@ impl Pool {
         self.get_charge(Resource::Segments) + self.get_total(Total::OwnedSegments)
     }
 
-    /// What the clients and their segments take of the service's own memory.
+    /// What the clients and their segments take of the service's own memory, and their exit helpers.
     pub fn get_service_bytes(&self) -> usize {
         self.get_client_count() * CLIENT_BYTES
             + self.get_charge(Resource::SegmentCount) * SEGMENT_BYTES
             + self.get_charge(Resource::Index)
+            + self.get_total(Total::ExitHelpers)
     }
 
     /// The memory that remains if every client spills all that it can, into at most `disk_bytes`.
