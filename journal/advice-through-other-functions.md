@@ -17,7 +17,7 @@ only then does it accept `MADV_NORMAL` for no range. A second probe with an inva
 
 ## Cost
 
-Up to two more system calls per `process_madvise`. `IORING_OP_MADVISE` remains invisible, like an inline system call.
+Up to two more system calls per `process_madvise`. [`IORING_OP_MADVISE`](advice-through-io-uring.md) remains invisible, like an inline system call.
 
 ## Tests
 

@@ -71,9 +71,12 @@ impl MemoryMapFile {
         Ok(iterate_overlapping(&self.read_maps()?, &addresses).all(|map| get_properties(map).uses_huge_pages))
     }
 
-    /// Returns the mappings that are eligible for huge pages.
-    pub fn list_huge_page_mappings(&mut self) -> io::Result<Vec<Range<u64>>> {
-        let maps = self.read_maps()?.into_iter().filter(|map| get_properties(map).uses_huge_pages);
+    /// Returns the mappings whose properties satisfy `is_selected`.
+    pub fn list_mappings(
+        &mut self,
+        is_selected: fn(MappingProperties) -> bool,
+    ) -> io::Result<Vec<Range<u64>>> {
+        let maps = self.read_maps()?.into_iter().filter(|map| is_selected(get_properties(map)));
         Ok(maps.map(|map| map.address.0..map.address.1).collect())
     }
 

@@ -1,5 +1,6 @@
 //! Keeps the client's regions, and its report of unpooled memory, in step with the advised ranges.
 
+mod inheritance;
 mod merging;
 
 use std::collections::BTreeSet;
@@ -475,37 +476,11 @@ impl Attachment {
         }
     }
 
-    /// Whether a child could lack pages that the program expects it to inherit. It allocates nothing.
-    pub fn has_inherited_region(&self) -> bool {
-        self.ranges.0.iter().filter(|range| range.state.is_with_client()).any(|range| {
-            let properties =
-                self.get_client().and_then(|client| client.get_region_properties(&range.addresses));
-            properties.is_none_or(|properties| properties.is_inherited)
-        })
-    }
-
-    /// Restores the regions that the program expects a child to inherit, since a child has no fault handler. It fails
-    /// only for lack of memory: a region that stays pooled for another reason is unmapped in the child.
-    pub fn release_inherited_regions(&mut self, shortage: Shortage) -> Result<(), Errno> {
-        self.cancel_registrations(&ALL_ADDRESSES);
-        for index in 0..self.ranges.0.len() {
-            let addresses = &self.ranges.0[index].addresses;
-            let properties = self.get_client().and_then(|client| client.get_region_properties(addresses));
-            if properties.is_some_and(|properties| properties.is_inherited)
-                && self.release_region(index, shortage) == Err(Errno::NOMEM)
-                && matches!(shortage, Shortage::Fail)
-            {
-                return Err(Errno::NOMEM);
-            }
-        }
-        Ok(())
-    }
-
     /// Returns the child's attachment, whose ranges own no allocation. [`Self::end_change`] must follow for all addresses.
-    pub fn prepare_fork(&mut self) -> Self {
+    pub fn prepare_fork(&mut self, reads_memory_map: bool) -> Self {
         self.changing_ranges.push(ALL_ADDRESSES);
         // A handler cannot make `fork` fail. The interposers have tried that, but do not see the call in `daemon`.
-        let _ = self.release_inherited_regions(Shortage::Overdraw);
+        let _ = self.release_inherited_regions(Shortage::Overdraw, reads_memory_map);
         let copy_range = |range: &AdvisedRange| AdvisedRange {
             addresses: range.addresses.clone(),
             state: if range.state == State::OptedOut { State::OptedOut } else { State::new_changed() },

@@ -27,6 +27,8 @@ static HAS_HANDLERS: AtomicBool = AtomicBool::new(false);
 thread_local! {
     /// From the handler before `fork` to the one after it.
     static PENDING_FORK: Cell<Option<ManuallyDrop<PendingFork>>> = const { Cell::new(None) };
+    /// From [`restore_for_fork`] to [`PendingFork::begin`], so that one fork reads the memory map once.
+    static HAS_CHECKED_MEMORY_MAP: Cell<bool> = const { Cell::new(false) };
 }
 
 pub struct PendingFork {
@@ -37,14 +39,15 @@ pub struct PendingFork {
 impl PendingFork {
     /// Returns `None` if the library has no state yet.
     pub fn begin() -> Option<Self> {
+        let reads_memory_map = !HAS_CHECKED_MEMORY_MAP.take();
         HAS_HANDLERS.load(Ordering::SeqCst).then(|| Self {
             parent_pid: process::id(),
-            child_attachment: update_attachment(Attachment::prepare_fork),
+            child_attachment: update_attachment(|attachment| attachment.prepare_fork(reads_memory_map)),
         })
     }
 
     /// Makes `call`, which forks without handlers, unless a region must be restored first. Also returns the state for
-    /// the child, which has no advice. This allocates nothing, so it is safe in the handler of a crash.
+    /// the child, which has no advice. This does not call `malloc`, so it is safe in the handler of a crash.
     pub fn fork_without_restore(call: impl FnOnce() -> libc::pid_t) -> Option<(libc::pid_t, Self)> {
         let fork = || inspect_attachment(|attachment| (!attachment.has_inherited_region()).then(call));
         let pid = HAS_HANDLERS.load(Ordering::SeqCst).then(fork)??;
@@ -76,8 +79,11 @@ impl PendingFork {
 
 /// Restores what a child would inherit, or fails if the budget has no room for it.
 pub fn restore_for_fork() -> Result<(), Errno> {
-    if HAS_HANDLERS.load(Ordering::SeqCst) && inspect_attachment(Attachment::has_inherited_region) {
-        return update_attachment(|attachment| attachment.release_inherited_regions(Shortage::Fail));
+    if HAS_HANDLERS.load(Ordering::SeqCst) {
+        if inspect_attachment(Attachment::has_inherited_region) {
+            update_attachment(|attachment| attachment.release_inherited_regions(Shortage::Fail, true))?;
+        }
+        HAS_CHECKED_MEMORY_MAP.set(true);
     }
     Ok(())
 }

@@ -62,6 +62,10 @@ pub fn identify_program() {
     _ = (*IS_QEMU, *HAS_PRECONFIG_OPTION);
 }
 
+pub fn is_qemu() -> bool {
+    *IS_QEMU
+}
+
 /// From now on, no refusal ends the VM.
 pub fn end_startup() {
     // Every vCPU calls this at each entry, so the cache line must stay shared.

@@ -43,7 +43,10 @@ impl Attachment {
         {
             return;
         }
-        let mappings = connection.lock_memory_map().list_huge_page_mappings().unwrap_or_default();
+        let mappings = connection
+            .lock_memory_map()
+            .list_mappings(|properties| properties.uses_huge_pages)
+            .unwrap_or_default();
         for (region, properties) in iterate_regions().filter(|(_, properties)| !properties.uses_huge_pages) {
             if mappings
                 .iter()

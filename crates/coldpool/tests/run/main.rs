@@ -30,4 +30,5 @@ mod service_lifecycle;
 mod startup;
 mod status_after_migration;
 mod unpooled_memory;
+mod unseen_advice;
 mod vhost_net;

@@ -11,18 +11,30 @@ static int pin_buffer(char *start, size_t length) {
     return ring < 0 ? -1 : syscall(SYS_io_uring_register, ring, IORING_REGISTER_BUFFERS, &(struct iovec){start, length}, 1);
 }
 
+/* Returns the result of the ring's first request, or a negative errno. */
+static int submit_request(struct io_uring_sqe *request) {
+    memcpy(mmap(NULL, PAGE, READ_WRITE, MAP_SHARED, ring, IORING_OFF_SQES), request, sizeof *request);
+    char *rings = mmap(NULL, PAGE, READ_WRITE, MAP_SHARED, ring, IORING_OFF_SQ_RING);
+    ++*(atomic_uint *)(rings + ring_parameters.sq_off.tail);
+    if (syscall(SYS_io_uring_enter, ring, 1, 1, IORING_ENTER_GETEVENTS, NULL, 0) < 0) return -errno;
+    return ((struct io_uring_cqe *)(rings + ring_parameters.cq_off.cqes))->res;
+}
+
 /* Writes the pattern to a file, and reads it through the pinned pages. */
 static int read_into_buffer(char *start, size_t length) {
     FILE *file = tmpfile();
     for (char *address = start; address < start + length; address += 8) fwrite(&(uint64_t){get_expected_word(address)}, 8, 1, file);
     fflush(file);
     struct io_uring_sqe request = {.opcode = IORING_OP_READ_FIXED, .fd = fileno(file), .addr = (uintptr_t)start, .len = length};
-    memcpy(mmap(NULL, PAGE, READ_WRITE, MAP_SHARED, ring, IORING_OFF_SQES), &request, sizeof request);
-    char *rings = mmap(NULL, PAGE, READ_WRITE, MAP_SHARED, ring, IORING_OFF_SQ_RING);
-    ++*(atomic_uint *)(rings + ring_parameters.sq_off.tail);
-    if (syscall(SYS_io_uring_enter, ring, 1, 1, IORING_ENTER_GETEVENTS, NULL, 0) < 0) return -1;
-    errno = EIO;
-    return ((struct io_uring_cqe *)(rings + ring_parameters.cq_off.cqes))->res == (int)length ? 0 : -1;
+    int result = submit_request(&request);
+    return result == (int)length ? 0 : (errno = result < 0 ? -result : EIO, -1);
+}
+
+static int advise_by_ring(char *start, size_t length, int advice) {
+    ring_parameters = (struct io_uring_params){0};
+    CHECK((ring = syscall(SYS_io_uring_setup, 1, &ring_parameters)) >= 0);
+    struct io_uring_sqe request = {.opcode = IORING_OP_MADVISE, .addr = (uintptr_t)start, .len = length, .fadvise_advice = advice};
+    return (errno = -submit_request(&request)) ? -1 : 0;
 }
 
 static int map_break(void) {

@@ -54,9 +54,9 @@ static int verify_range(char *start, size_t length, int expects_zeros) {
     return 0;
 }
 
-static int verify_in_child(char *start, size_t length, pid_t pid) {
+static int verify_in_child(char *start, size_t length, int expects_zeros, pid_t pid) {
     int status;
-    if (pid == 0) _exit(verify_range(start, length, 0) != 0);
+    if (pid == 0) _exit(verify_range(start, length, expects_zeros) != 0);
     if (pid < 0 || waitpid(pid, &status, 0) != pid) return -1;
     errno = WIFSIGNALED(status) ? EFAULT : EBADMSG;
     return status == 0 ? 0 : -1;
@@ -152,8 +152,9 @@ static int execute_command(char *line) {
     COMMAND("realloc", (memory = realloc(memory, 2 * size)) ? 0 : -1);
     COMMAND("verify", verify_range(start, length, 0));
     COMMAND("verify_zeros", verify_range(start, length, 1));
-    COMMAND("verify_in_child", verify_in_child(start, length, fork()));
-    COMMAND("verify_in_unseen_child", verify_in_child(memory, size, call_kernel(SYS_clone, SIGCHLD, NULL, NULL, NULL, NULL)));
+    COMMAND("verify_in_child", verify_in_child(start, length, 0, fork()));
+    COMMAND("verify_zeros_in_child", verify_in_child(start, length, 1, fork()));
+    COMMAND("verify_in_unseen_child", verify_in_child(memory, size, 0, call_kernel(SYS_clone, SIGCHLD, NULL, NULL, NULL, NULL)));
     COMMAND("read_with_readahead", read_with_readahead(start, length));
     COMMAND("mergeable", madvise(start, length, MADV_MERGEABLE));
     COMMAND("mergeable_unaligned", madvise(start + 1, length, MADV_MERGEABLE));
@@ -195,6 +196,7 @@ static int execute_command(char *line) {
     COMMAND("run_shell", system("true") ? -1 : 0);
     COMMAND("run_shell_with_pipe", pclose(popen("true", "r")) ? -1 : 0);
     COMMAND("advise_process", advise_process(start, length, value));
+    COMMAND("advise_by_ring", advise_by_ring(start, length, value));
     COMMAND("advise_by_posix", (errno = posix_madvise(start, length, value)) ? -1 : 0);
     COMMAND("change_small_ranges", change_small_ranges(text, memory, strcmp(text, "mprotect") ? 700 : 120));
     COMMAND("exclude_small_ranges", change_small_ranges("dontfork", memory + size / 2, 420));
