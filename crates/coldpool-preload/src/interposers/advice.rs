@@ -18,9 +18,9 @@ unsafe extern "C" fn posix_madvise(address: *mut c_void, length: usize, advice: 
     }
 }
 
-#[unsafe(no_mangle)]
+#[inline(never)]
 #[expect(clippy::cast_possible_truncation, reason = "the result is a length")]
-pub(super) unsafe extern "C" fn process_madvise(
+pub(super) unsafe fn process_madvise(
     process: c_int,
     ranges: *const libc::iovec,
     count: usize,

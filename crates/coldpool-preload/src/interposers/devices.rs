@@ -51,9 +51,9 @@ fn is_vdpa_device(descriptor: c_int) -> bool {
     (forward_call!(SYS_ioctl, descriptor, VHOST_VDPA_GET_DEVICE_ID, device_id))().is_ok()
 }
 
-#[unsafe(no_mangle)]
+#[inline(never)]
 #[expect(clippy::cast_possible_truncation, reason = "requests have 32 bits, and addresses fit a usize")]
-pub(super) unsafe extern "C" fn ioctl(descriptor: c_int, request: c_ulong, argument: *mut c_void) -> c_int {
+pub(super) unsafe fn ioctl(descriptor: c_int, request: c_ulong, argument: *mut c_void) -> c_int {
     let call = forward_call!(SYS_ioctl, descriptor, request.cast_signed(), argument);
     // A device can be given any RAM at any time, also through `write`.
     let pin_memory = |interface, shortage| {

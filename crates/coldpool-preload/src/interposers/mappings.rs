@@ -13,8 +13,8 @@ use crate::process_state::{advise_range, inspect_attachment, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
 use crate::startup::{end_startup, record_ram_block};
 
-#[unsafe(no_mangle)]
-pub(super) unsafe extern "C" fn madvise(address: *mut c_void, length: usize, advice: c_int) -> c_int {
+#[inline(never)]
+pub(super) unsafe fn madvise(address: *mut c_void, length: usize, advice: c_int) -> c_int {
     let call = forward_call!(SYS_madvise, address, length, advice);
     let pages = get_pages(address, length);
     let apply_advice = |advice| {
@@ -90,8 +90,8 @@ fn free_pages(attachment: &Attachment, pages: &Range<usize>) -> CallResult {
 
 macro_rules! interpose_mapping_change {
     ($($name:ident($($argument:ident: $type:ty),*) => $number:ident;)*) => {$(
-        #[unsafe(no_mangle)]
-        pub(super) unsafe extern "C" fn $name(address: *const c_void, length: usize $(, $argument: $type)*) -> c_int {
+        #[inline(never)]
+        pub(super) unsafe fn $name(address: *const c_void, length: usize $(, $argument: $type)*) -> c_int {
             let call = forward_call!($number, address, length $(, $argument)*);
             return_integer(change_mappings(get_pages(address, length), Shortage::Fail, call))
         }
@@ -106,8 +106,8 @@ interpose_mapping_change! {
     mlock2(flags: c_uint) => SYS_mlock2;
 }
 
-#[unsafe(no_mangle)]
-pub(super) unsafe extern "C" fn mlockall(flags: c_int) -> c_int {
+#[inline(never)]
+pub(super) unsafe fn mlockall(flags: c_int) -> c_int {
     return_integer(change_mappings(0..usize::MAX, Shortage::Fail, forward_call!(SYS_mlockall, flags)))
 }
 
@@ -120,12 +120,12 @@ fn unlock_pages(addresses: &Range<usize>, call: impl FnOnce() -> CallResult) -> 
     return_integer(result)
 }
 
-#[unsafe(no_mangle)]
-pub(super) unsafe extern "C" fn munlock(address: *const c_void, length: usize) -> c_int {
+#[inline(never)]
+pub(super) unsafe fn munlock(address: *const c_void, length: usize) -> c_int {
     unlock_pages(&get_pages(address, length), forward_call!(SYS_munlock, address, length))
 }
 
-#[unsafe(no_mangle)]
-pub(super) unsafe extern "C" fn munlockall() -> c_int {
+#[inline(never)]
+pub(super) unsafe fn munlockall() -> c_int {
     unlock_pages(&(0..usize::MAX), forward_call!(SYS_munlockall))
 }

@@ -38,6 +38,7 @@ mod descriptors;
 mod devices;
 mod event_loop;
 mod exec;
+mod exports;
 mod futexes;
 mod heap;
 mod mappings;

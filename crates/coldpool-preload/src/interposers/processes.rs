@@ -153,13 +153,13 @@ fn change_namespaces(call: impl Fn() -> CallResult) -> c_int {
     return_integer(result)
 }
 
-#[unsafe(no_mangle)]
-pub(super) unsafe extern "C" fn unshare(flags: c_int) -> c_int {
+#[inline(never)]
+pub(super) unsafe fn unshare(flags: c_int) -> c_int {
     change_namespaces(forward_call!(SYS_unshare, flags))
 }
 
-#[unsafe(no_mangle)]
-pub(super) unsafe extern "C" fn setns(descriptor: c_int, namespace_type: c_int) -> c_int {
+#[inline(never)]
+pub(super) unsafe fn setns(descriptor: c_int, namespace_type: c_int) -> c_int {
     change_namespaces(forward_call!(SYS_setns, descriptor, namespace_type))
 }
 

@@ -14,8 +14,8 @@ use crate::process_state::inspect_attachment;
 use crate::range_filter::ADVISED_FILTER;
 use crate::restriction::{DescriptorIdentity, Restriction};
 
-#[unsafe(no_mangle)]
-pub(super) unsafe extern "C" fn mincore(address: *mut c_void, length: usize, vector: *mut u8) -> c_int {
+#[inline(never)]
+pub(super) unsafe fn mincore(address: *mut c_void, length: usize, vector: *mut u8) -> c_int {
     let (call, pages) = (forward_call!(SYS_mincore, address, length, vector), get_pages(address, length));
     if let Some(_unlocked_call) = ADVISED_FILTER.begin_unlocked_call(&[&pages]) {
         return return_integer(call());

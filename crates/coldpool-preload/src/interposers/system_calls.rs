@@ -10,12 +10,6 @@ use super::processes::{fork_process, setns, unshare};
 use super::residency::mincore;
 use super::unmapping::{mmap, mremap, munmap, shmat, shmdt};
 
-// `syscall` must reach this library's functions. Another definition of one may call `syscall` in turn.
-std::arch::global_asm!(
-    ".protected ioctl, madvise, mincore, mlock, mlock2, mlockall, mmap, mprotect, mremap, munlock, munlockall, munmap",
-    ".protected pkey_mprotect, process_madvise, setns, shmat, shmdt, unshare",
-);
-
 type Syscall = unsafe extern "C" fn(c_long, ...) -> c_long;
 
 pub fn get_next_syscall() -> Syscall {

@@ -59,34 +59,28 @@ fn unmap_pages(address: usize, pages: &Range<usize>, call: impl Fn() -> CallResu
     if pages.is_empty() || pages.start != address { call() } else { replace_mappings(&(0..0), pages, call).0 }
 }
 
-#[unsafe(no_mangle)]
-pub(super) unsafe extern "C" fn munmap(address: *mut c_void, length: usize) -> c_int {
+#[inline(never)]
+pub(super) unsafe fn munmap(address: *mut c_void, length: usize) -> c_int {
     let call = forward_call!(SYS_munmap, address, length);
     return_integer(unmap_pages(address.addr(), &get_pages(address, length), call))
 }
 
-macro_rules! interpose_mmap {
-    ($($name:ident),*) => {$(
-        #[unsafe(no_mangle)]
-        pub(super) unsafe extern "C" fn $name(
-            address: *mut c_void,
-            length: usize,
-            protection: c_int,
-            flags: c_int,
-            descriptor: c_int,
-            offset: libc::off_t,
-        ) -> *mut c_void {
-            let call = forward_call!(SYS_mmap, address, length, protection, flags, descriptor, offset);
-            let replaced_pages = if flags & libc::MAP_FIXED == 0 { 0..0 } else { get_pages(address, length) };
-            return_pointer(unmap_pages(address.addr(), &replaced_pages, call))
-        }
-    )*};
+#[inline(never)]
+pub(super) unsafe fn mmap(
+    address: *mut c_void,
+    length: usize,
+    protection: c_int,
+    flags: c_int,
+    descriptor: c_int,
+    offset: libc::off_t,
+) -> *mut c_void {
+    let call = forward_call!(SYS_mmap, address, length, protection, flags, descriptor, offset);
+    let replaced_pages = if flags & libc::MAP_FIXED == 0 { 0..0 } else { get_pages(address, length) };
+    return_pointer(unmap_pages(address.addr(), &replaced_pages, call))
 }
 
-interpose_mmap!(mmap, mmap64);
-
-#[unsafe(no_mangle)]
-pub(super) unsafe extern "C" fn mremap(
+#[inline(never)]
+pub(super) unsafe fn mremap(
     address: *mut c_void,
     length: usize,
     new_length: usize,
@@ -146,8 +140,8 @@ unsafe extern "C" fn brk(address: *mut c_void) -> c_int {
     return_integer(move_break(|_| address.addr()).map(|_| 0))
 }
 
-#[unsafe(no_mangle)]
-pub(super) unsafe extern "C" fn shmat(id: c_int, address: *mut c_void, flags: c_int) -> *mut c_void {
+#[inline(never)]
+pub(super) unsafe fn shmat(id: c_int, address: *mut c_void, flags: c_int) -> *mut c_void {
     let mut status = MaybeUninit::<libc::shmid_ds>::zeroed();
     // SAFETY: the call writes only `status`, for which zeros are valid. It fails only if attaching does too.
     let replaced_length = unsafe {
@@ -162,8 +156,8 @@ pub(super) unsafe extern "C" fn shmat(id: c_int, address: *mut c_void, flags: c_
 }
 
 /// Shared memory is never pooled, but its advice must not pass to the next mapping at that address.
-#[unsafe(no_mangle)]
-pub(super) unsafe extern "C" fn shmdt(address: *mut c_void) -> c_int {
+#[inline(never)]
+pub(super) unsafe fn shmdt(address: *mut c_void) -> c_int {
     let result = (forward_call!(SYS_shmdt, address))();
     let addresses = address.addr()..usize::MAX;
     if ADVISED_FILTER.may_overlap(&addresses) {

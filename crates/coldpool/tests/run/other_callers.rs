@@ -67,6 +67,31 @@ fn an_earlier_library_can_define_the_allocator_and_mmap() -> Result<()> {
 }
 
 #[test]
+fn the_loader_is_silent_for_a_fixed_position_program_that_stores_function_addresses() -> Result<()> {
+    const SOURCE: &str =
+        "#define _GNU_SOURCE\n#include <sched.h>\n#include <sys/ioctl.h>\n#include <sys/mman.h>
+        #include <sys/shm.h>
+        void *volatile function;
+        int main(void) {
+            function = ioctl, function = madvise, function = mincore, function = mlock, function = mlock2;
+            function = mlockall, function = mmap, function = mprotect, function = mremap, function = munlock;
+            function = munlockall, function = munmap, function = pkey_mprotect, function = process_madvise;
+            function = setns, function = shmat, function = shmdt, function = unshare;
+            return munmap(mmap(0, 4096, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), 4096);
+        }";
+    let pool = Pool::start(256 * MIB)?;
+    let [source_path, program_path] =
+        ["fixed.c", "fixed"].map(|name| pool.scratch_directory.path().join(name));
+    fs::write(&source_path, SOURCE)?;
+    let flags = ["-no-pie", "-fno-pie", "-o"];
+    ensure!(Command::new("cc").args(flags).args([&program_path, &source_path]).status()?.success());
+    let output =
+        Command::new(PROGRAM_PATH).args(pool.build_run_arguments(VM_NAME)).arg(program_path).output()?;
+    ensure!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+    Ok(())
+}
+
+#[test]
 fn memory_is_pooled_after_more_small_changes_than_the_client_has_regions() -> Result<()> {
     for (function, setup) in
         [("dontdump", "hugepage 0 16"), ("nohugepage", "disable_huge_pages"), ("mprotect", "hugepage 0 16")]
