@@ -42,6 +42,9 @@ pub const MAX_REGION_BYTES: usize = 960 << 30;
 /// A longer idle threshold is treated as this one.
 const MAX_IDLE_THRESHOLD: Duration = Duration::from_secs(365 * 24 * 3600);
 
+/// A restarted service grants nothing for up to 5 s, and may then have to reclaim memory.
+const RECOVERY_DURATION: Duration = Duration::from_secs(15);
+
 /// How long closing waits for the threads and the spill disk. After that they finish in the background.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -269,6 +272,19 @@ impl Client {
 
     pub fn is_connected(&self) -> bool {
         self.shared.is_connected()
+    }
+
+    /// Whether the service is down, or has returned so recently that it may not grant memory yet.
+    pub fn is_in_outage(&self) -> bool {
+        let _signals = block_signals();
+        // The control thread may have yet to see the end of the connection.
+        self.call_and_poll(|reply| Request::Flush { reply }).is_ok()
+            && (!self.is_connected()
+                || self
+                    .shared
+                    .reconnection_time
+                    .lock()
+                    .is_some_and(|time| time.elapsed() < RECOVERY_DURATION))
     }
 
     /// When the service last sent a message, or a registration last made progress without it.

@@ -57,6 +57,8 @@ pub struct Shared {
     pub is_registration_awaiting_service: AtomicBool,
     /// The size of the bases and the shared segments that the client holds.
     pub shared_file_bytes: AtomicUsize,
+    /// When a connection last ended, or was established after that.
+    pub reconnection_time: Mutex<Option<Instant>>,
     is_connected: AtomicBool,
     is_shut_down: AtomicBool,
 }
@@ -85,6 +87,7 @@ impl Shared {
             silence_start: Mutex::new(Some(Instant::now())),
             is_registration_awaiting_service: AtomicBool::new(false),
             shared_file_bytes: AtomicUsize::new(0),
+            reconnection_time: Mutex::new(None),
             is_connected: AtomicBool::new(false),
             is_shut_down: AtomicBool::new(false),
         })
@@ -107,7 +110,11 @@ impl Shared {
     }
 
     pub fn set_connected(&self, is_connected: bool) {
-        self.is_connected.store(is_connected, Ordering::Relaxed);
+        let mut reconnection_time = self.reconnection_time.lock();
+        let was_connected = self.is_connected.swap(is_connected, Ordering::Relaxed);
+        if was_connected || reconnection_time.is_some() {
+            *reconnection_time = Some(Instant::now());
+        }
     }
 
     /// Fails if a transfer could write to a page after it has left its region. Until a later check passes, spill

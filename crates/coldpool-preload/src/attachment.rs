@@ -17,6 +17,7 @@ use rustix::param::page_size;
 
 use crate::advised_ranges::{AdvisedRange, AdvisedRanges, CHANGE_DELAY, State, are_overlapping};
 use crate::connection::{Connection, REFUSED_RETRY_DELAY, RegistrationOutcome};
+use crate::outage::{OUTAGE_ERRNO, should_retry};
 use crate::range_filter::ADVISED_FILTER;
 use crate::restriction::Restriction;
 use crate::startup::{count_zero_bytes, end_startup};
@@ -28,6 +29,8 @@ use crate::{ALL_ADDRESSES, print_warning};
 pub enum Shortage {
     /// Fails with `ENOMEM`, unless the pages are at most [`SMALL_RELEASE_BYTES`].
     Fail,
+    /// The same, but while the service is down or recovering the error is [`OUTAGE_ERRNO`].
+    Retry,
     /// Restores them beyond the allowance, because the program cannot survive a failure of the call.
     Overdraw,
 }
@@ -103,8 +106,8 @@ impl Attachment {
     }
 
     /// Handles `MADV_UNMERGEABLE`.
-    pub fn opt_out(&mut self, addresses: &Range<usize>) -> Result<(), Errno> {
-        self.release_range(addresses, Shortage::Fail)?;
+    pub fn opt_out(&mut self, addresses: &Range<usize>, shortage: Shortage) -> Result<(), Errno> {
+        self.release_range(addresses, shortage)?;
         self.ranges.split_around(addresses).for_each(|range| range.state = State::OptedOut);
         Ok(())
     }
@@ -164,8 +167,12 @@ impl Attachment {
     }
 
     /// Releases and forgets `addresses`, and returns their advised parts.
-    pub fn remove_ranges(&mut self, addresses: &Range<usize>) -> Result<Vec<AdvisedRange>, Errno> {
-        self.release_range(addresses, Shortage::Fail)?;
+    pub fn remove_ranges(
+        &mut self,
+        addresses: &Range<usize>,
+        shortage: Shortage,
+    ) -> Result<Vec<AdvisedRange>, Errno> {
+        self.release_range(addresses, shortage)?;
         let removed_ranges = self.ranges.remove_ranges(addresses);
         self.store_filter();
         if !removed_ranges.is_empty() {
@@ -324,11 +331,14 @@ impl Attachment {
             let limits = ReleaseLimits {
                 grant_deadline: self.deadline.unwrap_or_else(Instant::now),
                 max_overdraft_bytes: match shortage {
-                    Shortage::Fail => SMALL_RELEASE_BYTES,
+                    Shortage::Fail | Shortage::Retry => SMALL_RELEASE_BYTES,
                     Shortage::Overdraw => usize::MAX,
                 },
             };
             client.unregister_region_within(addresses.clone(), limits).map_err(|error| {
+                if matches!(shortage, Shortage::Retry) && should_retry(client, &error) {
+                    return OUTAGE_ERRNO;
+                }
                 print_warning(format_args!("cannot release the region {addresses:#x?}: {error}"));
                 Errno::from_raw_os_error(error.get_errno())
             })?;

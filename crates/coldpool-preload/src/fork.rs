@@ -15,7 +15,8 @@ use rustix::io::Errno;
 
 use coldpool_linux::private_descriptors::close_inherited_descriptors;
 
-use crate::attachment::{Attachment, Shortage};
+use crate::attachment::Attachment;
+use crate::outage::retry_during_outage;
 use crate::process_state::{inspect_attachment, replace_state, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
 use crate::{ALL_ADDRESSES, startup};
@@ -81,7 +82,9 @@ impl PendingFork {
 pub fn restore_for_fork() -> Result<(), Errno> {
     if HAS_HANDLERS.load(Ordering::SeqCst) {
         if inspect_attachment(Attachment::has_inherited_region) {
-            update_attachment(|attachment| attachment.release_inherited_regions(Shortage::Fail, true))?;
+            retry_during_outage(|shortage| {
+                update_attachment(|attachment| attachment.release_inherited_regions(shortage, true))
+            })?;
         }
         HAS_CHECKED_MEMORY_MAP.set(true);
     }

@@ -14,6 +14,7 @@ mod fork;
 mod interposers;
 mod launch_options;
 mod open_file;
+mod outage;
 mod process_state;
 mod range_filter;
 mod restriction;

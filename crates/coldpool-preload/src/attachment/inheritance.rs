@@ -6,6 +6,7 @@ use rustix::io::Errno;
 
 use super::{Attachment, Shortage};
 use crate::ALL_ADDRESSES;
+use crate::outage::OUTAGE_ERRNO;
 use crate::startup::is_qemu;
 
 impl Attachment {
@@ -32,10 +33,10 @@ impl Attachment {
         for index in 0..self.ranges.0.len() {
             let addresses = &self.ranges.0[index].addresses;
             if (self.is_inherited(addresses) == Some(true) || unseen_regions.contains(addresses))
-                && self.release_region(index, shortage) == Err(Errno::NOMEM)
-                && matches!(shortage, Shortage::Fail)
+                && let Err(errno @ (Errno::NOMEM | OUTAGE_ERRNO)) = self.release_region(index, shortage)
+                && !matches!(shortage, Shortage::Overdraw)
             {
-                return Err(Errno::NOMEM);
+                return Err(errno);
             }
         }
         Ok(())

@@ -7,6 +7,8 @@ use std::{mem, ptr};
 use rustix::io::Errno;
 
 use super::{NextFunction, get_pages, set_errno};
+use crate::attachment::Shortage;
+use crate::outage::retry_during_outage;
 use crate::process_state::update_attachment;
 use crate::range_filter::ADVISED_FILTER;
 
@@ -15,7 +17,7 @@ use crate::range_filter::ADVISED_FILTER;
 ///
 /// # Safety
 /// `block` is null or a live allocation.
-unsafe fn remove_heap_block(block: *mut c_void) -> Result<(), Errno> {
+unsafe fn remove_heap_block(block: *mut c_void, shortage: Shortage) -> Result<(), Errno> {
     if ADVISED_FILTER.is_empty() {
         return Ok(());
     }
@@ -25,7 +27,8 @@ unsafe fn remove_heap_block(block: *mut c_void) -> Result<(), Errno> {
         return Ok(());
     }
     // The allocator keeps its own data next to the block, so the pages are restored, not discarded.
-    update_attachment(|attachment| attachment.remove_ranges(&get_pages(block, bytes.len()))).map(drop)
+    update_attachment(|attachment| attachment.remove_ranges(&get_pages(block, bytes.len()), shortage))
+        .map(drop)
 }
 
 /// Never inlined, like `realloc`: the library's own calls must reach the allocator that precedes it, as its `malloc` does.
@@ -40,7 +43,7 @@ unsafe extern "C" fn free(block: *mut c_void) {
     }
     // SAFETY: the caller's guarantee for `block`, and the symbol has this signature.
     unsafe {
-        if remove_heap_block(block).is_ok() {
+        if remove_heap_block(block, Shortage::Fail).is_ok() {
             mem::transmute::<*mut c_void, unsafe extern "C" fn(*mut c_void)>(NEXT_FREE.get_address())(block);
         }
     }
@@ -52,7 +55,7 @@ unsafe extern "C" fn realloc(block: *mut c_void, size: usize) -> *mut c_void {
     type Realloc = unsafe extern "C" fn(*mut c_void, usize) -> *mut c_void;
     // SAFETY: the caller's guarantee for `block`, and the symbol has this signature.
     unsafe {
-        match remove_heap_block(block).map_err(set_errno) {
+        match retry_during_outage(|shortage| remove_heap_block(block, shortage)).map_err(set_errno) {
             Ok(()) => get_next_function!(realloc: Realloc)(block, size),
             Err(()) => ptr::null_mut(),
         }

@@ -7,8 +7,9 @@ use linux_raw_sys::general::MADV_COLLAPSE;
 
 use super::{CallResult, change_mappings, dispatch_call, get_pages, return_integer};
 use crate::advised_ranges::State;
-use crate::attachment::{Attachment, FlagAdvice, Shortage, check_mapped};
+use crate::attachment::{Attachment, FlagAdvice, check_mapped};
 use crate::launch_options::get_launch_options;
+use crate::outage::retry_during_outage;
 use crate::process_state::{advise_range, inspect_attachment, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
 use crate::startup::{end_startup, record_ram_block};
@@ -27,8 +28,10 @@ pub(super) unsafe fn madvise(address: *mut c_void, length: usize, advice: c_int)
         libc::MADV_MERGEABLE if get_launch_options().is_some() => {
             check_mapped(&pages).map(|()| advise_range(&pages)).map(|()| 0)
         }
-        libc::MADV_UNMERGEABLE => dispatch_call(&[&pages], call, |attachment, _| {
-            attachment.opt_out(&pages).and_then(|()| check_mapped(&pages)).map(|()| 0)
+        libc::MADV_UNMERGEABLE => retry_during_outage(|shortage| {
+            dispatch_call(&[&pages], call, |attachment, _| {
+                attachment.opt_out(&pages, shortage).and_then(|()| check_mapped(&pages)).map(|()| 0)
+            })
         }),
         libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => discard_pages(&pages, call, |_| call()),
         libc::MADV_FREE => discard_pages(&pages, call, |attachment| free_pages(attachment, &pages)),
@@ -51,8 +54,12 @@ pub(super) unsafe fn madvise(address: *mut c_void, length: usize, advice: c_int)
         | libc::MADV_POPULATE_READ
         | libc::MADV_POPULATE_WRITE => call(),
         _ if advice.cast_unsigned() == MADV_COLLAPSE => call(),
-        _ => change_mappings(pages, Shortage::Fail, call),
+        _ => change_mappings_within_budget(&pages, call),
     })
+}
+
+fn change_mappings_within_budget(pages: &Range<usize>, call: impl Fn() -> CallResult) -> CallResult {
+    retry_during_outage(|shortage| change_mappings(pages.clone(), shortage, &call))
 }
 
 /// Makes `call` unless `pages` may be pooled. If so, calls `discard` while no pooled mapping changes.
@@ -93,7 +100,7 @@ macro_rules! interpose_mapping_change {
         #[inline(never)]
         pub(super) unsafe fn $name(address: *const c_void, length: usize $(, $argument: $type)*) -> c_int {
             let call = forward_call!($number, address, length $(, $argument)*);
-            return_integer(change_mappings(get_pages(address, length), Shortage::Fail, call))
+            return_integer(change_mappings_within_budget(&get_pages(address, length), call))
         }
     )*};
 }
@@ -108,7 +115,7 @@ interpose_mapping_change! {
 
 #[inline(never)]
 pub(super) unsafe fn mlockall(flags: c_int) -> c_int {
-    return_integer(change_mappings(0..usize::MAX, Shortage::Fail, forward_call!(SYS_mlockall, flags)))
+    return_integer(change_mappings_within_budget(&(0..usize::MAX), forward_call!(SYS_mlockall, flags)))
 }
 
 /// Makes a call that unlocks `addresses`. Pooled memory is never locked, so it stays pooled.

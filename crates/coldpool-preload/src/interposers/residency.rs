@@ -9,7 +9,7 @@ use rustix::param::page_size;
 
 use super::{add_restriction, get_pages, return_integer};
 use crate::ALL_ADDRESSES;
-use crate::attachment::Shortage;
+use crate::outage::retry_during_outage;
 use crate::process_state::inspect_attachment;
 use crate::range_filter::ADVISED_FILTER;
 use crate::restriction::{DescriptorIdentity, Restriction};
@@ -44,5 +44,6 @@ pub(super) fn prepare_pagemap(descriptor: c_int, path: &CStr) -> Result<(), Errn
     }
     let (reason, descriptor) =
         ("the program reads its pagemap".into(), DescriptorIdentity::read_with_duplicates(descriptor));
-    add_restriction(Restriction { addresses: ALL_ADDRESSES, reason, descriptor }, Shortage::Fail)
+    let restriction = Restriction { addresses: ALL_ADDRESSES, reason, descriptor };
+    retry_during_outage(|shortage| add_restriction(restriction.clone(), shortage))
 }

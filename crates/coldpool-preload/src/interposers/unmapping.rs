@@ -9,6 +9,7 @@ use rustix::io::Errno;
 
 use super::{CallResult, get_errno, get_pages, return_integer, set_errno};
 use crate::advised_ranges::{AdvisedRange, State};
+use crate::outage::retry_during_outage;
 use crate::process_state::{insert_range, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
 
@@ -30,13 +31,15 @@ fn replace_mappings(
         if let Some(_unlocked_call) = ADVISED_FILTER.begin_unlocked_call(&[source, pages]) {
             break call();
         }
-        let result = update_attachment(|attachment| {
-            source_ranges.extend(attachment.remove_ranges(source)?);
-            if attachment.ranges.iterate_overlapping(pages).any(|range| range.state.is_with_client()) {
-                return attachment.unmap_range(pages, &call).map(Some);
-            }
-            replaced_ranges.extend(attachment.remove_ranges(pages)?);
-            Ok(None)
+        let result = retry_during_outage(|shortage| {
+            update_attachment(|attachment| {
+                source_ranges.extend(attachment.remove_ranges(source, shortage)?);
+                if attachment.ranges.iterate_overlapping(pages).any(|range| range.state.is_with_client()) {
+                    return attachment.unmap_range(pages, &call).map(Some);
+                }
+                replaced_ranges.extend(attachment.remove_ranges(pages, shortage)?);
+                Ok(None)
+            })
         });
         if let Some(result) = result.transpose() {
             break result;

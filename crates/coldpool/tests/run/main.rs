@@ -14,6 +14,7 @@ mod kernel_accesses;
 mod kvm;
 mod nested_virtualization;
 mod other_callers;
+mod outages;
 mod pinning;
 mod plain_memory;
 mod pool;

@@ -47,8 +47,12 @@ impl Program {
 
     /// Returns a pool of 96 MiB, and a program whose 128 MiB are in part on its spill disk.
     pub fn spawn_overcommitted() -> Result<(Pool, Self)> {
+        Self::spawn_overcommitted_through(&[])
+    }
+
+    pub fn spawn_overcommitted_through(wrapper: &[&str]) -> Result<(Pool, Self)> {
         let pool = Pool::start_with_spill_directory(96 * MIB)?;
-        let mut program = Self::spawn(&pool, VM_NAME, &[])?;
+        let mut program = Self::spawn(&pool, VM_NAME, wrapper)?;
         program.execute_all("set_size 128; map_private; dontneed 0 128; mergeable 0 128; fill")?;
         ensure!(program.measure_mebibytes()? < 96, "{}", program.process.read_log());
         Ok((pool, program))
@@ -62,6 +66,10 @@ impl Program {
     /// Does not wait for the answer.
     pub fn send_command(&self, command: &str) -> Result<()> {
         self.channel.send_request(command)
+    }
+
+    pub fn has_answer(&self) -> Result<bool> {
+        self.channel.has_answer()
     }
 
     /// Returns the command's errno, or 0.
