@@ -3,6 +3,7 @@
 mod address_holes;
 mod admission;
 mod confinement;
+mod core_dumps;
 mod deadlocks;
 mod exit_helper;
 mod forking;

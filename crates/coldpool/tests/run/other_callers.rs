@@ -3,7 +3,8 @@
 use std::fs;
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
+use coldpool_testbed::expect_failure;
 
 use crate::pool::{MIB, PROGRAM_PATH, Pool};
 use crate::program::{ADVISE, Program, VM_NAME};
@@ -102,13 +103,29 @@ fn memory_is_pooled_after_more_small_changes_than_the_client_has_regions() -> Re
         pool.wait_for_mebibytes(VM_NAME, 16, 0)?;
         if function == "mprotect" {
             // Each such change takes a registration, so faster ones fill the rest of the limit.
-            program.execute_all("exclude_small_ranges")?;
+            program.execute_all("exclude_small_ranges 0 0 420")?;
         }
         program.execute_all("verify 0 16")?;
         pool.evict_vm(VM_NAME, 16 * MIB)?;
         program.execute_all("verify 0 16")?;
     }
     Ok(())
+}
+
+#[test]
+fn known_issue_memory_beyond_1024_ranges_stays_unpooled() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    // With the gaps between them, these pages make 1,041 ranges whose neighbors differ.
+    program.execute_all("exclude_small_ranges 0 0 520; verify 0 16")?;
+    // The smaller size marks the reports that follow.
+    program.execute_all("munmap 15 1")?;
+    let vm = pool.wait_for_vm(VM_NAME, |vm| {
+        vm.usage.statistics.region_bytes + vm.usage.unpooled_bytes == 15 * MIB
+            && (vm.usage.unpooled_bytes == 0
+                || vm.unpooled_reason.as_ref().is_some_and(|reason| !reason.contains("pending")))
+    })?;
+    let result = if vm.usage.unpooled_bytes == 0 { Ok(()) } else { Err(anyhow!("{:?}", vm.unpooled_reason)) };
+    expect_failure("at most 1024 regions", result)
 }
 
 #[test]

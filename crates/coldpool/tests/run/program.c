@@ -199,7 +199,7 @@ static int execute_command(char *line) {
     COMMAND("advise_by_ring", advise_by_ring(start, length, value));
     COMMAND("advise_by_posix", (errno = posix_madvise(start, length, value)) ? -1 : 0);
     COMMAND("change_small_ranges", change_small_ranges(text, memory, strcmp(text, "mprotect") ? 700 : 120));
-    COMMAND("exclude_small_ranges", change_small_ranges("dontfork", memory + size / 2, 420));
+    COMMAND("exclude_small_ranges", change_small_ranges("dontfork", memory + size / 2, value));
     COMMAND("run_helper_with", run_helper_with(text));
     COMMAND("prepare_race", prepare_race(offset));
     COMMAND("run_race", run_race());

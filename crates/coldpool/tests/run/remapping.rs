@@ -58,6 +58,15 @@ fn a_child_of_an_unseen_fork_gets_a_signal_instead_of_zeros() -> Result<()> {
 }
 
 #[test]
+fn known_issue_a_child_of_an_unseen_fork_lacks_pooled_memory() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    program.execute_all("unmergeable 0 16; verify_in_unseen_child; mergeable 0 16")?;
+    pool.evict_vm(VM_NAME, 16 * MIB)?;
+    let result = program.execute_all("verify_in_unseen_child");
+    expect_failure(&format!("failed with errno {}:", libc::EFAULT), result)
+}
+
+#[test]
 fn an_unseen_shrink_and_growth_give_zeros() -> Result<()> {
     let (mut pool, mut program) = Program::spawn_evicted("map_arena; mergeable 0 16")?;
     program.execute_all("set_size 8; shrink_in_place")?;
