@@ -2,9 +2,13 @@
 //! staged or evicted page looks untouched.
 
 use std::ffi::{CStr, c_int, c_void};
-use std::{fs, process, slice};
+use std::os::fd::BorrowedFd;
+use std::{io, slice};
 
+use coldpool_linux::mapping::{Mapping, advise};
+use rustix::fs::PROC_SUPER_MAGIC;
 use rustix::io::Errno;
+use rustix::mm::Advice;
 use rustix::param::page_size;
 
 use super::{add_restriction, get_pages, return_integer};
@@ -31,15 +35,33 @@ pub(super) unsafe fn mincore(address: *mut c_void, length: usize, vector: *mut u
     }))
 }
 
+/// Whether the open `descriptor` follows a page of this process. Its path cannot tell: that may have the id of a
+/// thread, the pid in another namespace, or another mount point.
+fn is_own_pagemap(descriptor: c_int) -> io::Result<bool> {
+    const PRESENT_OR_SWAPPED: u64 = 0b11 << 62;
+    // SAFETY: the call that has opened `descriptor` has yet to return it.
+    let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
+    if rustix::fs::fstatfs(descriptor)?.f_type != PROC_SUPER_MAGIC {
+        return Ok(false);
+    }
+    let mapping = Mapping::new(page_size())?;
+    mapping.set_huge_pages(false);
+    let is_populated_after = |advice| -> io::Result<bool> {
+        let (page, mut entry) = (mapping.get_addresses(), [0; size_of::<u64>()]);
+        let offset = page.start / page_size() * entry.len();
+        // SAFETY: no reference points into the mapping.
+        unsafe { advise(page, advice) }?;
+        rustix::io::pread(descriptor, &mut entry, offset as u64)?;
+        Ok(u64::from_ne_bytes(entry) & PRESENT_OR_SWAPPED != 0)
+    };
+    Ok(is_populated_after(Advice::LinuxPopulateWrite)? && !is_populated_after(Advice::LinuxDontneedLocked)?)
+}
+
 /// If `descriptor`, which was opened as `path`, is the process's own pagemap, unpools all memory until its last
 /// duplicate is closed.
 /// Its reads cannot be corrected, since the C library makes them internally too.
 pub(super) fn prepare_pagemap(descriptor: c_int, path: &CStr) -> Result<(), Errno> {
-    let may_be_own = || {
-        let target = fs::read_link(format!("/proc/thread-self/fd/{descriptor}")).ok();
-        target.is_none_or(|target| target.starts_with(format!("/proc/{}", process::id())))
-    };
-    if !path.to_bytes().ends_with(b"pagemap") || !may_be_own() {
+    if !path.to_bytes().ends_with(b"pagemap") || is_own_pagemap(descriptor).is_ok_and(|is_own| !is_own) {
         return Ok(());
     }
     let (reason, descriptor) =

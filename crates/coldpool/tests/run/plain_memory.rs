@@ -49,6 +49,19 @@ fn mincore_and_the_pagemap_include_evicted_pages_and_omit_discarded_ones() -> Re
 }
 
 #[test]
+fn the_pagemap_includes_evicted_pages_in_a_pid_namespace_with_the_outer_procfs() -> Result<()> {
+    let mut pool = Pool::start(256 * MIB)?;
+    pool.launcher.wrapper = ["unshare", "--pid", "--kill-child"].map(Into::into).into();
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all(ADVISE)?;
+    pool.evict_vm(VM_NAME, 16 * MIB)?;
+    // The pagemap of another process does not keep memory out of the pool.
+    program.execute_all(&format!("open_to_read /proc/{}/pagemap", std::process::id()))?;
+    pool.evict_vm(VM_NAME, 16 * MIB)?;
+    program.execute_all("check_populated 0 16 1; verify 0 16")
+}
+
+#[test]
 fn a_mapping_can_grow_after_a_part_was_protected_before_its_first_touch() -> Result<()> {
     let mut pool = Pool::start(256 * MIB)?;
     let mut program = Program::spawn(&pool, VM_NAME, &[])?;
