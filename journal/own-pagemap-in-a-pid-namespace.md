@@ -13,7 +13,7 @@ The id of a thread, or a procfs at another mount point, missed the comparison to
 
 The library populates and discards a page of its own, and reads that page's entry from the new descriptor after each step. Only the process's own pagemap follows both. After an error, the file counts as its own.
 
-It costs eight system calls for each pagemap that the program opens.
+It costs about eight system calls for each pagemap that the program opens.
 
 ## Tests
 

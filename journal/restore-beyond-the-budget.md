@@ -14,7 +14,7 @@ service grants no memory, `exempt_bytes` lets the restore exceed the allowance.
 
 A fork handler cannot make `fork` fail, but an interposer can. `fork`, `_Fork` and `clone` now restore the inherited regions first, and fail with `ENOMEM` where `mlock` would.
 
-The cost is that failure: on a host without room, a program with over 16 MiB of absent pages in an inherited region no longer forks. That includes a time when the service is down and the allowance is short.
+The cost is that failure: on a host without room, a program with over 16 MiB of absent pages in an inherited region no longer forks. While the service is down, the call [waits](calls-failed-during-an-outage.md).
 QEMU advises `MADV_DONTFORK`, and is not affected. `daemon` and `forkpty` fork inside the C library, and still overdraw. A program does not survive a failure of the first.
 
 ## The attempt for `UFFDIO_REGISTER`

@@ -69,8 +69,7 @@ One attempt had the pager make the destination a region at once, while it is sti
 
 ## A fork by a system call instruction
 
-It never gave zeros. A region has `MADV_DONTFORK`, so the child gets `SIGSEGV`. Inheriting the pages would take the fork event,
-which needs `CAP_SYS_PTRACE`.
+It never gave zeros. A region has `MADV_DONTFORK`, so the child gets `SIGSEGV`. [Its own entry](child-of-an-inline-fork.md) has the attempt with the fork event.
 
 ## Cost
 
