@@ -67,13 +67,11 @@ The first release moved huge pages whole or split them first. But a page table a
 and before 6.14 nothing frees the staging area's page tables. Those kernels now always split first. On later ones a failed move or fault can leave a table too,
 so the client discards the empty staging chunk before each whole move.
 
-The guard is incomplete, and `docs/kernels.md` says where. Without privileges, nothing shows whether a page that is mapped by a PTE belongs to a large folio, or whether
-an empty range has a page table. Declining would exclude every kernel from 6.16 to 7.3.3 for a stall of one VM. Moving in a process that shares
-the address space and can be killed would bound the spin, at the price of a context switch for each move. It was not built.
+That guard left [two stalls](moves-that-spin.md), which were later reproduced.
 
 ## What was not reproduced
 
-None of the bugs was. An emulated two-node host with 6.12.124 ran a program that evicted huge pages while a thread migrated them between the nodes. In three runs
+No other bug was. An emulated two-node host with 6.12.124 ran a program that evicted huge pages while a thread migrated them between the nodes. In three runs
 of a minute each, with 307 to 455 huge page migrations, the released client did not crash it. The present client read no wrong byte in three such runs.
 The tests therefore observe the client's calls under a declared version, and not the kernel's failure.
 
@@ -86,9 +84,6 @@ A model that reviewed this entry doubted two versions, and listed what the guard
 | Is 2bcb52a3602b in 6.13? | A stored KVM pull request lists it beside the merges for 6.13. No decision depends on that, since nothing is pooled from 6.13 to 6.16.1. |
 | Is CVE-2026-74674 fixed in 7.1.9? | A stored CVE report names the commit of the 7.1 branch, 0b8ff21cbda8, and two other projects end the range at 7.1.8. No 7.1 tree was available. |
 | Can a miscounted move lose a page? | No: each move goes through `move_pages_checked`, which [counts from the page tables](leftover-staging-page.md) after a short result. The miscount was never reproduced. |
-| Do the two stalls occur? | Not on the 7.3 build of the test machine: moving one referenced page of a partly discarded huge page gave `EBUSY` at once, as the fixed source says. No affected kernel was run. |
+| Do the two stalls occur? | Not on the 7.3 build of the test machine: moving one referenced page of a partly discarded huge page gave `EBUSY` at once, as the fixed source says. They [do on 7.2.12](moves-that-spin.md). |
 | Can a raw discard skip pages before 6.17? | Only if its mapping is split meanwhile. The client splits none by itself on those kernels, so the program would have to register or unregister a range while it discards it. |
 | Is undeclared nested virtualization detected? | Under `run` it is. Through the APIs the client sees no `ioctl`, so the declaration is part of their contract. |
-
-On an affected kernel, `move_pages` tests the destination again on each retry, so another thread could end the spin by filling it. That was not built: a fill that
-races a move would leave a false page in the staging area, which is worse than the stall.

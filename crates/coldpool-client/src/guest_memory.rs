@@ -1,6 +1,7 @@
 //! Every operation on guest RAM and its staging area. No Rust reference ever points at a mapped guest
 //! page; all methods take guest addresses.
 
+mod livelock;
 mod references;
 mod remainders;
 
@@ -12,11 +13,14 @@ use coldpool_linux::mapping::{Mapping, advise, unshare_page};
 use coldpool_linux::memory_map::MappingProperties;
 use coldpool_linux::memory_policy::MemoryPolicy;
 use coldpool_linux::pagemap::{PageRun, Pagemap};
+use coldpool_linux::sync::Mutex;
 use coldpool_linux::userfaultfd::{FaultScope, Progress, Userfaultfd};
 use coldpool_segment::{PAGE_SIZE, Page};
 use rustix::io::Errno;
 use rustix::mm::Advice;
 
+use self::livelock::WatchedMove;
+pub use self::livelock::has_split_livelock;
 use self::remainders::SplitFailureCounter;
 use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, intersect, iterate_pages};
 use crate::error::{Context, Error, abort_process};
@@ -33,6 +37,10 @@ pub struct KernelHandles {
     pagemap: Pagemap,
     /// `None` without huge pages or without access to `/sys`.
     split_failure_counter: Option<SplitFailureCounter>,
+    /// The pager's lock permits one move at a time.
+    watched_move: Mutex<Option<WatchedMove>>,
+    /// Whether a move has ever had to be interrupted.
+    has_seen_livelock: AtomicBool,
 }
 
 impl KernelHandles {
@@ -47,6 +55,8 @@ impl KernelHandles {
             has_seen_discard: AtomicBool::new(false),
             pagemap: Pagemap::open().context("open /proc/self/pagemap")?,
             split_failure_counter: SplitFailureCounter::open().ok(),
+            watched_move: Mutex::new(None),
+            has_seen_livelock: AtomicBool::new(false),
         })
     }
 
@@ -332,28 +342,32 @@ impl GuestMemory {
         if policy != *self.staging_policy && policy.apply_to(self.staging.get_addresses()).is_ok() {
             *self.staging_policy = policy;
         }
-        let destination = self.translate_to_staging(addresses).start;
         // Some kernels map a wrong frame when they move the huge zero page whole. Moving one page splits it.
         let is_huge_zero_page = addresses.len() == CHUNK_SIZE
             && self.may_be_mapped_as(addresses.start, |run| run.is_huge && run.is_zero_page);
         let addresses = if is_huge_zero_page { &get_page_range(addresses.start) } else { addresses };
-        let move_pages = || {
-            // SAFETY: the range was adopted, and an access to a moved page waits until the client returns it.
-            retry_with_one_page(addresses, |source| unsafe {
-                // An unseen call may have replaced the mapping. A page that left the new one would read as zeros.
-                self.handles.guest_faults.probe_registration(source.clone())?;
-                self.handles.staging_faults.move_pages_checked(destination, source, &self.handles.pagemap)
-            })
-        };
-        match move_pages() {
+        let addresses = &self.split_before_staging(addresses)?;
+        let move_pages =
+            |memory: &mut Self| memory.watch_move(addresses, |memory| memory.move_to_staging(addresses));
+        match move_pages(self) {
             // The page is pinned, or a `fork` before the registration shared it and probably the following ones.
             Err(Errno::BUSY) => {
                 unshare_page(addresses.start);
-                move_pages()
+                move_pages(self)
                     .inspect(|byte_count| self.unshare_pages(addresses.start + byte_count..addresses.end))
             }
             result => result,
         }
+    }
+
+    fn move_to_staging(&self, addresses: &Addresses) -> Progress {
+        let destination = self.translate_to_staging(addresses).start;
+        // SAFETY: the range was adopted, and an access to a moved page waits until the client returns it.
+        retry_with_one_page(addresses, |source| unsafe {
+            // An unseen call may have replaced the mapping. A page that left the new one would read as zeros.
+            self.handles.guest_faults.probe_registration(source.clone())?;
+            self.handles.staging_faults.move_pages_checked(destination, source, &self.handles.pagemap)
+        })
     }
 
     fn unshare_pages(&self, addresses: Addresses) {
@@ -381,6 +395,9 @@ impl GuestMemory {
 
     /// Returns staged pages to the region, and wakes their waiters.
     pub fn unstage_pages(&mut self, addresses: &Addresses) -> Progress {
+        if has_split_livelock() {
+            self.split_before_return(addresses)?;
+        }
         let staged = self.translate_to_staging(addresses);
         // SAFETY: `&mut self` excludes the references that `get_staged_pages` returns.
         unsafe {

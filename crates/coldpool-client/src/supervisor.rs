@@ -16,6 +16,7 @@ use coldpool_linux::thread::{ObservedThread, ThreadHandle, ThreadStatus, spawn_c
 use coldpool_protocol::HostMarker;
 
 use crate::error::abort_process;
+use crate::guest_memory::has_split_livelock;
 use crate::shared::Shared;
 use crate::workers::{WorkerKind, spawn_worker};
 
@@ -28,7 +29,8 @@ pub enum SupervisorRequest {
     SpawnWorker(WorkerKind, Sender<SupervisorRequest>),
 }
 
-/// Starts the supervisor, and a thread that only waits for it: a seccomp filter can kill the supervisor too.
+/// Starts the supervisor, and a thread that waits for it: a seccomp filter can kill the supervisor too.
+/// That thread needs no pager lock, so it also ends a move that spins under it.
 /// The supervisor has the name of `marker`. Both exit once `requests` has no sender and every observed thread has exited.
 pub fn spawn_supervisor(
     shared: Arc<Shared>,
@@ -37,13 +39,23 @@ pub fn spawn_supervisor(
 ) -> io::Result<ThreadHandle> {
     let exit_monitor = ProgramExitMonitor::open()?;
     let (sender, receiver) = mpsc::channel::<ObservedThread>();
+    let (exit_sender, exit_receiver) = mpsc::channel::<()>();
     let guard_shared = Arc::clone(&shared);
     let guard = spawn_critical_thread("coldpool-guard", move || {
-        receiver.iter().for_each(|mut supervisor| abort_if_killed(supervisor.join()));
+        if let Ok(mut supervisor) = receiver.recv() {
+            while has_split_livelock()
+                && exit_receiver.recv_timeout(CHECK_INTERVAL) == Err(RecvTimeoutError::Timeout)
+                && supervisor.poll_status() == ThreadStatus::Running
+            {
+                guard_shared.handles.interrupt_spinning_move();
+            }
+            abort_if_killed(supervisor.join());
+        }
         close_spill_files(&guard_shared);
     })?;
     let _ = sender.send(ObservedThread::spawn(&marker.format_name(0), move || {
-        supervise_threads(&shared, &requests, &exit_monitor, &marker)
+        supervise_threads(&shared, &requests, &exit_monitor, &marker);
+        drop(exit_sender);
     })?);
     Ok(guard)
 }

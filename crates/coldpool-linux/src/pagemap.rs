@@ -107,10 +107,37 @@ impl Pagemap {
     }
 
     /// Calls `visit` for the pages of `addresses` that are in RAM or in swap, in address order.
-    #[expect(clippy::cast_possible_truncation, reason = "the kernel returns addresses of this process")]
     pub fn visit_populated_pages(
         &self,
         addresses: Range<usize>,
+        visit: impl FnMut(PageRun),
+    ) -> io::Result<()> {
+        let return_mask = kernel::PAGE_IS_HUGE | kernel::PAGE_IS_PFNZERO | kernel::PAGE_IS_SWAPPED;
+        self.visit_pages(
+            addresses,
+            [0, kernel::PAGE_IS_PRESENT | kernel::PAGE_IS_SWAPPED, return_mask],
+            visit,
+        )
+    }
+
+    /// Whether a page table covers the absent page at `address`. A scan for nothing but written pages reports its empty
+    /// entries, but not a range without one.
+    pub fn has_page_table(&self, address: usize) -> bool {
+        let mut is_written = false;
+        let _ = self.visit_pages(
+            address..address + rustix::param::page_size(),
+            [kernel::PAGE_IS_WRITTEN, 0, kernel::PAGE_IS_WRITTEN],
+            |_| is_written = true,
+        );
+        is_written
+    }
+
+    /// The masks are those of `pm_scan_arg`.
+    #[expect(clippy::cast_possible_truncation, reason = "the kernel returns addresses of this process")]
+    fn visit_pages(
+        &self,
+        addresses: Range<usize>,
+        [category_mask, anyof_mask, return_mask]: [u32; 3],
         mut visit: impl FnMut(PageRun),
     ) -> io::Result<()> {
         let mut runs = [kernel::page_region { start: 0, end: 0, categories: 0 }; 64];
@@ -126,10 +153,9 @@ impl Pagemap {
                 vec_len: runs.len() as u64,
                 max_pages: 0,
                 category_inverted: 0,
-                category_mask: 0,
-                category_anyof_mask: (kernel::PAGE_IS_PRESENT | kernel::PAGE_IS_SWAPPED).into(),
-                return_mask: (kernel::PAGE_IS_HUGE | kernel::PAGE_IS_PFNZERO | kernel::PAGE_IS_SWAPPED)
-                    .into(),
+                category_mask: category_mask.into(),
+                category_anyof_mask: anyof_mask.into(),
+                return_mask: return_mask.into(),
             };
             let descriptor = std::os::fd::AsRawFd::as_raw_fd(self.get_file()?);
             // SAFETY: the call writes only `request` and at most `vec_len` elements of `runs`.

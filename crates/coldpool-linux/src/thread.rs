@@ -156,6 +156,28 @@ impl DescriptorKeeper {
     }
 }
 
+/// The CPU time of one thread, which any thread of the process can read.
+pub struct ThreadCpuClock(libc::clockid_t);
+
+impl ThreadCpuClock {
+    /// Makes no system call.
+    pub fn get_current() -> Self {
+        let mut clock = 0;
+        // SAFETY: the call writes only `clock`, and cannot fail for a running thread.
+        unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &raw mut clock) };
+        Self(clock)
+    }
+
+    /// Returns `None` after the thread's exit.
+    pub fn read_time(&self) -> Option<Duration> {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: the call writes only `time`.
+        let result = unsafe { libc::clock_gettime(self.0, &raw mut time) };
+        Some(Duration::new(time.tv_sec.try_into().ok()?, time.tv_nsec.try_into().ok()?))
+            .filter(|_| result == 0)
+    }
+}
+
 /// Whether `thread_id` names a thread of this process.
 pub fn is_own_thread(thread_id: usize) -> bool {
     // SAFETY: signal 0 only checks that the thread exists.

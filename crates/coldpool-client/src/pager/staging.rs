@@ -69,6 +69,8 @@ impl Pager {
             Err(Errno::EXIST) => {
                 abort_process(format_args!("the staging area already holds page {:#x}", run.start))
             }
+            // The following pages probably belong to the same huge page.
+            Err(Errno::DEADLK) => return None,
             Err(_) if is_moved_whole => return Some(run.end),
             // Pinned, or no longer writable: the page stays.
             Err(_) => {}

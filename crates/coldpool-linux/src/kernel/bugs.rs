@@ -86,7 +86,7 @@ pub const SPLIT_LIVELOCK: Bug = Bug {
     reference: "CVE-2026-99919",
     effect: "a move that must split a huge page spins while the page has an extra reference",
     guard: Guard::Restrict(
-        "the client splits huge pages itself, but cannot detect those that are mapped as 4 KiB pages",
+        "the client splits huge pages itself, but one that is mapped as 4 KiB pages can stall a VM for 2 s",
     ),
     introduced_in: MIN_VERSION,
     backported_to: &[Version::new(6, 12, 118), Version::new(7, 3, 4)],

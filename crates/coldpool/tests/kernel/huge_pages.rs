@@ -61,7 +61,7 @@ pub fn count_pages_of_huge_folios(addresses: Range<usize>) -> Result<usize> {
 }
 
 /// Takes a reference that is not a pin, until the pipe is dropped. The huge page at `address` moves, but does not split.
-fn reference_huge_page(address: usize) -> Result<PipeReader> {
+pub fn reference_huge_page(address: usize) -> Result<PipeReader> {
     let (reader, writer) = io::pipe()?;
     // SAFETY: `vmsplice` only reads the slice, which is one byte of guest memory that no thread writes meanwhile.
     unsafe {

@@ -11,7 +11,10 @@ use coldpool_linux::kernel::{VERSION_VARIABLE, get_kernel};
 use coldpool_sim::{ServiceProcess, wait_until};
 use rustix::mm::Advice;
 
-use crate::huge_pages::{SUBPAGE_COUNT, count_pages_of_huge_folios, create_huge_guest, start_untouched_vm};
+use crate::huge_pages::{
+    SUBPAGE_COUNT, count_pages_of_huge_folios, create_huge_guest, reference_huge_page, start_untouched_vm,
+};
+use crate::pinned_pages::register_buffer;
 use crate::support::*;
 
 const DEBIAN_13_VERSION: &str = "6.12.124";
@@ -156,6 +159,41 @@ fn page_table_in_the_staging_area_does_not_split_a_huge_page_that_moves_whole() 
         assert_eq!(count_huge_pages_of_probe(&vm, staging)?, if is_split_first { 0 } else { SUBPAGE_COUNT });
         service.resume()
     });
+}
+
+/// Has the split livelock, and moves huge pages whole.
+const LIVELOCK_VERSION: &str = "7.2.12";
+
+/// An affected kernel would split the huge page in the move, and spin until the pipe is closed.
+#[test]
+fn referenced_huge_page_returns_to_a_range_with_a_page_table() {
+    run_isolated(|| {
+        assume_kernel_version(LIVELOCK_VERSION);
+        let (mut service, vm, staging) = start_probed_vm()?;
+        let content = read_memory(vm.get_region());
+        let _pipe = reference_huge_page(vm.get_region().start)?;
+        assert_eq!(count_huge_pages_of_probe(&vm, staging)?, SUBPAGE_COUNT);
+        // The fault then allocates a page table, as when the host has no free huge page.
+        rustix::thread::disable_transparent_huge_pages(true)?;
+        assert!(read_memory(vm.get_region()) == content);
+        service.resume()
+    });
+}
+
+/// On an affected kernel, that move spins until the client interrupts it.
+#[test]
+fn known_issue_a_move_reaches_a_pinned_huge_page_that_is_mapped_as_base_pages() -> Result<()> {
+    let outcome = observe_isolated(|| {
+        assume_kernel_version(LIVELOCK_VERSION);
+        let (_service, vm) = LocalVm::start_with_guest(|| create_huge_guest(1))?;
+        let ring = io_uring::IoUring::new(1)?;
+        register_buffer(&ring, vm.guest.get_addresses(0..1))?;
+        vm.guest.discard_pages(128..SUBPAGE_COUNT)?;
+        assert_eq!(count_pages_of_huge_folios(vm.get_region())?, 128);
+        filter_ioctl(UFFDIO_MOVE, SeccompAction::KillProcess)?;
+        vm.evict_pages(64..128).map(drop)
+    });
+    coldpool_testbed::expect_failure(&format!("signal: {} ", libc::SIGSYS), outcome.check_success())
 }
 
 #[test]

@@ -159,7 +159,7 @@ fn check_move_back(policy: SpillPolicy, waits_for_failure: bool) -> Result<()> {
         wait_for_allocation(&vm, &second_file)?;
         ioctl_setflags(&second_file, ioctl_getflags(&second_file)? | IFlags::IMMUTABLE)?;
         thread::scope(|scope| {
-            let start_writes = || scope.spawn(|| write_and_verify(&vm));
+            let start_writes = || scope.spawn(|| vm.rewrite_pages(vm.get_all_pages()));
             let writes = waits_for_failure.then(start_writes);
             if waits_for_failure {
                 receive_report_with(&service, needs_full_size)?;
@@ -169,7 +169,7 @@ fn check_move_back(policy: SpillPolicy, waits_for_failure: bool) -> Result<()> {
             service.reclaim_allowance(0, false)?;
             writes.unwrap_or_else(start_writes).join().unwrap()?;
             assert_eq!(get_allocated_bytes(&offered_file)?, 0, "the VM has a second file on its first disk");
-            Ok(())
+            write_and_verify(&vm)
         })
     })
 }

@@ -23,7 +23,12 @@ pub struct Outcome {
 impl Outcome {
     #[track_caller]
     pub fn assert_success(&self) {
-        assert_eq!(self.status.code(), Some(SUCCESS_CODE), "{}\n{}", self.status, self.log);
+        self.check_success().unwrap();
+    }
+
+    pub fn check_success(&self) -> Result<()> {
+        anyhow::ensure!(self.status.code() == Some(SUCCESS_CODE), "{}\n{}", self.status, self.log);
+        Ok(())
     }
 
     #[track_caller]

@@ -1,0 +1,175 @@
+//! The guards against a move that spins in the kernel, because it must split a huge page that has an extra reference.
+//! The caller holds the pager's lock, so the holder of that reference may be waiting for it.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use coldpool_linux::kernel::bugs::SPLIT_LIVELOCK;
+use coldpool_linux::kernel::get_kernel;
+use coldpool_linux::thread::ThreadCpuClock;
+use coldpool_linux::userfaultfd::Progress;
+use rustix::io::Errno;
+
+use super::{GuestMemory, KernelHandles};
+use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range};
+
+/// A move that has used this much CPU time spins. One that waits for a core or a lock is left alone.
+const MAX_MOVE_CPU_TIME: Duration = Duration::from_millis(100);
+
+pub fn has_split_livelock() -> bool {
+    get_kernel().has_bug(&SPLIT_LIVELOCK)
+}
+
+/// A move into a staging area that is in progress.
+pub(super) struct WatchedMove {
+    destination: Addresses,
+    clock: ThreadCpuClock,
+    /// The value of `clock` when the move was first seen.
+    initial_cpu_time: Option<Duration>,
+    /// The page of `destination` that was filled to end the move.
+    filled_address: Option<usize>,
+}
+
+impl KernelHandles {
+    /// Ends a move into a staging area that has been spinning since an earlier call. The kernel tests the destination
+    /// before each attempt, and under the same lock as a fill, so either the page moves or the fill succeeds.
+    pub fn interrupt_spinning_move(&self) {
+        let mut watched_move = self.watched_move.lock();
+        let Some(watched) = watched_move.as_mut().filter(|watched| watched.filled_address.is_none()) else {
+            return;
+        };
+        let Some(cpu_time) = watched.clock.read_time() else { return };
+        if cpu_time < *watched.initial_cpu_time.get_or_insert(cpu_time) + MAX_MOVE_CPU_TIME {
+            return;
+        }
+        let mut address = watched.destination.start;
+        let scan = self.pagemap.visit_populated_pages(watched.destination.clone(), |run| {
+            if run.addresses.start == address {
+                address = run.addresses.end;
+            }
+        });
+        let is_filled = scan.is_ok()
+            && watched.destination.contains(&address)
+            && self.staging_faults.map_zero_pages(get_page_range(address)).is_ok();
+        watched.filled_address = is_filled.then_some(address);
+    }
+}
+
+impl GuestMemory {
+    /// Runs `move_pages`, which stages `addresses`. Gives `EDEADLK` if the first page kept it spinning.
+    pub(super) fn watch_move(
+        &mut self,
+        addresses: &Addresses,
+        move_pages: impl FnOnce(&Self) -> Progress,
+    ) -> Progress {
+        let (destination, clock) = (self.translate_to_staging(addresses), ThreadCpuClock::get_current());
+        *self.handles.watched_move.lock() =
+            Some(WatchedMove { destination, clock, initial_cpu_time: None, filled_address: None });
+        let progress = move_pages(self);
+        let watched_move = self.handles.watched_move.lock().take();
+        let Some(filled_address) = watched_move.and_then(|watched| watched.filled_address) else {
+            return progress;
+        };
+        self.handles.has_seen_livelock.store(true, Ordering::Relaxed);
+        let filled_page = self.translate_to_region(&get_page_range(filled_address));
+        self.free_staged_pages(&filled_page);
+        // All pages before the filled one have moved. `progress` can include that one, if it was discarded meanwhile.
+        Some(filled_page.start - addresses.start).filter(|bytes| *bytes > 0).ok_or(Errno::DEADLK)
+    }
+
+    /// Returns a prefix of `addresses` that can be staged without a split, or `EBUSY`. A failed split in another
+    /// process can cause that too, so it tests nothing before a move has spun.
+    pub(super) fn split_before_staging(&self, addresses: &Addresses) -> Result<Addresses, Errno> {
+        let first_page = get_page_range(addresses.start);
+        if !self.handles.has_seen_livelock.load(Ordering::Relaxed) || self.is_huge(addresses.start) {
+            Ok(addresses.clone())
+        } else if !self.split_remainders(&first_page) {
+            Err(Errno::BUSY)
+        } else {
+            Ok(if self.split_remainders(addresses) { addresses.clone() } else { first_page })
+        }
+    }
+
+    /// Splits a staged huge page if the move back of `addresses` would, and gives `EBUSY` where that would spin.
+    pub(super) fn split_before_return(&self, addresses: &Addresses) -> Result<(), Errno> {
+        let may_spin = self.is_huge(self.translate_to_staging(addresses).start)
+            && (addresses.len() < CHUNK_SIZE || self.handles.pagemap.has_page_table(addresses.start))
+            && !self.split_staged_huge_page(addresses.start);
+        if may_spin { Err(Errno::BUSY) } else { Ok(()) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use coldpool_linux::kernel::bugs::WHOLE_MOVE_DURING_MIGRATION;
+    use coldpool_linux::mapping::collapse_huge_pages;
+    use coldpool_segment::PAGE_SIZE;
+    use rustix::pipe::{IoSliceRaw, SpliceFlags, vmsplice};
+
+    use super::*;
+    use crate::test_support::{create_shared, fill_page, touch_page};
+
+    /// The loop stands in for that of an affected kernel, which ends once the destination is occupied.
+    #[test]
+    fn interrupted_move_reports_the_pages_before_the_spinning_one_and_leaves_no_other_staged() {
+        for moved_count in [0, 2] {
+            let (shared, mapping) = create_shared(1);
+            let start = mapping.get_addresses().start;
+            let (run, spinning_address) = (start..start + 4 * PAGE_SIZE, start + moved_count * PAGE_SIZE);
+            let mut pager = shared.pager.lock();
+            crate::addresses::iterate_pages(&run).for_each(|address| fill_page(&mut pager, address));
+            let memory = &mut pager.table.get_region_mut(start).unwrap().memory;
+            let spin = |memory: &GuestMemory| {
+                if moved_count > 0 {
+                    memory.move_to_staging(&(start..spinning_address)).unwrap();
+                }
+                while memory.find_occupied_staging(&(spinning_address..run.end)).is_none() {}
+                memory.move_to_staging(&(spinning_address..run.end))
+            };
+            let progress = thread::scope(|scope| {
+                let mover = scope.spawn(|| memory.watch_move(&run, spin));
+                while !mover.is_finished() {
+                    shared.handles.interrupt_spinning_move();
+                    thread::sleep(Duration::from_millis(10));
+                }
+                mover.join().unwrap()
+            });
+            assert_eq!(progress, if moved_count == 0 { Err(Errno::DEADLK) } else { Ok(2 * PAGE_SIZE) });
+            assert_eq!(
+                memory.find_occupied_staging(&run),
+                (moved_count > 0).then_some(start..spinning_address)
+            );
+            assert!(memory.is_populated(&(spinning_address..run.end)));
+        }
+    }
+
+    #[test]
+    fn referenced_huge_page_is_refused_a_return_that_would_split_it() {
+        let (shared, mapping) = create_shared(1);
+        let (chunk, mut pager) = (mapping.get_addresses(), shared.pager.lock());
+        let memory = &mut pager.table.get_region_mut(chunk.start).unwrap().memory;
+        memory.stop_trapping(chunk.clone()).unwrap();
+        assert!(touch_page(chunk.start));
+        collapse_huge_pages(chunk.clone()).unwrap();
+        memory.start_trapping(chunk.clone()).unwrap();
+        let (_reader, writer) = std::io::pipe().unwrap();
+        // SAFETY: `vmsplice` only reads the slice, which is one byte that nothing writes.
+        unsafe {
+            let slice = IoSliceRaw::from_slice(std::slice::from_raw_parts(chunk.start as *const u8, 1));
+            vmsplice(&writer, &[slice], SpliceFlags::empty()).unwrap();
+        }
+        // The other kernels stage only pages that have been split.
+        if get_kernel().has_bug(&WHOLE_MOVE_DURING_MIGRATION) {
+            return assert!(!memory.split_huge_page(chunk.start));
+        }
+        assert_eq!(memory.stage_pages(&chunk), Ok(CHUNK_SIZE));
+        assert_eq!(memory.split_before_return(&chunk), Ok(()));
+        assert_eq!(memory.split_before_return(&get_page_range(chunk.start)), Err(Errno::BUSY));
+        // The fault fails, but leaves its page table.
+        mapping.set_huge_pages(false);
+        assert!(!touch_page(chunk.start));
+        assert_eq!(memory.split_before_return(&chunk), Err(Errno::BUSY));
+    }
+}
