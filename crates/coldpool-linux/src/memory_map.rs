@@ -1,7 +1,7 @@
 //! Decides from `/proc/self/smaps` whether `UFFDIO_MOVE` can work on an address range.
 
 use std::fs::File;
-use std::io::{self, Read, Seek};
+use std::io::{self, BufRead, BufReader, Seek};
 use std::ops::Range;
 
 use procfs_core::FromBufRead;
@@ -51,7 +51,7 @@ impl MemoryMapFile {
 
     pub fn inspect_range(&mut self, addresses: Range<usize>) -> io::Result<Inspection> {
         let mut properties = MappingProperties { uses_huge_pages: true, is_inherited: true };
-        for (_, inspection) in inspect_maps(&self.read_maps()?, &addresses) {
+        for (_, inspection) in self.inspect_maps(&addresses)? {
             let Ok(other) = inspection else { return Ok(inspection) };
             properties.uses_huge_pages &= other.uses_huge_pages;
             properties.is_inherited &= other.is_inherited;
@@ -61,14 +61,16 @@ impl MemoryMapFile {
 
     /// Returns the end of the longest prefix of `addresses` that has one result, and that result.
     pub fn inspect_prefix(&mut self, addresses: Range<usize>) -> io::Result<(usize, Inspection)> {
-        let parts = inspect_maps(&self.read_maps()?, &addresses);
+        let parts = self.inspect_maps(&addresses)?;
         let prefix = parts.chunk_by(|first, second| first.1 == second.1).next().and_then(<[_]>::last);
         Ok(prefix.copied().unwrap_or((addresses.end, Err(UnsupportedMapping::Unmapped))))
     }
 
     /// Like [`MappingProperties::uses_huge_pages`], also for a range that is registered.
     pub fn is_huge_page_eligible(&mut self, addresses: Range<usize>) -> io::Result<bool> {
-        Ok(iterate_overlapping(&self.read_maps()?, &addresses).all(|map| get_properties(map).uses_huge_pages))
+        let mut is_eligible = true;
+        self.visit_maps(&addresses, |map| is_eligible &= get_properties(map).uses_huge_pages)?;
+        Ok(is_eligible)
     }
 
     /// Returns the mappings whose properties satisfy `is_selected`.
@@ -76,40 +78,53 @@ impl MemoryMapFile {
         &mut self,
         is_selected: fn(MappingProperties) -> bool,
     ) -> io::Result<Vec<Range<u64>>> {
-        let maps = self.read_maps()?.into_iter().filter(|map| is_selected(get_properties(map)));
-        Ok(maps.map(|map| map.address.0..map.address.1).collect())
+        let mut mappings = Vec::new();
+        self.visit_maps(&(0..usize::MAX), |map| {
+            mappings.extend(is_selected(get_properties(map)).then_some(map.address.0..map.address.1));
+        })?;
+        Ok(mappings)
     }
 
-    fn read_maps(&mut self) -> io::Result<MemoryMaps> {
-        let mut bytes = Vec::new();
+    /// Calls `visit` with each mapping that overlaps `addresses`. It holds one at a time, since the text and the
+    /// parsed form of all can take 150 MiB.
+    fn visit_maps(&mut self, addresses: &Range<usize>, mut visit: impl FnMut(&MemoryMap)) -> io::Result<()> {
         self.0.rewind()?;
-        self.0.read_to_end(&mut bytes)?;
-        // Paths of mapped files need not be UTF-8.
-        MemoryMaps::from_buf_read(String::from_utf8_lossy(&bytes).as_bytes()).map_err(io::Error::other)
-    }
-}
-
-fn iterate_overlapping<'a>(
-    maps: &'a MemoryMaps,
-    addresses: &Range<usize>,
-) -> impl Iterator<Item = &'a MemoryMap> {
-    maps.iter().filter(|map| map.address.1 > addresses.start as u64 && map.address.0 < addresses.end as u64)
-}
-
-/// Divides `addresses` into mappings and gaps, and returns the end of each with its result.
-#[expect(clippy::cast_possible_truncation, reason = "the kernel lists addresses of this process")]
-fn inspect_maps(maps: &MemoryMaps, addresses: &Range<usize>) -> Vec<(usize, Inspection)> {
-    let (mut parts, mut next_address) = (Vec::new(), addresses.start);
-    for map in iterate_overlapping(maps, addresses) {
-        if map.address.0 as usize > next_address {
-            parts.push((map.address.0 as usize, Err(UnsupportedMapping::Unmapped)));
+        let (mut reader, mut entry, mut line_start) = (BufReader::new(&self.0), Vec::new(), 0);
+        while reader.read_until(b'\n', &mut entry)? > 0 {
+            // That line ends an entry.
+            if entry[line_start..].starts_with(b"VmFlags:") {
+                // Paths of mapped files need not be UTF-8.
+                let maps = MemoryMaps::from_buf_read(String::from_utf8_lossy(&entry).as_bytes());
+                for map in &maps.map_err(io::Error::other)? {
+                    if map.address.0 >= addresses.end as u64 {
+                        return Ok(());
+                    } else if map.address.1 > addresses.start as u64 {
+                        visit(map);
+                    }
+                }
+                entry.clear();
+            }
+            line_start = entry.len();
         }
-        next_address = addresses.end.min(map.address.1 as usize);
-        parts.push((next_address, check_map(map).map(|()| get_properties(map))));
+        Ok(())
     }
-    parts
-        .extend((next_address < addresses.end).then_some((addresses.end, Err(UnsupportedMapping::Unmapped))));
-    parts
+
+    /// Divides `addresses` into mappings and gaps, and returns the end of each with its result.
+    #[expect(clippy::cast_possible_truncation, reason = "the kernel lists addresses of this process")]
+    fn inspect_maps(&mut self, addresses: &Range<usize>) -> io::Result<Vec<(usize, Inspection)>> {
+        let (mut parts, mut next_address) = (Vec::new(), addresses.start);
+        self.visit_maps(addresses, |map| {
+            if map.address.0 as usize > next_address {
+                parts.push((map.address.0 as usize, Err(UnsupportedMapping::Unmapped)));
+            }
+            next_address = addresses.end.min(map.address.1 as usize);
+            parts.push((next_address, check_map(map).map(|()| get_properties(map))));
+        })?;
+        parts.extend(
+            (next_address < addresses.end).then_some((addresses.end, Err(UnsupportedMapping::Unmapped))),
+        );
+        Ok(parts)
+    }
 }
 
 fn get_properties(map: &MemoryMap) -> MappingProperties {

@@ -5,10 +5,11 @@ use std::sync::Barrier;
 use std::thread;
 use std::time::Duration;
 
-use coldpool_linux::mapping::MappingAllocator;
+use coldpool_linux::mapping::{Mapping, MappingAllocator};
+use coldpool_linux::memory_map::{MemoryMapFile, UnsupportedMapping};
 use coldpool_linux::thread::{ObservedThread, spawn_critical_thread};
 use coldpool_testbed::{Guest, PageClass, ServiceProcess, ServiceSpec, wait_until};
-use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
+use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
 use rustix::process::{Resource, Rlimit, setrlimit};
 
 use crate::support::*;
@@ -37,6 +38,28 @@ fn check_evicted_pages(resource: Resource) -> Result<()> {
     vm.evict_all()?;
     vm.verify_pages(0..1)?;
     run_at_limit(&vm, resource, || vm.verify_all())
+}
+
+#[test]
+fn reading_a_memory_map_of_many_mappings_takes_little_memory() {
+    const MAPPING_COUNT: usize = 10_000;
+    run_isolated(|| {
+        let mapping = Mapping::new(MAPPING_COUNT * PAGE_SIZE)?;
+        let addresses = mapping.get_addresses();
+        for address in addresses.clone().step_by(2 * PAGE_SIZE) {
+            // SAFETY: nothing accesses the mapping.
+            unsafe { mprotect(address as _, PAGE_SIZE, MprotectFlags::READ) }?;
+        }
+        let mut memory_map = MemoryMapFile::open()?;
+        let initial_bytes = read_proc_size("/proc/self/status", "VmHWM")?;
+        assert_eq!(memory_map.inspect_range(addresses.clone())?, Err(UnsupportedMapping::Protection));
+        assert!(memory_map.inspect_range(addresses.end - PAGE_SIZE..addresses.end)?.is_ok());
+        assert!(!memory_map.is_huge_page_eligible(addresses)?);
+        memory_map.list_mappings(|properties| properties.uses_huge_pages)?;
+        let added_bytes = read_proc_size("/proc/self/status", "VmHWM")?.saturating_sub(initial_bytes);
+        assert!(added_bytes < 10 * MIB, "the peak has grown by {added_bytes} bytes");
+        Ok(())
+    });
 }
 
 #[test]
