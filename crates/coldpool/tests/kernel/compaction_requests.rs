@@ -34,6 +34,35 @@ fn segment_that_is_released_during_its_round_does_not_count_as_skipped() -> Resu
 }
 
 #[test]
+fn compact_goes_on_for_a_vm_that_became_a_holder_during_the_round() -> Result<()> {
+    let (service, bytes) = (start_service()?, generate_bytes(1, 64 * PAGE_SIZE));
+    let connect_client = || MockClient::connect(&service.get_socket_path(DOMAIN));
+    let receive_query = |client: &MockClient| {
+        client.peer.receive_until(|message, _| match message {
+            ServiceMessage::LivenessQuery { round, segments } => Some((round, segments[0])),
+            _ => None,
+        })
+    };
+    let (mut client, mut late_client) = (connect_client()?, connect_client()?);
+    client.publish_bytes(&bytes)?;
+    service.send_request(&OperatorRequest::Compact)?;
+    let (round, segment) = receive_query(&client)?;
+    assert_eq!(late_client.publish_bytes(&bytes)?.segments, [segment]);
+    client.peer.send_message(&ClientMessage::LivePages { round, segment, bitmap: vec![0xff; 8] })?;
+    client
+        .peer
+        .receive_until(|message, _| matches!(message, ServiceMessage::EndRelocation { .. }).then_some(()))?;
+    client.peer.send_message(&ClientMessage::Release { segments: vec![segment] })?;
+    client.peer.send_message(&ClientMessage::RelocationFinished { round })?;
+
+    assert_eq!(receive_query(&late_client)?.1, segment);
+    // The segment is skipped once that query has had no answer for long.
+    let status = service.get_status()?.compaction;
+    assert!(status.requested_bytes > 0 || status.skipped_bytes > 0, "{status:?}");
+    Ok(())
+}
+
+#[test]
 fn compact_prints_the_size_after_a_late_release_of_the_old_segment() -> Result<()> {
     let mut service = start_service()?;
     let mut client = MockClient::connect(&service.get_socket_path(DOMAIN))?;

@@ -31,6 +31,8 @@ const EXAMINATION_DELAY: Duration = Duration::from_millis(300);
 /// A query costs each holder a scan of its page table, so a fruitless one delays the next by this much per holder.
 const QUERY_INTERVAL_PER_HOLDER: Duration = Duration::from_millis(10);
 const MAX_ROUNDS_PER_SCOPE: usize = 4;
+/// A request skips a segment once this many rounds in a row have left a holder without its moves.
+const MAX_PARTIAL_ROUNDS: u32 = 8;
 /// Segments that exceed the usual size are no larger than it takes for this many to hold all of their owner's pages.
 const LARGE_SEGMENT_COUNT: usize = 32;
 
@@ -191,13 +193,16 @@ impl Compaction {
                     * segment.map_or(0, |segment| segment.holders.len()).try_into().unwrap_or(u32::MAX)
                     + EXAMINATION_DELAY
             }
-            Outcome::Relocated | Outcome::Failed => EXAMINATION_DELAY * (1 << history.failure_count.min(10)),
+            Outcome::Relocated | Outcome::PartlyRelocated | Outcome::Failed => {
+                EXAMINATION_DELAY * (1 << history.failure_count.min(10))
+            }
         };
-        history.failure_count = if matches!(outcome, Outcome::Relocated | Outcome::Failed) {
-            history.failure_count + 1
-        } else {
-            0
-        };
+        history.failure_count =
+            if matches!(outcome, Outcome::Relocated | Outcome::PartlyRelocated | Outcome::Failed) {
+                history.failure_count + 1
+            } else {
+                0
+            };
         let has_rejections = |holder: &ClientKey| {
             let report = context.registry.get_client(*holder).report.as_ref();
             report.is_some_and(|(report, _)| report.statistics.rejected_delivery_count > 0)
@@ -210,12 +215,14 @@ impl Compaction {
         let is_served = match outcome {
             Outcome::Postponed | Outcome::NoSizeGain => false,
             Outcome::Kept => profile == CompressionProfile::Dense || history.has_no_size_gain,
+            Outcome::PartlyRelocated => history.failure_count >= MAX_PARTIAL_ROUNDS,
             Outcome::Relocated | Outcome::Failed => true,
         };
         let served_bytes = if is_served { std::mem::take(&mut history.requested_bytes) } else { 0 };
         self.counters.requested_bytes -= served_bytes;
         let is_held = segment.is_some_and(|segment| !segment.holders.is_empty());
-        self.counters.skipped_bytes += if outcome == Outcome::Failed && is_held { served_bytes } else { 0 };
+        let is_unfinished = matches!(outcome, Outcome::PartlyRelocated | Outcome::Failed);
+        self.counters.skipped_bytes += if is_unfinished && is_held { served_bytes } else { 0 };
     }
 
     /// Starts a round for the first scope in the queue, if it needs one. Returns false if no scope can have a turn.

@@ -31,6 +31,8 @@ pub enum Outcome {
     NoSizeGain,
     /// Every holder has been offered its moves. If it still exists, one has declined or is about to release it.
     Relocated,
+    /// A holder has not been offered all of its moves: it came after the query, or could take no more segments.
+    PartlyRelocated,
     Failed,
 }
 
@@ -119,6 +121,8 @@ pub struct Round {
     loan: Option<Loan>,
     /// The sources whose live pages all have a new location, and their sizes.
     replaced_sources: Vec<(SegmentKey, usize)>,
+    /// The sources with a move whose target could not be sent to its holder.
+    withheld_keys: BTreeSet<SegmentKey>,
 }
 
 impl Round {
@@ -168,6 +172,7 @@ impl Round {
             reservation: None,
             loan: None,
             replaced_sources: Vec::new(),
+            withheld_keys: BTreeSet::new(),
             plan,
         }
     }
@@ -512,7 +517,7 @@ impl Round {
             cursor.is_waiting = false;
             while !cursor.is_waiting {
                 match self.sources.get(cursor.source_index) {
-                    Some(source) => send_next_moves(source, holder, cursor, context),
+                    Some(source) => send_next_moves(source, holder, cursor, &mut self.withheld_keys, context),
                     None => {
                         (cursor.source_index, cursor.is_waiting) = (cursor.source_index + 1, true);
                         context.outbox.send(holder, ServiceMessage::EndRelocation { round: self.id });
@@ -536,7 +541,12 @@ impl Round {
         let has_progress = self.outputs.iter().any(|key| is_held(*key, context));
         for source in std::mem::take(&mut self.sources) {
             context.store.record_garbage(source.key, usize::MAX, true);
+            let lacks_moves =
+                |holder| self.withheld_keys.contains(&source.key) || !source.bitmaps.contains_key(holder);
+            let segment = context.store.get_segment(source.key);
+            let is_partial = segment.is_some_and(|segment| segment.holders.iter().any(lacks_moves));
             let outcome = match self.replaced_sources.iter().any(|(key, _)| *key == source.key) {
+                true if is_complete && is_partial => Outcome::PartlyRelocated,
                 true if is_complete => Outcome::Relocated,
                 false if is_complete && has_progress => Outcome::Postponed,
                 _ => Outcome::Failed,
@@ -577,7 +587,13 @@ fn is_held(key: SegmentKey, context: &Context) -> bool {
 }
 
 /// Sends the holder its next moves out of `source`, or advances `cursor` to the next source.
-fn send_next_moves(source: &RewriteSource, holder: ClientKey, cursor: &mut Cursor, context: &mut Context) {
+fn send_next_moves(
+    source: &RewriteSource,
+    holder: ClientKey,
+    cursor: &mut Cursor,
+    withheld_keys: &mut BTreeSet<SegmentKey>,
+    context: &mut Context,
+) {
     let Context { store, registry, budget, .. } = context;
     let Some(source_id) = store
         .get_segment(source.key)
@@ -603,6 +619,8 @@ fn send_next_moves(source: &RewriteSource, holder: ClientKey, cursor: &mut Curso
         if *is_deliverable.entry(key).or_insert_with(|| !is_new || can_send()) {
             new_count += usize::from(is_new);
             moves.push((PageIndex::from_usize(page), target));
+        } else {
+            withheld_keys.insert(source.key);
         }
     }
     // At its descriptor limit, the holder has unread ones, and reading them causes an event.

@@ -224,9 +224,17 @@ impl Index {
         jobs.into_iter().map(|(_, duplicate_count)| duplicate_count.into_inner()).collect()
     }
 
+    fn find_file(&self, key: SegmentKey) -> Option<usize> {
+        self.keys.files.iter().position(|file| file.as_ref().is_some_and(|file| file.0 == key))
+    }
+
+    /// How many pages of the segment are the preferred copy, unless it is not indexed.
+    pub fn get_entry_count(&self, key: SegmentKey) -> Option<usize> {
+        Some(self.keys.entry_counts[self.find_file(key)?].load(Ordering::Relaxed))
+    }
+
     pub fn remove_segment(&mut self, key: SegmentKey) {
-        let is_file = |file: &Option<IndexedFile>| file.as_ref().is_some_and(|file| file.0 == key);
-        let Some(file_index) = self.keys.files.iter().position(is_file) else { return };
+        let Some(file_index) = self.find_file(key) else { return };
         let mut entry_count = std::mem::take(self.keys.entry_counts[file_index].get_mut());
         self.keys.visit_pages(file_index, &mut self.shards, |shard, hash, location| {
             if let Some(slot) = shard.table.find(hash, |other| other == location) {

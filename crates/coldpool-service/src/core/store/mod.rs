@@ -236,7 +236,12 @@ impl Store {
     /// Returns, for each page index of an open segment, the copy that the index prefers.
     pub fn find_copies(&self, key: SegmentKey, encodings: EncodingSet) -> Vec<Option<Location>> {
         let segment = &self.segments[&key];
-        match segment.file.as_ref().filter(|_| segment.has_duplicates) {
+        // The output of another segment's round can have taken over entries.
+        let entry_count =
+            self.indexes.get(&segment.scope.key).and_then(|shared| shared.index.get_entry_count(key));
+        let has_lost_entries =
+            entry_count.zip(segment.content).is_some_and(|(count, content)| count < content.page_count);
+        match segment.file.as_ref().filter(|_| segment.has_duplicates || has_lost_entries) {
             Some(file) => self.find_pages(segment.scope.key, (*file.fingerprints).as_ref(), encodings),
             None => vec![None; segment.content.map_or(0, |content| content.index_count)],
         }
