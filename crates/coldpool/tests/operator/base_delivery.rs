@@ -128,7 +128,8 @@ fn base_that_is_removed_during_a_round_comes_with_its_outputs() -> Result<()> {
         Ok(is_rewriting || service.get_status()?.compaction.requested_bytes == 0)
     })?;
     service.reload_config(text)?;
-    service.wait_for_status(TIMEOUT, |status| {
+    // Two dense rewrites on one thread take about 10 s of CPU time.
+    service.wait_for_status(10 * TIMEOUT, |status| {
         status.base_bytes == 0 && status.compaction.active_round_count == 0
     })?;
     assert_eq!(count_rejected_deliveries(&mut vm)?, 0);
