@@ -393,6 +393,13 @@ impl GuestMemory {
         iterate_pages(addresses).filter(is_dropped).collect()
     }
 
+    /// Whether the kernel has taken a staged page of `addresses` away after a memory error.
+    pub fn has_damaged_staged_page(&self, addresses: &Addresses) -> bool {
+        // SAFETY: populating does not change the content of memory.
+        let result = unsafe { advise(self.translate_to_staging(addresses), Advice::LinuxPopulateRead) };
+        result.is_err_and(|error| error.raw_os_error() == Some(Errno::HWPOISON.raw_os_error()))
+    }
+
     /// Returns staged pages to the region, and wakes their waiters.
     pub fn unstage_pages(&mut self, addresses: &Addresses) -> Progress {
         if has_split_livelock() {

@@ -105,6 +105,7 @@ impl Batch {
             let _ = pager.unstage_range(step);
             return;
         }
+        pager.fail_damaged_pages(step);
         self.evicted_pages.extend(pager.evict_filled_pages(step));
         for address in iterate_pages(step) {
             let index = self.addresses.len();

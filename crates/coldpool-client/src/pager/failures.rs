@@ -7,7 +7,7 @@ use coldpool_linux::process::terminate_process;
 use super::Pager;
 use super::restoring::{InstallError, RestoreError};
 use crate::FailureAction;
-use crate::addresses::get_page_range;
+use crate::addresses::{Addresses, get_page_range, iterate_pages};
 use crate::error::abort_process;
 use crate::page_state::{PageState, Transition};
 use crate::restorer::LoadError;
@@ -71,6 +71,21 @@ impl Pager {
         self.counters.poisoned_page_count += 1;
         self.apply(address, Transition::Poison);
         self.free_unused_staging(&get_page_range(address));
+    }
+
+    /// Call it before reading the staged pages of `addresses`, since a load from a damaged one kills the process.
+    pub fn fail_damaged_pages(&mut self, addresses: &Addresses) {
+        let mut remaining = addresses.clone();
+        while let Some(run) = self.table.find_run(&remaining, PageState::is_staged) {
+            if self.get_region_mut(run.start).memory.has_damaged_staged_page(&run) {
+                for address in iterate_pages(&run) {
+                    if self.get_region_mut(address).memory.has_damaged_staged_page(&get_page_range(address)) {
+                        self.fail_page(address, &RestoreError::Damaged);
+                    }
+                }
+            }
+            remaining.start = run.end;
+        }
     }
 
     /// The report can stop the VM, so it follows the line on standard error.

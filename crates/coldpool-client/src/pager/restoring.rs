@@ -53,6 +53,8 @@ impl From<Errno> for InstallError {
 pub enum RestoreError {
     #[error(transparent)]
     Load(#[from] LoadError),
+    #[error("a memory error has damaged it")]
+    Damaged,
     #[error(transparent)]
     Install(#[from] InstallError),
 }

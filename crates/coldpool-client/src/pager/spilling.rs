@@ -388,6 +388,7 @@ impl Pager {
         if batch.addresses.first().is_some_and(|address| !self.check_references(*address)) {
             return false;
         }
+        iterate_runs(&batch.addresses).for_each(|run| self.fail_damaged_pages(&run));
         let mut filled_pages = Vec::new();
         for &address in &batch.addresses {
             let (Some(region), Some(spill_file)) = (self.table.get_region(address), &mut self.spill_file)

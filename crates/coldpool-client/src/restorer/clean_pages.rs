@@ -4,7 +4,7 @@ use coldpool_linux::thread::Yielder;
 use coldpool_segment::PAGE_SIZE;
 
 use super::Loader;
-use crate::addresses::Addresses;
+use crate::addresses::{Addresses, iterate_runs};
 use crate::page_state::{PageState, Transition};
 use crate::pager::Pager;
 use crate::shared::Shared;
@@ -59,6 +59,7 @@ pub fn evict_clean_parts(
         loader.load_pages(&mut comparison.pages);
         shared.run_step(&mut yielder, |pager| {
             if pager.check_references(group[0]) {
+                iterate_runs(group).for_each(|run| pager.fail_damaged_pages(&run));
                 evicted_pages.extend(pager.finish_comparison(comparison, loader.get_pages()));
                 pager.free_unused_staging(&(group[0]..group[group.len() - 1] + PAGE_SIZE));
             }

@@ -1,7 +1,8 @@
-//! The kernel poisons a page of a segment or a base, or keeps a segment from being sealed.
+//! The kernel poisons a page of a segment, a base or a staging area, or keeps a segment from being sealed.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use coldpool_linux::mapping::Mapping;
 use coldpool_linux::userfaultfd::Userfaultfd;
@@ -160,5 +161,51 @@ fn segment_that_cannot_be_sealed_costs_only_its_batch() {
         assert!(refusal.as_ref().is_some_and(|text| text.contains("busy")), "{refusal:?}");
         assert_eq!(status.usage.object_bytes, 0);
         vm.verify_all().map(drop)
+    });
+}
+
+/// Waits until a probe has staged all pages of `vm`, whose service must not answer, and damages those at `indexes`.
+fn poison_staged_pages(vm: &LocalVm, indexes: impl Iterator<Item = usize>) -> Result<()> {
+    let staging = list_userfaultfd_mappings()?.into_iter().find(|range| *range != vm.get_region()).unwrap();
+    vm.client.set_idle_threshold(Some(Duration::from_millis(500)))?;
+    wait_until(TIMEOUT, "a probe", || Ok(count_populated_pages(vm.get_region())? == 0))?;
+    // It waits for the lock under which the probe inspects the pages that it has staged.
+    assert_eq!(vm.client.get_statistics().poisoned_page_count, 0);
+    let userfaultfd = Userfaultfd::open_without_events()?;
+    for address in indexes.map(|index| staging.start + index * PAGE_SIZE) {
+        advise_memory(address..address + PAGE_SIZE, Advice::LinuxDontNeed)?;
+        userfaultfd.poison_pages(address..address + PAGE_SIZE)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn eviction_skips_a_damaged_staged_page_and_only_its_access_fails() {
+    run_isolated(|| {
+        let (mut service, vm) = LocalVm::start(64)?;
+        service.pause()?;
+        poison_staged_pages(&vm, 0..1)?;
+        service.resume()?;
+        wait_until(TIMEOUT, "the eviction", || {
+            Ok(vm.client.get_statistics().evicted_bytes == 63 * PAGE_SIZE)
+        })?;
+        assert_eq!(vm.client.get_statistics().poisoned_page_count, 1);
+        vm.verify_pages(1..64)?;
+        assert_eq!(vm.write_first_page_to_pipe().unwrap_err().raw_os_error(), Some(libc::EFAULT));
+        Ok(vm.client.discard_region(vm.get_region())?)
+    });
+}
+
+#[test]
+fn spilling_skips_damaged_staged_pages() {
+    const CHUNK_PAGES: usize = 512;
+    run_isolated(|| {
+        let (mut service, vm, _file) = MockService::start_with_spill_file(16 * CHUNK_PAGES)?;
+        poison_staged_pages(&vm, vm.get_all_pages().step_by(CHUNK_PAGES))?;
+        service.reclaim_allowance(1024 * MIB, true)?;
+        wait_until(TIMEOUT, "a lost page", || Ok(vm.client.get_statistics().poisoned_page_count > 0))?;
+        (vm.get_all_pages().step_by(CHUNK_PAGES))
+            .try_for_each(|index| vm.guest.verify_page(index + 1).map(drop))?;
+        Ok(vm.client.discard_region(vm.get_region())?)
     });
 }
