@@ -14,6 +14,16 @@ const PRESSURE_DURATION: Duration = Duration::from_secs(1);
 
 impl Pager {
     pub fn get_footprint(&self) -> Footprint {
+        let (mut footprint, excess_bytes) = self.get_footprint_and_excess_remainders();
+        // Like buffers, they raise the VM's demand, unless it could only wait.
+        if self.allowance.can_extend_spill_file() {
+            footprint.buffer_bytes += excess_bytes;
+        }
+        footprint
+    }
+
+    /// Also returns the bytes of the remainders that take the VM beyond its size. The footprint omits them.
+    fn get_footprint_and_excess_remainders(&self) -> (Footprint, usize) {
         // A loan is for metadata. Guest pages must not take the part for slots that do not exist yet.
         let borrowed_slot_count = (self.allowance.get_borrowed_bytes() / SPILL_SLOT_OVERHEAD)
             .min(self.table.get_region_bytes() / PAGE_SIZE);
@@ -31,20 +41,18 @@ impl Pager {
             largest_segment_bytes: self.segments.get_largest_bytes(),
             spilled_bytes: self.table.get_counts().spilled * PAGE_SIZE,
         };
-        // Remainders can take a VM beyond its size. Like buffers, they then raise its demand, unless it could only wait.
         let remainder_bytes = self.remainder_pages.get_bytes();
         let absent_bytes =
             footprint.region_bytes.saturating_sub(footprint.charged_bytes + footprint.spilled_bytes);
         footprint.charged_bytes += remainder_bytes.min(absent_bytes);
-        if self.allowance.can_extend_spill_file() {
-            footprint.buffer_bytes += remainder_bytes.saturating_sub(absent_bytes);
-        }
-        footprint
+        (footprint, remainder_bytes.saturating_sub(absent_bytes))
     }
 
     /// Counts the memory that restores are waiting for as in use.
     pub fn get_needs(&self) -> MemoryNeeds {
-        let footprint = self.get_footprint();
+        // The service must charge all remainders, even those for which no fault waits.
+        let (mut footprint, excess_bytes) = self.get_footprint_and_excess_remainders();
+        footprint.buffer_bytes += excess_bytes;
         let mut needs = self.allowance.get_needs(&footprint);
         if self.pin_reserve.is_in_use() {
             // The pages in the reserve must not count twice.
