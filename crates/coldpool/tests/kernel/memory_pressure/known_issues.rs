@@ -27,22 +27,47 @@ fn attach_vm(service: &ServiceProcess, seed: u64, size_mib: usize) -> Result<VmH
     Ok(vm)
 }
 
+/// Starts a VM of `size_mib` in a budget of 48 MiB, with a spill disk of its own.
+fn start_overcommitted_vm(size_mib: usize) -> Result<(LoopDisk, ServiceProcess, VmHandle)> {
+    let disk = LoopDisk::create("ext4")?;
+    let spill_directory = Some(disk.root.get_spill_directory());
+    let mut spec = ServiceSpec { spill_directory, ..ServiceSpec::new(48 * MIB, &[DOMAIN]) };
+    spec.extra_arguments.push("--spill-free-floor=0B".into());
+    let service = ServiceProcess::start(&create_launcher(), spec)?;
+    let vm = attach_vm(&service, 1, size_mib)?;
+    Ok((disk, service, vm))
+}
+
+/// Fails with the VM's log if it reports a wait for memory instead.
+fn wait_for_reply(vm: &mut VmHandle) -> Result<()> {
+    wait_until(TIMEOUT, "the reply", || {
+        ensure!(!vm.read_log().contains(WAIT_MESSAGE), "{}", vm.read_log());
+        Ok(vm.receive_reply::<()>(2 * BLOCKED_DURATION).is_ok())
+    })
+}
+
 /// Lets a VM of twice the budget register all of its memory with io_uring. Returns it with the call's result.
 fn pin_beyond_budget() -> Result<(VmHandle, Result<()>)> {
     let (mut service, _directory) = start_spilling_service(48 * MIB)?;
     let mut vm = attach_vm(&service, 1, 96)?;
     service.kill();
     vm.send_command(&Command::Pin { pages: vm.get_all_pages() })?;
-    let result = wait_until(TIMEOUT, "the registration", || {
-        ensure!(!vm.read_log().contains(WAIT_MESSAGE), "{}", vm.read_log());
-        Ok(vm.receive_reply::<()>(2 * BLOCKED_DURATION).is_ok())
-    });
+    let result = wait_for_reply(&mut vm);
     Ok((vm, result))
 }
 
 #[test]
 fn known_issue_long_term_pins_beyond_the_allowance_block_the_vm() -> Result<()> {
     expect_failure(WAIT_MESSAGE, pin_beyond_budget()?.1)
+}
+
+#[test]
+fn known_issue_vm_beside_a_failed_disk_waits_while_the_service_is_down() -> Result<()> {
+    let (disk, mut service, mut vm) = start_overcommitted_vm(96)?;
+    service.kill();
+    disk.root.shut_down()?;
+    vm.send_command(&Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Private })?;
+    expect_failure("the spill disk has failed", wait_for_reply(&mut vm))
 }
 
 /// Stops this process for [`BLOCKED_DURATION`], and returns the `State:` line of the thread at the end of that.
@@ -84,12 +109,7 @@ fn known_issue_vm_does_not_stop_while_a_system_call_waits_for_a_page() {
 
 #[test]
 fn known_issue_killed_vm_does_not_exit_while_its_spill_disk_hangs() -> Result<()> {
-    let disk = LoopDisk::create("ext4")?;
-    let spill_directory = Some(disk.root.get_spill_directory());
-    let mut spec = ServiceSpec { spill_directory, ..ServiceSpec::new(48 * MIB, &[DOMAIN]) };
-    spec.extra_arguments.push("--spill-free-floor=0B".into());
-    let mut service = ServiceProcess::start(&create_launcher(), spec)?;
-    let mut vm = attach_vm(&service, 1, 64)?;
+    let (disk, mut service, mut vm) = start_overcommitted_vm(64)?;
     service.kill();
     disk.root.freeze()?;
     let mut kill_spilling_vm = || {
