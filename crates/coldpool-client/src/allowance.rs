@@ -79,6 +79,8 @@ pub struct AllowanceController {
     /// A transfer could write to a page that has left the region, so no page may be spilled.
     has_unpinned_io: bool,
     min_resident_bytes: usize,
+    /// Guest memory that is registered with io_uring or RDMA.
+    long_term_pinned_bytes: usize,
 }
 
 impl AllowanceController {
@@ -136,8 +138,11 @@ impl AllowanceController {
         let protected_bytes = Footprint { charged_bytes, buffer_bytes: 0, ..footprint }.get_used_bytes();
         // The service may admit the region and then never answer a request that it holds.
         let admission_bytes = self.pending_region.map_or(0, |_| get_fault_floor(&footprint));
-        let minimum_bytes =
-            protected_bytes.max(admission_bytes).clamp(needs.minimum_bytes, needs.demand_bytes);
+        let pinned_floor_bytes = self.get_pinned_floor(&footprint);
+        let minimum_bytes = protected_bytes
+            .max(admission_bytes)
+            .max(pinned_floor_bytes)
+            .clamp(needs.minimum_bytes, needs.demand_bytes);
         MemoryNeeds { minimum_bytes, ..needs }
     }
 
@@ -148,6 +153,23 @@ impl AllowanceController {
     /// No reclaim takes the allowance that `bytes` of resident guest memory need.
     pub fn set_min_resident_bytes(&mut self, bytes: usize) {
         self.min_resident_bytes = bytes;
+    }
+
+    pub fn get_long_term_pinned_bytes(&self) -> usize {
+        self.long_term_pinned_bytes
+    }
+
+    pub fn set_long_term_pinned_bytes(&mut self, bytes: usize) {
+        self.long_term_pinned_bytes = bytes;
+    }
+
+    /// The allowance that keeps a resident floor beside the long-term pins. That floor grows with them, since the search
+    /// for victims visits all pinned pages once per turnover of the others.
+    fn get_pinned_floor(&self, footprint: &Footprint) -> usize {
+        match self.long_term_pinned_bytes {
+            0 => 0,
+            bytes => footprint.get_floor_bytes(MAX_SPILL_BYTES) + bytes + bytes / 32,
+        }
     }
 
     /// Whether the allowance and usable spill space cover all that the VM can touch, with its pending region.

@@ -179,6 +179,7 @@ impl ControlThread {
         let run_step =
             |pager: &mut Pager| pager.get_free_bytes() < bytes && pager.free_pages_without_storage();
         let _ = (0..max_step_count).all(|_| self.shared.run_step(&mut yielder, run_step));
+        self.shared.pager.lock().measure_long_term_pins();
         self.shared.pager.lock().allowance.begin_reclaim(bytes, kind);
         self.advance_reclaim();
     }

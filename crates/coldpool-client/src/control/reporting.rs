@@ -17,7 +17,7 @@ use crate::pager::Pager;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const PRESSURE_REPORT_INTERVAL: Duration = Duration::from_millis(10);
-/// A page under `MADV_FREE` can stay `Discarding` indefinitely, so it is not looked for often.
+/// A page under `MADV_FREE` can stay `Discarding` indefinitely, and a long-term pin can last, so their end is not looked for often.
 const DISCARD_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A fault that has waited this long for memory is reported on standard error, whatever the cause.
 const LONG_WAIT_DURATION: Duration = Duration::from_secs(5);
@@ -58,7 +58,10 @@ impl ControlThread {
             PRESSURE_REPORT_INTERVAL
         } else if pager.has_unreported_changes() {
             REPORT_INTERVAL
-        } else if pager.table.get_counts().discarding > 0 && pager.get_zero_page_deadline().is_none() {
+        } else if (pager.table.get_counts().discarding > 0
+            || pager.allowance.get_long_term_pinned_bytes() > 0)
+            && pager.get_zero_page_deadline().is_none()
+        {
             DISCARD_CHECK_INTERVAL
         } else {
             return pager
@@ -104,6 +107,9 @@ impl ControlThread {
         self.reporter.last_report_time = Instant::now();
         self.release_segments(&[]);
         let mut pager = self.shared.pager.lock();
+        if pager.allowance.get_long_term_pinned_bytes() > 0 {
+            pager.measure_long_term_pins();
+        }
         pager.mark_reported();
         let shared_segments = pager.segments.iterate_segments().filter(|_| !pager.segments.is_owned);
         let segment_bytes: usize = shared_segments.map(|segment| segment.get_file().get_size()).sum();

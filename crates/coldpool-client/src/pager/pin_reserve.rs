@@ -119,6 +119,14 @@ fn read_long_term_pinned_bytes() -> Option<usize> {
 }
 
 impl Pager {
+    /// Lets the VM's minimum follow its long-term pins. Call it before a reclaim, since a full host does not grant a
+    /// minimum that exceeds the allowance. `VmPin` also counts the process's other memory.
+    pub fn measure_long_term_pins(&mut self) {
+        let charged_bytes = self.table.get_counts().charged * PAGE_SIZE;
+        self.allowance
+            .set_long_term_pinned_bytes(read_long_term_pinned_bytes().unwrap_or(0).min(charged_bytes));
+    }
+
     /// What the owner may still add. It is 0 without an owner.
     pub fn get_available_pin_reserve(&self) -> usize {
         self.pin_reserve.owner.map_or(0, |_| {

@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
 use coldpool_linux::mapping::Mapping;
+use coldpool_protocol::footprint::Footprint;
 use coldpool_protocol::{ClientMessage, EvictionMode, ServiceMessage, SpillPolicy, VmCommand};
 use coldpool_testbed::{Guest, PageClass, VmSpec, expect_failure, measure_peak, wait_until};
 
@@ -161,6 +162,44 @@ fn threads_that_reuse_their_buffers_take_turns_within_the_minimum_allowance() {
 #[test]
 fn buffers_that_other_threads_reuse_take_turns_within_the_minimum_allowance() {
     check_reused_buffers(|transfer| thread::scope(|scope| drop(scope.spawn(transfer))));
+}
+
+/// Some kernels omit a ring from `VmPin` if its creator has `CAP_IPC_LOCK`. The limit without it is per uid, so the
+/// calling thread takes one that no other test uses.
+fn create_unprivileged_ring() -> Result<io_uring::IoUring> {
+    rustix::thread::set_thread_uid(rustix::process::Uid::from_raw((1 << 30) + std::process::id()))?;
+    Ok(io_uring::IoUring::new(1)?)
+}
+
+#[test]
+fn minimum_includes_a_resident_floor_beside_long_term_pins_until_they_end() {
+    // The default `RLIMIT_MEMLOCK` is 8 MiB.
+    const PINNED_BYTES: usize = 7 * MIB;
+    run_isolated(|| {
+        let pages = 0..32 * PAGES_PER_MIB;
+        let (mut service, vm) = start_vm(pages.end, false)?;
+        let ring = thread::spawn(create_unprivileged_ring).join().unwrap()?;
+        register_buffer(&ring, vm.guest.get_addresses(0..PINNED_BYTES / PAGE_SIZE))?;
+        let wait_for_minimum = |service: &MockService, is_expected: &dyn Fn(usize) -> bool| {
+            service.peer.receive_until(|message, _| match message {
+                ClientMessage::Report(report) => {
+                    Some(report.needs.minimum_bytes).filter(|bytes| is_expected(*bytes))
+                }
+                _ => None,
+            })
+        };
+        let floor_bytes = Footprint::new(PAGE_COUNT * PAGE_SIZE, false).get_floor_bytes(usize::MAX);
+        let minimum_bytes = service.reclaim_allowance(1024 * MIB, true)?.needs.minimum_bytes;
+        assert!(minimum_bytes.abs_diff(floor_bytes + PINNED_BYTES) < MIB, "{minimum_bytes} bytes");
+        // The VM is idle by the second report, so only a poll finds the end of the pins.
+        for _ in 0..2 {
+            wait_for_minimum(&service, &|bytes| bytes >= minimum_bytes)?;
+        }
+        ring.submitter().unregister_buffers()?;
+        wait_for_minimum(&service, &|bytes| bytes < floor_bytes + MIB)?;
+        vm.verify_pages(pages)?;
+        Ok(vm.client.discard_region(vm.get_region())?)
+    });
 }
 
 /// One registration stands in for a transfer whose pages the kernel pins all at once.
