@@ -21,3 +21,11 @@ An image with other reference count errors is refused too.
 ## Test
 
 `operator/base_inputs.rs`: `truncated_qcow2_image_is_refused`, `malformed_gpt_header_is_replaced_by_its_backup`. Each fails at c2a0c93.
+
+## A truncated compressed cluster
+
+Another model tester found that a zlib image without its last 700 bytes still passed. `qemu-img map` gives no offsets for compressed clusters, and zlib decodes the zeros beyond the end of the file to wrong bytes.
+Cuts of 100 to 700 bytes were accepted, and with zstd none that lost data. The tables cannot show a cut within the last sector, and an image that QEMU has written need not end with a whole one.
+
+So a compressed image is copied with other bytes appended, and `qemu-img compare` must find the same content. That costs the space of the copy, and a second decompression.
+The test is `qcow2_image_whose_last_compressed_cluster_is_truncated_is_refused`.

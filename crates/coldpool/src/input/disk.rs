@@ -1,7 +1,7 @@
 //! Finds the pages of a disk image as a guest's page cache holds them: aligned to the start of each partition.
 
 use std::fs::File;
-use std::io::{Seek, SeekFrom};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -22,6 +22,7 @@ const QCOW2_FEATURES_OFFSET: usize = 79;
 const QCOW2_EXTERNAL_DATA_FILE: u8 = 1 << 2;
 /// `qemu-img check` found unused clusters, which harm no data.
 const LEAK_EXIT_CODE: i32 = 3;
+const TRUNCATION_ERROR: &str = "the image is truncated or damaged";
 
 /// An entry of `qemu-img map`.
 #[derive(Deserialize)]
@@ -95,15 +96,33 @@ pub fn open_qcow2_disk(path: &Path, file: File, scratch_directory: &Path) -> any
         "the image has a backing file or an external data file; if that is public too, \
          merge them with `qemu-img convert`"
     );
-    check_qcow2_completeness(&file).context("the image is truncated or damaged")?;
-    let raw_file = tempfile::tempfile_in(scratch_directory)
-        .with_context(|| format!("cannot create a temporary file in {}", scratch_directory.display()))?;
+    let create_file = || {
+        tempfile::tempfile_in(scratch_directory)
+            .with_context(|| format!("cannot create a temporary file in {}", scratch_directory.display()))
+    };
+    let has_compressed_clusters = check_qcow2_completeness(&file).context(TRUNCATION_ERROR)?;
+    let raw_file = create_file()?;
     run_qemu_img("convert", &file, &["-O", "raw", "/dev/stdout"], raw_file.try_clone()?.into())?;
+    if has_compressed_clusters {
+        // The tables have the end of such a cluster only in sectors, and zlib decodes the zeros beyond the end of the file.
+        // A complete image has the same content whatever follows it.
+        let (mut padded_file, mut file) = (create_file()?, &file);
+        file.rewind()?;
+        io::copy(&mut file.chain(&[0xff; 4096][..]), &mut padded_file).context("cannot copy the image")?;
+        run_qemu_img(
+            "compare",
+            &padded_file,
+            &["-q", "-F", "raw", "/dev/stdout"],
+            raw_file.try_clone()?.into(),
+        )
+        .context(TRUNCATION_ERROR)?;
+    }
     open_raw_disk(path, raw_file)
 }
 
-/// `qemu-img convert` reads the tables and clusters beyond the end of the file as zeros.
-fn check_qcow2_completeness(file: &File) -> anyhow::Result<()> {
+/// `qemu-img convert` reads the tables and clusters beyond the end of the file as zeros. Returns whether the
+/// image has compressed clusters, whose ends this cannot check.
+fn check_qcow2_completeness(file: &File) -> anyhow::Result<bool> {
     run_qemu_img("check", file, &[], Stdio::null())?;
     // That check accepts a last cluster that is incomplete.
     let extents: Vec<ImageExtent> =
@@ -112,7 +131,7 @@ fn check_qcow2_completeness(file: &File) -> anyhow::Result<()> {
         extents.iter().filter(|extent| extent.data).filter_map(|extent| Some(extent.offset? + extent.length));
     let (size, end) = (file.metadata()?.len(), ends.max().unwrap_or(0));
     ensure!(end <= size, "it has {size} bytes, but its tables imply {end}");
-    Ok(())
+    Ok(extents.iter().any(|extent| extent.data && extent.offset.is_none()))
 }
 
 fn run_qemu_img(
@@ -132,7 +151,7 @@ fn run_qemu_img(
     ensure!(
         matches!(status.code(), Some(0 | LEAK_EXIT_CODE)),
         "qemu-img failed: {}",
-        errors.lines().next().unwrap_or_default()
+        errors.lines().next().map_or(status.to_string(), str::to_owned)
     );
     Ok(stdout)
 }

@@ -79,6 +79,27 @@ fn truncated_qcow2_image_is_refused() -> Result<()> {
 }
 
 #[test]
+fn qcow2_image_whose_last_compressed_cluster_is_truncated_is_refused() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    // Each byte has 4 random bits, so that `qemu-img` compresses the clusters.
+    let bytes: Vec<_> = generate_random_bytes(MIB)?.into_iter().map(|byte| byte & 0xf).collect();
+    fs::write(directory.path().join("disk.raw"), bytes)?;
+    run_qemu_img(directory.path(), "convert -c -f raw -O qcow2 disk.raw disk.qcow2");
+    let build_base = || run_base(directory.path(), "build --output image.base disk.qcow2");
+    let (expected, path) = (build_base().assert_success(), directory.path().join("disk.qcow2"));
+    let (image, length) = (File::options().write(true).open(&path)?, path.metadata()?.len());
+    // Only the padding to a whole sector is missing, as in an image that QEMU itself has written.
+    let data_length = fs::read(&path)?.iter().rposition(|byte| *byte != 0).unwrap() as u64 + 1;
+    image.set_len(length.min(data_length + 4))?;
+    assert_eq!(build_base().assert_success(), expected);
+    for missing_bytes in [20, 700] {
+        image.set_len(data_length - missing_bytes)?;
+        build_base().assert_failure("truncated");
+    }
+    Ok(())
+}
+
+#[test]
 fn killed_build_leaves_no_file() -> Result<()> {
     let (input_directory, output_directory) = (tempfile::tempdir()?, tempfile::tempdir()?);
     // Each link is read anew, so the build would take minutes.
