@@ -139,10 +139,15 @@ impl Bases {
     /// The memory that `infos` need beside what is charged already.
     pub fn count_missing_bytes(&self, infos: impl Iterator<Item = BaseInfo>) -> usize {
         let is_missing = |info: &BaseInfo| {
-            matches!(
-                self.stages.get(&info.digest),
-                None | Some((_, Stage::Pending | Stage::Deferred(_) | Stage::Skipped(_)))
-            ) && !self.copies.values().any(|copy| copy.state == CopyState::Open && copy.info == Some(*info))
+            let stage = self.stages.get(&info.digest).map(|(_, stage)| stage);
+            let is_copy = |copy: &Copy| match copy.state {
+                CopyState::Open | CopyState::Verifying => copy.info == Some(*info),
+                // The ledger has only the size, and the recovery may yet bring the file.
+                CopyState::Recorded => copy.size == info.size && matches!(stage, Some(Stage::Pending)),
+                CopyState::Damaged => false,
+            };
+            matches!(stage, None | Some(Stage::Pending | Stage::Deferred(_) | Stage::Skipped(_)))
+                && !self.copies.values().any(is_copy)
         };
         let sizes: BTreeMap<_, _> = infos.filter(is_missing).map(|info| (info.digest, info.size)).collect();
         sizes.into_values().map(get_charged_bytes).sum()
@@ -184,6 +189,14 @@ impl Bases {
     /// Whether a segment that refers to `bases` can be delivered now.
     pub fn can_deliver(&self, bases: &[BaseId]) -> bool {
         bases.iter().all(|base| self.find_copy(*base).is_some())
+    }
+
+    /// Whether a segment that refers to `bases` cannot be read until a copy has been verified.
+    pub fn is_awaiting_verification(&self, bases: &[BaseId]) -> bool {
+        let copies = self.copies.values().filter(|copy| copy.state == CopyState::Verifying);
+        copies
+            .filter_map(|copy| copy.info)
+            .any(|info| bases.contains(&info.id) && self.find_copy(info.id).is_none())
     }
 
     /// Returns an open copy of `base`, the current one if there is one.
@@ -556,4 +569,28 @@ pub fn check_capacity(needed_bytes: usize, available_bytes: usize) -> Result<(),
     let [needed, available_size] =
         [needed_bytes, available_bytes].map(|bytes| bytesize::ByteSize(bytes as u64));
     Err(format!("the budget has {available_size} left beside the VMs, and loading needs {needed}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn base_whose_copy_is_charged_but_not_yet_verified_needs_no_more_memory() {
+        let info = BaseInfo { id: BaseId([1; 8]), digest: [1; 32], size: 1 << 20, page_count: 256 };
+        let (mut bases, other_info) = (Bases::default(), BaseInfo { digest: [2; 32], ..info });
+        let count_bytes =
+            |bases: &Bases| [info, other_info].map(|info| bases.count_missing_bytes([info].into_iter()));
+        let charged_bytes = get_charged_bytes(info.size);
+        bases.configure([("base".into(), Ok(info))].into(), Vec::new());
+        assert_eq!(count_bytes(&bases), [charged_bytes; 2]);
+
+        bases.declare_copy(SegmentId(1), info.size);
+        assert_eq!(count_bytes(&bases), [0, charged_bytes]);
+        let copy = bases.declare_copy(SegmentId(1), info.size);
+        (copy.info, copy.state) = (Some(info), CopyState::Verifying);
+        assert_eq!(count_bytes(&bases), [0, charged_bytes]);
+        bases.finish_verification(SegmentId(1), false, Time::ZERO);
+        assert_eq!(count_bytes(&bases), [charged_bytes; 2]);
+    }
 }

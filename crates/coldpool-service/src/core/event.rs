@@ -373,6 +373,8 @@ pub enum RewriteError {
     NoSizeGain,
     /// A page of this source, or of its base, is damaged.
     Damaged(SegmentKey),
+    /// This source needs a base of which the service has no verified copy.
+    MissingBase(SegmentKey),
     Failed(String),
 }
 

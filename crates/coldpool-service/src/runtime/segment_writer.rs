@@ -11,7 +11,7 @@ use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::{
     Base, BaseLocation, BlockEncoder, BlockEntry, CompressionProfile, DomainId, Encoding, EncodingSet,
-    Fingerprint, HEADER_SIZE, Page, PageIndex, PageReader, SegmentId, SegmentTables,
+    Fingerprint, HEADER_SIZE, Page, PageIndex, PageReader, ReadError, SegmentId, SegmentTables,
 };
 use parking_lot::Mutex;
 use zerocopy::IntoBytes;
@@ -87,9 +87,8 @@ impl Group {
         view: &SegmentView<'_>,
         first_page: PageIndex,
         reader: &mut PageReader,
-    ) -> io::Result<()> {
-        let page =
-            reader.read_encoded_page(view, &view.segment.header, first_page).map_err(io::Error::other)?;
+    ) -> Result<(), ReadError> {
+        let page = reader.read_encoded_page(view, &view.segment.header, first_page)?;
         let (start, fingerprints) =
             (self.bytes.len(), &view.segment.as_ref()[first_page.to_usize()..][..page.block_page_count]);
         self.bytes.extend_from_slice(page.block_bytes);

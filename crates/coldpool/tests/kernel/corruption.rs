@@ -9,7 +9,7 @@ use coldpool_operator::{BaseState, HostStatus, OperatorRequest};
 use coldpool_protocol::paths::get_domain_socket_path;
 use coldpool_segment::HEADER_SIZE;
 use coldpool_service::{Config, DomainConfig, ServiceHandle};
-use coldpool_sim::{Command, wait_until};
+use coldpool_sim::{Command, PageClass, ServiceProcess, ServiceSpec, VmHandle, wait_until};
 
 use crate::spill_failures::run_with_disk;
 use crate::spill_reservations::has_blocked_log_write;
@@ -316,5 +316,58 @@ fn unrestorable_page_fails_system_calls_and_unregistration_until_it_is_discarded
         vm.guest.discard_pages(0..8)?;
         vm.verify_all()?;
         Ok(vm.client.unregister_region(vm.get_region())?)
+    });
+}
+
+#[test]
+fn segment_with_a_damaged_block_that_is_copied_whole_does_not_keep_the_garbage_of_others() {
+    run_isolated(|| {
+        const VM_PAGE_COUNT: usize = 1024;
+        let directory = tempfile::tempdir_in("/dev/shm")?;
+        let (service, socket_path) = start_local_service(directory.path(), Vec::new())?;
+        let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(1, VM_PAGE_COUNT))?;
+        vm.attach(socket_path)?;
+        vm.execute::<()>(&Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Random })?;
+        for start in vm.get_all_pages().step_by(256) {
+            vm.execute::<usize>(&Command::Evict { pages: start..start + 256, timeout: TIMEOUT })?;
+            if start == 0 {
+                corrupt_first_block()?;
+            }
+        }
+        // The first blocks of each stay whole.
+        let discard_pages = |start| vm.execute::<()>(&Command::Discard { pages: start + 32..start + 256 });
+        (0..VM_PAGE_COUNT).step_by(256).try_for_each(discard_pages)?;
+        wait_for_local_status(&service, |status| status.usage.object_bytes < 2 * MIB)?;
+        vm.verify_all().map(drop)
+    });
+}
+
+#[test]
+fn segments_are_not_marked_corrupt_while_their_retired_base_is_being_verified() {
+    run_isolated(|| {
+        const HASH_READ_BYTES: u32 = 64 << 10;
+        let directory = tempfile::tempdir()?;
+        let base_path = directory.path().join("base");
+        coldpool_sim::build_base(&create_launcher(), 0, 0..PAGE_COUNT, &base_path)?;
+        let text = format!("budget = '1G'\nbases = [{base_path:?}]");
+        let mut service = ServiceProcess::start(&create_launcher(), ServiceSpec::from_config(&text))?;
+        service.wait_for_bases()?;
+        let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(1, PAGE_COUNT))?;
+        vm.attach(service.get_socket_path("default"))?;
+        vm.execute::<()>(&Command::Rewrite { pages: vm.get_all_pages(), class: PageClass::Shared })?;
+        vm.evict_all(TIMEOUT)?;
+        service.kill();
+
+        let gate = ReadGate::with_argument(libc::SYS_pread64, 2, HASH_READ_BYTES)?;
+        let domain = DomainConfig { isolate_vms: true, ..DomainConfig::new("default".parse()?) };
+        let config = Config::new(service.get_runtime_directory(), 1024 * MIB, vec![domain]);
+        let next_service = spawn_service_thread(config)?;
+        wait_for_local_status(&next_service, |status| status.compaction.finished_round_count > 0)?;
+        let hashed_bytes = base_path.metadata()?.len() - size_of::<coldpool_segment::BaseHeader>() as u64;
+        for _ in 0..hashed_bytes / u64::from(HASH_READ_BYTES) {
+            gate.release_read(gate.wait_for_read()?)?;
+        }
+        wait_for_local_status(&next_service, |status| status.base_bytes == 0)?;
+        vm.verify_all().map(drop)
     });
 }

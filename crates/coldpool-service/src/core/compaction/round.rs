@@ -430,8 +430,12 @@ impl Round {
                 }
                 _ if !source.is_chosen => Outcome::Kept,
                 Err(RewriteError::NoSizeGain) => Outcome::NoSizeGain,
-                Err(RewriteError::Damaged(key)) if *key != source.key => Outcome::Postponed,
-                Err(RewriteError::Damaged(_) | RewriteError::Failed(_)) => Outcome::Failed,
+                Err(RewriteError::Damaged(key) | RewriteError::MissingBase(key)) if *key != source.key => {
+                    Outcome::Postponed
+                }
+                Err(RewriteError::Damaged(_) | RewriteError::MissingBase(_) | RewriteError::Failed(_)) => {
+                    Outcome::Failed
+                }
                 Ok(_) => {
                     let is_replaced = self.growth.is_none()
                         || (source.bitmaps.keys().flat_map(|holder| source.iterate_references(*holder, 0)))
@@ -452,6 +456,12 @@ impl Round {
             holder.into_iter().for_each(|holder| {
                 context.bases.verify_held_copies(*holder, context.now, &mut context.outbox)
             });
+        }
+        if let Err(RewriteError::MissingBase(_)) = outputs {
+            context.log(
+                scope.domain,
+                "a compaction round has ended early: a base of its segments is not verified",
+            );
         }
         if let Err(RewriteError::Failed(error)) = &outputs {
             context.log(scope.domain, format_args!("a compaction round has ended early: {error}"));

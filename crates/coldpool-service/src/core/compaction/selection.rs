@@ -140,8 +140,9 @@ pub fn select_sources(
         let history = histories.get(&key).unwrap_or(&default_history);
         let is_reachable = (segment.is_usable() || scope.is_private() && !segment.is_corrupt)
             && !blocked_keys.contains(&key);
-        let is_ready =
-            !store.is_closing(key) && (history.next_round_time <= *now || history.requested_bytes > 0);
+        let is_ready = !store.is_closing(key)
+            && !context.bases.is_awaiting_verification(&segment.base_ids)
+            && (history.next_round_time <= *now || history.requested_bytes > 0);
         if history.is_claimed || segment.holders.is_empty() {
             continue;
         }

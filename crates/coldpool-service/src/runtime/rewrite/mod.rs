@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::{
     Base, BlockEntry, CompressionProfile, Fingerprint, HEADER_SIZE, MAX_SEGMENT_PAGES, PAGE_SIZE, Page,
-    PageIndex, PageReader, Sketch,
+    PageIndex, PageReader, ReadError, Sketch,
 };
 use parking_lot::Mutex;
 
@@ -38,7 +38,8 @@ struct Job {
     bases: RewriteBases,
     is_cancelled: Arc<AtomicBool>,
     outputs: Mutex<Outputs>,
-    damaged_source_index: OnceLock<u32>,
+    /// The index of the first source that could not be read, and whether that was for lack of a base.
+    unreadable_source: OnceLock<(u32, bool)>,
 }
 
 #[derive(Default)]
@@ -72,7 +73,7 @@ pub fn run_rewrite(
         bases,
         is_cancelled,
         outputs: Mutex::default(),
-        damaged_source_index: OnceLock::new(),
+        unreadable_source: OnceLock::new(),
     });
     let shared = job.clone();
     let assess =
@@ -116,8 +117,9 @@ pub fn run_rewrite(
         {
             Err(RewriteError::NoSizeGain)
         }
-        result => result.map_err(|error| match job.damaged_source_index.get() {
-            Some(index) => RewriteError::Damaged(sources[*index as usize].key),
+        result => result.map_err(|error| match job.unreadable_source.get() {
+            Some((index, true)) => RewriteError::MissingBase(sources[*index as usize].key),
+            Some((index, false)) => RewriteError::Damaged(sources[*index as usize].key),
             None => RewriteError::Failed(error.to_string()),
         }),
     };
@@ -248,6 +250,11 @@ impl Job {
         self.bases.for_encoding.iter().any(|base| base.contains(self.get_fingerprint(location)))
     }
 
+    fn record_read_error(&self, source_index: u32, error: ReadError) -> io::Error {
+        let _ = self.unreadable_source.set((source_index, matches!(error, ReadError::MissingBase(_))));
+        io::Error::other(error)
+    }
+
     /// Reads `locations` in source order, which decodes each block once, and passes each page to `visit`.
     fn visit_pages(
         &self,
@@ -263,11 +270,8 @@ impl Job {
         let mut yielder = Yielder::default();
         for index in order {
             let SourcePage { source_index, page } = locations[index];
-            let page = self
-                .get_source(source_index)
-                .read_page(reader, page)
-                .inspect_err(|_| _ = self.damaged_source_index.set(source_index));
-            visit(index, page.map_err(io::Error::other)?);
+            let page = self.get_source(source_index).read_page(reader, page);
+            visit(index, page.map_err(|error| self.record_read_error(source_index, error))?);
             yielder.yield_if_due();
         }
         Ok(())
@@ -315,7 +319,9 @@ impl Job {
             let (mut base_pages, mut other_pages) = (&base_pages[..], &*buffer);
             for block in blocks {
                 match self.find_whole_block(block) {
-                    Some(source) => group.copy_block(&source, block[0].page, &mut reader)?,
+                    Some(source) => group
+                        .copy_block(&source, block[0].page, &mut reader)
+                        .map_err(|error| self.record_read_error(block[0].source_index, error))?,
                     None => {
                         let block = base_pages.split_off(..block.len()).expect("each page was looked up");
                         group.encode_block(block, &mut other_pages)

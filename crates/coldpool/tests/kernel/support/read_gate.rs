@@ -20,14 +20,19 @@ impl ReadGate {
 
     /// Holds `system_call` instead of `pread`.
     pub fn with_system_call(descriptor: RawFd, system_call: libc::c_long) -> Result<Self> {
+        Self::with_argument(system_call, 0, descriptor.try_into()?)
+    }
+
+    /// Holds each `system_call` whose argument `index` is `value`, whatever its descriptor.
+    pub fn with_argument(system_call: libc::c_long, index: usize, value: u32) -> Result<Self> {
         let build =
             |code: u32, k: u32, jf: u8| libc::sock_filter { code: code.try_into().unwrap(), jt: 0, jf, k };
         let (load, jump) = (libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, libc::BPF_JMP | libc::BPF_JEQ);
         let mut instructions = [
             build(load, std::mem::offset_of!(libc::seccomp_data, nr).try_into()?, 0),
             build(jump, system_call.try_into()?, 3),
-            build(load, std::mem::offset_of!(libc::seccomp_data, args).try_into()?, 0),
-            build(jump, descriptor.try_into()?, 1),
+            build(load, (std::mem::offset_of!(libc::seccomp_data, args) + 8 * index).try_into()?, 0),
+            build(jump, value, 1),
             build(libc::BPF_RET, libc::SECCOMP_RET_USER_NOTIF, 0),
             build(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0),
         ];
