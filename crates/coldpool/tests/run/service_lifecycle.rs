@@ -95,3 +95,21 @@ fn twenty_clones_share_one_encoder_thread_and_one_opts_out() -> Result<()> {
     assert_eq!(pool.wait_for_mebibytes("clone-0", 0, 16)?.usage.statistics.evicted_bytes, 0);
     programs.iter_mut().try_for_each(|program| program.execute_all("verify 0 16"))
 }
+
+#[test]
+fn known_issue_vm_that_starts_during_an_outage_exceeds_the_budget() -> Result<()> {
+    let mut pool = Pool::start_with_spill_directory(96 * MIB)?;
+    pool.service.kill();
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all("set_size 128; map_untouched; mergeable 0 128; fill")?;
+    let outage_mebibytes = program.measure_mebibytes()?;
+    pool.service.restart()?;
+    pool.wait_for_mebibytes(VM_NAME, 128, 0)?;
+    coldpool_testbed::wait_until(TIMEOUT, "the excess to leave RAM", || {
+        Ok(program.measure_mebibytes()? < 96)
+    })?;
+    program.execute_all("verify 0 128")?;
+    let result =
+        if outage_mebibytes < 96 { Ok(()) } else { Err(anyhow::anyhow!("the VM exceeds the budget")) };
+    coldpool_testbed::expect_failure("the VM exceeds the budget", result)
+}
