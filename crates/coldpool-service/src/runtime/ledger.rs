@@ -19,6 +19,7 @@ use std::time::{Duration, SystemTime};
 
 use coldpool_protocol::ClientId;
 use rustix::fs::{XattrFlags, flistxattr, fremovexattr, fsetxattr};
+use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use twox_hash::XxHash3_64;
 
@@ -104,6 +105,16 @@ fn write_current_record(
     Ok(())
 }
 
+/// After a memory error, tmpfs fails each write to that page. A truncation drops the page, and keeps the client's lock.
+fn write_over_damaged_pages(file: &File, write: impl Fn() -> io::Result<()>) -> io::Result<()> {
+    match write() {
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+            file.set_len(0).and_then(|()| write())
+        }
+        result => result,
+    }
+}
+
 pub struct Ledger {
     directory: PathBuf,
 }
@@ -166,7 +177,7 @@ impl Ledger {
         if file.metadata()?.len() == 0 {
             inherit_owner(&self.get_path(id));
         }
-        write_current_record(&file, record, get_unix_time)
+        write_over_damaged_pages(&file, || write_current_record(&file, record, get_unix_time))
     }
 
     /// Returns a locked, read-only description of the record for its client to hold.
@@ -297,6 +308,22 @@ mod tests {
         let later_time = get_unix_time() + Duration::from_secs(3600);
         file.write_all_at(&encode_record(later_time, &build_record()), 0).unwrap();
         assert_eq!(ledger.read_record(id).unwrap(), Some(build_record()));
+    }
+
+    #[test]
+    fn record_with_a_damaged_page_is_written_again_and_keeps_its_lock() {
+        let directory = tempfile::tempdir().unwrap();
+        let (ledger, id) = (Ledger::new(directory.path().to_owned()), ClientId(1));
+        ledger.write_record(id, &Record { allowance_bytes: 0, ..build_record() }).unwrap();
+        let _lock = ledger.lock_record(id).unwrap();
+        let file = File::options().write(true).open(ledger.get_path(id)).unwrap();
+        // As tmpfs does for as long as the file has its poisoned page.
+        let write = || match file.metadata()?.len() {
+            0 => write_current_record(&file, &build_record(), get_unix_time),
+            _ => Err(Errno::IO.into()),
+        };
+        write_over_damaged_pages(&file, write).unwrap();
+        assert_eq!(ledger.load_records().unwrap(), [(id, build_record())]);
     }
 
     #[test]
