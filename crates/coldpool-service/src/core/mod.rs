@@ -609,6 +609,10 @@ impl Core {
         if is_extended {
             self.spill_disk
                 .add_connection(connection, spill_policy.is_none() || hello.previous_state.is_some());
+            // Release 0.2.0 lacks this capability.
+            if !Capabilities::from_announcement(encodings).contains(Capabilities::ADMISSION_PROGRESS) {
+                self.spill_disk.mark_disk_fixed(connection);
+            }
         }
         self.membership.accept_hello(connection, hello, spill_policy, &mut self.context)
     }

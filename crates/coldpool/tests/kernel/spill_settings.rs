@@ -58,6 +58,40 @@ fn running_vm_gets_a_new_floor_and_a_new_directory() -> Result<()> {
     Ok(())
 }
 
+/// The peer has the capabilities of release 0.2.0, whose client stays on its disk until that fails.
+#[test]
+fn older_client_gets_the_higher_floor_of_a_new_disk_only_when_it_asks_for_a_file() -> Result<()> {
+    let disks = [LoopDisk::create("ext4")?, LoopDisk::create("ext4")?];
+    let mut service = start_service_on(&disks[0], 100)?;
+    let (mut peer, _) = reconnect_peer(&service, 1)?;
+    wait_for_file(&peer, &disks[0], 100)?;
+    service.reload_config(&format_config(&disks[1], 200))?;
+    wait_for_file(&peer, &disks[1], 100)?;
+    peer.send_message(&ClientMessage::RequestSpillFile)?;
+    wait_for_file(&peer, &disks[1], 200)
+}
+
+#[test]
+fn known_issue_restart_gives_an_older_client_the_floor_of_another_disk() -> Result<()> {
+    let disks = [LoopDisk::create("ext4")?, LoopDisk::create("ext4")?];
+    let mut service = start_service_on(&disks[0], 100)?;
+    let (peer, _) = reconnect_peer(&service, 1)?;
+    wait_for_file(&peer, &disks[0], 100)?;
+    service.spec = ServiceSpec::from_config(&format_config(&disks[1], 200));
+    service.restart()?;
+    let (peer, _) = reconnect_peer(&service, 1)?;
+    let floor_bytes = peer.receive_until(|message, _| match message {
+        ServiceMessage::SpillFile(Ok(policy)) => Some(policy.free_floor_bytes),
+        _ => None,
+    })?;
+    let result = if floor_bytes == 200 * MIB {
+        Err(anyhow::anyhow!("the floor is that of the new disk"))
+    } else {
+        Ok(())
+    };
+    coldpool_testbed::expect_failure("the floor is that of the new disk", result)
+}
+
 #[test]
 fn floor_holds_after_a_start_with_a_hung_disk() -> Result<()> {
     let disk = LoopDisk::create("ext4")?;
