@@ -38,8 +38,7 @@ A hotplug during an outage cannot pass a quota's RAM, since the VM keeps its all
 A backend of 32 GiB in a budget of 96 MiB showed that guest pages took the part of the loan that is meant for future spill slots: the VM reached 239 MiB. Those slots now count as
 allocated, as far as the loan covers them. What exceeds the allowance is then real metadata, which grows as the RAM is used.
 
-The VM still reports all of the metadata as used, and gets a fair share for it. Its neighbour fell from 40 MiB to 10 while the backend was untouched. Leaving such a backend unpooled,
-as before, avoids that, but costs its full size once it is used. So this stays: `known_issue_metadata_of_refused_ram_makes_another_vm_spill`.
+The VM also reported all of the metadata as used, which [displaced its neighbors](untouched-metadata-took-a-share.md).
 
 ## Cost
 

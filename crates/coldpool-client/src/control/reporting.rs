@@ -139,8 +139,11 @@ impl ControlThread {
             }
             reason => reason,
         };
+        // A loan is for metadata that may never be touched, so no other VM spills to repay it.
+        let mut needs = pager.get_needs();
+        needs.used_bytes = needs.used_bytes.saturating_sub(pager.allowance.get_borrowed_bytes());
         let report = Box::new(Report {
-            needs: pager.get_needs(),
+            needs,
             returned_bytes,
             answers_reclaim,
             dropped_references: pager.segments.take_dropped_counts(),

@@ -214,15 +214,33 @@ fn guest_pages_do_not_occupy_the_loan_for_metadata() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn known_issue_metadata_of_refused_ram_makes_another_vm_spill() -> Result<()> {
-    let (_directory, mut pool, mut program) = spawn_with_options(&[], &["--max-overcommit=2"])?;
+/// Plugs 16 GiB into a VM after it has run `commands`, beside a second VM that fills most of the budget.
+fn plug_refused_ram(commands: &str) -> Result<(TempDir, Pool, [Program; 2])> {
+    let (directory, mut pool, mut program) = spawn_with_options(&[], &["--max-overcommit=2"])?;
     let mut other_program = Program::spawn(&pool, "other", &[])?;
     other_program.execute_all("set_size 56; map_untouched; mergeable 0 56")?;
     pool.wait_for_vm("other", |vm| vm.usage.allowance_bytes > 60 * MIB)?;
     other_program.execute_all("fill")?;
     pool.wait_for_vm("other", |vm| vm.usage.statistics.resident_bytes >= 48 * MIB)?;
-    program.execute_all("set_size 16384; map_untouched; mergeable 0 16384")?;
+    program.execute_all(&format!("{commands}set_size 16384; map_untouched; mergeable 0 16384"))?;
+    pool.wait_for_vm(VM_NAME, |vm| vm.usage.statistics.region_bytes > 16384 * MIB)?;
+    Ok((directory, pool, [program, other_program]))
+}
+
+#[test]
+fn untouched_metadata_of_refused_ram_gets_no_share_of_the_budget() -> Result<()> {
+    let (_directory, mut pool, _programs) = plug_refused_ram("")?;
+    // The other VM would spill meanwhile, until each had about 30 MiB.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let allowance_bytes = pool.wait_for_vm(VM_NAME, |_| true)?.usage.allowance_bytes;
+    ensure!(allowance_bytes < 24 * MIB, "the VM has an allowance of {allowance_bytes} bytes");
+    Ok(())
+}
+
+#[test]
+fn known_issue_metadata_of_refused_ram_makes_another_vm_spill() -> Result<()> {
+    // The service cannot tell the process's other memory from the metadata.
+    let (_directory, mut pool, _programs) = plug_refused_ram("set_size 32; map_private; ")?;
     let result = match pool.wait_for_vm("other", |vm| vm.usage.statistics.resident_bytes < 48 * MIB) {
         Ok(_) => Err(anyhow::anyhow!("untouched RAM has displaced another VM")),
         Err(_) => Ok(()),
