@@ -27,6 +27,17 @@ rejected, because the user could fill the backlog. So a user who connects 256 ti
 If the whole runtime directory is lost, the list goes with the ledger, and nothing tells such a VM from any local user's process. It is then neither charged nor reconnected.
 A paused VM that `/proc` hides, or that knows the socket by another path, is missed without a ledger as well.
 
+## Attempts
+
+Two prototypes replaced the lost list by other evidence.
+
+| The service believes | Result |
+|---|---|
+| Any process with the marker's name | An idle process of an unrelated user, with 1 GiB of untouched address space, was charged 1,028 MiB. The admissible size fell from 229 MiB to 0 |
+| One that holds a deleted ledger record of a privileged owner, by `/proc/PID/fd` | A service of root charged the test's VM. One of another user, as packaged, gets `EACCES` for that directory |
+
+The first lets any local user end admission. The second needs the right to trace every VMM, which would open all guest memory to the service. Both were dropped.
+
 ## Cost
 
 Segments that such a VM holds are not compacted, as before. A reload that removes a user reads every thread's name in `/proc` once, on the event loop.
