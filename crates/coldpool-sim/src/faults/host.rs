@@ -125,27 +125,42 @@ impl Host {
         Ok(())
     }
 
-    /// Restarts the service with `budget_bytes`. No VM may be paused if that is less than before.
-    pub fn change_budget(&mut self, budget_bytes: usize) -> Result<()> {
+    /// Restarts the service with `budget_bytes`. `paused_vms` must be empty if that is less than before.
+    ///
+    /// A paused VM without a ledger record is charged an estimate, which can exceed any budget until it resumes.
+    /// If only the estimates exceed `budget_bytes`, `paused_vms` run until the whole charge fits.
+    pub fn change_budget(&mut self, budget_bytes: usize, paused_vms: &mut [&mut VmHandle]) -> Result<()> {
         let previous_bytes = std::mem::replace(&mut self.service.spec.budget_bytes, budget_bytes);
         self.monitor.change_budget(&self.service, previous_bytes.max(budget_bytes));
         self.service.restart()?;
         self.monitor.change_budget(&self.service, previous_bytes.max(budget_bytes));
-        self.enforce_budget()
+        let status = self
+            .wait_for_budget(|status| status.committed_bytes.saturating_sub(status.unknown_client_bytes))?;
+        if status.committed_bytes > budget_bytes {
+            paused_vms.iter_mut().try_for_each(|vm| vm.resume())?;
+            self.wait_for_budget(|status| status.committed_bytes)?;
+            paused_vms.iter_mut().try_for_each(|vm| vm.send_signal(Signal::STOP))?;
+        }
+        self.monitor.change_budget(&self.service, budget_bytes);
+        Ok(())
     }
 
     /// Waits until the service claims to keep its new budget, and from then on checks that.
     pub fn enforce_budget(&mut self) -> Result<()> {
+        self.wait_for_budget(|status| status.committed_bytes)?;
+        self.monitor.change_budget(&self.service, self.service.spec.budget_bytes);
+        Ok(())
+    }
+
+    /// Returns the first status after the recovery in which `get_charged_bytes` is within the configured budget.
+    fn wait_for_budget(&mut self, get_charged_bytes: fn(&HostStatus) -> usize) -> Result<HostStatus> {
         let budget_bytes = self.service.spec.budget_bytes;
         let result = self.service.wait_for_status(HANG_TIMEOUT, |status| {
             status.budget_bytes == budget_bytes
                 && !status.is_recovering
-                && status.committed_bytes <= budget_bytes
+                && get_charged_bytes(status) <= budget_bytes
         });
-        result
-            .with_context(|| format!("{NO_PROGRESS}: a budget of {budget_bytes} bytes never took effect"))?;
-        self.monitor.change_budget(&self.service, budget_bytes);
-        Ok(())
+        result.with_context(|| format!("{NO_PROGRESS}: a budget of {budget_bytes} bytes never took effect"))
     }
 
     /// Requires that the service publishes and compacts again, which needs VMs that keep writing and evicting.

@@ -55,11 +55,13 @@ struct WatchedVm {
     /// What the process used before it had a client.
     baseline_bytes: usize,
     has_quota: bool,
+    start_time: Option<u64>,
 }
 
 #[derive(Clone, Default)]
 struct WatchedProcesses {
     service_pid: Option<u32>,
+    service_start_time: Option<u64>,
     quota_bytes: usize,
     vms: HashMap<u32, WatchedVm>,
 }
@@ -94,6 +96,21 @@ fn read_private_bytes(process: &procfs::process::Process) -> procfs::ProcResult<
     Ok(convert_size((status.rssanon.unwrap_or(0) + status.vmpte.unwrap_or(0)) << 10))
 }
 
+/// In clock ticks since the boot. It tells a watched process from a later one with its pid.
+fn read_start_time(pid: u32) -> Option<u64> {
+    procfs::process::Process::new(pid.cast_signed())
+        .and_then(|process| process.stat())
+        .ok()
+        .map(|stat| stat.starttime)
+}
+
+impl WatchedProcesses {
+    fn set_service(&mut self, service: &ServiceProcess) {
+        self.service_pid = service.get_pid();
+        self.service_start_time = self.service_pid.and_then(read_start_time);
+    }
+}
+
 impl Monitor {
     pub fn start(service: &ServiceProcess) -> Self {
         let monitor = Self(Arc::default());
@@ -110,7 +127,7 @@ impl Monitor {
 
     /// Follows the service's current process and budget. A changed budget starts a new report.
     pub fn watch_service(&self, service: &ServiceProcess) {
-        self.0.processes.lock().service_pid = service.get_pid();
+        self.0.processes.lock().set_service(service);
         let budget_bytes = service.spec.budget_bytes;
         let report = &mut self.0.sampler.lock().report;
         if report.budget_bytes != budget_bytes {
@@ -120,7 +137,7 @@ impl Monitor {
 
     /// Follows the service's current process, and checks `budget_bytes` from now on within the same report.
     pub fn change_budget(&self, service: &ServiceProcess, budget_bytes: usize) {
-        self.0.processes.lock().service_pid = service.get_pid();
+        self.0.processes.lock().set_service(service);
         self.0.sampler.lock().report.budget_bytes = budget_bytes;
     }
 
@@ -139,7 +156,9 @@ impl Monitor {
     pub fn watch_vm(&self, pid: u32, domain_index: usize) -> Result<()> {
         let mut baseline_bytes = 0;
         visit_processes(&[pid], |process| read_private_bytes(process).map(|bytes| baseline_bytes = bytes))?;
-        self.0.processes.lock().vms.insert(pid, WatchedVm { domain_index, baseline_bytes, has_quota: false });
+        let vm =
+            WatchedVm { domain_index, baseline_bytes, has_quota: false, start_time: read_start_time(pid) };
+        self.0.processes.lock().vms.insert(pid, vm);
         Ok(())
     }
 
@@ -179,7 +198,13 @@ impl Sampler {
         let (mut pass, mut holdings, mut mapping_pid) = (HashMap::new(), Vec::new(), None);
         visit_processes(&pids, |process| {
             let pid = process.pid.cast_unsigned();
-            let vm = processes.vms.get(&pid);
+            let start_time = Some(process.stat()?.starttime);
+            let vm = processes.vms.get(&pid).filter(|vm| vm.start_time == start_time);
+            if vm.is_none()
+                && (processes.service_pid, processes.service_start_time) != (Some(pid), start_time)
+            {
+                return Ok(());
+            }
             let baseline_bytes = vm.map_or(0, |vm| vm.baseline_bytes);
             pass.insert(
                 Allocation::Process(pid),

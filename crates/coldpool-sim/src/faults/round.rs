@@ -336,7 +336,7 @@ impl Round {
                     self.host.service.get_process().send_signal(Signal::HUP)?;
                 }
             }
-            Action::RaiseBudget => self.host.change_budget(self.spec.get_budget_bytes() / 4 * 5)?,
+            Action::RaiseBudget => self.raise_budget()?,
             Action::LowerBudget => self.lower_budget()?,
             Action::FreezeDisk => self.freeze_disk()?,
             _ => is_failure = false,

@@ -33,9 +33,15 @@ impl Round {
         }
     }
 
+    pub(super) fn raise_budget(&mut self) -> Result<()> {
+        let paused_slots = self.slots.iter_mut().filter(|slot| slot.is_paused);
+        let mut paused_vms: Vec<_> = paused_slots.map(|slot| &mut slot.vm.handle).collect();
+        self.host.change_budget(self.spec.get_budget_bytes() / 4 * 5, &mut paused_vms)
+    }
+
     pub(super) fn lower_budget(&mut self) -> Result<()> {
         self.resume_all_vms()?;
-        self.host.change_budget(self.spec.get_budget_bytes())
+        self.host.change_budget(self.spec.get_budget_bytes(), &mut [])
     }
 
     /// VMs may wait for the frozen disk. None may stop or exceed the budget, and all must continue afterwards.
