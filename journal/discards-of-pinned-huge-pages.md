@@ -22,8 +22,8 @@ The tester's load now peaks at 315 to 318 MiB, in 7 runs. Two longer runs withou
 
 The first fault in a chunk that was partly discarded just before scans its page table and advises it at least twice. That was not timed.
 The tester's VM no longer has the uncharged memory, and is slower. In 220 s on saturated cores, it finished about 350 transfers (a debug build) instead of about 2,000 (a release build),
-and a transfer waited up to 215 s instead of 110. Neither finished its rewrite of all memory in that time.
-A VM whose spill file is missing or cannot grow is charged no more than its size, since it could only wait for the pins, perhaps for its own.
+and a transfer waited up to 215 s instead of 110. Neither finished its rewrite of all memory in that time. That had [another cause](refills-slowed-the-pin-reserve.md).
+A VM whose spill file is missing or cannot grow [counts no more than its size](pinned-huge-pages-without-a-spill-file.md), since it could only wait for the pins, perhaps for its own.
 
 ## Tests
 
