@@ -10,11 +10,11 @@ but the budget is 134217728". A `round --base` ran beside it.
 The first guess was a VM that the restarted service did not know. But the service dies at that point before it admits the new VM, and the scenario ends that VM.
 The monitor kept its pid, and counted whichever process or thread got that pid next.
 
-The failed run did not name its processes, so this is an inference:
+The failed run did not name its processes, and two reruns passed. The evidence:
 
 - The scenario's service holds at most 4 MiB of memfds (sampled on 45 hosts). The 58 MiB match a VM of the round: a base of 52 MiB, and segments.
 - The monitor samples every 2 ms and keeps the first violation, so growth would have been reported just above the budget, not at twice it.
-- The host's 32,768 pids wrapped about every 30 s. A crash point took up to 12 s in a later run, so it takes a slow one.
+- The host's 32,768 pids wrapped about every 30 s. One run that logged reused pids found several, one of them a `coldpool` process with 79 MiB and 54 MiB of memfds.
 
 ## Fix
 
