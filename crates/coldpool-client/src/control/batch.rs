@@ -162,7 +162,15 @@ impl Batch {
                 for ((&index, decoded), proof) in step.iter().zip(&*decoded_pages).zip(proofs) {
                     if let Some(staged) = self.get_staged_page(pager, index) {
                         validation.pages[index] = proof.filter(|_| decoded == staged);
-                        validation.has_mismatch |= validation.pages[index].is_none();
+                        if validation.pages[index].is_none() {
+                            validation.has_mismatch = true;
+                            // Otherwise the service would offer the page to every later VM.
+                            let segment = segments.get(usize::from(references[index].segment_index));
+                            segment
+                                .into_iter()
+                                .flatten()
+                                .for_each(|(slot, _)| pager.segments.mark_suspect(*slot));
+                        }
                     }
                 }
             });

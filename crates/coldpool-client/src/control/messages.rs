@@ -11,7 +11,7 @@ use coldpool_protocol::{
     Capabilities, ClientMessage, MAX_HELD_SEGMENTS, PageReference, ProtocolError, Received, Refusal,
     ServiceMessage, SpillPolicy, VmCommand,
 };
-use coldpool_segment::{PAGE_SIZE, SegmentId};
+use coldpool_segment::{PAGE_SIZE, ReadError, SegmentId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::admission::Admission;
@@ -23,7 +23,7 @@ use crate::descriptor_limit::check_free_descriptors;
 use crate::error::print_error;
 use crate::pager::Pager;
 use crate::restorer::restore_ranges_for_operator;
-use crate::segment_table::ValidatedSegment;
+use crate::segment_table::{SegmentError, ValidatedSegment};
 
 /// Messages per turn of the event loop, so that requests and timers are not starved.
 const MAX_MESSAGES_PER_TURN: usize = 8;
@@ -296,10 +296,18 @@ impl ControlThread {
         if let Err(error) = result {
             return print_error(format_args!("refused a segment: {error}"));
         }
+        let id = rustix::fs::fstat(&descriptor).map(|status| SegmentId(status.st_ino));
         let segment =
             match ValidatedSegment::validate(descriptor, domain_id, |id| self.session.bases.find_base(id)) {
                 Ok(segment) => segment,
-                Err(error) => return print_error(format_args!("refused a segment: {error}")),
+                Err(error) => {
+                    if let (Ok(segment), SegmentError::Read(ReadError::Io(_) | ReadError::Format(_))) =
+                        (id, &error)
+                    {
+                        self.session.send(&ClientMessage::SuspectSegment { segment });
+                    }
+                    return print_error(format_args!("refused a segment: {error}"));
+                }
             };
         let (id, size) = (segment.get_id(), segment.get_file().get_size());
         let mut pager = self.shared.pager.lock();

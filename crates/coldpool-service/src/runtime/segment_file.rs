@@ -53,13 +53,24 @@ impl SegmentView<'_> {
         reader.read_page(self, &self.segment.header, index)
     }
 
-    /// Whether every page decodes to its fingerprint, as far as the bases are there.
+    /// Whether a new holder would read the header and the list of bases that the service has.
+    fn has_intact_header(&self) -> bool {
+        let (SegmentFile { header, base_ids, .. }, mut stored_header) = (self.segment, Header::new_zeroed());
+        self.read_bytes(0, stored_header.as_mut_bytes()).is_ok()
+            && stored_header.as_bytes() == header.as_bytes()
+            && read_base_ids(self, header).is_ok_and(|ids| ids == *base_ids)
+    }
+
+    /// Whether the header is intact and every page decodes to its fingerprint, as far as the bases are there.
     pub fn is_intact(&self) -> bool {
         let mut reader = PageReader::default();
-        self.segment.iterate_pages().all(|(index, fingerprint)| match self.read_page(&mut reader, index) {
-            Ok(page) => Fingerprint::compute(page) == fingerprint,
-            Err(error) => matches!(error, ReadError::MissingBase(_)),
-        })
+        self.has_intact_header()
+            && self.segment.iterate_pages().all(|(index, fingerprint)| {
+                match self.read_page(&mut reader, index) {
+                    Ok(page) => Fingerprint::compute(page) == fingerprint,
+                    Err(error) => matches!(error, ReadError::MissingBase(_)),
+                }
+            })
     }
 }
 

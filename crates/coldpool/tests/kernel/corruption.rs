@@ -181,6 +181,23 @@ fn segment_that_compaction_finds_corrupt_is_left_out_of_later_rounds() {
 }
 
 #[test]
+fn service_stops_offering_a_reported_segment_with_a_damaged_header() {
+    run_isolated(|| {
+        let directory = tempfile::tempdir_in("/dev/shm")?;
+        let (_service, socket_path) = start_local_service(directory.path(), Vec::new())?;
+        let guest = create_filled_guest(&create_vm_spec(1, PAGE_COUNT))?;
+        let bytes = read_memory(guest.get_addresses(0..PAGE_COUNT));
+        let mut client = MockClient::connect(&socket_path)?;
+        let segment = client.publish_bytes(&bytes)?.segments[0];
+        // The service closes its duplicate for the delivery after it has sent that.
+        wait_until(TIMEOUT, "one descriptor", || Ok(list_segments(std::process::id())?.len() == 1))?;
+        replace_segment(|bytes| bytes[0] ^= 1)?;
+        client.peer.send_message(&coldpool_protocol::ClientMessage::SuspectSegment { segment })?;
+        wait_until(TIMEOUT / 2, "another segment", || Ok(client.publish_bytes(&bytes)?.segments != [segment]))
+    });
+}
+
+#[test]
 fn segment_that_cannot_be_read_stops_the_vm() {
     let outcome = observe_isolated(|| {
         let vm = LocalVm::start_evicted(PAGE_COUNT)?;

@@ -130,6 +130,39 @@ fn only_the_pages_of_a_corrupt_block_are_requested_again() {
     });
 }
 
+/// Damages the byte at `offset` of a delivered segment, which the client must report before it releases it.
+fn assert_damage_is_reported(offset: usize) {
+    run_isolated(|| {
+        let (mut service, vm) = MockService::start(PAGE_COUNT)?;
+        // These pages fill the first block, so that the client keeps no reference to the segment.
+        let evicted_count = evict_with(&vm, 0..8, || {
+            let mut draft = SegmentDraft::new(&service.receive_request()?)?;
+            draft.bytes[offset] ^= 1;
+            let id = service.publish_segment(draft, create_references(0..8))?;
+            let is_reported = service.peer.receive_until(|message, _| match message {
+                ClientMessage::SuspectSegment { segment } if segment == id => Some(true),
+                ClientMessage::Release { segments } if segments.contains(&id) => Some(false),
+                _ => None,
+            })?;
+            assert!(is_reported, "the damage at offset {offset} was not reported");
+            let retried_pages = service.receive_request()?;
+            service.publish_pages(&retried_pages).map(drop)
+        })?;
+        assert_eq!(evicted_count, 8);
+        vm.verify_all()
+    });
+}
+
+#[test]
+fn damaged_header_of_a_delivery_is_reported() {
+    assert_damage_is_reported(0);
+}
+
+#[test]
+fn damaged_block_of_a_delivery_is_reported() {
+    assert_damage_is_reported(HEADER_SIZE + 20);
+}
+
 #[test]
 fn access_between_request_and_answer_cancels_only_its_own_page() {
     run_isolated(|| {
