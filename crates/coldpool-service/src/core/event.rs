@@ -283,6 +283,8 @@ pub struct RecordExtension {
     /// The admitted size of its guest.
     pub region_bytes: usize,
     pub has_exit_helper: bool,
+    /// The disk space that it has reserved.
+    pub spill_reserved_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

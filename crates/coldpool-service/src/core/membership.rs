@@ -111,6 +111,7 @@ impl Membership {
                 context.registry.set_scope_identity(key, extension.scope_identity);
                 context.budget.recover_region_bytes(key, extension.region_bytes);
                 context.budget.set_exit_helper(key, extension.has_exit_helper);
+                context.budget.recover_spill_reserved_bytes(key, extension.spill_reserved_bytes);
             }
             let scope = context.registry.get_client(key).scope;
             context.store.set_holdings(key, scope, &record.segments, context.now, &mut context.budget);
@@ -547,6 +548,7 @@ pub fn build_record(key: ClientKey, context: &Context) -> Record {
             scope_identity: client.scope.identity,
             region_bytes: context.budget.get_region_bytes(key),
             has_exit_helper: context.budget.has_exit_helper(key),
+            spill_reserved_bytes: context.budget.get_client_spill_reserved_bytes(key),
         }),
     }
 }

@@ -242,6 +242,7 @@ mod tests {
             scope_identity: DomainId(2),
             region_bytes: 3,
             has_exit_helper: true,
+            spill_reserved_bytes: 4,
         });
         let record = Record { extension, ..build_record() };
         let mut bytes = encode_record(WRITE_TIME, &record);

@@ -120,6 +120,28 @@ fn reservations_count_as_capacity_directly_after_a_restart() -> Result<()> {
 }
 
 #[test]
+fn reservation_of_a_paused_vm_counts_as_capacity_after_a_restart() -> Result<()> {
+    let disk = LoopDisk::create("ext4")?;
+    let mut service = start_service_on(&disk, 1)?;
+    let socket_path = service.get_socket_path("default");
+    let attach_vm = |seed, size_mib: usize| -> Result<VmHandle> {
+        let mut vm = VmHandle::spawn(&create_launcher(), &create_vm_spec(seed, size_mib * MIB / PAGE_SIZE))?;
+        vm.attach(&socket_path).map(|_| vm)
+    };
+    let _running_vm = attach_vm(1, 200)?;
+    let mut paused_vm = attach_vm(2, 600)?;
+    service.wait_for_status(TIMEOUT, |status| status.usage.statistics.spill_reserved_bytes > 480 * MIB)?;
+    paused_vm.pause()?;
+    for _ in 0..2 {
+        service.restart()?;
+        service.wait_for_status(TIMEOUT, |status| {
+            !status.is_recovering && status.admissible_bytes >= 16 * MIB
+        })?;
+    }
+    attach_vm(3, 16).map(drop)
+}
+
+#[test]
 fn every_request_that_times_out_gets_a_file_once_the_disk_answers() -> Result<()> {
     let disk = LoopDisk::create("ext4")?;
     let service = start_service_on(&disk, 100)?;

@@ -140,6 +140,8 @@ pub struct Account {
     pub peak_region_bytes: usize,
     /// Its guest size when it was last connected, or zero if that is unknown.
     pub last_region_bytes: usize,
+    /// The same for its reservation on the spill disk.
+    pub last_spill_reserved_bytes: usize,
     /// What [`ReclaimKind::Restored`] has taken, as far as it is still on the disk and the client still restored.
     pub displaced_bytes: usize,
     /// Its demand when the operator asked for its restore, or zero. Up to that, its minimum may displace others.
@@ -164,6 +166,10 @@ impl Account {
         let Some((session, usage)) = self.get_usage() else { return self.last_region_bytes };
         estimate_region_bytes(usage.demand_bytes, session.owns_segments)
             .min(self.admitted_region_bytes.unwrap_or(0))
+    }
+
+    pub fn get_spill_reserved_bytes(&self) -> usize {
+        self.get_usage().map_or(self.last_spill_reserved_bytes, |(_, usage)| usage.spill_reserved_bytes)
     }
 
     /// Admitted memory that has left the pool and may return, as after a postcopy migration.

@@ -230,6 +230,15 @@ impl Budget {
         });
     }
 
+    /// Counts the disk reservation of a ledger record until the client reports.
+    pub fn recover_spill_reserved_bytes(&mut self, client: ClientKey, bytes: usize) {
+        self.update_account(client, |account| account.last_spill_reserved_bytes = bytes.min(MAX_BYTES));
+    }
+
+    pub fn get_client_spill_reserved_bytes(&self, client: ClientKey) -> usize {
+        self.accounts[&client].1.get_spill_reserved_bytes()
+    }
+
     /// Includes admitted memory that is outside the pool for now.
     pub fn get_region_bytes(&self, client: ClientKey) -> usize {
         self.accounts[&client].1.get_guest_bytes()
@@ -267,7 +276,10 @@ impl Budget {
     }
 
     pub fn end_session(&mut self, client: ClientKey) {
-        self.update_account(client, |account| account.last_region_bytes = account.get_guest_bytes());
+        self.update_account(client, |account| {
+            account.last_region_bytes = account.get_guest_bytes();
+            account.last_spill_reserved_bytes = account.get_spill_reserved_bytes();
+        });
         // A restore that waits for memory fails without a connection, and its result is never reported.
         self.update_account(client, |account| (account.session, account.restore_limit_bytes) = (None, 0));
         for timer in [Timer::Reclaim, Timer::FullShare, Timer::Admission] {
@@ -294,7 +306,9 @@ impl Budget {
             returned_bytes <= self.get_allowance_bytes(client),
             "returned_bytes exceeds the allowance",
         )?;
-        let region_bytes = self.get_region_bytes(client);
+        let get_recorded_bytes =
+            |budget: &Self| (budget.get_region_bytes(client), budget.get_client_spill_reserved_bytes(client));
+        let recorded_bytes = get_recorded_bytes(self);
         let needs_timer = self.update_account(client, |account| {
             let usage = usage.bound(account.claim_limit_bytes);
             account.allowance_bytes -= returned_bytes;
@@ -320,7 +334,7 @@ impl Budget {
             session.reclaim = None;
             Some(session.declined_kind.is_some())
         });
-        let has_changed = returned_bytes > 0 || region_bytes != self.get_region_bytes(client);
+        let has_changed = returned_bytes > 0 || recorded_bytes != get_recorded_bytes(self);
         outbox.changed_records.extend(has_changed.then_some(client));
         match needs_timer.flatten() {
             Some(true) => self.deadlines.set((Timer::Reclaim, client), now + RECLAIM_TIMEOUT),

@@ -86,6 +86,7 @@ impl Standing {
         set_total(Total::Unfunded, account.unpooled.get_charged_bytes() - account.unpooled.funded_bytes);
         set_total(Total::Occupied, used_bytes.min(held_bytes).max(minimum_bytes));
         set_total(Total::ExitHelpers, account.get_exit_helper_bytes());
+        set_total(Total::SpillReserved, account.get_spill_reserved_bytes());
         set_total(Total::DisconnectedCount, account.session.is_none().into());
         let region_bytes = account.get_region_bytes();
         let Some((session, usage)) = account.get_usage() else {
@@ -134,7 +135,6 @@ impl Standing {
         set_total(Total::Floor, reported_floor_bytes.max(if is_owner { known_floor_bytes } else { 0 }));
         set_total(Total::Protected, account.displaced_bytes);
         set_total(Total::Spilled, usage.spilled_bytes);
-        set_total(Total::SpillReserved, usage.spill_reserved_bytes);
         set_total(Total::BlockedCount, usage.is_blocked.into());
 
         let get_rank = |level: Level| {
