@@ -22,6 +22,12 @@ pub fn has_awaited_vm(status: &HostStatus) -> bool {
     status.unknown_client_bytes > 0 || list_vms(status).any(is_awaited)
 }
 
+/// Whether a VM has connected and holds memory, but has yet to say where its pages are.
+pub fn has_unreported_vm(status: &HostStatus) -> bool {
+    list_vms(status)
+        .any(|vm| vm.is_connected && vm.usage.unreported_client_count > 0 && vm.usage.allowance_bytes > 0)
+}
+
 /// What the VMs would spill if they used all of their RAM while no service runs.
 pub fn sum_uncovered_bytes(status: &HostStatus) -> usize {
     list_vms(status).map(|vm| vm.demand_bytes.saturating_sub(vm.usage.allowance_bytes)).sum()

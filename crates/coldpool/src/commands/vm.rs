@@ -12,8 +12,8 @@ use crate::operation::{OperationOptions, POLL_INTERVAL};
 use crate::status_table::get_variant_name;
 use crate::text_table::format_bytes;
 use crate::vm_process::{
-    ProcessSummary, has_awaited_vm, list_vms_with_absent_pages, select_vm, sum_uncovered_bytes,
-    summarize_process,
+    ProcessSummary, has_awaited_vm, has_unreported_vm, list_vms_with_absent_pages, select_vm,
+    sum_uncovered_bytes, summarize_process,
 };
 
 /// How long the service gets to free the last segments and hand out their memory.
@@ -121,17 +121,22 @@ fn check_back_out(options: &OperationOptions, mut status: HostStatus) -> anyhow:
             break;
         }
     }
-    if let Some(VmStatus { name, .. }) = list_vms_with_absent_pages(&status).next() {
-        bail!(
-            "the back-out is incomplete: {name} was restored, but some of its memory does not fit into RAM; raise the \
-             budget or the quota, or migrate VMs away, and repeat"
-        );
-    }
     let deadline = Instant::now() + GRANT_TIMEOUT;
-    while sum_uncovered_bytes(&status) > 0 || has_awaited_vm(&status) {
+    loop {
+        // A VM that reconnects meanwhile can be another such one.
+        if let Some(VmStatus { name, .. }) = list_vms_with_absent_pages(&status).find(|vm| vm.is_drained) {
+            bail!(
+                "the back-out is incomplete: {name} was restored, but some of its memory is not in RAM; repeat, and if \
+                 it does not fit, first raise the budget or the quota, or migrate VMs away"
+            );
+        }
         let (is_late, uncovered_bytes) = (Instant::now() >= deadline, sum_uncovered_bytes(&status));
+        let has_unknown_vm = has_awaited_vm(&status) || has_unreported_vm(&status);
+        if uncovered_bytes == 0 && !has_unknown_vm {
+            return Ok(());
+        }
         ensure!(
-            !is_late || !has_awaited_vm(&status),
+            !is_late || !has_unknown_vm,
             "a VM has not reconnected since the service restarted, and may still need it; resume or stop that VM, and repeat"
         );
         ensure!(
@@ -143,5 +148,4 @@ fn check_back_out(options: &OperationOptions, mut status: HostStatus) -> anyhow:
         thread::sleep(POLL_INTERVAL);
         status = options.service.get_status()?;
     }
-    Ok(())
 }

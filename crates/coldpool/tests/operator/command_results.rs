@@ -341,3 +341,38 @@ fn capacity_counts_a_paused_vm_across_a_restart_until_it_exits() -> Result<()> {
     wait_until(TIMEOUT, "the capacity", || Ok(check_capacity(&service).exit_code == Some(0)))?;
     spawn_vm("next", 32 * MIB)?.attach(service.get_socket_path("a"))
 }
+
+#[test]
+fn status_and_doctor_answer_beside_waiting_commands_and_follow_a_restart_and_an_exit() -> Result<()> {
+    let (mut service, vm, commands) = start_waiting_commands()?;
+    let get_vm_row = |service: &ServiceProcess| {
+        let text = run_against(service, &["doctor"]).stdout;
+        assert!(text.contains("ok    service"), "{text}");
+        let table = run_against(service, &["status"]).assert_success();
+        table.lines().find(|line| line.trim_start().starts_with("vm ")).map(str::to_owned)
+    };
+    assert!(get_vm_row(&service).is_some_and(|row| row.contains("command pending")));
+    service.kill();
+    let text = run_against(&service, &["doctor"]).stdout;
+    assert!(text.contains("warn  service") && text.contains("does not answer"), "{text}");
+    service.restart()?;
+    assert!(get_vm_row(&service).is_some_and(|row| row.contains("disconnected")));
+    drop((vm, commands));
+    wait_until(TIMEOUT, "the end of the row", || Ok(get_vm_row(&service).is_none()))
+}
+
+#[test]
+fn service_starts_and_stops_with_status_0_while_a_vm_is_paused_and_after_its_exit() -> Result<()> {
+    let (mut service, mut vm) = start_evicted_vm()?;
+    let stop_and_start = |service: &mut ServiceProcess| {
+        service.get_process().send_signal(rustix::process::Signal::TERM)?;
+        assert!(service.get_process().wait_for_exit()?.success(), "{}", service.read_log());
+        service.restart()
+    };
+    vm.pause_and_wait()?;
+    stop_and_start(&mut service)?;
+    assert!(get_vm_status(&service, &vm)?.usage.allowance_bytes > 0);
+    drop(vm);
+    stop_and_start(&mut service)?;
+    service.wait_for_status(TIMEOUT, |status| status.domains[0].vms.is_empty()).map(drop)
+}

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use coldpool_sim::{AccessPattern, ServiceProcess, Workload, wait_until};
 use tempfile::TempDir;
 
+use crate::command_results::spawn_vm_command;
 use crate::support::{PROGRAM, TIMEOUT, evict_vm, run_against, run_command, start_service, start_vm};
 
 /// A private tmux server with one pane of 120 columns.
@@ -78,6 +79,18 @@ fn top_shows_the_fault_rate_and_survives_a_restart_of_the_service() -> Result<()
     terminal.wait_for_screen(|screen| !screen.contains("STALE") && screen.contains("VMs connected: 1"))?;
     terminal.send_key("q");
     terminal.wait_for_screen(|screen| screen.contains("exit status 0") && !screen.contains("guest-1"))
+}
+
+#[test]
+fn top_shows_the_command_of_a_paused_vm_and_drops_its_row_when_it_exits() -> Result<()> {
+    let service = start_service(&[])?;
+    let mut vm = start_vm(&service, "a", "guest-1")?;
+    let terminal = Terminal::start(&service, "top --interval 300ms", 24)?;
+    vm.pause_and_wait()?;
+    let _command = spawn_vm_command(&service, &vm, &["evict", "guest-1"])?;
+    terminal.wait_for_screen(|screen| screen.contains("command pending"))?;
+    drop(vm);
+    terminal.wait_for_screen(|screen| screen.contains("VMs connected: 0") && !screen.contains("guest-1"))
 }
 
 #[test]

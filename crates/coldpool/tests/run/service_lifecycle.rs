@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
-use coldpool_sim::{ServiceSpec, get_cpu_time, measure_peak};
+use coldpool_sim::{ServiceSpec, get_cpu_time, measure_peak, wait_until};
 use procfs::process::Process;
 
 use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};
@@ -32,6 +32,41 @@ fn a_program_starts_while_the_service_is_paused() -> Result<()> {
     pool.service.resume()?;
     pool.evict_vm(VM_NAME, 16 * MIB)?;
     program.execute_all("verify 0 16")
+}
+
+#[test]
+fn a_program_is_pooled_although_the_service_restarts_before_it_answers() -> Result<()> {
+    let mut pool = Pool::start(256 * MIB)?;
+    pool.service.get_process().pause_and_wait()?;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all("map_private")?;
+    program.send_command("mergeable 0 16")?;
+    let process = Process::new(program.process.get_pid().cast_signed())?;
+    wait_until(TIMEOUT, "the client", || {
+        Ok(process.tasks()?.flat_map(|task| task?.stat()).any(|stat| stat.comm.starts_with("coldpool")))
+    })?;
+    pool.service.restart()?;
+    assert_eq!(program.receive_errno("mergeable 0 16")?, 0);
+    pool.evict_vm(VM_NAME, 16 * MIB)?;
+    program.execute_all("verify 0 16")
+}
+
+#[test]
+fn overlapping_starts_do_not_both_get_the_capacity_for_one_vm() -> Result<()> {
+    let mut pool = Pool::start(96 * MIB)?;
+    let mut programs = [Program::spawn(&pool, "first", &[])?, Program::spawn(&pool, "second", &[])?];
+    programs
+        .iter_mut()
+        .try_for_each(|program| program.execute_all("set_size 48; map_private; dontneed 0 48"))?;
+    programs.iter().try_for_each(|program| program.send_command("mergeable 0 48"))?;
+    let results = programs.each_mut().map(|program| program.receive_errno("mergeable 0 48"));
+    // A program whose verdict is late starts all the same, but is not pooled.
+    for (program, _) in programs.iter_mut().zip(results).filter(|(_, result)| result.is_err()) {
+        assert_eq!(program.process.wait_for_exit()?.code(), Some(75));
+    }
+    let status = pool.service.wait_for_status(TIMEOUT, |status| status.usage.statistics.region_bytes > 0)?;
+    assert_eq!(status.usage.statistics.region_bytes, 48 * MIB);
+    Ok(())
 }
 
 #[test]
