@@ -26,13 +26,25 @@ That first fix closed a FUSE file on a thread, which kept a killed or stopped se
 and the last user of a table flushes at its exit. So the thread now starts two children that share the service's table and memory. One closes the descriptors. The other waits for the service's exit,
 and then closes the lock, the sockets and the memfds, and unmaps the memory. Neither exists unless a client sends something other than a memfd.
 
-Peeking at each packet in a helper process would keep such files out of the table altogether. It was not built, because it would add a round trip to every publication.
-
 ## What remains
 
 A client with a FUSE server still stops the VMs of its own uid, which [it can reach anyway](../docs/operations.md#separating-tenants). If the second child is killed too, as by `systemctl kill`,
 the first keeps the lock, and no service starts. A service that dies in the moment between the packet and the children does not exit.
 All of that ends when the server does. A VMM that cannot open `/dev/fuse` can cause none of it.
+
+## Attempts at the kill of all processes
+
+Both were built into the service, and run against the expected-failure test, extended to wait for the VMs.
+
+| Attempt | Result |
+|---|---|
+| A thread with a descriptor table of its own holds the lock | The next service started, but its two VMs had not reconnected after 20 s. The blocked child keeps the old connections open, so no client learns that the service is gone |
+| A helper process peeks at each packet that has descriptors, and the service closes the connection unread unless all are memfds | The service restarted, and the VMs reconnected and evicted. A helper that was only forked failed the test of lingering sockets, probably because it kept mapped segments, so it must execute the program anew |
+
+So the second one removes the symptom, but it was not adopted. The event loop then waits for another process before every publication of every host: over 260 packets on a loaded machine, for 45 µs
+at the median, 365 µs at p99 and 2.8 ms at most. With that process stopped, the service answered neither `evict` nor `status`. A safe version needs asynchronous reads for each connection,
+and a limit on blocked helpers, without which one user leaves a process behind for each packet. That limit still stops the VMs of that uid.
+It would put a new way to stall into plain use, to cover a compromised VMM with `/dev/fuse` together with a kill that the packaged unit never sends.
 
 ## Cost
 
