@@ -6,6 +6,7 @@
 //! No query in this module waits for a file server.
 
 mod modules;
+mod mounts;
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
@@ -21,6 +22,7 @@ use rustix::net::{ipproto, sockopt};
 use rustix::path::DecInt;
 
 use self::modules::ModuleFiles;
+use self::mounts::MountTableCache;
 use crate::directory::open_confined_directory;
 use crate::file_system_type::{FileSystemCache, find_visible_magic};
 use crate::memory_policy::migrate_pages;
@@ -76,6 +78,8 @@ impl ScanNumber {
 pub struct DescriptorDirectory {
     directory: Arc<OwnedFd>,
     file_systems: Arc<FileSystemCache>,
+    /// Whether the mount table has one of [`REFERENCING_FILE_SYSTEMS`]. Without it, each scan reads the table.
+    mounts: Option<Arc<MountTableCache>>,
     query_timeout: Duration,
     /// Absent if the process reports its descriptors, or cannot open the files.
     modules: Option<Arc<ModuleFiles>>,
@@ -87,10 +91,11 @@ impl DescriptorDirectory {
     pub fn open(query_timeout: Duration) -> io::Result<Self> {
         let thread_directory = open_confined_directory("/proc/thread-self".as_ref(), OFlags::PATH)?;
         let directory =
-            rustix::fs::openat(thread_directory, "fd", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
+            rustix::fs::openat(&thread_directory, "fd", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?;
         Ok(Self {
             directory: Arc::new(directory),
             file_systems: Arc::default(),
+            mounts: MountTableCache::open(&thread_directory).ok().map(Arc::new),
             query_timeout,
             modules: (!REPORTS_DESCRIPTORS.load(Ordering::SeqCst))
                 .then(ModuleFiles::open)
@@ -106,7 +111,8 @@ impl DescriptorDirectory {
 
     /// Like [`Self::open`]. The result knows every file system that a scan of `self` has waited for.
     pub fn open_with_shared_cache(&self, query_timeout: Duration) -> io::Result<Self> {
-        Ok(Self { file_systems: Arc::clone(&self.file_systems), ..Self::open(query_timeout)? })
+        let (file_systems, mounts) = (Arc::clone(&self.file_systems), self.mounts.clone());
+        Ok(Self { file_systems, mounts, ..Self::open(query_timeout)? })
     }
 
     /// The kernel reports the number as the size of the directory.
@@ -211,9 +217,12 @@ impl DescriptorDirectory {
     }
 
     fn has_referencing_mount(&self) -> io::Result<bool> {
-        self.has_line("../mounts", |line| {
-            line.split(' ').nth(2).is_some_and(|name| REFERENCING_FILE_SYSTEMS.contains(&name))
-        })
+        let read_table = || {
+            self.has_line("../mounts", |line| {
+                line.split(' ').nth(2).is_some_and(|name| REFERENCING_FILE_SYSTEMS.contains(&name))
+            })
+        };
+        self.mounts.as_ref().map_or_else(read_table, |cache| cache.get_result(read_table))
     }
 
     /// Whether a socket of the network namespace receives through kernel TLS.
@@ -291,6 +300,7 @@ mod tests {
         fs::write(root.join("tainted"), "512\n")?;
         let directory = DescriptorDirectory {
             directory: Arc::new(File::open(root.join("fd"))?.into()),
+            mounts: None,
             modules: Some(Arc::new(ModuleFiles {
                 devices: File::open("/dev/null")?,
                 taints: File::open(root.join("tainted"))?,
