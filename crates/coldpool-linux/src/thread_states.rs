@@ -119,7 +119,8 @@ impl ThreadDirectory {
         let faults_in_call = |thread: &u32| {
             self.is_in_userfault(*thread)
                 && !matches!(self.get_system_call(*thread), Ok(None | Some(-1 | libc::SYS_ioctl)))
-                && !self.is_transfer_elsewhere(*thread, device).unwrap_or(false)
+                // The call's descriptor may have been closed, and its number reused for another file.
+                && !(requires_write && self.is_transfer_elsewhere(*thread, device).unwrap_or(false))
         };
         let holds_off_freeze = |thread: &u32| {
             self.get_system_call(*thread).unwrap_or(None).is_some_and(|number| WRITE_CALLS.contains(&number))

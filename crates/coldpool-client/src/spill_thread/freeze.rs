@@ -34,13 +34,13 @@ pub fn get_stall_deadline(pager: &Pager) -> Option<Instant> {
     Some(get_blocking_call_time(pager)?.max(wait_start_time) + STALL_DURATION)
 }
 
-/// Returns with the spill thread's call, or once it has not been needed for [`STALL_DURATION`].
+/// Returns with the spill thread's call, or once it has not been needed for as long as its next start would take.
 pub fn spill_during_freeze(shared: &Shared, mut writer: SpillWriter) {
     let (call_start_time, mut write_time) = (get_blocking_call_time(&shared.pager.lock()), Instant::now());
     let Some(file) = shared.pager.lock().spill_file.as_ref().map(SpillFile::get_file) else { return };
     let Ok(device) = file.metadata().map(|metadata| metadata.dev()) else { return };
     let (mut requires_write, mut scan_time) = (true, None::<Instant>);
-    while write_time.elapsed() < STALL_DURATION {
+    while write_time.elapsed() < if requires_write { STALL_DURATION } else { UNCERTAIN_STALL_DURATION } {
         let pager = shared.pager.lock();
         if call_start_time.is_none() || get_blocking_call_time(&pager) != call_start_time {
             return;
@@ -67,7 +67,8 @@ pub fn spill_during_freeze(shared: &Shared, mut writer: SpillWriter) {
             scan_time = shared.threads.as_ref().is_some_and(may_block).then(Instant::now);
         }
         if scan_time.is_some() && write_batch(shared, &mut writer, write_pages).unwrap_or(false) {
-            write_time = Instant::now();
+            // The batch has passed the freeze, which proves it incomplete as well as a visible write does.
+            (write_time, requires_write) = (Instant::now(), false);
         } else {
             thread::sleep(RETRY_INTERVAL);
         }

@@ -1,11 +1,12 @@
 //! Reserved spill space is allocated, and stays usable across errors, new settings and a freeze.
 
 use std::fs::File;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::sync::Mutex;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use coldpool_linux::spill_directory::create_spill_file;
 use coldpool_protocol::{ServiceMessage, SpillPolicy};
@@ -21,6 +22,8 @@ use crate::support::*;
 
 const VM_BYTES: usize = 32 * MIB;
 const GRANT_DELAY: Duration = Duration::from_secs(3);
+/// The client writes through a mapping only after this long, unless it sees a write that holds off the freeze.
+const MAPPED_WRITE_DELAY: Duration = Duration::from_secs(10);
 const THICK: SpillPolicy = SpillPolicy { free_floor_bytes: 0, is_thin: false };
 const THIN: SpillPolicy = SpillPolicy { free_floor_bytes: 0, is_thin: true };
 /// No test disk has this much space.
@@ -327,7 +330,6 @@ fn write_region(vm: &LocalVm, file: &impl AsRawFd) -> isize {
 /// The parent thaws the disk, because the VM's process can be unable to take its mmap lock.
 fn check_late_grant(
     grant_delay: Duration,
-    timeout: Duration,
     uid: libc::uid_t,
     open_source: fn(&DiskRoot) -> Result<File>,
 ) -> Result<()> {
@@ -339,6 +341,7 @@ fn check_late_grant(
         disk.freeze()?;
         // SAFETY: the call accesses no memory of the caller.
         assert_eq!(unsafe { libc::setuid(uid) }, 0);
+        let start_time = Instant::now();
         thread::scope(|scope| {
             let transfer = scope.spawn(|| {
                 // SAFETY: the call writes only guest memory, which holds no Rust value.
@@ -349,10 +352,13 @@ fn check_late_grant(
             wait_until(TIMEOUT, "the thread for a freeze", || has_thread("coldpool-freeze"))?;
             marker.set_len(1)?;
             thread::sleep(grant_delay);
+            let has_early_write = has_spill_mapping()? && start_time.elapsed() < MAPPED_WRITE_DELAY;
             // If a write through a mapping holds the mmap lock, this waits for the thaw, and no grant is sent.
             coldpool_linux::mapping::Mapping::new(PAGE_SIZE)?;
             service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
-            Ok(transfer.join().unwrap()?)
+            transfer.join().unwrap()?;
+            anyhow::ensure!(!has_early_write, "a mapped write began within {MAPPED_WRITE_DELAY:?}");
+            Ok(())
         })
     });
     let (disk, marker) = (LoopDisk::create("ext4")?, tempfile::NamedTempFile::new()?);
@@ -360,7 +366,7 @@ fn check_late_grant(
     thread::scope(|scope| {
         let observer = scope.spawn(|| {
             let _ = wait_until(TIMEOUT / 2, "the stall", || has_length(1));
-            let result = wait_until(timeout, "the transfer", || has_length(VM_BYTES));
+            let result = wait_until(TIMEOUT, "the transfer", || has_length(VM_BYTES));
             disk.root.thaw().and(result)
         });
         spawn_child(&format!("{} {}", marker.path().display(), disk.root.get_locator())).assert_success();
@@ -373,36 +379,31 @@ fn create_image(directory: impl AsRef<Path>) -> Result<File> {
     Ok(image.write_all_at(&generate_bytes(3, VM_BYTES), 0).map(|()| image)?)
 }
 
-/// Shorter than the 10 s after which the client writes through a mapping.
-const GRANT_EFFECT_TIMEOUT: Duration = Duration::from_secs(9);
-
 #[test]
 fn grant_ends_the_wait_of_a_transfer_beside_a_frozen_spill_disk() -> Result<()> {
-    check_late_grant(GRANT_DELAY, TIMEOUT, 0, |_| Ok(File::open("/dev/urandom")?))
+    check_late_grant(GRANT_DELAY, 0, |_| Ok(File::open("/dev/urandom")?))
 }
 
 /// After a change of uid, `/proc` hides the system call of a faulting thread.
 #[test]
 fn grant_ends_the_wait_of_an_unidentified_call_beside_a_frozen_spill_disk() -> Result<()> {
-    check_late_grant(GRANT_DELAY, GRANT_EFFECT_TIMEOUT, 65534, |_| create_image(env!("CARGO_TARGET_TMPDIR")))
+    check_late_grant(GRANT_DELAY, 65534, |_| create_image(env!("CARGO_TARGET_TMPDIR")))
 }
 
 #[test]
 fn grant_ends_the_wait_of_a_read_from_the_frozen_spill_disk() -> Result<()> {
-    check_late_grant(GRANT_DELAY, GRANT_EFFECT_TIMEOUT, 0, |disk| create_image(disk.get_spill_directory()))
+    check_late_grant(GRANT_DELAY, 0, |disk| create_image(disk.get_spill_directory()))
 }
 
 #[test]
 fn grant_ends_the_wait_of_an_unidentified_read_from_the_frozen_spill_disk() -> Result<()> {
-    check_late_grant(GRANT_DELAY, GRANT_EFFECT_TIMEOUT, 65534, |disk| {
-        create_image(disk.get_spill_directory())
-    })
+    check_late_grant(GRANT_DELAY, 65534, |disk| create_image(disk.get_spill_directory()))
 }
 
 #[test]
 fn grant_ends_the_wait_of_a_read_from_the_frozen_spill_disk_after_a_mapped_write_has_begun() -> Result<()> {
     let open_image = |disk: &DiskRoot| create_image(disk.get_spill_directory());
-    check_late_grant(Duration::from_secs(16), TIMEOUT, 0, open_image)
+    check_late_grant(Duration::from_secs(16), 0, open_image)
 }
 
 fn has_spill_mapping() -> Result<bool> {
@@ -509,13 +510,38 @@ fn close_returns_beside_a_frozen_spill_disk() -> Result<()> {
 
 #[test]
 fn freeze_completes_while_a_write_to_the_spill_file_system_faults() -> Result<()> {
-    check_freeze_during_write(false)
+    check_freeze_during_write(|duplicate| Ok(Some(duplicate)), |_| Ok(()))
 }
 
 /// `/proc` no longer leads from the call to its file.
 #[test]
 fn freeze_completes_while_a_write_through_a_closed_descriptor_faults() -> Result<()> {
-    check_freeze_during_write(true)
+    check_freeze_during_write(|_| Ok(None), |_| Ok(()))
+}
+
+fn reuse_descriptor(mut descriptor: OwnedFd) -> Result<Option<OwnedFd>> {
+    rustix::io::dup2(File::open("/dev/null")?, &mut descriptor)?;
+    Ok(Some(descriptor))
+}
+
+/// `/proc` leads from the call to another file.
+#[test]
+fn freeze_completes_while_a_write_through_a_reused_descriptor_faults() -> Result<()> {
+    check_freeze_during_write(reuse_descriptor, |_| Ok(()))
+}
+
+/// Another thread would wait for [`MAPPED_WRITE_DELAY`] again, and so would each one after it on a slow host.
+#[test]
+fn thread_for_mapped_writes_outlasts_a_pause_between_faults() -> Result<()> {
+    check_freeze_during_write(reuse_descriptor, |half_time| {
+        let had_thread = has_thread("coldpool-freeze")?;
+        thread::sleep(Duration::from_secs(2));
+        // The second half of the write has needed mapped writes.
+        let has_ended_early =
+            had_thread && !has_thread("coldpool-freeze")? && half_time.elapsed() < MAPPED_WRITE_DELAY;
+        anyhow::ensure!(!has_ended_early, "the thread has ended within 2 s of its last write");
+        Ok(())
+    })
 }
 
 /// The number of cache flushes that the device of `file` has completed.
@@ -525,21 +551,37 @@ fn count_disk_flushes(file: &File) -> Result<usize> {
     Ok(std::fs::read_to_string(path)?.split_whitespace().nth(15).unwrap().parse()?)
 }
 
-fn check_freeze_during_write(closes_descriptor: bool) -> Result<()> {
+/// `change_descriptor` gets the descriptor of the running write. `check_frozen` runs before the thaw, and gets
+/// the last time at which less than half was seen written.
+fn check_freeze_during_write(
+    change_descriptor: fn(OwnedFd) -> Result<Option<OwnedFd>>,
+    check_frozen: fn(Instant) -> Result<()>,
+) -> Result<()> {
     run_with_disk(|disk| {
         let (mut service, vm, _file) = start_covered_vm(disk, THICK)?;
         let (region, image) = (vm.get_region(), tempfile::tempfile_in(disk.get_spill_directory())?);
         let content = generate_bytes(3, region.len());
         write_memory(region.start, &content);
-        let initial_flush_count = count_disk_flushes(&image)?;
+        let (initial_flush_count, half_time) = (count_disk_flushes(&image)?, Mutex::new(Instant::now()));
         thread::scope(|scope| {
             let duplicate = image.try_clone()?;
             let (number, vm) = (duplicate.as_raw_fd(), &vm);
             let write = scope.spawn(move || write_region(vm, &number));
             wait_until(TIMEOUT, "the start of the write", || Ok(image.metadata()?.len() > 0))?;
-            let _duplicate = (!closes_descriptor).then_some(duplicate);
-            let freeze = scope.spawn(|| disk.freeze().and_then(|()| disk.thaw()));
-            let result = wait_until(TIMEOUT, "the freeze", || Ok(freeze.is_finished()));
+            let _duplicate = change_descriptor(duplicate.into())?;
+            let freeze = scope.spawn(|| {
+                disk.freeze().and_then(|()| {
+                    let time = *half_time.lock().unwrap();
+                    check_frozen(time).and(disk.thaw())
+                })
+            });
+            let result = wait_until(TIMEOUT, "the freeze", || {
+                let now = Instant::now();
+                if image.metadata()?.len() < VM_BYTES as u64 / 2 {
+                    *half_time.lock().unwrap() = now;
+                }
+                Ok(freeze.is_finished())
+            });
             // After a failure, only memory lets the process exit.
             service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
             assert_eq!(write.join().unwrap(), region.len().cast_signed());
