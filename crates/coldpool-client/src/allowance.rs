@@ -168,7 +168,7 @@ impl AllowanceController {
     fn get_pinned_floor(&self, footprint: &Footprint) -> usize {
         match self.long_term_pinned_bytes {
             0 => 0,
-            bytes => footprint.get_floor_bytes(MAX_SPILL_BYTES) + bytes + bytes / 32,
+            bytes => footprint.get_needs(MAX_SPILL_BYTES).minimum_bytes + bytes + bytes / 32,
         }
     }
 

@@ -173,30 +173,28 @@ fn create_unprivileged_ring() -> Result<io_uring::IoUring> {
 
 #[test]
 fn minimum_includes_a_resident_floor_beside_long_term_pins_until_they_end() {
-    // The default `RLIMIT_MEMLOCK` is 8 MiB.
-    const PINNED_BYTES: usize = 7 * MIB;
+    // With the ring, it fits the lowest default of `RLIMIT_MEMLOCK`, 64 KiB.
+    const PINNED_BYTES: usize = 8 * PAGE_SIZE;
     run_isolated(|| {
         let pages = 0..32 * PAGES_PER_MIB;
         let (mut service, vm) = start_vm(pages.end, false)?;
         let ring = thread::spawn(create_unprivileged_ring).join().unwrap()?;
         register_buffer(&ring, vm.guest.get_addresses(0..PINNED_BYTES / PAGE_SIZE))?;
-        let wait_for_minimum = |service: &MockService, is_expected: &dyn Fn(usize) -> bool| {
-            service.peer.receive_until(|message, _| match message {
-                ClientMessage::Report(report) => {
-                    Some(report.needs.minimum_bytes).filter(|bytes| is_expected(*bytes))
-                }
-                _ => None,
+        let wait_for_minimum = |service: &MockService, expected_bytes: usize| {
+            service.peer.receive_until(|message, _| {
+                matches!(message, ClientMessage::Report(report) if report.needs.minimum_bytes == expected_bytes)
+                    .then_some(())
             })
         };
-        let floor_bytes = Footprint::new(PAGE_COUNT * PAGE_SIZE, false).get_floor_bytes(usize::MAX);
+        let usual_bytes = Footprint::new(PAGE_COUNT * PAGE_SIZE, false).get_needs(usize::MAX).minimum_bytes;
         let minimum_bytes = service.reclaim_allowance(1024 * MIB, true)?.needs.minimum_bytes;
-        assert!(minimum_bytes.abs_diff(floor_bytes + PINNED_BYTES) < MIB, "{minimum_bytes} bytes");
+        assert_eq!(minimum_bytes, usual_bytes + PINNED_BYTES + PINNED_BYTES / 32);
         // The VM is idle by the second report, so only a poll finds the end of the pins.
         for _ in 0..2 {
-            wait_for_minimum(&service, &|bytes| bytes >= minimum_bytes)?;
+            wait_for_minimum(&service, minimum_bytes)?;
         }
         ring.submitter().unregister_buffers()?;
-        wait_for_minimum(&service, &|bytes| bytes < floor_bytes + MIB)?;
+        wait_for_minimum(&service, usual_bytes)?;
         vm.verify_pages(pages)?;
         Ok(vm.client.discard_region(vm.get_region())?)
     });
