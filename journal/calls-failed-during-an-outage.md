@@ -18,7 +18,7 @@ Restoring beyond the allowance, as 0.2.0 did for `fork`, would let any outage br
 
 ## Cost
 
-The calling thread waits for as long as the service is down or refuses the client. For 15 s after a reconnection, a call that the budget really has no room for fails late.
+The calling thread waits for as long as the service is down, but [not for one that excludes the client](call-waited-in-a-removed-domain.md). For 15 s after a reconnection, a call that the budget really has no room for fails late.
 
 ## What remains
 

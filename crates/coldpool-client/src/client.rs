@@ -274,11 +274,13 @@ impl Client {
         self.shared.is_connected()
     }
 
-    /// Whether the service is down, or has returned so recently that it may not grant memory yet.
+    /// Whether the service is down, or has returned so recently that it may not grant memory yet. A client that
+    /// it keeps refusing, or whose socket stays missing, may never reconnect, and is in no outage.
     pub fn is_in_outage(&self) -> bool {
         let _signals = block_signals();
         // The control thread may have yet to see the end of the connection.
         self.call_and_poll(|reply| Request::Flush { reply }).is_ok()
+            && self.shared.rejection_time.lock().is_none_or(|time| time.elapsed() < RECOVERY_DURATION)
             && (!self.is_connected()
                 || self
                     .shared

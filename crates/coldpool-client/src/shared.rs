@@ -59,6 +59,8 @@ pub struct Shared {
     pub shared_file_bytes: AtomicUsize,
     /// When a connection last ended, or was established after that.
     pub reconnection_time: Mutex<Option<Instant>>,
+    /// Since when the attempts to connect have found something other than the socket of a dead service.
+    pub rejection_time: Mutex<Option<Instant>>,
     is_connected: AtomicBool,
     is_shut_down: AtomicBool,
 }
@@ -88,6 +90,7 @@ impl Shared {
             is_registration_awaiting_service: AtomicBool::new(false),
             shared_file_bytes: AtomicUsize::new(0),
             reconnection_time: Mutex::new(None),
+            rejection_time: Mutex::new(None),
             is_connected: AtomicBool::new(false),
             is_shut_down: AtomicBool::new(false),
         })
@@ -110,6 +113,7 @@ impl Shared {
     }
 
     pub fn set_connected(&self, is_connected: bool) {
+        self.rejection_time.lock().take_if(|_| is_connected);
         let mut reconnection_time = self.reconnection_time.lock();
         let was_connected = self.is_connected.swap(is_connected, Ordering::Relaxed);
         if was_connected || reconnection_time.is_some() {

@@ -130,7 +130,12 @@ impl Session {
             return;
         }
         self.next_attempt_time = now + RECONNECT_INTERVAL;
-        match self.endpoint.connect() {
+        let result = self.endpoint.connect();
+        let is_dead =
+            result.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused);
+        let rejection_time = shared.rejection_time.lock().unwrap_or(now);
+        *shared.rejection_time.lock() = (!is_dead).then_some(rejection_time);
+        match result {
             Ok(socket) => self.send_hello(shared, Connection::new(Channel::new(socket.into_private()))),
             Err(cause) => {
                 let path = self.endpoint.get_path().to_owned();

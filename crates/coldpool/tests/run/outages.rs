@@ -77,3 +77,12 @@ fn known_issue_a_call_that_lacks_memory_fails_beside_a_hung_service_and_in_qemu(
     pool.service.kill();
     expect_failure(&symptom, check_call_waits(&mut pool, &mut program, "unmergeable 0 128"))
 }
+
+#[test]
+fn a_waiting_call_fails_if_the_service_returns_without_the_domain() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_overcommitted()?;
+    pool.service.kill();
+    pool.service.spec.domains = vec!["other".to_owned()];
+    assert_eq!(execute_across_restart(&mut pool, &mut program, "run_child fork", 512 * MIB)?, libc::ENOMEM);
+    program.execute_all("verify 0 128")
+}
