@@ -44,11 +44,10 @@ The prefetching tests can no longer skip themselves, a rewrite beside a damaged 
 Only the emulated host is exempt. `chunk_that_is_prepared_for_a_collapse_maps_no_shared_zero_page` checks directly what a collapse on Linux 7.3 does not need.
 With prefetching disabled, both prefetching tests that wait for it fail, and so does that unit test without the unsharing.
 
-Three changes remain:
+In `concurrent_faults.rs`, [every eviction races the increments again](signals-prolonged-a-tests-sleep.md). Two changes remain:
 
-- In `concurrent_faults.rs`, one eviction in four excludes the increments. Pauses that follow the machine's speed made every eviction race again, but with 12 copies
-  on three cores, 3 of 72 runs took 60 s, 85 s and 32 s, against about 6 s. That would fail now and then, so it was undone.
 - `idle.rs` repeats with a longer threshold only if the guest fell behind its own pace, which voids the test's premise. It fails if that happens at every threshold.
+  Without the repetitions, 3 of 12 parallel copies on three cores failed the test of periodic scans, with 432% to 504% against a limit of 400%.
 - The timeouts per step only turn a hang into a failure. One timeout for a whole test would depend on the machine's load.
 
 `tools/check-release` needs idle cores. Beside the 30 VMs and further load, recompression exceeded its 60 s in both upgrade tests of 0.2.0, in two of two runs. They passed in two runs with less load.

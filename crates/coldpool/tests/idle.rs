@@ -188,8 +188,11 @@ fn pages_of_a_probe_count_as_in_ram_and_are_evicted_only_by_a_running_service() 
     guest.set_threshold(Some(Duration::from_millis(100)))?;
     // Reading one page of each chunk shows when the probes have begun.
     guest.read_hot_pages(ONE_HOT_PAGE_PER_CHUNK, ReadPace::OncePer(Duration::from_millis(20)))?;
-    let sample = wait_for_sample(&mut guest, |sample| sample.statistics.probe_fault_count >= 8)?;
-    assert_eq!(sample.evicted_cold_percent, 0.0);
+    // A sample can miss a page that moves several times during it, but an evicted cold page would never return.
+    let sample = wait_for_sample(&mut guest, |sample| {
+        sample.statistics.probe_fault_count >= 8 && sample.evicted_cold_percent == 0.0
+    })?;
+    assert_eq!((sample.statistics.evicted_bytes, sample.statistics.refault_count), (0, 0), "{sample:?}");
 
     guest.testbed.service.resume()?;
     wait_for_sample(&mut guest, |sample| sample.evicted_cold_percent >= 95.0)?;

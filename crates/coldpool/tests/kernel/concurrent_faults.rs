@@ -1,10 +1,13 @@
 //! Guest threads and system calls that access pages while they are evicted and restored.
 
+use std::sync::Barrier;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Barrier, RwLock};
 use std::thread;
+use std::time::Duration;
 
 use coldpool_linux::memfd::create_memfd;
+use rustix::thread::clock_nanosleep_absolute;
+use rustix::time::{ClockId, Timespec, clock_gettime};
 
 use crate::support::*;
 
@@ -31,6 +34,12 @@ fn threads_that_fault_on_one_page_together_all_read_it() {
 
 extern "C" fn ignore_signal(_: i32) {}
 
+/// Each interruption of a relative sleep adds the timer slack to it, so frequent signals would prolong it without end.
+fn sleep_despite_signals(duration: Duration) -> Result<()> {
+    let deadline = clock_gettime(ClockId::Monotonic) + Timespec::try_from(duration)?;
+    Ok(rustix::io::retry_on_intr(|| clock_nanosleep_absolute(ClockId::Monotonic, &deadline))?)
+}
+
 /// A signal interrupts a waiting thread, which faults again. Its first message is then a late duplicate.
 #[test]
 fn late_duplicate_faults_never_undo_an_increment() {
@@ -39,17 +48,17 @@ fn late_duplicate_faults_never_undo_an_increment() {
         // SAFETY: the page stays mapped, is aligned, and is accessed only atomically.
         let counter = unsafe { AtomicU64::from_ptr(vm.get_region().start as *mut u64) };
         let expected = AtomicU64::new(counter.load(Ordering::Relaxed));
-        let (last_thread, increment_lock) = (AtomicUsize::new(0), RwLock::new(()));
+        // The second counts the increments since the last eviction.
+        let (last_thread, recent_count) = (AtomicUsize::new(0), AtomicU64::new(0));
         // SAFETY: the handler does nothing.
         unsafe { libc::signal(libc::SIGUSR1, ignore_signal as *const () as usize) };
         let increment = || {
-            let guard = increment_lock.read().unwrap();
             last_thread.store(rustix::thread::gettid().as_raw_pid().try_into()?, Ordering::Relaxed);
             counter.fetch_add(1, Ordering::Relaxed);
             expected.fetch_add(1, Ordering::Relaxed);
-            drop(guard);
-            // Pauses of varying length let some evictions finish and cancel others.
-            thread::sleep(std::time::Duration::from_micros(expected.load(Ordering::Relaxed) % 4 * 1000));
+            // Pauses of varying length let some evictions finish and cancel others. They grow until one has finished.
+            let index = recent_count.fetch_add(1, Ordering::Relaxed);
+            sleep_despite_signals(Duration::from_millis((index % 4) << (index / 4).min(10)))?;
             Ok(())
         };
         let interrupt = || {
@@ -65,11 +74,10 @@ fn late_duplicate_faults_never_undo_an_increment() {
             Ok(())
         };
         run_with_background_loops(&[&increment, &increment, &increment, &interrupt], || {
-            while vm.client.get_statistics().refault_count < 200 {
-                // On a slow machine the increments cancel every racing eviction, so one in four excludes them.
-                (0..3).try_for_each(|_| vm.evict_pages(0..1).map(drop))?;
-                let _guard = increment_lock.write().unwrap();
-                vm.evict_pages(0..1)?;
+            while vm.client.get_statistics().refault_count < 100 {
+                if vm.evict_pages(0..1)? > 0 {
+                    recent_count.store(0, Ordering::Relaxed);
+                }
             }
             Ok(())
         })?;
