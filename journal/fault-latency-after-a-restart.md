@@ -22,4 +22,4 @@ At most 3 in 1,000 faults met the lock, and its holder then had no more than 0.1
 The guests themselves wait for a core far more often, mostly behind the control threads. Running the service under `SCHED_IDLE` left the p99 at 0.72 to 0.98 ms.
 Four more runs had a p99 of up to 1.6 ms, and a p99.9 of up to 11.5 ms. The tester's larger load, and its p99, were not reproduced.
 
-So the delay is a competition for cores, and a matter of tuning. The README lists it among the limits. It has no test, which would have to assert a speed.
+So the delay is a competition for cores, and a matter of tuning. The README lists it among the known issues. It has no test, which would have to assert a speed.

@@ -42,6 +42,21 @@ fn unregistering_waits_for_an_allowance_that_keeps_growing() {
 }
 
 #[test]
+fn known_issue_unregistering_beyond_the_allowance_fails_without_the_service() {
+    run_isolated(|| {
+        let (mut service, vm, _file) = MockService::start_with_spill_file(24 * MIB / PAGE_SIZE)?;
+        service.reclaim_allowance(1024 * MIB, true)?;
+        drop(service);
+        let result = vm.client.unregister_region(vm.get_region());
+        let result = result.map_err(|error| anyhow::anyhow!("errno {}: {error}", error.get_errno()));
+        coldpool_testbed::expect_failure(&format!("errno {}:", libc::ENOMEM), result)?;
+        assert_eq!(vm.client.get_regions(), [vm.get_region()]);
+        vm.verify_all()?;
+        Ok(vm.client.discard_region(vm.get_region())?)
+    });
+}
+
+#[test]
 fn restore_fails_if_its_grants_only_trickle() {
     run_isolated(|| {
         let (mut service, vm, _file) = MockService::start_with_spill_file(32 * MIB / PAGE_SIZE)?;
