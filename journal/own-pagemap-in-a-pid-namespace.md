@@ -11,7 +11,7 @@ The id of a thread, or a procfs at another mount point, missed the comparison to
 
 ## Fix
 
-The library populates and discards a page of its own, and reads that page's entry from the new descriptor after each step. Only the process's own pagemap follows both. After an error, the file counts as its own.
+The library populates and discards a page of its own, and reads that page's entry from the new descriptor after each step. Only the process's own pagemap follows both. After an error, the file counts as its own, so opening any pagemap with `O_PATH` restores the memory too.
 
 It costs about eight system calls for each pagemap that the program opens.
 

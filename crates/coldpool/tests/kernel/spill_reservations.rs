@@ -347,7 +347,9 @@ fn check_late_grant(
                 // SAFETY: the call writes only guest memory, which holds no Rust value.
                 let length = unsafe { libc::read(source.as_raw_fd(), vm.get_region().start as _, VM_BYTES) };
                 coldpool_linux::mapping::Mapping::new(PAGE_SIZE)?;
-                marker.set_len(length.cast_unsigned() as u64)
+                let has_mapped_write = has_spill_mapping()?;
+                marker.set_len(length.cast_unsigned() as u64)?;
+                anyhow::Ok(has_mapped_write)
             });
             wait_until(TIMEOUT, "the thread for a freeze", || has_thread("coldpool-freeze"))?;
             marker.set_len(1)?;
@@ -356,7 +358,12 @@ fn check_late_grant(
             // If a write through a mapping holds the mmap lock, this waits for the thaw, and no grant is sent.
             coldpool_linux::mapping::Mapping::new(PAGE_SIZE)?;
             service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
-            transfer.join().unwrap()?;
+            let is_early_grant = start_time.elapsed() < MAPPED_WRITE_DELAY / 2;
+            let has_mapped_write = transfer.join().unwrap()?;
+            anyhow::ensure!(
+                !(is_early_grant && has_mapped_write),
+                "the grant did not prevent a mapped write"
+            );
             anyhow::ensure!(!has_early_write, "a mapped write began within {MAPPED_WRITE_DELAY:?}");
             Ok(())
         })
