@@ -26,3 +26,5 @@ One more descriptor with each delivery that needs a retired base. Pages that are
 
 `operator/base_delivery.rs`: `base_that_is_removed_during_a_round_comes_with_its_outputs`, `restarted_service_shares_no_segment_before_its_base_is_verified`, `base_whose_ledger_record_could_not_be_written_is_sent_later`. Each fails at c2a0c93.
 The crossing release has no test of its own.
+
+The first of them needs 12 s of CPU time, so its last wait of 60 s expired in 24 of 24 copies on 3 cores. That timeout now restarts if the service has used another second of CPU time outside its event loop, up to 60 s in all.

@@ -2,13 +2,14 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::Result;
-use coldpool_operator::OperatorRequest;
+use anyhow::{Result, ensure};
+use coldpool_operator::{HostStatus, OperatorRequest};
 use coldpool_protocol::{ClientStatistics, RefusalReason};
 use coldpool_sim::{
     Command, ContentMix, ContentSource, Launcher, PageClass, ServiceProcess, SyntheticContent, VmHandle,
-    VmSpec, wait_until,
+    VmSpec, get_cpu_time, wait_until,
 };
 use coldpool_testbed::{PAGE_SIZE, build_base};
 use tempfile::TempDir;
@@ -128,10 +129,19 @@ fn base_that_is_removed_during_a_round_comes_with_its_outputs() -> Result<()> {
         Ok(is_rewriting || service.get_status()?.compaction.requested_bytes == 0)
     })?;
     service.reload_config(text)?;
-    // Two dense rewrites on one thread take about 10 s of CPU time.
-    service.wait_for_status(10 * TIMEOUT, |status| {
-        status.base_bytes == 0 && status.compaction.active_round_count == 0
-    })?;
+    // Two dense rewrites on one thread take about 10 s of CPU time, so a busy machine may need longer than the timeout.
+    let pids = [process.pid.cast_unsigned()];
+    let is_released =
+        |status: &HostStatus| status.base_bytes == 0 && status.compaction.active_round_count == 0;
+    let measure_worker_time = || -> Result<Duration> {
+        let event_loop_time = Duration::from_nanos(process.task_main_thread()?.schedstat()?.sum_exec_runtime);
+        Ok(get_cpu_time(&pids)?.saturating_sub(event_loop_time))
+    };
+    let mut cpu_time = measure_worker_time()?;
+    while let Err(error) = service.wait_for_status(TIMEOUT, is_released) {
+        let earlier_time = std::mem::replace(&mut cpu_time, measure_worker_time()?);
+        ensure!(cpu_time > earlier_time + Duration::from_secs(1) && cpu_time < TIMEOUT, error);
+    }
     assert_eq!(count_rejected_deliveries(&mut vm)?, 0);
     vm.verify_all().map(drop)
 }

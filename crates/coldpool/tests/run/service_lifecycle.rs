@@ -60,11 +60,15 @@ fn overlapping_starts_do_not_both_get_the_capacity_for_one_vm() -> Result<()> {
         .try_for_each(|program| program.execute_all("set_size 48; map_private; dontneed 0 48"))?;
     programs.iter().try_for_each(|program| program.send_command("mergeable 0 48"))?;
     let results = programs.each_mut().map(|program| program.receive_errno("mergeable 0 48"));
+    let advised_bytes = 48 * MIB * results.iter().flatten().count();
     // A program whose verdict is late starts all the same, but is not pooled.
     for (program, _) in programs.iter_mut().zip(results).filter(|(_, result)| result.is_err()) {
         assert_eq!(program.process.wait_for_exit()?.code(), Some(75));
     }
-    let status = pool.service.wait_for_status(TIMEOUT, |status| status.usage.statistics.region_bytes > 0)?;
+    let status = pool.service.wait_for_status(TIMEOUT, |status| {
+        status.usage.statistics.region_bytes > 0
+            && status.usage.statistics.region_bytes + status.usage.unpooled_bytes == advised_bytes
+    })?;
     assert_eq!(status.usage.statistics.region_bytes, 48 * MIB);
     Ok(())
 }
