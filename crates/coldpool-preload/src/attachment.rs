@@ -479,7 +479,9 @@ impl Attachment {
         let reason = match self.ranges.find_largest_unpooled() {
             None => "",
             Some(range) if range.state == State::OptedOut => "the program opted out with MADV_UNMERGEABLE",
-            Some(range) => range.state.get_reason().unwrap_or("registration is pending"),
+            Some(range) => {
+                range.state.get_reason().unwrap_or(coldpool_protocol::launch::PENDING_REGISTRATION_REASON)
+            }
         };
         if let Err(error) = client.set_unpooled_memory(byte_count, reason) {
             print_warning(format_args!("cannot report {byte_count} unpooled bytes: {error}"));

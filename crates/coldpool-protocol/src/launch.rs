@@ -11,6 +11,9 @@ pub const ALLOW_UNPOOLED_VARIABLE: &str = "COLDPOOL_RUN_ALLOW_UNPOOLED";
 /// `EX_TEMPFAIL`, with which such a VM ends otherwise.
 pub const OUT_OF_CAPACITY_EXIT_STATUS: i32 = 75;
 
+/// The reason that the library reports for unpooled memory that it is about to register.
+pub const PENDING_REGISTRATION_REASON: &str = "registration is pending";
+
 /// Whether `path` is named like an executable of QEMU.
 pub fn is_qemu_path(path: &std::path::Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();

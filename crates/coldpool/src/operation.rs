@@ -27,10 +27,19 @@ pub struct OperationOptions {
 impl OperationOptions {
     /// Returns the status once the VM that `selector` names has had the time to reconnect to a restarted service.
     pub fn wait_for_reconnection(&self, selector: &str) -> anyhow::Result<HostStatus> {
-        let deadline = Instant::now() + self.timeout.min(RECONNECTION_TIMEOUT);
+        self.wait_while(RECONNECTION_TIMEOUT, |status| is_selection_awaited(status, selector))
+    }
+
+    /// Returns the first status that is not `is_transient`, or the last one within `timeout`.
+    pub fn wait_while(
+        &self,
+        timeout: Duration,
+        is_transient: impl Fn(&HostStatus) -> bool,
+    ) -> anyhow::Result<HostStatus> {
+        let deadline = Instant::now() + self.timeout.min(timeout);
         loop {
             let status = self.service.get_status()?;
-            if !is_selection_awaited(&status, selector) || Instant::now() >= deadline {
+            if !is_transient(&status) || Instant::now() >= deadline {
                 return Ok(status);
             }
             thread::sleep(POLL_INTERVAL);

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use coldpool_operator::{HostStatus, OperatorRequest, VmStatus};
+use coldpool_protocol::launch::PENDING_REGISTRATION_REASON;
 use coldpool_protocol::{ClientStatistics, EvictionMode, VmCommand};
 
 use crate::operation::{OperationOptions, POLL_INTERVAL};
@@ -18,6 +19,10 @@ use crate::vm_process::{
 
 /// How long the service gets to free the last segments and hand out their memory.
 const GRANT_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long `evict` waits for memory that is about to be pooled.
+const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// QEMU's firmware and default video RAM, which stay unpooled beside a guest that has only just been admitted.
+const MAX_DEVICE_BYTES: usize = 32 << 20;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -37,6 +42,12 @@ pub fn execute(command: VmCommand, Arguments { vm: selector, options }: Argument
         get_variant_name(status.eviction_mode)
     );
 
+    if command == VmCommand::Evict {
+        options.wait_while(REGISTRATION_TIMEOUT, |status| {
+            summarize_process(status, *pid)
+                .is_ok_and(|process| process.unpooled_reason.as_deref() == Some(PENDING_REGISTRATION_REASON))
+        })?;
+    }
     let (initial, status) = run_command(&options, vm, command)?;
     let after = summarize_process(&status, *pid)?;
     let ClientStatistics { resident_bytes, evicted_bytes, spilled_bytes, .. } = after.statistics;
@@ -59,7 +70,7 @@ pub fn execute(command: VmCommand, Arguments { vm: selector, options }: Argument
             bail!("the eviction of {name} is incomplete: {error}")
         }
         VmCommand::Evict
-            if after.unpooled_bytes > 0
+            if after.unpooled_bytes > MAX_DEVICE_BYTES.min(after.statistics.region_bytes)
                 && let Some(reason) = &after.unpooled_reason =>
         {
             bail!(

@@ -1,9 +1,13 @@
 //! Memory outside the pool is charged once, pooled VMs free memory for it, and it can always join.
 
+use std::process::Stdio;
+
 use coldpool_client::Client;
 use coldpool_operator::{HostStatus, OperatorRequest};
 use coldpool_protocol::EvictionMode;
-use coldpool_testbed::{Guest, PageClass};
+use coldpool_protocol::launch::PENDING_REGISTRATION_REASON;
+use coldpool_testbed::{Guest, PageClass, wait_until};
+use procfs::process::Process;
 
 use crate::support::*;
 
@@ -137,5 +141,34 @@ fn pooled_pages_are_not_charged_as_untouched_unpooled_memory() {
         let status = host.service.wait_for_status(TIMEOUT, |status| status.usage.unpooled_bytes > 0)?;
         assert!(status.usage.used_bytes < 200 * MIB, "{status:?}");
         Ok(())
+    });
+}
+
+#[test]
+fn evict_waits_for_a_pending_registration_and_accepts_unpooled_firmware() {
+    run_isolated(|| {
+        let mut host = ConfiguredHost::start(HostConfig::new(256))?;
+        let vm = connect_unpooled_vm(&mut host, create_resident_guest(1, 16)?)?;
+        let report_unpooled_memory = |host: &mut ConfiguredHost, byte_count, reason: &str| {
+            vm.client.set_unpooled_memory(byte_count, reason)?;
+            host.service.wait_for_status(TIMEOUT, |status| {
+                get_domain_status(status, DOMAIN).vms[0].unpooled_reason.as_deref() == Some(reason)
+            })
+        };
+        report_unpooled_memory(&mut host, 16 * MIB, PENDING_REGISTRATION_REASON)?;
+        let option = format!("--runtime-dir={}", host.service.get_runtime_directory().display());
+        let arguments = ["evict", &std::process::id().to_string(), &option];
+        let mut command = create_launcher().spawn_process(arguments, Stdio::null())?;
+        let process = Process::new(command.get_pid().cast_signed())?;
+        wait_until(TIMEOUT, "the first poll", || {
+            Ok(process.wchan().is_ok_and(|name| name.contains("nanosleep")) || command.poll_exit()?.is_some())
+        })?;
+        assert_eq!(get_domain_status(&host.service.get_status()?, DOMAIN).vms[0].command_count, 0);
+
+        vm.register_region(vm.get_region())?;
+        report_unpooled_memory(&mut host, 2 * MIB, "the firmware does not fit")?;
+        assert!(command.wait_for_exit()?.success(), "{}", command.read_log());
+        assert!(command.read_log().contains(": 0 B resident"), "{}", command.read_log());
+        Ok(vm.client.discard_region(vm.get_region())?)
     });
 }
