@@ -49,5 +49,6 @@ In `concurrent_faults.rs`, [every eviction races the increments again](signals-p
 - `idle.rs` repeats with a longer threshold only if the guest fell behind its own pace, which voids the test's premise. It fails if that happens at every threshold.
   Without the repetitions, 3 of 12 parallel copies on three cores failed the test of periodic scans, with 432% to 504% against a limit of 400%.
 - The timeouts per step only turn a hang into a failure. One timeout for a whole test would depend on the machine's load.
+  With one of 120 s, four such tests passed in 12 parallel copies on three cores, in 67 s. In 24 copies, two of them timed out every time.
 
 `tools/check-release` needs idle cores. Beside the 30 VMs and further load, recompression exceeded its 60 s in both upgrade tests of 0.2.0, in two of two runs. They passed in two runs with less load.
