@@ -16,8 +16,8 @@ that, and the round is retried with a backoff.
 
 ## Fix
 
-While the VMs are paused, the charge without the estimates must fit the raised budget. If the whole charge does not, the round resumes them, requires that it fits, and pauses them again.
-So the former condition must still hold before the next action, with the same timeout, and the seeded actions stay the same. The monitor checks the real memory against the raised budget throughout.
+If the charge exceeds the raised budget for 10 s, it must fit without the estimates. Then the round resumes the paused VMs, requires that all of it fits, and pauses them again.
+So the former condition must still hold before the next action, by the same deadline, and the seeded actions stay the same. The monitor checks the real memory against the raised budget throughout.
 
 ## Test
 

@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use coldpool_operator::{HostStatus, OperatorRequest};
@@ -21,6 +21,8 @@ use crate::{
 
 /// Turns a hang into a violation. Nothing that works comes near it.
 pub const HANG_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long a new budget may take before the paused VMs are resumed for it.
+const PAUSED_BUDGET_TIMEOUT: Duration = Duration::from_secs(10);
 /// Begins the message of a violation in which something that must happen eventually does not.
 pub const NO_PROGRESS: &str = "progress is violated";
 pub const DOMAINS: [&str; 2] = ["red", "blue"];
@@ -128,17 +130,20 @@ impl Host {
     /// Restarts the service with `budget_bytes`. `paused_vms` must be empty if that is less than before.
     ///
     /// A paused VM without a ledger record is charged an estimate, which can exceed any budget until it resumes.
-    /// If only the estimates exceed `budget_bytes`, `paused_vms` run until the whole charge fits.
+    /// If only the estimates exceed `budget_bytes` after 10 s, `paused_vms` run until the whole charge fits.
     pub fn change_budget(&mut self, budget_bytes: usize, paused_vms: &mut [&mut VmHandle]) -> Result<()> {
         let previous_bytes = std::mem::replace(&mut self.service.spec.budget_bytes, budget_bytes);
         self.monitor.change_budget(&self.service, previous_bytes.max(budget_bytes));
         self.service.restart()?;
         self.monitor.change_budget(&self.service, previous_bytes.max(budget_bytes));
-        let status = self
-            .wait_for_budget(|status| status.committed_bytes.saturating_sub(status.unknown_client_bytes))?;
-        if status.committed_bytes > budget_bytes {
+        let deadline = Instant::now() + HANG_TIMEOUT;
+        let get_timeout = || deadline.saturating_duration_since(Instant::now());
+        if self.wait_for_budget(PAUSED_BUDGET_TIMEOUT, |status| status.committed_bytes).is_err() {
+            self.wait_for_budget(get_timeout(), |status| {
+                status.committed_bytes.saturating_sub(status.unknown_client_bytes)
+            })?;
             paused_vms.iter_mut().try_for_each(|vm| vm.resume())?;
-            self.wait_for_budget(|status| status.committed_bytes)?;
+            self.wait_for_budget(get_timeout(), |status| status.committed_bytes)?;
             paused_vms.iter_mut().try_for_each(|vm| vm.send_signal(Signal::STOP))?;
         }
         self.monitor.change_budget(&self.service, budget_bytes);
@@ -147,20 +152,26 @@ impl Host {
 
     /// Waits until the service claims to keep its new budget, and from then on checks that.
     pub fn enforce_budget(&mut self) -> Result<()> {
-        self.wait_for_budget(|status| status.committed_bytes)?;
+        self.wait_for_budget(HANG_TIMEOUT, |status| status.committed_bytes)?;
         self.monitor.change_budget(&self.service, self.service.spec.budget_bytes);
         Ok(())
     }
 
-    /// Returns the first status after the recovery in which `get_charged_bytes` is within the configured budget.
-    fn wait_for_budget(&mut self, get_charged_bytes: fn(&HostStatus) -> usize) -> Result<HostStatus> {
+    /// Waits for a status after the recovery in which `get_charged_bytes` is within the configured budget.
+    fn wait_for_budget(
+        &mut self,
+        timeout: Duration,
+        get_charged_bytes: fn(&HostStatus) -> usize,
+    ) -> Result<()> {
         let budget_bytes = self.service.spec.budget_bytes;
-        let result = self.service.wait_for_status(HANG_TIMEOUT, |status| {
+        let result = self.service.wait_for_status(timeout, |status| {
             status.budget_bytes == budget_bytes
                 && !status.is_recovering
                 && get_charged_bytes(status) <= budget_bytes
         });
-        result.with_context(|| format!("{NO_PROGRESS}: a budget of {budget_bytes} bytes never took effect"))
+        result
+            .map(drop)
+            .with_context(|| format!("{NO_PROGRESS}: a budget of {budget_bytes} bytes never took effect"))
     }
 
     /// Requires that the service publishes and compacts again, which needs VMs that keep writing and evicting.

@@ -97,18 +97,11 @@ fn read_private_bytes(process: &procfs::process::Process) -> procfs::ProcResult<
 }
 
 /// In clock ticks since the boot. It tells a watched process from a later one with its pid.
-fn read_start_time(pid: u32) -> Option<u64> {
-    procfs::process::Process::new(pid.cast_signed())
-        .and_then(|process| process.stat())
-        .ok()
-        .map(|stat| stat.starttime)
-}
-
-impl WatchedProcesses {
-    fn set_service(&mut self, service: &ServiceProcess) {
-        self.service_pid = service.get_pid();
-        self.service_start_time = self.service_pid.and_then(read_start_time);
-    }
+/// Returns `None` if process `pid` has exited.
+fn read_start_time(pid: u32) -> Result<Option<u64>> {
+    let mut start_time = None;
+    visit_processes(&[pid], |process| process.stat().map(|stat| start_time = Some(stat.starttime)))?;
+    Ok(start_time)
 }
 
 impl Monitor {
@@ -127,7 +120,7 @@ impl Monitor {
 
     /// Follows the service's current process and budget. A changed budget starts a new report.
     pub fn watch_service(&self, service: &ServiceProcess) {
-        self.0.processes.lock().set_service(service);
+        self.set_service_process(service);
         let budget_bytes = service.spec.budget_bytes;
         let report = &mut self.0.sampler.lock().report;
         if report.budget_bytes != budget_bytes {
@@ -137,8 +130,19 @@ impl Monitor {
 
     /// Follows the service's current process, and checks `budget_bytes` from now on within the same report.
     pub fn change_budget(&self, service: &ServiceProcess, budget_bytes: usize) {
-        self.0.processes.lock().set_service(service);
+        self.set_service_process(service);
         self.0.sampler.lock().report.budget_bytes = budget_bytes;
+    }
+
+    /// A service that cannot be measured fails the next report.
+    fn set_service_process(&self, service: &ServiceProcess) {
+        let pid = service.get_pid();
+        let start_time = pid.map_or(Ok(None), read_start_time).unwrap_or_else(|error| {
+            self.0.sampler.lock().violation.get_or_insert(format!("{error:#}"));
+            None
+        });
+        let mut processes = self.0.processes.lock();
+        (processes.service_pid, processes.service_start_time) = (pid, start_time);
     }
 
     /// Adds a watched VM to the one domain that has a quota.
@@ -157,7 +161,7 @@ impl Monitor {
         let mut baseline_bytes = 0;
         visit_processes(&[pid], |process| read_private_bytes(process).map(|bytes| baseline_bytes = bytes))?;
         let vm =
-            WatchedVm { domain_index, baseline_bytes, has_quota: false, start_time: read_start_time(pid) };
+            WatchedVm { domain_index, baseline_bytes, has_quota: false, start_time: read_start_time(pid)? };
         self.0.processes.lock().vms.insert(pid, vm);
         Ok(())
     }
