@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use coldpool_protocol::ServiceMessage;
+use coldpool_protocol::footprint::Footprint;
 use coldpool_service::core::budget::{Budget, Resource, Usage};
 use coldpool_service::core::{ClientKey, Outbox, Output};
 
@@ -98,4 +99,33 @@ fn restored_client_does_not_pay_for_the_entry_of_a_temporary_segment() {
         charge => host.budget.release(charge),
     };
     assert_eq!(host.find_spill_time(toggle_segment), None);
+}
+
+#[test]
+fn restore_of_a_client_with_spill_slots_makes_another_one_spill_for_its_whole_demand() {
+    let mut host = Host::start(8 * MIB, 0, false);
+    let footprint = Footprint { spill_slot_count: 4096, ..Footprint::new(100 * MIB, true) };
+    let demand_bytes = footprint.get_demand_bytes();
+    let usage = Usage {
+        minimum_bytes: demand_bytes,
+        used_bytes: demand_bytes,
+        demand_bytes,
+        region_bytes: footprint.region_bytes,
+        is_restored: true,
+        ..Usage::default()
+    };
+    let (client, outbox) = (ClientKey(2), &mut Outbox::default());
+    host.budget.close_account(RESTORED_CLIENT);
+    host.budget.open_account(client, DOMAIN, 64 * MIB, 0);
+    host.budget.raise_claim_limit(client, 1 << 40);
+    host.budget.begin_session(client, 64 * MIB, true, true);
+    host.budget.apply_report(client, usage, 0, false, Duration::ZERO, outbox).unwrap();
+    host.budget.set_restore_request(client, true);
+    host.budget.confirm_minimum(client, &[]);
+    host.budget.rebalance(Duration::ZERO, 100, outbox);
+    let missing_bytes = demand_bytes - 64 * MIB;
+    assert!(matches!(
+        outbox.outputs[..],
+        [Output::Message(OTHER_CLIENT, ServiceMessage::Reclaim { bytes, may_spill: true }, _)] if bytes == missing_bytes
+    ));
 }

@@ -155,9 +155,14 @@ impl Budget {
 
     /// Follows each command of the operator to `client`, and the failure of a restore.
     pub fn set_restore_request(&mut self, client: ClientKey, is_requested: bool) {
-        let own = self.host.get_standing(client).filter(|_| is_requested);
-        let bytes = own.map_or(0, |own| own.get_total(Total::Coverage));
+        let bytes = if is_requested { self.get_max_minimum_bytes(client) } else { 0 };
         self.update_account(client, |account| account.restore_limit_bytes = bytes);
+    }
+
+    /// The largest minimum that the client's admitted size explains. Its demand grows with its spill slots, by under 1%.
+    fn get_max_minimum_bytes(&self, client: ClientKey) -> usize {
+        let coverage_bytes = self.host.get_standing(client).map_or(0, |own| own.get_total(Total::Coverage));
+        coverage_bytes + coverage_bytes / 64
     }
 
     /// A quota is overcommitted by no more than the budget, so that one domain cannot take all of `max_overcommit`.
@@ -175,8 +180,7 @@ impl Budget {
         let account = &self.accounts[&client].1;
         if let Some((_, usage)) = account.get_usage()
             && usage.minimum_bytes > account.get_confirmed_minimum_bytes()
-            && usage.minimum_bytes
-                <= self.host.get_standing(client).map_or(0, |own| own.get_total(Total::Coverage))
+            && usage.minimum_bytes <= self.get_max_minimum_bytes(client)
             && !usage.is_spill_failed
             && !self.is_admission_pending(client)
             && let request = self.build_request(client, usage, siblings)
