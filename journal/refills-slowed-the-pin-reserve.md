@@ -36,7 +36,10 @@ Debug builds on 4 saturated cores:
 ## Cost
 
 Between two refills, a new transfer can pin pages that a vCPU has just got from the reserve, up to half of it. A request that needs more than the other half then needs the overdraft.
-The wait is still long, because the transfers run one at a time.
+The wait is still long, because the transfers run one at a time. A later run of that load took 60 s, with a wait of 36 s.
+
+Threads that [reuse their buffers](transfers-starved-at-the-pin-reserve.md) wait no less. With 128 of them at the minimum allowance, the last got its first turn after 36 to 39 s, against 37 and 42 s before.
+The others meanwhile finished 26 to 34 transfers each on average, against 15 and 25. The tester's script allows 10, and so fails with and without the fix.
 
 ## Test
 
