@@ -20,6 +20,13 @@ fn restore_vm(host: &mut ConfiguredHost, vm: &VmHandle) -> Result<()> {
     Ok(())
 }
 
+/// The product gives up on a VM that spills nothing for 10 s, which the other tests' writes could cause on a real disk.
+fn start_host_on_memory_disk(budget_mib: usize) -> Result<(LoopDisk, ConfiguredHost)> {
+    let disk = LoopDisk::create_in("/dev/shm".as_ref(), "ext4", 512 << 20)?;
+    let spill_parent = Some(disk.root.get_spill_directory());
+    ConfiguredHost::start(HostConfig { spill_parent, ..HostConfig::new(budget_mib) }).map(|host| (disk, host))
+}
+
 fn has_every_vm_spilled(status: &HostStatus) -> bool {
     let vms = &get_domain_status(status, DOMAIN).vms;
     !status.is_recovering && vms.iter().all(|vm| vm.is_drained && vm.usage.statistics.spilled_bytes > 0)
@@ -63,7 +70,7 @@ fn known_issue_deficit_makes_a_restored_vm_spill() -> Result<()> {
 
 #[test]
 fn restored_vm_keeps_its_memory_if_another_vm_can_end_the_deficit() -> Result<()> {
-    let mut host = ConfiguredHost::start(HostConfig::new(256))?;
+    let (_disk, mut host) = start_host_on_memory_disk(256)?;
     let _vms =
         [start_restored_vm(&mut host, 1, 48)?, host.start_filled_vm(OTHER_DOMAIN, 2, 96, PageClass::Random)?];
     host.restart_with_config(|config| config.budget_mib = 112)?;
@@ -78,7 +85,7 @@ fn restored_vm_keeps_its_memory_if_another_vm_can_end_the_deficit() -> Result<()
 
 #[test]
 fn restored_vm_keeps_its_memory_if_the_other_vm_reconnects_late() -> Result<()> {
-    let mut host = ConfiguredHost::start(HostConfig::new(256))?;
+    let (_disk, mut host) = start_host_on_memory_disk(256)?;
     let _vm = start_restored_vm(&mut host, 1, 48)?;
     let mut other_vm = host.start_filled_vm(OTHER_DOMAIN, 2, 96, PageClass::Random)?;
     other_vm.pause()?;
@@ -94,7 +101,7 @@ fn restored_vm_keeps_its_memory_if_the_other_vm_reconnects_late() -> Result<()> 
 
 #[test]
 fn restore_makes_another_vm_spill_below_its_fair_share() -> Result<()> {
-    let mut host = ConfiguredHost::start(HostConfig::new(96))?;
+    let (_disk, mut host) = start_host_on_memory_disk(96)?;
     let mut other_vm = host.start_filled_vm(OTHER_DOMAIN, 1, 64, PageClass::Random)?;
     let mut vm = start_restored_vm(&mut host, 2, 60)?;
     assert_eq!(

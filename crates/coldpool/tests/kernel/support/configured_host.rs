@@ -13,6 +13,8 @@ use super::{DOMAIN, MIB, OTHER_DOMAIN, create_launcher, create_vm_spec};
 pub struct HostConfig {
     pub budget_mib: usize,
     pub lacks_spill_directory: bool,
+    /// A directory on a small disk of the test's own, for the spill directory.
+    pub spill_parent: Option<PathBuf>,
     pub max_overcommit: Option<usize>,
     pub bases: Vec<PathBuf>,
     /// The settings of [`DOMAIN`].
@@ -29,6 +31,7 @@ impl HostConfig {
         let lines = [
             Some(format!("budget = \"{}MiB\"\nbases = {:?}", self.budget_mib, self.bases)),
             (!self.lacks_spill_directory).then(|| format!("spill_dir = {:?}", spill_directory.path())),
+            self.spill_parent.as_ref().map(|_| "spill_free_floor = \"1MiB\"".to_owned()),
             self.max_overcommit.map(|factor| format!("max_overcommit = {factor}")),
             Some(format!("[[domain]]\nname = \"{OTHER_DOMAIN}\"\nisolate_vms = true")),
             Some(format!("[[domain]]\nname = \"{DOMAIN}\"\nisolate_vms = {}", !self.shares_pages)),
@@ -46,7 +49,8 @@ pub struct ConfiguredHost {
 
 impl ConfiguredHost {
     pub fn start(config: HostConfig) -> Result<Self> {
-        let spill_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+        let spill_directory =
+            tempfile::tempdir_in(config.spill_parent.clone().unwrap_or(env!("CARGO_TARGET_TMPDIR").into()))?;
         let spec = ServiceSpec::from_config(&config.format_file(&spill_directory));
         let mut service = ServiceProcess::start(&create_launcher(), spec)?;
         service.wait_for_bases()?;
