@@ -12,7 +12,7 @@ The service reads a VM's copy of a base only once it has hashed it. Rounds waite
 
 ## Fix
 
-A missing base fails only that source's round, which is repeated later. A segment whose base is being verified is not selected. The bases of an isolated VM's segments are unknown before their first round, so that one can still fail.
+A missing base fails only that source's round, which is repeated later. A segment whose base is being verified is not selected. The bases of an isolated VM's segments are unknown before their first round, so that one only learns them.
 Holding back all rounds during any verification was rejected, because one client could then delay the compaction of all domains.
 
 ## Cost

@@ -193,3 +193,19 @@ fn base_that_is_configured_again_reuses_its_retired_copy() -> Result<()> {
     vm.resume()?;
     vm.verify_all().map(drop)
 }
+
+#[test]
+fn compact_succeeds_directly_after_a_restart_for_an_isolated_vm_that_uses_a_base() -> Result<()> {
+    let (_directory, path) = build_image_base(VM_BYTES)?;
+    let text = format!("budget = '1G'\nbases = [{path:?}]\ndomain = [{{name = 'a', isolate_vms = true}}]");
+    let mut service = start_service_from_config(&text)?;
+    service.wait_for_bases()?;
+    let mut vm = start_image_vm(&service)?;
+    evict_vm(&service, &vm);
+    service.restart()?;
+    service.wait_for_recovery(1, TIMEOUT)?;
+    service.compact(TIMEOUT)?;
+    // On a saturated machine, a round can also skip the segments of a VM that answers late.
+    assert!(!service.read_log().contains("ended early"), "{}", service.read_log());
+    vm.verify_all().map(drop)
+}

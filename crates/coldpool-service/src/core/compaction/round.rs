@@ -324,12 +324,18 @@ impl Round {
                 !source.bitmaps.contains_key(holder) && !context.registry.is_responsive(*holder)
             };
             let is_recompressed = segment.content.is_some_and(|content| content.is_recompressed);
+            // Its memory was planned from its size, but a reference to a base takes only a few bytes.
+            let is_underestimated = !candidate.is_content_known
+                && segment.content.is_some_and(|content| content.index_count > candidate.page_count);
             if !segment.is_usable()
                 || source.bitmaps.is_empty()
                 || segment.holders.iter().any(is_unresponsive)
             {
                 self.return_source(source.key, Outcome::Failed, usize::MAX, context);
-            } else if is_recompressed && profile == CompressionProfile::Fast && !candidate.is_content_known {
+            } else if is_recompressed && profile == CompressionProfile::Fast && !candidate.is_content_known
+                || is_underestimated
+                || context.bases.is_awaiting_verification(&segment.base_ids)
+            {
                 self.return_source(source.key, Outcome::Postponed, usize::MAX, context);
             } else {
                 source.bonus_bytes = compute_bonus(segment, profile, candidate.reason, context);
