@@ -21,4 +21,4 @@ The call also fails if the runtime directory is deleted during a longer outage.
 
 ## Test
 
-`run/outages.rs`: `a_waiting_call_fails_if_the_service_returns_without_the_domain`.
+`run/outages.rs`: `a_waiting_call_fails_if_the_service_returns_without_the_domain`, which times out without the fix.

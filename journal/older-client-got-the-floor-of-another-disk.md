@@ -20,6 +20,17 @@ The tester's VM is now admitted.
 That memory ends with the connection. The client does not report its disk, and the packaged service [may not read its descriptors](removed-user-lost-grants.md#attempts), so after a restart it gets the new floor.
 `capacity` also counts the new disk for such VMs until they report that theirs is full.
 
+## Attempt
+
+A prototype sent such clients no floor at all, which needs no knowledge of their disk. With six VMs of release 0.2.0 and a restart after the move, one run each:
+
+| | A VM of 2/3 of the admissible size | Free on the old disk, whose floor was 10% |
+|---|---|--:|
+| As it is | Refused | 54 MiB |
+| Prototype | Admitted | 0 |
+
+It fills a disk that the host may need, so it was dropped. Keeping the old floor in the ledger was not built. It would not help if the upgrade and the move share a restart.
+
 ## Cost
 
 None for newer clients.

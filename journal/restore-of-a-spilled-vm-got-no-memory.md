@@ -21,4 +21,4 @@ A client can claim a minimum that is larger by 1/64.
 
 ## Test
 
-`budget_model/restored_clients.rs`: `restore_of_a_client_with_spill_slots_makes_another_one_spill_for_its_whole_demand`.
+`budget_model/restored_clients.rs`: `restore_of_a_client_with_spill_slots_makes_another_one_spill_for_its_whole_demand`, which fails without the fix.

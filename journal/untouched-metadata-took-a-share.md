@@ -19,6 +19,12 @@ The reported use omits the loan. The VM then got 7 MiB instead of 30, and its ne
 The service charges the loan as far as the process has resident memory outside its regions, and cannot tell metadata from the VMM's own memory. In that run, 22 MiB of code and heap passed for it.
 Metadata that is really touched can still exceed the budget. Leaving the backend unpooled avoids both, but costs its full size once it is used.
 
+## Attempt
+
+In a prototype, the client reported only the metadata that it can count: 2 bytes for each page of its regions, and 54 for each spill slot. That was 8 MiB for the untouched backend,
+and the neighbor kept all 56 MiB in one run. But the neighbor in the known issue's test still fell below 48 MiB. And after one write to each 2 MiB of the backend, the process had grown by 68 MiB
+of page states and page tables while that figure stayed at 8. The service then showed a budget that was kept, where the measurement shows 101 MiB of 96. So it was dropped.
+
 ## Cost
 
 The VM needs the new client.
