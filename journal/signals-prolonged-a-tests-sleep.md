@@ -7,7 +7,7 @@ Found by a model while it restored the strictness of loosened tests. Neither was
 `late_duplicate_faults_never_undo_an_increment` timed out in 1 of 3 runs on three cores. Its three incrementing threads were all in `nanosleep`.
 The test floods them with signals, and each interruption of a relative sleep returns a remainder that includes the timer slack. With a core to itself, the flood made that remainder grow.
 
-They now sleep until an absolute time. Their pauses also double until an eviction has finished, so the test no longer excludes them from one eviction in four, and needs 100 refaults from racing evictions as it first did.
+They now sleep until an absolute time. Their pauses also double until an eviction has finished, so the test no longer excludes them from one eviction in four, and needs 200 refaults from racing evictions as it first did.
 Pauses that grew linearly still timed out once, probably because evictions of 150 ms were seen beside other loads. Alone it now takes 0.5 to 2 s, and 24 copies on three cores take 7 to 13 s.
 
 ## Pages of a probe

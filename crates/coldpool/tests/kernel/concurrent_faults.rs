@@ -74,7 +74,7 @@ fn late_duplicate_faults_never_undo_an_increment() {
             Ok(())
         };
         run_with_background_loops(&[&increment, &increment, &increment, &interrupt], || {
-            while vm.client.get_statistics().refault_count < 100 {
+            while vm.client.get_statistics().refault_count < 200 {
                 if vm.evict_pages(0..1)? > 0 {
                     recent_count.store(0, Ordering::Relaxed);
                 }

@@ -358,7 +358,7 @@ fn check_late_grant(
             // If a write through a mapping holds the mmap lock, this waits for the thaw, and no grant is sent.
             coldpool_linux::mapping::Mapping::new(PAGE_SIZE)?;
             service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
-            let is_early_grant = start_time.elapsed() < MAPPED_WRITE_DELAY / 2;
+            let is_early_grant = start_time.elapsed() + GRANT_DELAY < MAPPED_WRITE_DELAY;
             let has_mapped_write = transfer.join().unwrap()?;
             anyhow::ensure!(
                 !(is_early_grant && has_mapped_write),
