@@ -22,3 +22,9 @@ One descriptor in each VM. A mount in the VM's own namespace still makes one bat
 ## Test
 
 `mount_table_is_read_again_only_after_a_mount_or_an_error`.
+
+## A regression
+
+An independent model tester of this fix found that the polled descriptor was not marked as the client's own. Beside a frozen spill disk it passed for a file on that disk, so a mapped write began
+in a program without one, whose `fork` then waited for the thaw. A forked child that polled its inherited descriptors could also consume the event of a mount. It is now private, and children close it.
+The test is `polled_descriptor_is_private`.

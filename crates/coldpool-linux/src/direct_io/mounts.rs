@@ -7,6 +7,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{Mode, OFlags};
 
+use crate::private_descriptors::make_private;
 use crate::sync::Mutex;
 
 pub(super) struct MountTableCache {
@@ -19,7 +20,7 @@ impl MountTableCache {
     /// `thread_directory` is a thread's directory in `/proc`.
     pub(super) fn open(thread_directory: impl AsFd) -> io::Result<Self> {
         let mounts_file = rustix::fs::openat(thread_directory, "mounts", OFlags::CLOEXEC, Mode::empty())?;
-        Ok(Self { mounts_file, result: Mutex::new(None) })
+        Ok(Self { mounts_file: make_private(mounts_file), result: Mutex::new(None) })
     }
 
     /// Returns the result of `read_table`, which is called only if the table may have changed since its last success.
@@ -73,6 +74,14 @@ mod tests {
         assert!(directory.has_referencing_mount().is_err());
         write_table("nfs4")?;
         assert!(directory.has_referencing_mount()?);
+        Ok(())
+    }
+
+    /// Otherwise a forked child can consume its events, and it counts as a file of the program on a frozen spill disk.
+    #[test]
+    fn polled_descriptor_is_private() -> io::Result<()> {
+        let cache = MountTableCache::open(File::open("/proc/thread-self")?)?;
+        assert!(crate::private_descriptors::is_private(cache.mounts_file.as_fd()));
         Ok(())
     }
 
