@@ -32,6 +32,8 @@ A registration that does not fit needs more RAM than the VM may have, all at onc
 A standalone prototype poisoned one page of a registration of 4 MiB, and mapped it 200 µs later. That failed 99 of 100 registrations with `EFAULT`, so it works as a refusal.
 But the client cannot tell a registration from a guest's transfer, which [fails in the same way](pins-beyond-the-reserve.md). So the VM waits, and says so.
 
+An independent model tester found that a VM at its minimum read 200 MiB in 63 s with 16 MiB of registered buffers, and in 1.5 s without. It was as slow before the fix, and was not profiled.
+
 ## Tests
 
 `minimum_includes_a_resident_floor_beside_long_term_pins_until_they_end`, and `known_issue_long_term_pins_beyond_the_allowance_block_the_vm` for what remains.
