@@ -603,6 +603,47 @@ fn check_freeze_during_write(
     })
 }
 
+/// Fails if a write without any descriptor on `disk` stops advancing and holds off a freeze.
+fn check_freeze_after_last_close(disk: &DiskRoot) -> Result<()> {
+    let (mut service, vm, file) = start_covered_vm(disk, THICK)?;
+    drop(file);
+    let (vm, path) = (&vm, disk.get_path().join("image"));
+    write_memory(vm.get_region().start, &generate_bytes(3, VM_BYTES));
+    let image = File::create(&path)?;
+    let (number, get_length) = (image.as_raw_fd(), || anyhow::Ok(path.metadata()?.len()));
+    let is_stalled = thread::scope(|scope| {
+        let write = scope.spawn(move || write_region(vm, &number));
+        wait_until(TIMEOUT, "the start of the write", || Ok(get_length()? > 0))?;
+        let _descriptor = reuse_descriptor(image.into())?;
+        let freeze = scope.spawn(|| disk.freeze().and_then(|()| disk.thaw()));
+        let (mut length, mut change_time) = (0, Instant::now());
+        let result = wait_until(TIMEOUT, "the freeze or a stall", || {
+            let current_length = get_length()?;
+            if current_length != std::mem::replace(&mut length, current_length) {
+                change_time = Instant::now();
+            }
+            Ok(freeze.is_finished() || change_time.elapsed() > MAPPED_WRITE_DELAY * 3 / 2)
+        });
+        let is_stalled = !write.is_finished() && vm.client.is_waiting_for_memory();
+        service.peer.send_message(&ServiceMessage::Grant { bytes: 2 * VM_BYTES })?;
+        assert_eq!(write.join().unwrap(), VM_BYTES.cast_signed());
+        freeze.join().unwrap().and(result).map(|()| is_stalled)
+    })?;
+    std::fs::remove_file(&path)?;
+    vm.client.discard_region(vm.get_region())?;
+    anyhow::ensure!(!is_stalled, "only a grant completed the freeze");
+    Ok(())
+}
+
+#[test]
+fn known_issue_freeze_waits_for_a_write_whose_only_descriptor_was_closed() -> Result<()> {
+    run_with_disk(|disk| {
+        // An attempt shows nothing if its write ends before the freeze begins.
+        let result = (0..5).try_for_each(|_| check_freeze_after_last_close(disk));
+        coldpool_testbed::expect_failure("only a grant completed the freeze", result)
+    })
+}
+
 #[test]
 fn pages_return_from_a_disk_that_rejects_writes() -> Result<()> {
     run_with_disk(|disk| {
