@@ -20,3 +20,5 @@ It costs that overwrite once per fault, which was not measured. A dump that inte
 ## Tests
 
 `secrets::registers_of_idle_threads_hold_no_key_and_no_guest_bytes`
+
+That test once failed with `EIO`, probably because the client unmapped an idle buffer while the test read it. It now stops the VM for that read.

@@ -47,11 +47,16 @@ fn registers_of_idle_threads_hold_no_key_and_no_guest_bytes() -> Result<()> {
     service.kill();
     vm.fill()?;
     let process = Process::new(vm.get_pid().cast_signed())?;
+    // The client unmaps idle buffers, which would fail their read.
+    vm.pause_and_wait()?;
     let secret_blocks = list_secret_blocks(&process)?;
+    vm.resume()?;
     assert!(secret_blocks.len() >= 8, "the key schedule was not found");
     let is_secret = |register: &[u8; 16]| secret_blocks.contains(register);
     wait_until(TIMEOUT / 4, "registers without a secret", || {
         let registers = process.tasks()?.map(|task| read_vector_registers(task?.tid));
-        Ok(!registers.collect::<Result<Vec<_>>>()?.concat().as_chunks().0.iter().any(is_secret))
+        // A worker that exits meanwhile fails the sample, and only a complete one counts.
+        let registers = registers.collect::<Result<Vec<_>>>();
+        Ok(registers.is_ok_and(|registers| !registers.concat().as_chunks().0.iter().any(is_secret)))
     })
 }
