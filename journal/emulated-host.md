@@ -95,3 +95,13 @@ A bound on the time beyond the VM's CPU time would accept a busy retry, as a rev
 | `mkfs.xfs` was missing | The image now has it |
 | A retired base took a domain 2 MB above its quota | **A defect of the service.** It did not recur in 2 emulated and 20 native runs. Reading found two causes, which the budget model now shows |
 | Transfers of huge pages exceeded the allowance by 2 MB | Probably an overdraft after 1 s, while a slow transfer still held the pin reserve. That delay is now 10 s |
+
+A run of `77c9560` at a load average near 250 was ended after 135 of 410 tasks, of which ten had failed. A second run with less load repeated nine of them, and eight passed.
+
+| Failure | Cause |
+|---|---|
+| The fault round: a thread counted as blocked | Probably starvation: the reported thread had run for 6 s and waited for a core for 152 s. It was not repeated |
+| `vm_at_its_address_space_limit_spills_and_starts_a_disk_worker`, in both runs | Probably speed: samples of its threads showed steady progress. On a saturated machine it also exceeded 300 s, twice |
+| Six timeouts, an eviction that ended early and a refused VM | Not traced. All passed in the second run |
+
+An earlier run had found [a defect of the client](reused-descriptor-deadlocked-a-freeze.md). The tests of a freeze now pass on 6.12.

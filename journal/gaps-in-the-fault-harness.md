@@ -38,6 +38,16 @@ It now takes each reload's result, and repeats one only while a retired base exi
 had been refused at its replacement in 8 of 8 runs, [as the service intends](full-host-refused-a-base.md). The short version's base now has an eighth of that size.
 `--spilling` restores the 40% of incompressible pages, with which 9 VMs spill about 180 MB. Segments then fill the budget, so a new base may be refused, and the budget stays constant.
 
+On `77c9560`, the present scenario passed its 15 minutes in all three forms, and no cgroup reached its limit, which follows the budget:
+
+| VMs | Budget, MiB | Cycles | Peak of the cgroup, MiB | Most spilled, MiB |
+|--:|---|--:|--:|--:|
+| 300 | 9,616, at times an eighth more | 46 | 8,976 | 58 |
+| 30 | 976, at times 1,098 | 49 | 1,013 | 175 |
+| 30, `--spilling` | 976 | 55 | 937 | 842 |
+
+On that commit and a saturated machine, `tools/check-planted-bugs` caught 23 of 25 plants. The other two, `spill-write-outlives-touch` and `base-not-verified`, depend on timing, and a second run with less load caught both.
+
 ## Loosened tests
 
 The prefetching tests can no longer skip themselves, a rewrite beside a damaged disk may take 30 s of CPU time, and one touch gets three attempts to return a huge page.
