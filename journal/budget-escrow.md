@@ -98,7 +98,7 @@ of its write, and one whose `ctime` is more than 20 ms later is ignored.
 
 ## What the harness found
 
-No run has shown a wrong byte, a blocked fault or an exceeded budget. One VM aborted on a [leftover staging page](leftover-staging-page.md).
+No run has shown a wrong byte, a blocked fault or an exceeded budget. One VM aborted on a [leftover staging page](bugs/leftover-staging-page.md).
 The bugs in the budget code were all about who waits or spills.
 
 The reference race failed whenever a round ran beside it: connecting VMs passed their 5 s timeout. The first guess was that the
@@ -114,7 +114,7 @@ Wrong guesses:
 - The storm was expected to fail, because its budget is 2% above the kernel's figure, and the reserve and the charged overhead
   (2.7% at 96 MiB for each VM) do not fit in that. They do not, and the clients spill the difference before the storm starts:
   197 MiB of 28 GiB. Of the 2.6 MiB charged for each VM, `/proc` showed 0.8 MiB, and the cgroup, which also counts slab, 0.2 MiB more.
-- The rolled-back ledger was expected to slip past the `ctime` check. No run showed it. The window of 20 ms existed all the same, and [was closed later](stale-ledger-record.md).
+- The rolled-back ledger was expected to slip past the `ctime` check. No run showed it. The window of 20 ms existed all the same, and [was closed later](bugs/stale-ledger-record.md).
 - The recovery scenario peaks at 70% of its budget, so it looked too slack to notice a forgotten allowance. With that bug
   planted, and with the search in `/proc` disabled, it fails both times.
 - The reference race was believed to race for the last reference. Its own count of freed segments was 1: among 2,000 holders, and

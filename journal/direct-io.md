@@ -67,5 +67,5 @@ with NFS, Ceph, vhost-scsi or a 6.8 kernel.
 
 ## Later corrections
 
-A transfer does not keep its descriptor, and the scan could block: see [transfer-outlives-descriptor.md](transfer-outlives-descriptor.md),
-[kernel-tls-receive.md](kernel-tls-receive.md) and [hung-file-server.md](hung-file-server.md).
+A transfer does not keep its descriptor, and the scan could block: see [transfer-outlives-descriptor.md](bugs/transfer-outlives-descriptor.md),
+[kernel-tls-receive.md](bugs/kernel-tls-receive.md) and [hung-file-server.md](bugs/hung-file-server.md).

@@ -23,7 +23,7 @@ from other users, and libvirt's uid has no home. So `run` writes the bytes to a 
 `/proc/self/fd/N`. The descriptor stays open across `exec`, which keeps wrappers such as `numactl`, `setpriv` and
 shell scripts working.
 
-The memfd has two costs. It takes 1.6 MB in a release build, [outside the budget](copies-of-the-embedded-library.md). And a child
+The memfd has two costs. It takes 1.6 MB in a release build, [outside the budget](bugs/copies-of-the-embedded-library.md). And a child
 process that closes inherited descriptors makes the loader print a complaint. A file has neither, so the Debian
 package installs one, and `run` prefers `../lib/coldpool/libcoldpool_preload.so` relative to its own directory.
 

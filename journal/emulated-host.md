@@ -104,4 +104,4 @@ A run of `77c9560` at a load average near 250 was ended after 135 of 410 tasks, 
 | `vm_at_its_address_space_limit_spills_and_starts_a_disk_worker`, in both runs | Probably speed: samples of its threads showed steady progress. On a saturated machine it also exceeded 300 s, twice |
 | Six timeouts, an eviction that ended early and a refused VM | Not traced. All passed in the second run |
 
-An earlier run had found [a defect of the client](reused-descriptor-deadlocked-a-freeze.md). The tests of a freeze now pass on 6.12.
+An earlier run had found [a defect of the client](bugs/reused-descriptor-deadlocked-a-freeze.md). The tests of a freeze now pass on 6.12.

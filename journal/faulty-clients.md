@@ -59,6 +59,6 @@ Handing stray descriptors to a thread is not enough, because the kernel closes i
 - descriptors queued in a socket that is closed, so connections and listeners go to that thread as well.
 
 One thread for the service would let one client pile up every domain's descriptors, and one per `close` has no bound.
-So each domain has one, and a domain with 64 descriptors pending is not read from. [A later fix](blocking-close-stopped-a-socket.md) keeps that thread from blocking.
+So each domain has one, and a domain with 64 descriptors pending is not read from. [A later fix](bugs/blocking-close-stopped-a-socket.md) keeps that thread from blocking.
 
 [Guarantees](../docs/guarantees.md#one-faulty-client) lists what remains.

@@ -396,8 +396,8 @@ and the content never differed.
 ## Findings before 0.1.0
 
 - In a VM that spills without pause, unregistering took up to 51 s, and an eviction with a 2 s timeout up to 26 s. The guest kept
-  running. [Both are fixed](calls-while-spilling.md). In mixed runs, a client of 0.1.0 still took 19 s for an eviction.
-- The first handling of a [leftover staging page](leftover-staging-page.md) could free the only copy of a page. It is fixed.
+  running. [Both are fixed](bugs/calls-while-spilling.md). In mixed runs, a client of 0.1.0 still took 19 s for an eviction.
+- The first handling of a [leftover staging page](bugs/leftover-staging-page.md) could free the only copy of a page. It is fixed.
 - Review found four gaps in the [bypass of fresh huge pages](readahead.md#huge-pages), which random testing had not. They are
   fixed, and each has a regression test.
 - Three tests had become weaker when they were changed after a failure, and were tightened again.

@@ -67,7 +67,7 @@ The first release moved huge pages whole or split them first. But a page table a
 and before 6.14 nothing frees the staging area's page tables. Those kernels now always split first. On later ones a failed move or fault can leave a table too,
 so the client discards the empty staging chunk before each whole move.
 
-That guard left [two stalls](moves-that-spin.md), which were later reproduced.
+That guard left [two stalls](bugs/moves-that-spin.md), which were later reproduced.
 
 ## What was not reproduced
 
@@ -83,7 +83,7 @@ A model that reviewed this entry doubted two versions, and listed what the guard
 |---|---|
 | Is 2bcb52a3602b in 6.13? | A stored KVM pull request lists it beside the merges for 6.13. No decision depends on that, since nothing is pooled from 6.13 to 6.16.1. |
 | Is CVE-2026-74674 fixed in 7.1.9? | A stored CVE report names the commit of the 7.1 branch, 0b8ff21cbda8, and two other projects end the range at 7.1.8. No 7.1 tree was available. |
-| Can a miscounted move lose a page? | No: each move goes through `move_pages_checked`, which [counts from the page tables](leftover-staging-page.md) after a short result. The miscount was never reproduced. |
-| Do the two stalls occur? | Not on the 7.3 build of the test machine: moving one referenced page of a partly discarded huge page gave `EBUSY` at once, as the fixed source says. They [do on 7.2.12](moves-that-spin.md). |
+| Can a miscounted move lose a page? | No: each move goes through `move_pages_checked`, which [counts from the page tables](bugs/leftover-staging-page.md) after a short result. The miscount was never reproduced. |
+| Do the two stalls occur? | Not on the 7.3 build of the test machine: moving one referenced page of a partly discarded huge page gave `EBUSY` at once, as the fixed source says. They [do on 7.2.12](bugs/moves-that-spin.md). |
 | Can a raw discard skip pages before 6.17? | Only if its mapping is split meanwhile. The client splits none by itself on those kernels, so the program would have to register or unregister a range while it discards it. |
 | Is undeclared nested virtualization detected? | Under `run` it is. Through the APIs the client sees no `ioctl`, so the declaration is part of their contract. |

@@ -137,7 +137,7 @@ With four threads in `pwrite`, 5 of 6 pauses stayed incomplete at `f7d34b6`, and
 Only a handler outside both could end this, and a VM would then depend on another process. The VM continues correctly when it resumes.
 
 No thread can be exempt: `do_signal_stop` marks every thread of the group, and `fault_signal_pending` ends a kernel fault only for a fatal signal.
-[The exit helper](vhost-sent-zeros.md) is outside the group, but has neither the page table nor the keys, and poisoning the page would lose it.
+[The exit helper](bugs/vhost-sent-zeros.md) is outside the group, but has neither the page table nor the keys, and poisoning the page would lose it.
 The thread runs no code of the program meanwhile, so what fails is the report of the stop, and a core is wasted.
 
 A prototype tried the outside handler on Linux 7.3, as a `CLONE_VM` process, which shares the page table and the keys. Four threads called `pwrite` on absent pages, and each stop had 0.5 s.

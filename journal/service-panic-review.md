@@ -2,8 +2,8 @@
 
 ## Problem
 
-Three events had ended the service: a [failed log write](failed-log-write.md), a [failed reload](failed-reload-left-sockets.md) and a
-[damaged fingerprint](damaged-fingerprint.md). No failed write, failed reload, exhausted descriptor limit, damaged segment or client message may do that.
+Three events had ended the service: a [failed log write](bugs/failed-log-write.md), a [failed reload](bugs/failed-reload-left-sockets.md) and a
+[damaged fingerprint](bugs/damaged-fingerprint.md). No failed write, failed reload, exhausted descriptor limit, damaged segment or client message may do that.
 
 ## Method
 
@@ -33,7 +33,7 @@ limits on descriptors and file size.
 
 No further panic was found. 144 seeds ran 4.8 million steps, with 275,402 deliveries and 64,529 relocation messages. The same test ended release 0.2.0 for three of four seeds.
 
-One other way to end the service was found and reproduced: [a memory error in a fingerprint table](poisoned-fingerprint-table.md).
+One other way to end the service was found and reproduced: [a memory error in a fingerprint table](bugs/poisoned-fingerprint-table.md).
 
 Two limits remain. A failed heap allocation aborts the service. Sums could wrap if it cannot see its clients in `/proc` and about 32,000 of them each claim 256 TiB;
 a release build does not panic on that.

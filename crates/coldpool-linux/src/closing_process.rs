@@ -1,4 +1,4 @@
-//! Closes a peer's descriptors in another process. See `journal/blocking-close-stopped-a-socket.md`.
+//! Closes a peer's descriptors in another process. See `journal/bugs/blocking-close-stopped-a-socket.md`.
 //!
 //! `close` waits for a FUSE server's flush, which not even `SIGKILL` ends. A thread that waits so keeps its process
 //! from exiting. A child that shares the descriptor table does not, but it keeps that table and the address space

@@ -1,4 +1,4 @@
-//! A process that makes accesses to a dead VM's missing pages fail. See `journal/vhost-sent-zeros.md`.
+//! A process that makes accesses to a dead VM's missing pages fail. See `journal/bugs/vhost-sent-zeros.md`.
 //!
 //! A vhost worker, or a `process_vm_readv` in another process, can outlast the VM's descriptors. Once the kernel has
 //! released the userfaultfd, they would read zeros. So the helper holds it, and acts only when the VM exits or calls `execve`.

@@ -39,7 +39,7 @@ pub struct Admission {
     refusal: Option<Refusal>,
     start_time: Instant,
     /// Spill space alone may cover the region, which the guest will use whatever the verdict.
-    /// See `journal/plugged-ram-before-its-admission.md`.
+    /// See `journal/bugs/plugged-ram-before-its-admission.md`.
     may_skip_verdict: bool,
     /// When the region is added without a verdict.
     skip_time: Option<Instant>,

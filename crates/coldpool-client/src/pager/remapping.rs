@@ -1,5 +1,5 @@
 //! Keeps the content of a region that an unannounced `mremap` has moved, and forgets what an unannounced call has
-//! unmapped. See `journal/unseen-unmapping.md`.
+//! unmapped. See `journal/bugs/unseen-unmapping.md`.
 //!
 //! The pages are restored at their new addresses, which then become ordinary memory. That happens under the lock,
 //! disk reads included, because reading the event has released the caller, and no other thread may read later ones.

@@ -1,5 +1,5 @@
 //! Directory descriptors that the exit helper confines for a VM that cannot, because of its seccomp filter or its `chroot`.
-//! See `journal/chroot-descriptors-and-reconnection.md`.
+//! See `journal/bugs/chroot-descriptors-and-reconnection.md`.
 //!
 //! A VM can only name a directory that it has open, or that of the socket with which `run` started it.
 

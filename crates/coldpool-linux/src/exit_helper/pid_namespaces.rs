@@ -1,5 +1,5 @@
 //! Starts the exit helper where an orphan would become a child of the program, or process 1 of its namespace.
-//! See `journal/exit-helper-became-a-child.md`.
+//! See `journal/bugs/exit-helper-became-a-child.md`.
 
 use std::fs::{self, File};
 use std::os::fd::{AsFd, OwnedFd};

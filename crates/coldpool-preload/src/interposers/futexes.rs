@@ -1,5 +1,5 @@
 //! The futex operations in which the kernel writes the word. It cannot wait for a userfaultfd there, so they fail
-//! at an absent page without any event. `journal/futex-on-absent-page.md` has the kernel's paths.
+//! at an absent page without any event. `journal/bugs/futex-on-absent-page.md` has the kernel's paths.
 
 use std::ffi::{c_int, c_long, c_void};
 

@@ -1,6 +1,6 @@
 # A descriptor whose `close` blocks stopped every VM on its socket
 
-Found by a model review of [the limits on faulty clients](faulty-clients.md), at c2a0c93.
+Found by a model review of [the limits on faulty clients](../faulty-clients.md), at c2a0c93.
 
 ## Symptom
 
@@ -28,7 +28,7 @@ and then closes the lock, the sockets and the memfds, and unmaps the memory. Nei
 
 ## What remains
 
-A client with a FUSE server still stops the VMs of its own uid, which [it can reach anyway](../docs/operations.md#separating-tenants). If the second child is killed too, as by `systemctl kill`,
+A client with a FUSE server still stops the VMs of its own uid, which [it can reach anyway](../../docs/operations.md#separating-tenants). If the second child is killed too, as by `systemctl kill`,
 the first keeps the lock, and no service starts. A service that dies in the moment between the packet and the children does not exit.
 All of that ends when the server does. A VMM that cannot open `/dev/fuse` can cause none of it.
 

@@ -1,6 +1,6 @@
 # A memory error in a segment or a base ended the service
 
-Found by a model's [review of what can end the service](service-panic-review.md), and then reproduced in an emulated host with `MADV_HWPOISON`.
+Found by a model's [review of what can end the service](../service-panic-review.md), and then reproduced in an emulated host with `MADV_HWPOISON`.
 
 ## Symptom
 

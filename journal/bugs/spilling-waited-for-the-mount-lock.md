@@ -7,7 +7,7 @@ In 26 of 60 samples its spill thread was reading its mount table, as were about 
 
 ## Cause
 
-Before a batch leaves RAM, the client rules out [direct I/O that does not pin pages](direct-io.md). Through the APIs, and under `run` beside a busy io_uring, that includes a search for mounts such as NFS.
+Before a batch leaves RAM, the client rules out [direct I/O that does not pin pages](../direct-io.md). Through the APIs, and under `run` beside a busy io_uring, that includes a search for mounts such as NFS.
 Reading the table takes a lock that every mount and unmount on the host holds, in any namespace.
 
 ## Fix

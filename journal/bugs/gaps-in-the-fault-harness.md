@@ -11,7 +11,7 @@ and nothing had to make progress once the failures had ended. The default VM was
 
 ## Fix
 
-[Testing](../docs/testing.md) describes the extended rounds and the scenarios `minimum-allowance` and `full-host`. Each of these bugs was reported in one run:
+[Testing](../../docs/testing.md) describes the extended rounds and the scenarios `minimum-allowance` and `full-host`. Each of these bugs was reported in one run:
 
 | Bug | Report |
 |---|---|

@@ -1,6 +1,6 @@
 # Sealing can fail on a host that swaps
 
-Suspected after two evictions ended early in an [emulated host](emulated-host.md) under forced reclaim. It breaks no promise, and the code is unchanged.
+Suspected after two evictions ended early in an [emulated host](../emulated-host.md) under forced reclaim. It breaks no promise, and the code is unchanged.
 
 ## What happens
 

@@ -2,7 +2,7 @@
 
 ## How it showed
 
-On the [emulated host](emulated-host.md), a test hung in its set-up in about one run of 200. Its eviction sent two requests, and the mock service answered one.
+On the [emulated host](../emulated-host.md), a test hung in its set-up in about one run of 200. Its eviction sent two requests, and the mock service answered one.
 
 ## Cause
 

@@ -9,7 +9,7 @@ Full-size runs of `round --base`, with and without `--isolated`, failed with "a 
 
 The scenario was wrong. The first guess was a VM that failed to reconnect after it resumed, but the budget was a raised one, and only a lowered one resumes the VMs first.
 The missing VMs were paused, and their ledger records were lost. Such a VM is charged all of its private writable mappings until it resumes, here 590 to 780 MiB, which
-[can fill the budget](../docs/guarantees.md). The round waited for the charge to fit, and so never reached the action that resumes them.
+[can fill the budget](../../docs/guarantees.md). The round waited for the charge to fit, and so never reached the action that resumes them.
 
 The log also repeated "exceed the reserved 0 bytes". That is intended: a segment whose base was replaced grows when it is rewritten, only free memory pays for
 that, and the round is retried with a backoff.

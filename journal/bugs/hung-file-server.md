@@ -8,7 +8,7 @@ With one `O_DIRECT` file open on a server that did not answer, loads of evicted 
 
 ## Cause
 
-Every scan for [direct I/O without pins](direct-io.md) called `fstatfs` and `fstat`, which ask the server. The control thread frees segments for faults,
+Every scan for [direct I/O without pins](../direct-io.md) called `fstatfs` and `fstat`, which ask the server. The control thread frees segments for faults,
 and it blocked there under a lock that other calls need.
 
 ## Fix

@@ -7,7 +7,7 @@ After 30 s, 99% of the accesses still faulted.
 
 ## Cause
 
-Under pressure, the client drops [kept pages](kept-references.md) before it spills anything. As long as it had some, no cold page ever made room.
+Under pressure, the client drops [kept pages](../kept-references.md) before it spills anything. As long as it had some, no cold page ever made room.
 
 ## Fix
 

@@ -17,7 +17,7 @@ Removing a region still takes time under the lock for each stored page. Unregist
 
 ## Slow accesses and passes
 
-The accesses of 5 s and the passes above 120 s in [the independent check](independent-check.md) were not reproduced, since that driver is not in the repository.
+The accesses of 5 s and the passes above 120 s in [the independent check](../independent-check.md) were not reproduced, since that driver is not in the repository.
 Both had a disk over FUSE and saturated cores. Two causes of such waits have been traced since: [clean pages that thrash](clean-pages-dropped-beside-a-full-spill-file.md) and
 [turns at the pin reserve](reused-buffers-exhausted-the-pin-reserve.md). Whether either was at work there is unknown.
 

@@ -5,7 +5,7 @@ Independent model testers of the spill path and of the clients found these. Each
 | What happens | Cause | Why it is open | Test |
 |---|---|---|---|
 | Buffers registered with io_uring or RDMA fill the allowance, and the VM waits for a grant | Pinned pages cannot be spilled | [The minimum follows the pins](long-term-pins.md), but not before they exist | `known_issue_long_term_pins_beyond_the_allowance_block_the_vm` |
-| `SIGSTOP` does not complete while a system call waits for a page | The kernel repeats the fault, and the workers have stopped | [A handler in another process](parallel-faults.md#stopping-a-vm) was tried, and does not end such a wait | `known_issue_vm_does_not_stop_while_a_system_call_waits_for_a_page` |
+| `SIGSTOP` does not complete while a system call waits for a page | The kernel repeats the fault, and the workers have stopped | [A handler in another process](../parallel-faults.md#stopping-a-vm) was tried, and does not end such a wait | `known_issue_vm_does_not_stop_while_a_system_call_waits_for_a_page` |
 | A killed VM does not exit while its spill disk hangs | The spill thread sleeps uninterruptibly in its write | [Four other writers](hung-disk-blocked-close.md#what-remains) were tried | `known_issue_killed_vm_does_not_exit_while_its_spill_disk_hangs` |
 
 ## A second look at pins beyond the allowance

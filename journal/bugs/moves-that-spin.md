@@ -1,6 +1,6 @@
 # A move spun in the kernel for as long as a huge page had a reference
 
-A model that read the kernel's source predicted two stalls from [CVE-2026-99919](kernel-bugs.md). Both were reproduced on Debian's 7.2.12 in an emulated host.
+A model that read the kernel's source predicted two stalls from [CVE-2026-99919](../kernel-bugs.md). Both were reproduced on Debian's 7.2.12 in an emulated host.
 
 ## Symptom
 

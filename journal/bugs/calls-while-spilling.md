@@ -2,7 +2,7 @@
 
 ## Problem
 
-In the [independent check](independent-check.md), a VM that spilled without pause took up to 51 s to unregister 192 MiB, and 26 s
+In the [independent check](../independent-check.md), a VM that spilled without pause took up to 51 s to unregister 192 MiB, and 26 s
 for an eviction with a timeout of 2 s.
 
 The first guess was that every hold of the pager's lock waits behind spill I/O. Timing each phase of the control thread showed

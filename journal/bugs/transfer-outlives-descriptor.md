@@ -9,7 +9,7 @@ closed, or had lost `O_DIRECT` after the submission. After `pthread_exit` of the
 
 ## Cause
 
-NFS [takes plain references](direct-io.md), which `UFFDIO_MOVE` ignores. The client assumed that a transfer in flight still has its
+NFS [takes plain references](../direct-io.md), which `UFFDIO_MOVE` ignores. The client assumed that a transfer in flight still has its
 descriptor, and listed `/proc/self/fd`, which belongs to the main thread. A page that returned by a copy was checked only after `EAGAIN`.
 
 ## Options

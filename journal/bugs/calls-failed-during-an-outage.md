@@ -7,7 +7,7 @@ An independent model tester of `run` restarted the service under a program with 
 
 ## Cause
 
-These calls [restore the range first](restore-beyond-the-budget.md), and [waited 40 ms](waiting-for-the-service.md) for a grant. A client that has not reconnected gets none, and a restarted service gives none for up to 5 s.
+These calls [restore the range first](restore-beyond-the-budget.md), and [waited 40 ms](../waiting-for-the-service.md) for a grant. A client that has not reconnected gets none, and a restarted service gives none for up to 5 s.
 
 ## Fix
 

@@ -2,7 +2,7 @@
 
 ## Symptom
 
-A model that reviewed the budget found that without an installed library, each `run` [writes one to a memfd](embedding-the-preload-library.md): 1.6 MB in a release build, or 480 MB for 300 VMs.
+A model that reviewed the budget found that without an installed library, each `run` [writes one to a memfd](../embedding-the-preload-library.md): 1.6 MB in a release build, or 480 MB for 300 VMs.
 
 ## Cause
 

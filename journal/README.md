@@ -1,0 +1,91 @@
+# Journal
+
+Each entry records one design decision: the problem, every option with its numbers, and what failed. An entry describes the code of its time;
+[the manual](../README.md#documentation) describes the present. [`bugs/`](bugs) has one entry for each bug, with its symptom, cause, fix and test.
+
+## System
+
+| Entry | Outcome |
+|---|---|
+| [One service per host, outside the fault path](one-service-per-host.md) | One service per host, which owns nothing that a VM needs; hosts exchange no messages |
+| [Isolated VMs](isolated-vms.md) | By default each VM is a trust domain of its own |
+| [What `8G` means](size-units.md) | `8G`, `8GB` and `8GiB` are all binary |
+| [Metrics per VM](metrics-per-vm.md) | Nine series per VM, and the rest on request |
+
+## Where the time goes
+
+| Entry | Outcome |
+|---|---|
+| [The baseline](baseline.md) | The first working version and release 0.2, on every benchmark |
+| [Running guests](running-guests.md) | What real guests save over time, and how they wake up |
+| [Storm throughput](storm-throughput.md) | Where a storm's CPU time goes; request buffers are reused |
+| [Eviction of one VM](single-vm-eviction.md) | Why one VM's eviction left the cores idle |
+| [Fault latency: the handler and the block size](fault-latency.md) | A fault costs the userfaultfd round trip and one block |
+
+## Client: eviction and faults
+
+| Entry | Outcome |
+|---|---|
+| [Staging by `UFFDIO_MOVE`](staging-by-move.md) | A page leaves its region by `UFFDIO_MOVE`, since write protection loses device writes |
+| [Direct I/O that `UFFDIO_MOVE` cannot see](direct-io.md) | A VM whose direct I/O does not pin pages evicts nothing |
+| [Parallel faults](parallel-faults.md) | Plan under the lock, load without it, and map only pages whose state is unchanged |
+| [Yielding to faults](yielding-to-faults.md) | Background work yields its core to faults |
+| [Readahead](readahead.md) | Sequential faults start readahead |
+| [Wake-up prefetching](wake-up-prefetching.md) | A burst of clustered faults prefetches the window around each |
+| [Kept references](kept-references.md) | A page that returns for a read keeps its stored copy, and leaves again by a comparison |
+| [Mapped zero pages](zero-pages.md) | The shared zero page is charged while it is mapped, and unmapped again soon |
+| [Behaving like plain memory during registration and release](plain-memory-semantics.md) | A region behaves like plain memory during its registration and release |
+| [Faults during a balloon's `madvise`](mmap-lock.md) | Why faults slow down during a balloon's `madvise` |
+| [Kernel bugs on the normal path](kernel-bugs.md) | Which kernel bugs the client can reach, and what it declines or avoids for each |
+
+## Client: finding cold pages and room
+
+| Entry | Outcome |
+|---|---|
+| [Finding cold pages](idle-detection.md) | Staging is the probe for idleness, within a budget of faults |
+| [Memory pressure](memory-pressure.md) | A VM at its allowance compresses before it spills |
+| [Segments in the VM's own allowance](owned-segments.md) | An isolated VM's segments count against its allowance, and it can free each one alone |
+| [Spill space that cannot be used](unusable-spill-space.md) | Spill space covers memory only while it is usable |
+
+## Format and codecs
+
+| Entry | Outcome |
+|---|---|
+| [The segment as the shared object](segments.md) | The shared object is a sealed memfd of many pages |
+| [Block encoding](block-encoding.md) | Reversible filters run before zstd |
+| [Block size: ratio against decoding time](block-size.md) | Blocks have at most 8 pages, which trades ratio for decoding time |
+| [Similar pages](similar-pages.md) | Sketches group similar pages into one block |
+| [The CPU time of eviction and settling](encoding-time.md) | The CPU time of the first pass and of settling |
+| [Public bases](public-bases.md) | Isolated VMs refer to the pages of public images |
+| [The life cycle of a base](base-life-cycle.md) | A base is charged once, and stays for as long as a segment needs it |
+
+## Service
+
+| Entry | Outcome |
+|---|---|
+| [A service core without I/O](service-core.md) | The core takes events and the time, and returns actions |
+| [Keeping the budget while the service is dead](budget-escrow.md) | Headroom is handed out as allowances, so the budget holds with the service dead |
+| [One faulty client](faulty-clients.md) | A client that stalls, floods or lies cannot stop another domain |
+| [The index at a terabyte](index-table.md) | The fingerprint index has its own table of 32-bit locations |
+| [When and what to compact](compaction-policy.md) | Segments are rewritten by their share of garbage |
+| [The speed of compaction](compaction-speed.md) | What limits a round on an idle host |
+| [Compaction measured at `ff33910`](compaction-measurements.md) | Compaction under garbage, churn and descriptor pressure |
+
+## Unmodified programs
+
+| Entry | Outcome |
+|---|---|
+| [Attaching unmodified programs](interposing-mapping-changes.md) | The preload library releases a region before its mapping changes |
+| [Finding the preload library](embedding-the-preload-library.md) | The program embeds the library, so every way of installing it has one |
+| [Calls that pin memory and cannot wait](pinned-memory.md) | Memory returns before a call that pins it and cannot wait for a fault |
+| [Interposed calls and a hung service](waiting-for-the-service.md) | How long an interposed call waits for a hung service |
+| [Reconnecting after chroot](reconnecting-after-chroot.md) | The client keeps a descriptor of its socket's directory |
+
+## Testing
+
+| Entry | Outcome |
+|---|---|
+| [KVM guests in an emulated host](emulated-host.md) | KVM guests run in an emulated AMD host |
+| [An independent check of the promises](independent-check.md) | A second load and checker, which share no code with the fault harness |
+| [Do the regression tests fail with the first release?](regression-tests.md) | Whether the regression tests fail with the first release |
+| [What can end the service](service-panic-review.md) | An audit of what can end the service |
