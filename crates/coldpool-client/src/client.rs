@@ -26,14 +26,14 @@ use coldpool_segment::PAGE_SIZE;
 
 pub use self::regions::ReleaseLimits;
 use crate::addresses::{Addresses, intersect};
-use crate::control::{ControlThread, EvictionProgress, Inheritance, MAX_EVICTION_DELAY, Request};
-use crate::endpoint::Endpoint;
 use crate::error::{Context, Error};
 use crate::pager::Pager;
-use crate::restorer::restore_ranges;
-use crate::shared::{Shared, UNPINNED_IO_MESSAGE};
-use crate::supervisor::{SupervisorRequest, spawn_supervisor};
-use crate::workers::{WorkerKind, spawn_worker};
+use crate::runtime::control::{ControlThread, EvictionProgress, Inheritance, MAX_EVICTION_DELAY, Request};
+use crate::runtime::endpoint::Endpoint;
+use crate::runtime::restorer::restore_ranges;
+use crate::runtime::shared::{Shared, UNPINNED_IO_MESSAGE};
+use crate::runtime::supervisor::{SupervisorRequest, spawn_supervisor};
+use crate::runtime::workers::{WorkerKind, spawn_worker};
 
 /// Limit on the regions of one client.
 pub const MAX_REGIONS: usize = 1024;

@@ -9,28 +9,16 @@
 mod addresses;
 pub mod allowance;
 mod client;
-mod control;
-mod descriptor_limit;
-mod endpoint;
 mod error;
-mod events;
+mod heuristics;
 #[allow(unsafe_code)]
-mod guest_memory;
-mod idle_policy;
+mod memory;
 mod page_state;
-mod page_table;
 mod pager;
-mod prefetch;
-mod readahead;
-mod restorer;
-mod segment_table;
-mod shared;
-mod spill_file;
-mod spill_thread;
+mod runtime;
+mod shard;
 mod standard_error;
-mod supervisor;
-mod sweep;
-mod workers;
+mod store;
 
 #[cfg(test)]
 #[allow(unsafe_code)]
@@ -42,8 +30,8 @@ pub use client::{Client, ClientOptions, FailureAction, MAX_REGION_BYTES, MAX_REG
 pub use coldpool_linux::userfaultfd::FaultScope;
 pub use coldpool_protocol::footprint::Footprint;
 pub use coldpool_protocol::{ClientStatistics, EvictionMode, VmName};
-pub use control::Inheritance;
 pub use error::{Error, print_error};
-pub use guest_memory::Cancellation;
+pub use memory::Cancellation;
+pub use runtime::control::Inheritance;
 #[cfg(feature = "vm-memory")]
 pub use vm_memory::PooledMemory;

@@ -8,13 +8,13 @@ use coldpool_segment::PAGE_SIZE;
 use rustix::mm::Advice;
 
 use crate::addresses::{CHUNK_SIZE, get_page_range};
-use crate::guest_memory::{AdoptedRange, GuestMemory};
+use crate::memory::{AdoptedRange, GuestMemory};
 use crate::page_state::Transition;
-use crate::page_table::Region;
 use crate::pager::{Pager, SpillTask};
-use crate::shared::Shared;
-use crate::spill_file::{SpillFile, SpillWriter};
-use crate::spill_thread::run_task;
+use crate::runtime::shared::Shared;
+use crate::runtime::spill_thread::run_task;
+use crate::shard::page_table::Region;
+use crate::store::spill_file::{SpillFile, SpillWriter};
 use crate::{FailureAction, FaultScope};
 
 /// Returns a client with an unlimited allowance, and its untouched region of huge pages.

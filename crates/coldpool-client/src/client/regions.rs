@@ -9,13 +9,13 @@ use coldpool_linux::userfaultfd::Event;
 
 use super::{Client, MAX_REGION_BYTES, MAX_REGIONS};
 use crate::addresses::{Addresses, get_page_range, intersect};
-use crate::control::Request;
 use crate::error::{Context, Error};
-use crate::events::{apply_events, read_events_during};
-use crate::guest_memory::{AdoptedRange, Cancellation, GuestMemory};
+use crate::memory::{AdoptedRange, Cancellation, GuestMemory};
 use crate::page_state::PageState;
-use crate::page_table::Region;
-use crate::restorer::{ALLOWANCE_TIMEOUT, RestoreGuard, needs_restore, restore_range_until};
+use crate::runtime::control::Request;
+use crate::runtime::events::{apply_events, read_events_during};
+use crate::runtime::restorer::{ALLOWANCE_TIMEOUT, RestoreGuard, needs_restore, restore_range_until};
+use crate::shard::page_table::Region;
 
 /// Unregistering waits this long at most for an allowance that keeps growing.
 const MAX_GRANT_DURATION: Duration = Duration::from_secs(60);

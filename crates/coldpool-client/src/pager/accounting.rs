@@ -7,7 +7,7 @@ use coldpool_protocol::{ClientStatistics, MemoryNeeds};
 use coldpool_segment::PAGE_SIZE;
 
 use super::Pager;
-use crate::spill_file::SpillFile;
+use crate::store::spill_file::SpillFile;
 
 /// How long the client keeps asking for more after it came close to its allowance.
 const PRESSURE_DURATION: Duration = Duration::from_secs(1);

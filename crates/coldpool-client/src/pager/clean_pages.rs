@@ -10,7 +10,7 @@ use super::Pager;
 use super::victims::PROTECTED_FAULT_COUNT;
 use crate::addresses::{Addresses, get_page_range};
 use crate::page_state::{PageState, Transition};
-use crate::restorer::{LoadError, PlannedPage};
+use crate::runtime::restorer::{LoadError, PlannedPage};
 
 /// Memory is hot after this many passes in close succession. A save and a migration can follow each other.
 const MAX_PASS_COUNT: usize = 2;

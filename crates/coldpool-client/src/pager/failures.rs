@@ -10,7 +10,7 @@ use crate::FailureAction;
 use crate::addresses::{Addresses, get_page_range, iterate_pages};
 use crate::error::abort_process;
 use crate::page_state::{PageState, Transition};
-use crate::restorer::LoadError;
+use crate::runtime::restorer::LoadError;
 
 /// How long the first failed page waits for the control thread to send a report, before the process may die of it.
 const FAILURE_REPORT_TIMEOUT: Duration = Duration::from_millis(500);

@@ -11,10 +11,10 @@ use super::Pager;
 use super::failures::KernelBusy;
 use super::restoring::{InstallError, RestoreError, RestorePlan};
 use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range};
-use crate::guest_memory::ZeroedChunk;
+use crate::heuristics::readahead::{RegionView, STEP_SIZE, Step};
+use crate::memory::ZeroedChunk;
 use crate::page_state::{Access, FaultAction, PageState, Transition};
-use crate::readahead::{RegionView, STEP_SIZE, Step};
-use crate::workers::WorkerKind;
+use crate::runtime::workers::WorkerKind;
 
 /// How soon a fault is repeated after the kernel could not take its page.
 const RETRY_INTERVAL: Duration = Duration::from_micros(20);
@@ -425,7 +425,7 @@ mod tests {
     use super::*;
     use crate::addresses::iterate_pages;
     use crate::pager::victims::PROTECTED_FAULT_COUNT;
-    use crate::restorer::Loader;
+    use crate::runtime::restorer::Loader;
     use crate::test_support::create_shared;
 
     #[test]

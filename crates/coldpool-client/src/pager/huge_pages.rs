@@ -8,8 +8,8 @@ use coldpool_segment::{PAGE_SIZE, Page};
 use super::staging::can_move_huge_pages;
 use super::{Pager, RestorePlan};
 use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, iterate_pages};
-use crate::guest_memory::ZeroedChunk;
-use crate::idle_policy::MIN_EDGE_PAGES_TO_SPLIT;
+use crate::heuristics::idle_policy::MIN_EDGE_PAGES_TO_SPLIT;
+use crate::memory::ZeroedChunk;
 use crate::page_state::{Access, PageState, Transition};
 
 /// The part of a first touch that needs no lock. `zeros` has the mapping of the thread's previous huge page.

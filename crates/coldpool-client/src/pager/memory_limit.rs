@@ -11,7 +11,7 @@ use super::faults::Fault;
 use crate::addresses::get_page_range;
 use crate::allowance::ReclaimKind;
 use crate::page_state::PageState;
-use crate::restorer::MAX_PLAN_PAGES;
+use crate::runtime::restorer::MAX_PLAN_PAGES;
 
 /// A fault that has waited this long takes the request reserve. A small batch is better than a write to the disk.
 const REQUEST_RESERVE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -415,13 +415,13 @@ mod tests {
         pager.charge_buffer(PAGE_SIZE);
         pager.spill.call_start_time = Some(Instant::now());
         assert!(begin_write_faults(&mut pager, &[mapping.get_addresses().start]).is_none());
-        let deadline = crate::spill_thread::get_stall_deadline(&pager).unwrap();
+        let deadline = crate::runtime::spill_thread::get_stall_deadline(&pager).unwrap();
 
         pager.release_buffer(PAGE_SIZE);
         assert!(pager.resume_waiting_faults());
         pager.charge_buffer(PAGE_SIZE);
         assert!(pager.begin_next_fault().is_none());
-        assert_eq!(crate::spill_thread::get_stall_deadline(&pager), Some(deadline));
+        assert_eq!(crate::runtime::spill_thread::get_stall_deadline(&pager), Some(deadline));
     }
 
     /// Leaves a growing VM without free memory, just after a write. Returns the time of that write.

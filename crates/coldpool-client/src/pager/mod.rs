@@ -48,13 +48,13 @@ use self::zero_pages::ZeroPageQueue;
 use crate::FailureAction;
 use crate::addresses::{Addresses, get_page_range, iterate_pages};
 use crate::allowance::AllowanceController;
+use crate::heuristics::prefetch::Prefetcher;
+use crate::heuristics::readahead::Readahead;
 use crate::page_state::{PageState, Transition};
-use crate::page_table::{PageTable, Region};
-use crate::prefetch::Prefetcher;
-use crate::readahead::Readahead;
-use crate::segment_table::SegmentTable;
-use crate::spill_file::SpillFile;
+use crate::shard::page_table::{PageTable, Region};
 use crate::standard_error::DeferredLines;
+use crate::store::segment_table::SegmentTable;
+use crate::store::spill_file::SpillFile;
 
 pub struct Pager {
     pub table: PageTable,

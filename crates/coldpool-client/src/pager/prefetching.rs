@@ -4,8 +4,8 @@ use std::time::Instant;
 
 use super::{Pager, RestorePlan};
 use crate::addresses::Addresses;
+use crate::heuristics::prefetch::ChunkView;
 use crate::page_state::{Access, PageState};
-use crate::prefetch::ChunkView;
 
 impl Pager {
     /// Records a fault on a page in the pool, after readahead has seen it.

@@ -6,9 +6,9 @@ use rustix::io::Errno;
 use super::Pager;
 use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, intersect, iterate_pages, split_aligned};
 use crate::error::{Context, Error};
-use crate::guest_memory::GuestMemory;
+use crate::memory::GuestMemory;
 use crate::page_state::{PageState, Transition};
-use crate::page_table::{Chunk, Region};
+use crate::shard::page_table::{Chunk, Region};
 
 pub struct UnconfirmedDiscard {
     addresses: Addresses,

@@ -13,9 +13,9 @@ use rustix::io::Errno;
 use super::Pager;
 use crate::addresses::{Addresses, get_page_range, iterate_pages};
 use crate::error::abort_process;
-use crate::guest_memory::allow_inheritance;
+use crate::memory::allow_inheritance;
 use crate::page_state::{Access, PageState, Transition};
-use crate::restorer::{Loader, needs_restore};
+use crate::runtime::restorer::{Loader, needs_restore};
 
 /// More than the faults that can be queued while a region is being unregistered, which is one per CPU.
 const MAX_STALE_FAULT_COUNT: usize = 4096;

@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use super::Pager;
 use crate::addresses::Addresses;
 use crate::page_state::{Access, FaultAction, PageState, StoredCopy, Transition};
-use crate::restorer::{LoadError, PlannedPage, Source};
+use crate::runtime::restorer::{LoadError, PlannedPage, Source};
 
 /// Pages in ascending order, with the allowance for them.
 #[must_use = "the allowance stays reserved until the plan is finished or cancelled"]

@@ -15,9 +15,9 @@ use super::{Pager, RestorePlan};
 use crate::addresses::{Addresses, get_page_range, intersect, iterate_pages, iterate_runs};
 use crate::allowance::SpillStatus;
 use crate::page_state::{Access, PageState, Ticket, Transition};
-use crate::page_table::Chunk;
-use crate::shared::UNPINNED_IO_MESSAGE;
-use crate::spill_file::{SpillFile, SpillWriter};
+use crate::runtime::shared::UNPINNED_IO_MESSAGE;
+use crate::shard::page_table::Chunk;
+use crate::store::spill_file::{SpillFile, SpillWriter};
 
 /// How long a shortage waits for a connected service, which may grant memory or compress pages.
 const SERVICE_TIMEOUT: Duration = Duration::from_millis(250);

@@ -11,13 +11,13 @@ use coldpool_segment::PAGE_SIZE;
 use super::Pager;
 use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, get_page_range, iterate_pages, split_aligned};
 use crate::allowance::ReclaimKind;
+use crate::heuristics::readahead::RegionView;
 use crate::page_state::{Access, PageState, Transition};
-use crate::page_table::Region;
-use crate::readahead::RegionView;
-use crate::restorer::Loader;
-use crate::spill_file::SpillWriter;
+use crate::runtime::restorer::Loader;
+use crate::runtime::workers::WorkerKind;
+use crate::shard::page_table::Region;
+use crate::store::spill_file::SpillWriter;
 use crate::test_support::{add_spill_file, create_shared, fill_page, touch_page};
-use crate::workers::WorkerKind;
 
 #[test]
 fn discard_that_is_reported_during_a_bypass_lets_no_page_appear_uncharged() {
@@ -248,7 +248,7 @@ fn restore_protects_both_parts_of_a_split_region_until_it_ends() {
     let (shared, mapping) = create_shared(2);
     let parts = [mapping.get_addresses().start, mapping.get_addresses().start + CHUNK_SIZE];
     let get_counts = || parts.map(|part| shared.pager.lock().table.get_region(part).unwrap().restore_count);
-    let guard = crate::restorer::RestoreGuard::new(&shared, parts[1]);
+    let guard = crate::runtime::restorer::RestoreGuard::new(&shared, parts[1]);
     shared.pager.lock().split_region(parts[1]).unwrap();
     assert_eq!(get_counts(), [1, 1]);
     drop(guard);

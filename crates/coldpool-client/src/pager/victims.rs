@@ -11,7 +11,7 @@ use coldpool_segment::PAGE_SIZE;
 use super::Pager;
 use crate::addresses::{Addresses, CHUNK_SIZE, intersect, split_aligned};
 use crate::page_state::PageState;
-use crate::page_table::{Chunk, Region};
+use crate::shard::page_table::{Chunk, Region};
 
 /// The clock keeps one of this many pages staged. More would give hot pages longer to return, at more faults.
 const CANDIDATE_DIVISOR: usize = 4;

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use super::Pager;
-use crate::workers::WorkerKind;
+use crate::runtime::workers::WorkerKind;
 
 const MAX_WORKER_COUNT: usize = 16;
 /// The lock serializes a quarter of each fault. More workers would only wait for it, and leave no backlog that lets one
@@ -39,7 +39,7 @@ impl WorkerCounts {
 
 impl Pager {
     /// Reserves one more worker if the outstanding work warrants it and it fits.
-    /// [`crate::workers::spawn_worker`] must follow.
+    /// [`crate::runtime::workers::spawn_worker`] must follow.
     pub fn reserve_worker(&mut self, now: Instant) -> Option<WorkerKind> {
         let Some(kind) = WorkerKind::ALL.into_iter().find(|kind| self.needs_worker(*kind, now)) else {
             // A worker would fit after the next eviction, and undo it with steps that the guest has long passed.

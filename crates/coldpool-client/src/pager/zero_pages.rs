@@ -11,8 +11,8 @@ use coldpool_segment::PAGE_SIZE;
 
 use super::Pager;
 use crate::addresses::{Addresses, split_aligned};
+use crate::heuristics::readahead::STEP_SIZE;
 use crate::page_state::{PageState, Transition};
-use crate::readahead::STEP_SIZE;
 
 /// Several readahead windows, so that a page is rarely unmapped before it is read.
 const MAX_MAPPED_BYTES: usize = 32 << 20;

@@ -53,8 +53,8 @@ mod tests {
     use super::*;
     use crate::addresses::{Addresses, iterate_pages};
     use crate::allowance::AllowanceController;
-    use crate::shared::Shared;
-    use crate::spill_file::SpillWriter;
+    use crate::runtime::shared::Shared;
+    use crate::store::spill_file::SpillWriter;
     use crate::test_support::{add_spill_file, create_shared, fill_page};
 
     /// Returns a client whose resident pages exceed its allowance by `excess_bytes`, and those pages.

@@ -1,0 +1,210 @@
+//! Adds a region once memory and usable spill space together cover all of it.
+
+use std::sync::mpsc::SyncSender;
+use std::time::{Duration, Instant};
+
+use coldpool_protocol::Refusal;
+
+use super::connection::Connection;
+use crate::allowance::SpillStatus;
+use crate::error::Error;
+use crate::pager::Pager;
+use crate::runtime::shared::Shared;
+use crate::shard::page_table::Region;
+
+/// Longer than a service takes to give its verdict or to announce it.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a hotplug waits for its verdict. A prompt grant saves the reservation of spill space.
+const HOTPLUG_VERDICT_TIMEOUT: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// The request waits for a spill file, which lowers the minimum, and for the verdict on an earlier one.
+    Preparing,
+    AwaitingVerdict,
+    AwaitingSpillSpace,
+    /// The region is added, but was populated beyond the allowance.
+    SpillingExcess,
+}
+
+pub struct Admission {
+    /// `None` once it is added.
+    region: Option<Region>,
+    region_bytes: usize,
+    reply: SyncSender<Result<(), Error>>,
+    phase: Phase,
+    deadline: Instant,
+    /// Why the first attempt could not be covered. The second one asks for memory instead of spill space.
+    cover_error: Option<Error>,
+    refusal: Option<Refusal>,
+    start_time: Instant,
+    /// Spill space alone may cover the region, which the guest will use whatever the verdict.
+    /// See `journal/bugs/plugged-ram-before-its-admission.md`.
+    may_skip_verdict: bool,
+    /// When the region is added without a verdict.
+    skip_time: Option<Instant>,
+    /// False for a hotplug, since the next backend is unlimited until this registration ends.
+    awaits_spilled_excess: bool,
+    pub has_skipped_verdict: bool,
+}
+
+impl Admission {
+    pub fn begin(
+        shared: &Shared,
+        region: Region,
+        populated_bytes: usize,
+        may_skip_verdict: bool,
+        reply: SyncSender<Result<(), Error>>,
+    ) -> Self {
+        let region_bytes = region.get_addresses().len();
+        let _ = shared.check_direct_io();
+        shared.pager.lock().allowance.begin_admission(region_bytes, populated_bytes);
+        let start_time = Instant::now();
+        Self {
+            region: Some(region),
+            region_bytes,
+            reply,
+            phase: Phase::Preparing,
+            deadline: start_time + ADMISSION_TIMEOUT,
+            cover_error: None,
+            refusal: None,
+            start_time,
+            may_skip_verdict,
+            skip_time: None,
+            awaits_spilled_excess: !may_skip_verdict,
+            has_skipped_verdict: false,
+        }
+    }
+
+    /// The other phases end with an event of the spill thread, or with its timeout.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        matches!(self.phase, Phase::Preparing | Phase::AwaitingVerdict)
+            .then_some(self.skip_time.map_or(self.deadline, |time| time.min(self.deadline)))
+    }
+
+    /// Whether only the service, or [`ADMISSION_TIMEOUT`], can end the present phase.
+    pub fn depends_on_service(&self) -> bool {
+        self.get_deadline().is_some() && self.skip_time.is_none()
+    }
+
+    /// The service has announced a verdict, possibly on an earlier request.
+    pub fn restart_timeout(&mut self) {
+        self.deadline = Instant::now() + ADMISSION_TIMEOUT;
+    }
+
+    pub fn handle_verdict(&mut self, shared: &Shared, verdict: Result<(), Refusal>) {
+        match verdict {
+            _ if self.phase != Phase::AwaitingVerdict => {}
+            Ok(()) => {
+                shared.pager.lock().allowance.mark_admitted();
+                (self.phase, self.may_skip_verdict) = (Phase::AwaitingSpillSpace, false);
+            }
+            Err(refusal) => self.refusal = Some(refusal),
+        }
+    }
+
+    /// Returns the result once there is one. [`Self::finish`] must follow.
+    pub fn advance(
+        &mut self,
+        shared: &Shared,
+        mut connection: Option<&mut Connection>,
+    ) -> Option<Result<(), Error>> {
+        let mut pager = shared.pager.lock();
+        self.skip_verdict_if_due(&mut pager, connection.as_deref());
+        if let Some(refusal) = self.refusal.take() {
+            let cause = self.cover_error.take().or_else(|| {
+                let is_caused_by_io =
+                    refusal.reason.is_out_of_capacity() && pager.allowance.has_unpinned_io();
+                is_caused_by_io.then(|| self.build_cover_error(&pager))
+            });
+            return Some(Err(cause.unwrap_or(refusal.into())));
+        }
+        if self.phase == Phase::AwaitingSpillSpace
+            && let Err(error) = self.add_region_if_covered(&mut pager)
+        {
+            return Some(Err(error));
+        }
+        match (self.phase, &mut connection) {
+            (Phase::AwaitingSpillSpace, _) => None,
+            (Phase::SpillingExcess, _) => {
+                (!self.awaits_spilled_excess || !pager.exceeds_allowance() || !pager.can_spill())
+                    .then_some(Ok(()))
+            }
+            (_, None) => Some(Err(self.cover_error.take().unwrap_or(Error::NotConnected))),
+            _ if self.deadline <= Instant::now() => Some(Err(Error::NotConnected)),
+            (Phase::Preparing, Some(connection))
+                if !connection.is_awaiting_spill_file && !connection.is_awaiting_verdict =>
+            {
+                self.phase = Phase::AwaitingVerdict;
+                let needs = pager.get_needs();
+                drop(pager);
+                connection.request_admission(needs);
+                None
+            }
+            _ => None,
+        }
+    }
+
+    fn skip_verdict_if_due(&mut self, pager: &mut Pager, connection: Option<&Connection>) {
+        let skip_time = match connection.filter(|_| self.refusal.is_none()) {
+            None => self.start_time,
+            // The request may be that of an earlier region, which has waited already.
+            Some(connection) if connection.is_awaiting_verdict => {
+                connection.admit_time.min(self.start_time) + HOTPLUG_VERDICT_TIMEOUT
+            }
+            Some(_) => self.start_time + HOTPLUG_VERDICT_TIMEOUT,
+        };
+        let may_skip = self.may_skip_verdict
+            && matches!(self.phase, Phase::Preparing | Phase::AwaitingVerdict)
+            && matches!(pager.allowance.get_spill_status(), SpillStatus::Usable | SpillStatus::Full)
+            && !pager.allowance.has_unpinned_io();
+        self.skip_time = may_skip.then_some(skip_time);
+        if self.skip_time.take_if(|time| *time <= Instant::now()).is_some() {
+            // A disk that was full for an earlier reservation may have room for this one, which is the test.
+            if pager.allowance.get_spill_status() == SpillStatus::Full {
+                pager.record_spill_recovery();
+            }
+            pager.allowance.mark_admitted();
+            self.refusal = None;
+            (self.phase, self.may_skip_verdict, self.has_skipped_verdict) =
+                (Phase::AwaitingSpillSpace, false, true);
+        }
+    }
+
+    fn add_region_if_covered(&mut self, pager: &mut Pager) -> Result<(), Error> {
+        let footprint = pager.get_footprint();
+        if pager.allowance.is_covered(&footprint) {
+            let region = self.region.take().expect("the region is added once");
+            let addresses = region.get_addresses();
+            if self.has_skipped_verdict {
+                pager.allowance.borrow_floor(&footprint);
+            }
+            pager.allowance.end_admission();
+            pager.add_region(region)?;
+            pager.find_zero_pages(&addresses);
+            self.phase = Phase::SpillingExcess;
+        } else if !pager.allowance.is_awaiting_spill_space(&footprint) {
+            let error = self.build_cover_error(pager);
+            if self.cover_error.is_some() {
+                return Err(error);
+            }
+            (self.cover_error, self.phase, self.has_skipped_verdict) = (Some(error), Phase::Preparing, false);
+        }
+        Ok(())
+    }
+
+    fn build_cover_error(&self, pager: &Pager) -> Error {
+        Error::Uncovered {
+            bytes: self.region_bytes,
+            cause: std::io::Error::other(pager.describe_missing_spill_space()),
+        }
+    }
+
+    /// Calls `send_report` before the caller receives the result, so that a status query sees its effect.
+    pub fn finish(self, shared: &Shared, result: Result<(), Error>, send_report: impl FnOnce()) {
+        shared.pager.lock().allowance.end_admission();
+        drop(self.region);
+        send_report();
+        let _ = self.reply.send(result);
+    }
+}

@@ -1,0 +1,226 @@
+//! One publication: stage pages, copy them into the request buffer, validate the answer, commit.
+
+use std::io;
+use std::sync::Arc;
+
+use coldpool_linux::mapping::MappedArray;
+use coldpool_linux::shared_buffer::SharedBuffer;
+use coldpool_linux::thread::Yielder;
+use coldpool_protocol::PageReference;
+use coldpool_segment::{Fingerprint, PAGE_SIZE, Page, PageReader, SegmentId};
+
+use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, iterate_pages, split_aligned};
+use crate::page_state::{PageState, SegmentLocation, SegmentSlot, Ticket, Transition};
+use crate::pager::Pager;
+use crate::runtime::shared::{DirectIoError, Shared};
+use crate::store::descriptor_limit::DescriptorShortage;
+use crate::store::segment_table::ValidatedSegment;
+
+/// Pages that are copied in one hold of the lock.
+const COPY_STEP_SIZE: usize = 32 * PAGE_SIZE;
+/// Decoded pages that are compared in one hold of the lock.
+const COMPARE_STEP_PAGES: usize = 16;
+/// Pages that are freed in one hold of the lock.
+const COMMIT_STEP_SIZE: usize = 256 * PAGE_SIZE;
+
+#[derive(Debug, thiserror::Error)]
+pub enum PrepareError {
+    #[error(transparent)]
+    DirectIo(#[from] DirectIoError),
+    #[error("the VM is isolated, and this version of the service cannot keep it so")]
+    NoIsolation,
+    #[error(transparent)]
+    Descriptors(#[from] DescriptorShortage),
+    #[error("cannot build a request: {0}")]
+    Io(#[from] io::Error),
+}
+
+/// A held segment that a message names.
+pub type ResolvedSegment = Option<(SegmentSlot, Arc<ValidatedSegment>)>;
+
+/// Looks up the segments of a message. One that the client refused or has closed resolves to `None`.
+pub fn resolve_segments(shared: &Shared, ids: &[SegmentId]) -> Vec<ResolvedSegment> {
+    let segments = &shared.pager.lock().segments;
+    ids.iter()
+        .map(|id| segments.find_slot(*id).map(|slot| (slot, segments.get_segment(slot).clone())))
+        .collect()
+}
+
+/// Pages in the `Publishing` state. Page `n` of the request has ticket `first_ticket + n`.
+pub struct Batch {
+    first_ticket: u64,
+    addresses: Vec<usize>,
+    /// Pages that left RAM: as a fill pattern during the copy, or by the commit.
+    pub evicted_pages: Vec<usize>,
+}
+
+/// Proof that a segment holds the bytes of a batch's page.
+#[derive(Clone, Copy)]
+pub struct ValidatedPage {
+    location: SegmentLocation,
+    checksum: u32,
+}
+
+pub struct Validation {
+    /// One per page of the batch. A page that has left the batch since the copy has no proof.
+    pub pages: Vec<Option<ValidatedPage>>,
+    /// A reference was missing, did not decode, or decoded to other bytes.
+    pub has_mismatch: bool,
+    /// The share of the segments that the batch's pages take.
+    pub stored_bytes: usize,
+}
+
+impl Batch {
+    pub fn new(first_ticket: u64) -> Self {
+        Self { first_ticket, addresses: Vec::new(), evicted_pages: Vec::new() }
+    }
+
+    pub fn get_page_count(&self) -> usize {
+        self.addresses.len()
+    }
+
+    /// Copies the staged pages of `parts`, each within one chunk, into `request`, and returns their fingerprints.
+    pub fn fill_request(
+        &mut self,
+        shared: &Shared,
+        parts: &[Addresses],
+        request: &mut SharedBuffer,
+    ) -> Result<Vec<Fingerprint>, PrepareError> {
+        // A scan after staging spares `check_references` one under the lock.
+        shared.check_direct_io()?;
+        let (mut fingerprints, mut yielder) = (Vec::new(), Yielder::default());
+        for step in parts.iter().flat_map(|part| split_aligned(part, COPY_STEP_SIZE)) {
+            request.populate(fingerprints.len() * PAGE_SIZE + step.len())?;
+            let pages = request.as_chunks_mut().0;
+            shared.run_step(&mut yielder, |pager| self.copy_pages(pager, &step, pages));
+            // The copies are still in the cache, so hashing them here costs a fraction of a later pass.
+            fingerprints
+                .extend(pages[fingerprints.len()..self.addresses.len()].iter().map(Fingerprint::compute));
+        }
+        Ok(fingerprints)
+    }
+
+    fn copy_pages(&mut self, pager: &mut Pager, step: &Addresses, request: &mut [Page]) {
+        if !pager.split_staged_chunk(step.start) || !pager.check_references(step.start) {
+            let _ = pager.unstage_range(step);
+            return;
+        }
+        pager.fail_damaged_pages(step);
+        self.evicted_pages.extend(pager.evict_filled_pages(step));
+        for address in iterate_pages(step) {
+            let index = self.addresses.len();
+            if index < request.len() && pager.apply(address, Transition::Publish(self.get_ticket(index))) {
+                request[index] = pager.get_staged_pages(&get_page_range(address))[0];
+                self.addresses.push(address);
+            }
+        }
+    }
+
+    /// Decodes every reference and compares it with the staged page. The request buffer is not needed.
+    pub fn validate(
+        &self,
+        shared: &Shared,
+        segment_ids: &[SegmentId],
+        references: &[PageReference],
+    ) -> Validation {
+        let has_mismatch = references.len() != self.addresses.len();
+        let mut validation =
+            Validation { pages: vec![None; self.addresses.len()], has_mismatch, stored_bytes: 0 };
+        if has_mismatch {
+            return validation;
+        }
+        let segments = resolve_segments(shared, segment_ids);
+        // Decoding in segment order reads each block once.
+        let mut order: Vec<usize> = (0..references.len()).collect();
+        order.sort_unstable_by_key(|index| (references[*index].segment_index, references[*index].page));
+        validation.stored_bytes = (order.chunk_by(|first, second| references[*first] == references[*second]))
+            .filter_map(|equal| segments.get(usize::from(references[equal[0]].segment_index))?.as_ref())
+            .map(|(_, segment)| segment.get_page_cost())
+            .sum();
+        let (Ok(mut reader), Ok(mut decoded_pages)) =
+            (PageReader::new(), MappedArray::<Page>::new(COMPARE_STEP_PAGES))
+        else {
+            // No page has a proof, so all stay in RAM.
+            return validation;
+        };
+        let mut yielder = Yielder::default();
+        for step in order.chunks(COMPARE_STEP_PAGES) {
+            let mut proofs = [None; COMPARE_STEP_PAGES];
+            for ((index, decoded), proof) in step.iter().zip(&mut *decoded_pages).zip(&mut proofs) {
+                yielder.yield_if_due();
+                let PageReference { segment_index, page } = references[*index];
+                if let Some(Some((slot, segment))) = segments.get(usize::from(segment_index))
+                    && let Ok(bytes) = segment.read_page(&mut reader, page)
+                {
+                    decoded.copy_from_slice(bytes);
+                    let checksum = shared.checksum_key.compute_checksum(decoded);
+                    *proof =
+                        Some(ValidatedPage { location: SegmentLocation { slot: *slot, page }, checksum });
+                }
+            }
+            shared.run_step(&mut yielder, |pager| {
+                for ((&index, decoded), proof) in step.iter().zip(&*decoded_pages).zip(proofs) {
+                    if let Some(staged) = self.get_staged_page(pager, index) {
+                        validation.pages[index] = proof.filter(|_| decoded == staged);
+                        if validation.pages[index].is_none() {
+                            validation.has_mismatch = true;
+                            // Otherwise the service would offer the page to every later VM.
+                            let segment = segments.get(usize::from(references[index].segment_index));
+                            segment
+                                .into_iter()
+                                .flatten()
+                                .for_each(|(slot, _)| pager.segments.mark_suspect(*slot));
+                        }
+                    }
+                }
+            });
+        }
+        validation
+    }
+
+    /// Returns `None` if the page has left the batch, and so may have left the staging area.
+    fn get_staged_page<'a>(&self, pager: &'a Pager, index: usize) -> Option<&'a Page> {
+        let address = self.addresses[index];
+        (pager.table.get_state(address) == Some(PageState::Publishing(self.get_ticket(index))))
+            .then(|| &pager.get_staged_pages(&get_page_range(address))[0])
+    }
+
+    /// Frees the validated pages that the guest has not touched since the copy, and returns their number.
+    /// Every other page of the batch that is still staged leaves the `Publishing` state.
+    pub fn commit(&mut self, shared: &Shared, results: &[Option<ValidatedPage>]) -> usize {
+        let (mut yielder, mut index, mut committed_pages) = (Yielder::default(), 0, Vec::new());
+        for step in
+            self.addresses.chunk_by(|first, second| first / COMMIT_STEP_SIZE == second / COMMIT_STEP_SIZE)
+        {
+            shared.run_step(&mut yielder, |pager| {
+                for &address in step {
+                    let ticket = self.get_ticket(index);
+                    match results.get(index).copied().flatten() {
+                        Some(ValidatedPage { location, checksum }) => {
+                            if pager.apply(address, Transition::Commit { ticket, location, checksum }) {
+                                committed_pages.push(address);
+                            }
+                        }
+                        None => drop(pager.apply(address, Transition::Abort(ticket))),
+                    }
+                    index += 1;
+                }
+                free_step(pager, step);
+            });
+        }
+        self.evicted_pages.extend(&committed_pages);
+        committed_pages.len()
+    }
+
+    fn get_ticket(&self, index: usize) -> Ticket {
+        Ticket(self.first_ticket + index as u64)
+    }
+}
+
+/// Frees the staging behind `addresses`, which lie in one chunk.
+fn free_step(pager: &mut Pager, addresses: &[usize]) {
+    const { assert!(CHUNK_SIZE.is_multiple_of(COMMIT_STEP_SIZE)) };
+    if let (Some(first), Some(last)) = (addresses.iter().min(), addresses.iter().max()) {
+        pager.free_unused_staging(&(*first..last + PAGE_SIZE));
+    }
+}

@@ -1,0 +1,164 @@
+//! The client's side of compaction: reports live references and switches them to new segments.
+
+use std::time::Instant;
+
+use coldpool_linux::thread::Yielder;
+use coldpool_protocol::{MAX_RELOCATION_MOVES, PageReference};
+use coldpool_segment::{PAGE_SIZE, PageIndex, PageReader, SegmentId};
+
+use super::batch::resolve_segments;
+use crate::addresses::{CHUNK_SIZE, split_aligned};
+use crate::page_state::{SegmentLocation, SegmentSlot, Transition};
+use crate::pager::Pager;
+use crate::runtime::shared::Shared;
+
+/// Address range that is scanned in one hold of the lock.
+const SCAN_STEP_SIZE: usize = 8 * CHUNK_SIZE;
+
+/// Bounds the memory of pending moves, and the scans of a round that moves every page, whatever the VM's size.
+const PAGES_PER_PENDING_MOVE: usize = 32;
+
+/// Returns, for each of `ids`, the bitmap of its referenced pages.
+///
+/// A kept page gives up its reference here. It may have been written, and copying it would only cost time and
+/// memory. During a read-only pass it is about to leave RAM again, and stays live.
+pub fn collect_live_pages(shared: &Shared, ids: &[SegmentId]) -> Vec<Vec<u8>> {
+    let mut bitmap_indexes = [None; 256];
+    for (index, segment) in resolve_segments(shared, ids).into_iter().enumerate() {
+        if let Some((slot, _)) = segment {
+            bitmap_indexes[usize::from(slot.0)] = Some(index);
+        }
+    }
+    let (mut bitmaps, now) = (vec![Vec::new(); ids.len()], Instant::now());
+    let find_bitmap = |slot: SegmentSlot| bitmap_indexes[usize::from(slot.0)];
+    visit_evicted_pages(shared, find_bitmap, |pager, address, location, index| {
+        if !pager.is_in_pass(now) && pager.apply(address, Transition::Forget) {
+            return;
+        }
+        let (bitmap, page) = (&mut bitmaps[index], location.page.to_usize());
+        bitmap.resize(bitmap.len().max(page / 8 + 1), 0);
+        bitmap[page / 8] |= 1 << (page % 8);
+    });
+    bitmaps
+}
+
+/// The moves of one `Relocate` whose two locations decode to the same bytes.
+struct ValidatedMoves {
+    source_id: SegmentId,
+    target_ids: Vec<SegmentId>,
+    moves: Vec<(PageIndex, PageReference)>,
+}
+
+/// Collects the moves of a round, so that one scan of the page table applies many. They name segments by
+/// identity, since a slot can be reused meanwhile.
+#[derive(Default)]
+pub struct Relocator {
+    pending: Vec<ValidatedMoves>,
+}
+
+impl Relocator {
+    pub fn add_moves(
+        &mut self,
+        shared: &Shared,
+        source_id: SegmentId,
+        target_ids: Vec<SegmentId>,
+        moves: Vec<(PageIndex, PageReference)>,
+    ) {
+        let moves = validate_moves(shared, source_id, &target_ids, moves);
+        self.pending.push(ValidatedMoves { source_id, target_ids, moves });
+        let page_count = shared.pager.lock().table.get_region_bytes() / PAGE_SIZE;
+        // An empty list counts too, so that no service can make the queue grow without bound.
+        let move_count: usize =
+            self.pending.iter().map(|list| list.moves.len() + list.target_ids.len() + 8).sum();
+        if move_count >= MAX_RELOCATION_MOVES.max(page_count / PAGES_PER_PENDING_MOVE) {
+            self.apply_moves(shared);
+        }
+    }
+
+    /// Switches the references that have a validated move. The others stay as they are.
+    pub fn apply_moves(&mut self, shared: &Shared) {
+        let mut moves = Vec::new();
+        let mut is_source = [false; 256];
+        for list in std::mem::take(&mut self.pending) {
+            let Some(Some((slot, _))) = resolve_segments(shared, &[list.source_id]).pop() else { continue };
+            let targets = resolve_segments(shared, &list.target_ids);
+            is_source[usize::from(slot.0)] = true;
+            moves.extend(list.moves.into_iter().filter_map(|(page, reference)| {
+                let (target_slot, _) = targets[usize::from(reference.segment_index)].as_ref()?;
+                Some((
+                    SegmentLocation { slot, page },
+                    SegmentLocation { slot: *target_slot, page: reference.page },
+                ))
+            }));
+        }
+        if moves.is_empty() {
+            return;
+        }
+        moves.sort_unstable();
+        let select_source = |slot: SegmentSlot| is_source[usize::from(slot.0)].then_some(());
+        visit_evicted_pages(shared, select_source, |pager, address, from, ()| {
+            if let Ok(index) = moves.binary_search_by_key(&from, |(from, _)| *from) {
+                pager.apply(address, Transition::Relocate { from, to: moves[index].1 });
+            }
+        });
+    }
+}
+
+fn validate_moves(
+    shared: &Shared,
+    source_id: SegmentId,
+    target_ids: &[SegmentId],
+    mut moves: Vec<(PageIndex, PageReference)>,
+) -> Vec<(PageIndex, PageReference)> {
+    let Some(Some((_, source))) = resolve_segments(shared, &[source_id]).pop() else { return Vec::new() };
+    let targets = resolve_segments(shared, target_ids);
+    let (Ok(mut source_reader), Ok(mut target_reader)) = (PageReader::new(), PageReader::new()) else {
+        return Vec::new();
+    };
+    let mut yielder = Yielder::default();
+    let move_count = moves.len();
+    // The target's blocks are the larger ones, so they are read in order.
+    moves.sort_unstable_by_key(|(_, reference)| (reference.segment_index, reference.page));
+    let validate_move = |(source_page, reference): (PageIndex, PageReference)| {
+        yielder.yield_if_due();
+        let (_, target) = targets.get(usize::from(reference.segment_index))?.as_ref()?;
+        // A block that was copied unchanged needs no decoding.
+        let is_equal = source.read_encoded_page(&mut source_reader, source_page).ok()?
+            == target.read_encoded_page(&mut target_reader, reference.page).ok()?
+            || source.read_page(&mut source_reader, source_page).ok()?
+                == target.read_page(&mut target_reader, reference.page).ok()?;
+        is_equal.then_some((source_page, reference))
+    };
+    let validated_moves: Vec<_> = moves.into_iter().filter_map(validate_move).collect();
+    let mut pager = shared.pager.lock();
+    let has_mismatch = validated_moves.len() < move_count && !pager.segments.has_released_any(target_ids);
+    pager.counters.rejected_delivery_count += u64::from(has_mismatch);
+    validated_moves
+}
+
+/// Calls `visit` with the address and location of each page whose slot `select` maps to a value, and that value.
+fn visit_evicted_pages<T>(
+    shared: &Shared,
+    select: impl Fn(SegmentSlot) -> Option<T>,
+    mut visit: impl FnMut(&mut Pager, usize, SegmentLocation, T),
+) {
+    let regions = shared.pager.lock().table.get_region_ranges();
+    let (mut yielder, mut pages) = (Yielder::default(), Vec::new());
+    for step in regions.iter().flat_map(|region| split_aligned(region, SCAN_STEP_SIZE)) {
+        shared.run_step(&mut yielder, |pager| {
+            for chunk in split_aligned(&step, CHUNK_SIZE) {
+                let region = pager.table.get_region(chunk.start);
+                if let Some(region) = region.filter(|region| {
+                    let counts = region.get_chunk(chunk.start).counts;
+                    counts.evicted + counts.kept > 0
+                }) {
+                    pages.extend(region.iterate_states(&chunk).filter_map(|(address, state)| {
+                        let location = state.get_segment_location()?;
+                        Some((address, location, select(location.slot)?))
+                    }));
+                }
+                pages.drain(..).for_each(|(address, location, value)| visit(pager, address, location, value));
+            }
+        });
+    }
+}

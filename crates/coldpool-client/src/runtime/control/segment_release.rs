@@ -1,0 +1,147 @@
+//! Frees an owned segment without the service, by restoring the pages that it still holds.
+//!
+//! A segment that is larger than those pages wastes memory. While there is none, a VM's pages and segments
+//! together are no larger than the VM, so its allowance must cover only one more segment.
+
+use std::time::{Duration, Instant};
+
+use coldpool_linux::thread::Yielder;
+use coldpool_segment::{PAGE_SIZE, SegmentId};
+
+use crate::page_state::{Access, PageState, SegmentSlot, Transition};
+use crate::pager::{Pager, RestoreError};
+use crate::runtime::restorer::{Loader, restore_pages};
+use crate::runtime::shared::Shared;
+
+/// Pages per step. Their buffer fits in the publication margin.
+const STEP_PAGES: usize = 32;
+/// The control thread serves its other work between two turns.
+const TURN_DURATION: Duration = Duration::from_millis(2);
+/// How soon a step is repeated that found no memory or a busy kernel.
+const RETRY_INTERVAL: Duration = Duration::from_millis(1);
+
+struct Release {
+    segment_id: SegmentId,
+    /// The pages below it have been visited in this pass.
+    cursor: usize,
+    loader: Loader,
+    restored_pages: Vec<usize>,
+}
+
+#[derive(Default)]
+pub struct SegmentReleaser {
+    release: Option<Release>,
+    next_deadline: Option<Instant>,
+    /// The pages that have been restored since the caller last took them.
+    pub restored_pages: Vec<usize>,
+}
+
+enum Step {
+    Continue,
+    Retry,
+    /// The segment has no reference left, or need not be freed after all.
+    Finish,
+}
+
+impl SegmentReleaser {
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.next_deadline
+    }
+
+    /// Returns true when a segment may have lost its last reference. `kept_ids` await their first one.
+    pub fn advance(&mut self, shared: &Shared, kept_ids: &[SegmentId], may_begin: bool) -> bool {
+        if may_begin && self.release.is_none() {
+            self.release = begin_release(shared, kept_ids);
+        }
+        self.next_deadline = None;
+        let Some(release) = &mut self.release else { return false };
+        let (end_time, mut yielder) = (Instant::now() + TURN_DURATION, Yielder::default());
+        let mut step = Step::Continue;
+        while matches!(step, Step::Continue) && Instant::now() < end_time {
+            step = release.run_step(shared, &mut yielder);
+        }
+        self.restored_pages.append(&mut release.restored_pages);
+        self.next_deadline = Some(if matches!(step, Step::Retry) {
+            Instant::now() + RETRY_INTERVAL
+        } else {
+            end_time - TURN_DURATION
+        });
+        self.release.take_if(|_| matches!(step, Step::Finish)).is_some()
+    }
+}
+
+/// Chooses the sparsest segment, if the VM is close to its full size or if freeing it relieves a shortage.
+fn begin_release(shared: &Shared, kept_ids: &[SegmentId]) -> Option<Release> {
+    let mut pager = shared.pager.lock();
+    pager.get_footprint().owned_segment_bytes?;
+    let is_due = pager.take_segment_release_request();
+    let is_short = pager.get_compression_shortfall() > 0 && !pager.needs_clean_eviction();
+    let segment = pager.segments.find_sparsest(kept_ids).filter(|_| is_due || is_short)?;
+    let is_garbage =
+        segment.live_bytes < segment.size && (is_due || segment.live_bytes <= pager.get_free_bytes());
+    if !is_garbage && !pager.is_awaiting_segment_release() {
+        return None;
+    }
+    drop(pager);
+    let loader = Loader::for_background(shared.checksum_key, STEP_PAGES).ok()?;
+    Some(Release { segment_id: segment.id, cursor: 0, loader, restored_pages: Vec::new() })
+}
+
+impl Release {
+    fn run_step(&mut self, shared: &Shared, yielder: &mut Yielder) -> Step {
+        let plan = shared.run_step(yielder, |pager| {
+            let slot = pager.segments.find_slot(self.segment_id);
+            let slot = slot.filter(|slot| pager.segments.is_referenced(*slot)).ok_or(Step::Finish)?;
+            let page_count = if pager.has_allowance_for(STEP_PAGES * PAGE_SIZE) {
+                STEP_PAGES
+            } else {
+                (pager.get_free_bytes().max(pager.get_available_pin_reserve()) / PAGE_SIZE).min(STEP_PAGES)
+            };
+            if page_count == 0 {
+                // A fault that waits for this segment makes the client spill.
+                return Err(if pager.get_memory_wait_start().is_some() { Step::Retry } else { Step::Finish });
+            }
+            let pages = self.list_next_pages(pager, slot, page_count).ok_or(Step::Retry)?;
+            self.restored_pages.extend(&pages);
+            Ok(pager.plan_restore(pages, Access::Write))
+        });
+        let plan = match plan {
+            Ok(plan) => plan,
+            Err(step) => return step,
+        };
+        restore_pages(shared, &mut self.loader, yielder, plan, |pager, failures| {
+            for (address, error) in failures.iter() {
+                match error {
+                    RestoreError::Load(_) => pager.fail_page(*address, error),
+                    // The next pass takes the pages for which the kernel is busy.
+                    _ => drop(pager.handle_restore_error(*address, error)),
+                }
+            }
+        });
+        Step::Continue
+    }
+
+    /// Lists up to `page_count` of the segment's pages in the next chunk. Returns `None` at the end of a pass.
+    fn list_next_pages(
+        &mut self,
+        pager: &mut Pager,
+        slot: SegmentSlot,
+        page_count: usize,
+    ) -> Option<Vec<usize>> {
+        let Some((chunk, _)) = pager
+            .iterate_chunks(self.cursor..usize::MAX)
+            .find(|(_, chunk)| chunk.counts.evicted + chunk.counts.kept > 0)
+        else {
+            self.cursor = 0;
+            return None;
+        };
+        let is_in_segment =
+            |state: PageState| state.get_segment_location().is_some_and(|location| location.slot == slot);
+        let mut pages = pager.list_pages(&(chunk.start.max(self.cursor)..chunk.end), is_in_segment);
+        // A kept page is in RAM already.
+        pages.retain(|address| !pager.apply(*address, Transition::Forget));
+        self.cursor = pages.get(page_count).copied().unwrap_or(chunk.end);
+        pages.truncate(page_count);
+        Some(pages)
+    }
+}

@@ -1,0 +1,196 @@
+//! Connects and reconnects, and keeps the identity that outlasts a connection.
+
+use std::os::fd::OwnedFd;
+use std::sync::mpsc::SyncSender;
+use std::time::{Duration, Instant};
+
+use coldpool_protocol::{
+    Capabilities, Channel, ClientId, ClientMessage, HeldSegment, PreviousState, Refusal, VmName,
+};
+use coldpool_segment::{DomainId, EncodingSet, SegmentId};
+
+use super::connection::Connection;
+use crate::error::Error;
+use crate::runtime::endpoint::Endpoint;
+use crate::runtime::shared::Shared;
+use crate::store::base_table::BaseTable;
+
+const CAPABILITIES: Capabilities = Capabilities::EXTENDED_CONTROL
+    .union(Capabilities::OWNED_SEGMENTS)
+    .union(Capabilities::ADMISSION_PROGRESS)
+    .union(Capabilities::RESTORED_RECLAIM)
+    .union(Capabilities::INCOMPRESSIBLE_NOTICE);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
+/// A refusal is unlikely to end soon, and the service logs each one.
+const REFUSED_RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
+/// How long a caller waits for a service that accepted the connection. It can fall 6 s behind when
+/// 2,000 VMs start at once on saturated cores.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// What a handshake gives the client.
+pub struct Membership {
+    pub client_id: ClientId,
+    pub domain_id: DomainId,
+    /// No other VM may see this one's pages.
+    pub is_isolated: bool,
+    /// The lock on this description tells a restarted service that the client is alive, even if paused.
+    pub _ledger_record: Option<OwnedFd>,
+}
+
+pub struct Session {
+    endpoint: Endpoint,
+    vm_name: VmName,
+    pub membership: Option<Membership>,
+    pub bases: BaseTable,
+    /// Present from `Hello` on; see [`Self::get_established_connection`].
+    pub connection: Option<Connection>,
+    next_attempt_time: Instant,
+    has_unpooled_memory: bool,
+    has_exit_helper: bool,
+    /// Callers that wait for the connection, each with its deadline.
+    waiters: Vec<(SyncSender<Result<(), Error>>, Instant)>,
+}
+
+impl Session {
+    pub fn new(endpoint: Endpoint, vm_name: VmName, has_exit_helper: bool) -> Self {
+        let next_attempt_time = Instant::now();
+        Self {
+            endpoint,
+            vm_name,
+            membership: None,
+            bases: BaseTable::default(),
+            connection: None,
+            next_attempt_time,
+            has_unpooled_memory: false,
+            has_exit_helper,
+            waiters: Vec::new(),
+        }
+    }
+
+    pub fn get_domain_id(&self) -> Option<DomainId> {
+        self.membership.as_ref().map(|membership| membership.domain_id)
+    }
+
+    pub fn get_established_connection(&mut self) -> Option<&mut Connection> {
+        self.connection.as_mut().filter(|connection| connection.is_established)
+    }
+
+    /// Whether the VM is isolated and the service is not aware of it, as after a rollback. That service would
+    /// share the VM's pages with the other tenants of its socket.
+    pub fn lacks_isolation(&self) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.lacks_isolation)
+    }
+
+    /// The segments of the delivery in progress, if there is one.
+    pub fn get_delivered_segments(&self) -> Option<&[SegmentId]> {
+        self.connection.as_ref()?.delivered_segments.as_deref()
+    }
+
+    pub fn send(&mut self, message: &ClientMessage) {
+        if let Some(connection) = &mut self.connection {
+            connection.send(message);
+        }
+    }
+
+    pub fn retry_now(&mut self) {
+        self.next_attempt_time = Instant::now();
+    }
+
+    /// A service that has refused the VM for lack of memory accepts it once it has unpooled memory.
+    pub fn set_unpooled_memory(&mut self, has_unpooled_memory: bool) {
+        if !std::mem::replace(&mut self.has_unpooled_memory, has_unpooled_memory) && has_unpooled_memory {
+            self.next_attempt_time = self.next_attempt_time.min(Instant::now() + RECONNECT_INTERVAL);
+        }
+    }
+
+    pub fn await_connection(&mut self, reply: SyncSender<Result<(), Error>>) {
+        if self.get_established_connection().is_some() {
+            let _ = reply.send(Ok(()));
+        } else {
+            self.retry_now();
+            self.waiters.push((reply, Instant::now() + HANDSHAKE_TIMEOUT));
+        }
+    }
+
+    pub fn answer_waiters(&mut self, get_result: impl Fn() -> Result<(), Error>) {
+        self.waiters.drain(..).for_each(|(reply, _)| drop(reply.send(get_result())));
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        let attempt_time = self.connection.is_none().then_some(self.next_attempt_time);
+        self.waiters.iter().map(|(_, deadline)| *deadline).chain(attempt_time).min()
+    }
+
+    pub fn maintain_connection(&mut self, shared: &Shared) {
+        let now = Instant::now();
+        for (reply, _) in self.waiters.extract_if(.., |(_, deadline)| *deadline <= now) {
+            let _ = reply.send(Err(Error::NotConnected));
+        }
+        if self.connection.is_some() || now < self.next_attempt_time {
+            return;
+        }
+        self.next_attempt_time = now + RECONNECT_INTERVAL;
+        let result = self.endpoint.connect();
+        let is_dead =
+            result.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused);
+        let rejection_time = shared.rejection_time.lock().unwrap_or(now);
+        *shared.rejection_time.lock() = (!is_dead).then_some(rejection_time);
+        match result {
+            Ok(socket) => self.send_hello(shared, Connection::new(Channel::new(socket.into_private()))),
+            Err(cause) => {
+                let path = self.endpoint.get_path().to_owned();
+                let copy_cause =
+                    || cause.raw_os_error().map_or(cause.kind().into(), std::io::Error::from_raw_os_error);
+                self.answer_waiters(|| Err(Error::Connect { path: path.clone(), cause: copy_cause() }));
+            }
+        }
+    }
+
+    fn send_hello(&mut self, shared: &Shared, mut connection: Connection) {
+        let unreferenced_segments = shared.pager.lock().segments.take_unreferenced(&[]);
+        drop(unreferenced_segments);
+        let mut pager = shared.pager.lock();
+        pager.segments.finish_closing();
+        pager.allowance.reset_connection();
+        let held_segments = pager
+            .segments
+            .iterate_segments()
+            .map(|segment| HeldSegment { id: segment.get_id(), size: segment.get_file().get_size() });
+        let previous_state = self.membership.as_ref().map(|membership| PreviousState {
+            client_id: membership.client_id,
+            domain_id: membership.domain_id,
+            allowance_bytes: pager.allowance.get_granted_bytes(),
+            segments: held_segments.collect(),
+        });
+        drop(pager);
+        let flags =
+            if self.has_unpooled_memory { Capabilities::HAS_UNPOOLED_MEMORY } else { Capabilities::NONE };
+        let flags = if self.has_exit_helper { flags.union(Capabilities::HAS_EXIT_HELPER) } else { flags };
+        let (vm_name, encodings) =
+            (self.vm_name.clone(), CAPABILITIES.union(flags).announce_with(EncodingSet::SUPPORTED));
+        connection.send(&ClientMessage::Hello { vm_name, encodings, previous_state });
+        self.connection = Some(connection);
+    }
+
+    /// Returns false if `membership` is of another domain than the segments that the client may hold.
+    pub fn establish_connection(&mut self, mut membership: Membership, capabilities: Capabilities) -> bool {
+        let is_same_domain = self.get_domain_id().is_none_or(|domain_id| domain_id == membership.domain_id);
+        let Some(connection) = self.connection.as_mut().filter(|_| is_same_domain) else { return false };
+        let was_isolated = self.membership.as_ref().is_some_and(|membership| membership.is_isolated);
+        (connection.is_established, connection.capabilities) = (true, capabilities.intersect(CAPABILITIES));
+        connection.lacks_isolation = was_isolated && !membership.is_isolated;
+        if capabilities.contains(Capabilities::EXTENDED_CONTROL)
+            && let Some(descriptors) = self.bases.duplicate_descriptors()
+        {
+            connection.send_with_descriptors(&ClientMessage::Bases, descriptors);
+        }
+        membership.is_isolated |= was_isolated;
+        self.membership = Some(membership);
+        true
+    }
+
+    pub fn record_refusal(&mut self, refusal: &Refusal) {
+        self.answer_waiters(|| Err(refusal.clone().into()));
+        self.next_attempt_time = Instant::now() + REFUSED_RECONNECT_INTERVAL;
+    }
+}

@@ -1,0 +1,139 @@
+//! Obtains spill files from the service, starts the spill thread, and watches whether spill space is usable.
+
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+use std::time::{Duration, Instant};
+
+use coldpool_linux::thread::{ObservedThread, ThreadHandle, spawn_critical_thread};
+use coldpool_protocol::{ClientMessage, SpillPolicy};
+
+use super::connection::Connection;
+use crate::runtime::shared::Shared;
+use crate::runtime::spill_thread::{
+    SPILL_THREAD_NAME, close_in_background, get_stall_deadline, replace_spill_thread, run_spill_thread,
+    should_abandon_call, spill_during_freeze,
+};
+use crate::runtime::supervisor::SupervisorRequest;
+use crate::store::spill_file::{SpillFile, SpillWriter};
+
+/// How often an active VM looks for descriptors that the program has opened or closed without telling the client.
+const DIRECT_IO_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How soon a thread is started again that could not start or has ended.
+const THREAD_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct SpillSupply {
+    supervisor: Sender<SupervisorRequest>,
+    next_check_time: Instant,
+    next_deadline: Option<Instant>,
+    /// The spill thread could not start, so no file is requested before then.
+    request_time: Option<Instant>,
+    freeze_thread: Option<ThreadHandle>,
+    /// No thread starts to replace the spill thread before then.
+    replacement_time: Instant,
+}
+
+impl SpillSupply {
+    pub fn new(supervisor: Sender<SupervisorRequest>) -> Self {
+        Self {
+            supervisor,
+            next_check_time: Instant::now(),
+            next_deadline: None,
+            request_time: None,
+            freeze_thread: None,
+            replacement_time: Instant::now(),
+        }
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        self.next_deadline
+    }
+
+    /// The first file becomes the spill file. The spill thread closes a later one, or moves to it.
+    pub fn accept_file(&mut self, shared: &Arc<Shared>, file: File, policy: SpillPolicy) {
+        let mut pager = shared.pager.lock();
+        pager.spill.policy = Some(policy);
+        if pager.spill_file.is_some() {
+            return pager.spill.offered_files.push(file);
+        }
+        drop(pager);
+        let result = self.spawn_spill_thread(shared, run_spill_thread);
+        let mut pager = shared.pager.lock();
+        match result {
+            Ok(()) => {
+                pager.spill_file = Some(SpillFile::new(file));
+                pager.record_spill_recovery();
+            }
+            Err(error) => {
+                pager.spill.error = format!("cannot start the spill thread: {error}");
+                self.request_time = Some(Instant::now() + THREAD_RETRY_INTERVAL);
+            }
+        }
+    }
+
+    fn spawn_spill_thread(&self, shared: &Arc<Shared>, body: fn(&Shared, SpillWriter)) -> io::Result<()> {
+        let (shared, writer) = (Arc::clone(shared), SpillWriter::new()?);
+        let thread = ObservedThread::spawn(SPILL_THREAD_NAME, move || body(&shared, writer))?;
+        let _ = self.supervisor.send(SupervisorRequest::Observe(thread));
+        Ok(())
+    }
+
+    /// Notices direct I/O and a disk that hangs, and asks for a spill file if the client needs one.
+    pub fn check_spill_space(&mut self, shared: &Shared, connection: Option<&mut Connection>) {
+        let now = Instant::now();
+        let mut pager = shared.pager.lock();
+        pager.check_disk_timeout(now);
+        let needs_check = pager.allowance.has_unpinned_io() || !pager.has_full_allowance();
+        self.request_time.take_if(|time| *time <= now);
+        let needs_file = pager.needs_spill_file() && self.request_time.is_none();
+        let unused_files = pager.spill_file.as_mut().map_or(Vec::new(), SpillFile::take_unused_files);
+        drop(pager);
+        close_in_background(unused_files);
+        if needs_check && self.next_check_time <= now {
+            self.next_check_time = now + DIRECT_IO_CHECK_INTERVAL;
+            let _ = shared.check_direct_io();
+        }
+        if let Some(connection) =
+            connection.filter(|connection| needs_file && connection.may_request_spill_file)
+        {
+            (connection.may_request_spill_file, connection.is_awaiting_spill_file) = (false, true);
+            connection.send(&ClientMessage::RequestSpillFile);
+        }
+    }
+
+    /// Ends each turn of the event loop, since any of its steps may have given the spill thread a task.
+    pub fn wake_spill_thread(&mut self, shared: &Arc<Shared>) {
+        let now = Instant::now();
+        let pager = shared.pager.lock();
+        let has_task = pager.plan_spill_task(now, shared.is_connected()).is_some();
+        let check_time = pager.allowance.has_unpinned_io().then_some(self.next_check_time);
+        let stall_time = get_stall_deadline(&pager);
+        let is_stalled = stall_time.is_some_and(|time| time <= now);
+        let stall_check_time = if is_stalled { Some(now + THREAD_RETRY_INTERVAL) } else { stall_time };
+        let disk_deadline = pager.get_disk_deadline(has_task.then_some(now));
+        let needs_replacement = should_abandon_call(&pager) && self.replacement_time <= now;
+        // The test of a failed disk can hang too, and has no deadline.
+        let offer_check_time = (!pager.spill.offered_files.is_empty()).then_some(now + THREAD_RETRY_INTERVAL);
+        self.next_deadline =
+            [disk_deadline, check_time, stall_check_time, offer_check_time, self.request_time]
+                .into_iter()
+                .flatten()
+                .min();
+        shared.unlock(pager);
+        if has_task {
+            shared.spill_condition.notify_one();
+        }
+        if needs_replacement {
+            self.replacement_time = now + THREAD_RETRY_INTERVAL;
+            let _ = self.spawn_spill_thread(shared, replace_spill_thread);
+        }
+        if is_stalled && self.freeze_thread.as_mut().is_none_or(ThreadHandle::try_join) {
+            let shared = Arc::clone(shared);
+            let spawn_thread = |writer| {
+                spawn_critical_thread("coldpool-freeze", move || spill_during_freeze(&shared, writer))
+            };
+            self.freeze_thread = SpillWriter::new().and_then(spawn_thread).ok();
+        }
+    }
+}

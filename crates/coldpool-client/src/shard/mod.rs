@@ -1,0 +1,3 @@
+//! The state of the pages behind one userfaultfd.
+
+pub mod page_table;

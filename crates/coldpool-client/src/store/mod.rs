@@ -1,0 +1,7 @@
+//! The content of the pages that are not in RAM: segments, bases and spill slots, and how a page is loaded from them.
+
+pub mod base_table;
+pub mod descriptor_limit;
+pub mod loader;
+pub mod segment_table;
+pub mod spill_file;
