@@ -3,6 +3,7 @@
 
 mod base;
 mod codec;
+pub mod dense;
 mod format;
 mod identifiers;
 mod page;

@@ -1,0 +1,42 @@
+//! The dense tier: one page is coded against a few similar pages of its segment or of a base.
+//!
+//! [`DenseEncoder`] selects those references. [`PayloadEncoder`] and [`PayloadDecoder`] convert between a page and
+//! its payload, given the references. `docs/format.md` specifies the payload, and `journal/dense-codec.md` has
+//! the gain of each part.
+
+#![expect(
+    clippy::cast_possible_truncation,
+    reason = "the codec packs values with known ranges into bit fields"
+)]
+
+mod bytes;
+mod encoder;
+mod features;
+mod filters;
+mod history;
+mod payload;
+mod sources;
+#[cfg(test)]
+mod tests;
+
+use arrayvec::ArrayVec;
+pub use encoder::DenseEncoder;
+pub use payload::{PayloadDecoder, PayloadEncoder};
+pub use sources::BasePageReader;
+
+use crate::{BaseLocation, PageIndex};
+
+/// Limit on the direct references of a page.
+pub const MAX_REFERENCES: usize = 3;
+/// Limit on the distinct pages in a page's closure: itself and its transitive references, base pages included.
+pub const MAX_DECODED_RECORDS: usize = 16;
+
+/// A page that another page is coded against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reference {
+    /// A page of the same segment with a smaller index.
+    Segment(PageIndex),
+    Base(BaseLocation),
+}
+
+pub type References = ArrayVec<Reference, MAX_REFERENCES>;
