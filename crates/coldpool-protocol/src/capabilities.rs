@@ -22,6 +22,8 @@ impl Capabilities {
     pub const RESTORED_RECLAIM: Self = Self(1 << 3);
     /// `Incompressible`.
     pub const INCOMPRESSIBLE_NOTICE: Self = Self(1 << 4);
+    /// `AdmitUnpooled`.
+    pub const UNPOOLED_ADMISSION: Self = Self(1 << 5);
     /// Not a capability, and never negotiated: an exit helper watches the VM, and takes memory outside its allowance.
     pub const HAS_EXIT_HELPER: Self = Self(1 << 14);
     /// Not a capability, and never negotiated: the VM runs with unpooled memory, which only a connection can report.
@@ -31,7 +33,8 @@ impl Capabilities {
         .union(Self::OWNED_SEGMENTS)
         .union(Self::ADMISSION_PROGRESS)
         .union(Self::RESTORED_RECLAIM)
-        .union(Self::INCOMPRESSIBLE_NOTICE);
+        .union(Self::INCOMPRESSIBLE_NOTICE)
+        .union(Self::UNPOOLED_ADMISSION);
 
     pub const fn union(self, other: Self) -> Self {
         Self(self.0 | other.0)

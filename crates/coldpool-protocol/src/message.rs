@@ -82,6 +82,20 @@ pub enum ClientMessage {
     RequestSpillFile,
     /// Follows a `HandshakeResponse` if the client has ever been sent a `Base`. Carries all that it holds.
     Bases,
+    /// With [`Capabilities::UNPOOLED_ADMISSION`], asks for RAM for guest memory that is outside the pool or about to
+    /// leave it. The latter is part of the minimum in `needs`. Answered like `Admit`, once that RAM is free.
+    AdmitUnpooled {
+        needs: MemoryNeeds,
+        request: UnpooledRequest,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct UnpooledRequest {
+    /// The part of the last reported `unpooled_bytes` that must be charged whether or not it is resident.
+    pub bytes: usize,
+    /// The memory is for another userfaultfd, and returns to the pool afterwards.
+    pub is_temporary: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

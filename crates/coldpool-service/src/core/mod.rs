@@ -500,7 +500,10 @@ impl Core {
             .is_some_and(|session| session.capabilities != Capabilities::NONE);
         let is_extension = matches!(
             message,
-            ClientMessage::ExtendedReport(..) | ClientMessage::RequestSpillFile | ClientMessage::Bases
+            ClientMessage::ExtendedReport(..)
+                | ClientMessage::RequestSpillFile
+                | ClientMessage::Bases
+                | ClientMessage::AdmitUnpooled { .. }
         );
         check_protocol(
             is_extended || !is_extension,
@@ -520,7 +523,14 @@ impl Core {
             ClientMessage::ExtendedReport(report, extension) => {
                 self.handle_report(client, *report, *extension)?
             }
-            ClientMessage::Admit { needs } => self.membership.request_admission(client, needs, context),
+            ClientMessage::Admit { needs } => {
+                context.budget.set_unpooled_request(client, None);
+                self.membership.request_admission(client, needs, context)
+            }
+            ClientMessage::AdmitUnpooled { needs, request } => {
+                context.budget.set_unpooled_request(client, Some(request));
+                self.membership.request_admission(client, needs, context)
+            }
             ClientMessage::RequestSpillFile
                 if context.registry.get_transmission_capacity(client, &context.budget) == 0 =>
             {

@@ -133,9 +133,9 @@ impl Service {
         )?;
         check_protocol(connection.get_queue_length() <= MAX_QUEUE_LENGTH, "too many answers are unread")?;
         Ok(match message {
-            ClientMessage::Hello { .. } | ClientMessage::Admit { .. } => {
-                Evidence::Process(measure_process(connection.pid))
-            }
+            ClientMessage::Hello { .. }
+            | ClientMessage::Admit { .. }
+            | ClientMessage::AdmitUnpooled { .. } => Evidence::Process(measure_process(connection.pid)),
             ClientMessage::Publish { .. } if packet.has_lost_descriptors => Evidence::None,
             ClientMessage::Publish { fingerprints, .. } => {
                 let valid_sizes = fingerprints.len() * PAGE_SIZE..=MAX_BATCH_PAGES * PAGE_SIZE;

@@ -1,9 +1,9 @@
-//! Admits regions. The prediction for the operator runs the same check as a real request.
+//! Admits regions, and memory outside the pool. The prediction for the operator runs the same check as a real request.
 
 use std::time::Duration;
 
 use coldpool_protocol::footprint::Footprint;
-use coldpool_protocol::{EvictionMode, MemoryNeeds, Refusal, RefusalReason, ServiceMessage};
+use coldpool_protocol::{EvictionMode, MemoryNeeds, Refusal, RefusalReason, ServiceMessage, UnpooledRequest};
 use coldpool_segment::{DomainId, PAGE_SIZE};
 
 use super::account::{Level, MIN_TRANSFER_BYTES};
@@ -48,6 +48,10 @@ struct Request {
     /// The client's unpooled charge that ends with the admission, and the part of it that becomes allowance.
     released_bytes: usize,
     joining_bytes: usize,
+    /// The part of `minimum_bytes` that is unpooled memory.
+    unpooled_bytes: usize,
+    /// The VM needs its admitted size in RAM only while another userfaultfd has it.
+    is_temporary: bool,
     /// Takes [`Total::Stalled`] for reclaimable.
     ignores_stalls: bool,
 }
@@ -142,10 +146,12 @@ impl Budget {
     }
 
     /// With spill space a minimum is about 1% of a VM, so a process that asks for more than an equal share may make no
-    /// other VM spill, unless the operator has asked for its restore.
+    /// other VM spill, unless that is temporary or the operator has asked for its restore.
     fn may_displace(&self, request: &Request) -> bool {
         let account = request.client.map(|client| &self.accounts[&client].1);
-        if account.is_some_and(|account| request.minimum_bytes <= account.restore_limit_bytes) {
+        if request.is_temporary
+            || account.is_some_and(|account| request.minimum_bytes <= account.restore_limit_bytes)
+        {
             return true;
         }
         let client_count = self.accounts.len() + usize::from(request.client.is_none());
@@ -204,6 +210,8 @@ impl Budget {
             sibling_bytes: others.map(|standing| standing.claims[Level::Minimum as usize]).sum(),
             released_bytes: 0,
             joining_bytes: 0,
+            unpooled_bytes: 0,
+            is_temporary: false,
             ignores_stalls: false,
         }
     }
@@ -322,13 +330,15 @@ impl Budget {
                 sibling_bytes: 0,
                 released_bytes: 0,
                 joining_bytes: 0,
+                unpooled_bytes: 0,
+                is_temporary: false,
                 ignores_stalls: false,
             };
             self.check_request(&request).is_ok()
         })
     }
 
-    /// Returns the request of an `Admit` and the usage that it states, unless the client is disconnected.
+    /// Returns the request and the usage that it states, unless the client is disconnected or needs no admission.
     fn build_admission_request(
         &self,
         client: ClientKey,
@@ -338,6 +348,11 @@ impl Budget {
         let account = &self.accounts[&client].1;
         let session = account.session.as_ref()?;
         let usage = session.usage.unwrap_or_default().with_needs(needs).bound(account.claim_limit_bytes);
+        if let Some(request) = account.unpooled.request {
+            // The other modes refuse no VM, and promise that no page leaves RAM for unpooled memory.
+            return (self.eviction_mode == EvictionMode::On)
+                .then(|| (self.build_unpooled_request(client, usage, request, siblings), usage));
+        }
         let request = Request {
             region_bytes: estimate_region_bytes(usage.demand_bytes, session.owns_segments),
             released_bytes: account.unpooled.get_unreported_bytes(),
@@ -346,6 +361,34 @@ impl Budget {
             ..self.build_request(client, usage, siblings)
         };
         Some((request, usage))
+    }
+
+    /// Counts the unpooled memory that is not admitted yet like a region that cannot spill.
+    fn build_unpooled_request(
+        &self,
+        client: ClientKey,
+        usage: Usage,
+        request: UnpooledRequest,
+        siblings: &[ClientKey],
+    ) -> Request {
+        let account = &self.accounts[&client].1;
+        let unpooled = account.unpooled;
+        let total_bytes = request.bytes.min(unpooled.reported_bytes).min(account.claim_limit_bytes);
+        let new_bytes = total_bytes.saturating_sub(unpooled.admitted_bytes);
+        let is_admitted_size =
+            usage.region_bytes + total_bytes <= account.peak_region_bytes + unpooled.never_pooled_bytes;
+        let is_growth = new_bytes > 0 && !is_admitted_size;
+        Request {
+            minimum_bytes: usage.minimum_bytes + new_bytes,
+            demand_bytes: usage.demand_bytes + new_bytes,
+            region_bytes: account.get_guest_bytes() + if is_growth { new_bytes } else { 0 },
+            released_bytes: (unpooled.get_charged_bytes() - unpooled.admitted_bytes).min(new_bytes),
+            unpooled_bytes: new_bytes,
+            is_temporary: request.is_temporary
+                && is_admitted_size
+                && usage.minimum_bytes <= self.get_max_minimum_bytes(client),
+            ..self.build_request(client, usage, siblings)
+        }
     }
 
     /// Whether [`Self::request_admission`] would refuse `needs` at once.
@@ -381,11 +424,19 @@ impl Budget {
         now: Time,
         outbox: &mut Outbox,
     ) {
-        let Some((request, usage)) = self.build_admission_request(client, needs, siblings) else { return };
+        let is_unpooled = self.accounts[&client].1.unpooled.request.is_some();
+        let Some((request, usage)) = self.build_admission_request(client, needs, siblings) else {
+            if is_unpooled {
+                outbox.send(client, ServiceMessage::Admitted);
+            }
+            return;
+        };
         if let Err(shortage) = self.check_request(&request) {
-            self.record_refused_size(client, &request);
+            if !is_unpooled {
+                self.record_refused_size(client, &request);
+            }
             let bytes = if matches!(shortage, Shortage::Quota | Shortage::Budget) {
-                usage.minimum_bytes
+                request.minimum_bytes
             } else {
                 request.region_bytes
             };
@@ -394,14 +445,21 @@ impl Budget {
                 ServiceMessage::AdmissionRefused(self.build_refusal(shortage, "the VM", bytes)),
             );
         }
-        self.deadlines.set((Timer::FullShare, client), now + ADMISSION_TIMEOUT / 2);
         self.deadlines.set((Timer::Admission, client), now + ADMISSION_TIMEOUT);
-        self.update_account(client, |account| {
-            (account.admitted_region_bytes, account.refused_region_bytes) = (Some(request.region_bytes), 0);
-        });
         self.update_session(client, |session| {
             (session.usage, session.requested_minimum_bytes) = (Some(usage), Some(usage.minimum_bytes));
             session.admission_extension_count = 0;
+        });
+        let is_growth = request.region_bytes > self.get_region_bytes(client);
+        self.update_unpooled_memory(client, outbox, |unpooled| {
+            unpooled.begin_admission(request.unpooled_bytes, is_growth)
+        });
+        if is_unpooled {
+            return;
+        }
+        self.deadlines.set((Timer::FullShare, client), now + ADMISSION_TIMEOUT / 2);
+        self.update_account(client, |account| {
+            (account.admitted_region_bytes, account.refused_region_bytes) = (Some(request.region_bytes), 0);
         });
         self.update_unpooled_memory(client, outbox, UnpooledMemory::release_unreported_bytes);
         self.grant(client, request.joining_bytes, outbox);
@@ -444,7 +502,7 @@ impl Budget {
     pub(super) fn expire_admission(&mut self, client: ClientKey, now: Time, outbox: &mut Outbox) {
         if let Some(session) = &self.accounts[&client].1.session
             && let Some(count) = session.admission_extension_count.checked_sub(1)
-            && !self.admissible_clients.contains(&client)
+            && !self.is_admissible(client)
             && self.get_admission_shortfall(client) + MIN_TRANSFER_BYTES <= session.admission_shortfall_bytes
         {
             self.set_admission_extensions(client, count);
@@ -462,6 +520,10 @@ impl Budget {
             .is_some_and(|session| session.requested_minimum_bytes.is_some())
     }
 
+    fn is_admissible(&self, client: ClientKey) -> bool {
+        self.admissible_clients.contains(&client) && !self.is_unpooled_admission_unfunded(client)
+    }
+
     /// Admits the waiting clients that hold what they use, and all that hold their minimum if no more is coming.
     pub(super) fn advance_admissions(&mut self, outbox: &mut Outbox) {
         let host = self.get_host_planner();
@@ -469,7 +531,10 @@ impl Budget {
             self.host.get_total(Total::Reclaiming) > 0 || host.get_projected_balance() > host.balance;
         let is_ready = |client: &&ClientKey| {
             let standing = self.domains[&self.accounts[*client].0].pool.get_standing(**client);
-            !is_more_coming || standing.is_some_and(|standing| standing.deficits[Level::Used as usize] == 0)
+            let holds_used_bytes =
+                standing.is_some_and(|standing| standing.deficits[Level::Used as usize] == 0);
+            let is_unpooled = self.accounts[*client].1.unpooled.request.is_some();
+            (!is_more_coming || holds_used_bytes || is_unpooled) && self.is_admissible(**client)
         };
         for client in self.admissible_clients.iter().filter(is_ready).copied().collect::<Vec<_>>() {
             self.finish_admission(client, outbox);
@@ -478,7 +543,7 @@ impl Budget {
 
     /// Answers the admission in progress by whether the client holds its minimum.
     pub(super) fn finish_admission(&mut self, client: ClientKey, outbox: &mut Outbox) {
-        let is_admitted = self.admissible_clients.contains(&client);
+        let is_admitted = self.is_admissible(client);
         let Some(bytes) =
             self.update_session(client, |session| session.requested_minimum_bytes.take()).flatten()
         else {
@@ -487,11 +552,14 @@ impl Budget {
         [Timer::FullShare, Timer::Admission]
             .into_iter()
             .for_each(|timer| self.deadlines.remove((timer, client)));
+        let unpooled_bytes = self.accounts[&client].1.unpooled.pending_bytes;
+        self.update_unpooled_memory(client, outbox, |unpooled| unpooled.finish_admission(is_admitted));
         if is_admitted {
             self.update_account(client, |account| account.admitted_minimum_bytes = bytes);
             outbox.send(client, ServiceMessage::Admitted);
         } else {
-            let refusal = self.build_memory_refusal(self.accounts[&client].0, "the VM", bytes);
+            let refusal =
+                self.build_memory_refusal(self.accounts[&client].0, "the VM", bytes + unpooled_bytes);
             outbox.send(client, ServiceMessage::AdmissionRefused(refusal));
         }
     }

@@ -1,11 +1,11 @@
 //! Charges guest memory that is outside the pool, and turns that charge into allowance when the memory joins.
 //!
-//! Such memory cannot be refused or limited. Pooled VMs give up memory that they use only for the part that the kernel
-//! shows to be resident, and that is within its domain's quota.
+//! Such memory cannot be limited, and can be refused only when its client asks for an admission. Pooled VMs give up
+//! memory that they use for the admitted part, and for the part that is resident and within its domain's quota.
 
 use std::time::Duration;
 
-use coldpool_protocol::EvictionMode;
+use coldpool_protocol::{EvictionMode, UnpooledRequest};
 
 use super::planner::AllowancePlanner;
 use super::pool::Total;
@@ -27,21 +27,50 @@ pub struct UnpooledMemory {
     pub resident_bytes: usize,
     /// The part of the charge for which other VMs compress and spill.
     pub funded_bytes: usize,
+    /// The part of `recent_bytes` that was admitted at its full size, and is therefore charged and funded.
+    pub admitted_bytes: usize,
+    /// The part of `admitted_bytes` that was never admitted to the pool.
+    pub never_pooled_bytes: usize,
+    /// The part of `admitted_bytes` whose verdict is outstanding.
+    pub pending_bytes: usize,
+    /// Set if the client's latest request for an admission was `AdmitUnpooled`.
+    pub request: Option<UnpooledRequest>,
 }
 
 impl UnpooledMemory {
     pub fn get_charged_bytes(&self) -> usize {
-        self.reserved_bytes.max(self.resident_bytes)
+        self.reserved_bytes.max(self.resident_bytes).max(self.admitted_bytes)
     }
 
     /// The charge for memory that the client has stopped reporting.
     pub fn get_unreported_bytes(&self) -> usize {
-        self.resident_bytes.saturating_sub(self.reported_bytes)
+        self.resident_bytes.max(self.admitted_bytes).saturating_sub(self.reported_bytes)
     }
 
     pub fn release_unreported_bytes(&mut self) {
         self.recent_bytes = self.reported_bytes;
-        self.resident_bytes -= self.get_unreported_bytes();
+        self.resident_bytes = self.resident_bytes.min(self.reported_bytes);
+        self.limit_admitted_bytes(self.reported_bytes);
+    }
+
+    /// Charges `bytes` more. Other VMs then give up memory for them.
+    pub(super) fn begin_admission(&mut self, bytes: usize, is_growth: bool) {
+        self.admitted_bytes += bytes;
+        self.never_pooled_bytes += if is_growth { bytes } else { 0 };
+        self.pending_bytes = bytes;
+        self.funded_bytes = self.funded_bytes.max(self.admitted_bytes);
+    }
+
+    pub(super) fn finish_admission(&mut self, is_admitted: bool) {
+        let pending_bytes = std::mem::take(&mut self.pending_bytes);
+        if !is_admitted {
+            self.limit_admitted_bytes(self.admitted_bytes.saturating_sub(pending_bytes));
+        }
+    }
+
+    fn limit_admitted_bytes(&mut self, max_bytes: usize) {
+        self.admitted_bytes = self.admitted_bytes.min(max_bytes);
+        self.never_pooled_bytes = self.never_pooled_bytes.min(self.admitted_bytes);
         self.funded_bytes = self.funded_bytes.min(self.get_charged_bytes());
     }
 }
@@ -55,10 +84,22 @@ impl Budget {
                 reported_bytes: bytes,
                 recent_bytes: bytes,
                 reserved_bytes: bytes,
-                resident_bytes: 0,
                 funded_bytes,
+                ..UnpooledMemory::default()
             }
         });
+    }
+
+    /// Precedes each request for an admission.
+    pub fn set_unpooled_request(&mut self, client: ClientKey, request: Option<UnpooledRequest>) {
+        self.update_account(client, |account| account.unpooled.request = request);
+    }
+
+    /// Whether other clients have yet to give up the memory that the admission in progress has charged.
+    pub(super) fn is_unpooled_admission_unfunded(&self, client: ClientKey) -> bool {
+        let (domain, account) = &self.accounts[&client];
+        account.unpooled.pending_bytes > 0
+            && self.iterate_planners(*domain).any(|planner| planner.get_verified_deficit() > 0)
     }
 
     /// The most that other VMs still give up for the client's unpooled memory: what its domain has left of its quota
