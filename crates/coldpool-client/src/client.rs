@@ -20,7 +20,8 @@ use coldpool_linux::sync::Mutex;
 use coldpool_linux::thread::{DescriptorKeeper, ObservedThread, ThreadHandle};
 use coldpool_linux::userfaultfd::FaultScope;
 use coldpool_protocol::{
-    ClientStatistics, EvictionMode, HostMarker, MAX_MESSAGE_SIZE, VmName, get_marker_thread_name,
+    ClientStatistics, EvictionMode, HostMarker, MAX_MESSAGE_SIZE, UnpooledRequest, VmName,
+    get_marker_thread_name,
 };
 use coldpool_segment::PAGE_SIZE;
 
@@ -254,6 +255,22 @@ impl Client {
     /// Charges `bytes` of guest memory that cannot be pooled to the budget, and shows `reason` in the status.
     pub fn set_unpooled_memory(&self, bytes: usize, reason: &str) -> Result<(), Error> {
         self.send(Request::SetUnpooledMemory { bytes, reason: reason.to_owned() })
+    }
+
+    /// Asks the service for RAM for unpooled memory and for the expected release, and returns the verdict's channel.
+    /// [`Error::NotConnected`] also stands for a service of a release that has no such admission.
+    pub fn request_unpooled_admission(
+        &self,
+        request: UnpooledRequest,
+    ) -> Result<mpsc::Receiver<Result<(), Error>>, Error> {
+        let (reply, verdict) = mpsc::sync_channel(1);
+        self.send(Request::AdmitUnpooled { request, reply }).map(|()| verdict)
+    }
+
+    /// Keeps the allowance that releasing `bytes` of the regions needs, until `deadline` or the next call.
+    /// Other VMs give up that memory only for [`Self::request_unpooled_admission`].
+    pub fn expect_release(&self, bytes: usize, deadline: Option<Instant>) -> Result<(), Error> {
+        self.send(Request::ExpectRelease { bytes, deadline })
     }
 
     /// The registered regions, in address order. A forked child has none.

@@ -81,6 +81,8 @@ pub struct AllowanceController {
     min_resident_bytes: usize,
     /// Guest memory that is registered with io_uring or RDMA.
     long_term_pinned_bytes: usize,
+    /// The allowance that no reclaim takes, because guest memory is about to leave the pool.
+    release_minimum_bytes: usize,
 }
 
 impl AllowanceController {
@@ -142,6 +144,7 @@ impl AllowanceController {
         let minimum_bytes = protected_bytes
             .max(admission_bytes)
             .max(pinned_floor_bytes)
+            .max(self.release_minimum_bytes)
             .clamp(needs.minimum_bytes, needs.demand_bytes);
         MemoryNeeds { minimum_bytes, ..needs }
     }
@@ -153,6 +156,16 @@ impl AllowanceController {
     /// No reclaim takes the allowance that `bytes` of resident guest memory need.
     pub fn set_min_resident_bytes(&mut self, bytes: usize) {
         self.min_resident_bytes = bytes;
+    }
+
+    /// Raises the minimum so that `bytes` more of guest memory fit in RAM, or with 0 ends that. Eviction continues.
+    pub fn expect_release(&mut self, footprint: &Footprint, bytes: usize) {
+        // The restore frees the owned segments, but each only after its last page.
+        let guest_bytes = footprint.charged_bytes + footprint.owned_segment_bytes.unwrap_or(0) + bytes;
+        let charged_bytes = guest_bytes.min(footprint.region_bytes);
+        let owned_segment_bytes = footprint.owned_segment_bytes.map(|_| footprint.largest_segment_bytes);
+        let restored = Footprint { charged_bytes, owned_segment_bytes, buffer_bytes: 0, ..*footprint };
+        self.release_minimum_bytes = if bytes == 0 { 0 } else { restored.get_used_bytes() };
     }
 
     pub fn get_long_term_pinned_bytes(&self) -> usize {

@@ -71,6 +71,7 @@ pub fn list_client_messages() -> Vec<ClientMessage> {
         LivePages { round: ROUND, segment: SEGMENT, bitmap: vec![0x81, 0x02] },
         RelocationFinished { round: ROUND },
         SuspectSegment { segment: SEGMENT },
+        AdmitUnpooled { needs: NEEDS, request: UnpooledRequest { bytes: 6 << 30, is_temporary: true } },
     ]
 }
 

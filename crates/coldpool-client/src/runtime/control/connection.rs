@@ -53,8 +53,12 @@ impl Connection {
     }
 
     pub fn request_admission(&mut self, needs: MemoryNeeds) {
+        self.send_admission_request(&ClientMessage::Admit { needs });
+    }
+
+    pub fn send_admission_request(&mut self, message: &ClientMessage) {
         (self.is_awaiting_verdict, self.admit_time) = (true, Instant::now());
-        self.send(&ClientMessage::Admit { needs });
+        self.send(message);
     }
 
     pub fn send(&mut self, message: &ClientMessage) {

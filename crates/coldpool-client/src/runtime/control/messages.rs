@@ -189,6 +189,7 @@ impl ControlThread {
         // The next report states a loan that the verdict has left.
         self.shared.pager.lock().mark_changed();
         self.late_admission.handle_verdict(verdict.is_ok());
+        self.unpooled_admission.handle_verdict(&verdict);
         if let Some(admission) = &mut self.admission {
             admission.handle_verdict(&self.shared, verdict);
         }

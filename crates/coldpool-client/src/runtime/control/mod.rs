@@ -20,6 +20,7 @@ mod segment_release;
 mod session;
 mod settings;
 mod spill_supply;
+mod unpooled_admission;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -28,7 +29,7 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::process::run_and_erase;
-use coldpool_protocol::{EvictionMode, MAX_MESSAGE_SIZE, VmName};
+use coldpool_protocol::{EvictionMode, MAX_MESSAGE_SIZE, UnpooledRequest, VmName};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use self::admission::Admission;
@@ -48,6 +49,7 @@ use self::segment_release::SegmentReleaser;
 use self::session::Session;
 use self::settings::EvictionSettings;
 use self::spill_supply::SpillSupply;
+use self::unpooled_admission::UnpooledAdmission;
 use crate::addresses::Addresses;
 use crate::error::Error;
 use crate::runtime::endpoint::Endpoint;
@@ -83,6 +85,14 @@ pub enum Request {
         bytes: usize,
         reason: String,
     },
+    AdmitUnpooled {
+        request: UnpooledRequest,
+        reply: SyncSender<Result<(), Error>>,
+    },
+    ExpectRelease {
+        bytes: usize,
+        deadline: Option<Instant>,
+    },
     /// Replies once unreferenced segments are closed and the service has been sent a report.
     Flush {
         reply: SyncSender<()>,
@@ -105,6 +115,7 @@ pub struct ControlThread {
     settings: EvictionSettings,
     admission: Option<Admission>,
     late_admission: LateAdmission,
+    unpooled_admission: UnpooledAdmission,
     spill_supply: SpillSupply,
     idle_tracker: Option<IdleTracker>,
     clean_page_clock: CleanPageClock,
@@ -134,6 +145,7 @@ impl ControlThread {
             settings: EvictionSettings::default(),
             admission: None,
             late_admission: LateAdmission::default(),
+            unpooled_admission: UnpooledAdmission::default(),
             spill_supply: SpillSupply::new(supervisor),
             idle_tracker: None,
             clean_page_clock: CleanPageClock::default(),
@@ -200,6 +212,11 @@ impl ControlThread {
                 self.session.set_unpooled_memory(bytes > 0);
                 self.send_report();
             }
+            Request::AdmitUnpooled { request, reply } => {
+                self.session.retry_now();
+                self.unpooled_admission.queue.push_back((request, reply));
+            }
+            Request::ExpectRelease { bytes, deadline } => self.expect_release(bytes, deadline),
             Request::Flush { reply } => {
                 self.send_report();
                 let _ = reply.send(());
@@ -259,12 +276,16 @@ impl ControlThread {
             let result = admission.advance(&self.shared, self.session.get_established_connection());
             let depends_on_service = result.is_none() && admission.depends_on_service();
             self.shared.is_registration_awaiting_service.store(depends_on_service, Ordering::Relaxed);
-            let Some(result) = result else { return self.admission = Some(admission) };
+            let Some(result) = result else {
+                self.admission = Some(admission);
+                return self.advance_unpooled_admission();
+            };
             if admission.has_skipped_verdict && result.is_ok() {
                 self.late_admission = LateAdmission::Due;
             }
             admission.finish(&Arc::clone(&self.shared), result, || self.send_report());
         }
+        self.advance_unpooled_admission();
         self.late_admission.advance(&self.shared, self.session.get_established_connection());
     }
 
@@ -388,6 +409,7 @@ impl ControlThread {
             self.admission.as_ref().and_then(Admission::get_deadline),
             self.late_admission
                 .get_deadline(self.session.connection.as_ref().filter(|_| self.admission.is_none())),
+            self.unpooled_admission.release_deadline,
             self.idle_tracker.as_ref().map(IdleTracker::get_next_deadline),
             self.clean_page_clock.get_next_deadline(),
             self.discard_tracker.get_next_deadline(),

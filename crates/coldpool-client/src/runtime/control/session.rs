@@ -19,7 +19,8 @@ const CAPABILITIES: Capabilities = Capabilities::EXTENDED_CONTROL
     .union(Capabilities::OWNED_SEGMENTS)
     .union(Capabilities::ADMISSION_PROGRESS)
     .union(Capabilities::RESTORED_RECLAIM)
-    .union(Capabilities::INCOMPRESSIBLE_NOTICE);
+    .union(Capabilities::INCOMPRESSIBLE_NOTICE)
+    .union(Capabilities::UNPOOLED_ADMISSION);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
 /// A refusal is unlikely to end soon, and the service logs each one.
 const REFUSED_RECONNECT_INTERVAL: Duration = Duration::from_secs(5);

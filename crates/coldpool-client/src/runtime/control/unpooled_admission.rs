@@ -1,0 +1,68 @@
+//! Asks for RAM for guest memory that is outside the pool, or about to leave it.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::SyncSender;
+use std::time::Instant;
+
+use coldpool_protocol::{Capabilities, ClientMessage, Refusal, UnpooledRequest};
+
+use super::ControlThread;
+use crate::error::Error;
+
+pub type Reply = SyncSender<Result<(), Error>>;
+
+#[derive(Default)]
+pub struct UnpooledAdmission {
+    pub queue: VecDeque<(UnpooledRequest, Reply)>,
+    /// The caller whose request the service has.
+    reply: Option<Reply>,
+    /// When the allowance for an expected release stops being a minimum.
+    pub release_deadline: Option<Instant>,
+}
+
+impl UnpooledAdmission {
+    /// Ignores the verdict on a region.
+    pub fn handle_verdict(&mut self, verdict: &Result<(), Refusal>) {
+        if let Some(reply) = self.reply.take() {
+            let _ = reply.send(verdict.clone().map_err(Error::from));
+        }
+    }
+}
+
+impl ControlThread {
+    pub(super) fn expect_release(&mut self, bytes: usize, deadline: Option<Instant>) {
+        self.unpooled_admission.release_deadline = deadline;
+        let mut pager = self.shared.pager.lock();
+        let footprint = pager.get_footprint();
+        pager.allowance.expect_release(&footprint, bytes);
+        pager.mark_changed();
+    }
+
+    pub(super) fn advance_unpooled_admission(&mut self) {
+        if self.unpooled_admission.release_deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+            self.expect_release(0, None);
+        }
+        let UnpooledAdmission { queue, reply, .. } = &mut self.unpooled_admission;
+        let connection = self.session.connection.as_ref();
+        if connection.is_none_or(|connection| {
+            connection.is_established && !connection.capabilities.contains(Capabilities::UNPOOLED_ADMISSION)
+        }) {
+            for reply in reply.take().into_iter().chain(queue.drain(..).map(|(_, reply)| reply)) {
+                let _ = reply.send(Err(Error::NotConnected));
+            }
+        } else if self.admission.is_none()
+            && connection
+                .is_some_and(|connection| connection.is_established && !connection.is_awaiting_verdict)
+            && let Some((request, next_reply)) = queue.pop_front()
+        {
+            *reply = Some(next_reply);
+            // The service judges the request by the allowance and the unpooled memory of the last report.
+            self.shared.pager.lock().allowance.finish_reclaim();
+            self.send_report();
+            let needs = self.shared.pager.lock().get_needs();
+            if let Some(connection) = &mut self.session.connection {
+                connection.send_admission_request(&ClientMessage::AdmitUnpooled { needs, request });
+            }
+        }
+    }
+}
