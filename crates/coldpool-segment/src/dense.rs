@@ -20,7 +20,7 @@ mod sources;
 mod tests;
 
 use arrayvec::ArrayVec;
-pub use encoder::DenseEncoder;
+pub use encoder::{DenseEncoder, EncodedRecord};
 pub use payload::{PayloadDecoder, PayloadEncoder};
 pub use sources::BasePageReader;
 
@@ -34,7 +34,7 @@ pub const MAX_DECODED_RECORDS: usize = 16;
 /// A page that another page is coded against.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reference {
-    /// A page of the same segment with a smaller index.
+    /// An earlier page of the same segment.
     Segment(PageIndex),
     Base(BaseLocation),
 }

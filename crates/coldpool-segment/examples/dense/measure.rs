@@ -13,7 +13,7 @@ use coldpool_segment::{Base, PAGE_SIZE, Page, PageIndex};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::store::{Guest, Record, encode_guest, open_bases};
+use crate::store::{Guest, Limits, Record, encode_guest, open_bases};
 
 const MIB: f64 = (1 << 20) as f64;
 /// The net ratio charges each VM this much for its client, and its share of one base.
@@ -26,12 +26,8 @@ const FAULTS_PER_GUEST: usize = 1000;
 pub struct Options {
     #[arg(long = "base")]
     bases: Vec<PathBuf>,
-    /// MiB of distinct pages in a segment.
-    #[arg(long, default_value_t = 512)]
-    page_mib: usize,
-    /// Stored MiB in a segment.
-    #[arg(long, default_value_t = 512)]
-    segment_mib: usize,
+    #[command(flatten)]
+    limits: Limits,
     /// Dumps of guest RAM.
     #[arg(required = true)]
     guests: Vec<PathBuf>,
@@ -105,8 +101,7 @@ fn measure_guest(path: &Path, bases: &[Arc<Base>], options: &Options) -> anyhow:
     let guest = Guest::read(path, bases)?;
     let mut measurement = Measurement { nonzero_count: guest.nonzero_count, ..Measurement::default() };
     let start_time = get_cpu_time();
-    let records =
-        encode_guest(&guest, bases, (options.page_mib << 20) / PAGE_SIZE, options.segment_mib << 20);
+    let records = encode_guest(&guest, bases, &options.limits);
     measurement.encoding_time = get_cpu_time() - start_time;
     measurement.stored_bytes = records.iter().map(Record::get_stored_bytes).sum();
 

@@ -13,6 +13,9 @@ use coldpool_segment::{Base, Fingerprint, PAGE_SIZE, Page, PageIndex, find_fill_
 /// What a segment adds to a record's payload: its length, checksum and fingerprint, and each reference.
 const RECORD_BYTES: usize = 14;
 const REFERENCE_BYTES: usize = 3;
+const EXPECTED_RECORD_BYTES: usize = 1200;
+/// The default segment changes after this many pages.
+const DEFAULT_SEGMENT_PAGES: usize = 2048;
 
 pub fn open_bases(paths: &[PathBuf]) -> anyhow::Result<Vec<Arc<Base>>> {
     let open_base = |path: &Path| anyhow::Ok(Base::open_file(path)?.load_into_memory()?.map()?);
@@ -68,28 +71,56 @@ impl Record {
     }
 }
 
-/// Returns one record per page. A segment ends after `max_pages` pages or `max_bytes` stored bytes.
-pub fn encode_guest(guest: &Guest, bases: &[Arc<Base>], max_pages: usize, max_bytes: usize) -> Vec<Record> {
-    let mut records = Vec::with_capacity(guest.pages.len());
+#[derive(clap::Args)]
+pub struct Limits {
+    /// MiB of distinct pages in a run. No reference leaves its run.
+    #[arg(long, default_value_t = 1024)]
+    run_mib: usize,
+    /// Stored MiB in a segment. An isolated VM accepts 1/64 of its size.
+    #[arg(long, default_value_t = 16)]
+    segment_mib: usize,
+    /// Segments that are open at a time. The default is the number that a run is expected to fill.
+    #[arg(long)]
+    open_segments: Option<usize>,
+    /// Recent pages that may become references.
+    #[arg(long, default_value_t = 1 << 17)]
+    history_pages: usize,
+}
+
+/// Returns one record per page.
+pub fn encode_guest(guest: &Guest, bases: &[Arc<Base>], limits: &Limits) -> Vec<Record> {
+    let (mut records, mut payload) = (Vec::with_capacity(guest.pages.len()), Vec::new());
     let mut read_earlier = |index: PageIndex, page: &mut Page| {
         guest.pages[index.to_usize()].as_ref().map(|source| *page = **source).is_some()
     };
-    let mut payload = Vec::new();
-    while records.len() < guest.pages.len() {
-        let (mut encoder, mut segment_bytes) = (DenseEncoder::new(bases, max_pages), 0);
-        for page in guest.pages[records.len()..].iter().take(max_pages) {
+    for run in guest.pages.chunks((limits.run_mib << 20) / PAGE_SIZE) {
+        let (page_count, max_bytes) = (run.iter().flatten().count(), limits.segment_mib << 20);
+        let mut encoder = DenseEncoder::new(bases, page_count.min(limits.history_pages));
+        let open_count = limits.open_segments.unwrap_or(page_count * EXPECTED_RECORD_BYTES / max_bytes + 1);
+        // The number and size of each open segment.
+        let mut segments: Vec<(u16, usize)> = (0..).zip(vec![0; open_count]).collect();
+        let mut default_position = 0;
+        for page in run {
             let index = PageIndex::from_usize(records.len());
-            payload.clear();
-            let record = page.as_ref().map_or(Record::InBase, |page| {
-                let references = encoder.encode_page(index, page, &mut read_earlier, &mut payload);
-                references
-                    .map_or(Record::Raw, |references| Record::Dense { references, payload: payload.clone() })
-            });
-            segment_bytes += record.get_stored_bytes();
-            records.push(record);
-            if segment_bytes >= max_bytes {
-                break;
+            if records.len().is_multiple_of(DEFAULT_SEGMENT_PAGES) {
+                default_position = (0..open_count).min_by_key(|position| segments[*position].1).unwrap_or(0);
             }
+            let (mut number, mut record) = (segments[default_position].0, Record::InBase);
+            if let Some(page) = page {
+                payload.clear();
+                let encoded = encoder.encode_page(index, page, number, &mut read_earlier, &mut payload);
+                let make_record = |references| Record::Dense { references, payload: payload.clone() };
+                (number, record) = (encoded.segment, encoded.references.map_or(Record::Raw, make_record));
+            }
+            let next_number = segments.iter().map(|(number, _)| number + 1).max().unwrap_or(0);
+            let segment =
+                segments.iter_mut().find(|segment| segment.0 == number).expect("the segment is open");
+            segment.1 += record.get_stored_bytes();
+            if segment.1 + Record::Raw.get_stored_bytes() > max_bytes {
+                encoder.close_segment(number);
+                *segment = (next_number, 0);
+            }
+            records.push(record);
         }
     }
     records

@@ -20,30 +20,49 @@ const MAX_CLOSURE_COST: u32 = 240;
 /// Bytes that a reference must save for each unit of time that it adds to a fault.
 const BYTES_PER_COST: i32 = 2;
 
+/// One bit for each segment number.
+type SegmentSet = [u64; (1 << u16::BITS) / 64];
+
+pub struct EncodedRecord {
+    /// The segment that must store the record. All of its references to the run lie there.
+    pub segment: u16,
+    /// `None` if the page is to be stored raw.
+    pub references: Option<References>,
+}
+
 struct Candidate {
+    /// `None` for a page of a base.
+    segment: Option<u16>,
     page: PageId,
     features: FeatureSet,
     closure: Closure,
 }
 
-#[derive(Clone)]
 struct Selection {
+    segment: u16,
+    score: i32,
     pages: ArrayVec<PageId, MAX_REFERENCES>,
     features: FeatureSet,
     closure: Closure,
 }
 
-/// Encodes a run: pages that are stored in one segment, in the order of their indexes.
+/// Encodes a run: pages in address order, which fill several segments at once.
+///
+/// Similar pages are often far apart, and a record refers only to its own segment. So a page follows its references.
 pub struct DenseEncoder {
     history: History,
     sources: PageSources,
     payload_encoder: PayloadEncoder,
+    closed_segments: Box<SegmentSet>,
 }
 
 impl DenseEncoder {
     /// Upper bound of the memory that an encoder for `page_capacity` pages allocates.
     pub const fn get_memory_bytes(page_capacity: usize) -> usize {
-        History::get_memory_bytes(page_capacity) + PageSources::MEMORY_BYTES + PayloadEncoder::MEMORY_BYTES
+        History::get_memory_bytes(page_capacity)
+            + PageSources::MEMORY_BYTES
+            + PayloadEncoder::MEMORY_BYTES
+            + size_of::<SegmentSet>()
     }
 
     /// A run may have more than `page_capacity` pages, but only that many recent ones become references.
@@ -52,21 +71,35 @@ impl DenseEncoder {
             history: History::new(page_capacity),
             sources: PageSources::new(bases),
             payload_encoder: PayloadEncoder::new(),
+            closed_segments: Box::new([0; _]),
         }
     }
 
-    /// Appends the payload of `page` and returns its references, or returns `None` if it is to be stored raw.
-    /// Either way, later pages may refer to `index`. `read_earlier` supplies a page of an earlier call.
+    /// Appends the payload of `page`, unless it is to be stored raw. Either way, later pages may refer to `index`,
+    /// which must be below 2^24. `read_earlier` supplies a page of an earlier call.
+    ///
+    /// The record belongs to `default_segment`, unless another open segment has better references.
     pub fn encode_page(
         &mut self,
         index: PageIndex,
         page: &Page,
+        default_segment: u16,
         read_earlier: &mut ReadEarlierPage,
         payload: &mut Vec<u8>,
-    ) -> Option<References> {
+    ) -> EncodedRecord {
         let features = Features::compute(page);
         let candidates = self.find_candidates(page, &features, read_earlier);
-        let mut selection = self.select_references(&candidates);
+        let mut selection = self.select_references(&candidates, default_segment);
+        for (position, candidate) in candidates.iter().enumerate() {
+            if let Some(segment) = candidate.segment
+                && segment != default_segment
+                && !candidates[..position].iter().any(|earlier| earlier.segment == candidate.segment)
+                && let alternative = self.select_references(&candidates, segment)
+                && alternative.score > selection.score
+            {
+                selection = alternative;
+            }
+        }
         let mut slots = ArrayVec::<usize, MAX_REFERENCES>::new();
         selection
             .pages
@@ -81,12 +114,22 @@ impl DenseEncoder {
         if is_encoded {
             selection.closure.add_page(id, 4 + ((payload.len() - start) / 42) as u8);
         } else {
-            selection = Selection::new();
+            selection = Selection::new(default_segment);
             selection.closure.add_page(id, RAW_PAGE_COST);
         }
-        self.history.add_page(id, selection.closure, &features, selection.features);
+        self.history.add_page(id, selection.segment, selection.closure, &features, selection.features);
         self.sources.insert_page(id, page);
-        is_encoded.then(|| selection.pages.iter().map(|id| self.sources.get_reference(*id)).collect())
+        let references = selection.pages.iter().map(|id| self.sources.get_reference(*id));
+        EncodedRecord { segment: selection.segment, references: is_encoded.then(|| references.collect()) }
+    }
+
+    /// No later record belongs to `segment`, or refers to its pages.
+    pub fn close_segment(&mut self, segment: u16) {
+        self.closed_segments[usize::from(segment / 64)] |= 1 << (segment % 64);
+    }
+
+    fn is_open(&self, segment: u16) -> bool {
+        self.closed_segments[usize::from(segment / 64)] >> (segment % 64) & 1 == 0
     }
 
     fn find_candidates(
@@ -96,28 +139,40 @@ impl DenseEncoder {
         read_earlier: &mut ReadEarlierPage,
     ) -> ArrayVec<Candidate, { MAX_CANDIDATES + 2 }> {
         let mut candidates = ArrayVec::new();
-        candidates.extend(self.history.find_candidates(features).map(|summary| Candidate {
-            page: summary.page,
-            features: summary.filter.find_features(features),
-            closure: summary.closure,
-        }));
+        candidates.extend(
+            self.history.find_candidates(features).filter(|summary| self.is_open(summary.segment)).map(
+                |summary| Candidate {
+                    segment: Some(summary.segment),
+                    page: summary.page,
+                    features: summary.filter.find_features(features),
+                    closure: summary.closure,
+                },
+            ),
+        );
         if let Some(id) = self.sources.find_base_page(page)
             && let Some(slot) = self.sources.load_page(id, read_earlier)
         {
             let filter = BloomFilter::new(&Features::compute(self.sources.get_page(slot)));
             let mut closure = Closure::EMPTY;
             closure.add_page(id, BASE_PAGE_COST);
-            candidates.push(Candidate { page: id, features: filter.find_features(features), closure });
+            candidates.push(Candidate {
+                segment: None,
+                page: id,
+                features: filter.find_features(features),
+                closure,
+            });
         }
         candidates
     }
 
     /// Greedy set cover: adds the candidate whose features save the most bytes, net of its decoding time.
-    fn select_references(&self, candidates: &[Candidate]) -> Selection {
-        let mut selection = Selection::new();
+    fn select_references(&self, candidates: &[Candidate], segment: u16) -> Selection {
+        let mut selection = Selection::new(segment);
         while !selection.pages.is_full() {
             let (mut best_score, mut best_extension) = (0, None);
-            for candidate in candidates {
+            for candidate in
+                candidates.iter().filter(|candidate| candidate.segment.is_none_or(|own| own == segment))
+            {
                 let features = selection.features.unite(candidate.features);
                 let new_count = features.count_features() - selection.features.count_features();
                 let saving = new_count.cast_signed() * BYTES_PER_FEATURE - BYTES_PER_REFERENCE;
@@ -135,6 +190,7 @@ impl DenseEncoder {
             }
             let Some((page, features, closure)) = best_extension else { break };
             selection.pages.push(page);
+            selection.score += best_score;
             (selection.features, selection.closure) = (features, closure);
         }
         selection
@@ -142,7 +198,13 @@ impl DenseEncoder {
 }
 
 impl Selection {
-    fn new() -> Self {
-        Self { pages: ArrayVec::new(), features: FeatureSet::default(), closure: Closure::EMPTY }
+    fn new(segment: u16) -> Self {
+        Self {
+            segment,
+            score: 0,
+            pages: ArrayVec::new(),
+            features: FeatureSet::default(),
+            closure: Closure::EMPTY,
+        }
     }
 }

@@ -52,6 +52,7 @@ pub struct Summary {
     pub filter: BloomFilter,
     pub closure: Closure,
     pub page: PageId,
+    pub segment: u16,
 }
 
 /// A slot has 16 bits of a feature above the position of a [`Summary`]. The most recent slot comes first.
@@ -77,9 +78,16 @@ impl History {
     }
 
     /// Indexes only the features outside `covered`, so that the index leads to the pages with the smallest closures.
-    pub fn add_page(&mut self, page: PageId, closure: Closure, features: &Features, covered: FeatureSet) {
+    pub fn add_page(
+        &mut self,
+        page: PageId,
+        segment: u16,
+        closure: Closure,
+        features: &Features,
+        covered: FeatureSet,
+    ) {
         let position = self.page_count % self.capacity;
-        let summary = Summary { filter: BloomFilter::new(features), closure, page };
+        let summary = Summary { filter: BloomFilter::new(features), closure, page, segment };
         match self.summaries.get_mut(position) {
             Some(oldest_summary) => *oldest_summary = summary,
             None => self.summaries.push(summary),

@@ -47,6 +47,7 @@ fn check_round_trip(page: &Page, references: &[&Page]) -> Option<usize> {
 /// Returns the references and payload length of each page, after checking its round trip and its closure.
 fn check_run(pages: &[Page], page_capacity: usize) -> Vec<(References, usize)> {
     let (mut encoder, mut decoder) = (DenseEncoder::new(&[], page_capacity), PayloadDecoder::new().unwrap());
+    let (mut segments, mut default_segment) = (Vec::new(), 0);
     let mut closures: Vec<HashSet<usize>> = Vec::new();
     let encode_page = |(index, page): (usize, &Page)| {
         let mut read_earlier = |earlier: PageIndex, output: &mut Page| {
@@ -54,11 +55,24 @@ fn check_run(pages: &[Page], page_capacity: usize) -> Vec<(References, usize)> {
             true
         };
         let mut payload = Vec::new();
-        let references =
-            encoder.encode_page(PageIndex::from_usize(index), page, &mut read_earlier, &mut payload);
+        // Three segments are open at a time.
+        if index % 100 == 99 {
+            default_segment += 1;
+            u16::checked_sub(default_segment, 3).inspect(|segment| encoder.close_segment(*segment));
+        }
+        let EncodedRecord { segment, references } = encoder.encode_page(
+            PageIndex::from_usize(index),
+            page,
+            default_segment,
+            &mut read_earlier,
+            &mut payload,
+        );
+        assert!(default_segment - segment < 3);
+        segments.push(segment);
         let (mut closure, mut reference_pages) = (HashSet::from([index]), Vec::new());
         for reference in references.iter().flatten() {
             let Reference::Segment(earlier) = reference else { panic!("the run has no base") };
+            assert_eq!(segments[earlier.to_usize()], segment);
             closure.extend(&closures[earlier.to_usize()]);
             reference_pages.push(&pages[earlier.to_usize()]);
         }
@@ -90,12 +104,12 @@ fn each_filter_shrinks_its_kind_of_page() {
 }
 
 #[test]
-fn a_page_made_of_three_distant_pages_refers_to_them() {
-    let mut pages: Vec<Page> = (0..300).map(make_random_page).collect();
-    let page = [&pages[7][5..1500], &pages[90][1001..2400], &pages[200][2000..]].concat();
+fn a_page_made_of_three_distant_pages_follows_them_into_their_segment() {
+    let mut pages: Vec<Page> = (0..250).map(make_random_page).collect();
+    let page = [&pages[7][5..1500], &pages[50][1001..2400], &pages[90][2000..]].concat();
     pages.push(*page.first_chunk().unwrap());
     let (references, length) = check_run(&pages, pages.len()).pop().unwrap();
-    for index in [7, 90, 200] {
+    for index in [7, 50, 90] {
         assert!(references.contains(&Reference::Segment(PageIndex(index))), "{references:?}");
     }
     assert!(length < 60, "{length}");
@@ -120,7 +134,9 @@ fn a_chain_of_similar_pages_has_bounded_closures() {
 fn an_unreadable_page_is_not_a_reference() {
     let mut encoder = DenseEncoder::new(&[], 1000);
     let mut encode_page = |index, seed| {
-        encoder.encode_page(PageIndex(index), &make_random_page(seed), &mut |_, _| false, &mut Vec::new())
+        encoder
+            .encode_page(PageIndex(index), &make_random_page(seed), 0, &mut |_, _| false, &mut Vec::new())
+            .references
     };
     (0..500).for_each(|index| assert_eq!(encode_page(index, index.into()), None));
     assert_eq!(encode_page(500, 0), None);
