@@ -12,6 +12,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 use std::{env, io, mem, thread};
 
@@ -177,10 +178,9 @@ fn serve_clients(service_socket_path: &Path) -> io::Result<()> {
             threads.retain(|thread| !thread.is_finished());
             match <[OwnedFd; 4]>::try_from(packet.descriptors) {
                 Ok([userfaultfd, process, pipe, status]) if threads.len() < MAX_CLIENT_COUNT => {
-                    let watch = move || {
-                        watch_process(&userfaultfd.into(), process.as_fd(), pipe.as_fd(), &status.into())
-                    };
-                    threads.extend(thread::Builder::new().spawn_scoped(scope, watch));
+                    let client =
+                        Arc::new((Userfaultfd::from(userfaultfd), process, pipe, File::from(status)));
+                    threads.extend(spawn_watcher(scope, &client));
                 }
                 Ok(_) => {}
                 Err(descriptors) => {
@@ -190,6 +190,27 @@ fn serve_clients(service_socket_path: &Path) -> io::Result<()> {
             }
         }
     })
+}
+
+/// Starts a thread for [`watch_process`] with the descriptors of `client`. While a limit on tasks prevents that, the
+/// caller watches the process itself.
+fn spawn_watcher<'scope>(
+    scope: &'scope thread::Scope<'scope, '_>,
+    client: &Arc<(Userfaultfd, OwnedFd, OwnedFd, File)>,
+) -> Option<thread::ScopedJoinHandle<'scope, ()>> {
+    let create_watch = || {
+        let client = Arc::clone(client);
+        move || watch_process(&client.0, client.1.as_fd(), client.2.as_fd(), &client.3)
+    };
+    loop {
+        if let Ok(thread) = thread::Builder::new().spawn_scoped(scope, create_watch()) {
+            return Some(thread);
+        }
+        if wait_for_input([client.1.as_fd(), client.2.as_fd()], Some(POLL_INTERVAL)) {
+            create_watch()();
+            return None;
+        }
+    }
 }
 
 /// Returns once nothing can read zeros after the release of `userfaultfd`, or `process` has closed its client.

@@ -111,7 +111,7 @@ pub struct DescriptorKeeper {
 }
 
 impl DescriptorKeeper {
-    /// The thread also holds `release_pipe`, to which it writes a byte unless it is killed.
+    /// The thread also holds `release_pipe`, to which it writes a byte unless it is killed. An error writes one too.
     pub fn spawn(
         thread_name: &str,
         descriptor: BorrowedFd<'_>,
@@ -123,7 +123,7 @@ impl DescriptorKeeper {
         numbers.sort_unstable();
         let (result_sender, result_receiver) = mpsc::channel();
         let (tasks, task_receiver) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
-        spawn_critical_thread(thread_name, move || {
+        let spawn_result = spawn_critical_thread(thread_name, move || {
             let close_range = |first: u32, last: u32| {
                 // SAFETY: UNSHARE gives this thread a private table first, and the thread uses no descriptor.
                 match unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) }
@@ -145,9 +145,12 @@ impl DescriptorKeeper {
             // SAFETY: the pipe is open in the table of this thread.
             let _ =
                 pipe_number.map(|number| rustix::io::write(unsafe { BorrowedFd::borrow_raw(number) }, &[0]));
-        })?;
-        result_receiver.recv().map_err(io::Error::other)??;
-        Ok(Self { tasks })
+        });
+        let result = spawn_result.and_then(|_| result_receiver.recv().map_err(io::Error::other)?);
+        if let (Err(_), Some(pipe)) = (&result, release_pipe) {
+            let _ = rustix::io::write(pipe, &[0]);
+        }
+        result.map(|()| Self { tasks })
     }
 
     /// Makes the thread call `task`, which must neither use nor close any other descriptor than the kept ones.

@@ -5,10 +5,10 @@ mod merging;
 
 use std::collections::BTreeSet;
 use std::ffi::c_void;
-use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{io, mem};
 
 use coldpool_client::{Cancellation, Client, Inheritance, ReleaseLimits};
 use rustix::io::Errno;
@@ -16,10 +16,11 @@ use rustix::mm::{MsyncFlags, msync};
 use rustix::param::page_size;
 
 use crate::advised_ranges::{AdvisedRange, AdvisedRanges, CHANGE_DELAY, State, are_overlapping};
-use crate::connection::{Connection, REFUSED_RETRY_DELAY, RegistrationOutcome};
+use crate::connection::{Connection, REFUSED_RETRY_DELAY, RegistrationOutcome, is_transient};
 use crate::outage::{OUTAGE_ERRNO, should_retry};
 use crate::range_filter::ADVISED_FILTER;
 use crate::restriction::Restriction;
+use crate::start_failure::StartFailure;
 use crate::startup::{count_zero_bytes, end_startup};
 use crate::{ALL_ADDRESSES, print_warning};
 
@@ -63,6 +64,8 @@ pub struct Registration {
 pub struct Attachment {
     pub ranges: AdvisedRanges,
     pub connection: Option<Arc<Connection>>,
+    /// Why there is no `connection` yet.
+    pub start_failure: Option<StartFailure>,
     pub restrictions: Vec<Restriction>,
     /// The pages that have held a robust or priority-inheritance mutex, advised or not. They may be unmapped by now.
     mutex_pages: BTreeSet<usize>,
@@ -85,6 +88,7 @@ impl Attachment {
         Self {
             ranges: AdvisedRanges(Vec::new()),
             connection: None,
+            start_failure: None,
             restrictions: Vec::new(),
             mutex_pages: BTreeSet::new(),
             deadline: None,
@@ -355,14 +359,10 @@ impl Attachment {
         self.restrictions.retain(Restriction::is_active);
         self.merge_pooled_ranges();
         while let Some(index) = self.find_due_range(|state| matches!(state, State::Pending { .. })) {
-            let connection = match self
-                .connection
-                .clone()
-                .map_or_else(|| Connection::open(self.inheritance).map(Arc::new), Ok)
-            {
-                Ok(connection) => self.connection.insert(connection).clone(),
-                Err(error) => {
-                    self.set_state(index, State::Unsupported { reason: error.to_string() });
+            let connection = match self.open_connection() {
+                Ok(connection) => connection,
+                Err(state) => {
+                    self.set_state(index, state);
                     continue;
                 }
             };
@@ -389,6 +389,38 @@ impl Attachment {
             }
         }
         None
+    }
+
+    /// Starts the client unless it exists. The error is the state for a range that is due.
+    fn open_connection(&mut self) -> Result<Arc<Connection>, State> {
+        let create_retry = |failure: &StartFailure| State::Pending {
+            due_time: failure.retry_time,
+            reason: Some(failure.reason.clone()),
+        };
+        match (&self.connection, &self.start_failure) {
+            (Some(connection), _) => Ok(connection.clone()),
+            (None, Some(failure)) if Instant::now() < failure.retry_time => Err(create_retry(failure)),
+            (None, _) => match Connection::open(self.inheritance) {
+                Ok(connection) => {
+                    self.start_failure = None;
+                    Ok(self.connection.insert(Arc::new(connection)).clone())
+                }
+                Err(error) if is_transient(error.as_ref()) => {
+                    Err(create_retry(StartFailure::record_attempt(&mut self.start_failure, error)))
+                }
+                Err(error) => Err(State::Unsupported { reason: error.to_string() }),
+            },
+        }
+    }
+
+    /// Follows a failure to start the registration thread.
+    pub fn record_thread_failure(&mut self, error: &io::Error) {
+        let cause = format_args!("cannot start a thread: {error}");
+        let failure = StartFailure::record_attempt(&mut self.start_failure, cause);
+        if !mem::replace(&mut self.has_printed_reason, true) {
+            print_warning(format_args!("memory is not pooled: {}", failure.reason));
+        }
+        self.report_unpooled_memory();
     }
 
     /// Returns the next yielded range that is due for a check, and schedules the check after it.
@@ -473,9 +505,12 @@ impl Attachment {
         ADVISED_FILTER.store_ranges(self.ranges.0.iter().map(|range| range.addresses.clone()));
     }
 
-    pub fn report_unpooled_memory(&self) {
-        let Some(client) = self.get_client() else { return };
+    pub fn report_unpooled_memory(&mut self) {
         let byte_count = self.ranges.sum_unpooled_bytes();
+        if let Some(failure) = &mut self.start_failure {
+            failure.report_unpooled_memory(byte_count);
+        }
+        let Some(client) = self.get_client() else { return };
         let reason = match self.ranges.find_largest_unpooled() {
             None => "",
             Some(range) if range.state == State::OptedOut => "the program opted out with MADV_UNMERGEABLE",

@@ -1,5 +1,6 @@
 //! The client of this process, and one attempt to register a range with it.
 
+use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard};
@@ -10,7 +11,9 @@ use coldpool_client::{
 };
 use coldpool_linux::memory_map::{MemoryMapFile, UnsupportedMapping};
 use coldpool_linux::private_descriptors::reserve_standard_streams;
-use coldpool_protocol::{EvictionMode, RefusalReason};
+use coldpool_linux::userfaultfd::OpenError;
+use coldpool_protocol::{EvictionMode, MAX_HELD_SEGMENTS, RefusalReason};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::advised_ranges::{CHANGE_DELAY, State};
 use crate::launch_options::get_launch_options;
@@ -36,6 +39,32 @@ fn prevents_start(error: &Error) -> bool {
         || matches!(error, Error::Refused(refusal) if reasons.contains(&refusal.reason))
 }
 
+/// Whether a start that has failed with `error` can succeed later, because a limit may have caused that.
+pub fn is_transient(error: &(dyn std::error::Error + 'static)) -> bool {
+    let is_limit =
+        |cause: &io::Error| matches!(cause.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM));
+    match error.downcast_ref() {
+        Some(Error::Userfaultfd(OpenError::Denied { system_call, device })) => {
+            is_limit(system_call) || is_limit(device)
+        }
+        Some(Error::System { cause, .. }) => cause.kind() != io::ErrorKind::PermissionDenied,
+        _ => false,
+    }
+}
+
+/// Each start raises the soft `RLIMIT_NOFILE`. Repeated failures must not take it up to the hard limit.
+fn start_client(options: ClientOptions, inheritance: Inheritance) -> Result<Client, Error> {
+    let previous_limit = getrlimit(Resource::Nofile).current;
+    Client::start_with_inheritance(options, inheritance).inspect_err(|_| {
+        let limit = getrlimit(Resource::Nofile);
+        // Any other value is the program's own.
+        let raised_limit = previous_limit.map(|count| count + 2 * MAX_HELD_SEGMENTS as u64);
+        if limit.current == raised_limit {
+            let _ = setrlimit(Resource::Nofile, Rlimit { current: previous_limit, ..limit });
+        }
+    })
+}
+
 /// The client and its descriptors, opened at the first advice: after QEMU has daemonized, and before it
 /// changes its root directory and uid.
 pub struct Connection {
@@ -47,7 +76,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Does not wait for the service.
+    /// Does not wait for the service. See [`is_transient`] for the errors.
     pub fn open(parent: Option<Inheritance>) -> Result<Self, Box<dyn std::error::Error>> {
         let _standard_streams = reserve_standard_streams();
         let launch_options = get_launch_options().ok_or("the program was not started by coldpool run")?;
@@ -60,17 +89,20 @@ impl Connection {
 
         coldpool_linux::direct_io::declare_descriptor_reports();
         let inheritance = parent.unwrap_or_default();
-        let (client, denial_reason) = match Client::start_with_inheritance(options.clone(), inheritance) {
+        let memory_map = MemoryMapFile::open()
+            .map_err(|cause| Error::System { operation: "open /proc/self/smaps", cause })?;
+        let (client, denial_reason) = match start_client(options.clone(), inheritance) {
             Ok(client) => (client, None),
+            Err(error) if is_transient(&error) => return Err(error.into()),
             Err(error) => {
                 options.fault_scope = FaultScope::UserModeOnly;
-                (Client::start_with_inheritance(options, inheritance)?, Some(error.to_string()))
+                (start_client(options, inheritance)?, Some(error.to_string()))
             }
         };
         if parent.is_none() {
             client.set_idle_threshold(Some(idle_threshold))?;
         }
-        let memory_map = Mutex::new(MemoryMapFile::open()?);
+        let memory_map = Mutex::new(memory_map);
         Ok(Self { client, memory_map, denial_reason, has_awaited_service: AtomicBool::new(false) })
     }
 

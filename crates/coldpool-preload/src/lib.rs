@@ -18,6 +18,7 @@ mod outage;
 mod process_state;
 mod range_filter;
 mod restriction;
+mod start_failure;
 mod startup;
 
 use std::ops::Range;

@@ -2,7 +2,7 @@
 //!
 //! No code of the program runs under the lock, and the holder waits for none: signals are blocked meanwhile.
 
-use std::cell::UnsafeCell;
+use std::cell::{Cell, UnsafeCell};
 use std::ops::Range;
 use std::sync::atomic::{AtomicI32, Ordering};
 use std::sync::mpsc::{self, Sender};
@@ -16,15 +16,23 @@ use rustix::process::Pid;
 
 use crate::advised_ranges::State;
 use crate::attachment::Attachment;
+use crate::fork;
 use crate::range_filter::ADVISED_FILTER;
-use crate::startup::await_admission;
-use crate::{fork, print_warning};
+use crate::startup::{await_admission, end_startup, has_started};
 
 /// How long a call of a running VM waits for the service. One that queues behind another stays under the promised 100 ms.
 pub const SERVICE_TIMEOUT: Duration = Duration::from_millis(40);
+/// How long a starting VM waits for the registration thread. Without a free task it could not start a vCPU either.
+const THREAD_TIMEOUT: Duration = Duration::from_secs(30);
+const THREAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const UNPOISONED: &str = "a panic under the lock aborts the process";
 
 static REGISTRATION_THREAD_ID: AtomicI32 = AtomicI32::new(0);
+
+thread_local! {
+    /// This thread has failed to start the registration thread. The seccomp filters of others may forbid an attempt.
+    static LACKS_THREAD: Cell<bool> = const { Cell::new(false) };
+}
 
 struct ProcessState {
     attachment: Attachment,
@@ -163,7 +171,31 @@ pub fn advise_range(addresses: &Range<usize>) {
         // QEMU advises a dozen ROMs, which would each time out on a hung service.
         if state.is_awaiting_service { Duration::ZERO } else { SERVICE_TIMEOUT }
     });
+    let start = if LACKS_THREAD.get() { await_registration_thread(start) } else { start };
     await_admission(&refusals, start, timeout);
+}
+
+/// Holds up a starting VM until the registration thread runs, or [`THREAD_TIMEOUT`] after `start`. Returns the time.
+fn await_registration_thread(start: Instant) -> Instant {
+    while LACKS_THREAD.get() && !has_started() {
+        if start.elapsed() >= THREAD_TIMEOUT {
+            end_startup();
+        }
+        thread::sleep(THREAD_POLL_INTERVAL);
+        retry_registration_thread();
+    }
+    Instant::now()
+}
+
+/// Repeats the calling thread's failed attempt to start the registration thread, if that is due.
+pub fn retry_registration_thread() {
+    let is_due = |attachment: &Attachment| {
+        attachment.start_failure.as_ref().is_none_or(|failure| failure.retry_time <= Instant::now())
+    };
+    if LACKS_THREAD.get() && inspect_attachment(is_due) {
+        LACKS_THREAD.set(false);
+        update_state(|_| {});
+    }
 }
 
 impl ProcessState {
@@ -188,7 +220,8 @@ impl ProcessState {
         };
         if let Err(error) = spawn_critical_thread("coldpool-attach", run_thread) {
             self.registration_thread = None;
-            print_warning(format_args!("cannot start the registration thread: {error}"));
+            LACKS_THREAD.set(true);
+            self.attachment.record_thread_failure(&error);
         }
     }
 }
@@ -225,7 +258,10 @@ fn run_registration_loop() {
             }
             continue;
         }
-        if !state.attachment.ranges.has_due_range() {
+        // A starting VM waits for the next attempts, so that it is admitted before its guest runs.
+        if !state.attachment.ranges.has_due_range()
+            && (state.attachment.start_failure.is_none() || has_started())
+        {
             state.waiters.clear();
         }
         let due_time = state.attachment.get_next_due_time();

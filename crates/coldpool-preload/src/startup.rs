@@ -178,9 +178,11 @@ fn await_verdicts(
         let silence = silence_start.unwrap_or(start).max(start).elapsed();
         result = refusals.recv_timeout(SILENCE_TIMEOUT.saturating_sub(silence));
         if silence >= SILENCE_TIMEOUT && result == Err(RecvTimeoutError::Timeout) {
-            print_warning(format_args!(
-                "the service did not answer within {SILENCE_TIMEOUT:?}; the VM joins the pool later"
-            ));
+            if inspect_attachment(|attachment| attachment.start_failure.is_none()) {
+                print_warning(format_args!(
+                    "the service did not answer within {SILENCE_TIMEOUT:?}; the VM joins the pool later"
+                ));
+            }
             return end_startup();
         }
     }

@@ -71,6 +71,7 @@ unsafe extern "C-unwind" fn poll_for_caller(
         number >= 0 && (0..count.try_into().unwrap_or(0)).map(get_number).any(|other| other == number)
     };
     crate::startup::record_poll(|| is_in_library(caller), includes_signalfd);
+    crate::process_state::retry_registration_thread();
     // SAFETY: the symbol has this signature, and the arguments are the caller's.
     unsafe { get_next_function!(ppoll: Ppoll)(descriptors, count, timeout, signals) }
 }

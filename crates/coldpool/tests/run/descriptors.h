@@ -13,6 +13,20 @@ static int register_umem(char *start, size_t length) {
     return device < 0 ? -1 : setsockopt(device, SOL_XDP, XDP_UMEM_REG, &request, sizeof request);
 }
 
+static int occupied_descriptors[1024], occupied_count;
+
+/* Leaves the process `free_count` descriptors below its limit. */
+static int occupy_descriptors(size_t free_count) {
+    while (occupied_count < 1024 && (occupied_descriptors[occupied_count] = dup(STDIN_FILENO)) >= 0) occupied_count++;
+    while (free_count--) close(occupied_descriptors[--occupied_count]);
+    return 0;
+}
+
+static int release_descriptors(void) {
+    while (occupied_count > 0) close(occupied_descriptors[--occupied_count]);
+    return 0;
+}
+
 /* Makes every ioctl on `device` succeed without an effect. */
 static int emulate_device(void) {
     struct sock_filter instructions[] = {

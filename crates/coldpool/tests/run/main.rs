@@ -31,6 +31,7 @@ mod segments;
 mod service_lifecycle;
 mod startup;
 mod status_after_migration;
+mod task_limits;
 mod unpooled_memory;
 mod unseen_advice;
 mod vhost_net;

@@ -233,6 +233,8 @@ static int execute_command(char *line) {
     COMMAND("cancel_and_protect", protect_with_pending_cancellation(start));
     COMMAND("clearenv", clearenv());
     COMMAND("closefrom", (closefrom(3), 0));
+    COMMAND("occupy_descriptors", occupy_descriptors(offset));
+    COMMAND("release_descriptors", release_descriptors());
     COMMAND("join_traced_thread", join_traced_thread());
     COMMAND("drop_privileges", drop_privileges(CAP_SYS_PTRACE));
     COMMAND("set_group_with_kept_capability", set_group_with_kept_capability());

@@ -1,0 +1,136 @@
+//! Programs that start at a limit on tasks or descriptors, which is lifted later.
+
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+use coldpool_operator::OperatorRequest;
+use coldpool_protocol::VmCommand;
+use coldpool_sim::wait_until;
+use procfs::process::Process;
+
+use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};
+use crate::program::{Program, VM_NAME};
+
+const JOIN_NOTICE: &str = "the VM joins the pool once that succeeds";
+
+/// A program that has a user of its own, so that `RLIMIT_NPROC` counts only its tasks.
+struct LimitedProgram {
+    pool: Pool,
+    program: Program,
+    user_arguments: [String; 3],
+}
+
+impl LimitedProgram {
+    /// `user_index` differs between the tests, which run in one process.
+    fn spawn(user_index: u32) -> Result<Self> {
+        let uid = 1_000_000_000 + 16 * std::process::id() + user_index;
+        let config = format!("budget = '256MiB'\n[[domain]]\nname = 'test'\nusers = [{uid}]");
+        let pool = Pool::start_with(PROGRAM_PATH.as_ref(), coldpool_sim::ServiceSpec::from_config(&config))?;
+        let mode = std::os::unix::fs::PermissionsExt::from_mode(0o755);
+        std::fs::set_permissions(pool.service.get_runtime_directory(), mode)?;
+        let user_arguments = [format!("--reuid={uid}"), format!("--regid={uid}"), "--clear-groups".into()];
+        let mut wrapper = vec!["setpriv", "--inh-caps=+sys_ptrace", "--ambient-caps=+sys_ptrace"];
+        wrapper.extend(user_arguments.iter().map(String::as_str));
+        let mut program = Program::spawn(&pool, VM_NAME, &wrapper)?;
+        program.execute_all("map_private")?;
+        Ok(Self { pool, program, user_arguments })
+    }
+
+    /// `limit` is an option of `prlimit`. Another user would need `CAP_SYS_RESOURCE`.
+    fn set_limit(&self, limit: &str) -> Result<()> {
+        let pid = format!("--pid={}", self.program.process.get_pid());
+        let status =
+            Command::new("setpriv").args(&self.user_arguments).args(["prlimit", &pid, limit]).status()?;
+        ensure!(status.success(), "prlimit {limit} failed");
+        Ok(())
+    }
+
+    fn wait_until_counted(&mut self, expected_cause: &str) -> Result<()> {
+        self.pool.wait_for_mebibytes(VM_NAME, 0, 16)?;
+        let reason =
+            self.pool.wait_for_unpooled_reason(VM_NAME, JOIN_NOTICE)?.unpooled_reason.unwrap_or_default();
+        ensure!(reason.contains(expected_cause), "{reason}");
+        let log = self.program.process.read_log();
+        ensure!(log.matches(JOIN_NOTICE).count() == 1 && !log.contains("did not answer"), "{log}");
+        self.pool.service.wait_for_status(TIMEOUT, |status| status.usage.used_bytes >= 16 * MIB).map(drop)
+    }
+
+    fn wait_until_pooled(&mut self) -> Result<()> {
+        self.pool.wait_for_mebibytes(VM_NAME, 16, 0)?;
+        self.pool.service.wait_for_status(TIMEOUT, |status| {
+            status.usage.client_count == 1 && status.usage.unpooled_bytes == 0
+        })?;
+        self.pool.evict_vm(VM_NAME, 16 * MIB)?;
+        self.program.execute_all("verify 0 16")
+    }
+}
+
+#[test]
+fn a_vm_that_lacks_any_of_the_clients_threads_is_counted_and_joins_later() -> Result<()> {
+    for task_count in 2..=5 {
+        let mut vm = LimitedProgram::spawn(task_count)?;
+        vm.set_limit(&format!("--nproc={task_count}:"))?;
+        vm.program.execute_all("mergeable 0 16; verify 0 16")?;
+        vm.wait_until_counted("cannot start a thread")?;
+        vm.set_limit("--nproc=100:")?;
+        vm.wait_until_pooled()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_starting_vm_without_any_free_task_waits_and_is_counted() -> Result<()> {
+    let mut vm = LimitedProgram::spawn(6)?;
+    vm.set_limit("--nproc=1:")?;
+    vm.program.send_command("mergeable 0 16")?;
+    vm.wait_until_counted("cannot start a thread")?;
+    vm.set_limit("--nproc=100:")?;
+    assert_eq!(vm.program.receive_errno("mergeable 0 16")?, 0);
+    vm.wait_until_pooled()
+}
+
+#[test]
+fn a_vm_that_has_run_without_any_free_task_joins_from_its_event_loop() -> Result<()> {
+    let mut vm = LimitedProgram::spawn(7)?;
+    vm.set_limit("--nproc=1:")?;
+    vm.program.execute_all("mergeable 0 16; verify 0 16")?;
+    vm.wait_until_counted("cannot start a thread")?;
+    vm.set_limit("--nproc=100:")?;
+    let process = Process::new(vm.program.process.get_pid().cast_signed())?;
+    wait_until(TIMEOUT, "the registration thread", || {
+        vm.program.execute_all("ppoll")?;
+        Ok(process.stat()?.num_threads > 1)
+    })?;
+    vm.wait_until_pooled()
+}
+
+#[test]
+fn a_vm_that_lacks_descriptors_is_counted_and_joins_later() -> Result<()> {
+    let mut vm = LimitedProgram::spawn(8)?;
+    // The client raises a soft limit by itself, and only `CAP_SYS_RESOURCE` could raise a hard one again.
+    vm.set_limit("--nofile=64:64")?;
+    vm.program.execute_all("occupy_descriptors 3; mergeable 0 16; verify 0 16")?;
+    vm.wait_until_counted("Too many open files")?;
+    vm.program.execute_all("release_descriptors")?;
+    vm.wait_until_pooled()
+}
+
+#[test]
+fn failed_starts_leak_nothing_and_are_counted_across_a_restart() -> Result<()> {
+    let mut vm = LimitedProgram::spawn(9)?;
+    vm.set_limit("--nofile=256:")?;
+    vm.set_limit("--nproc=2:")?;
+    vm.program.execute_all("mergeable 0 16")?;
+    vm.wait_until_counted("cannot start a thread")?;
+    vm.pool.service.restart()?;
+    vm.wait_until_counted("cannot start a thread")?;
+    let pid = vm.program.process.get_pid();
+    vm.pool.service.send_request(&OperatorRequest::CommandVm { pid, command: VmCommand::Evict })?;
+    let status = vm.pool.wait_for_vm(VM_NAME, |status| !status.is_command_pending)?;
+    assert!(status.command_error.is_some_and(|error| error.contains(JOIN_NOTICE)));
+    vm.set_limit("--nproc=100:")?;
+    vm.wait_until_pooled()?;
+    let limit = Process::new(pid.cast_signed())?.limits()?.max_open_files.soft_limit;
+    assert!(matches!(limit, procfs::process::LimitValue::Value(count) if count < 1024), "{limit:?}");
+    Ok(())
+}
