@@ -44,7 +44,7 @@ pub enum Event {
     Message {
         connection: ConnectionKey,
         message: ClientMessage,
-        evidence: Evidence,
+        inspection: Inspection,
     },
     /// The peer has read every descriptor and every `Relocate` that it was sent.
     OutputRead(ConnectionKey),
@@ -95,7 +95,7 @@ pub enum Event {
         id: SegmentId,
         is_intact: bool,
     },
-    /// Answers [`Action::Rewrite`], and returns its sources with their targets and verdicts.
+    /// Answers [`Action::Rewrite`], and returns its sources with their targets and validation results.
     Rewritten {
         round: RoundId,
         sources: Vec<RewriteSource>,
@@ -104,7 +104,7 @@ pub enum Event {
 }
 
 /// What the kernel says about a message or its sender.
-pub enum Evidence {
+pub enum Inspection {
     None,
     /// Accompanies `Hello` and `Admit`.
     Process(ProcessMemory),

@@ -63,11 +63,11 @@ pub struct Membership {
     /// Until then, the segments and the disk space of an exited VM may still count.
     exit_deadline: Time,
     polls: Deadlines<Poll>,
-    /// When each client that awaits a verdict is next told that the service is working on it.
+    /// When each client that awaits an admission result is next told that the service is working on it.
     progress_times: Deadlines<ClientKey>,
 }
 
-/// Whether the client waits for its verdict for as long as it receives `AdmissionPending`. Others give up after 15 s.
+/// Whether the client waits for its admission result for as long as it receives `AdmissionPending`. Others give up after 15 s.
 fn accepts_admission_progress(client: ClientKey, context: &Context) -> bool {
     let session = context.registry.get_session(client);
     session.is_some_and(|session| session.capabilities.contains(Capabilities::ADMISSION_PROGRESS))

@@ -251,8 +251,8 @@ impl Core {
                     Err(refusal) => self.disconnect(connection, Some(refusal)),
                 }
             }
-            Event::Message { connection, message, evidence } => {
-                if let Err(refusal) = self.handle_message(connection, message, evidence) {
+            Event::Message { connection, message, inspection } => {
+                if let Err(refusal) = self.handle_message(connection, message, inspection) {
                     self.disconnect(connection, Some(refusal));
                 }
             }
@@ -482,7 +482,7 @@ impl Core {
         &mut self,
         connection: ConnectionKey,
         message: ClientMessage,
-        evidence: Evidence,
+        inspection: Inspection,
     ) -> Result<(), Refusal> {
         let context = &mut self.context;
         let client = match (
@@ -491,7 +491,7 @@ impl Core {
         ) {
             (Some(Phase::Established(client)), _) => client,
             (None | Some(Phase::Closing), _) => return Ok(()),
-            _ => return self.handle_first_message(connection, message, evidence),
+            _ => return self.handle_first_message(connection, message, inspection),
         };
         context.registry.set_responsive(client, true);
         let is_extended = context
@@ -509,7 +509,7 @@ impl Core {
             is_extended || !is_extension,
             "the message needs a capability that was not negotiated",
         )?;
-        if let Evidence::Process(memory) = evidence {
+        if let Inspection::Process(memory) = inspection {
             context.budget.raise_claim_limit(client, memory.claim_limit_bytes);
         }
         match message {
@@ -541,7 +541,7 @@ impl Core {
                 self.publication.request_credit(client, page_count, context)?
             }
             ClientMessage::Publish { fingerprints, segment_reservation_bytes, may_deduplicate } => {
-                let is_lost = !matches!(evidence, Evidence::Request);
+                let is_lost = !matches!(inspection, Inspection::Request);
                 let request = Request { fingerprints, segment_reservation_bytes, may_deduplicate, is_lost };
                 self.publication.publish(client, request, context)?;
             }
@@ -559,7 +559,7 @@ impl Core {
                 );
             }
             ClientMessage::Segments => {
-                let Evidence::Segments { files, has_lost_descriptors } = evidence else { return Ok(()) };
+                let Inspection::Segments { files, has_lost_descriptors } = inspection else { return Ok(()) };
                 if context.store.adopt_files(
                     client,
                     files,
@@ -572,8 +572,8 @@ impl Core {
                 }
             }
             ClientMessage::Bases => {
-                let (Evidence::Bases(files), Context { registry, store, bases, outbox, .. }) =
-                    (evidence, context)
+                let (Inspection::Bases(files), Context { registry, store, bases, outbox, .. }) =
+                    (inspection, context)
                 else {
                     return Ok(());
                 };
@@ -597,10 +597,10 @@ impl Core {
         &mut self,
         connection: ConnectionKey,
         message: ClientMessage,
-        evidence: Evidence,
+        inspection: Inspection,
     ) -> Result<(), Refusal> {
-        let (ClientMessage::Hello { vm_name, encodings, previous_state }, Evidence::Process(memory)) =
-            (message, evidence)
+        let (ClientMessage::Hello { vm_name, encodings, previous_state }, Inspection::Process(memory)) =
+            (message, inspection)
         else {
             return check_protocol(false, "the first message must be Hello");
         };

@@ -1,4 +1,4 @@
-//! Turns what arrives on the domains' sockets into events, with the kernel's evidence about it.
+//! Turns what arrives on the domains' sockets into events, with what the kernel reports about it.
 
 use std::fs::File;
 use std::os::fd::OwnedFd;
@@ -15,7 +15,7 @@ use super::Service;
 use super::processes::{is_privileged, measure_process};
 use super::segment_file::SegmentFile;
 use super::sockets::LISTENER_KEY;
-use crate::core::{ConnectionKey, Event, Evidence, Peer, check_protocol};
+use crate::core::{ConnectionKey, Event, Inspection, Peer, check_protocol};
 
 /// Messages that are read from one connection before the others get a turn.
 const MAX_MESSAGES_PER_TURN: usize = 8;
@@ -98,14 +98,14 @@ impl Service {
             };
             let event = match decode_packet(buffer, packet.length) {
                 Ok(message) => self
-                    .gather_evidence(key, &message, &mut packet)
-                    .map(|evidence| (message, evidence))
+                    .inspect_message(key, &message, &mut packet)
+                    .map(|inspection| (message, inspection))
                     .map_err(Some),
                 Err(ProtocolError::Closed) => Err(None),
                 Err(error) => Err(Some(RefusalReason::Protocol.with_detail(error))),
             };
             self.dispatch(match event {
-                Ok((message, evidence)) => Event::Message { connection: key, message, evidence },
+                Ok((message, inspection)) => Event::Message { connection: key, message, inspection },
                 Err(refusal) => Event::Disconnected { connection: key, refusal },
             });
             self.bases.drop_offered_copies();
@@ -115,13 +115,13 @@ impl Service {
         self.sockets.rearm_connection(key);
     }
 
-    fn gather_evidence(
+    fn inspect_message(
         &mut self,
         key: ConnectionKey,
         message: &ClientMessage,
         packet: &mut Packet,
-    ) -> Result<Evidence, Refusal> {
-        let Some(connection) = self.sockets.get_connection(key) else { return Ok(Evidence::None) };
+    ) -> Result<Inspection, Refusal> {
+        let Some(connection) = self.sockets.get_connection(key) else { return Ok(Inspection::None) };
         let max_descriptor_count = match message {
             ClientMessage::Publish { .. } => 1,
             ClientMessage::Segments | ClientMessage::Bases => MAX_PACKET_DESCRIPTORS,
@@ -135,8 +135,8 @@ impl Service {
         Ok(match message {
             ClientMessage::Hello { .. }
             | ClientMessage::Admit { .. }
-            | ClientMessage::AdmitUnpooled { .. } => Evidence::Process(measure_process(connection.pid)),
-            ClientMessage::Publish { .. } if packet.has_lost_descriptors => Evidence::None,
+            | ClientMessage::AdmitUnpooled { .. } => Inspection::Process(measure_process(connection.pid)),
+            ClientMessage::Publish { .. } if packet.has_lost_descriptors => Inspection::None,
             ClientMessage::Publish { fingerprints, .. } => {
                 let valid_sizes = fingerprints.len() * PAGE_SIZE..=MAX_BATCH_PAGES * PAGE_SIZE;
                 let is_valid_size =
@@ -151,13 +151,13 @@ impl Service {
                     self.request.is_some(),
                     "Publish must carry a readable memfd of fixed size, with a whole page per fingerprint",
                 )?;
-                Evidence::Request
+                Inspection::Request
             }
             ClientMessage::Segments => {
                 let (domain, fetch, mut files) = (connection.domain, connection.fetch.take(), Vec::new());
                 let Some((identity, keys)) = fetch else {
                     return check_protocol(false, "Segments must answer FetchSegments")
-                        .map(|()| Evidence::None);
+                        .map(|()| Inspection::None);
                 };
                 for file in packet.descriptors.iter().filter_map(SegmentFile::reopen) {
                     let entry = keys.iter().find(|(id, _)| *id == SegmentId(file.get_inode_number()));
@@ -173,10 +173,10 @@ impl Service {
                         ),
                     }
                 }
-                Evidence::Segments { files, has_lost_descriptors: packet.has_lost_descriptors }
+                Inspection::Segments { files, has_lost_descriptors: packet.has_lost_descriptors }
             }
-            ClientMessage::Bases => Evidence::Bases(self.bases.offer_copies(&packet.descriptors)),
-            _ => Evidence::None,
+            ClientMessage::Bases => Inspection::Bases(self.bases.offer_copies(&packet.descriptors)),
+            _ => Inspection::None,
         })
     }
 }

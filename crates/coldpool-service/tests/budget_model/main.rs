@@ -370,14 +370,14 @@ impl BudgetModel {
                 let (mut growth, mut outbox) =
                     (budget.reserve_growth(DOMAIN, Some(ClientKey(0)), SEGMENT_BYTES), Outbox::default());
                 let bytes = growth.get_limit_bytes();
-                let loan = budget.begin_output_reservation(
+                let reservation = budget.begin_output_reservation(
                     ClientKey(0),
                     bytes,
                     owned_bytes + bytes - growth.get_paid_bytes(),
                     &mut outbox,
                 )?;
                 budget.limit_growth(&mut growth, 0);
-                budget.end_output_reservation(loan);
+                budget.end_output_reservation(reservation);
                 let is_accepted =
                     vms[0].footprint.get_used_bytes() + bytes <= budget.get_allowance_bytes(ClientKey(0));
                 vms[0]
@@ -633,7 +633,7 @@ fn reservations_do_not_accumulate_beside_an_unknown_client() {
         };
         budget.apply_report(client, usage, 0, false, Duration::ZERO, &mut outbox).unwrap();
         let reservation = budget.begin_output_reservation(client, SEGMENT_BYTES, 0, &mut outbox);
-        reservation.into_iter().for_each(|loan| budget.end_output_reservation(loan));
+        reservation.into_iter().for_each(|reservation| budget.end_output_reservation(reservation));
         budget.rebalance(Duration::ZERO, 100, &mut outbox);
     }
     assert_eq!(budget.get_allowance_bytes(client), 8 * MIB);

@@ -192,7 +192,7 @@ fn segments_that_a_slow_client_has_yet_to_report_limit_the_growth_of_others() {
     assert!(get_growth_limit(add_segments) <= limit_bytes - 3 * MIB);
 }
 
-/// Returns the verdict on a new VM and its time, while the other VM pays a deficit at `step_bytes` a second.
+/// Returns the admission result of a new VM and its time, while the other VM pays a deficit at `step_bytes` a second.
 fn admit_beside_slow_client(step_bytes: usize) -> (bool, Duration) {
     let (mut budget, slow_client, new_client) =
         (start_budget(100 * MIB, [(160 * MIB, 0), (0, 0)], 0), ClientKey(0), ClientKey(1));
@@ -210,7 +210,7 @@ fn admit_beside_slow_client(step_bytes: usize) -> (bool, Duration) {
     let needs = Footprint::new(32 * MIB, false).get_needs(usize::MAX / 2);
     budget.request_admission(new_client, needs, &[], Duration::ZERO, &mut outbox);
     budget.allow_admission_extensions(new_client);
-    let find_verdict = |now| {
+    let find_result = |now| {
         budget.rebalance(now, 100, &mut outbox);
         send_report(&mut budget, step_bytes, now);
         outbox.outputs.drain(..).find_map(|output| match output {
@@ -219,7 +219,7 @@ fn admit_beside_slow_client(step_bytes: usize) -> (bool, Duration) {
             _ => None,
         })
     };
-    (0..100).map(Duration::from_secs).find_map(find_verdict).expect("the admission has a verdict")
+    (0..100).map(Duration::from_secs).find_map(find_result).expect("the admission has a result")
 }
 
 #[test]

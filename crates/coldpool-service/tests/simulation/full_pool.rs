@@ -35,7 +35,7 @@ fn run_load(host: &mut Host, step_count: usize, write_count: usize) {
 }
 
 #[test]
-fn compaction_of_a_full_pool_returns_its_loans_and_goes_on() {
+fn compaction_of_a_full_pool_returns_its_reservations_and_goes_on() {
     for seed in 0..5 {
         let mut host = Host::new(seed, VM_COUNT);
         for index in 0..VM_COUNT {

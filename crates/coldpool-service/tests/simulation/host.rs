@@ -358,11 +358,11 @@ impl Host {
         else {
             return;
         };
-        let evidence = match &message {
-            ClientMessage::Hello { .. } | ClientMessage::Admit { .. } => Evidence::Process(MEMORY),
+        let inspection = match &message {
+            ClientMessage::Hello { .. } | ClientMessage::Admit { .. } => Inspection::Process(MEMORY),
             ClientMessage::Publish { fingerprints, .. } => {
                 self.request.clone_from(fingerprints);
-                Evidence::Request
+                Inspection::Request
             }
             ClientMessage::Segments => {
                 let keys: BTreeMap<_, _> = service.fetches.remove(&connection).unwrap().into_iter().collect();
@@ -372,11 +372,11 @@ impl Host {
                     .into_iter()
                     .map(|file| (keys[&file.id], service.insert_file(keys[&file.id], file)))
                     .collect();
-                Evidence::Segments { files, has_lost_descriptors: false }
+                Inspection::Segments { files, has_lost_descriptors: false }
             }
-            _ => Evidence::None,
+            _ => Inspection::None,
         };
-        self.dispatch(Event::Message { connection, message, evidence });
+        self.dispatch(Event::Message { connection, message, inspection });
     }
 
     fn dispatch(&mut self, event: Event) {

@@ -8,7 +8,7 @@ use coldpool_segment::{DomainId, PAGE_SIZE};
 
 use super::account::{Level, MIN_TRANSFER_BYTES};
 use super::planner::AllowancePlanner;
-use super::pool::{Standing, Total};
+use super::pool::{ClientSummary, Total};
 use super::unpooled::UnpooledMemory;
 use super::{Budget, CLIENT_BYTES, Domain, EXIT_HELPER_BYTES, Limits, Resource, SEGMENT_BYTES, Timer, Usage};
 use crate::config::MAX_BYTES;
@@ -69,8 +69,8 @@ impl Budget {
     /// Refuses what could not fit even if every other client fell to its minimum.
     fn check_request(&self, request: &Request) -> Result<(), Shortage> {
         let (host, quota, absent) =
-            (self.get_host_planner(), self.get_quota_planner(request.domain), Standing::default());
-        let own = request.client.and_then(|client| self.host.get_standing(client)).unwrap_or(&absent);
+            (self.get_host_planner(), self.get_quota_planner(request.domain), ClientSummary::default());
+        let own = request.client.and_then(|client| self.host.get_summary(client)).unwrap_or(&absent);
         let guest_bytes = request.client.map_or(0, |client| self.get_region_bytes(client));
         let is_growth = request.region_bytes > guest_bytes;
         // Every new VM needs room for an exit helper, so that one prediction holds with and without it.
@@ -167,7 +167,7 @@ impl Budget {
 
     /// The largest minimum that the client's admitted size explains. Its demand grows with its spill slots, by under 1%.
     fn get_max_minimum_bytes(&self, client: ClientKey) -> usize {
-        let coverage_bytes = self.host.get_standing(client).map_or(0, |own| own.get_total(Total::Coverage));
+        let coverage_bytes = self.host.get_summary(client).map_or(0, |own| own.get_total(Total::Coverage));
         coverage_bytes + coverage_bytes / 64
     }
 
@@ -200,14 +200,14 @@ impl Budget {
     /// The request for `usage` without any new guest memory.
     fn build_request(&self, client: ClientKey, usage: Usage, siblings: &[ClientKey]) -> Request {
         let others =
-            siblings.iter().filter(|key| **key != client).filter_map(|key| self.host.get_standing(*key));
+            siblings.iter().filter(|key| **key != client).filter_map(|key| self.host.get_summary(*key));
         Request {
             domain: self.accounts[&client].0,
             client: Some(client),
             minimum_bytes: usage.minimum_bytes,
             region_bytes: self.get_region_bytes(client),
             demand_bytes: usage.demand_bytes,
-            sibling_bytes: others.map(|standing| standing.claims[Level::Minimum as usize]).sum(),
+            sibling_bytes: others.map(|summary| summary.claims[Level::Minimum as usize]).sum(),
             released_bytes: 0,
             joining_bytes: 0,
             unpooled_bytes: 0,
@@ -470,7 +470,7 @@ impl Budget {
     /// verified, so it is limited to what the domain could have been admitted on an empty host.
     fn record_refused_size(&mut self, client: ClientKey, request: &Request) {
         let Domain { quota_bytes, pool } = &self.domains[&request.domain];
-        let own_bytes = pool.get_standing(client).map_or(0, |own| own.get_total(Total::Guests));
+        let own_bytes = pool.get_summary(client).map_or(0, |own| own.get_total(Total::Guests));
         let others_bytes = quota_bytes.map_or(0, |_| pool.get_total(Total::Guests) - own_bytes);
         let max_bytes = self.get_max_guest_bytes(request.domain).saturating_sub(others_bytes);
         self.update_account(client, |account| {
@@ -530,9 +530,8 @@ impl Budget {
         let is_more_coming =
             self.host.get_total(Total::Reclaiming) > 0 || host.get_projected_balance() > host.balance;
         let is_ready = |client: &&ClientKey| {
-            let standing = self.domains[&self.accounts[*client].0].pool.get_standing(**client);
-            let holds_used_bytes =
-                standing.is_some_and(|standing| standing.deficits[Level::Used as usize] == 0);
+            let summary = self.domains[&self.accounts[*client].0].pool.get_summary(**client);
+            let holds_used_bytes = summary.is_some_and(|summary| summary.deficits[Level::Used as usize] == 0);
             let is_unpooled = self.accounts[*client].1.unpooled.request.is_some();
             (!is_more_coming || holds_used_bytes || is_unpooled) && self.is_admissible(**client)
         };

@@ -11,9 +11,9 @@ mod admission;
 mod blocked_clients;
 mod descriptors;
 mod legacy_clients;
-mod loans;
 mod planner;
 mod pool;
+mod reservations;
 mod restored_clients;
 mod unpooled;
 
@@ -25,10 +25,10 @@ use coldpool_segment::DomainId;
 
 pub use self::account::Usage;
 use self::account::{Account, Level, MIN_TRANSFER_BYTES, Reclaim, ReclaimKind, Session};
-use self::loans::Debt;
-pub use self::loans::{Growth, Loan};
 use self::planner::AllowancePlanner;
-use self::pool::{Pool, Standing, Total};
+use self::pool::{ClientSummary, Pool, Total};
+use self::reservations::RetainedExcess;
+pub use self::reservations::{Growth, OutputReservation};
 use self::restored_clients::DeficitWait;
 use self::unpooled::UnpooledMemory;
 use super::deadlines::Deadlines;
@@ -143,7 +143,7 @@ pub struct Budget {
     blocked_clients: BTreeSet<ClientKey>,
     /// The blocked client that has the turn, or had it last.
     turn_client: Option<ClientKey>,
-    debts: BTreeMap<DomainId, Debt>,
+    retained_excesses: BTreeMap<DomainId, RetainedExcess>,
     deadlines: Deadlines<(Timer, ClientKey)>,
     /// By the domain of the quota, or `None` for the budget.
     deficit_waits: BTreeMap<Option<DomainId>, DeficitWait>,
@@ -165,7 +165,7 @@ impl Budget {
         if std::mem::replace(&mut self.domains.entry(domain).or_default().quota_bytes, quota_bytes)
             != quota_bytes
         {
-            clients.for_each(|client| _ = self.refresh_standing(client));
+            clients.for_each(|client| _ = self.refresh_summary(client));
         }
         self.changed_quotas.extend(quota_bytes.map(|_| domain));
     }
@@ -255,8 +255,8 @@ impl Budget {
     pub fn close_account(&mut self, client: ClientKey) {
         self.end_session(client);
         let Some((id, _)) = self.accounts.remove(&client) else { return };
-        self.host.set_standing(client, None);
-        self.set_domain_standing(id, client, None);
+        self.host.set_summary(client, None);
+        self.set_domain_summary(id, client, None);
     }
 
     /// The client's own `allowance_bytes` replaces the service's, which may include grants that never arrived.
@@ -375,7 +375,7 @@ impl Budget {
 
     /// Handles timeouts, and makes up to `max_step_count` grants and reclaims. Returns whether more may be due.
     pub fn rebalance(&mut self, now: Time, max_step_count: usize, outbox: &mut Outbox) -> bool {
-        self.update_debts();
+        self.update_retained_excesses();
         self.expire_deficit_waits(now);
         while let Some((timer, client)) = self.deadlines.pop_expired(now) {
             match timer {
@@ -414,11 +414,11 @@ impl Budget {
         if let Some(domain) = self.changed_quotas.pop_first() {
             let Some(quota) = self.get_quota_planner(domain) else { return true };
             let (grant, reclaim) = (quota.plan_grant(), self.plan_reclaim(Some(domain), now));
-            grant.into_iter().for_each(|(client, _)| _ = self.refresh_standing(client));
+            grant.into_iter().for_each(|(client, _)| _ = self.refresh_summary(client));
             reclaim
                 .into_iter()
                 .for_each(|(client, kind, bytes)| self.reclaim(client, kind, bytes, now, outbox));
-        } else if self.host.find_receiver().is_some_and(|(_, client, _)| self.refresh_standing(client)) {
+        } else if self.host.find_receiver().is_some_and(|(_, client, _)| self.refresh_summary(client)) {
             // Its quota has changed since it was queued.
         } else if let Some((client, bytes)) = self.get_host_planner().plan_grant() {
             self.extend_turn(client, now);
@@ -476,9 +476,9 @@ impl Budget {
             true => self.blocked_clients.insert(client),
             false => self.blocked_clients.remove(&client),
         };
-        let standing = Standing::new(account, usize::MAX);
-        self.set_domain_standing(domain, client, Some(standing));
-        self.refresh_standing(client);
+        let summary = ClientSummary::new(account, usize::MAX);
+        self.set_domain_summary(domain, client, Some(summary));
+        self.refresh_summary(client);
         Some(result)
     }
 
@@ -486,24 +486,24 @@ impl Budget {
         self.update_account(client, |account| account.session.as_mut().map(update)).flatten()
     }
 
-    fn set_domain_standing(&mut self, id: DomainId, client: ClientKey, standing: Option<Standing>) {
+    fn set_domain_summary(&mut self, id: DomainId, client: ClientKey, summary: Option<ClientSummary>) {
         let domain = self.domains.get_mut(&id).expect("a domain is declared before it has clients");
-        domain.pool.set_standing(client, standing);
+        domain.pool.set_summary(client, summary);
         self.changed_quotas.extend(domain.quota_bytes.map(|_| id));
     }
 
-    /// Updates the client's standing on the host, where it claims only what its quota would grant it next.
+    /// Updates the client's summary on the host, where it claims only what its quota would grant it next.
     /// Returns whether that changed anything.
-    fn refresh_standing(&mut self, client: ClientKey) -> bool {
+    fn refresh_summary(&mut self, client: ClientKey) -> bool {
         let (domain, account) = &self.accounts[&client];
-        let standing = match self.get_quota_planner(*domain).map(|quota| quota.plan_grant()) {
-            None => self.domains[domain].pool.get_standing(client).cloned(),
-            Some(grant) => Some(Standing::new(
+        let summary = match self.get_quota_planner(*domain).map(|quota| quota.plan_grant()) {
+            None => self.domains[domain].pool.get_summary(client).cloned(),
+            Some(grant) => Some(ClientSummary::new(
                 account,
                 grant.filter(|(key, _)| *key == client).map_or(0, |grant| grant.1),
             )),
         };
-        self.host.set_standing(client, standing)
+        self.host.set_summary(client, summary)
     }
 
     fn get_host_planner(&self) -> AllowancePlanner<'_> {
@@ -571,10 +571,10 @@ impl Budget {
     }
 
     pub fn get_committed_bytes(&self) -> usize {
-        self.get_required_bytes() - self.get_debt_bytes()
+        self.get_required_bytes() - self.get_retained_excess_bytes()
     }
 
-    /// The committed memory beside a working reserve that no debt occupies.
+    /// The committed memory beside a working reserve that no retained excess occupies.
     fn get_required_bytes(&self) -> usize {
         self.host.get_committed_bytes()
             + self.base_bytes

@@ -74,7 +74,7 @@ impl AllowancePlanner<'_> {
     }
 
     /// What is committed beyond the limit.
-    pub fn get_overdraft_bytes(&self) -> usize {
+    pub fn get_excess_bytes(&self) -> usize {
         get_shortfall(0, self.balance + self.segment_reserve_bytes.cast_signed())
     }
 
@@ -108,7 +108,7 @@ impl AllowancePlanner<'_> {
     pub fn plan_grant(&self) -> Option<(ClientKey, usize)> {
         let ((satisfied, offset), client, receiver_count) = self.pool.find_receiver()?;
         let level = Level::ALL[satisfied.map_or(0, |level| level as usize + 1)];
-        let deficit = self.pool.get_standing(client)?.deficits[level as usize];
+        let deficit = self.pool.get_summary(client)?.deficits[level as usize];
         let urgent_level = if self.can_spill { Level::Imminent } else { Level::Minimum };
         let withheld_bytes = if level > urgent_level { self.get_withheld_bytes() } else { 0 };
         // A claim gets what is compressed or spilled for it, so grants and reclaims ignore the same memory.
@@ -190,7 +190,7 @@ impl AllowancePlanner<'_> {
         let Some(((Some(Level::Expected), offset), client, _)) = self.pool.find_receiver() else { return 0 };
         let mean_bytes = self.pool.get_total(Total::Unused) / (victim_count + 1);
         let deficit =
-            self.pool.get_standing(client).map_or(0, |standing| standing.deficits[Level::Demand as usize]);
+            self.pool.get_summary(client).map_or(0, |summary| summary.deficits[Level::Demand as usize]);
         let is_imbalanced = self.pool.get_total(Total::Reclaiming) == 0
             && 2 * offset + MIN_TRANSFER_BYTES < mean_bytes.min(victim_offset);
         if is_imbalanced { deficit.min(mean_bytes - offset) } else { 0 }
@@ -226,8 +226,8 @@ impl AllowancePlanner<'_> {
         let Some(((Some(Level::Minimum), receiver_offset), client, _)) = self.pool.find_receiver() else {
             return 0;
         };
-        let Some(standing) = self.pool.get_standing(client) else { return 0 };
-        let missing_bytes = get_shortfall(standing.deficits[Level::Used as usize], free_bytes);
+        let Some(summary) = self.pool.get_summary(client) else { return 0 };
+        let missing_bytes = get_shortfall(summary.deficits[Level::Used as usize], free_bytes);
         match offset.saturating_sub(receiver_offset) / 2 {
             // Only a blocked client has this rank.
             _ if receiver_offset == 0 => missing_bytes,
@@ -242,7 +242,7 @@ impl AllowancePlanner<'_> {
 #[cfg(test)]
 mod tests {
     use super::super::account::{Account, Session, Usage};
-    use super::super::pool::Standing;
+    use super::super::pool::ClientSummary;
     use super::*;
 
     const MIB: usize = 1 << 20;
@@ -264,7 +264,7 @@ mod tests {
         let mut pool = Pool::default();
         for _ in 0..1000 {
             for (key, account) in (0..).zip(&accounts) {
-                pool.set_standing(ClientKey(key), Some(Standing::new(account, usize::MAX)));
+                pool.set_summary(ClientKey(key), Some(ClientSummary::new(account, usize::MAX)));
             }
             let planner = AllowancePlanner {
                 pool: &pool,

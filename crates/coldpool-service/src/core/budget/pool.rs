@@ -1,6 +1,6 @@
 //! The running totals and queues of the clients under one limit: the host's budget or a domain's quota.
 //!
-//! Each client contributes a [`Standing`]. Replacing it takes logarithmic time, and so does every decision.
+//! Each client contributes a [`ClientSummary`]. Replacing it takes logarithmic time, and so does every decision.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -64,7 +64,7 @@ const RECEIVER_QUEUE: usize = ReclaimKind::Restored as usize + 1;
 pub type Rank = (Option<Level>, usize);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Standing {
+pub struct ClientSummary {
     pub totals: [usize; TOTAL_COUNT],
     pub claims: Claims,
     /// What the client lacks for each claim, as far as another limit lets it have that.
@@ -73,12 +73,12 @@ pub struct Standing {
     ranks: [Option<Rank>; RECEIVER_QUEUE + 1],
 }
 
-impl Standing {
+impl ClientSummary {
     pub fn new(account: &Account, max_grant_bytes: usize) -> Self {
         let (held_bytes, claims) = (account.get_held_bytes(), account.compute_claims());
         let [minimum_bytes, used_bytes, _, _, demand_bytes] = claims;
-        let mut standing = Self { claims, ..Self::default() };
-        let mut set_total = |total: Total, value: usize| standing.totals[total as usize] = value;
+        let mut summary = Self { claims, ..Self::default() };
+        let mut set_total = |total: Total, value: usize| summary.totals[total as usize] = value;
         set_total(Total::Allowances, account.allowance_bytes);
         set_total(Total::Held, held_bytes);
         set_total(Total::Unreclaimable, account.get_unreclaimable_bytes());
@@ -96,7 +96,7 @@ impl Standing {
             set_total(Total::Unreported, held_bytes);
             set_total(Total::Guests, if region_bytes == 0 { held_bytes } else { region_bytes });
             set_total(Total::Coverage, if region_bytes == 0 { held_bytes } else { demand_bytes });
-            return standing;
+            return summary;
         };
         let confirmed_bytes = account.get_confirmed_minimum_bytes().min(minimum_bytes);
 
@@ -140,7 +140,7 @@ impl Standing {
         let get_rank = |level: Level| {
             Some((Some(level), held_bytes.checked_sub(claims[level as usize]).filter(|bytes| *bytes > 0)?))
         };
-        let mut set_rank = |kind: ReclaimKind, rank: Option<Rank>| standing.ranks[kind as usize] = rank;
+        let mut set_rank = |kind: ReclaimKind, rank: Option<Rank>| summary.ranks[kind as usize] = rank;
         let mut deficits = claims.map(|bytes| bytes.saturating_sub(held_bytes).min(max_grant_bytes));
         if let Some(reclaim) = session.reclaim {
             let pending_bytes = reclaim.bytes.saturating_sub(reclaim.returned_bytes);
@@ -188,9 +188,9 @@ impl Standing {
                 Some(Level::Minimum) => 1 + held_bytes.saturating_sub(confirmed_bytes),
                 _ => offset,
             };
-            standing.ranks[RECEIVER_QUEUE] = Some((satisfied, offset));
+            summary.ranks[RECEIVER_QUEUE] = Some((satisfied, offset));
         }
-        Self { deficits, ..standing }
+        Self { deficits, ..summary }
     }
 
     pub fn get_total(&self, total: Total) -> usize {
@@ -201,20 +201,20 @@ impl Standing {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Pool {
     pub charges: [usize; Resource::COUNT],
-    /// The sums of `standings`.
-    pub sums: Standing,
-    standings: BTreeMap<ClientKey, Standing>,
+    /// The sums of `summaries`.
+    pub sums: ClientSummary,
+    summaries: BTreeMap<ClientKey, ClientSummary>,
     queues: [BTreeSet<(Rank, ClientKey)>; RECEIVER_QUEUE + 1],
 }
 
 impl Pool {
     /// Returns whether that changed anything.
-    pub fn set_standing(&mut self, client: ClientKey, standing: Option<Standing>) -> bool {
-        if self.standings.get(&client) == standing.as_ref() {
+    pub fn set_summary(&mut self, client: ClientKey, summary: Option<ClientSummary>) -> bool {
+        if self.summaries.get(&client) == summary.as_ref() {
             return false;
         }
-        let old = self.standings.remove(&client).unwrap_or_default();
-        let new = standing.clone().unwrap_or_default();
+        let old = self.summaries.remove(&client).unwrap_or_default();
+        let new = summary.clone().unwrap_or_default();
         let update_sums = |sums: &mut [usize], old: &[usize], new: &[usize]| {
             sums.iter_mut().zip(old.iter().zip(new)).for_each(|(sum, (old, new))| *sum = *sum - old + new);
         };
@@ -226,16 +226,16 @@ impl Pool {
             old_rank.iter().for_each(|rank| _ = queue.remove(&(*rank, client)));
             queue.extend(new_rank.map(|rank| (rank, client)));
         }
-        self.standings.extend(standing.map(|standing| (client, standing)));
+        self.summaries.extend(summary.map(|summary| (client, summary)));
         true
     }
 
-    pub fn get_standing(&self, client: ClientKey) -> Option<&Standing> {
-        self.standings.get(&client)
+    pub fn get_summary(&self, client: ClientKey) -> Option<&ClientSummary> {
+        self.summaries.get(&client)
     }
 
     pub fn get_client_count(&self) -> usize {
-        self.standings.len()
+        self.summaries.len()
     }
 
     pub fn get_charge(&self, resource: Resource) -> usize {

@@ -356,7 +356,7 @@ fn plan_round(
     context: &Context,
 ) -> Option<Plan> {
     let Selection { sources: mut candidates, tolerance, garbage_bytes, .. } = selection;
-    if context.budget.is_at_debt_limit(scope.domain) {
+    if context.budget.is_at_excess_limit(scope.domain) {
         return None;
     }
     let (profile, reserve_bytes) =

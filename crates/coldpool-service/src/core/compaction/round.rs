@@ -8,7 +8,7 @@ use coldpool_segment::{CompressionProfile, EncodingSet, MAX_SEGMENT_PAGES, PageI
 
 use super::score::Tolerance;
 use super::selection::{Candidate, Reason, compute_bonus};
-use crate::core::budget::{Charge, Growth, Loan, Resource};
+use crate::core::budget::{Charge, Growth, OutputReservation, Resource};
 use crate::core::publication::build_references;
 use crate::core::registry::{Scope, ScopeKey};
 use crate::core::store::{MAX_DELIVERED_SEGMENTS, MAX_SEGMENTS_FOR_SHARING, Origin, Segment};
@@ -118,7 +118,7 @@ pub struct Round {
     growth: Option<Growth>,
     /// Covers the outputs of a scope without an owner.
     reservation: Option<Charge>,
-    loan: Option<Loan>,
+    loan: Option<OutputReservation>,
     /// The sources whose live pages all have a new location, and their sizes.
     replaced_sources: Vec<(SegmentKey, usize)>,
     /// The sources with a move whose target could not be sent to its holder.

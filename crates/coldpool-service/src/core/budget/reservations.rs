@@ -1,7 +1,7 @@
 //! The memory that compaction and publication may take, for the time of a round and for good.
 //!
-//! The working reserve covers a round's outputs beside its sources. What a finished round has left in use is a debt of
-//! its domain, which occupies the reserve until reclaims have paid it.
+//! The working reserve covers a round's outputs beside its sources. What a finished round has left in use is a retained
+//! excess of its domain, which occupies the reserve until reclaims have returned it.
 
 use coldpool_segment::DomainId;
 
@@ -12,30 +12,30 @@ use super::{Budget, Charge, Resource};
 use crate::core::{ClientKey, Outbox};
 
 /// Segments and minimums leave this fraction of the segments' size to resident pages. A VM that cannot spill is funded
-/// from that, and so is a debt.
+/// from that, and so is a retained excess.
 const SEGMENT_MARGIN_DIVISOR: usize = 16;
 /// A domain stores pages that save nothing yet until its shared segments take this fraction of its guests' size.
 const INCOMPRESSIBLE_SHARE_DIVISOR: usize = 4;
-/// A domain whose debt reaches this fraction of its quota gets no round.
-const MAX_DEBT_DIVISOR: usize = 8;
+/// A domain whose retained excess reaches this fraction of its quota gets no round.
+const MAX_EXCESS_DIVISOR: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Debt {
+pub struct RetainedExcess {
     bytes: usize,
-    /// The domain's committed memory at which the debt is paid.
+    /// The domain's committed memory at which the excess is zero.
     baseline_bytes: usize,
 }
 
 /// Allowance that an isolated VM has got for the outputs of a round.
 #[must_use]
 #[derive(Debug)]
-pub struct Loan {
+pub struct OutputReservation {
     client: ClientKey,
     previous_allowance_bytes: usize,
     charge: Charge,
 }
 
-impl Loan {
+impl OutputReservation {
     pub fn get_amount(&self) -> usize {
         self.charge.amount
     }
@@ -69,7 +69,7 @@ impl Budget {
         output_bytes: usize,
         final_segment_bytes: usize,
         outbox: &mut Outbox,
-    ) -> Option<Loan> {
+    ) -> Option<OutputReservation> {
         let (domain, account) = self.accounts.get(&client)?;
         let (domain, usage, allowance_bytes) = (*domain, account.get_usage()?.1, account.allowance_bytes);
         // The guest keeps running, so the client needs more memory than it last reported.
@@ -79,22 +79,25 @@ impl Budget {
         let retained_bytes = (usage.minimum_bytes + final_segment_bytes)
             .saturating_sub(allowance_bytes + usage.owned_segment_bytes)
             .min(missing_bytes);
-        let can_repay = |planner: AllowancePlanner<'_>| match planner.unknown_bytes {
+        let can_return = |planner: AllowancePlanner<'_>| match planner.unknown_bytes {
             0 => retained_bytes <= planner.get_capacity().saturating_sub(planner.get_minimum_bytes()),
             // Nothing is reclaimed for the estimate of unknown clients.
             _ => missing_bytes.cast_signed() <= planner.balance,
         };
-        let loan_bytes = if self.iterate_planners(domain).all(can_repay) { missing_bytes } else { 0 };
-        if loan_bytes > self.get_available_working_bytes() {
+        let granted_bytes = if self.iterate_planners(domain).all(can_return) { missing_bytes } else { 0 };
+        if granted_bytes > self.get_available_working_bytes() {
             return None;
         }
         self.update_session(client, |session| session.output_reservation_bytes = output_bytes);
-        self.grant(client, loan_bytes, outbox);
-        let charge = self.charge(domain, Resource::Borrowed, loan_bytes);
-        Some(Loan { client, previous_allowance_bytes: allowance_bytes, charge })
+        self.grant(client, granted_bytes, outbox);
+        let charge = self.charge(domain, Resource::Borrowed, granted_bytes);
+        Some(OutputReservation { client, previous_allowance_bytes: allowance_bytes, charge })
     }
 
-    pub fn end_output_reservation(&mut self, Loan { client, previous_allowance_bytes, charge }: Loan) {
+    pub fn end_output_reservation(
+        &mut self,
+        OutputReservation { client, previous_allowance_bytes, charge }: OutputReservation,
+    ) {
         self.update_session(client, |session| session.output_reservation_bytes = 0);
         let allowance_bytes = self.accounts.get(&client).map_or(0, |(_, account)| account.allowance_bytes);
         self.release_borrowed_memory(charge, allowance_bytes.saturating_sub(previous_allowance_bytes));
@@ -110,53 +113,54 @@ impl Budget {
     /// Ends a charge of [`Resource::Borrowed`], of which `retained_bytes` are still in use.
     pub fn release_borrowed_memory(&mut self, charge: Charge, retained_bytes: usize) {
         let (domain, retained_bytes) = (charge.domain, retained_bytes.min(charge.amount));
-        self.update_debts();
+        self.update_retained_excesses();
         self.release([charge]);
         let committed_bytes = self.domains[&domain].pool.get_unborrowed_bytes();
-        let debt = self.debts.entry(domain).or_default();
-        debt.bytes += retained_bytes;
-        debt.baseline_bytes = committed_bytes.saturating_sub(debt.bytes);
-        self.update_debts();
+        let excess = self.retained_excesses.entry(domain).or_default();
+        excess.bytes += retained_bytes;
+        excess.baseline_bytes = committed_bytes.saturating_sub(excess.bytes);
+        self.update_retained_excesses();
     }
 
-    /// A debt falls with its domain's memory, and with the deficit.
-    pub(super) fn update_debts(&mut self) {
-        let mut debts = std::mem::take(&mut self.debts);
-        debts.retain(|domain, debt| {
+    /// A retained excess falls with its domain's memory, and with the deficit.
+    pub(super) fn update_retained_excesses(&mut self) {
+        let mut retained_excesses = std::mem::take(&mut self.retained_excesses);
+        retained_excesses.retain(|domain, excess| {
             let deficit_bytes =
-                self.iterate_planners(*domain).map(|planner| planner.get_overdraft_bytes()).max();
+                self.iterate_planners(*domain).map(|planner| planner.get_excess_bytes()).max();
             let excess_bytes =
-                self.domains[domain].pool.get_unborrowed_bytes().saturating_sub(debt.baseline_bytes);
-            debt.bytes = debt.bytes.min(excess_bytes).min(deficit_bytes.unwrap_or(0));
-            debt.bytes > 0
+                self.domains[domain].pool.get_unborrowed_bytes().saturating_sub(excess.baseline_bytes);
+            excess.bytes = excess.bytes.min(excess_bytes).min(deficit_bytes.unwrap_or(0));
+            excess.bytes > 0
         });
-        self.debts = debts;
+        self.retained_excesses = retained_excesses;
     }
 
-    /// The part of the working reserve that debts occupy.
-    pub(super) fn get_debt_bytes(&self) -> usize {
-        let debt_bytes: usize = self.debts.values().map(|debt| debt.bytes).sum();
-        debt_bytes
-            .min(self.get_host_planner().get_overdraft_bytes())
+    /// The part of the working reserve that retained excesses occupy.
+    pub(super) fn get_retained_excess_bytes(&self) -> usize {
+        let retained_bytes: usize = self.retained_excesses.values().map(|excess| excess.bytes).sum();
+        retained_bytes
+            .min(self.get_host_planner().get_excess_bytes())
             .min(self.limits.reserve_bytes.saturating_sub(self.get_reserve_use()))
     }
 
     /// Whether earlier rounds have left `domain` so far beyond its quota that it must not borrow more.
-    pub fn is_at_debt_limit(&self, domain: DomainId) -> bool {
-        let debt = self.debts.get(&domain).zip(self.get_quota_planner(domain));
-        let debt_bytes = debt.map_or(0, |(debt, quota)| debt.bytes.min(quota.get_overdraft_bytes()));
-        self.domains[&domain].quota_bytes.is_some_and(|bytes| debt_bytes > bytes / MAX_DEBT_DIVISOR)
+    pub fn is_at_excess_limit(&self, domain: DomainId) -> bool {
+        let excess = self.retained_excesses.get(&domain).zip(self.get_quota_planner(domain));
+        let retained_bytes = excess.map_or(0, |(excess, quota)| excess.bytes.min(quota.get_excess_bytes()));
+        self.domains[&domain].quota_bytes.is_some_and(|bytes| retained_bytes > bytes / MAX_EXCESS_DIVISOR)
     }
 
     /// Memory that may be charged as `Working`: the unused reserve, and half of the free budget.
     pub fn get_available_working_bytes(&self) -> usize {
         let host = self.get_host_planner();
         let explained_bytes = host.unknown_bytes + self.host.get_total(Total::Unpooled);
-        // A small deficit can be a debt from before a restart. Withholding the reserve cannot end a larger one, but the
-        // work that it pays for can.
-        let overdraft_bytes = Some(host.get_overdraft_bytes().saturating_sub(explained_bytes))
+        // A small deficit can be a retained excess from before a restart. Withholding the reserve cannot end a larger one,
+        // but the work that it pays for can.
+        let excess_bytes = Some(host.get_excess_bytes().saturating_sub(explained_bytes))
             .filter(|bytes| *bytes <= self.limits.reserve_bytes);
-        let occupied_bytes = self.get_reserve_use() + overdraft_bytes.unwrap_or(0).max(self.get_debt_bytes());
+        let occupied_bytes =
+            self.get_reserve_use() + excess_bytes.unwrap_or(0).max(self.get_retained_excess_bytes());
         self.limits.reserve_bytes.saturating_sub(occupied_bytes) + host.balance.max(0).cast_unsigned() / 2
     }
 
