@@ -23,7 +23,11 @@ runtime_dir = "{runtime_directory}"
 spill_dir = "{spill_directory}"
 spill_free_floor = "10%"
 max_overcommit = 2
-domain = [{{name = "default", isolate_vms = true}}, {{name = "first"}}, {{name = "second"}}]
+domain = [
+    {{name = "default", isolate_vms = true}},
+    {{name = "first", isolate_vms = false}},
+    {{name = "second", isolate_vms = false}},
+]
 """
 
 

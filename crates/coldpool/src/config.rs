@@ -90,6 +90,7 @@ struct DomainSettings {
     groups: Vec<Scalar>,
     #[serde(default, deserialize_with = "deserialize_amount")]
     quota: Option<Amount>,
+    /// Unless it is set, the domain isolates.
     isolate_vms: Option<bool>,
     bases: Option<Vec<PathBuf>>,
 }
@@ -176,12 +177,6 @@ impl Settings {
         self.domains.is_some()
     }
 
-    /// Whether the domain `default` shares pages without saying so, as it does in the file of release 0.1.0.
-    pub fn is_default_domain_shared_implicitly(&self) -> bool {
-        let mut domains = self.domains.iter().flatten();
-        domains.any(|domain| domain.name.as_str() == DEFAULT_DOMAIN && domain.isolate_vms.is_none())
-    }
-
     fn resolve_spill_config(&self) -> anyhow::Result<Option<SpillConfig>> {
         let Some(directory) = &self.spill_dir else {
             ensure!(
@@ -217,7 +212,7 @@ impl DomainSettings {
             allowed_uids: resolve_accounts("user", &self.users, find_uid, &mut handle_error)?,
             allowed_gids: resolve_accounts("group", &self.groups, find_gid, handle_error)?,
             quota_bytes: self.quota.map(|quota| quota.resolve_bytes(budget_bytes)),
-            isolate_vms: self.isolate_vms.unwrap_or(false),
+            isolate_vms: self.isolate_vms.unwrap_or(true),
             bases: self.bases.clone(),
         })
     }
@@ -282,13 +277,14 @@ fn resolve_accounts(
     Ok(ids)
 }
 
+/// A domain of the option `--domain`, which shares pages.
 fn parse_domain(name: &str) -> Result<DomainSettings, NameError> {
     Ok(DomainSettings {
         name: name.parse()?,
         users: Vec::new(),
         groups: Vec::new(),
         quota: None,
-        isolate_vms: None,
+        isolate_vms: Some(false),
         bases: None,
     })
 }

@@ -118,6 +118,45 @@ fn rollback_merges_no_isolated_vms_and_they_compress_again_after_the_next_upgrad
     vms.iter_mut().try_for_each(|vm| vm.verify_all().map(drop))
 }
 
+/// Release 0.3.0 shares pages in a domain without the key, and this build isolates.
+#[test]
+#[ignore = "needs an earlier release; run tools/check-release"]
+fn vms_of_a_domain_without_isolate_vms_keep_their_pages_and_later_ones_are_isolated() -> Result<()> {
+    const CONFIG: &str = "budget = '1G'\n[[domain]]\nname = 'default'\nquota = '50%'";
+    let (older, newer) = (Launcher::find_release("0_3_0")?, Launcher::new(PROGRAM_PATH));
+    let have_common_segment = |first: &VmHandle, second: &VmHandle| {
+        anyhow::Ok(
+            !list_segment_inodes(first.get_pid())?.is_disjoint(&list_segment_inodes(second.get_pid())?),
+        )
+    };
+    for should_lose_ledger in [false, true] {
+        let mut service = ServiceProcess::start(&older, ServiceSpec::from_config(CONFIG))?;
+        let mut vms = vec![start_evicted_vm(&older, &service)?, start_evicted_vm(&older, &service)?];
+        assert!(have_common_segment(&vms[0], &vms[1])?);
+        service.kill();
+        if should_lose_ledger {
+            std::fs::remove_dir_all(service.get_runtime_directory().join("ledger"))?;
+        }
+        service.launcher = newer.clone();
+        service.restart()?;
+        assert!(service.wait_for_recovery(2, TIMEOUT)?.domains[0].isolate_vms);
+        vms.extend([start_evicted_vm(&newer, &service)?, start_evicted_vm(&older, &service)?]);
+        service.compact(TIMEOUT)?;
+        vms.iter_mut().try_for_each(assert_compresses)?;
+        for (first, second) in [(0, 2), (1, 3), (2, 3)] {
+            assert!(!have_common_segment(&vms[first], &vms[second])?, "VMs {first} and {second}");
+        }
+
+        service.reload_config(&format!("{CONFIG}\nisolate_vms = false"))?;
+        service.wait_for_status(TIMEOUT, |status| !status.domains[0].isolate_vms)?;
+        vms.extend([start_evicted_vm(&newer, &service)?, start_evicted_vm(&newer, &service)?]);
+        assert!(have_common_segment(&vms[4], &vms[5])? && !have_common_segment(&vms[2], &vms[4])?);
+        service.kill();
+        vms.iter_mut().try_for_each(|vm| vm.verify_all().map(drop))?;
+    }
+    Ok(())
+}
+
 /// Guests of twice the budget, one with this build's client, run through an upgrade, a rollback and another upgrade.
 /// The host's monitor checks the budget, and that isolated VMs share no segment.
 fn check_full_host(version: &str, isolates_vms: bool) -> Result<()> {

@@ -78,20 +78,16 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
         let config = Settings::read_file(path).and_then(|settings| {
             let config = settings.resolve_config()?;
             config.check_sockets()?;
-            Ok((config, settings))
+            Ok(config)
         });
         let outcome = match &config {
-            Ok((_, settings)) if settings.is_default_domain_shared_implicitly() => Err(Severity::Warning.with_remedy(
-                "the VMs of the domain default can read each other's pooled pages",
-                "add isolate_vms = true to that domain, or isolate_vms = false if its VMs trust each other",
-            )),
             Ok(_) => Ok(format!("{} is valid", path.display())),
             Err(error) => {
                 Err(Severity::Failure.with_remedy(error, "correct the file; operations.md lists the keys"))
             }
         };
         outcomes.push(("configuration", outcome));
-        if let Ok((config, _)) = &config {
+        if let Ok(config) = &config {
             domain_names = Some(config.domains.iter().map(|domain| domain.name.clone()).collect());
             // Only the service opens the files.
             if !is_vm_user(&config.runtime_directory) {
@@ -100,7 +96,7 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
                 );
             }
         }
-        directories = config.ok().map(|(config, _)| (config.runtime_directory, config.spill));
+        directories = config.ok().map(|config| (config.runtime_directory, config.spill));
     }
     if let Some((runtime_directory, spill)) = directories {
         outcomes.push(("runtime directory", check_runtime_directory(&runtime_directory)));
@@ -302,8 +298,8 @@ fn check_host_status(status: &HostStatus) -> Outcome {
         Err(describe_base_problem(format!("base {path} is skipped: {error}")))
     } else if sharing_vm_count > 0 {
         Err(Severity::Warning.with_remedy(
-            format!("VMs that attached before isolate_vms was set and still share pages: {sharing_vm_count}"),
-            "restart or migrate the VMs that `coldpool status` marks as NOT ISOLATED",
+            format!("VMs that attached before their domain isolated and still share pages: {sharing_vm_count}"),
+            "restart or migrate the VMs that `coldpool status` marks as NOT ISOLATED, or write isolate_vms = false",
         ))
     } else {
         Ok(format!("version {} answers", status.version))

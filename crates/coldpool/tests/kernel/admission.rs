@@ -32,7 +32,7 @@ fn release_segments(service: &ServiceProcess, segment_bytes: usize) -> Result<()
 fn replacement_of_an_exited_vm_waits_for_its_segments_to_close() -> Result<()> {
     for quota_bytes in [BUDGET_BYTES, BUDGET_BYTES / 2] {
         let config_text = Some(format!(
-            "budget = \"{BUDGET_BYTES}B\"\n[[domain]]\nname = \"{DOMAIN}\"\nquota = \"{quota_bytes}B\"\n"
+            "budget = \"{BUDGET_BYTES}B\"\n[[domain]]\nname = \"{DOMAIN}\"\nisolate_vms = false\nquota = \"{quota_bytes}B\"\n"
         ));
         let spec = ServiceSpec { config_text, ..ServiceSpec::new(BUDGET_BYTES, &[DOMAIN]) };
         let service = ServiceProcess::start(&create_launcher(), spec)?;

@@ -389,7 +389,7 @@ fn random_messages_and_faults_do_not_end_the_service() {
             build_base(&create_launcher(), 1, range, &directory.path().join(name))?;
         }
         let spec = ServiceSpec::from_config(&format!(
-            "budget = '512M'\ndomain = [{{name = '{DOMAIN}'}}, {{name = '{OTHER_DOMAIN}', isolate_vms = true}}]"
+            "budget = '512M'\ndomain = [{{name = '{DOMAIN}', isolate_vms = false}}, {{name = '{OTHER_DOMAIN}', isolate_vms = true}}]"
         ));
         let mut service = ServiceProcess::start(&create_launcher(), spec)?;
         let mut clients: [RandomClient; CLIENT_COUNT] = Default::default();

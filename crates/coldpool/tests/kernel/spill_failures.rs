@@ -173,7 +173,7 @@ fn hung_disk_blocks_neither_grants_nor_faults_and_counts_again_when_it_answers()
 fn start_host(disk: &DiskRoot) -> Result<(ServiceProcess, VmHandle, Vec<VmHandle>)> {
     let spill_directory = disk.get_spill_directory();
     let config = format!(
-        "budget = \"{}B\"\nspill_dir = {spill_directory:?}\nspill_free_floor = \"0B\"\n[[domain]]\nname = \"{DOMAIN}\"\n",
+        "budget = \"{}B\"\nspill_dir = {spill_directory:?}\nspill_free_floor = \"0B\"\n[[domain]]\nname = \"{DOMAIN}\"\nisolate_vms = false",
         6 * VM_BYTES
     );
     let service = ServiceProcess::start(&create_launcher(), ServiceSpec::from_config(&config))?;

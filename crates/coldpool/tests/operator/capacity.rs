@@ -64,7 +64,7 @@ fn fill_to_the_exact_limit(service: &mut ServiceProcess) -> Result<usize> {
 
 #[test]
 fn without_a_disk_the_budget_is_the_exact_limit() -> Result<()> {
-    for domain in ["", "[[domain]]\nname = 'default'"] {
+    for domain in ["", "[[domain]]\nname = 'default'\nisolate_vms = false"] {
         let guest_bytes =
             fill_to_the_exact_limit(&mut start_service_from_config(&format!("budget = '512M'\n{domain}"))?)?;
         assert!((BUDGET_BYTES * 3 / 4..BUDGET_BYTES).contains(&guest_bytes), "{guest_bytes}");

@@ -73,7 +73,7 @@ fn a_file_sets_every_key_whatever_its_line_endings() {
          spill_dir = {spill_path:?}\nspill_free_floor = '1M'\nspill_thin = true\n\
          max_overcommit = 1.5\nmetrics_detailed = true\n\
          [[domain]]\nname = 'a'\nusers = ['root', 1001, '1002']\ngroups = ['root', 36]\nquota = '25%'\n\
-         [[domain]]\nname = 'b'\nisolate_vms = true\n"
+         [[domain]]\nname = 'b'\nisolate_vms = false\n"
     );
     let expected = json!({
         "runtime_dir": "/run/other", "budget": 8_u64 << 30, "mode": "observe", "encoder_threads": 3,
@@ -81,9 +81,9 @@ fn a_file_sets_every_key_whatever_its_line_endings() {
         "spill_dir": spill_path, "spill_free_floor": 1 << 20, "spill_thin": true,
         "max_overcommit": 1.5, "metrics_detailed": true, "bases": [],
         "domain": [
-            {"name": "a", "users": [0, 1001, 1002], "groups": [0, 36], "quota": 2_u64 << 30, "isolate_vms": false,
+            {"name": "a", "users": [0, 1001, 1002], "groups": [0, 36], "quota": 2_u64 << 30, "isolate_vms": true,
                 "bases": null},
-            {"name": "b", "users": [], "groups": [], "quota": null, "isolate_vms": true, "bases": null},
+            {"name": "b", "users": [], "groups": [], "quota": null, "isolate_vms": false, "bases": null},
         ],
     });
     for variant in [text.replace('\n', "\r\n"), format!("\u{feff}{text}"), text] {

@@ -61,19 +61,6 @@ fn an_invalid_configuration_fails_with_its_cause() -> Result<()> {
 }
 
 #[test]
-fn a_default_domain_that_shares_pages_without_saying_so_is_a_warning() -> Result<()> {
-    let (file, runtime_directory) = (tempfile::NamedTempFile::new()?, tempfile::tempdir_in("/dev/shm")?);
-    let head =
-        format!("budget = '1G'\nruntime_dir = {:?}\n[[domain]]\nname = 'default'", runtime_directory.path());
-    for (key, expected) in [("", "warn"), ("isolate_vms = true", "ok  "), ("isolate_vms = false", "ok  ")] {
-        fs::write(&file, format!("{head}\n{key}"))?;
-        let text = run_doctor(&[], &["--config", file.path().to_str().unwrap()]).assert_success();
-        assert!(text.contains(&format!("{expected}  configuration")), "{text}");
-    }
-    Ok(())
-}
-
-#[test]
 fn a_host_over_its_budget_fails_with_its_remedy() -> Result<()> {
     let mut service = start_service_from_config("budget = '1G'")?;
     let mut vm = spawn_vm("vm", 64 * MIB)?;

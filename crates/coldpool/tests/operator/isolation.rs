@@ -90,18 +90,25 @@ fn a_thousand_packaged_vms_share_nothing() -> Result<()> {
 }
 
 #[test]
-fn the_same_vms_share_in_a_domain_without_isolate_vms() -> Result<()> {
-    let (service, _spill_directory) = start_packaged_service(&[("isolate_vms = true", "")])?;
+fn the_same_vms_share_with_isolate_vms_set_to_false() -> Result<()> {
+    let (service, _spill_directory) =
+        start_packaged_service(&[("isolate_vms = true", "isolate_vms = false")])?;
     assert_sharing(service, 60, true)
+}
+
+#[test]
+fn vms_share_nothing_in_a_domain_that_only_sets_a_quota() -> Result<()> {
+    let service = start_service_from_config("budget = '1G'\n[[domain]]\nname = 'default'\nquota = '50%'")?;
+    assert_sharing(service, 6, false)
 }
 
 #[test]
 fn vms_that_attached_before_isolation_are_marked_and_share_nothing_with_later_ones() -> Result<()> {
     let config = "budget = '1G'\n[[domain]]\nname = 'default'";
-    let mut service = start_service_from_config(config)?;
+    let mut service = start_service_from_config(&format!("{config}\nisolate_vms = false"))?;
     let earlier_vm = start_vm(&service, "default", "earlier")?;
     evict_vm(&service, &earlier_vm);
-    service.reload_config(&format!("{config}\nisolate_vms = true"))?;
+    service.reload_config(config)?;
     service.wait_for_status(TIMEOUT, |status| status.domains[0].isolate_vms)?;
 
     let later_vm = start_vm(&service, "default", "later")?;

@@ -15,6 +15,7 @@ use crate::service_faults::create_shell_launcher;
 use crate::socket_access::create_user_launcher;
 use crate::support::*;
 
+const SHARING_KEY: &str = "isolate_vms = false";
 const LARGE_VM_BYTES: usize = 96 * MIB;
 
 /// The budget has capacity for one VM of [`LARGE_VM_BYTES`]. Domain `b` always exists.
@@ -47,7 +48,7 @@ fn assert_budget_is_full(service: &ServiceProcess) {
 
 #[test]
 fn paused_vm_whose_name_is_cut_within_a_character_is_charged_without_a_ledger() -> Result<()> {
-    let (mut service, directory) = (start_domain("")?, tempfile::tempdir()?);
+    let (mut service, directory) = (start_domain(SHARING_KEY)?, tempfile::tempdir()?);
     let program = directory.path().join("\u{e9}".repeat(8));
     symlink(PROGRAM, &program)?;
     let mut vm = start_large_vm(&service, &Launcher::new(program))?;
@@ -59,7 +60,7 @@ fn paused_vm_whose_name_is_cut_within_a_character_is_charged_without_a_ledger() 
 
 #[test]
 fn vm_of_a_removed_domain_is_charged_without_a_ledger_until_it_exits() -> Result<()> {
-    let mut service = start_domain("")?;
+    let mut service = start_domain(SHARING_KEY)?;
     let vm = start_large_vm(&service, &Launcher::new(PROGRAM))?;
     service.spec = create_spec(None);
     for _ in 0..2 {
@@ -72,9 +73,9 @@ fn vm_of_a_removed_domain_is_charged_without_a_ledger_until_it_exits() -> Result
 
 #[test]
 fn vm_beyond_a_lowered_quota_is_charged_without_a_ledger_as_it_grows() -> Result<()> {
-    let mut service = start_domain("")?;
+    let mut service = start_domain(SHARING_KEY)?;
     let mut vm = start_large_vm(&service, &Launcher::new(PROGRAM))?;
-    service.spec = create_spec(Some("quota = '8M'"));
+    service.spec = create_spec(Some(&format!("quota = '8M'\n{SHARING_KEY}")));
     restart_without(&mut service, &["ledger"])?;
     service.wait_for_recovery(1, TIMEOUT)?;
     vm.fill()?;
@@ -93,7 +94,7 @@ fn start_sharing_vms(service: &mut ServiceProcess) -> Result<[VmHandle; 2]> {
 
 #[test]
 fn shared_segments_are_charged_once_and_not_copied_without_a_runtime_directory() -> Result<()> {
-    let mut service = start_domain("")?;
+    let mut service = start_domain(SHARING_KEY)?;
     let mut vms = start_sharing_vms(&mut service)?;
     let object_bytes = service.get_status()?.usage.object_bytes;
     for directories in [&["ledger", "domains"][..], &[]] {
@@ -123,8 +124,10 @@ fn isolated_vm_of_a_removed_domain_joins_no_later_one_through_a_restart() -> Res
 #[test]
 fn vm_is_charged_once_after_the_service_has_left_its_pid_namespace() -> Result<()> {
     let wrapper = ["unshare", "--pid", "--mount-proc", "--kill-child"].map(Into::into).into();
-    let mut service =
-        ServiceProcess::start(&Launcher { wrapper, ..Launcher::new(PROGRAM) }, create_spec(Some("")))?;
+    let mut service = ServiceProcess::start(
+        &Launcher { wrapper, ..Launcher::new(PROGRAM) },
+        create_spec(Some(SHARING_KEY)),
+    )?;
     let _vm = start_vm(&service, "a", "vm")?;
     service.kill();
     let lock = fs::File::open(service.get_runtime_directory().join("lock"))?;
@@ -146,7 +149,7 @@ fn unprivileged_service_takes_over_the_vms_and_segments_of_one_of_root() -> Resu
         Command::new("chown").args(["-R", &SERVICE_UID.to_string()]).arg(service.get_runtime_directory()),
     )
     .assert_success();
-    service.spec = create_spec(Some(""));
+    service.spec = create_spec(Some(SHARING_KEY));
     service.restart()?;
     let mut vms = Vec::from(start_sharing_vms(&mut service)?);
     // Release 0.2.0 left its records to root.
@@ -169,7 +172,7 @@ fn unprivileged_service_takes_over_the_vms_and_segments_of_one_of_root() -> Resu
 
 #[test]
 fn process_without_a_client_is_not_charged_for_having_the_pid_of_a_lost_record() -> Result<()> {
-    let mut service = start_domain("")?;
+    let mut service = start_domain(SHARING_KEY)?;
     let mut vm = start_vm(&service, "a", "vm")?;
     let record_path = fs::read_dir(service.get_runtime_directory().join("ledger"))?.next().unwrap()?.path();
     // The service cannot create the record again through this link.
@@ -182,7 +185,7 @@ fn process_without_a_client_is_not_charged_for_having_the_pid_of_a_lost_record()
 
 #[test]
 fn vm_of_a_removed_domain_is_charged_without_a_runtime_directory() -> Result<()> {
-    let mut service = start_domain("")?;
+    let mut service = start_domain(SHARING_KEY)?;
     let vm = start_large_vm(&service, &Launcher::new(PROGRAM))?;
     service.spec = create_spec(None);
     for directories in [&["ledger", "domains"][..], &[]] {
@@ -196,7 +199,7 @@ fn vm_of_a_removed_domain_is_charged_without_a_runtime_directory() -> Result<()>
 
 #[test]
 fn paused_vm_is_charged_for_its_shared_segments_without_a_ledger() -> Result<()> {
-    let mut service = start_domain("")?;
+    let mut service = start_domain(SHARING_KEY)?;
     let mut vm = start_vm(&service, "a", "vm")?;
     evict_vm(&service, &vm);
     let (object_bytes, process) =
@@ -218,7 +221,7 @@ fn paused_vm_is_charged_for_its_shared_segments_without_a_ledger() -> Result<()>
 /// A compaction round that a crash interrupts leaves a domain beyond its quota in the same way.
 #[test]
 fn segments_beyond_the_quota_and_the_working_reserve_are_charged_without_a_ledger() -> Result<()> {
-    for keys in ["", "isolate_vms = true"] {
+    for keys in [SHARING_KEY, "isolate_vms = true"] {
         let mut service = start_domain(keys)?;
         let mut vm = start_large_vm(&service, &Launcher::new(PROGRAM))?;
         vm.execute::<()>(&coldpool_sim::Command::Rewrite {
@@ -239,7 +242,7 @@ fn segments_beyond_the_quota_and_the_working_reserve_are_charged_without_a_ledge
 
 #[test]
 fn vm_of_a_service_with_the_same_path_in_another_mount_namespace_is_not_charged() -> Result<()> {
-    let mut service = start_domain("")?;
+    let mut service = start_domain(SHARING_KEY)?;
     // The pid namespace ends the other service with the shell.
     let script = r#"mount -t tmpfs other "$1" || exit
         "$0" serve --runtime-dir "$1" --budget 256MiB --domain a &
@@ -260,7 +263,7 @@ fn vm_of_a_service_with_the_same_path_in_another_mount_namespace_is_not_charged(
 
 #[test]
 fn vms_that_share_segments_are_not_shown_as_isolated_without_a_ledger() -> Result<()> {
-    let mut service = start_domain("")?;
+    let mut service = start_domain(SHARING_KEY)?;
     let mut vms = start_sharing_vms(&mut service)?;
     service.spec = create_spec(Some("isolate_vms = true"));
     restart_without(&mut service, &["ledger"])?;
@@ -277,7 +280,7 @@ fn vms_that_share_segments_are_not_shown_as_isolated_without_a_ledger() -> Resul
 
 #[test]
 fn compact_fails_if_a_restart_drops_its_request() -> Result<()> {
-    let mut service = start_domain("")?;
+    let mut service = start_domain(SHARING_KEY)?;
     let mut vm = start_vm(&service, "a", "vm")?;
     evict_vm(&service, &vm);
     // The round waits for the paused VM, and the paused command misses the time without a service.
