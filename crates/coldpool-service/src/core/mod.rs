@@ -225,7 +225,7 @@ impl Core {
         bases.advance(is_running, registry, store, budget, outbox);
         let may_compact = is_running && !is_indexing && !bases.is_loading() && !bases.can_load(budget);
         let is_examining = self.compaction.advance(may_compact, context);
-        self.publication.advance(is_running, context);
+        self.publication.advance(is_running, &self.compaction, context);
         context.store.release_segments(&mut context.budget, &mut context.outbox);
         let is_rebalancing =
             is_running && context.budget.rebalance(now, MAX_STEPS_PER_TURN, &mut context.outbox);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use coldpool_operator::HostStatus;
 use coldpool_protocol::{Capabilities, ClientId, ClientMessage, RefusalReason, ServiceMessage, SpillPolicy};
-use coldpool_segment::{DomainId, Fingerprint};
+use coldpool_segment::{CompressionProfile, DomainId, Fingerprint};
 use coldpool_service::core::*;
 use coldpool_service::{Config, DomainConfig, SpillConfig};
 use rand::rngs::SmallRng;
@@ -43,6 +43,9 @@ pub struct Host {
     pub vms: Vec<Vm>,
     pub ledger: BTreeMap<u128, Record>,
     pub event_count: usize,
+    /// What a rewrite takes beyond a random delay.
+    pub fast_rewrite_duration: Duration,
+    pub dense_rewrite_duration: Duration,
     now: Duration,
     start_time: Duration,
     start_count: u32,
@@ -81,6 +84,8 @@ impl Host {
             vms: (0..vm_count).map(|_| Vm::default()).collect(),
             ledger: BTreeMap::new(),
             event_count: 0,
+            fast_rewrite_duration: Duration::ZERO,
+            dense_rewrite_duration: Duration::ZERO,
             now: Duration::ZERO,
             start_time: Duration::ZERO,
             start_count: 0,
@@ -101,8 +106,15 @@ impl Host {
     }
 
     fn schedule(&mut self, max_delay_us: u64, task: Task) {
+        let duration = match &task {
+            Task::Rewrite(_, rewrite) if rewrite.profile == CompressionProfile::Dense => {
+                self.dense_rewrite_duration
+            }
+            Task::Rewrite(..) => self.fast_rewrite_duration,
+            _ => Duration::ZERO,
+        };
         let key = (
-            self.now + Duration::from_micros(self.random.random_range(0..=max_delay_us)),
+            self.now + duration + Duration::from_micros(self.random.random_range(0..=max_delay_us)),
             self.allocate_key(),
         );
         self.tasks.insert(key, task);

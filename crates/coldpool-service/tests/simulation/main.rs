@@ -6,6 +6,7 @@ mod full_pool;
 mod host;
 mod kernel;
 mod service;
+mod settling;
 mod vm;
 
 use std::collections::BTreeSet;

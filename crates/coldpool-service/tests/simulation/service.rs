@@ -19,12 +19,14 @@ pub struct Service {
     pub files: BTreeMap<SegmentKey, Rc<File>>,
     pub open_segments: BTreeMap<SegmentKey, (DomainId, Vec<Fingerprint>)>,
     pub watches: BTreeMap<SegmentId, SegmentKey>,
+    /// The outputs of this many more rewrites exceed their memory.
+    pub failing_rewrite_count: usize,
 }
 
 impl Service {
     pub fn new(core: Core) -> Self {
         let (connections, fetches, files, open_segments, watches) = Default::default();
-        Self { core, connections, fetches, files, open_segments, watches }
+        Self { core, connections, fetches, files, open_segments, watches, failing_rewrite_count: 0 }
     }
 
     pub fn insert_file(&mut self, key: SegmentKey, file: Rc<File>) -> SegmentInfo {
@@ -69,8 +71,10 @@ impl Service {
                 contents.push(self.files[&source.key].pages[index]);
             }
         }
-        let is_too_large =
-            contents.len() * STORED_PAGE_BYTES > rewrite.max_output_bytes || rewrite.max_output_count == 0;
+        let is_too_large = contents.len() * STORED_PAGE_BYTES > rewrite.max_output_bytes
+            || rewrite.max_output_count == 0
+            || self.failing_rewrite_count > 0;
+        self.failing_rewrite_count = self.failing_rewrite_count.saturating_sub(1);
         let file = (!contents.is_empty() && !is_too_large).then(|| {
             kernel.create_file(rewrite.identity, contents, rewrite.profile == CompressionProfile::Dense)
         });

@@ -45,6 +45,7 @@ pub struct Vm {
     pub dropped_counts: BTreeMap<SegmentId, usize>,
     /// The pages that await a credit or an answer.
     pub batch: Option<Vec<(usize, Fingerprint)>>,
+    pub is_awaiting_answer: bool,
     pub is_relocating: bool,
     pub moved_page_count: usize,
 }
@@ -70,6 +71,7 @@ impl Vm {
 
     pub fn close_connection(&mut self) {
         (self.connection, self.is_established, self.batch, self.is_relocating) = (None, false, None, false);
+        self.is_awaiting_answer = false;
         self.inbox.clear();
         self.outbox.clear();
         self.allowance.end_admission();
@@ -77,7 +79,7 @@ impl Vm {
     }
 
     fn release_segments(&mut self) {
-        if self.batch.is_none() && !self.is_relocating {
+        if !self.is_awaiting_answer && !self.is_relocating {
             let is_referenced =
                 |id| self.pages.iter().any(|page| page.location.is_some_and(|(segment, _)| segment == id));
             let segments: Vec<_> =
@@ -191,6 +193,7 @@ impl Vm {
         let segment_reservation_bytes =
             if self.allowance.reserve_segment(&self.footprint, bytes) { bytes } else { 0 };
         self.allowance.expect_segment(0);
+        self.is_awaiting_answer = true;
         self.send(ClientMessage::Publish { fingerprints, segment_reservation_bytes, may_deduplicate: true });
     }
 
@@ -215,7 +218,7 @@ impl Vm {
             );
             assert_eq!(Some(file.identity), self.membership.map(|(_, identity)| identity));
             self.accept_file(file);
-            self.is_relocating = self.is_relocating || self.batch.is_none();
+            self.is_relocating = self.is_relocating || !self.is_awaiting_answer;
         }
         let resolve = |segments: &[SegmentId], reference: PageReference| {
             (segments[usize::from(reference.segment_index)], reference.page)
@@ -248,7 +251,7 @@ impl Vm {
             ServiceMessage::Credit { page_count, needs_segment_reservation } => {
                 self.publish(page_count, needs_segment_reservation)
             }
-            ServiceMessage::Refused(_) => self.batch = None,
+            ServiceMessage::Refused(_) => (self.batch, self.is_awaiting_answer) = (None, false),
             ServiceMessage::Published { segments, references } => {
                 for ((index, content), reference) in
                     self.batch.take().expect("a batch was sent").into_iter().zip(references)
@@ -262,6 +265,7 @@ impl Vm {
                         *self.dropped_counts.entry(location.0).or_default() += 1;
                     }
                 }
+                self.is_awaiting_answer = false;
                 self.send(ClientMessage::ReturnCredit);
                 self.send_report();
             }

@@ -115,8 +115,9 @@ pub struct Session {
     /// How often the timeout of that admission may still restart, and what was missing when it last began.
     pub admission_extension_count: usize,
     pub admission_shortfall_bytes: usize,
-    /// Allowance that is reserved for the outputs of a compaction round.
+    /// Allowance that is reserved for the outputs of compaction rounds, and the part of it that they have granted.
     pub output_reservation_bytes: usize,
+    pub output_grant_bytes: usize,
     /// If it is blocked, it precedes the other blocked clients.
     pub has_turn: bool,
 }

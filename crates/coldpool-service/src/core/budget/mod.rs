@@ -132,6 +132,8 @@ pub struct Budget {
     /// Reservations that were in progress at its measurement, and so may have counted as neither free nor reserved.
     unreported_spill_bytes: usize,
     base_bytes: usize,
+    /// See [`Self::set_working_claim`].
+    working_claim_bytes: usize,
     eviction_mode: EvictionMode,
     host: Pool,
     domains: BTreeMap<DomainId, Domain>,
@@ -515,6 +517,7 @@ impl Budget {
             unverified_bytes: self.host.get_total(Total::Unfunded),
             can_spill: self.limits.can_spill,
             spare_disk_bytes: self.get_spare_disk_bytes(),
+            working_claim_bytes: self.working_claim_bytes,
             segment_reserve_bytes: 0,
         })
     }
@@ -535,6 +538,7 @@ impl Budget {
             },
             can_spill: self.limits.can_spill,
             spare_disk_bytes: self.get_spare_disk_bytes(),
+            working_claim_bytes: 0,
             segment_reserve_bytes: 0,
         }))
     }

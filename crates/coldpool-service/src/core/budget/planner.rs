@@ -28,6 +28,8 @@ pub struct AllowancePlanner<'a> {
     pub can_spill: bool,
     /// The unreserved disk space that reclaims of headroom may use.
     pub spare_disk_bytes: usize,
+    /// Memory for compaction that precedes the headroom beyond the expected use.
+    pub working_claim_bytes: usize,
     /// Free memory outside `balance`, for the segments of clients that cannot pay for them.
     pub segment_reserve_bytes: usize,
 }
@@ -104,13 +106,28 @@ impl AllowancePlanner<'_> {
         }
     }
 
+    /// The most that compaction may claim. A host that is not overcommitted takes no headroom from its VMs.
+    pub fn get_max_working_claim(&self) -> usize {
+        if self.get_watermark_bytes() > 0 { self.get_surplus(Level::Expected).unwrap_or(0) / 2 } else { 0 }
+    }
+
+    fn get_working_claim(&self) -> usize {
+        self.working_claim_bytes.min(self.get_max_working_claim())
+    }
+
     /// Returns the client with the most urgent claim and what it should get, if that is free.
     pub fn plan_grant(&self) -> Option<(ClientKey, usize)> {
         let ((satisfied, offset), client, receiver_count) = self.pool.find_receiver()?;
         let level = Level::ALL[satisfied.map_or(0, |level| level as usize + 1)];
         let deficit = self.pool.get_summary(client)?.deficits[level as usize];
         let urgent_level = if self.can_spill { Level::Imminent } else { Level::Minimum };
-        let withheld_bytes = if level > urgent_level { self.get_withheld_bytes() } else { 0 };
+        let withheld_bytes = match level {
+            Level::Demand => {
+                self.get_withheld_bytes().max(self.get_working_claim().saturating_sub(self.borrowed_bytes))
+            }
+            _ if level > urgent_level => self.get_withheld_bytes(),
+            _ => 0,
+        };
         // A claim gets what is compressed or spilled for it, so grants and reclaims ignore the same memory.
         let ignored_bytes = if level <= urgent_level && self.can_spill { self.unverified_bytes } else { 0 };
         let free_bytes = ignored_bytes.checked_add_signed(self.balance)?.checked_sub(withheld_bytes)?;
@@ -145,7 +162,8 @@ impl AllowancePlanner<'_> {
             let bytes = match (kind, level) {
                 (ReclaimKind::Unused, Some(Level::Demand)) => offset,
                 (ReclaimKind::Unused, Some(Level::Expected)) => {
-                    let expected_bytes = self.get_deficit(Level::Expected) + self.get_withheld_bytes();
+                    let expected_bytes = self.get_deficit(Level::Expected)
+                        + self.get_withheld_bytes().max(self.get_working_claim());
                     let bytes =
                         get_shortfall(expected_bytes + self.get_imbalance(offset, victim_count), free_bytes);
                     // The victims are cut to one level, and by enough to be left alone for a while.
@@ -274,6 +292,7 @@ mod tests {
                 unverified_bytes: 0,
                 can_spill: true,
                 spare_disk_bytes: usize::MAX,
+                working_claim_bytes: 0,
                 segment_reserve_bytes: 0,
             };
             if let Some((client, bytes)) = planner.plan_grant() {

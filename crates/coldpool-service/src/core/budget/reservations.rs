@@ -31,6 +31,8 @@ pub struct RetainedExcess {
 #[derive(Debug)]
 pub struct OutputReservation {
     client: ClientKey,
+    output_bytes: usize,
+    /// Without the grants of other rounds.
     previous_allowance_bytes: usize,
     charge: Charge,
 }
@@ -71,10 +73,13 @@ impl Budget {
         outbox: &mut Outbox,
     ) -> Option<OutputReservation> {
         let (domain, account) = self.accounts.get(&client)?;
-        let (domain, usage, allowance_bytes) = (*domain, account.get_usage()?.1, account.allowance_bytes);
+        let ((session, usage), domain) = (account.get_usage()?, *domain);
+        let allowance_bytes = account.allowance_bytes.saturating_sub(session.output_grant_bytes);
+        // The outputs of other rounds take unused allowance, as far as no grant covers them.
+        let used_bytes =
+            usage.used_bytes + session.output_reservation_bytes.saturating_sub(session.output_grant_bytes);
         // The guest keeps running, so the client needs more memory than it last reported.
-        let missing_bytes =
-            (usage.used_bytes + 2 * output_bytes).saturating_sub(allowance_bytes).min(output_bytes);
+        let missing_bytes = (used_bytes + 2 * output_bytes).saturating_sub(allowance_bytes).min(output_bytes);
         // A client returns nothing below its minimum, so other clients must be able to return that part.
         let retained_bytes = (usage.minimum_bytes + final_segment_bytes)
             .saturating_sub(allowance_bytes + usage.owned_segment_bytes)
@@ -88,17 +93,24 @@ impl Budget {
         if granted_bytes > self.get_available_working_bytes() {
             return None;
         }
-        self.update_session(client, |session| session.output_reservation_bytes = output_bytes);
+        self.update_session(client, |session| {
+            session.output_reservation_bytes += output_bytes;
+            session.output_grant_bytes += granted_bytes;
+        });
         self.grant(client, granted_bytes, outbox);
         let charge = self.charge(domain, Resource::Borrowed, granted_bytes);
-        Some(OutputReservation { client, previous_allowance_bytes: allowance_bytes, charge })
+        Some(OutputReservation { client, output_bytes, previous_allowance_bytes: allowance_bytes, charge })
     }
 
     pub fn end_output_reservation(
         &mut self,
-        OutputReservation { client, previous_allowance_bytes, charge }: OutputReservation,
+        OutputReservation { client, output_bytes, previous_allowance_bytes, charge }: OutputReservation,
     ) {
-        self.update_session(client, |session| session.output_reservation_bytes = 0);
+        // The session may have begun after the reservation.
+        self.update_session(client, |session| {
+            session.output_reservation_bytes = session.output_reservation_bytes.saturating_sub(output_bytes);
+            session.output_grant_bytes = session.output_grant_bytes.saturating_sub(charge.amount);
+        });
         let allowance_bytes = self.accounts.get(&client).map_or(0, |(_, account)| account.allowance_bytes);
         self.release_borrowed_memory(charge, allowance_bytes.saturating_sub(previous_allowance_bytes));
     }
@@ -162,6 +174,17 @@ impl Budget {
         let occupied_bytes =
             self.get_reserve_use() + excess_bytes.unwrap_or(0).max(self.get_retained_excess_bytes());
         self.limits.reserve_bytes.saturating_sub(occupied_bytes) + host.balance.max(0).cast_unsigned() / 2
+    }
+
+    /// Has reclaims of headroom keep `bytes` free for compaction, including what it has borrowed.
+    pub fn set_working_claim(&mut self, bytes: usize) {
+        self.working_claim_bytes = bytes;
+    }
+
+    /// The claim that makes `needed_bytes` of working memory available, as far as the clients have that headroom.
+    pub fn compute_working_claim(&self, needed_bytes: usize) -> usize {
+        let host = self.get_host_planner();
+        (host.borrowed_bytes + 2 * needed_bytes).min(host.get_max_working_claim())
     }
 
     /// Whether a VM is waiting for memory that compaction has borrowed.

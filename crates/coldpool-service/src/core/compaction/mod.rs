@@ -2,23 +2,29 @@
 //!
 //! A round asks the holders of its source segments which pages are live, copies those pages into new segments, and
 //! offers each holder the new locations. Holders validate and switch on their own; one that does not keeps its old
-//! segment, still charged. This module decides which scope gets a round, and with how much memory.
+//! segment, still charged. This module decides which scope gets a round, and with how many workers.
 
+mod memory;
+mod plan;
+mod queue;
+mod relocation;
 mod round;
 mod score;
 mod selection;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coldpool_operator::CompactionStatus;
 use coldpool_protocol::RoundId;
-use coldpool_protocol::footprint::get_segment_limit;
-use coldpool_segment::{CompressionProfile, DomainId, SegmentId, get_max_segment_size};
+use coldpool_segment::{CompressionProfile, DomainId, SegmentId};
 
-use self::round::{Outcome, Plan, Round, get_fixed_bytes, get_source_bytes};
+use self::memory::get_fixed_bytes;
+use self::plan::{Plan, estimate_round_bytes, get_available_round_bytes, get_max_segment_bytes, plan_round};
+use self::queue::ScopeQueue;
+use self::round::{Outcome, Round};
 pub use self::score::{Score, Tolerance};
-use self::selection::{History, Reason, Selection, select_sources};
+use self::selection::{Criteria, History, Lane, Reason, Selection, select_sources};
 use super::deadlines::Deadlines;
 use super::registry::{Scope, ScopeKey};
 use super::{
@@ -28,27 +34,41 @@ use super::{
 /// A scope is examined this long after it has changed. Pages that are copied during a burst of refaults die at
 /// once, so it exceeds the interval of a client's reports.
 const EXAMINATION_DELAY: Duration = Duration::from_millis(300);
+/// The same for an isolated VM near its descriptor limit.
+const MERGE_DELAY: Duration = Duration::from_millis(10);
 /// A query costs each holder a scan of its page table, so a fruitless one delays the next by this much per holder.
 const QUERY_INTERVAL_PER_HOLDER: Duration = Duration::from_millis(10);
+/// In each lane.
 const MAX_ROUNDS_PER_SCOPE: usize = 4;
 /// A request skips a segment once this many rounds in a row have left a holder without its moves.
 const MAX_PARTIAL_ROUNDS: u32 = 8;
-/// Segments that exceed the usual size are no larger than it takes for this many to hold all of their owner's pages.
-const LARGE_SEGMENT_COUNT: usize = 32;
+/// The same for rounds whose rewrite has failed. Each reserves more memory than the one before.
+const MAX_FAILED_REWRITES: u32 = 3;
+/// How long reclaims of headroom take to raise the working memory.
+const RECLAIM_DELAY: Duration = Duration::from_millis(100);
+/// The VMs get their headroom back once no scope has been settled for this long.
+const WORKING_CLAIM_DURATION: Duration = Duration::from_secs(2);
+/// A scope that has waited this long for the memory to settle precedes the collection of garbage.
+const MAX_SETTLING_WAIT: Duration = Duration::from_secs(1);
+
+type Histories = BTreeMap<SegmentKey, History>;
+
+/// Headroom that the budget keeps from the VMs, so that settling has the memory to use all of its workers.
+#[derive(Clone, Copy)]
+struct WorkingClaim {
+    bytes: usize,
+    increase_time: Time,
+    expiry_time: Time,
+}
 
 #[derive(Default)]
 pub struct Compaction {
     rounds: BTreeMap<RoundId, Round>,
-    histories: BTreeMap<ScopeKey, BTreeMap<SegmentKey, History>>,
+    histories: BTreeMap<ScopeKey, Histories>,
     examination_times: Deadlines<ScopeKey>,
-    /// Scopes that are due and wait for their turn.
-    queue: VecDeque<ScopeKey>,
-    /// Scopes that wait until a round of their domain ends.
-    deferred_scopes: BTreeMap<DomainId, VecDeque<ScopeKey>>,
-    /// The scopes in `queue` and in `deferred_scopes`.
-    queued_scopes: BTreeSet<ScopeKey>,
-    /// The first scope in `queue` waits for the memory of an active round.
-    is_waiting_for_memory: bool,
+    /// One for each [`Lane`].
+    queues: [ScopeQueue; 2],
+    working_claim: Option<WorkingClaim>,
     /// The operator has asked for compaction, and the segments are not marked yet.
     is_requested: bool,
     last_round_id: u64,
@@ -58,7 +78,7 @@ pub struct Compaction {
 impl Compaction {
     pub fn get_status(&self) -> CompactionStatus {
         // A request is not complete until its sources are freed.
-        let is_requested = |round: &Round| round.get_plan().candidates[0].reason == Reason::Request;
+        let is_requested = |round: &Round| round.get_plan().has_reason(Reason::Request);
         let requested_bytes = self
             .counters
             .requested_bytes
@@ -71,6 +91,8 @@ impl Compaction {
             .values()
             .filter_map(Round::get_deadline)
             .chain(self.examination_times.get_earliest())
+            .chain(self.queues.iter().filter_map(ScopeQueue::get_retry_time))
+            .chain(self.working_claim.map(|claim| claim.expiry_time))
             .min()
     }
 
@@ -90,7 +112,17 @@ impl Compaction {
 
     fn enqueue_scope(&mut self, scope: ScopeKey) {
         self.examination_times.remove(scope);
-        self.queue.extend(self.queued_scopes.insert(scope).then_some(scope));
+        self.queues[Lane::Collection as usize].push_scope(scope);
+    }
+
+    /// Whether a round is about to free descriptors of `scope`.
+    pub fn is_merging(&self, scope: ScopeKey) -> bool {
+        self.iterate_plans(Lane::Collection)
+            .any(|plan| plan.scope.key == scope && plan.has_reason(Reason::Descriptor))
+    }
+
+    fn iterate_plans(&self, lane: Lane) -> impl Iterator<Item = &Plan> {
+        self.rounds.values().map(Round::get_plan).filter(move |plan| plan.lane == lane)
     }
 
     pub fn record_live_pages(
@@ -154,26 +186,36 @@ impl Compaction {
             if is_memory_needed {
                 round.cancel_slow_rewrite(context);
             }
-            let (has_ended, scope, profile) =
-                (round.advance(context), round.get_plan().scope.key, round.get_plan().get_profile());
+            let (has_ended, plan) = (round.advance(context), round.get_plan());
+            let (scope, method) = (plan.scope.key, (plan.lane, plan.get_profile()));
             round
                 .take_outcomes()
                 .into_iter()
-                .for_each(|(key, outcome)| self.apply_outcome(scope, key, outcome, profile, context));
+                .for_each(|(key, outcome)| self.apply_outcome(scope, key, outcome, method, context));
             if has_ended && let Some(round) = self.rounds.remove(&id) {
                 round.release(context);
                 self.counters.finished_round_count += 1;
-                self.is_waiting_for_memory = false;
+                self.queues.iter_mut().for_each(|queue| queue.expire_retry(Time::MAX));
                 self.enqueue_scope(scope);
             }
         }
         while let Some(scope) = context.store.pop_changed_scope() {
-            self.examination_times.set_earliest(scope, context.now + EXAMINATION_DELAY);
+            // An evicting VM can use up its remaining descriptors within the delay.
+            let is_urgent = matches!(scope, ScopeKey::Private(_))
+                && context.store.iterate_clients_near_descriptor_limit(scope).next().is_some();
+            let delay = if is_urgent { MERGE_DELAY } else { EXAMINATION_DELAY };
+            self.examination_times.set_earliest(scope, context.now + delay);
         }
         while let Some(scope) = self.examination_times.pop_expired(context.now) {
             self.enqueue_scope(scope);
         }
-        (0..MAX_STEPS_PER_TURN / 8).all(|_| may_start && self.examine_next_scope(context))
+        self.queues.iter_mut().for_each(|queue| queue.expire_retry(context.now));
+        self.working_claim.take_if(|claim| claim.expiry_time <= context.now);
+        let has_more_scopes = [Lane::Collection, Lane::Settling].map(|lane| {
+            (0..MAX_STEPS_PER_TURN / 8).all(|_| may_start && self.examine_next_scope(lane, context))
+        });
+        context.budget.set_working_claim(self.working_claim.map_or(0, |claim| claim.bytes));
+        has_more_scopes.contains(&true)
     }
 
     fn apply_outcome(
@@ -181,7 +223,7 @@ impl Compaction {
         scope: ScopeKey,
         key: SegmentKey,
         outcome: Outcome,
-        profile: CompressionProfile,
+        (lane, profile): (Lane, CompressionProfile),
         context: &Context,
     ) {
         let history = self.histories.entry(scope).or_default().entry(key).or_default();
@@ -193,16 +235,13 @@ impl Compaction {
                     * segment.map_or(0, |segment| segment.holders.len()).try_into().unwrap_or(u32::MAX)
                     + EXAMINATION_DELAY
             }
-            Outcome::Relocated | Outcome::PartlyRelocated | Outcome::Failed => {
-                EXAMINATION_DELAY * (1 << history.failure_count.min(10))
-            }
+            _ => EXAMINATION_DELAY * (1 << history.failure_count.min(10)),
         };
-        history.failure_count =
-            if matches!(outcome, Outcome::Relocated | Outcome::PartlyRelocated | Outcome::Failed) {
-                history.failure_count + 1
-            } else {
-                0
-            };
+        history.failure_count = if outcome == Outcome::Relocated || outcome.is_unfinished() {
+            history.failure_count + 1
+        } else {
+            0
+        };
         let has_rejections = |holder: &ClientKey| {
             let report = context.registry.get_client(*holder).report.as_ref();
             report.is_some_and(|(report, _)| report.statistics.rejected_delivery_count > 0)
@@ -215,115 +254,177 @@ impl Compaction {
         let is_served = match outcome {
             Outcome::Postponed | Outcome::NoSizeGain => false,
             Outcome::Kept => profile == CompressionProfile::Dense || history.has_no_size_gain,
+            _ if outcome.is_unfinished() && lane == Lane::Collection => false,
+            Outcome::RewriteFailed => history.failure_count >= MAX_FAILED_REWRITES,
             Outcome::PartlyRelocated => history.failure_count >= MAX_PARTIAL_ROUNDS,
             Outcome::Relocated | Outcome::Failed => true,
         };
         let served_bytes = if is_served { std::mem::take(&mut history.requested_bytes) } else { 0 };
         self.counters.requested_bytes -= served_bytes;
         let is_held = segment.is_some_and(|segment| !segment.holders.is_empty());
-        let is_unfinished = matches!(outcome, Outcome::PartlyRelocated | Outcome::Failed);
-        self.counters.skipped_bytes += if is_unfinished && is_held { served_bytes } else { 0 };
+        self.counters.skipped_bytes += if outcome.is_unfinished() && is_held { served_bytes } else { 0 };
     }
 
-    /// Starts a round for the first scope in the queue, if it needs one. Returns false if no scope can have a turn.
-    fn examine_next_scope(&mut self, context: &mut Context) -> bool {
-        let is_blocked = self.is_waiting_for_memory
-            || self.rounds.len() >= 2 * (context.config.get_worker_count() + 1)
+    /// The workers that settling may use, counting those of all of its rounds.
+    fn get_settling_task_limit(&self, context: &Context) -> usize {
+        let worker_count = context.config.get_worker_count();
+        // A round's tasks end at different times, and it has stages with only one.
+        if self.counters.requested_bytes > 0 { 2 * worker_count } else { worker_count.div_ceil(4) }
+    }
+
+    /// Returns the workers that a new round in `lane` may use, or zero if none may start now.
+    fn count_free_tasks(&self, lane: Lane, context: &Context) -> usize {
+        let worker_count = context.config.get_worker_count();
+        let [collection_wait, settling_wait] = self.queues.each_ref().map(ScopeQueue::get_wait_start_time);
+        let is_settling_starved = settling_wait.is_some_and(|time| time + MAX_SETTLING_WAIT <= context.now)
+            && self.iterate_plans(Lane::Settling).next().is_none();
+        let is_blocked = self.iterate_plans(lane).count() >= 2 * (worker_count + 1)
             || self.rounds.values().any(Round::is_reserving_output);
-        let Some(key) = (!is_blocked).then(|| self.pop_next_scope(context)).flatten() else { return false };
-        self.queued_scopes.remove(&key);
+        match lane {
+            _ if is_blocked => 0,
+            Lane::Collection if is_settling_starved && !self.rounds.is_empty() => 0,
+            Lane::Collection => worker_count,
+            Lane::Settling if collection_wait.is_some() && !is_settling_starved => 0,
+            Lane::Settling => {
+                let rounds = self.rounds.values().filter(|round| round.get_plan().lane == lane);
+                let limit = self.get_settling_task_limit(context);
+                limit.saturating_sub(rounds.map(Round::count_tasks).sum()).min(worker_count)
+            }
+        }
+    }
+
+    /// Starts a round for the next scope of `lane`, if it needs one. Returns false if no scope can have a turn.
+    fn examine_next_scope(&mut self, lane: Lane, context: &mut Context) -> bool {
+        if self.queues[lane as usize].is_empty() {
+            return false;
+        }
+        let task_count @ 1.. = self.count_free_tasks(lane, context) else { return false };
+        let has_capacity = |domain| !is_at_round_limit(&self.rounds, lane, domain, context);
+        let Some((key, wait_start_time)) = self.queues[lane as usize].pop_scope(has_capacity) else {
+            return false;
+        };
         let mut histories = self.histories.remove(&key).unwrap_or_default();
         let removed = histories
             .extract_if(.., |key, history| !history.is_claimed && context.store.get_segment(*key).is_none());
         self.counters.requested_bytes -= removed.map(|(_, history)| history.requested_bytes).sum::<usize>();
         let scope = context.store.iterate_segments(key).next().map(|(_, segment)| segment.scope);
-        scope.into_iter().for_each(|scope| self.examine_scope(scope, &mut histories, context));
+        if let Some(scope) = scope
+            && self.admit_scope(scope, lane, context)
+            && !self.examine_scope(scope, lane, task_count, &mut histories, context)
+        {
+            let start_time = wait_start_time.unwrap_or(context.now);
+            self.queues[lane as usize].wait_for_memory(key, start_time, context.now);
+        }
         self.histories.extend((!histories.is_empty()).then_some((key, histories)));
         true
     }
 
-    /// A deferred scope precedes the queue, in which it has had its turn.
-    fn pop_next_scope(&mut self, context: &Context) -> Option<ScopeKey> {
-        self.deferred_scopes.retain(|_, scopes| !scopes.is_empty());
-        let domain =
-            self.deferred_scopes.keys().copied().find(|domain| !self.is_at_round_limit(*domain, context));
-        domain.and_then(|domain| self.deferred_scopes.get_mut(&domain)).unwrap_or(&mut self.queue).pop_front()
+    /// Returns whether `scope` may have another round in `lane`. If not, the end of a round brings it back.
+    fn admit_scope(&mut self, scope: Scope, lane: Lane, context: &Context) -> bool {
+        let count_rounds = |lane| self.iterate_plans(lane).filter(|plan| plan.scope.key == scope.key).count();
+        // The pages of a shared scope are settled together, so a request waits for the outputs of all of its rounds.
+        let is_waiting_for_outputs = lane == Lane::Settling
+            && !scope.is_private()
+            && self.counters.requested_bytes > 0
+            && count_rounds(Lane::Collection) + count_rounds(Lane::Settling) > 0;
+        // Half of the rounds are kept for other scopes.
+        let max_round_count = MAX_ROUNDS_PER_SCOPE.min(context.config.get_worker_count() + 1);
+        if is_waiting_for_outputs || count_rounds(lane) >= max_round_count {
+            return false;
+        }
+        let is_deferred = is_at_round_limit(&self.rounds, lane, scope.domain, context);
+        if is_deferred {
+            self.queues[lane as usize].defer_scope(scope);
+        }
+        !is_deferred
     }
 
-    /// Half of the rounds are kept for other domains, because isolated clients that answer slowly can each hold one.
-    fn is_at_round_limit(&self, domain: DomainId, context: &Context) -> bool {
-        let rounds = self.rounds.values().filter(|round| round.get_plan().scope.domain == domain);
-        rounds.count() > context.config.get_worker_count()
-            && context.budget.get_domain_client_count(domain) < context.registry.get_clients().len()
+    fn build_criteria(&self, scope: Scope, lane: Lane, context: &Context) -> Criteria {
+        let max_segment_bytes = get_max_segment_bytes(scope, context).min(context.config.max_file_bytes);
+        let may_settle = self.iterate_plans(Lane::Settling).next().is_some()
+            || context.budget.get_available_working_bytes()
+                >= get_fixed_bytes(CompressionProfile::Dense, 1) + max_segment_bytes;
+        Criteria {
+            lane,
+            max_segment_bytes,
+            settle_age: may_settle.then_some(context.config.settle_after),
+            is_settling_idle: self.queues[Lane::Settling as usize].is_empty()
+                && self.count_free_tasks(Lane::Settling, context) > 0,
+            is_alone: self.rounds.is_empty(),
+        }
     }
 
+    /// Starts a round with up to `task_count` workers if `scope` needs one. Returns false if it must wait for memory.
     fn examine_scope(
         &mut self,
         scope: Scope,
-        histories: &mut BTreeMap<SegmentKey, History>,
+        lane: Lane,
+        task_count: usize,
+        histories: &mut Histories,
         context: &mut Context,
-    ) {
-        let worker_count = context.config.get_worker_count();
-        let plans: Vec<_> = self.rounds.values().map(Round::get_plan).collect();
-        let round_count = plans.iter().filter(|plan| plan.scope.key == scope.key).count();
-        // The end of a round brings its scope back. Half of the rounds are kept for other scopes.
-        if round_count >= if scope.is_private() { 1 } else { MAX_ROUNDS_PER_SCOPE.min(worker_count + 1) } {
-            return;
-        }
-        if self.is_at_round_limit(scope.domain, context) {
-            let scopes = self.deferred_scopes.entry(scope.domain).or_default();
-            return scopes.extend(self.queued_scopes.insert(scope.key).then_some(scope.key));
-        }
-        // Recompression leaves most workers idle. A request waits for the scope's rounds, so that their outputs
-        // are recompressed together with the rest.
-        let background_count =
-            plans.iter().filter(|plan| plan.is_background_work()).map(|plan| plan.task_count).sum();
-        let idle_task_count = worker_count.div_ceil(4).saturating_sub(background_count);
-        let max_segment_bytes = get_max_segment_bytes(scope, context).min(context.config.max_file_bytes);
-        // A segment that is due for recompression is not merged, so it must not wait for memory that a full host lacks.
-        let may_recompress = idle_task_count > 0
-            && context.budget.get_available_working_bytes()
-                >= get_fixed_bytes(CompressionProfile::Dense, 1) + max_segment_bytes;
-        let selection =
-            select_sources(scope, histories, max_segment_bytes, (may_recompress, round_count == 0), context);
+    ) -> bool {
+        let criteria = self.build_criteria(scope, lane, context);
+        let mut selection = select_sources(scope, histories, criteria, context);
         let idle_delay = (context.config.settle_after / 16).clamp(EXAMINATION_DELAY, 16 * EXAMINATION_DELAY);
-        let has_sources = !selection.sources.is_empty();
-        let delay =
-            if has_sources || selection.has_waiting_segments { EXAMINATION_DELAY } else { idle_delay };
-        self.examination_times.set(scope.key, context.now + delay);
-        let mut skipped_keys = selection.unreachable_keys.clone();
-        let first_key = selection.sources.first().map(|candidate| candidate.key);
-        match plan_round(
-            scope,
-            selection,
-            max_segment_bytes,
-            idle_task_count,
-            self.rounds.is_empty(),
-            context,
-        ) {
-            Some(plan) => {
-                plan.candidates
-                    .iter()
-                    .for_each(|candidate| histories.entry(candidate.key).or_default().is_claimed = true);
-                self.last_round_id += 1;
-                let id = RoundId(self.last_round_id);
-                self.rounds.insert(id, Round::begin(id, plan, context));
-                self.enqueue_scope(scope.key);
+        let is_idle = selection.sources.is_empty() && !selection.has_waiting_segments;
+        self.examination_times
+            .set_earliest(scope.key, context.now + if is_idle { idle_delay } else { EXAMINATION_DELAY });
+        match lane {
+            Lane::Collection if selection.needs_settling => {
+                self.queues[Lane::Settling as usize].push_scope(scope.key)
             }
-            None if has_sources && !self.rounds.is_empty() => {
-                self.queued_scopes.insert(scope.key);
-                self.queue.push_front(scope.key);
-                self.is_waiting_for_memory = true;
-            }
-            // Even the whole reserve is too small for it.
-            None => {
-                first_key.into_iter().for_each(|key| {
-                    histories.entry(key).or_default().next_round_time = context.now + idle_delay
-                });
-                skipped_keys.extend(first_key);
-            }
+            Lane::Collection => {}
+            Lane::Settling => self.skip_requests(std::mem::take(&mut selection.unreachable_keys), histories),
         }
-        for key in skipped_keys {
+        let Some(&first) = selection.sources.first() else { return true };
+        let is_at_excess_limit = context.budget.is_at_excess_limit(scope.domain);
+        if lane == Lane::Settling && !is_at_excess_limit && self.claim_memory(&selection, task_count, context)
+        {
+            return false;
+        }
+        let plan =
+            plan_round(scope, selection, criteria, task_count, context).filter(|_| !is_at_excess_limit);
+        if let Some(plan) = plan {
+            plan.candidates
+                .iter()
+                .for_each(|source| histories.entry(source.key).or_default().is_claimed = true);
+            self.last_round_id += 1;
+            let id = RoundId(self.last_round_id);
+            self.rounds.insert(id, Round::begin(id, plan, context));
+            self.queues[lane as usize].push_scope(scope.key);
+        } else if criteria.is_alone {
+            // Even the whole reserve is too small for it.
+            histories.entry(first.key).or_default().next_round_time = context.now + idle_delay;
+            self.skip_requests([first.key].into_iter().filter(|_| lane == Lane::Settling), histories);
+        } else if !is_at_excess_limit {
+            if first.reason == Reason::Descriptor && context.store.has_client_at_publication_limit(scope.key)
+            {
+                let rounds = self.rounds.values_mut().filter(|round| round.get_plan().lane == Lane::Settling);
+                rounds.for_each(|round| round.cancel_slow_rewrite(context));
+            }
+            return false;
+        }
+        true
+    }
+
+    /// Has the budget free the memory for a round with all of `selection`. Returns whether that is still under way.
+    fn claim_memory(&mut self, selection: &Selection, task_count: usize, context: &Context) -> bool {
+        let (now, needed_bytes) =
+            (context.now, estimate_round_bytes(&selection.sources, task_count, context));
+        let expiry_time = now + WORKING_CLAIM_DURATION;
+        self.working_claim.iter_mut().for_each(|claim| claim.expiry_time = expiry_time);
+        if needed_bytes <= get_available_round_bytes(context) {
+            return false;
+        }
+        let bytes = context.budget.compute_working_claim(needed_bytes);
+        if bytes > self.working_claim.map_or(0, |claim| claim.bytes + claim.bytes / 8) {
+            self.working_claim = Some(WorkingClaim { bytes, increase_time: now, expiry_time });
+        }
+        self.working_claim.is_some_and(|claim| now < claim.increase_time + RECLAIM_DELAY)
+    }
+
+    fn skip_requests(&mut self, keys: impl IntoIterator<Item = SegmentKey>, histories: &mut Histories) {
+        for key in keys {
             let bytes =
                 histories.get_mut(&key).map_or(0, |history| std::mem::take(&mut history.requested_bytes));
             self.counters.requested_bytes -= bytes;
@@ -332,93 +433,15 @@ impl Compaction {
     }
 }
 
-fn get_max_segment_bytes(scope: Scope, context: &Context) -> usize {
-    let max_bytes = context.config.get_max_segment_bytes(scope.is_owned);
-    let (ScopeKey::Private(owner), true) = (scope.key, scope.is_owned) else { return max_bytes };
-    let report = context.registry.get_clients().get(&owner).and_then(|client| client.report.as_ref());
-    // Beside free budget, an owner that runs out of segments gets larger ones than the reserve could rewrite. It can
-    // free those by itself.
-    let is_near_limit = context.store.iterate_clients_near_descriptor_limit(scope.key).next().is_some();
-    let needed_bytes =
-        if is_near_limit { context.store.sum_held_bytes(owner) / LARGE_SEGMENT_COUNT } else { 0 };
-    let max_bytes = max_bytes.max(needed_bytes.min(context.budget.get_available_working_bytes() / 4));
-    max_bytes.min(get_segment_limit(report.map_or(0, |(report, _)| report.statistics.region_bytes)))
-}
-
-/// Takes the best sources that fit into the free memory. Waiting for the active rounds, unless `is_alone`, yields one
-/// large round instead of several small ones.
-fn plan_round(
-    scope: Scope,
-    selection: Selection,
-    max_segment_bytes: usize,
-    idle_task_count: usize,
-    is_alone: bool,
+/// Half of a lane's rounds are kept for other domains, because isolated clients that answer slowly can each hold one.
+fn is_at_round_limit(
+    rounds: &BTreeMap<RoundId, Round>,
+    lane: Lane,
+    domain: DomainId,
     context: &Context,
-) -> Option<Plan> {
-    let Selection { sources: mut candidates, tolerance, garbage_bytes, .. } = selection;
-    if context.budget.is_at_excess_limit(scope.domain) {
-        return None;
-    }
-    let (profile, reserve_bytes) =
-        (candidates.first()?.profile, context.config.get_compaction_reserve_bytes());
-    // The rest is left to the publications of isolated VMs.
-    let available_bytes = context.budget.get_available_working_bytes().saturating_sub(reserve_bytes / 16);
-    let max_task_count = match candidates.iter().all(|candidate| candidate.reason == Reason::Age) {
-        true if scope.is_private() => 1,
-        true => idle_task_count,
-        false => context.config.get_worker_count(),
-    };
-    let task_bytes = get_fixed_bytes(profile, 1) - get_fixed_bytes(profile, 0);
-    let size: usize = candidates.iter().map(|candidate| candidate.score.size).sum();
-    let task_count = (available_bytes / 8)
-        .min(2 * size)
-        .checked_div(task_bytes)
-        .map_or(max_task_count, |count| count.clamp(1, max_task_count));
-    let max_source_count =
-        if scope.is_private() { context.budget.get_spare_descriptor_count() / 2 } else { usize::MAX };
-    let (mut planning_bytes, mut copied_bytes, mut source_bytes) =
-        (get_fixed_bytes(profile, task_count), 0, 0);
-    let is_within_limit = |candidate: &&selection::Candidate| {
-        let segment = context.store.get_segment(candidate.key).expect("the segment was just selected");
-        let bytes = get_source_bytes(segment, candidate);
-        // The garbage is an upper bound, so at least half of each source is assumed to be live.
-        // Without its base, a page can take many times what it took.
-        let size =
-            if segment.is_obsolete { get_max_segment_size(candidate.page_count) } else { segment.size };
-        // A request has no estimate, and its segments are skipped if their round fails.
-        let is_requested = candidate.reason == Reason::Request;
-        let live_bytes = candidate.score.get_copied_bytes().max(if is_requested { size } else { size / 2 });
-        let output_bytes = if source_bytes == 0 { 0 } else { (copied_bytes + live_bytes) / 4 * 5 };
-        let fits = planning_bytes + bytes + output_bytes < available_bytes;
-        if fits {
-            (planning_bytes, copied_bytes, source_bytes) =
-                (planning_bytes + bytes, copied_bytes + live_bytes, source_bytes + size);
-        }
-        fits
-    };
-    let count = candidates.iter().take(max_source_count).take_while(is_within_limit).count();
-    let needed_bytes =
-        planning_bytes + source_bytes + source_bytes / 2 + get_fixed_bytes(CompressionProfile::Fast, 0);
-    let is_complete = count == candidates.len() && needed_bytes <= available_bytes;
-    candidates.truncate(count);
-    // Merging one segment frees no descriptor.
-    if let [candidate] = &mut candidates[..]
-        && candidate.reason == Reason::Descriptor
-    {
-        return None;
-    }
-    let is_requested = candidates.first().is_some_and(|candidate| candidate.reason == Reason::Request);
-    let has_memory = available_bytes >= reserve_bytes / 2
-        && (!is_requested || planning_bytes + source_bytes / 4 * 5 <= available_bytes);
-    let source_garbage_bytes: usize = candidates.iter().map(|candidate| candidate.score.garbage_bytes).sum();
-    let tolerance = tolerance.subtract(garbage_bytes - source_garbage_bytes);
-    let plan = Plan {
-        scope,
-        candidates,
-        tolerance,
-        memory_bytes: needed_bytes.min(available_bytes),
-        task_count,
-        max_segment_bytes,
-    };
-    (count > 0 && (is_complete || is_alone || has_memory)).then_some(plan)
+) -> bool {
+    let plans =
+        rounds.values().map(Round::get_plan).filter(|plan| plan.lane == lane && plan.scope.domain == domain);
+    plans.count() > context.config.get_worker_count()
+        && context.budget.get_domain_client_count(domain) < context.registry.get_clients().len()
 }

@@ -1,25 +1,20 @@
 //! One round: query the holders, rewrite, reserve, relocate, close.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
-use std::time::Duration;
 
-use coldpool_protocol::{MAX_RELOCATION_MOVES, RoundId, ServiceMessage};
-use coldpool_segment::{CompressionProfile, EncodingSet, MAX_SEGMENT_PAGES, PageIndex, SegmentId};
+use coldpool_protocol::{RoundId, ServiceMessage};
+use coldpool_segment::{CompressionProfile, EncodingSet, MAX_SEGMENT_PAGES, SegmentId};
 
-use super::score::Tolerance;
-use super::selection::{Candidate, Reason, compute_bonus};
+use super::memory::{get_fixed_bytes, get_source_bytes};
+use super::plan::Plan;
+use super::relocation::{RESPONSE_TIMEOUT, Relocation};
+use super::selection::{Lane, Reason, compute_bonus};
 use crate::core::budget::{Charge, Growth, OutputReservation, Resource};
-use crate::core::publication::build_references;
-use crate::core::registry::{Scope, ScopeKey};
-use crate::core::store::{MAX_DELIVERED_SEGMENTS, MAX_SEGMENTS_FOR_SHARING, Origin, Segment};
+use crate::core::registry::ScopeKey;
+use crate::core::store::{MAX_SEGMENTS_FOR_SHARING, Origin};
 use crate::core::{
     Action, ClientKey, Context, Rewrite, RewriteError, RewriteSource, SegmentInfo, SegmentKey, Time,
 };
-
-/// A round gives up on the holders that it waits for once none of them has made progress for this long.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(4);
-/// What a holder gains by reading one message, so that a slow one cannot keep the round for minutes.
-const MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why a segment leaves its round.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,16 +28,16 @@ pub enum Outcome {
     Relocated,
     /// A holder has not been offered all of its moves: it came after the query, or could take no more segments.
     PartlyRelocated,
+    /// Its outputs could not be written, usually because they exceeded their estimate.
+    RewriteFailed,
     Failed,
 }
 
-/// How far one holder has been told of its moves.
-#[derive(Default)]
-struct Cursor {
-    source_index: usize,
-    page_index: usize,
-    /// It has yet to read its last message, or to answer `EndRelocation`.
-    is_waiting: bool,
+impl Outcome {
+    /// Whether the round should have freed the segment, and has not.
+    pub fn is_unfinished(self) -> bool {
+        matches!(self, Self::PartlyRelocated | Self::RewriteFailed | Self::Failed)
+    }
 }
 
 enum Phase {
@@ -52,51 +47,9 @@ enum Phase {
     Rewriting,
     /// Waiting until the outputs fit the owner's allowance.
     ReservingOutput(ClientKey),
-    Relocating {
-        cursors: BTreeMap<ClientKey, Cursor>,
-        ready_holders: BTreeSet<ClientKey>,
-    },
+    Relocating(Relocation),
     /// Waiting until the service has closed what it no longer needs, so that the next round can use the memory.
     Closing,
-}
-
-/// What a round may use.
-pub struct Plan {
-    pub scope: Scope,
-    pub candidates: Vec<Candidate>,
-    /// What the candidates together may keep.
-    pub tolerance: Tolerance,
-    pub memory_bytes: usize,
-    pub task_count: usize,
-    pub max_segment_bytes: usize,
-}
-
-impl Plan {
-    pub fn get_profile(&self) -> CompressionProfile {
-        self.candidates[0].profile
-    }
-
-    pub fn is_background_work(&self) -> bool {
-        self.candidates.iter().all(|candidate| candidate.reason == Reason::Age)
-    }
-}
-
-/// Memory of a round without any source. A worker's own allowance covers only the fast encoder.
-pub fn get_fixed_bytes(profile: CompressionProfile, task_count: usize) -> usize {
-    (256 << 10)
-        + if profile == CompressionProfile::Dense {
-            task_count * profile.get_encoder_memory_bytes()
-        } else {
-            0
-        }
-}
-
-/// Memory for the holders' bitmaps and the layout of one source, and for the service's copy of an owned one.
-pub fn get_source_bytes(segment: &Segment, candidate: &Candidate) -> usize {
-    let page_count = segment.content.map_or(candidate.page_count, |content| content.index_count);
-    page_count * if candidate.profile == CompressionProfile::Dense { 280 } else { 120 }
-        + (page_count / 8 + 64) * segment.holders.len()
-        + if segment.scope.is_owned { segment.size } else { 0 }
 }
 
 pub struct Round {
@@ -118,11 +71,9 @@ pub struct Round {
     growth: Option<Growth>,
     /// Covers the outputs of a scope without an owner.
     reservation: Option<Charge>,
-    loan: Option<OutputReservation>,
+    output_reservation: Option<OutputReservation>,
     /// The sources whose live pages all have a new location, and their sizes.
     replaced_sources: Vec<(SegmentKey, usize)>,
-    /// The sources with a move whose target could not be sent to its holder.
-    withheld_keys: BTreeSet<SegmentKey>,
 }
 
 impl Round {
@@ -170,9 +121,8 @@ impl Round {
             descriptors: budget.charge(plan.scope.domain, Resource::Descriptors, 0),
             growth: None,
             reservation: None,
-            loan: None,
+            output_reservation: None,
             replaced_sources: Vec::new(),
-            withheld_keys: BTreeSet::new(),
             plan,
         }
     }
@@ -182,7 +132,16 @@ impl Round {
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
-        Some(self.deadline).filter(|_| !matches!(self.phase, Phase::Rewriting | Phase::Closing))
+        match &self.phase {
+            Phase::Querying(_) | Phase::ReservingOutput(_) => Some(self.deadline),
+            Phase::Relocating(relocation) => Some(relocation.get_deadline()),
+            Phase::Rewriting | Phase::Closing => None,
+        }
+    }
+
+    /// The workers that it uses, or is about to.
+    pub fn count_tasks(&self) -> usize {
+        if matches!(self.phase, Phase::Querying(_) | Phase::Rewriting) { self.plan.task_count } else { 0 }
     }
 
     pub fn is_reserving_output(&self) -> bool {
@@ -246,13 +205,8 @@ impl Round {
     }
 
     pub fn record_read_output(&mut self, holder: ClientKey, now: Time) {
-        if let Phase::Relocating { cursors, ready_holders } = &mut self.phase
-            && cursors
-                .get(&holder)
-                .is_some_and(|cursor| cursor.is_waiting && cursor.source_index <= self.sources.len())
-        {
-            ready_holders.insert(holder);
-            self.deadline = (self.deadline + MESSAGE_TIMEOUT).min(now + RESPONSE_TIMEOUT);
+        if let Phase::Relocating(relocation) = &mut self.phase {
+            relocation.record_read_output(holder, now);
         }
     }
 
@@ -260,10 +214,7 @@ impl Round {
     pub fn remove_holder(&mut self, holder: ClientKey, has_disconnected: bool, now: Time) {
         match &mut self.phase {
             Phase::Querying(pending_counts) if has_disconnected => drop(pending_counts.remove(&holder)),
-            Phase::Relocating { cursors, .. } if cursors.contains_key(&holder) => {
-                cursors.remove(&holder);
-                self.deadline = now + RESPONSE_TIMEOUT;
-            }
+            Phase::Relocating(relocation) => relocation.remove_holder(holder, now),
             _ => {}
         }
         if has_disconnected && self.plan.scope.key == ScopeKey::Private(holder) {
@@ -292,19 +243,23 @@ impl Round {
             let covered_bytes = self.replaced_sources.iter().map(|(_, size)| size).sum::<usize>()
                 + self.growth.as_ref().map_or(0, Growth::get_paid_bytes);
             let held_bytes = context.store.sum_held_bytes(owner);
-            self.loan = context.budget.begin_output_reservation(
+            self.output_reservation = context.budget.begin_output_reservation(
                 owner,
                 self.output_bytes,
                 (held_bytes + self.output_bytes).saturating_sub(covered_bytes),
                 &mut context.outbox,
             );
-            match self.loan {
+            match self.output_reservation {
                 Some(_) => self.begin_relocation(context),
                 None if is_late => self.begin_closing(context),
                 None => {}
             }
         }
-        self.advance_relocation(context);
+        if let Phase::Relocating(relocation) = &mut self.phase
+            && relocation.send_moves(&self.sources, context)
+        {
+            self.begin_closing(context);
+        }
         let mut keys =
             self.plan.candidates.iter().map(|candidate| candidate.key).chain(self.outputs.iter().copied());
         matches!(self.phase, Phase::Closing) && !keys.any(|key| context.store.is_closing(key))
@@ -364,7 +319,7 @@ impl Round {
             // A page that is indexed in a segment outside the round moves there without a copy. This also keeps a
             // holder that was paused during an earlier round from causing the same copies again.
             source.targets = store.find_copies(source.key, encodings);
-            let mut verdicts = HashMap::new();
+            let mut is_usable_target = HashMap::new();
             let can_take = |key| {
                 may_deduplicate
                     && !self.pinned_keys.contains(&key)
@@ -375,7 +330,7 @@ impl Round {
                         .all(|holder| has_capacity(*holder, 32) || store.is_holder(*holder, key))
             };
             for target in &mut source.targets {
-                target.take_if(|(key, _)| !*verdicts.entry(*key).or_insert_with(|| can_take(*key)));
+                target.take_if(|(key, _)| !*is_usable_target.entry(*key).or_insert_with(|| can_take(*key)));
             }
         }
         let output_count = page_count.div_ceil(MAX_SEGMENT_PAGES / 2) + 32;
@@ -436,12 +391,12 @@ impl Round {
                 }
                 _ if !source.is_chosen => Outcome::Kept,
                 Err(RewriteError::NoSizeGain) => Outcome::NoSizeGain,
+                Err(RewriteError::Failed(_)) if self.is_cancelled => Outcome::Postponed,
                 Err(RewriteError::Damaged(key) | RewriteError::MissingBase(key)) if *key != source.key => {
                     Outcome::Postponed
                 }
-                Err(RewriteError::Damaged(_) | RewriteError::MissingBase(_) | RewriteError::Failed(_)) => {
-                    Outcome::Failed
-                }
+                Err(RewriteError::Damaged(_) | RewriteError::MissingBase(_)) => Outcome::Failed,
+                Err(RewriteError::Failed(_)) => Outcome::RewriteFailed,
                 Ok(_) => {
                     let is_replaced = self.growth.is_none()
                         || (source.bitmaps.keys().flat_map(|holder| source.iterate_references(*holder, 0)))
@@ -469,7 +424,7 @@ impl Round {
                 "a compaction round has ended early: a base of its segments is not verified",
             );
         }
-        if let Err(RewriteError::Failed(error)) = &outputs {
+        if let (Err(RewriteError::Failed(error)), false) = (&outputs, self.is_cancelled) {
             context.log(scope.domain, format_args!("a compaction round has ended early: {error}"));
         }
         for (key, info) in (self.first_output_key.0..).map(SegmentKey).zip(outputs.unwrap_or_default()) {
@@ -518,47 +473,21 @@ impl Round {
     }
 
     fn begin_relocation(&mut self, context: &Context) {
-        let holders = self.sources.iter().flat_map(|source| source.bitmaps.keys().copied());
-        let ready_holders: BTreeSet<_> =
-            holders.filter(|holder| context.registry.get_session(*holder).is_some()).collect();
-        let cursors = ready_holders.iter().map(|holder| (*holder, Cursor::default())).collect();
-        self.enter_phase(Phase::Relocating { cursors, ready_holders }, context.now);
-    }
-
-    /// Each holder gets one message at a time, so a slow one costs no memory.
-    fn advance_relocation(&mut self, context: &mut Context) {
-        let Phase::Relocating { cursors, ready_holders } = &mut self.phase else { return };
-        while let Some(holder) = ready_holders.pop_first() {
-            let Some(cursor) = cursors.get_mut(&holder) else { continue };
-            cursor.is_waiting = false;
-            while !cursor.is_waiting {
-                match self.sources.get(cursor.source_index) {
-                    Some(source) => send_next_moves(source, holder, cursor, &mut self.withheld_keys, context),
-                    None => {
-                        (cursor.source_index, cursor.is_waiting) = (cursor.source_index + 1, true);
-                        context.outbox.send(holder, ServiceMessage::EndRelocation { round: self.id });
-                    }
-                }
-            }
-        }
-        if cursors.is_empty() || context.now >= self.deadline {
-            for (holder, cursor) in cursors {
-                context.registry.set_responsive(*holder, false);
-                if cursor.source_index <= self.sources.len() {
-                    context.outbox.send(*holder, ServiceMessage::EndRelocation { round: self.id });
-                }
-            }
-            self.begin_closing(context);
-        }
+        let is_deferrable = self.plan.lane == Lane::Settling;
+        self.phase = Phase::Relocating(Relocation::new(self.id, &self.sources, is_deferrable, context));
     }
 
     fn begin_closing(&mut self, context: &mut Context) {
-        let is_complete = matches!(&self.phase, Phase::Relocating { cursors, .. } if cursors.is_empty());
+        let withheld_keys = match std::mem::replace(&mut self.phase, Phase::Closing) {
+            Phase::Relocating(relocation) => relocation.into_withheld_keys(),
+            _ => None,
+        };
+        let (is_complete, withheld_keys) = (withheld_keys.is_some(), withheld_keys.unwrap_or_default());
         let has_progress = self.outputs.iter().any(|key| is_held(*key, context));
         for source in std::mem::take(&mut self.sources) {
             context.store.record_garbage(source.key, usize::MAX, true);
             let lacks_moves =
-                |holder| self.withheld_keys.contains(&source.key) || !source.bitmaps.contains_key(holder);
+                |holder| withheld_keys.contains(&source.key) || !source.bitmaps.contains_key(holder);
             let segment = context.store.get_segment(source.key);
             let is_partial = segment.is_some_and(|segment| segment.holders.iter().any(lacks_moves));
             let outcome = match self.replaced_sources.iter().any(|(key, _)| *key == source.key) {
@@ -572,7 +501,6 @@ impl Round {
         self.outcomes.extend(self.outputs.iter().map(|key| (*key, Outcome::Kept)));
         std::mem::take(&mut self.pinned_keys).into_iter().for_each(|key| context.store.unpin_segment(key));
         context.store.release_segments(&mut context.budget, &mut context.outbox);
-        self.phase = Phase::Closing;
     }
 
     pub fn release(self, context: &mut Context) {
@@ -581,11 +509,11 @@ impl Round {
         if let Some(mut growth) = self.growth {
             context.budget.limit_growth(&mut growth, 0);
         }
-        if let Some(loan) = self.loan {
+        if let Some(output_reservation) = self.output_reservation {
             if let ScopeKey::Private(owner) = self.plan.scope.key {
                 context.budget.set_owned_segment_bytes(owner, context.store.sum_held_bytes(owner));
             }
-            context.budget.end_output_reservation(loan);
+            context.budget.end_output_reservation(output_reservation);
         }
         if let Some(reservation) = self.reservation {
             // A holder that has not moved keeps the source beside the outputs.
@@ -600,54 +528,4 @@ impl Round {
 
 fn is_held(key: SegmentKey, context: &Context) -> bool {
     context.store.get_segment(key).is_some_and(|segment| !segment.holders.is_empty())
-}
-
-/// Sends the holder its next moves out of `source`, or advances `cursor` to the next source.
-fn send_next_moves(
-    source: &RewriteSource,
-    holder: ClientKey,
-    cursor: &mut Cursor,
-    withheld_keys: &mut BTreeSet<SegmentKey>,
-    context: &mut Context,
-) {
-    let Context { store, registry, budget, .. } = context;
-    let Some(source_id) = store
-        .get_segment(source.key)
-        .filter(|segment| segment.holders.contains(&holder))
-        .map(|segment| segment.id)
-    else {
-        return *cursor = Cursor { source_index: cursor.source_index + 1, ..Cursor::default() };
-    };
-    let (transmission_capacity, held_count) =
-        (registry.get_transmission_capacity(holder, budget), store.count_holdings(holder));
-    let (mut is_deliverable, mut new_count, mut moves, mut next_page) = (HashMap::new(), 0, Vec::new(), None);
-    for page in source.iterate_references(holder, cursor.page_index) {
-        let Some(target @ (key, _)) = source.targets[page] else { continue };
-        let is_new = !is_deliverable.contains_key(&key) && !store.is_holder(holder, key);
-        if moves.len() == MAX_RELOCATION_MOVES || is_new && new_count == transmission_capacity {
-            next_page = Some(page);
-            break;
-        }
-        let can_send = || {
-            held_count + new_count < MAX_DELIVERED_SEGMENTS
-                && store.get_segment(key).is_some_and(Segment::is_usable)
-        };
-        if *is_deliverable.entry(key).or_insert_with(|| !is_new || can_send()) {
-            new_count += usize::from(is_new);
-            moves.push((PageIndex::from_usize(page), target));
-        } else {
-            withheld_keys.insert(source.key);
-        }
-    }
-    // At its descriptor limit, the holder has unread ones, and reading them causes an event.
-    let is_waiting = next_page.is_some() || !moves.is_empty();
-    let source_index = cursor.source_index + usize::from(next_page.is_none());
-    *cursor = Cursor { source_index, page_index: next_page.unwrap_or(0), is_waiting };
-    let (keys, references) = build_references(moves.iter().map(|(_, target)| *target));
-    if !moves.is_empty()
-        && let Ok(segments) = context.deliver_segments(holder, &keys)
-    {
-        let moves = moves.into_iter().map(|(page, _)| page).zip(references).collect();
-        context.outbox.send(holder, ServiceMessage::Relocate { source: source_id, segments, moves });
-    }
 }

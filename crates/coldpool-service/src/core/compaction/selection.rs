@@ -1,6 +1,7 @@
 //! Scores a scope's segments by their estimated garbage, and selects the sources of a round.
 
 use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
 
 use coldpool_segment::{CompressionProfile, MAX_SEGMENT_PAGES};
 
@@ -11,8 +12,10 @@ use crate::core::{Context, SegmentKey, Time};
 
 /// Leaves a holder enough descriptors for the outputs, and bounds its query.
 const MAX_SOURCES: usize = 96;
-/// Similar pages are found only within a round, so it takes up to 8 GiB of them.
-const MAX_ROUND_PAGES: usize = 16 * MAX_SEGMENT_PAGES;
+/// The pages of a scope's VMs are grouped by holder only within a round, so it takes up to 8 GiB of them.
+const MAX_SHARED_ROUND_PAGES: usize = 16 * MAX_SEGMENT_PAGES;
+/// One VM's pages take several short rounds at once instead.
+const MAX_PRIVATE_ROUND_PAGES: usize = 2 * MAX_SEGMENT_PAGES;
 /// A higher factor copies less and leaves more segments; see `journal/compaction-policy.md`.
 const MIN_MERGE_GROWTH: usize = 4;
 
@@ -29,6 +32,15 @@ pub struct History {
     /// Consecutive rounds that should have freed the segment and did not.
     pub failure_count: u32,
     pub next_round_time: Time,
+}
+
+/// The lanes have separate queues and limits, so that a short round never waits for a long one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Lane {
+    /// Rounds that free garbage or descriptors.
+    Collection,
+    /// Rounds that encode pages densely, or that the operator has requested.
+    Settling,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -50,6 +62,7 @@ pub struct Candidate {
     pub page_count: usize,
     pub is_content_known: bool,
     pub has_rejected_moves: bool,
+    pub failure_count: u32,
 }
 
 pub struct Selection {
@@ -62,12 +75,27 @@ pub struct Selection {
     pub has_waiting_segments: bool,
     /// Requested segments that wait for a holder or a file.
     pub unreachable_keys: Vec<SegmentKey>,
+    /// Some segments are old enough or requested.
+    pub needs_settling: bool,
+}
+
+/// What the scheduler permits a selection.
+#[derive(Clone, Copy)]
+pub struct Criteria {
+    pub lane: Lane,
+    pub max_segment_bytes: usize,
+    /// The age at which a segment is settled, unless there is no memory for that.
+    pub settle_age: Option<Duration>,
+    /// No scope waits for a settling round, so the garbage of a segment that is due can be left to its own.
+    pub is_settling_idle: bool,
+    /// No round is active, so no memory will return.
+    pub is_alone: bool,
 }
 
 /// A recompressed segment stays dense, because a fast copy can be half as large again.
-pub fn choose_profile(segment: &Segment, history: &History, is_due: bool) -> CompressionProfile {
+fn choose_profile(segment: &Segment, history: &History, reason: Reason) -> CompressionProfile {
     let is_recompressed = segment.content.is_some_and(|content| content.is_recompressed);
-    if (is_recompressed || is_due || history.requested_bytes > 0) && !history.has_no_size_gain {
+    if (is_recompressed || reason != Reason::Garbage) && !history.has_no_size_gain {
         CompressionProfile::Dense
     } else {
         CompressionProfile::Fast
@@ -115,12 +143,10 @@ fn count_merge_sources(page_counts: impl Iterator<Item = usize>) -> usize {
     source_count
 }
 
-/// `may_recompress` says whether a round may start for age alone, and `may_serve_request` for the operator.
 pub fn select_sources(
     scope: Scope,
     histories: &BTreeMap<SegmentKey, History>,
-    max_segment_bytes: usize,
-    (may_recompress, may_serve_request): (bool, bool),
+    Criteria { lane, max_segment_bytes, settle_age, is_settling_idle, is_alone }: Criteria,
     context: &Context,
 ) -> Selection {
     let Context { now, store, budget, registry, config, .. } = context;
@@ -135,49 +161,59 @@ pub fn select_sources(
     let (mut available, mut unreachable_keys, mut has_waiting_segments) = (Vec::new(), Vec::new(), false);
     let max_source_bytes =
         (2 * config.get_max_segment_bytes(true)).max(budget.get_available_working_bytes() / 2);
-    let mut scope_bytes = 0;
+    let (mut scope_bytes, mut needs_settling) = (0, false);
     for (key, segment) in store.iterate_segments(scope.key) {
         let history = histories.get(&key).unwrap_or(&default_history);
         let is_reachable = (segment.is_usable() || scope.is_private() && !segment.is_corrupt)
             && !blocked_keys.contains(&key);
+        let is_requested = history.requested_bytes > 0;
         let is_ready = !store.is_closing(key)
             && !context.bases.is_awaiting_verification(&segment.base_ids)
-            && (history.next_round_time <= *now || history.requested_bytes > 0);
+            && (history.next_round_time <= *now || is_requested && lane == Lane::Settling);
         if history.is_claimed || segment.holders.is_empty() {
             continue;
         }
         // A segment that was merged beside free budget needs that again, and must not hold up the others meanwhile.
         let is_oversized = scope.is_owned && segment.size > max_source_bytes;
-        let is_reachable = is_reachable && store.count_scopes(segment) == 1 && !is_oversized;
-        unreachable_keys.extend((!is_reachable && history.requested_bytes > 0).then_some(key));
+        let is_reachable = is_reachable && store.count_scopes(segment) == 1;
+        unreachable_keys.extend((is_requested && (!is_reachable || is_oversized && is_alone)).then_some(key));
+        let is_reachable = is_reachable && !is_oversized;
+        needs_settling |= is_requested;
         has_waiting_segments |= !is_reachable || !is_ready;
         scope_bytes += if is_reachable { segment.size } else { 0 };
         available.extend((is_reachable && is_ready).then_some((key, segment, history)));
     }
 
     // Once one segment is old enough, those of half its age join it.
-    let is_older = |segment: &Segment, history: &History, age| {
+    let is_older = |segment: &Segment, history: &History, divisor| {
         let is_fast = segment.content.is_some_and(|content| !content.is_recompressed);
-        may_recompress && is_fast && !history.has_no_size_gain && segment.creation_time + age <= *now
+        is_fast
+            && !history.has_no_size_gain
+            && settle_age.is_some_and(|age| segment.creation_time + age / divisor <= *now)
     };
-    let is_any_due =
-        available.iter().any(|(_, segment, history)| is_older(segment, history, config.settle_after));
+    let is_any_due = available.iter().any(|(_, segment, history)| is_older(segment, history, 1));
     let build_candidate = |(key, segment, history): &(SegmentKey, &Segment, &History)| {
-        let is_due = is_any_due && is_older(segment, history, config.settle_after / 2);
-        let (profile, size) = (choose_profile(segment, history, is_due), segment.size);
-        let reason = match (history.requested_bytes, is_due) {
-            (1.., _) => Reason::Request,
-            (0, true) => Reason::Age,
-            (0, false) => Reason::Garbage,
+        let (is_requested, is_due) =
+            (history.requested_bytes > 0, is_any_due && is_older(segment, history, 2));
+        let reason = match lane {
+            Lane::Collection => Reason::Garbage,
+            Lane::Settling if is_requested => Reason::Request,
+            Lane::Settling => is_due.then_some(Reason::Age)?,
         };
+        let (profile, size) = (choose_profile(segment, history, reason), segment.size);
         // The operator's request gets a query, whatever the estimate says.
-        let garbage_bytes = if reason == Reason::Request { size } else { segment.garbage_bytes.min(size) };
+        let garbage_bytes = match reason {
+            Reason::Request => size,
+            Reason::Garbage if is_requested || is_due && is_settling_idle => 0,
+            _ => segment.garbage_bytes.min(size),
+        };
         let score =
             Score { size, garbage_bytes, bonus_bytes: compute_bonus(segment, profile, reason, context) };
-        let page_count = segment.content.map_or(size / 1024, |content| content.page_count);
+        let page_count =
+            segment.content.map_or((size / 1024).min(MAX_SEGMENT_PAGES), |content| content.page_count);
         let is_mergeable = (is_near_descriptor_limit || keys_near_descriptor_limit.contains(key))
             && can_merge(segment, page_count, max_segment_bytes);
-        (
+        Some((
             Candidate {
                 key: *key,
                 profile,
@@ -186,12 +222,12 @@ pub fn select_sources(
                 page_count,
                 is_content_known: segment.content.is_some(),
                 has_rejected_moves: history.has_rejected_moves,
+                failure_count: history.failure_count,
             },
             is_mergeable,
-        )
+        ))
     };
-    let mut candidates: Vec<_> = available.iter().map(build_candidate).collect();
-    candidates.retain(|(candidate, _)| may_serve_request || candidate.reason != Reason::Request);
+    let mut candidates: Vec<_> = available.iter().filter_map(build_candidate).collect();
     for profile in [CompressionProfile::Fast, CompressionProfile::Dense] {
         let mergeable = candidates.iter_mut().filter(|(candidate, is_mergeable)| {
             *is_mergeable && candidate.profile == profile && candidate.reason == Reason::Garbage
@@ -225,11 +261,18 @@ pub fn select_sources(
     let (method, mut page_count) = (sources.first().map(get_method), 0);
     sources.retain(|candidate| Some(get_method(candidate)) == method);
     sources.truncate(MAX_SOURCES);
+    let max_page_count = match sources.first().map(|candidate| candidate.reason) {
+        _ if !scope.is_private() => MAX_SHARED_ROUND_PAGES,
+        // The VM may be about to wait for the descriptors.
+        Some(Reason::Descriptor) => MAX_SEGMENT_PAGES,
+        _ => MAX_PRIVATE_ROUND_PAGES,
+    };
     sources.retain(|candidate| {
         page_count += candidate.page_count;
-        page_count <= MAX_ROUND_PAGES
+        page_count <= max_page_count
     });
-    Selection { sources, tolerance, garbage_bytes, has_waiting_segments, unreachable_keys }
+    let needs_settling = needs_settling || is_any_due;
+    Selection { sources, tolerance, garbage_bytes, has_waiting_segments, unreachable_keys, needs_settling }
 }
 
 #[cfg(test)]

@@ -5,13 +5,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use coldpool_protocol::{
-    EvictionMode, MAX_BATCH_PAGES, MAX_HELD_SEGMENTS, Refusal, RefusalReason, ServiceMessage,
-};
+use coldpool_protocol::{EvictionMode, MAX_BATCH_PAGES, Refusal, RefusalReason, ServiceMessage};
 use coldpool_segment::{DomainId, PAGE_SIZE, get_max_segment_size};
 
 use crate::core::budget::{Budget, Charge, Resource};
+use crate::core::compaction::Compaction;
 use crate::core::registry::{Scope, ScopeKey};
+use crate::core::store::MAX_SEGMENTS_FOR_PUBLICATION;
 use crate::core::{ClientKey, Context, Time, check_protocol};
 
 /// How long a credit counts while the service waits for its client.
@@ -19,14 +19,15 @@ const LEASE_DURATION: Duration = Duration::from_millis(300);
 /// A client spends most of a credit's time outside the service, so fewer would leave cores idle.
 const CREDITS_PER_WORKER: usize = 4;
 const MIN_CREDIT_PAGES: usize = 32;
-/// A client with this many segments publishes no more. The rest of its limit is left to compaction.
-const MAX_SEGMENTS_FOR_PUBLICATION: usize = MAX_HELD_SEGMENTS - 32;
+/// How long a client at its limit of segments waits for a merge before it is refused.
+const MERGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Progress of a client through one publication.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Credit {
     Queued {
         page_count: usize,
+        has_awaited_merge: bool,
     },
     /// The client is staging pages.
     Granted {
@@ -54,6 +55,8 @@ pub struct Credits {
     queues: BTreeMap<DomainId, VecDeque<ClientKey>>,
     /// The keys of `queues`, in the order of their turns.
     rotation: VecDeque<DomainId>,
+    /// The clients that have left their queue until compaction frees one of their descriptors, and their deadlines.
+    merge_waiters: BTreeMap<ClientKey, Time>,
 }
 
 /// The kind of memory that a segment of `scope` takes while it is built, and how much of that is free.
@@ -74,15 +77,24 @@ impl Credits {
         check_protocol(page_count > 0, "a credit must be for at least one page")?;
         let is_idle = matches!(self.credits.get(&client), None | Some(Credit::Delivered));
         check_protocol(is_idle, "a client may have one credit at a time")?;
-        self.set_credit(client, Some(Credit::Queued { page_count }), &mut context.budget);
+        self.set_credit(
+            client,
+            Some(Credit::Queued { page_count, has_awaited_merge: false }),
+            &mut context.budget,
+        );
+        self.enqueue_client(client, context);
+        Ok(())
+    }
+
+    fn enqueue_client(&mut self, client: ClientKey, context: &Context) {
         let domain = context.registry.get_client(client).scope.domain;
         self.rotation.extend((!self.queues.contains_key(&domain)).then_some(domain));
         self.queues.entry(domain).or_default().push_back(client);
-        Ok(())
     }
 
     fn set_credit(&mut self, client: ClientKey, credit: Option<Credit>, budget: &mut Budget) {
         budget.release(self.leases.remove(&client).and_then(|lease| lease.charge));
+        self.merge_waiters.remove(&client);
         match credit {
             Some(credit) => self.credits.insert(client, credit),
             None => self.credits.remove(&client),
@@ -134,11 +146,26 @@ impl Credits {
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
-        self.leases.values().map(|lease| lease.start_time + LEASE_DURATION).min()
+        self.leases
+            .values()
+            .map(|lease| lease.start_time + LEASE_DURATION)
+            .chain(self.merge_waiters.values().copied())
+            .min()
     }
 
     /// `job_domains` has the domain of each request in progress, which counts even if its session has ended.
-    pub fn grant_credits(&mut self, job_domains: impl Iterator<Item = DomainId>, context: &mut Context) {
+    pub fn grant_credits(
+        &mut self,
+        job_domains: impl Iterator<Item = DomainId>,
+        compaction: &Compaction,
+        context: &mut Context,
+    ) {
+        let is_due = |client: &ClientKey, deadline: &mut Time| {
+            *deadline <= context.now || !is_awaiting_merge(*client, compaction, context)
+        };
+        for (client, _) in self.merge_waiters.extract_if(.., is_due).collect::<Vec<_>>() {
+            self.enqueue_client(client, context);
+        }
         let expired = self.leases.extract_if(.., |_, lease| lease.start_time + LEASE_DURATION <= context.now);
         context.budget.release(expired.filter_map(|(_, lease)| lease.charge));
         if self.rotation.is_empty() {
@@ -154,7 +181,7 @@ impl Credits {
             let may_grant = busy_domains.len() < limit || !busy_domains.contains(&domain);
             let client = self.queues[&domain][0];
             let Some(is_granted) =
-                may_grant.then(|| self.answer_request(client, &busy_domains, context)).flatten()
+                may_grant.then(|| self.answer_request(client, &busy_domains, compaction, context)).flatten()
             else {
                 position += 1;
                 continue;
@@ -175,12 +202,20 @@ impl Credits {
         &mut self,
         client: ClientKey,
         busy_domains: &[DomainId],
+        compaction: &Compaction,
         context: &mut Context,
     ) -> Option<bool> {
         // The client may have reconnected or exited since it queued.
-        let Some(Credit::Queued { page_count }) = self.credits.get(&client).copied() else {
+        let Some(Credit::Queued { page_count, has_awaited_merge }) = self.credits.get(&client).copied()
+        else {
             return Some(false);
         };
+        if !has_awaited_merge && is_awaiting_merge(client, compaction, context) {
+            self.credits.insert(client, Credit::Queued { page_count, has_awaited_merge: true });
+            self.merge_waiters.insert(client, context.now + MERGE_TIMEOUT);
+            return Some(false);
+        }
+        self.merge_waiters.remove(&client);
         if let Err(refusal) = check_publication(client, context) {
             self.cancel_credit(client, &mut context.budget);
             context.outbox.send(client, ServiceMessage::Refused(refusal));
@@ -212,6 +247,11 @@ impl Credits {
         context.outbox.send(client, ServiceMessage::Credit { page_count, needs_segment_reservation });
         Some(true)
     }
+}
+
+fn is_awaiting_merge(client: ClientKey, compaction: &Compaction, context: &Context) -> bool {
+    context.store.count_holdings(client) >= MAX_SEGMENTS_FOR_PUBLICATION
+        && compaction.is_merging(context.registry.get_client(client).scope.key)
 }
 
 fn check_publication(client: ClientKey, context: &Context) -> Result<(), Refusal> {

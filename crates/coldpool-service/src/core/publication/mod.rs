@@ -21,6 +21,7 @@ use self::credits::{Credits, get_available_segment_bytes};
 pub use self::placement::build_references;
 use self::placement::{PendingPages, limit_new_segments};
 use super::budget::{Charge, Resource};
+use super::compaction::Compaction;
 use super::registry::{Scope, ScopeKey};
 use super::store::{MAX_INDEX_BYTES_PER_PAGE, Origin};
 use super::{Action, ClientKey, ConnectionKey, Context, Location, SegmentInfo, SegmentKey, Time};
@@ -279,7 +280,7 @@ impl Publication {
     }
 
     /// Seals the open segments that are complete, and grants credits if `may_grant`.
-    pub fn advance(&mut self, may_grant: bool, context: &mut Context) {
+    pub fn advance(&mut self, may_grant: bool, compaction: &Compaction, context: &mut Context) {
         // A scope's segments are sealed in order, because a request may refer to the pages of earlier ones.
         let is_complete = |segments: &&mut VecDeque<OpenSegment>, credits: &Credits, now| {
             let segment = &segments[0];
@@ -305,7 +306,7 @@ impl Publication {
         if may_grant {
             let segments = self.open_segments.values().flatten();
             let job_domains = segments.flat_map(|segment| segment.jobs.iter().map(|_| segment.scope.domain));
-            self.credits.grant_credits(job_domains, context);
+            self.credits.grant_credits(job_domains, compaction, context);
         }
     }
 

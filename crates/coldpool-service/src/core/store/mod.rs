@@ -30,6 +30,8 @@ use super::{
 
 /// A client with more segments than this gets duplicates instead of further shared ones, and has some merged.
 pub const MAX_SEGMENTS_FOR_SHARING: usize = 160;
+/// A client with this many segments publishes no more. The rest of its limit is left to compaction.
+pub const MAX_SEGMENTS_FOR_PUBLICATION: usize = MAX_HELD_SEGMENTS - 32;
 /// A client with this many segments is sent no more. With its other descriptors it stays within 256.
 pub const MAX_DELIVERED_SEGMENTS: usize = MAX_HELD_SEGMENTS - 12;
 /// A segment is verified at most this often, however many clients suspect it.
@@ -205,6 +207,11 @@ impl Store {
         self.clients_near_descriptor_limit
             .range((scope, ClientKey(0))..=(scope, ClientKey(u64::MAX)))
             .map(|(_, key)| *key)
+    }
+
+    pub fn has_client_at_publication_limit(&self, scope: ScopeKey) -> bool {
+        let mut clients = self.iterate_clients_near_descriptor_limit(scope);
+        clients.any(|client| self.count_holdings(client) >= MAX_SEGMENTS_FOR_PUBLICATION)
     }
 
     pub fn is_closing(&self, key: SegmentKey) -> bool {

@@ -1,0 +1,138 @@
+//! Fits the sources that were selected for a round into the free memory.
+
+use coldpool_protocol::footprint::get_segment_limit;
+use coldpool_segment::{CompressionProfile, get_max_segment_size};
+
+use super::memory::{get_fixed_bytes, get_source_bytes};
+use super::score::Tolerance;
+use super::selection::{Candidate, Criteria, Lane, Reason, Selection};
+use crate::core::Context;
+use crate::core::registry::{Scope, ScopeKey};
+
+/// Segments that exceed the usual size are no larger than it takes for this many to hold all of their owner's pages.
+const LARGE_SEGMENT_COUNT: usize = 32;
+
+/// What a round may use.
+pub struct Plan {
+    pub scope: Scope,
+    pub lane: Lane,
+    pub candidates: Vec<Candidate>,
+    /// What the candidates together may keep.
+    pub tolerance: Tolerance,
+    pub memory_bytes: usize,
+    pub task_count: usize,
+    pub max_segment_bytes: usize,
+}
+
+impl Plan {
+    pub fn get_profile(&self) -> CompressionProfile {
+        self.candidates[0].profile
+    }
+
+    pub fn has_reason(&self, reason: Reason) -> bool {
+        self.candidates.iter().any(|candidate| candidate.reason == reason)
+    }
+}
+
+pub fn get_max_segment_bytes(scope: Scope, context: &Context) -> usize {
+    let max_bytes = context.config.get_max_segment_bytes(scope.is_owned);
+    let (ScopeKey::Private(owner), true) = (scope.key, scope.is_owned) else { return max_bytes };
+    let report = context.registry.get_clients().get(&owner).and_then(|client| client.report.as_ref());
+    // Beside free budget, an owner that runs out of segments gets larger ones than the reserve could rewrite. It can
+    // free those by itself.
+    let is_near_limit = context.store.iterate_clients_near_descriptor_limit(scope.key).next().is_some();
+    let needed_bytes =
+        if is_near_limit { context.store.sum_held_bytes(owner) / LARGE_SEGMENT_COUNT } else { 0 };
+    let max_bytes = max_bytes.max(needed_bytes.min(context.budget.get_available_working_bytes() / 4));
+    max_bytes.min(get_segment_limit(report.map_or(0, |(report, _)| report.statistics.region_bytes)))
+}
+
+/// The rest of the working memory is left to the publications of isolated VMs.
+pub fn get_available_round_bytes(context: &Context) -> usize {
+    let reserve_bytes = context.config.get_compaction_reserve_bytes();
+    context.budget.get_available_working_bytes().saturating_sub(reserve_bytes / 16)
+}
+
+fn get_needed_bytes(planning_bytes: usize, source_bytes: usize) -> usize {
+    planning_bytes + source_bytes + source_bytes / 2 + get_fixed_bytes(CompressionProfile::Fast, 0)
+}
+
+/// The memory with which one round takes all of `candidates`.
+pub fn estimate_round_bytes(candidates: &[Candidate], task_count: usize, context: &Context) -> usize {
+    let get_bytes =
+        |candidate: &Candidate| Some(get_source_bytes(context.store.get_segment(candidate.key)?, candidate));
+    let fixed_bytes = candidates.first().map_or(0, |first| get_fixed_bytes(first.profile, task_count));
+    get_needed_bytes(
+        fixed_bytes + candidates.iter().filter_map(get_bytes).sum::<usize>(),
+        candidates.iter().map(|candidate| candidate.score.size).sum(),
+    )
+}
+
+/// Takes the best sources that fit into the free memory. Waiting for the active rounds, unless `is_alone`, yields one
+/// large round instead of several small ones.
+pub fn plan_round(
+    scope: Scope,
+    selection: Selection,
+    Criteria { lane, max_segment_bytes, is_alone, .. }: Criteria,
+    max_task_count: usize,
+    context: &Context,
+) -> Option<Plan> {
+    let Selection { sources: mut candidates, tolerance, garbage_bytes, .. } = selection;
+    let (profile, reserve_bytes) =
+        (candidates.first()?.profile, context.config.get_compaction_reserve_bytes());
+    let available_bytes = get_available_round_bytes(context);
+    let task_bytes = get_fixed_bytes(profile, 1) - get_fixed_bytes(profile, 0);
+    let size: usize = candidates.iter().map(|candidate| candidate.score.size).sum();
+    let task_count = (available_bytes / 8)
+        .min(2 * size)
+        .checked_div(task_bytes)
+        .map_or(max_task_count, |count| count.clamp(1, max_task_count));
+    let max_source_count =
+        if scope.is_private() { context.budget.get_spare_descriptor_count() / 2 } else { usize::MAX };
+    let (mut planning_bytes, mut copied_bytes, mut source_bytes) =
+        (get_fixed_bytes(profile, task_count), 0, 0);
+    let is_within_limit = |candidate: &&Candidate| {
+        let segment = context.store.get_segment(candidate.key).expect("the segment was just selected");
+        let bytes = get_source_bytes(segment, candidate);
+        // The garbage is an upper bound, so at least half of each source is assumed to be live.
+        // Without its base, a page can take many times what it took.
+        let size =
+            if segment.is_obsolete { get_max_segment_size(candidate.page_count) } else { segment.size };
+        // A request has no estimate of its garbage. A dense copy can be larger, which fails the round.
+        let is_requested = candidate.reason == Reason::Request;
+        let size = if is_requested { size << candidate.failure_count.min(2) } else { size };
+        let live_bytes = candidate.score.get_copied_bytes().max(if is_requested { size } else { size / 2 });
+        let output_bytes = if source_bytes == 0 { 0 } else { (copied_bytes + live_bytes) / 4 * 5 };
+        let fits = planning_bytes + bytes + output_bytes < available_bytes;
+        if fits {
+            (planning_bytes, copied_bytes, source_bytes) =
+                (planning_bytes + bytes, copied_bytes + live_bytes, source_bytes + size);
+        }
+        fits
+    };
+    let count = candidates.iter().take(max_source_count).take_while(is_within_limit).count();
+    let needed_bytes = get_needed_bytes(planning_bytes, source_bytes);
+    let is_complete = count == candidates.len() && needed_bytes <= available_bytes;
+    candidates.truncate(count);
+    // Merging one segment frees no descriptor.
+    if let [candidate] = &mut candidates[..]
+        && candidate.reason == Reason::Descriptor
+    {
+        return None;
+    }
+    let is_requested = candidates.first().is_some_and(|candidate| candidate.reason == Reason::Request);
+    let has_memory = available_bytes >= reserve_bytes / 2
+        && (!is_requested || planning_bytes + source_bytes / 4 * 5 <= available_bytes);
+    let source_garbage_bytes: usize = candidates.iter().map(|candidate| candidate.score.garbage_bytes).sum();
+    let tolerance = tolerance.subtract(garbage_bytes - source_garbage_bytes);
+    let plan = Plan {
+        scope,
+        lane,
+        candidates,
+        tolerance,
+        memory_bytes: needed_bytes.min(available_bytes),
+        task_count,
+        max_segment_bytes,
+    };
+    (count > 0 && (is_complete || is_alone || has_memory)).then_some(plan)
+}
