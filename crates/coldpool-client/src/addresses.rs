@@ -11,9 +11,21 @@ pub type Addresses = Range<usize>;
 /// A chunk is the part of a region inside one aligned huge page.
 pub const CHUNK_SIZE: usize = HUGE_PAGE_SIZE;
 pub const CHUNK_PAGES: usize = CHUNK_SIZE / PAGE_SIZE;
+/// Limit on the pages that are loaded and mapped together.
+pub const STEP_PAGES: usize = 128;
+pub const STEP_SIZE: usize = STEP_PAGES * PAGE_SIZE;
+/// Limit on the regions of one client.
+pub const MAX_REGIONS: usize = 1024;
+/// Limit on the total size of a client's regions: 960 GiB, which one spill file can cover.
+pub const MAX_REGION_BYTES: usize = 960 << 30;
 
 pub fn get_page_range(address: usize) -> Addresses {
     address..address + PAGE_SIZE
+}
+
+/// The start of the aligned huge page that contains `address`.
+pub fn get_chunk_start(address: usize) -> usize {
+    address - address % CHUNK_SIZE
 }
 
 /// Yields the address of each page.
@@ -50,4 +62,9 @@ pub fn split_aligned(addresses: &Addresses, alignment: usize) -> impl Iterator<I
         remaining.start = part.end;
         (!part.is_empty()).then_some(part)
     })
+}
+
+/// The range from the first of `sorted_pages` to the end of the last.
+pub fn get_bounds(sorted_pages: &[usize]) -> Option<Addresses> {
+    Some(*sorted_pages.first()?..sorted_pages.last()? + PAGE_SIZE)
 }

@@ -27,19 +27,17 @@ use coldpool_segment::PAGE_SIZE;
 
 pub use self::regions::ReleaseLimits;
 use crate::addresses::{Addresses, intersect};
-use crate::error::{Context, Error};
-use crate::pager::Pager;
+use crate::core::UNPINNED_IO_MESSAGE;
+use crate::error::{Context, Error, FailureAction};
 use crate::runtime::control::{ControlThread, EvictionProgress, Inheritance, MAX_EVICTION_DELAY, Request};
 use crate::runtime::endpoint::Endpoint;
 use crate::runtime::restorer::restore_ranges;
-use crate::runtime::shared::{Shared, UNPINNED_IO_MESSAGE};
-use crate::runtime::supervisor::{SupervisorRequest, spawn_supervisor};
-use crate::runtime::workers::{WorkerKind, spawn_worker};
+use crate::runtime::shared::Shared;
+use crate::runtime::state::ClientState;
+use crate::runtime::supervisor::spawn_supervisor;
+use crate::runtime::worker_counts::WorkerKind;
+use crate::runtime::workers::{SupervisorRequest, spawn_worker};
 
-/// Limit on the regions of one client.
-pub const MAX_REGIONS: usize = 1024;
-/// Limit on the total size of a client's regions: 960 GiB, which one spill file can cover.
-pub const MAX_REGION_BYTES: usize = 960 << 30;
 /// A longer idle threshold is treated as this one.
 const MAX_IDLE_THRESHOLD: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -48,16 +46,6 @@ const RECOVERY_DURATION: Duration = Duration::from_secs(15);
 
 /// How long closing waits for the threads and the spill disk. After that they finish in the background.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// What happens after a page that cannot be restored has been reported on standard error.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum FailureAction {
-    /// Every access to the page raises `SIGBUS`.
-    #[default]
-    RaiseSigbus,
-    /// The process is killed, for programs that might survive `SIGBUS`.
-    TerminateProcess,
-}
 
 #[derive(Clone, Debug)]
 pub struct ClientOptions {
@@ -275,16 +263,16 @@ impl Client {
 
     /// The registered regions, in address order. A forked child has none.
     pub fn get_regions(&self) -> Vec<Range<usize>> {
-        self.inspect_pager(|pager| pager.table.get_region_ranges())
+        self.inspect_state(|state| state.shard.get_table().get_region_ranges())
     }
 
     pub fn get_statistics(&self) -> ClientStatistics {
-        self.inspect_pager(Pager::get_statistics)
+        self.inspect_state(ClientState::get_statistics)
     }
 
     /// The resident memory that also has a stored copy, because it may only have been read.
     pub fn get_kept_bytes(&self) -> usize {
-        self.inspect_pager(|pager| pager.table.get_counts().kept * PAGE_SIZE)
+        self.inspect_state(|state| state.core.account.get_page_counts().kept * PAGE_SIZE)
     }
 
     pub fn is_connected(&self) -> bool {
@@ -324,7 +312,7 @@ impl Client {
 
     /// Whether a fault waits because the allowance is used up.
     pub fn is_waiting_for_memory(&self) -> bool {
-        self.inspect_pager(|pager| pager.get_memory_wait_start().is_some())
+        self.inspect_state(|state| state.core.waiters.is_waiting())
     }
 
     /// Call it for a new descriptor, before any transfer. If that descriptor does direct I/O without pinning
@@ -341,12 +329,13 @@ impl Client {
         let had_unpinned_io = self.shared.set_unpinned_io(true);
         drop(descriptors);
         loop {
-            let pager = self.shared.pager.lock();
-            let bytes = pager.get_footprint().get_demand_bytes().saturating_sub(pager.allowance.get_bytes());
-            if bytes == 0 || pager.table.get_region_bytes() == 0 {
+            let (footprint, allowance_bytes) = self.shared.inspect_state(|state| {
+                (state.core.account.get_footprint(), state.core.account.allowance.get_bytes())
+            });
+            let bytes = footprint.get_demand_bytes().saturating_sub(allowance_bytes);
+            if bytes == 0 || footprint.region_bytes == 0 {
                 return Ok(());
             }
-            drop(pager);
             if start_time.elapsed() >= timeout {
                 let _descriptors = self.shared.descriptors.lock();
                 self.shared.set_unpinned_io(had_unpinned_io);
@@ -372,10 +361,10 @@ impl Client {
         if std::process::id() == self.pid { Ok(()) } else { Err(Error::Forked) }
     }
 
-    /// Calls `inspect` under the pager's lock. Returns the default in a forked child.
-    fn inspect_pager<T: Default>(&self, inspect: impl FnOnce(&Pager) -> T) -> T {
+    /// Calls `inspect` under the client's lock. Returns the default in a forked child.
+    fn inspect_state<T: Default>(&self, inspect: impl FnOnce(&ClientState) -> T) -> T {
         let _signals = block_signals();
-        self.check_process().map_or(T::default(), |()| inspect(&self.shared.pager.lock()))
+        self.check_process().map_or(T::default(), |()| self.shared.inspect_state(inspect))
     }
 
     fn check_range(&self, addresses: &Addresses) -> Result<(), Error> {

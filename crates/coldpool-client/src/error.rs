@@ -10,9 +10,19 @@ use coldpool_linux::userfaultfd::OpenError;
 use coldpool_protocol::{Refusal, RefusalReason};
 use rustix::io::Errno;
 
+use crate::addresses::{MAX_REGION_BYTES, MAX_REGIONS};
 pub use crate::standard_error::print_error;
 use crate::standard_error::{format_line, write_line};
-use crate::{MAX_REGION_BYTES, MAX_REGIONS};
+
+/// What happens after a page that cannot be restored has been reported on standard error.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum FailureAction {
+    /// Every access to the page raises `SIGBUS`.
+    #[default]
+    RaiseSigbus,
+    /// The process is killed, for programs that might survive `SIGBUS`.
+    TerminateProcess,
+}
 
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]

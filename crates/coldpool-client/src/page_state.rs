@@ -162,7 +162,7 @@ pub enum FaultAction {
 
 impl PageState {
     /// Returns the next state, or `None` if `transition` does not apply and must have no effect.
-    pub fn apply(self, transition: Transition) -> Option<Self> {
+    pub fn apply_transition(self, transition: Transition) -> Option<Self> {
         use PageState::*;
         Some(match (self, transition) {
             (Poisoned, Transition::Install | Transition::Keep) => return None,
@@ -231,7 +231,7 @@ impl PageState {
     }
 
     pub fn can_stage(self) -> bool {
-        self.apply(Transition::Stage).is_some()
+        self.apply_transition(Transition::Stage).is_some()
     }
 
     /// The page occupies the staging area.
@@ -279,6 +279,16 @@ impl PageState {
     /// The page has content that is not in RAM.
     pub fn is_stored(self) -> bool {
         matches!(self, Self::Evicted { .. } | Self::Filled(_) | Self::Spilled(_))
+    }
+
+    /// The page is stored, and its content is not known to be zeros.
+    pub fn needs_loading(self) -> bool {
+        self.is_stored() && !self.is_unmapped_zeros()
+    }
+
+    /// The page would lose content if its region stopped being managed.
+    pub fn needs_restore(self) -> bool {
+        self.is_staged() || self.needs_loading()
     }
 }
 

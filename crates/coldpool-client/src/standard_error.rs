@@ -18,7 +18,7 @@ const DEFERRED_LINE_TIMEOUT: Duration = Duration::from_secs(10);
 
 static WRITER_COUNT: AtomicUsize = AtomicUsize::new(0);
 
-/// Messages that arise under the pager's lock. The thread that releases it prints them, since a write can block.
+/// Messages that arise under the shard's lock. The thread that releases it prints them, since a write can block.
 #[derive(Default)]
 pub struct DeferredLines {
     messages: Vec<String>,

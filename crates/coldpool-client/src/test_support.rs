@@ -8,12 +8,13 @@ use coldpool_segment::PAGE_SIZE;
 use rustix::mm::Advice;
 
 use crate::addresses::{CHUNK_SIZE, get_page_range};
+use crate::core::SpillTask;
 use crate::memory::{AdoptedRange, GuestMemory};
 use crate::page_state::Transition;
-use crate::pager::{Pager, SpillTask};
 use crate::runtime::shared::Shared;
 use crate::runtime::spill_thread::run_task;
-use crate::shard::page_table::Region;
+use crate::runtime::state::ClientState;
+use crate::shard::Region;
 use crate::store::spill_file::{SpillFile, SpillWriter};
 use crate::{FailureAction, FaultScope};
 
@@ -26,29 +27,33 @@ pub fn create_shared(chunk_count: usize) -> (Shared, &'static Mapping) {
     let range = unsafe { AdoptedRange::new(mapping.get_addresses()) };
     let properties = MappingProperties { uses_huge_pages: true, is_inherited: false };
     let memory = GuestMemory::new(range, properties, shared.handles.clone()).unwrap();
-    shared.pager.lock().allowance.add_grant(usize::MAX);
-    shared.pager.lock().add_region(Region::new(memory).unwrap()).unwrap();
+    shared.lock().core.account.allowance.add_grant(usize::MAX);
+    shared.lock().shard.add_region(Region::new(memory).unwrap()).unwrap();
     (shared, mapping)
 }
 
 /// Gives the client a spill file that reserves nothing, and returns a function that spills one batch.
 pub fn add_spill_file(shared: &Shared) -> impl FnMut() {
-    let mut pager = shared.pager.lock();
-    pager.spill_file = Some(SpillFile::new(create_memfd("spill").unwrap()));
-    pager.spill.policy = Some(SpillPolicy { free_floor_bytes: 0, is_thin: true });
-    pager.record_spill_recovery();
-    let region_bytes = pager.table.get_region_bytes();
-    pager.allowance.set_reserved_spill_bytes(region_bytes);
+    let mut state = shared.lock();
+    shared.store.replace_spill_file(Some(SpillFile::new(create_memfd("spill").unwrap())));
+    state.core.disk.set_policy(SpillPolicy { free_floor_bytes: 0, is_thin: true });
+    state.core.record_spill_recovery();
+    let region_bytes = state.core.account.get_footprint().region_bytes;
+    state.core.account.allowance.set_reserved_spill_bytes(region_bytes);
     let mut writer = SpillWriter::new().unwrap();
     move || _ = run_task(shared, SpillTask::WriteBatch, &mut writer)
 }
 
+pub fn get_region_mut(state: &mut ClientState, address: usize) -> &mut Region {
+    state.shard.get_table_mut().get_region_mut(address).unwrap()
+}
+
 /// Maps content that is no fill pattern at the untouched page `address`.
-pub fn fill_page(pager: &mut Pager, address: usize) {
+pub fn fill_page(state: &mut ClientState, address: usize) {
     let mut page = [0; PAGE_SIZE];
     page[0] = 1;
-    pager.table.get_region(address).unwrap().memory.install_pages(address, &[page]).unwrap();
-    pager.apply(address, Transition::Install);
+    state.shard.get_table().get_region(address).unwrap().memory.install_pages(address, &[page]).unwrap();
+    state.shard.get_table_mut().apply_transition(address, Transition::Install);
 }
 
 /// Writes to the page at `address` from the kernel. Returns false if that needs a userfaultfd fault.

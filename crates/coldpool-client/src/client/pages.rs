@@ -11,10 +11,14 @@ use super::Client;
 use crate::addresses::{Addresses, CHUNK_SIZE, intersect, split_aligned};
 use crate::error::Error;
 use crate::page_state::PageState;
-use crate::pager::Pager;
+use crate::runtime::state::ClientState;
 
-fn list_runs(pager: &Pager, chunk: &Addresses, predicate: impl Fn(PageState) -> bool) -> Vec<Addresses> {
-    let find_run = |start| pager.table.find_run(&(start..chunk.end), &predicate);
+fn list_runs(
+    state: &ClientState,
+    chunk: &Addresses,
+    predicate: impl Fn(PageState) -> bool,
+) -> Vec<Addresses> {
+    let find_run = |start| state.shard.get_table().find_run(&(start..chunk.end), &predicate);
     iter::successors(find_run(chunk.start), |run| find_run(run.end)).collect()
 }
 
@@ -45,12 +49,12 @@ impl Client {
         for chunk in self.iterate_chunks(addresses) {
             // The kernel refuses to move a pinned page.
             let may_drop_staged = self.shared.check_direct_io().is_ok()
-                && self.shared.run_step(&mut yielder, |pager| pager.stage_range(&chunk))
+                && self.shared.run_step(&mut yielder, |state| state.shard.stage_range(&chunk))
                 && self.shared.check_direct_io().is_ok();
-            self.shared.run_step(&mut yielder, |pager| {
-                let may_drop_staged = may_drop_staged && pager.check_references(chunk.start);
+            self.shared.run_step(&mut yielder, |state| {
+                let may_drop_staged = may_drop_staged && state.shard.check_references(chunk.start);
                 let may_drop = |state: PageState| state.is_stored() || may_drop_staged && state.is_staged();
-                list_runs(pager, &chunk, may_drop).iter().for_each(|run| pager.discard_range(run));
+                list_runs(state, &chunk, may_drop).iter().for_each(|run| state.shard.discard_range(run));
             });
         }
     }
@@ -61,7 +65,7 @@ impl Client {
         predicate: fn(PageState) -> bool,
     ) -> impl Iterator<Item = Addresses> {
         self.iterate_chunks(addresses)
-            .flat_map(move |chunk| self.inspect_pager(|pager| list_runs(pager, &chunk, predicate)))
+            .flat_map(move |chunk| self.inspect_state(|state| list_runs(state, &chunk, predicate)))
     }
 
     fn iterate_chunks(&self, addresses: Addresses) -> impl Iterator<Item = Addresses> {

@@ -7,15 +7,16 @@ use coldpool_linux::memory_map::MappingProperties;
 use coldpool_linux::signals::block_signals;
 use coldpool_linux::userfaultfd::Event;
 
-use super::{Client, MAX_REGION_BYTES, MAX_REGIONS};
-use crate::addresses::{Addresses, get_page_range, intersect};
+use super::Client;
+use crate::addresses::{Addresses, MAX_REGION_BYTES, MAX_REGIONS, get_page_range, intersect};
+use crate::allowance::Purpose;
 use crate::error::{Context, Error};
 use crate::memory::{AdoptedRange, Cancellation, GuestMemory};
 use crate::page_state::PageState;
 use crate::runtime::control::Request;
 use crate::runtime::events::{apply_events, read_events_during};
-use crate::runtime::restorer::{ALLOWANCE_TIMEOUT, RestoreGuard, needs_restore, restore_range_until};
-use crate::shard::page_table::Region;
+use crate::runtime::restorer::{ALLOWANCE_TIMEOUT, RestoreGuard, restore_range_until};
+use crate::shard::Region;
 
 /// Unregistering waits this long at most for an allowance that keeps growing.
 const MAX_GRANT_DURATION: Duration = Duration::from_secs(60);
@@ -128,7 +129,7 @@ impl Client {
         if regions.len() >= MAX_REGIONS {
             return Err(Error::RegionLimit);
         }
-        self.shared.pager.lock().split_region(address)
+        self.shared.lock().shard.split_region(address)
     }
 
     /// Joins the regions that cover `addresses` exactly, and have equal properties. No page is restored.
@@ -149,33 +150,31 @@ impl Client {
         let mut memory = GuestMemory::new(range, properties, self.shared.handles.clone())?;
         memory.preserves_holes = self.preserves_holes;
         let merged = Region::new(memory)?;
-        let mut pager = self.shared.pager.lock();
-        let result = pager.merge_regions(&parts, merged);
-        self.shared.unlock(pager);
+        let mut state = self.shared.lock();
+        let result = state.shard.merge_regions(&parts, merged);
+        state.unlock_fair();
         result.map(drop)
     }
 
     /// Returns `None` unless `addresses` is exactly one region.
     pub fn get_region_properties(&self, addresses: &Range<usize>) -> Option<MappingProperties> {
-        self.inspect_pager(|pager| {
-            let region = pager.table.get_region(addresses.start)?;
+        self.inspect_state(|state| {
+            let region = state.shard.get_table().get_region(addresses.start)?;
             (region.get_addresses() == *addresses).then_some(region.memory.properties)
         })
     }
 
     /// Tells the client of `MADV_HUGEPAGE`, `MADV_NOHUGEPAGE` or `MADV_DONTFORK` on the region at `addresses`.
     pub fn set_region_properties(&self, addresses: &Range<usize>, properties: MappingProperties) {
-        if let Ok(_serialized) = self.lock_region(addresses)
-            && let Some(region) = self.shared.pager.lock().table.get_region_mut(addresses.start)
-        {
-            region.memory.properties = properties;
+        if let Ok(_serialized) = self.lock_region(addresses) {
+            self.shared.lock().shard.set_region_properties(addresses.start, properties);
         }
     }
 
     /// Restores every page of a region and stops managing it. After an error the region is still managed.
     pub fn unregister_region(&self, addresses: Range<usize>) -> Result<(), Error> {
         let (start_time, get_allowance) =
-            (Instant::now(), || self.inspect_pager(|pager| pager.allowance.get_bytes()));
+            (Instant::now(), || self.inspect_state(|state| state.core.account.allowance.get_bytes()));
         loop {
             let (grant_deadline, previous_bytes) = (Instant::now() + ALLOWANCE_TIMEOUT, get_allowance());
             let limits = ReleaseLimits { grant_deadline, max_overdraft_bytes: 0 };
@@ -200,9 +199,10 @@ impl Client {
         let _guard = RestoreGuard::new(&self.shared, addresses.start);
         match self.release_region(&addresses, limits.grant_deadline) {
             Err(Error::OutOfMemory(missing_bytes)) if missing_bytes <= limits.max_overdraft_bytes => {
-                self.shared.pager.lock().exempt_bytes = addresses.len();
+                let exemption =
+                    self.shared.lock().core.account.reserve_bytes(Purpose::Exemption, addresses.len());
                 let result = self.release_region(&addresses, Instant::now());
-                self.shared.pager.lock().exempt_bytes = 0;
+                drop((exemption, self.shared.lock()));
                 result
             }
             result => result,
@@ -216,17 +216,17 @@ impl Client {
         // The guest's own faults can spill pages that were just restored, and its discards can delay a restore.
         for _ in 0..MAX_PASS_COUNT {
             restore_range_until(&self.shared, addresses, grant_deadline)?;
-            let mut pager = self.shared.pager.lock();
+            let mut state = self.shared.lock();
             // A page whose poisoning the kernel has yet to accept would read as zeros.
-            let is_missing = |state| needs_restore(state) || state == PageState::Poisoned;
-            if pager.table.find_run(addresses, is_missing).is_none()
-                && pager.map_zero_pages(addresses).is_ok()
+            let is_missing = |state: PageState| state.needs_restore() || state == PageState::Poisoned;
+            if state.shard.get_table().find_run(addresses, is_missing).is_none()
+                && state.shard.map_zero_pages(addresses).is_ok()
             {
-                let memory = pager.remove_region(addresses)?;
-                drop((pager, memory));
+                let memory = state.shard.remove_region(addresses)?;
+                drop((state, memory));
                 return Ok(());
             }
-            drop(pager);
+            drop(state);
             std::thread::sleep(RETRY_INTERVAL);
         }
         Err(Error::OutOfMemory(addresses.len()))
@@ -235,9 +235,9 @@ impl Client {
     /// Drops the content of a region and stops managing it.
     pub fn discard_region(&self, addresses: Range<usize>) -> Result<(), Error> {
         let _serialized = self.lock_region(&addresses)?;
-        let memory = self.shared.pager.lock().remove_region(&addresses)?;
+        let memory = self.shared.lock().shard.remove_region(&addresses)?;
         memory.drop_content().context("free the region's pages")?;
-        self.shared.pager.lock().forget_discards(&addresses);
+        self.shared.lock().shard.forget_discards(&addresses);
         self.call(|reply| Request::Flush { reply })
     }
 
@@ -250,19 +250,19 @@ impl Client {
     pub unsafe fn unmap_regions(&self, addresses: Range<usize>, unmap: impl FnOnce() -> bool) -> bool {
         let (Ok(()), Some(keeper)) = (self.check_process(), &self.keeper) else { return unmap() };
         let _serialized = self.lock_removals();
-        let (mut pager, mut events) = (self.shared.pager.lock(), Vec::new());
+        let (mut state, mut events) = (self.shared.lock(), Vec::new());
         let unmap = || read_events_during(keeper, &self.shared.handles, &mut events, unmap);
-        let removed_regions = pager.unmap_regions(&addresses, unmap);
+        let removed_regions = state.shard.unmap_regions(&addresses, unmap);
         // The kernel also reports a call that has failed.
         events
             .retain(|event| !matches!(event, Event::Unmap(range) if intersect(range, &addresses) == *range));
-        apply_events(&self.shared, &mut pager, &mut events, Instant::now());
-        self.shared.unlock(pager);
+        apply_events(&self.shared, &mut state, &mut events, Instant::now());
+        state.unlock_fair();
         self.shared.fault_poller.wake_worker();
         removed_regions.is_some()
     }
 
-    /// Also blocks signals, so the holder may take the pager's lock.
+    /// Also blocks signals, so the holder may take the client's lock.
     fn lock_removals(&self) -> impl Sized {
         let signals = block_signals();
         (self.removal_lock.lock(), signals)

@@ -3,4 +3,5 @@
 pub mod idle_policy;
 pub mod prefetch;
 pub mod readahead;
+pub mod speculation;
 mod sweep;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use coldpool_segment::PAGE_SIZE;
 
-use crate::addresses::{Addresses, CHUNK_SIZE, intersect, split_aligned};
+use crate::addresses::{Addresses, CHUNK_SIZE, STEP_SIZE, intersect, split_aligned};
 use crate::heuristics::sweep::Sweep;
 use crate::page_state::Access;
 
@@ -16,7 +16,7 @@ const MIN_SEQUENCE_LENGTH: usize = 4;
 const MAX_WINDOW: usize = 8 << 20;
 /// Fresh huge pages are not brought in, only charged, and a guest consumes them twenty times as fast.
 const MAX_HUGE_WINDOW: usize = 64 << 20;
-pub const STEP_SIZE: usize = 128 * PAGE_SIZE;
+
 /// The step right in front of the guest, which waits for it.
 const MIN_STEP_SIZE: usize = 16 * PAGE_SIZE;
 /// A stream that has consumed this much will probably consume its next step too.

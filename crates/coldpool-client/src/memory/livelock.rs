@@ -1,5 +1,5 @@
 //! The guards against a move that spins in the kernel, because it must split a huge page that has an extra reference.
-//! The caller holds the pager's lock, so the holder of that reference may be waiting for it.
+//! The caller holds the shard's lock, so the holder of that reference may be waiting for it.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -118,9 +118,9 @@ mod tests {
             let (shared, mapping) = create_shared(1);
             let start = mapping.get_addresses().start;
             let (run, spinning_address) = (start..start + 4 * PAGE_SIZE, start + moved_count * PAGE_SIZE);
-            let mut pager = shared.pager.lock();
-            crate::addresses::iterate_pages(&run).for_each(|address| fill_page(&mut pager, address));
-            let memory = &mut pager.table.get_region_mut(start).unwrap().memory;
+            let mut state = shared.lock();
+            crate::addresses::iterate_pages(&run).for_each(|address| fill_page(&mut state, address));
+            let memory = &mut state.shard.get_table_mut().get_region_mut(start).unwrap().memory;
             let spin = |memory: &GuestMemory| {
                 if moved_count > 0 {
                     memory.move_to_staging(&(start..spinning_address)).unwrap();
@@ -148,8 +148,8 @@ mod tests {
     #[test]
     fn referenced_huge_page_is_refused_a_return_that_would_split_it() {
         let (shared, mapping) = create_shared(1);
-        let (chunk, mut pager) = (mapping.get_addresses(), shared.pager.lock());
-        let memory = &mut pager.table.get_region_mut(chunk.start).unwrap().memory;
+        let (chunk, mut state) = (mapping.get_addresses(), shared.lock());
+        let memory = &mut state.shard.get_table_mut().get_region_mut(chunk.start).unwrap().memory;
         memory.stop_trapping(chunk.clone()).unwrap();
         assert!(touch_page(chunk.start));
         collapse_huge_pages(chunk.clone()).unwrap();

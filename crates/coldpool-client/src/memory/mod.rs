@@ -37,7 +37,7 @@ pub struct KernelHandles {
     pagemap: Pagemap,
     /// `None` without huge pages or without access to `/sys`.
     split_failure_counter: Option<SplitFailureCounter>,
-    /// The pager's lock permits one move at a time.
+    /// The shard's lock permits one move at a time.
     watched_move: Mutex<Option<WatchedMove>>,
     /// Whether a move has ever had to be interrupted.
     has_seen_livelock: AtomicBool,
@@ -443,7 +443,7 @@ impl GuestMemory {
     }
 
     /// Like [`Self::install_pages`], but a long run is moved, which leaves `pages` zeroed. The pages were
-    /// allocated without the pager's lock, so several threads can restore at once. Only a copy allocates by
+    /// allocated without the shard's lock, so several threads can restore at once. Only a copy allocates by
     /// the region's NUMA policy. The caller wakes the waiters.
     pub fn transfer_pages(&self, address: usize, pages: &mut [Page]) -> Progress {
         /// A move interrupts every running guest thread, which costs about as much as copying this many pages.
@@ -487,7 +487,7 @@ impl GuestMemory {
     }
 
     /// The kernel answers `EAGAIN` on the guest's userfaultfd while any discard is in progress, so a
-    /// balloon that inflates without pause could starve every fault. The pager's lock already orders fills
+    /// balloon that inflates without pause could starve every fault. The shard's lock already orders fills
     /// against discard events, so the fill may go through the other userfaultfd, which has none. On a
     /// kernel that refuses this, `EAGAIN` stands and the caller retries. So it does in a program that has never
     /// discarded a page, where the cause may be an `mremap` that has taken the page's content elsewhere.

@@ -1,4 +1,4 @@
-//! Applies the events of the guest's userfaultfd, also those that a thread causes while it holds the pager's lock.
+//! Applies the events of the guest's userfaultfd, also those that a thread causes while it holds the client's lock.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -11,13 +11,13 @@ use coldpool_linux::userfaultfd::Event;
 
 use crate::error::abort_process;
 use crate::memory::KernelHandles;
-use crate::pager::Pager;
-use crate::runtime::restorer::Loader;
 use crate::runtime::shared::Shared;
+use crate::runtime::state::ClientState;
+use crate::store::loader::Loader;
 
 const POLL_INTERVAL: Duration = Duration::from_micros(50);
 
-/// Appends the pending events to `events`. The pager's lock must stay held until [`apply_events`].
+/// Appends the pending events to `events`. The state's lock must stay held until [`apply_events`].
 pub fn read_pending_events(handles: &KernelHandles, events: &mut Vec<Event>) {
     if let Err(errno) = handles.guest_faults.read_events(events) {
         abort_process(format_args!("cannot read the userfaultfd: {errno}"));
@@ -25,7 +25,7 @@ pub fn read_pending_events(handles: &KernelHandles, events: &mut Vec<Event>) {
 }
 
 /// Empties `events`, which were read at `event_time`. Their faults are then pending.
-pub fn apply_events(shared: &Shared, pager: &mut Pager, events: &mut Vec<Event>, event_time: Instant) {
+pub fn apply_events(shared: &Shared, state: &mut ClientState, events: &mut Vec<Event>, event_time: Instant) {
     if events.iter().any(|event| matches!(event, Event::Remove(_))) {
         shared.handles.record_discard();
     }
@@ -33,14 +33,21 @@ pub fn apply_events(shared: &Shared, pager: &mut Pager, events: &mut Vec<Event>,
         // A worker's own loader may hold the page of a finished task.
         let mut loader = Loader::for_faults(shared.checksum_key)
             .unwrap_or_else(|error| abort_process(format_args!("cannot follow an mremap: {error}")));
-        pager.follow_remaps(&shared.handles.guest_faults, &mut loader, events);
+        state.shard.follow_remaps(&shared.handles.guest_faults, &mut loader, events);
     }
-    pager.release_grown_mappings(&shared.handles.guest_faults, events);
-    pager.record_events(events.drain(..), event_time);
+    state.shard.release_grown_mappings(&shared.handles.guest_faults, events);
+    state.speculation.prefetcher.expire_windows(event_time);
+    state.shard.record_events(events.drain(..), event_time);
+    state.shard.faults.wake_deferred_faults(|address, wake_time| {
+        if wake_time <= event_time {
+            state.speculation.readahead.stop_awaiting(address);
+        }
+        wake_time <= event_time
+    });
 }
 
 /// Calls `unmap` while `keeper` appends events to `events`. Unmapping a region waits until its event is read, and no
-/// worker can do that while the caller holds the pager's lock.
+/// worker can do that while the caller holds the client's lock.
 pub fn read_events_during<T>(
     keeper: &DescriptorKeeper,
     handles: &Arc<KernelHandles>,

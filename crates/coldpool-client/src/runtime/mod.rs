@@ -3,8 +3,15 @@
 pub mod control;
 pub mod endpoint;
 pub mod events;
+mod fault_poller;
+pub mod faults;
+mod page_probe;
 pub mod restorer;
 pub mod shared;
 pub mod spill_thread;
+pub mod state;
 pub mod supervisor;
+#[cfg(test)]
+mod tests;
+pub mod worker_counts;
 pub mod workers;

@@ -1,28 +1,36 @@
 //! What the client's threads have in common.
 
 use std::io;
+use std::ops::{Deref, DerefMut};
 use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use coldpool_linux::direct_io::DescriptorDirectory;
+use coldpool_linux::kernel::bugs::DISCARD_DURING_MAPPING_SPLIT;
+use coldpool_linux::kernel::get_kernel;
 use coldpool_linux::process::generate_random;
 use coldpool_linux::sync::{Condvar, Mutex, MutexGuard};
 use coldpool_linux::thread::Yielder;
 use coldpool_linux::thread_states::ThreadDirectory;
+use coldpool_linux::userfaultfd::FaultScope;
 use coldpool_linux::waker::Waker;
 use coldpool_protocol::EvictionMode;
 
-use crate::error::{Context, Error, print_error};
+use super::fault_poller::FaultPoller;
+use super::state::{ClientState, ControlCounters, SpillThreadState};
+use super::worker_counts::WorkerCounts;
+use crate::allowance::MemoryUsage;
+use crate::core::Core;
+use crate::error::{Context, Error, FailureAction, print_error};
+use crate::heuristics::speculation::Speculation;
 use crate::memory::KernelHandles;
-use crate::pager::Pager;
-use crate::runtime::workers::FaultPoller;
+use crate::shard::Shard;
+use crate::store::Store;
 use crate::store::descriptor_limit::raise_descriptor_limit;
 use crate::store::segment_table::ChecksumKey;
-use crate::{FailureAction, FaultScope};
 
-pub const UNPINNED_IO_MESSAGE: &str = "direct I/O that does not pin pages prevents spilling";
 /// How long the first scans wait for the type of a new mount, if only its file system can tell.
 const FILE_SYSTEM_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -35,7 +43,8 @@ pub enum DirectIoError {
 }
 
 pub struct Shared {
-    pub pager: Mutex<Pager>,
+    state: Mutex<ClientState>,
+    pub store: Arc<Store>,
     pub handles: Arc<KernelHandles>,
     pub checksum_key: ChecksumKey,
     pub control_waker: Waker,
@@ -46,7 +55,7 @@ pub struct Shared {
     pub readahead_condition: Condvar,
     /// Signalled when the spill thread may have a task.
     pub spill_condition: Condvar,
-    /// Lock it before `pager`.
+    /// Lock it before `state`.
     pub descriptors: Mutex<DescriptorDirectory>,
     /// `None` if a security policy denies it.
     pub threads: Option<ThreadDirectory>,
@@ -71,11 +80,23 @@ impl Shared {
         let checksum_key = ChecksumKey(generate_random().context("generate a checksum key")?);
         let descriptors =
             DescriptorDirectory::open(FILE_SYSTEM_TIMEOUT).context("open /proc/thread-self/fd")?;
-        let pager_descriptors =
+        let shard_descriptors =
             descriptors.open_with_shared_cache(Duration::ZERO).context("open /proc/thread-self/fd")?;
         let handles = Arc::new(KernelHandles::open(fault_scope)?);
+        let usage = Arc::new(MemoryUsage::default());
+        let store = Arc::new(Store::new(Arc::clone(&usage)));
+        let can_bypass = !get_kernel().has_bug(&DISCARD_DURING_MAPPING_SPLIT);
+        let state = ClientState {
+            core: Core::new(Arc::clone(&usage), Instant::now()),
+            shard: Shard::new(Arc::clone(&store), usage, shard_descriptors, failure_action),
+            speculation: Speculation::new(can_bypass, std::process::id() as usize),
+            workers: WorkerCounts::new(),
+            spill_thread: SpillThreadState::default(),
+            counters: ControlCounters::default(),
+        };
         Ok(Self {
-            pager: Mutex::new(Pager::new(pager_descriptors, failure_action)),
+            state: Mutex::new(state),
+            store,
             fault_poller: FaultPoller::new(&handles.guest_faults).context("create an epoll set")?,
             handles,
             checksum_key,
@@ -137,94 +158,154 @@ impl Shared {
     /// Makes the scans use the calling thread's `/proc` directory. That of a program's thread is empty after its exit.
     pub fn reopen_descriptors(&self) -> io::Result<()> {
         self.descriptors.lock().reopen()?;
-        self.pager.lock().reopen_descriptors()
+        self.lock().shard.reopen_descriptors()
     }
 
     /// Returns the previous value. The caller holds the lock of `descriptors`.
     pub fn set_unpinned_io(&self, has_unpinned_io: bool) -> bool {
-        let mut pager = self.pager.lock();
-        let had_unpinned_io = pager.allowance.has_unpinned_io();
+        let mut state = self.lock();
+        let had_unpinned_io = state.core.account.allowance.has_unpinned_io();
         if had_unpinned_io != has_unpinned_io {
-            pager.allowance.set_unpinned_io(has_unpinned_io);
-            pager.mark_changed();
-            if !pager.has_full_allowance() {
-                pager.signal_pressure();
+            state.core.account.allowance.set_unpinned_io(has_unpinned_io);
+            state.core.account.mark_changed();
+            if !state.core.account.has_full_allowance() {
+                state.core.signal_pressure();
             }
         }
-        self.unlock(pager);
+        state.unlock_fair();
         had_unpinned_io
     }
 
+    pub fn lock(&self) -> StateGuard<'_> {
+        StateGuard::new(self, self.state.lock())
+    }
+
     /// Takes the lock, and polls it before sleeping: most holds are shorter than a wake-up.
-    pub fn lock_pager(&self) -> MutexGuard<'_, Pager> {
+    pub fn lock_with_spinning(&self) -> StateGuard<'_> {
         const SPIN_DURATION: Duration = Duration::from_micros(100);
         let mut deadline = None;
         loop {
-            if let Some(pager) = self.pager.try_lock() {
-                return pager;
+            if let Some(state) = self.state.try_lock() {
+                return StateGuard::new(self, state);
             }
             let now = Instant::now();
             if now >= *deadline.get_or_insert(now + SPIN_DURATION) {
-                return self.pager.lock();
+                return self.lock();
             }
             (0..16).for_each(|_| std::hint::spin_loop());
         }
     }
 
+    /// Calls `inspect` under the lock. Unlike [`Self::lock`], it then makes no system call, so any thread of the program may.
+    pub fn inspect_state<T>(&self, inspect: impl FnOnce(&ClientState) -> T) -> T {
+        let mut state = self.state.lock();
+        state.core.set_time(Instant::now());
+        inspect(&state)
+    }
+
     /// Runs one short step of background work under the lock, then hands the lock and the core to any
     /// fault that waits.
-    pub fn run_step<T>(&self, yielder: &mut Yielder, step: impl FnOnce(&mut Pager) -> T) -> T {
-        let mut pager = self.lock_pager();
-        let result = step(&mut pager);
-        self.unlock(pager);
+    pub fn run_step<T>(&self, yielder: &mut Yielder, step: impl FnOnce(&mut ClientState) -> T) -> T {
+        let mut state = self.lock_with_spinning();
+        let result = step(&mut state);
+        state.unlock_fair();
         yielder.yield_if_due();
         result
     }
+}
 
-    /// Releases the lock, and wakes the threads and the faults that its changes concern.
-    pub fn unlock(&self, pager: MutexGuard<'_, Pager>) {
-        self.unlock_with(pager, MutexGuard::unlock_fair);
+/// One hold of the client's lock. It gives the core the time when it begins, and wakes the threads and the faults that its
+/// changes concern when it ends.
+///
+/// Dropping it lets the next running thread have the lock. Handing it to one that sleeps would stop all workers until
+/// that one runs.
+pub struct StateGuard<'a> {
+    shared: &'a Shared,
+    /// `None` once the lock is released.
+    guard: Option<MutexGuard<'a, ClientState>>,
+}
+
+impl<'a> StateGuard<'a> {
+    fn new(shared: &'a Shared, mut guard: MutexGuard<'a, ClientState>) -> Self {
+        guard.core.set_time(Instant::now());
+        Self { shared, guard: Some(guard) }
     }
 
-    /// Like [`Self::unlock`], for a worker whose next hold is far off. Handing the lock to a thread that sleeps would
-    /// stop all workers until that one runs, so the next running thread gets it.
-    pub fn unlock_without_handoff(&self, pager: MutexGuard<'_, Pager>) {
-        self.unlock_with(pager, drop);
+    /// Hands the lock to a thread that waits for it.
+    pub fn unlock_fair(mut self) {
+        self.release_lock(MutexGuard::unlock_fair);
     }
 
-    /// Like [`Self::unlock_without_handoff`], and wakes the workers to which a fault has handed work.
-    pub fn unlock_for_fault(&self, pager: MutexGuard<'_, Pager>) {
-        let (has_disk_faults, step_count) = (pager.faults.has_disk_faults(), pager.count_speculative_tasks());
-        self.unlock_without_handoff(pager);
+    /// Also wakes the workers to which a fault has handed work.
+    pub fn unlock_for_fault(self) {
+        let (shared, step_count) = (self.shared, self.count_speculative_tasks());
+        let has_disk_faults = self.shard.faults.has_disk_faults();
+        drop(self);
         if has_disk_faults {
-            self.disk_condition.notify_one();
+            shared.disk_condition.notify_one();
         }
-        (0..step_count).take_while(|_| self.readahead_condition.notify_one()).for_each(drop);
+        (0..step_count).take_while(|_| shared.readahead_condition.notify_one()).for_each(drop);
     }
 
-    fn unlock_with<'a>(&self, mut pager: MutexGuard<'a, Pager>, unlock: fn(MutexGuard<'a, Pager>)) {
-        let has_resumed_faults = pager.resume_waiting_faults();
-        let should_wake = pager.take_wake_request();
-        let has_spill_work = pager.spill.take_wake_request();
-        let ready_ranges = pager.take_ready_faults();
-        let messages = pager.deferred_lines.take_messages();
-        unlock(pager);
-        if has_resumed_faults {
-            self.fault_poller.wake_worker();
+    /// Waits for `condition` without the lock, and returns false after `deadline`. The hold must have changed nothing.
+    pub fn wait_until(&mut self, condition: &Condvar, deadline: Option<Instant>) -> bool {
+        let guard = self.guard.as_mut().expect("the lock is held");
+        let timeout = deadline.map_or(Duration::MAX, |time| time.saturating_duration_since(Instant::now()));
+        let has_timed_out = condition.wait_for(guard, timeout).timed_out();
+        guard.core.set_time(Instant::now());
+        !has_timed_out
+    }
+
+    /// Calls `run` without the lock.
+    pub fn run_unlocked<T>(&mut self, run: impl FnOnce() -> T) -> T {
+        self.release_lock(drop);
+        let result = run();
+        *self = self.shared.lock();
+        result
+    }
+
+    fn release_lock(&mut self, unlock: fn(MutexGuard<'a, ClientState>)) {
+        let (Some(mut state), shared) = (self.guard.take(), self.shared) else { return };
+        let wake_ups = state.route_events();
+        let ready_ranges = state.shard.faults.take_ready_ranges();
+        let messages = state.shard.messages.take_messages();
+        unlock(state);
+        if wake_ups.fault_worker {
+            shared.fault_poller.wake_worker();
         }
         for addresses in ready_ranges {
-            let _ = self.handles.guest_faults.wake(addresses);
+            let _ = shared.handles.guest_faults.wake(addresses);
         }
-        if has_spill_work {
-            self.spill_condition.notify_one();
+        if wake_ups.spill_thread {
+            shared.spill_condition.notify_one();
         }
-        if should_wake {
-            self.control_waker.wake();
+        if wake_ups.control_thread {
+            shared.control_waker.wake();
         }
         if !messages.is_empty() {
             messages.iter().for_each(print_error);
-            self.pager.lock().deferred_lines.finish_printing(messages.len());
-            self.control_waker.wake();
+            shared.state.lock().shard.messages.finish_printing(messages.len());
+            shared.control_waker.wake();
         }
+    }
+}
+
+impl Deref for StateGuard<'_> {
+    type Target = ClientState;
+
+    fn deref(&self) -> &ClientState {
+        self.guard.as_ref().expect("the lock is held")
+    }
+}
+
+impl DerefMut for StateGuard<'_> {
+    fn deref_mut(&mut self) -> &mut ClientState {
+        self.guard.as_mut().expect("the lock is held")
+    }
+}
+
+impl Drop for StateGuard<'_> {
+    fn drop(&mut self) {
+        self.release_lock(drop);
     }
 }

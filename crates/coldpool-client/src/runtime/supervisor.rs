@@ -7,7 +7,7 @@ use std::ffi::CString;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
 use std::time::Duration;
 
 use coldpool_linux::mapping::refill_address_reserve;
@@ -18,19 +18,13 @@ use coldpool_protocol::HostMarker;
 use crate::error::abort_process;
 use crate::memory::has_split_livelock;
 use crate::runtime::shared::Shared;
-use crate::runtime::workers::{WorkerKind, spawn_worker};
+use crate::runtime::workers::{SupervisorRequest, spawn_worker};
 
 /// A wake-up costs 0.1 ms with cold caches, so all checks of an idle VM share this one.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-pub enum SupervisorRequest {
-    Observe(ObservedThread),
-    /// Starts a worker that the pager has reserved. The sender is for its own requests.
-    SpawnWorker(WorkerKind, Sender<SupervisorRequest>),
-}
-
 /// Starts the supervisor, and a thread that waits for it: a seccomp filter can kill the supervisor too.
-/// That thread needs no pager lock, so it also ends a move that spins under it.
+/// That thread does not need the client's lock, so it also ends a move that spins under it.
 /// The supervisor has the name of `marker`. Both exit once `requests` has no sender and every observed thread has exited.
 pub fn spawn_supervisor(
     shared: Arc<Shared>,
@@ -62,9 +56,10 @@ pub fn spawn_supervisor(
 
 /// That can wait for the disk, and the thread that closes the client may neither wait nor start a thread.
 fn close_spill_files(shared: &Shared) {
-    let mut pager = shared.pager.lock();
-    let files = (pager.spill_file.take(), std::mem::take(&mut pager.spill.offered_files));
-    drop((pager, files));
+    let mut state = shared.lock();
+    let files =
+        (shared.store.replace_spill_file(None), std::mem::take(&mut state.spill_thread.offered_files));
+    drop((state, files));
 }
 
 fn supervise_threads(

@@ -1,3 +1,37 @@
-//! The state of the pages behind one userfaultfd.
+//! The pages behind one userfaultfd. Each method of [`Shard`] changes the address space and the page table together, so
+//! the two agree whenever its lock is free.
+//!
+//! Reading a discard event releases the `madvise` caller, so events are read, and pages are installed, under that lock.
+//! A shard takes no decision about the allowance: it is handed reservations, and returns [`ShardEvent`]s.
 
-pub mod page_table;
+mod clean_pages;
+mod discards;
+mod errors;
+mod failures;
+mod fault_queue;
+mod faults;
+mod huge_pages;
+mod page_table;
+mod publication;
+mod region;
+mod regions;
+mod remainders;
+mod remapping;
+mod restoring;
+mod spilling;
+mod staging;
+mod state;
+mod victim_clock;
+mod victims;
+mod zero_page_queue;
+mod zero_pages;
+
+pub use self::errors::{InstallError, RestoreError};
+pub use self::faults::{FaultTask, FaultWork};
+pub use self::huge_pages::allocate_huge_page;
+pub use self::publication::ValidatedPage;
+pub use self::region::Region;
+pub use self::regions::GraceBoundary;
+pub use self::restoring::RestorePlan;
+pub use self::spilling::SpillBatch;
+pub use self::state::{Shard, ShardEvent};

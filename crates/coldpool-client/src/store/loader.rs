@@ -6,15 +6,12 @@ use std::sync::Arc;
 use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::process::run_and_erase;
 use coldpool_linux::thread::Yielder;
-use coldpool_segment::{PAGE_SIZE, Page, PageIndex, PageReader, build_filled_page};
+use coldpool_segment::{Page, PageIndex, PageReader, build_filled_page};
 
-use crate::heuristics::readahead::STEP_SIZE;
 use crate::page_state::PageState;
 use crate::store::segment_table::{ChecksumKey, SegmentError, ValidatedSegment};
 use crate::store::spill_file::{SpillError, SpillRead};
 
-/// Limit on the pages of one plan.
-pub const MAX_PLAN_PAGES: usize = STEP_SIZE / PAGE_SIZE;
 /// Reading this many unneeded slots costs about as much as another request.
 const MAX_SLOT_DISTANCE: usize = 16;
 

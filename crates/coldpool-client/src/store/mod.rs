@@ -1,7 +1,10 @@
 //! The content of the pages that are not in RAM: segments, bases and spill slots, and how a page is loaded from them.
 
+mod backing;
 pub mod base_table;
 pub mod descriptor_limit;
 pub mod loader;
 pub mod segment_table;
 pub mod spill_file;
+
+pub use self::backing::Store;

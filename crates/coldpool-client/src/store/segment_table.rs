@@ -4,14 +4,18 @@ use std::collections::VecDeque;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
 
 use coldpool_linux::memfd::{SealError, SealedFile};
+use coldpool_linux::sync::{Mutex, MutexGuard};
 use coldpool_protocol::MAX_HELD_SEGMENTS;
 use coldpool_segment::{
     Base, BaseError, BaseId, DomainId, EncodedPage, Header, PAGE_SIZE, Page, PageIndex, PageReader,
     ReadError, SegmentId, SegmentSource, read_base_ids, read_header,
 };
 
+use crate::allowance::{Gauge, MemoryUsage};
 use crate::page_state::{PageState, SegmentSlot};
 use crate::store::descriptor_limit::renumber_descriptor;
 
@@ -111,27 +115,59 @@ impl ChecksumKey {
 
 struct Entry {
     segment: Arc<ValidatedSegment>,
-    reference_count: usize,
-    /// The references of pages that are in RAM too.
-    kept_count: usize,
-    /// References dropped since the last report.
-    dropped_count: usize,
     is_suspect: bool,
 }
 
-/// Only the control thread inserts and removes segments, so a slot keeps its meaning while that thread
-/// works without the lock.
 #[derive(Default)]
-pub struct SegmentTable {
+struct Slots {
     entries: Vec<Option<Entry>>,
-    /// The segments count against the client's allowance.
-    pub is_owned: bool,
-    total_bytes: usize,
-    largest_bytes: usize,
     /// The size of the segments that have left the table and are still open.
     closing_bytes: usize,
     /// The latest valid segments that were closed or did not fit the allowance. Messages in flight may name them.
     released_ids: VecDeque<SegmentId>,
+}
+
+impl Slots {
+    fn iterate_entries(&self) -> impl Iterator<Item = (SegmentSlot, &Entry)> {
+        let entries = (0..=u8::MAX).map(SegmentSlot).zip(&self.entries);
+        entries.filter_map(|(slot, entry)| Some((slot, entry.as_ref()?)))
+    }
+
+    fn find_entry(&self, id: SegmentId) -> Option<(SegmentSlot, &Entry)> {
+        self.iterate_entries().find(|(_, entry)| entry.segment.get_id() == id)
+    }
+
+    fn get_entry_mut(&mut self, slot: SegmentSlot) -> &mut Entry {
+        self.entries[usize::from(slot.0)].as_mut().expect("a referenced slot is occupied")
+    }
+
+    fn record_release(&mut self, id: SegmentId) {
+        self.released_ids.truncate(MAX_HELD_SEGMENTS);
+        self.released_ids.push_front(id);
+    }
+
+    fn iterate_sizes(&self) -> impl Iterator<Item = usize> {
+        self.iterate_entries().map(|(_, entry)| entry.segment.get_file().get_size())
+    }
+}
+
+/// The page states that name one slot.
+#[derive(Default)]
+struct ReferenceCounts {
+    total: AtomicUsize,
+    /// Those of pages that are not in RAM.
+    evicted: AtomicUsize,
+    /// Those that were dropped since the last report.
+    dropped: AtomicUsize,
+}
+
+/// Only the control thread inserts and removes segments, and gives one its first reference. So a slot keeps its meaning
+/// while that thread works without a lock.
+pub struct SegmentTable {
+    slots: Mutex<Slots>,
+    /// Indexed by slot.
+    references: Box<[ReferenceCounts]>,
+    usage: Arc<MemoryUsage>,
 }
 
 pub struct SegmentUsage {
@@ -142,130 +178,153 @@ pub struct SegmentUsage {
 }
 
 impl SegmentTable {
-    /// Adds `segment`, unless it is already held or the table is full.
-    pub fn insert(&mut self, segment: ValidatedSegment) {
-        if self.find_slot(segment.get_id()).is_some() {
-            return;
-        }
-        self.released_ids.retain(|id| *id != segment.get_id());
-        let entry = Some(Entry {
-            segment: Arc::new(segment),
-            reference_count: 0,
-            kept_count: 0,
-            dropped_count: 0,
-            is_suspect: false,
-        });
-        match self.entries.iter().position(Option::is_none) {
-            Some(index) => self.entries[index] = entry,
-            None if self.entries.len() < MAX_HELD_SEGMENTS => self.entries.push(entry),
-            None => {}
-        }
-        self.update_sizes();
+    pub fn new(usage: Arc<MemoryUsage>) -> Self {
+        let references = (0..MAX_HELD_SEGMENTS).map(|_| ReferenceCounts::default()).collect();
+        Self { slots: Mutex::default(), references, usage }
     }
 
-    pub fn record_declined_segment(&mut self, id: SegmentId) {
-        self.released_ids.truncate(MAX_HELD_SEGMENTS);
-        self.released_ids.push_front(id);
+    /// Whether the segments count against the client's allowance.
+    pub fn is_owned(&self) -> bool {
+        self.usage.owns_segments()
+    }
+
+    pub fn take_ownership(&self) {
+        self.usage.take_segment_ownership();
+    }
+
+    /// Adds `segment`, unless it is already held or the table is full.
+    pub fn insert_segment(&self, segment: ValidatedSegment) {
+        let mut slots = self.slots.lock();
+        if slots.find_entry(segment.get_id()).is_some() {
+            return;
+        }
+        slots.released_ids.retain(|id| *id != segment.get_id());
+        let index = slots.entries.iter().position(Option::is_none).unwrap_or(slots.entries.len());
+        if index < MAX_HELD_SEGMENTS {
+            let length = slots.entries.len().max(index + 1);
+            slots.entries.resize_with(length, || None);
+            slots.entries[index] = Some(Entry { segment: Arc::new(segment), is_suspect: false });
+            self.references[index].dropped.store(0, SeqCst);
+            self.report_sizes(&slots);
+        }
+    }
+
+    pub fn record_declined_segment(&self, id: SegmentId) {
+        self.slots.lock().record_release(id);
     }
 
     /// Whether references to `ids` can fail without any fault of the service.
     pub fn has_released_any(&self, ids: &[SegmentId]) -> bool {
-        self.released_ids.iter().any(|id| ids.contains(id))
+        self.slots.lock().released_ids.iter().any(|id| ids.contains(id))
     }
 
-    fn update_sizes(&mut self) {
-        let sizes = self.iterate_segments().map(|segment| segment.get_file().get_size());
-        (self.total_bytes, self.largest_bytes) =
-            sizes.fold((0, 0), |(total, largest), size| (total + size, size.max(largest)));
+    fn report_sizes(&self, slots: &Slots) {
+        self.usage.set_gauge(Gauge::SegmentBytes, slots.iterate_sizes().sum::<usize>() + slots.closing_bytes);
+        self.usage.set_gauge(Gauge::LargestSegmentBytes, slots.iterate_sizes().max().unwrap_or(0));
     }
 
-    pub fn get_owned_bytes(&self) -> Option<usize> {
-        self.is_owned.then_some(self.total_bytes + self.closing_bytes)
+    pub fn count_segments(&self) -> usize {
+        self.slots.lock().iterate_entries().count()
     }
 
-    pub fn get_largest_bytes(&self) -> usize {
-        self.largest_bytes
+    pub fn sum_bytes(&self) -> usize {
+        self.slots.lock().iterate_sizes().sum()
+    }
+
+    pub fn list_usages(&self) -> Vec<SegmentUsage> {
+        let get_usage = |(slot, entry): (SegmentSlot, &Entry)| SegmentUsage {
+            id: entry.segment.get_id(),
+            size: entry.segment.get_file().get_size(),
+            live_bytes: self.get_references(slot).evicted.load(SeqCst) * PAGE_SIZE,
+        };
+        self.slots.lock().iterate_entries().map(get_usage).collect()
     }
 
     /// Returns the segment, other than `kept_ids`, whose size exceeds that of its evicted pages by the most.
     pub fn find_sparsest(&self, kept_ids: &[SegmentId]) -> Option<SegmentUsage> {
-        let usages = self.entries.iter().flatten().map(|entry| SegmentUsage {
-            id: entry.segment.get_id(),
-            size: entry.segment.get_file().get_size(),
-            live_bytes: (entry.reference_count - entry.kept_count) * PAGE_SIZE,
-        });
-        usages
+        (self.list_usages().into_iter())
             .filter(|usage| !kept_ids.contains(&usage.id))
             .max_by_key(|usage| usage.size.cast_signed() - usage.live_bytes.cast_signed())
     }
 
     pub fn is_referenced(&self, slot: SegmentSlot) -> bool {
-        self.entries[usize::from(slot.0)].as_ref().is_some_and(|entry| entry.reference_count > 0)
+        self.get_references(slot).total.load(SeqCst) > 0
     }
 
-    pub fn find_slot(&self, id: SegmentId) -> Option<SegmentSlot> {
-        let has_id = |entry: &Option<Entry>| entry.as_ref().is_some_and(|entry| entry.segment.get_id() == id);
-        (0..=u8::MAX).zip(&self.entries).find(|(_, entry)| has_id(entry)).map(|(index, _)| SegmentSlot(index))
+    /// Returns `None` for a segment that the client refused or has closed.
+    pub fn find_segment(&self, id: SegmentId) -> Option<(SegmentSlot, Arc<ValidatedSegment>)> {
+        self.slots.lock().find_entry(id).map(|(slot, entry)| (slot, Arc::clone(&entry.segment)))
     }
 
-    pub fn get_segment(&self, slot: SegmentSlot) -> &Arc<ValidatedSegment> {
-        &self.entries[usize::from(slot.0)].as_ref().expect("a referenced slot is occupied").segment
+    pub(super) fn get_segment(&self, slot: SegmentSlot) -> Arc<ValidatedSegment> {
+        Arc::clone(&self.slots.lock().get_entry_mut(slot).segment)
     }
 
-    pub fn iterate_segments(&self) -> impl Iterator<Item = &Arc<ValidatedSegment>> {
-        self.entries.iter().flatten().map(|entry| &entry.segment)
+    pub(super) fn is_in_slot(&self, segment: &Arc<ValidatedSegment>, slot: SegmentSlot) -> bool {
+        Arc::ptr_eq(segment, &self.slots.lock().get_entry_mut(slot).segment)
     }
 
-    /// Records that a page has changed from `old_state` to `new_state`.
-    pub fn update_references(&mut self, old_state: PageState, new_state: PageState) {
+    /// The new references count first, so that a segment that keeps a page never appears unreferenced.
+    pub(super) fn update_references(&self, old_state: PageState, new_state: PageState, page_count: usize) {
+        let get_evicted_count = |state: PageState| if state.is_charged() { 0 } else { page_count };
         let new_location = new_state.get_segment_location();
         if let Some(location) = new_location {
-            let entry = self.get_entry_mut(location.slot);
-            entry.reference_count += 1;
-            entry.kept_count += usize::from(new_state.is_charged());
+            let references = self.get_references(location.slot);
+            references.total.fetch_add(page_count, SeqCst);
+            references.evicted.fetch_add(get_evicted_count(new_state), SeqCst);
         }
         if let Some(location) = old_state.get_segment_location() {
-            let entry = self.get_entry_mut(location.slot);
-            entry.reference_count -= 1;
-            entry.kept_count -= usize::from(old_state.is_charged());
-            entry.dropped_count += usize::from(new_location != Some(location));
+            let references = self.get_references(location.slot);
+            references.evicted.fetch_sub(get_evicted_count(old_state), SeqCst);
+            if new_location != Some(location) {
+                references.dropped.fetch_add(page_count, SeqCst);
+            }
+            references.total.fetch_sub(page_count, SeqCst);
         }
     }
 
-    pub fn mark_suspect(&mut self, slot: SegmentSlot) {
-        self.get_entry_mut(slot).is_suspect = true;
+    pub fn mark_suspect(&self, slot: SegmentSlot) {
+        self.slots.lock().get_entry_mut(slot).is_suspect = true;
     }
 
-    /// Removes the segments without references, except `kept_ids`. Freeing one takes time, so drop them without
-    /// the lock. They stay charged until [`Self::finish_closing`].
-    pub fn take_unreferenced(&mut self, kept_ids: &[SegmentId]) -> Vec<Arc<ValidatedSegment>> {
-        let is_unused =
-            |entry: &mut Entry| entry.reference_count == 0 && !kept_ids.contains(&entry.segment.get_id());
-        let entries = self.entries.iter_mut().filter_map(|entry| entry.take_if(is_unused));
-        let segments: Vec<_> = entries.map(|entry| entry.segment).collect();
-        segments.iter().for_each(|segment| self.record_declined_segment(segment.get_id()));
-        self.closing_bytes += segments.iter().map(|segment| segment.get_file().get_size()).sum::<usize>();
-        self.update_sizes();
-        segments
+    /// Closes the segments without references, except `kept_ids`, and returns their identifiers. That takes time, so
+    /// hold no lock. They stay charged meanwhile.
+    pub fn close_unreferenced(&self, kept_ids: &[SegmentId]) -> Vec<SegmentId> {
+        let mut slots = self.slots.lock();
+        let entries = (0..=u8::MAX).map(SegmentSlot).zip(&mut slots.entries);
+        let segments: Vec<_> = entries
+            .filter_map(|(slot, entry)| {
+                entry
+                    .take_if(|entry| !self.is_referenced(slot) && !kept_ids.contains(&entry.segment.get_id()))
+            })
+            .map(|entry| entry.segment)
+            .collect();
+        let ids: Vec<_> = segments.iter().map(|segment| segment.get_id()).collect();
+        ids.iter().for_each(|id| slots.record_release(*id));
+        if !ids.is_empty() {
+            slots.closing_bytes = segments.iter().map(|segment| segment.get_file().get_size()).sum();
+            self.report_sizes(&slots);
+            MutexGuard::unlocked(&mut slots, || drop(segments));
+            slots.closing_bytes = 0;
+            self.report_sizes(&slots);
+        }
+        ids
     }
 
-    pub fn finish_closing(&mut self) {
-        self.closing_bytes = 0;
+    pub fn take_dropped_counts(&self) -> Vec<(SegmentId, usize)> {
+        let take_count = |(slot, entry): (SegmentSlot, &Entry)| {
+            (entry.segment.get_id(), self.get_references(slot).dropped.swap(0, SeqCst))
+        };
+        self.slots.lock().iterate_entries().map(take_count).filter(|(_, count)| *count > 0).collect()
     }
 
-    pub fn take_dropped_counts(&mut self) -> Vec<(SegmentId, usize)> {
-        let entries = self.entries.iter_mut().flatten().filter(|entry| entry.dropped_count > 0);
-        entries.map(|entry| (entry.segment.get_id(), std::mem::take(&mut entry.dropped_count))).collect()
-    }
-
-    pub fn take_suspects(&mut self) -> Vec<SegmentId> {
-        let entries = self.entries.iter_mut().flatten();
-        entries
+    pub fn take_suspects(&self) -> Vec<SegmentId> {
+        (self.slots.lock().entries.iter_mut().flatten())
             .filter_map(|entry| std::mem::take(&mut entry.is_suspect).then(|| entry.segment.get_id()))
             .collect()
     }
 
-    fn get_entry_mut(&mut self, slot: SegmentSlot) -> &mut Entry {
-        self.entries[usize::from(slot.0)].as_mut().expect("a referenced slot is occupied")
+    fn get_references(&self, slot: SegmentSlot) -> &ReferenceCounts {
+        &self.references[usize::from(slot.0)]
     }
 }

@@ -1,6 +1,6 @@
 //! Encrypted, authenticated storage of pages in an unlinked `O_DIRECT` file.
 //!
-//! [`SpillFile`] is the table of slots, and belongs under the pager's lock. [`SpillWriter`] and [`SpillRead`]
+//! [`SpillFile`] is the table of slots, and belongs under the shard's lock. [`SpillWriter`] and [`SpillRead`]
 //! do the encryption and the I/O, and need no lock.
 
 use std::cmp::Reverse;

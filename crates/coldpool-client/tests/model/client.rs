@@ -1,4 +1,4 @@
-//! The client's steps. Each is one hold of the pager's lock, or work that is done without the lock.
+//! The client's steps. Each is one hold of the client's lock, or work that is done without the lock.
 //!
 //! A step under the lock is atomic here, because it makes at most one system call that races the guest.
 //! The model allows more than the client does: two batches at once, and every step at any time.
@@ -194,15 +194,15 @@ impl Executor<'_> {
             }
             ClientStep::ApplyDiscard => {
                 std::mem::take(&mut self.client.has_unapplied_discard).then_some(())?;
-                self.apply(Transition::Discard)?;
+                self.apply_transition(Transition::Discard)?;
             }
             ClientStep::ConfirmAbsence => {
                 (self.kernel.entry == Entry::Missing).then_some(())?;
-                self.apply(Transition::FindAbsent)?;
+                self.apply_transition(Transition::FindAbsent)?;
             }
             ClientStep::Stage => {
                 let Entry::Mapped(frame) = std::mem::take(&mut self.kernel.entry) else { return None };
-                self.apply(Transition::Stage)?;
+                self.apply_transition(Transition::Stage)?;
                 // The client dirties the page after the move.
                 let is_reclaimable = frame.is_reclaimable && self.has_bug(SeededBug::StageReclaimableFrame);
                 self.kernel.staging = Some(Frame { is_reclaimable, ..frame });
@@ -210,29 +210,29 @@ impl Executor<'_> {
             ClientStep::MapZeros => {
                 (self.load_frame(self.client.state)?.content == Content::Zeros).then_some(())?;
                 self.kernel.fill_entry(Entry::Mapped(Frame::new(Content::Zeros))).then_some(())?;
-                self.apply(Transition::MapZeros)?;
+                self.apply_transition(Transition::MapZeros)?;
             }
             ClientStep::UnmapZeros => {
                 let Entry::Mapped(frame) = std::mem::take(&mut self.kernel.entry) else { return None };
                 (frame.content == Content::Zeros || self.has_bug(SeededBug::UnmapCopiedZeroPage))
                     .then_some(())?;
-                self.apply(Transition::UnmapZeros)?;
+                self.apply_transition(Transition::UnmapZeros)?;
             }
             ClientStep::Unstage => {
                 self.client.state.is_probed().then_some(())?;
                 self.install_frame(self.kernel.staging?, Transition::Install);
             }
             ClientStep::Fill => {
-                self.apply(Transition::Fill(self.kernel.staging?.content.find_fill_pattern()?))?
+                self.apply_transition(Transition::Fill(self.kernel.staging?.content.find_fill_pattern()?))?
             }
-            ClientStep::Restore => self.apply(Transition::Restore)?,
-            ClientStep::Forget => self.apply(Transition::Forget)?,
+            ClientStep::Restore => self.apply_transition(Transition::Restore)?,
+            ClientStep::Forget => self.apply_transition(Transition::Forget)?,
             ClientStep::BeginSpill => {
                 self.client.spill_in_flight.replace(self.kernel.staging?.content).is_none().then_some(())?;
                 if let PageState::Publishing(ticket) = self.client.state {
-                    self.apply(Transition::Abort(ticket))?;
+                    self.apply_transition(Transition::Abort(ticket))?;
                 }
-                self.apply(Transition::Publish(SPILL_TICKET))?;
+                self.apply_transition(Transition::Publish(SPILL_TICKET))?;
             }
             ClientStep::FinishSpill { is_written } => self.finish_spill(is_written)?,
             ClientStep::Publish { batch } => {
@@ -244,7 +244,7 @@ impl Executor<'_> {
                     .replace(Batch { ticket, request, validated_slot: None })
                     .is_none()
                     .then_some(())?;
-                self.apply(Transition::Publish(ticket))?;
+                self.apply_transition(Transition::Publish(ticket))?;
             }
             ClientStep::ReceiveSegment { slot, content } => {
                 self.client.segments[usize::from(slot)].replace(content).is_none().then_some(())?;
@@ -255,7 +255,7 @@ impl Executor<'_> {
             }
             ClientStep::FinishBatch { batch } => {
                 let Batch { ticket, request, validated_slot } = self.client.batches[batch].take()?;
-                let _ = self.apply(validated_slot.map_or(Transition::Abort(ticket), |slot| {
+                let _ = self.apply_transition(validated_slot.map_or(Transition::Abort(ticket), |slot| {
                     Transition::Commit { ticket, location: get_location(slot), checksum: request as u32 }
                 }));
             }
@@ -266,7 +266,10 @@ impl Executor<'_> {
             }
             ClientStep::Relocate => {
                 let (from, to) = self.client.relocation.take()?;
-                let _ = self.apply(Transition::Relocate { from: get_location(from), to: get_location(to) });
+                let _ = self.apply_transition(Transition::Relocate {
+                    from: get_location(from),
+                    to: get_location(to),
+                });
             }
             ClientStep::ReleaseSegments => self.release_segments()?,
             ClientStep::PlanRestore { worker } => {
@@ -274,7 +277,11 @@ impl Executor<'_> {
                 self.plan_task(worker, TaskKind::Readahead, self.client.state)?;
             }
             ClientStep::PlanComparison { worker } => {
-                self.plan_task(worker, TaskKind::Comparison, self.client.state.apply(Transition::Revert)?)?;
+                self.plan_task(
+                    worker,
+                    TaskKind::Comparison,
+                    self.client.state.apply_transition(Transition::Revert)?,
+                )?;
             }
             ClientStep::FailStaleLoad { worker } => {
                 let task = self.client.tasks[worker].as_mut()?;
@@ -295,10 +302,10 @@ impl Executor<'_> {
     }
 
     /// Runs the real transition, and frees what the old state occupied.
-    fn apply(&mut self, transition: Transition) -> Option<()> {
+    fn apply_transition(&mut self, transition: Transition) -> Option<()> {
         let old_state = self.client.state;
         let wrong_state = self.bug.and_then(|bug| bug.override_transition(old_state, transition));
-        let new_state = wrong_state.or(old_state.apply(transition))?;
+        let new_state = wrong_state.or(old_state.apply_transition(transition))?;
         self.client.state = PageState::unpack(new_state.pack());
         self.kernel.staging.take_if(|_| old_state.is_staged() && !new_state.is_staged());
         self.client.spilled_content.take_if(|_| !matches!(new_state, PageState::Spilled(_)));
@@ -356,7 +363,7 @@ impl Executor<'_> {
             (TaskKind::Comparison, _) if is_current => {
                 let is_clean = task.content == self.kernel.staging.map(|frame| frame.content)
                     || self.has_bug(SeededBug::RevertWithoutComparing);
-                self.apply(if is_clean { Transition::Revert } else { Transition::Forget });
+                self.apply_transition(if is_clean { Transition::Revert } else { Transition::Forget });
             }
             (TaskKind::Comparison, _) => {}
             (_, Some(content)) if is_current || self.has_bug(SeededBug::InstallWithoutRecheck) => {
@@ -373,13 +380,13 @@ impl Executor<'_> {
     }
 
     fn poison_page(&mut self) {
-        self.apply(Transition::Poison);
+        self.apply_transition(Transition::Poison);
         self.kernel.fill_entry(Entry::PoisonMarker);
     }
 
     fn install_frame(&mut self, frame: Frame, transition: Transition) {
         if self.kernel.fill_entry(Entry::Mapped(frame)) {
-            self.apply(transition);
+            self.apply_transition(transition);
         } else {
             self.client.has_aborted |= self.client.state.is_stored() || self.client.state.is_staged();
         }
@@ -394,10 +401,10 @@ impl Executor<'_> {
                 || self.client.tasks.iter().flatten().all(|task| task.state != PageState::Spilled(*location))
         };
         let location = (0..).map(|generation| SpillLocation { slot: 0, generation }).find(is_unused)?;
-        if is_written && has_ticket && self.apply(Transition::Spill(location)).is_some() {
+        if is_written && has_ticket && self.apply_transition(Transition::Spill(location)).is_some() {
             self.client.spilled_content = Some(content);
         } else {
-            self.apply(Transition::Abort(SPILL_TICKET));
+            self.apply_transition(Transition::Abort(SPILL_TICKET));
         }
         Some(())
     }

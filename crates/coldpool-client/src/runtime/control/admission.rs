@@ -8,9 +8,9 @@ use coldpool_protocol::Refusal;
 use super::connection::Connection;
 use crate::allowance::SpillStatus;
 use crate::error::Error;
-use crate::pager::Pager;
 use crate::runtime::shared::Shared;
-use crate::shard::page_table::Region;
+use crate::runtime::state::ClientState;
+use crate::shard::Region;
 
 /// Longer than a service takes to give its verdict or to announce it.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(15);
@@ -58,7 +58,7 @@ impl Admission {
     ) -> Self {
         let region_bytes = region.get_addresses().len();
         let _ = shared.check_direct_io();
-        shared.pager.lock().allowance.begin_admission(region_bytes, populated_bytes);
+        shared.lock().core.account.allowance.begin_admission(region_bytes, populated_bytes);
         let start_time = Instant::now();
         Self {
             region: Some(region),
@@ -96,7 +96,7 @@ impl Admission {
         match verdict {
             _ if self.phase != Phase::AwaitingVerdict => {}
             Ok(()) => {
-                shared.pager.lock().allowance.mark_admitted();
+                shared.lock().core.account.allowance.mark_admitted();
                 (self.phase, self.may_skip_verdict) = (Phase::AwaitingSpillSpace, false);
             }
             Err(refusal) => self.refusal = Some(refusal),
@@ -109,35 +109,35 @@ impl Admission {
         shared: &Shared,
         mut connection: Option<&mut Connection>,
     ) -> Option<Result<(), Error>> {
-        let mut pager = shared.pager.lock();
-        self.skip_verdict_if_due(&mut pager, connection.as_deref());
+        let mut state = shared.lock();
+        self.skip_verdict_if_due(&mut state, connection.as_deref());
         if let Some(refusal) = self.refusal.take() {
             let cause = self.cover_error.take().or_else(|| {
                 let is_caused_by_io =
-                    refusal.reason.is_out_of_capacity() && pager.allowance.has_unpinned_io();
-                is_caused_by_io.then(|| self.build_cover_error(&pager))
+                    refusal.reason.is_out_of_capacity() && state.core.account.allowance.has_unpinned_io();
+                is_caused_by_io.then(|| self.build_cover_error(&state))
             });
             return Some(Err(cause.unwrap_or(refusal.into())));
         }
         if self.phase == Phase::AwaitingSpillSpace
-            && let Err(error) = self.add_region_if_covered(&mut pager)
+            && let Err(error) = self.add_region_if_covered(&mut state)
         {
             return Some(Err(error));
         }
         match (self.phase, &mut connection) {
             (Phase::AwaitingSpillSpace, _) => None,
-            (Phase::SpillingExcess, _) => {
-                (!self.awaits_spilled_excess || !pager.exceeds_allowance() || !pager.can_spill())
-                    .then_some(Ok(()))
-            }
+            (Phase::SpillingExcess, _) => (!self.awaits_spilled_excess
+                || !state.core.account.exceeds_allowance()
+                || !state.core.can_spill())
+            .then_some(Ok(())),
             (_, None) => Some(Err(self.cover_error.take().unwrap_or(Error::NotConnected))),
             _ if self.deadline <= Instant::now() => Some(Err(Error::NotConnected)),
             (Phase::Preparing, Some(connection))
                 if !connection.is_awaiting_spill_file && !connection.is_awaiting_verdict =>
             {
                 self.phase = Phase::AwaitingVerdict;
-                let needs = pager.get_needs();
-                drop(pager);
+                let needs = state.core.get_needs();
+                drop(state);
                 connection.request_admission(needs);
                 None
             }
@@ -145,7 +145,7 @@ impl Admission {
         }
     }
 
-    fn skip_verdict_if_due(&mut self, pager: &mut Pager, connection: Option<&Connection>) {
+    fn skip_verdict_if_due(&mut self, state: &mut ClientState, connection: Option<&Connection>) {
         let skip_time = match connection.filter(|_| self.refusal.is_none()) {
             None => self.start_time,
             // The request may be that of an earlier region, which has waited already.
@@ -156,35 +156,38 @@ impl Admission {
         };
         let may_skip = self.may_skip_verdict
             && matches!(self.phase, Phase::Preparing | Phase::AwaitingVerdict)
-            && matches!(pager.allowance.get_spill_status(), SpillStatus::Usable | SpillStatus::Full)
-            && !pager.allowance.has_unpinned_io();
+            && matches!(
+                state.core.account.allowance.get_spill_status(),
+                SpillStatus::Usable | SpillStatus::Full
+            )
+            && !state.core.account.allowance.has_unpinned_io();
         self.skip_time = may_skip.then_some(skip_time);
         if self.skip_time.take_if(|time| *time <= Instant::now()).is_some() {
             // A disk that was full for an earlier reservation may have room for this one, which is the test.
-            if pager.allowance.get_spill_status() == SpillStatus::Full {
-                pager.record_spill_recovery();
+            if state.core.account.allowance.get_spill_status() == SpillStatus::Full {
+                state.core.record_spill_recovery();
             }
-            pager.allowance.mark_admitted();
+            state.core.account.allowance.mark_admitted();
             self.refusal = None;
             (self.phase, self.may_skip_verdict, self.has_skipped_verdict) =
                 (Phase::AwaitingSpillSpace, false, true);
         }
     }
 
-    fn add_region_if_covered(&mut self, pager: &mut Pager) -> Result<(), Error> {
-        let footprint = pager.get_footprint();
-        if pager.allowance.is_covered(&footprint) {
+    fn add_region_if_covered(&mut self, state: &mut ClientState) -> Result<(), Error> {
+        let footprint = state.core.account.get_footprint();
+        if state.core.account.allowance.is_covered(&footprint) {
             let region = self.region.take().expect("the region is added once");
             let addresses = region.get_addresses();
             if self.has_skipped_verdict {
-                pager.allowance.borrow_floor(&footprint);
+                state.core.account.allowance.borrow_floor(&footprint);
             }
-            pager.allowance.end_admission();
-            pager.add_region(region)?;
-            pager.find_zero_pages(&addresses);
+            state.core.account.allowance.end_admission();
+            state.shard.add_region(region)?;
+            state.shard.find_zero_pages(&addresses);
             self.phase = Phase::SpillingExcess;
-        } else if !pager.allowance.is_awaiting_spill_space(&footprint) {
-            let error = self.build_cover_error(pager);
+        } else if !state.core.account.allowance.is_awaiting_spill_space(&footprint) {
+            let error = self.build_cover_error(state);
             if self.cover_error.is_some() {
                 return Err(error);
             }
@@ -193,16 +196,16 @@ impl Admission {
         Ok(())
     }
 
-    fn build_cover_error(&self, pager: &Pager) -> Error {
+    fn build_cover_error(&self, state: &ClientState) -> Error {
         Error::Uncovered {
             bytes: self.region_bytes,
-            cause: std::io::Error::other(pager.describe_missing_spill_space()),
+            cause: std::io::Error::other(state.core.describe_missing_spill_space()),
         }
     }
 
     /// Calls `send_report` before the caller receives the result, so that a status query sees its effect.
     pub fn finish(self, shared: &Shared, result: Result<(), Error>, send_report: impl FnOnce()) {
-        shared.pager.lock().allowance.end_admission();
+        shared.lock().core.account.allowance.end_admission();
         drop(self.region);
         send_report();
         let _ = self.reply.send(result);

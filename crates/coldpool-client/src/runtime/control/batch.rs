@@ -9,10 +9,10 @@ use coldpool_linux::thread::Yielder;
 use coldpool_protocol::PageReference;
 use coldpool_segment::{Fingerprint, PAGE_SIZE, Page, PageReader, SegmentId};
 
-use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, iterate_pages, split_aligned};
-use crate::page_state::{PageState, SegmentLocation, SegmentSlot, Ticket, Transition};
-use crate::pager::Pager;
+use crate::addresses::{Addresses, CHUNK_SIZE, iterate_pages, split_aligned};
+use crate::page_state::{SegmentLocation, SegmentSlot, Ticket};
 use crate::runtime::shared::{DirectIoError, Shared};
+use crate::shard::{Shard, ValidatedPage};
 use crate::store::descriptor_limit::DescriptorShortage;
 use crate::store::segment_table::ValidatedSegment;
 
@@ -40,10 +40,7 @@ pub type ResolvedSegment = Option<(SegmentSlot, Arc<ValidatedSegment>)>;
 
 /// Looks up the segments of a message. One that the client refused or has closed resolves to `None`.
 pub fn resolve_segments(shared: &Shared, ids: &[SegmentId]) -> Vec<ResolvedSegment> {
-    let segments = &shared.pager.lock().segments;
-    ids.iter()
-        .map(|id| segments.find_slot(*id).map(|slot| (slot, segments.get_segment(slot).clone())))
-        .collect()
+    ids.iter().map(|id| shared.store.segments.find_segment(*id)).collect()
 }
 
 /// Pages in the `Publishing` state. Page `n` of the request has ticket `first_ticket + n`.
@@ -52,13 +49,6 @@ pub struct Batch {
     addresses: Vec<usize>,
     /// Pages that left RAM: as a fill pattern during the copy, or by the commit.
     pub evicted_pages: Vec<usize>,
-}
-
-/// Proof that a segment holds the bytes of a batch's page.
-#[derive(Clone, Copy)]
-pub struct ValidatedPage {
-    location: SegmentLocation,
-    checksum: u32,
 }
 
 pub struct Validation {
@@ -92,7 +82,7 @@ impl Batch {
         for step in parts.iter().flat_map(|part| split_aligned(part, COPY_STEP_SIZE)) {
             request.populate(fingerprints.len() * PAGE_SIZE + step.len())?;
             let pages = request.as_chunks_mut().0;
-            shared.run_step(&mut yielder, |pager| self.copy_pages(pager, &step, pages));
+            shared.run_step(&mut yielder, |state| self.copy_pages(&mut state.shard, &step, pages));
             // The copies are still in the cache, so hashing them here costs a fraction of a later pass.
             fingerprints
                 .extend(pages[fingerprints.len()..self.addresses.len()].iter().map(Fingerprint::compute));
@@ -100,17 +90,15 @@ impl Batch {
         Ok(fingerprints)
     }
 
-    fn copy_pages(&mut self, pager: &mut Pager, step: &Addresses, request: &mut [Page]) {
-        if !pager.split_staged_chunk(step.start) || !pager.check_references(step.start) {
-            let _ = pager.unstage_range(step);
-            return;
-        }
-        pager.fail_damaged_pages(step);
-        self.evicted_pages.extend(pager.evict_filled_pages(step));
+    fn copy_pages(&mut self, shard: &mut Shard, step: &Addresses, request: &mut [Page]) {
+        let Some(filled_pages) = shard.prepare_publication(step) else { return };
+        self.evicted_pages.extend(filled_pages);
         for address in iterate_pages(step) {
             let index = self.addresses.len();
-            if index < request.len() && pager.apply(address, Transition::Publish(self.get_ticket(index))) {
-                request[index] = pager.get_staged_pages(&get_page_range(address))[0];
+            if index < request.len()
+                && let Some(page) = shard.publish_page(address, self.get_ticket(index))
+            {
+                request[index] = *page;
                 self.addresses.push(address);
             }
         }
@@ -158,9 +146,11 @@ impl Batch {
                         Some(ValidatedPage { location: SegmentLocation { slot: *slot, page }, checksum });
                 }
             }
-            shared.run_step(&mut yielder, |pager| {
+            shared.run_step(&mut yielder, |state| {
                 for ((&index, decoded), proof) in step.iter().zip(&*decoded_pages).zip(proofs) {
-                    if let Some(staged) = self.get_staged_page(pager, index) {
+                    if let Some(staged) =
+                        state.shard.get_published_page(self.addresses[index], self.get_ticket(index))
+                    {
                         validation.pages[index] = proof.filter(|_| decoded == staged);
                         if validation.pages[index].is_none() {
                             validation.has_mismatch = true;
@@ -169,20 +159,13 @@ impl Batch {
                             segment
                                 .into_iter()
                                 .flatten()
-                                .for_each(|(slot, _)| pager.segments.mark_suspect(*slot));
+                                .for_each(|(slot, _)| shared.store.segments.mark_suspect(*slot));
                         }
                     }
                 }
             });
         }
         validation
-    }
-
-    /// Returns `None` if the page has left the batch, and so may have left the staging area.
-    fn get_staged_page<'a>(&self, pager: &'a Pager, index: usize) -> Option<&'a Page> {
-        let address = self.addresses[index];
-        (pager.table.get_state(address) == Some(PageState::Publishing(self.get_ticket(index))))
-            .then(|| &pager.get_staged_pages(&get_page_range(address))[0])
     }
 
     /// Frees the validated pages that the guest has not touched since the copy, and returns their number.
@@ -192,20 +175,18 @@ impl Batch {
         for step in
             self.addresses.chunk_by(|first, second| first / COMMIT_STEP_SIZE == second / COMMIT_STEP_SIZE)
         {
-            shared.run_step(&mut yielder, |pager| {
+            shared.run_step(&mut yielder, |state| {
                 for &address in step {
-                    let ticket = self.get_ticket(index);
-                    match results.get(index).copied().flatten() {
-                        Some(ValidatedPage { location, checksum }) => {
-                            if pager.apply(address, Transition::Commit { ticket, location, checksum }) {
-                                committed_pages.push(address);
-                            }
-                        }
-                        None => drop(pager.apply(address, Transition::Abort(ticket))),
+                    if state.shard.end_publication(
+                        address,
+                        self.get_ticket(index),
+                        results.get(index).copied().flatten(),
+                    ) {
+                        committed_pages.push(address);
                     }
                     index += 1;
                 }
-                free_step(pager, step);
+                free_step(&mut state.shard, step);
             });
         }
         self.evicted_pages.extend(&committed_pages);
@@ -218,9 +199,9 @@ impl Batch {
 }
 
 /// Frees the staging behind `addresses`, which lie in one chunk.
-fn free_step(pager: &mut Pager, addresses: &[usize]) {
+fn free_step(shard: &mut Shard, addresses: &[usize]) {
     const { assert!(CHUNK_SIZE.is_multiple_of(COMMIT_STEP_SIZE)) };
     if let (Some(first), Some(last)) = (addresses.iter().min(), addresses.iter().max()) {
-        pager.free_unused_staging(&(*first..last + PAGE_SIZE));
+        shard.free_unused_staging(&(*first..last + PAGE_SIZE));
     }
 }

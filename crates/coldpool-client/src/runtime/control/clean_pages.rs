@@ -32,34 +32,36 @@ pub struct CleanPageClock {
 impl CleanPageClock {
     pub fn advance(&mut self, shared: &Shared, idle_threshold: Option<Duration>) {
         let mode = *shared.eviction_mode.lock();
-        let mut pager = shared.pager.lock();
+        let mut state = shared.lock();
         // In the other modes, clean pages leave only where others would have to be spilled.
         let may_evict = mode == EvictionMode::On
             || !shared.is_connected()
-            || pager.allowance.get_reclaim_kind() == Some(ReclaimKind::InUse)
-            || pager.exceeds_allowance()
-            || pager.get_memory_wait_start().is_some_and(|time| time.elapsed() >= GRANT_WAIT)
+            || state.core.account.allowance.get_reclaim_kind() == Some(ReclaimKind::InUse)
+            || state.core.account.exceeds_allowance()
+            || state.core.waiters.get_start_time().is_some_and(|time| time.elapsed() >= GRANT_WAIT)
             || self.eviction_time.is_some_and(|time| time.elapsed() < 4 * GRANT_WAIT);
-        pager.reuse_period = idle_threshold.unwrap_or(UNTRACKED_LIFETIME);
-        let has_kept_pages = pager.table.get_counts().kept > 0;
-        let mut victims: Vec<_> = (pager.iterate_chunks(self.hand..usize::MAX))
-            .chain(pager.iterate_chunks(0..self.hand))
+        state.speculation.set_reuse_period(idle_threshold.unwrap_or(UNTRACKED_LIFETIME));
+        let has_kept_pages = state.core.account.get_page_counts().kept > 0;
+        let mut victims: Vec<_> = (state.shard.get_table().iterate_chunks(self.hand..usize::MAX))
+            .chain(state.shard.get_table().iterate_chunks(0..self.hand))
             .filter_map(|(addresses, chunk)| {
                 (chunk.counts.kept > 0).then_some((addresses, chunk.counts.kept))
             })
             .scan(0, |page_count, (addresses, kept_count)| {
                 (std::mem::replace(page_count, *page_count + kept_count) < CHUNK_PAGES).then_some(addresses)
             })
-            .take(if may_evict && pager.needs_clean_eviction() { CHUNKS_PER_TURN } else { 0 })
+            .take(if may_evict && state.core.needs_clean_eviction() { CHUNKS_PER_TURN } else { 0 })
             .collect();
-        drop(pager);
+        drop(state);
         self.is_evicting = !victims.is_empty();
         if let Some(chunk) = victims.last() {
             (self.hand, self.eviction_time) = (chunk.end, Some(Instant::now()));
             victims.sort_unstable_by_key(|chunk| chunk.start);
             victims.dedup();
             let freed_count = evict_clean_parts(shared, None, &victims, Candidates::Unprotected).len();
-            shared.run_step(&mut Yielder::default(), |pager| pager.advance_reclaim(freed_count * PAGE_SIZE));
+            shared.run_step(&mut Yielder::default(), |state| {
+                state.core.advance_reclaim(freed_count * PAGE_SIZE)
+            });
         }
         let lifetime = idle_threshold.map_or(UNTRACKED_LIFETIME, |threshold| threshold * LIFETIME_THRESHOLDS);
         let now = Instant::now();
@@ -79,10 +81,11 @@ impl CleanPageClock {
 
 fn expire_kept_pages(shared: &Shared, now: Instant, lifetime: Duration) {
     let (mut address, mut yielder) = (0, Yielder::default());
-    while let Some(chunk) = shared.run_step(&mut yielder, |pager| {
-        pager
+    while let Some(chunk) = shared.run_step(&mut yielder, |state| {
+        state
+            .shard
             .find_kept_chunk(address..usize::MAX)
-            .inspect(|chunk| pager.expire_kept_pages(chunk, now, lifetime))
+            .inspect(|chunk| state.shard.expire_kept_pages(chunk, now, lifetime))
     }) {
         address = chunk.end;
     }

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use coldpool_linux::thread::Yielder;
 use coldpool_linux::thread_states::GracePeriod;
 
-use crate::page_state::Transition;
 use crate::runtime::shared::Shared;
+use crate::shard::GraceBoundary;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const SHORTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -34,11 +34,11 @@ impl DiscardTracker {
     fn repeat_splits(&mut self, shared: &Shared) {
         let (start_time, mut yielder) = (Instant::now(), Yielder::default());
         if self.split_time.take_if(|time| *time <= start_time).is_some() {
-            for address in shared.run_step(&mut yielder, |pager| pager.list_unsplit_chunks()) {
-                shared.run_step(&mut yielder, |pager| pager.confirm_discards(address));
+            for address in shared.run_step(&mut yielder, |state| state.shard.list_unsplit_chunks()) {
+                shared.run_step(&mut yielder, |state| state.shard.confirm_discards(address));
             }
         }
-        if self.split_time.is_none() && shared.pager.lock().has_unsplit_chunks() {
+        if self.split_time.is_none() && shared.lock().shard.has_unsplit_chunks() {
             self.split_time =
                 Some(Instant::now() + CHECK_INTERVAL.max(start_time.elapsed() * SPLIT_PAUSE_FACTOR));
         }
@@ -47,41 +47,38 @@ impl DiscardTracker {
     pub fn advance(&mut self, shared: &Shared) {
         self.repeat_splits(shared);
         let Some(threads) = &shared.threads else { return };
-        let (mut pager, now) = (shared.pager.lock(), Instant::now());
-        if !pager.has_unconfirmed_discards() {
+        let (mut state, now) = (shared.lock(), Instant::now());
+        if !state.shard.has_unconfirmed_discards() {
             (self.grace_period, self.check_time) = (None, None);
             return;
         }
-        self.interval = if pager.has_shortage() { SHORTAGE_CHECK_INTERVAL } else { CHECK_INTERVAL };
+        self.interval = if state.core.has_shortage() { SHORTAGE_CHECK_INTERVAL } else { CHECK_INTERVAL };
         if now < *self.check_time.get_or_insert(now) + self.interval {
             return;
         }
         if self.grace_period.is_none() {
-            pager.begin_grace_period_outside_regions();
+            state.shard.mark_grace_period_outside_regions(GraceBoundary::Begin);
         }
-        drop(pager);
+        drop(state);
         if self.grace_period.is_none() {
-            apply_to_discarded_pages(shared, Transition::BeginGracePeriod);
-            let is_needed = shared.pager.lock().has_unconfirmed_discards();
+            mark_grace_period(shared, GraceBoundary::Begin);
+            let is_needed = shared.lock().shard.has_unconfirmed_discards();
             self.grace_period = is_needed.then(|| GracePeriod::begin(threads)).flatten();
         }
         if self.grace_period.take_if(|period| period.has_ended(threads)).is_some() {
-            shared.pager.lock().end_grace_period_outside_regions();
-            apply_to_discarded_pages(shared, Transition::EndGracePeriod);
+            shared.lock().shard.mark_grace_period_outside_regions(GraceBoundary::End);
+            mark_grace_period(shared, GraceBoundary::End);
         }
         self.check_time = Some(Instant::now());
     }
 }
 
-fn apply_to_discarded_pages(shared: &Shared, transition: Transition) {
-    let chunks: Vec<_> = (shared.pager.lock().iterate_chunks(0..usize::MAX))
+fn mark_grace_period(shared: &Shared, boundary: GraceBoundary) {
+    let chunks: Vec<_> = (shared.lock().shard.get_table().iterate_chunks(0..usize::MAX))
         .filter_map(|(addresses, chunk)| (chunk.counts.discarding > 0).then_some(addresses))
         .collect();
     let mut yielder = Yielder::default();
     for chunk in chunks {
-        shared.run_step(&mut yielder, |pager| {
-            pager.confirm_discards(chunk.start);
-            pager.apply_to_range(&chunk, transition);
-        });
+        shared.run_step(&mut yielder, |state| state.shard.mark_grace_period(&chunk, boundary));
     }
 }

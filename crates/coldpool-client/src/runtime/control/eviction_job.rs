@@ -13,9 +13,9 @@ use coldpool_segment::PAGE_SIZE;
 
 use crate::addresses::{Addresses, CHUNK_SIZE, intersect, iterate_runs, split_aligned, subtract_pages};
 use crate::page_state::PageState;
-use crate::pager::Pager;
 use crate::runtime::restorer::{Candidates, evict_clean_pages};
 use crate::runtime::shared::Shared;
+use crate::runtime::state::ClientState;
 
 /// The delay before each retry of the huge pages that did not split. A split fails while a kernel thread holds
 /// the page's lock or a reference. It also fails on a pinned page, which therefore costs a job the sum of these.
@@ -166,11 +166,12 @@ impl EvictionJob {
     }
 
     /// Keeps the idle tracker from finding the incompressible parts cold again soon.
-    pub fn mark_incompressible_parts(&self, pager: &mut Pager) {
+    pub fn mark_incompressible_parts(&self, state: &mut ClientState) {
         for part in &self.incompressible_parts {
-            if let Some(region) = pager.table.get_region_mut(part.start) {
-                let chunk = region.get_chunk_mut(part.start);
-                chunk.probe.mark_incompressible(Instant::now(), chunk.counts.staged);
+            let staged_count =
+                state.shard.get_table().get_chunk(part.start).map_or(0, |chunk| chunk.counts.staged);
+            if let Some(history) = state.shard.get_history_mut(part.start) {
+                history.probe.mark_incompressible(Instant::now(), staged_count);
             }
         }
     }
@@ -189,12 +190,16 @@ impl EvictionJob {
             && let Some(range) = self.ranges.pop_front()
         {
             let is_enabled = *shared.eviction_mode.lock() == EvictionMode::On;
-            let pager = shared.pager.lock();
+            let state = shared.lock();
             let is_evictable = is_enabled
-                && pager.count_evictable_pages() > 0
-                && pager.table.get_region(range.start).is_some_and(|region| region.restore_count == 0);
-            let chunk = pager.find_kept_chunk(range.clone()).filter(|_| is_evictable);
-            drop(pager);
+                && state.core.account.count_evictable_pages() > 0
+                && state
+                    .shard
+                    .get_table()
+                    .get_region(range.start)
+                    .is_some_and(|region| region.restore_count == 0);
+            let chunk = state.shard.find_kept_chunk(range.clone()).filter(|_| is_evictable);
+            drop(state);
             let Some(part) = chunk.map(|chunk| intersect(&chunk, &range)) else {
                 self.unsearched_count -= 1;
                 self.ranges.push_back(range);
@@ -220,7 +225,7 @@ impl EvictionJob {
     pub fn skip_to_candidates(&mut self, shared: &Shared) -> usize {
         let mut yielder = Yielder::default();
         while let Some(part) = self.pop_part() {
-            if shared.run_step(&mut yielder, |pager| self.list_candidates(pager, &part).next().is_some()) {
+            if shared.run_step(&mut yielder, |state| self.list_candidates(state, &part).next().is_some()) {
                 self.ranges.push_front(part);
                 break;
             }
@@ -234,28 +239,30 @@ impl EvictionJob {
         while page_count > 0
             && let Some(mut part) = self.pop_part()
         {
-            shared.run_step(&mut yielder, |pager| {
-                let excess_start = self.list_candidates(pager, &part).nth(page_count);
+            shared.run_step(&mut yielder, |state| {
+                let excess_start = self.list_candidates(state, &part).nth(page_count);
                 if let Some(end) = excess_start {
                     self.ranges.push_front(end..part.end);
                     part.end = end;
                 }
-                let candidate_count = self.list_candidates(pager, &part).count();
+                let candidate_count = self.list_candidates(state, &part).count();
                 page_count -= candidate_count;
                 if candidate_count == 0 {
                     return;
                 }
                 if self.origin.takes_staged_only()
-                    || pager.stage_range(&part) && pager.split_staged_chunk(part.start)
+                    || state.shard.stage_range(&part) && state.shard.split_staged_chunk(part.start)
                 {
                     if matches!(self.origin, JobOrigin::Operator { .. }) {
-                        let find_run = |start| pager.table.find_run(&(start..part.end), PageState::can_stage);
+                        let find_run = |start| {
+                            state.shard.get_table().find_run(&(start..part.end), PageState::can_stage)
+                        };
                         self.busy_parts
                             .extend(std::iter::successors(find_run(part.start), |run| find_run(run.end)));
                     }
                     parts.push(part);
                 } else {
-                    let _ = pager.unstage_range(&part);
+                    let _ = state.shard.unstage_range(&part);
                     self.busy_parts.push(part);
                 }
             });
@@ -274,12 +281,18 @@ impl EvictionJob {
     /// Spilled pages pass through RAM on their way to the pool, so an explicit eviction that ended without them
     /// would leave them resident. Queues those that have returned, and returns whether the job must continue.
     pub fn requeue_unspilled_pages(&mut self, shared: &Shared) -> bool {
-        let mut pager = shared.pager.lock();
-        self.ranges.extend(self.requested_ranges.iter().flat_map(|range| pager.take_restored_pages(range)));
+        let mut state = shared.lock();
+        self.ranges.extend(
+            self.requested_ranges.iter().flat_map(|range| state.spill_thread.take_restored_pages(range)),
+        );
         // A batch lists its pages in ascending order.
         self.ranges.make_contiguous().sort_unstable_by_key(|range| range.start);
         !self.ranges.is_empty()
-            || shared.is_connected() && self.requested_ranges.iter().any(|range| pager.expects_unspill(range))
+            || shared.is_connected()
+                && self
+                    .requested_ranges
+                    .iter()
+                    .any(|range| state.core.expects_unspill(|| state.shard.has_spilled_pages(range)))
     }
 
     /// Says what remains after the last retry.
@@ -358,11 +371,12 @@ impl EvictionJob {
 
     fn list_candidates<'a>(
         &self,
-        pager: &'a Pager,
+        state: &'a ClientState,
         part: &Addresses,
     ) -> impl Iterator<Item = usize> + use<'a> {
         let takes_resident = !self.origin.takes_staged_only();
-        let region = pager.table.get_region(part.start).filter(|region| region.restore_count == 0);
+        let region =
+            state.shard.get_table().get_region(part.start).filter(|region| region.restore_count == 0);
         let states = region.map(|region| region.iterate_states(part)).into_iter().flatten();
         states
             .filter(move |(_, state)| state.is_probed() || takes_resident && state.can_stage())
@@ -388,7 +402,7 @@ mod tests {
     #[test]
     fn job_stages_nothing_after_its_deadline() {
         let (shared, mapping) = create_shared(1);
-        fill_page(&mut shared.pager.lock(), mapping.get_addresses().start);
+        fill_page(&mut shared.lock(), mapping.get_addresses().start);
         for (deadline, expected_count) in [(Some(Instant::now()), 0), (None, 1)] {
             let origin = JobOrigin::Caller {
                 deadline,
@@ -396,7 +410,7 @@ mod tests {
                 reply: std::sync::mpsc::sync_channel(1).0,
             };
             EvictionJob::new(origin, vec![mapping.get_addresses()]).stage_pages(&shared, 1);
-            assert_eq!(shared.pager.lock().table.get_counts().staged, expected_count);
+            assert_eq!(shared.lock().core.account.get_page_counts().staged, expected_count);
         }
     }
 }

@@ -12,10 +12,10 @@ use crate::heuristics::idle_policy::{
     ChunkProbe, ChunkView, MEASUREMENT_GROUP_SIZE, MEASUREMENT_STEP_INTERVAL, ProbeAction, ProbeBudget,
 };
 use crate::page_state::PageState;
-use crate::pager::Pager;
 use crate::runtime::restorer::restore_huge_page;
 use crate::runtime::shared::Shared;
-use crate::shard::page_table::Region;
+use crate::runtime::state::ClientState;
+use crate::shard::Region;
 
 /// Bounds how long a fault waits for the lock, whatever the size of the guest.
 const CHUNKS_PER_LISTING_STEP: usize = 512;
@@ -57,14 +57,14 @@ impl IdleTracker {
     /// Returns every probed page to the guest.
     pub fn reset_probes(&self, shared: &Shared) {
         list_chunks(shared).iter().for_each(|chunk| reset_chunk(shared, chunk, self.last_tick));
-        shared.pager.lock().counters.observed_cold_bytes = 0;
+        shared.lock().counters.observed_cold_bytes = 0;
     }
 
     /// Replaces [`Self::run_tick`] while no page may be staged.
     pub fn skip_tick(&mut self, shared: &Shared) {
         self.last_tick = Instant::now();
         self.measured_chunks.clear();
-        if shared.pager.lock().table.get_counts().staged > 0 {
+        if shared.lock().core.account.get_page_counts().staged > 0 {
             self.reset_probes(shared);
         }
     }
@@ -100,25 +100,26 @@ impl IdleTracker {
         let mut yielder = Yielder::default();
         for chunk in &chunks {
             let action = shared
-                .run_step(&mut yielder, |pager| self.advance_chunk(pager, chunk, can_publish, &mut cold));
+                .run_step(&mut yielder, |state| self.advance_chunk(state, chunk, can_publish, &mut cold));
             if action == Some(ProbeAction::UnstageAndCollapse) {
                 restore_huge_page(shared, chunk);
             }
         }
         // A busy guest is slow until it has faulted on the pages that were just staged.
         self.next_measurement_step = Instant::now() + self.get_tick_interval() / 4;
-        let mut pager = shared.pager.lock();
-        pager.counters.observed_cold_bytes = if is_observing { cold.page_count * PAGE_SIZE } else { 0 };
+        let mut state = shared.lock();
+        state.counters.observed_cold_bytes = if is_observing { cold.page_count * PAGE_SIZE } else { 0 };
         if is_observing {
-            pager.mark_changed();
+            state.core.account.mark_changed();
         }
-        let fills_batch = cold.page_count * PAGE_SIZE >= pager.get_footprint().get_request_limit();
+        let fills_batch =
+            cold.page_count * PAGE_SIZE >= state.core.account.get_footprint().get_request_limit();
         if !can_publish || !(fills_batch || cold.has_overdue_chunk) {
             return Vec::new();
         }
         for addresses in &cold.chunks {
-            if let Some(region) = pager.table.get_region_mut(addresses.start) {
-                region.get_chunk_mut(addresses.start).probe.mark_queued();
+            if let Some(history) = state.shard.get_history_mut(addresses.start) {
+                history.probe.mark_queued();
             }
         }
         cold.chunks.sort_unstable_by_key(|addresses| addresses.start);
@@ -127,15 +128,15 @@ impl IdleTracker {
 
     fn advance_chunk(
         &mut self,
-        pager: &mut Pager,
+        state: &mut ClientState,
         addresses: &Addresses,
         can_publish: bool,
         cold: &mut ColdChunks,
     ) -> Option<ProbeAction> {
         // The time is read under the lock, so that a probe never seems older than it is.
         let now = Instant::now();
-        let region = get_probed_region(pager, addresses)?;
-        let mut probe = region.get_chunk(addresses.start).probe.clone();
+        let region = get_probed_region(state, addresses)?;
+        let mut probe = region.get_chunk(addresses.start).history.probe.clone();
         if can_publish && probe.is_queued() {
             probe.finish_publication(now, self.threshold);
         }
@@ -144,7 +145,7 @@ impl IdleTracker {
         // A probe that ends without cold pages has proved the chunk hot, however it lost its huge page.
         let action =
             action.or((was_probing && probe.is_waiting()).then_some(ProbeAction::UnstageAndCollapse));
-        let chunk = region.get_chunk_mut(addresses.start);
+        let chunk = region.get_chunk(addresses.start);
         if let Some(deadline) = probe.get_publication_deadline(self.threshold) {
             cold.chunks.push(addresses.clone());
             cold.page_count += chunk.counts.staged;
@@ -153,13 +154,14 @@ impl IdleTracker {
         if probe.is_measuring() {
             self.measured_chunks.push_back(addresses.clone());
         }
-        chunk.probe = probe;
+
         // The guest writes to a zero page without an event, unless it is staged.
         let is_count_stale = (chunk.counts.split_zero > 0 && !chunk.is_staged_huge)
             || (action.is_some() && region.memory.uses_huge_pages());
-        let action = action.inspect(|action| apply_action(pager, addresses, action));
+        state.shard.get_history_mut(addresses.start)?.probe = probe;
+        let action = action.inspect(|action| apply_action(state, addresses, action));
         if is_count_stale {
-            pager.count_split_zero_pages(addresses);
+            state.shard.count_split_zero_pages(addresses);
         }
         action
     }
@@ -172,10 +174,11 @@ impl IdleTracker {
         let mut yielder = Yielder::default();
         for index in (0..self.measured_chunks.len().min(MEASUREMENT_GROUP_SIZE)).rev() {
             let addresses = &self.measured_chunks[index];
-            let action = shared.run_step(&mut yielder, |pager| {
-                let chunk = get_probed_region(pager, addresses)?.get_chunk_mut(addresses.start);
-                let action = chunk.probe.advance_measurement(Instant::now());
-                action.inspect(|action| apply_action(pager, addresses, action))
+            let action = shared.run_step(&mut yielder, |state| {
+                get_probed_region(state, addresses)?;
+                let action =
+                    state.shard.get_history_mut(addresses.start)?.probe.advance_measurement(Instant::now());
+                action.inspect(|action| apply_action(state, addresses, action))
             });
             if action != Some(ProbeAction::Stage) {
                 self.measured_chunks.remove(index);
@@ -186,33 +189,35 @@ impl IdleTracker {
 }
 
 /// `addresses` were listed in an earlier hold of the lock, so another region may have taken part of them since.
-fn get_probed_region<'a>(pager: &'a mut Pager, addresses: &Addresses) -> Option<&'a mut Region> {
-    let region = pager.table.get_region_mut(addresses.start)?;
+fn get_probed_region<'a>(state: &'a ClientState, addresses: &Addresses) -> Option<&'a Region> {
+    let region = state.shard.get_table().get_region(addresses.start)?;
     (region.restore_count == 0 && region.get_chunk_range(addresses.start) == *addresses).then_some(region)
 }
 
-fn apply_action(pager: &mut Pager, addresses: &Addresses, action: &ProbeAction) {
+fn apply_action(state: &mut ClientState, addresses: &Addresses, action: &ProbeAction) {
     match action {
-        ProbeAction::Stage => _ = pager.stage_range(addresses),
+        ProbeAction::Stage => _ = state.shard.stage_range(addresses),
         ProbeAction::StageAndSplit => {
-            pager.stage_range(addresses);
-            pager.split_staged_chunk(addresses.start);
+            state.shard.stage_range(addresses);
+            state.shard.split_staged_chunk(addresses.start);
         }
         ProbeAction::StageAround(gap) => {
             for edge in [addresses.start..gap.start, gap.end..addresses.end] {
                 let edge = intersect(&edge, addresses);
                 if !edge.is_empty() {
-                    pager.stage_range(&edge);
+                    state.shard.stage_range(&edge);
                 }
             }
         }
-        ProbeAction::StagePages(pages) => iterate_runs(pages).for_each(|run| _ = pager.stage_range(&run)),
-        ProbeAction::Unstage | ProbeAction::UnstageAndCollapse => drop(pager.unstage_range(addresses)),
+        ProbeAction::StagePages(pages) => {
+            iterate_runs(pages).for_each(|run| _ = state.shard.stage_range(&run))
+        }
+        ProbeAction::Unstage | ProbeAction::UnstageAndCollapse => drop(state.shard.unstage_range(addresses)),
     }
 }
 
 pub fn list_chunks(shared: &Shared) -> Vec<Addresses> {
-    let regions = shared.pager.lock().table.get_region_ranges();
+    let regions = shared.lock().shard.get_table().get_region_ranges();
     regions.iter().flat_map(|region| split_aligned(region, CHUNK_SIZE)).collect()
 }
 
@@ -222,13 +227,13 @@ fn list_active_chunks(shared: &Shared) -> (Vec<Addresses>, f64) {
     let mut split_touch_rate = 0.0;
     let (mut active_chunks, mut yielder) = (Vec::new(), Yielder::default());
     for group in list_chunks(shared).chunks(CHUNKS_PER_LISTING_STEP) {
-        shared.run_step(&mut yielder, |pager| {
+        shared.run_step(&mut yielder, |state| {
             active_chunks.extend(group.iter().filter_map(|addresses| {
-                let chunk = pager.table.get_region(addresses.start)?.get_chunk(addresses.start);
-                let is_active = chunk.counts.charged > 0 || !chunk.probe.is_waiting();
+                let chunk = state.shard.get_table().get_region(addresses.start)?.get_chunk(addresses.start);
+                let is_active = chunk.counts.charged > 0 || !chunk.history.probe.is_waiting();
                 is_active.then(|| {
-                    split_touch_rate += chunk.probe.get_split_touch_rate();
-                    (chunk.probe.get_order_key(addresses.start / CHUNK_SIZE), addresses.clone())
+                    split_touch_rate += chunk.history.probe.get_split_touch_rate();
+                    (chunk.history.probe.get_order_key(addresses.start / CHUNK_SIZE), addresses.clone())
                 })
             }));
         });
@@ -238,12 +243,12 @@ fn list_active_chunks(shared: &Shared) -> (Vec<Addresses>, f64) {
 }
 
 fn reset_chunk(shared: &Shared, addresses: &Addresses, start_time: Instant) {
-    let mut pager = shared.pager.lock();
-    let _ = pager.unstage_range(addresses);
-    if let Some(region) = pager.table.get_region_mut(addresses.start) {
-        region.get_chunk_mut(addresses.start).probe = ChunkProbe::new(start_time);
+    let mut state = shared.lock();
+    let _ = state.shard.unstage_range(addresses);
+    if let Some(history) = state.shard.get_history_mut(addresses.start) {
+        history.probe = ChunkProbe::new(start_time);
     }
-    shared.unlock(pager);
+    state.unlock_fair();
 }
 
 struct RegionChunk<'a> {
@@ -286,10 +291,10 @@ mod tests {
         let (shared, mapping) = create_shared(1);
         let (mut tracker, chunk) =
             (IdleTracker::start(&shared, Duration::from_secs(1)), mapping.get_addresses());
-        let mut pager = shared.pager.lock();
-        fill_page(&mut pager, chunk.start);
-        pager.stage_range(&chunk);
+        let mut state = shared.lock();
+        fill_page(&mut state, chunk.start);
+        state.shard.stage_range(&chunk);
         let stale_range = chunk.start..chunk.end + PAGE_SIZE;
-        assert_eq!(tracker.advance_chunk(&mut pager, &stale_range, false, &mut ColdChunks::default()), None);
+        assert_eq!(tracker.advance_chunk(&mut state, &stale_range, false, &mut ColdChunks::default()), None);
     }
 }

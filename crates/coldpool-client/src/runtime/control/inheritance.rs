@@ -31,7 +31,7 @@ impl ControlThread {
     /// share with any domain but the one that it names.
     pub fn apply_inheritance(&mut self, inheritance: Inheritance) -> Result<(), Error> {
         let Inheritance { domain_id, is_isolated, policy, is_drained } = inheritance;
-        self.settings.apply_policy(&mut self.shared.pager.lock(), policy);
+        self.settings.apply_policy(&mut self.shared.lock(), policy);
         self.settings.is_drained = is_drained;
         if let Some(domain_id) = domain_id {
             let client_id = ClientId(generate_random().context("generate a client ID")?);

@@ -39,7 +39,7 @@ impl LateAdmission {
             && let Some(connection) = connection.filter(|connection| !connection.is_awaiting_verdict)
         {
             *self = Self::Requested { is_retry };
-            let needs = shared.pager.lock().get_needs();
+            let needs = shared.lock().core.get_needs();
             connection.request_admission(needs);
         }
     }

@@ -20,8 +20,9 @@ use super::session::Membership;
 use super::{ControlThread, Request, batch, relocation};
 use crate::allowance::ReclaimKind;
 use crate::error::print_error;
-use crate::pager::Pager;
+use crate::runtime::page_probe::read_long_term_pinned_bytes;
 use crate::runtime::restorer::restore_ranges_for_operator;
+use crate::runtime::state::ClientState;
 use crate::store::descriptor_limit::check_free_descriptors;
 use crate::store::segment_table::{SegmentError, ValidatedSegment};
 
@@ -64,7 +65,7 @@ impl ControlThread {
             ServiceMessage::Refused(refusal) => self.publisher.handle_refusal(&shared, refusal),
             ServiceMessage::SetEvictionMode(mode) => *shared.eviction_mode.lock() = mode,
             ServiceMessage::SetPolicy(policy) => {
-                self.settings.apply_policy(&mut shared.pager.lock(), policy);
+                self.settings.apply_policy(&mut shared.lock(), policy);
                 self.finish_command(self.connection_index, None);
             }
             ServiceMessage::SpillFile(answer) => {
@@ -74,15 +75,13 @@ impl ControlThread {
                 match (answer, descriptors.into_iter().next()) {
                     (Ok(policy), Some(file)) => self.spill_supply.accept_file(&shared, file.into(), policy),
                     (Ok(_), None) => connection.may_request_spill_file = false,
-                    (Err(refusal), _) => shared.pager.lock().spill.error = refusal.detail,
+                    (Err(refusal), _) => shared.lock().core.disk.record_missing_file(refusal.detail),
                 }
             }
             ServiceMessage::Grant { bytes } => {
-                let mut pager = shared.pager.lock();
-                pager.allowance.add_grant(bytes);
-                pager.reset_pressure_threshold();
-                pager.mark_changed();
-                shared.unlock(pager);
+                let mut state = shared.lock();
+                state.core.account.add_grant(bytes);
+                state.unlock_fair();
             }
             ServiceMessage::Reclaim { bytes, may_spill: false } => {
                 self.begin_reclaim(bytes, ReclaimKind::Unused)
@@ -95,7 +94,7 @@ impl ControlThread {
             }
             ServiceMessage::ReclaimUncovered { bytes } => self.begin_reclaim(bytes, ReclaimKind::Uncovered),
             ServiceMessage::ReclaimRestored { bytes } => {
-                self.settings.suspend_protection(&mut shared.pager.lock());
+                self.settings.suspend_protection(&mut shared.lock());
                 self.begin_reclaim(bytes, ReclaimKind::InUse)
             }
             ServiceMessage::AdmissionPending => {
@@ -175,19 +174,22 @@ impl ControlThread {
         let _ = self.shared.check_direct_io();
         let mut yielder = Yielder::default();
         // The guest can add such pages as fast as they are freed.
-        let max_step_count = self.shared.pager.lock().table.get_counts().charged.min(bytes / PAGE_SIZE + 1);
-        let run_step =
-            |pager: &mut Pager| pager.get_free_bytes() < bytes && pager.free_pages_without_storage();
+        let max_step_count =
+            self.shared.lock().core.account.get_page_counts().charged.min(bytes / PAGE_SIZE + 1);
+        let run_step = |state: &mut ClientState| {
+            state.core.account.get_free_bytes() < bytes && state.shard.free_pages_without_storage()
+        };
         let _ = (0..max_step_count).all(|_| self.shared.run_step(&mut yielder, run_step));
-        self.shared.pager.lock().measure_long_term_pins();
-        self.shared.pager.lock().allowance.begin_reclaim(bytes, kind);
+        let pinned_bytes = read_long_term_pinned_bytes().unwrap_or(0);
+        self.shared.lock().core.record_long_term_pins(pinned_bytes);
+        self.shared.lock().core.account.allowance.begin_reclaim(bytes, kind);
         self.advance_reclaim();
     }
 
     fn handle_verdict(&mut self, verdict: Result<(), Refusal>) {
         self.session.connection.iter_mut().for_each(|connection| connection.is_awaiting_verdict = false);
         // The next report states a loan that the verdict has left.
-        self.shared.pager.lock().mark_changed();
+        self.shared.lock().core.account.mark_changed();
         self.late_admission.handle_verdict(verdict.is_ok());
         self.unpooled_admission.handle_verdict(&verdict);
         if let Some(admission) = &mut self.admission {
@@ -273,12 +275,12 @@ impl ControlThread {
             (Some(policy), Some(file), _) => self.spill_supply.accept_file(&self.shared, file.into(), policy),
             (Some(policy), None, Some(connection)) => {
                 connection.may_request_spill_file = capabilities.contains(Capabilities::EXTENDED_CONTROL);
-                self.shared.pager.lock().spill.policy = Some(policy);
+                self.shared.lock().core.disk.set_policy(policy);
             }
             _ => {}
         }
         if is_isolated && capabilities.contains(Capabilities::OWNED_SEGMENTS) {
-            self.shared.pager.lock().segments.is_owned = true;
+            self.shared.store.segments.take_ownership();
         }
         self.shared.set_connected(true);
         self.publisher.check_staging(&self.shared, self.session.lacks_isolation());
@@ -292,7 +294,7 @@ impl ControlThread {
         };
         // One delivery can bring many segments. The bound is looser than for staging, so that compaction can
         // still replace them with fewer.
-        let segment_count = self.shared.pager.lock().segments.iterate_segments().count();
+        let segment_count = self.shared.store.segments.count_segments();
         let result = check_free_descriptors(&self.shared.descriptors.lock(), segment_count / 2);
         if let Err(error) = result {
             return print_error(format_args!("refused a segment: {error}"));
@@ -311,14 +313,15 @@ impl ControlThread {
                 }
             };
         let (id, size) = (segment.get_id(), segment.get_file().get_size());
-        let mut pager = self.shared.pager.lock();
-        if pager.segments.is_owned && pager.segments.find_slot(id).is_some() {
+        let (state, segments) = (self.shared.lock(), &self.shared.store.segments);
+        if segments.is_owned() && segments.find_segment(id).is_some() {
             return;
         }
-        if pager.segments.is_owned && !self.publisher.request_cache.claim_segment_bytes(&mut pager, size) {
-            return pager.segments.record_declined_segment(id);
+        if segments.is_owned() && !self.publisher.request_cache.claim_segment_bytes(&state.core.account, size)
+        {
+            return segments.record_declined_segment(id);
         }
-        pager.segments.insert(segment);
+        segments.insert_segment(segment);
         let delivery =
             self.session.connection.as_mut().and_then(|connection| connection.delivered_segments.as_mut());
         delivery.into_iter().filter(|ids| ids.len() < MAX_HELD_SEGMENTS).for_each(|ids| ids.push(id));
@@ -337,7 +340,7 @@ impl ControlThread {
     fn handle_command(&mut self, command: VmCommand) {
         let connection_index = self.connection_index;
         self.settings.is_drained = command == VmCommand::Restore;
-        let regions = self.shared.pager.lock().table.get_region_ranges();
+        let regions = self.shared.lock().shard.get_table().get_region_ranges();
         match command {
             VmCommand::Evict => {
                 self.begin_explicit_eviction(JobOrigin::Operator { connection_index }, regions)

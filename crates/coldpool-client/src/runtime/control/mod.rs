@@ -54,8 +54,8 @@ use crate::addresses::Addresses;
 use crate::error::Error;
 use crate::runtime::endpoint::Endpoint;
 use crate::runtime::shared::Shared;
-use crate::runtime::supervisor::SupervisorRequest;
-use crate::shard::page_table::Region;
+use crate::runtime::workers::SupervisorRequest;
+use crate::shard::Region;
 
 /// How soon a send is repeated that the kernel refused for too many descriptors in flight.
 const SEND_RETRY_INTERVAL: Duration = Duration::from_millis(10);
@@ -205,7 +205,7 @@ impl ControlThread {
             Request::GetInheritance { reply } => _ = reply.send(self.get_inheritance()),
             Request::SetIdleThreshold(threshold) => {
                 self.settings.idle_threshold = threshold;
-                self.shared.pager.lock().mark_changed();
+                self.shared.lock().core.account.mark_changed();
             }
             Request::SetUnpooledMemory { bytes, reason } => {
                 (self.reporter.unpooled_bytes, self.reporter.unpooled_reason) = (bytes, reason);
@@ -226,7 +226,7 @@ impl ControlThread {
                 self.finish_command(connection_index, result.err().map(|error| error.to_string()))
             }
             Request::ShutDown => {
-                self.shared.pager.lock().spill.is_shut_down = true;
+                self.shared.lock().spill_thread.is_shut_down = true;
                 self.shared.spill_condition.notify_one();
                 return false;
             }
@@ -236,7 +236,7 @@ impl ControlThread {
 
     /// Readahead for earlier faults must not bring back pages that the job has passed.
     fn begin_explicit_eviction(&mut self, origin: JobOrigin, ranges: Vec<Addresses>) {
-        self.shared.pager.lock().cancel_speculation();
+        self.shared.lock().cancel_speculation();
         self.publisher.add_job(EvictionJob::new(origin, ranges));
     }
 
@@ -246,26 +246,26 @@ impl ControlThread {
         self.connection_index += 1;
         self.late_admission.reset_connection();
         self.shared.set_connected(false);
-        self.shared.pager.lock().allowance.finish_reclaim();
+        self.shared.lock().core.account.allowance.finish_reclaim();
         self.publisher.end_exchange(&self.shared);
         self.advance_admission();
     }
 
     fn advance_reclaim(&mut self) {
         let mode = *self.shared.eviction_mode.lock();
-        let mut pager = self.shared.pager.lock();
-        self.settings.update_protection(&mut pager, mode);
-        let footprint = pager.get_footprint();
-        if pager.allowance.repay_excess_loan(&footprint) {
-            pager.mark_changed();
+        let mut state = self.shared.lock();
+        self.settings.update_protection(&mut state, mode);
+        let footprint = state.core.account.get_footprint();
+        if state.core.account.allowance.repay_excess_loan(&footprint) {
+            state.core.account.mark_changed();
         }
-        pager.advance_reclaim(0);
-        let is_answer_due = pager.allowance.is_reclaim_answer_due();
+        state.core.advance_reclaim(0);
+        let is_answer_due = state.core.account.allowance.is_reclaim_answer_due();
         if is_answer_due {
             // The answer states the minimum that applies to the next reclaim.
-            self.settings.update_protection(&mut pager, mode);
+            self.settings.update_protection(&mut state, mode);
         }
-        self.shared.unlock(pager);
+        state.unlock_fair();
         if is_answer_due && self.shared.is_connected() {
             self.send_report();
         }
@@ -309,10 +309,10 @@ impl ControlThread {
         let Some(tracker) = &mut self.idle_tracker else { return };
         tracker.advance_measurements(&self.shared);
         if tracker.get_next_tick() <= Instant::now() {
-            let pager = self.shared.pager.lock();
+            let state = self.shared.lock();
             let (charged_count, evictable_count) =
-                (pager.table.get_counts().charged, pager.count_evictable_pages());
-            drop(pager);
+                (state.core.account.get_page_counts().charged, state.core.account.count_evictable_pages());
+            drop(state);
             // The check visits every descriptor, which is most of a tick once all pages are evicted.
             let needs_check = self.publisher.eviction_blocker.is_some() || charged_count > 0;
             if needs_check && !self.publisher.check_staging(&self.shared, self.session.lacks_isolation())
@@ -331,7 +331,7 @@ impl ControlThread {
 
     fn advance_segment_release(&mut self) {
         // A service that stops in the middle of a delivery must not keep a fault waiting.
-        if self.shared.pager.lock().is_awaiting_segment_release()
+        if self.shared.lock().core.is_awaiting_segment_release()
             && let Some(ids) =
                 self.session.connection.as_mut().and_then(|connection| connection.delivered_segments.as_mut())
         {
@@ -365,7 +365,7 @@ impl ControlThread {
         }
         self.publisher.advance(&self.shared, self.session.get_established_connection());
         for job in self.publisher.take_finished_jobs() {
-            job.mark_incompressible_parts(&mut self.shared.pager.lock());
+            job.mark_incompressible_parts(&mut self.shared.lock());
             match job.origin {
                 JobOrigin::Caller { reply, .. } => {
                     // The report goes first, so that a status query after the call sees its effect.

@@ -11,8 +11,8 @@ use super::eviction_job::{EvictionJob, JobOrigin};
 use super::publisher::Publisher;
 use crate::addresses::Addresses;
 use crate::allowance::ReclaimKind;
-use crate::pager::Pager;
 use crate::runtime::shared::Shared;
+use crate::runtime::state::ClientState;
 
 /// Unused budget comes first, and a service that has some grants it sooner than this.
 const GRANT_DELAY: Duration = Duration::from_millis(50);
@@ -45,19 +45,18 @@ impl PressureReclaim {
     pub fn advance(&mut self, shared: &Shared, publisher: &mut Publisher, may_publish: bool) {
         let now = Instant::now();
         self.next_deadline = None;
-        let mut pager = shared.pager.lock();
+        let mut state = shared.lock();
         // Segments cannot be spilled, so at the minimum they would only displace the last resident pages.
-        let footprint = pager.get_footprint();
+        let footprint = state.core.account.get_footprint();
         let min_bytes = if footprint.owned_segment_bytes.is_some() { 0 } else { MIN_SEGMENT_RESERVATION };
         let may_publish = may_publish
-            && (pager.has_full_allowance() || pager.allowance.get_bytes_above_floor(&footprint) > min_bytes);
+            && (state.core.account.has_full_allowance()
+                || state.core.account.allowance.get_bytes_above_floor(&footprint) > min_bytes);
         let can_compress = may_publish && self.retry_delay < 8 * MIN_VICTIM_AGE;
-        if std::mem::replace(&mut pager.spill.can_compress, can_compress) != can_compress {
-            shared.spill_condition.notify_one();
-        }
-        if pager.get_memory_wait_start().is_some() {
+        state.core.set_can_compress(can_compress);
+        if state.core.waiters.is_waiting() {
             self.priority_boost.get_or_insert_with(PriorityBoost::begin);
-        } else if !pager.is_under_pressure() {
+        } else if !state.core.is_under_pressure() {
             self.priority_boost = None;
         }
         // Any job frees memory.
@@ -65,11 +64,14 @@ impl PressureReclaim {
             return;
         }
         // An explicit eviction takes these itself, even at the minimum allowance.
-        let restored_pages =
-            if publisher.has_jobs() { Vec::new() } else { std::mem::take(&mut pager.spill.restored_pages) };
+        let restored_pages = if publisher.has_jobs() {
+            Vec::new()
+        } else {
+            std::mem::take(&mut state.spill_thread.restored_pages)
+        };
         let (shortfall_bytes, is_reclaim) =
-            (pager.get_compression_shortfall(), pager.has_reclaim_shortfall());
-        drop(pager);
+            (state.core.get_compression_shortfall(), state.core.account.get_reclaim_shortfall() > 0);
+        drop(state);
         if shortfall_bytes == 0 {
             self.shortfall_start_time = None;
             if may_publish && !restored_pages.is_empty() {
@@ -83,7 +85,7 @@ impl PressureReclaim {
         }
         let start_time = self.retry_time.map_or(start_time, |time| time.max(start_time));
         if !may_publish || start_time <= now && !publisher.check_staging(shared, false) {
-            shared.run_step(&mut Yielder::default(), Pager::abandon_compression);
+            shared.run_step(&mut Yielder::default(), |state| state.core.abandon_compression());
         } else if now < start_time {
             self.next_deadline = Some(start_time);
             end_compression_reclaim(shared);
@@ -95,13 +97,14 @@ impl PressureReclaim {
     fn start_job(&mut self, shared: &Shared, publisher: &mut Publisher, shortfall_bytes: usize) {
         let mut yielder = Yielder::default();
         let (chunks, next_victim_time) =
-            shared.run_step(&mut yielder, |pager| select_victims(pager, shortfall_bytes));
-        let stage_chunk =
-            |pager: &mut Pager| pager.lacks_victim_candidates() && pager.stage_next_chunk(false);
+            shared.run_step(&mut yielder, |state| select_victims(state, shortfall_bytes));
+        let stage_chunk = |state: &mut ClientState| {
+            state.shard.lacks_victim_candidates() && state.shard.stage_next_chunk(false)
+        };
         let _ = (0..CHUNKS_PER_TURN).all(|_| shared.run_step(&mut yielder, stage_chunk));
         if !chunks.is_empty() {
             publisher.add_job(EvictionJob::new(JobOrigin::Pressure, sort_ranges(chunks)));
-        } else if shared.pager.lock().table.get_counts().staged > 0 {
+        } else if shared.lock().core.account.get_page_counts().staged > 0 {
             self.next_deadline = Some(next_victim_time.unwrap_or(Instant::now() + MIN_VICTIM_AGE));
         } else {
             self.record_result(shared, false);
@@ -125,17 +128,18 @@ impl PressureReclaim {
 
 /// Returns the coldest chunks with `bytes` of staged pages. If it stops at one that is too young, it also
 /// returns when that one will be old enough.
-fn select_victims(pager: &mut Pager, bytes: usize) -> (Vec<Addresses>, Option<Instant>) {
+fn select_victims(state: &mut ClientState, bytes: usize) -> (Vec<Addresses>, Option<Instant>) {
     // Later batches choose again, since the guest takes pages back meanwhile.
-    let mut remaining_bytes = bytes.min(2 * pager.get_footprint().get_request_limit());
+    let mut remaining_bytes = bytes.min(2 * state.core.account.get_footprint().get_request_limit());
     let (mut chunks, now) = (Vec::new(), Instant::now());
     while remaining_bytes > 0
-        && let Some(chunk) = pager.find_coldest_chunk().filter(|chunk| !chunks.contains(&chunk.addresses))
+        && let Some(chunk) =
+            state.shard.find_coldest_chunk().filter(|chunk| !chunks.contains(&chunk.addresses))
     {
         if now < chunk.stage_time + MIN_VICTIM_AGE {
             return (chunks, Some(chunk.stage_time + MIN_VICTIM_AGE));
         }
-        pager.skip_coldest_chunk();
+        state.shard.skip_coldest_chunk();
         remaining_bytes = remaining_bytes.saturating_sub(chunk.staged_count * PAGE_SIZE);
         chunks.push(chunk.addresses);
     }
@@ -144,9 +148,9 @@ fn select_victims(pager: &mut Pager, bytes: usize) -> (Vec<Addresses>, Option<In
 
 /// A reclaim that may not spill does not wait for a later attempt.
 fn end_compression_reclaim(shared: &Shared) {
-    shared.run_step(&mut Yielder::default(), |pager| {
-        if pager.allowance.get_reclaim_kind() == Some(ReclaimKind::ByCompression) {
-            pager.finish_reclaim();
+    shared.run_step(&mut Yielder::default(), |state| {
+        if state.core.account.allowance.get_reclaim_kind() == Some(ReclaimKind::ByCompression) {
+            state.core.finish_reclaim();
         }
     });
 }

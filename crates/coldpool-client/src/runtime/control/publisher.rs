@@ -122,13 +122,13 @@ impl Publisher {
                 return Err(PrepareError::NoIsolation);
             }
             shared.check_direct_io()?;
-            let segment_count = shared.pager.lock().segments.iterate_segments().count();
+            let segment_count = shared.store.segments.count_segments();
             Ok(check_free_descriptors(&shared.descriptors.lock(), segment_count)?)
         };
         let eviction_blocker = check().err().map(|error| error.to_string());
         if eviction_blocker != self.eviction_blocker {
             self.eviction_blocker = eviction_blocker;
-            shared.pager.lock().mark_changed();
+            shared.lock().core.account.mark_changed();
         }
         self.eviction_blocker.is_none()
     }
@@ -219,7 +219,7 @@ impl Publisher {
                 }
                 continue;
             }
-            if shared.pager.lock().count_evictable_pages() == 0 {
+            if shared.lock().core.account.count_evictable_pages() == 0 {
                 self.finish_front_job(None);
                 continue;
             }
@@ -243,13 +243,13 @@ impl Publisher {
             break;
         }
         if self.jobs.is_empty() {
-            shared.pager.lock().allowance.expect_segment(0);
+            shared.lock().core.account.allowance.expect_segment(0);
         }
         self.request_cache.trim_buffer(shared, !self.jobs.is_empty());
     }
 
     fn request_credit(&mut self, shared: &Shared, connection: &mut Connection, page_count: usize) {
-        let request_limit = shared.pager.lock().get_footprint().get_request_limit();
+        let request_limit = shared.lock().core.account.get_footprint().get_request_limit();
         connection
             .send(&ClientMessage::RequestCredit { page_count: page_count.min(request_limit / PAGE_SIZE) });
         self.exchange = Exchange::AwaitingCredit;
@@ -260,7 +260,7 @@ impl Publisher {
     pub fn request_early_credit(&mut self, shared: &Shared, connection: &mut Connection) -> bool {
         let is_memory_short = self.request_cache.is_memory_short(shared);
         // Until the commit, the distance to the minimum is unknown.
-        let has_minimum = shared.pager.lock().allowance.get_min_resident_bytes() > 0;
+        let has_minimum = shared.lock().core.account.allowance.get_min_resident_bytes() > 0;
         let job = self.jobs.front_mut().filter(|job| job.may_deduplicate && !is_memory_short && !has_minimum);
         let page_count = job.map_or(0, |job| job.skip_to_candidates(shared));
         if page_count > 0 {
@@ -280,7 +280,11 @@ impl Publisher {
             return;
         }
         let segment_bytes = get_max_segment_size(credit_pages.min(MAX_BATCH_PAGES));
-        shared.pager.lock().allowance.expect_segment(if needs_reservation { segment_bytes } else { 0 });
+        shared.lock().core.account.allowance.expect_segment(if needs_reservation {
+            segment_bytes
+        } else {
+            0
+        });
         if needs_reservation {
             self.exchange = Exchange::AwaitingSpillSpace { credit_pages };
             self.spend_credit_if_covered(shared, connection);
@@ -291,9 +295,9 @@ impl Publisher {
 
     fn spend_credit_if_covered(&mut self, shared: &Shared, connection: &mut Connection) {
         let Exchange::AwaitingSpillSpace { credit_pages } = self.exchange else { return };
-        let pager = shared.pager.lock();
-        if !pager.allowance.is_awaiting_spill_space(&pager.get_footprint()) {
-            drop(pager);
+        let state = shared.lock();
+        if !state.core.account.allowance.is_awaiting_spill_space(&state.core.account.get_footprint()) {
+            drop(state);
             self.spend_credit_or_retry(shared, connection, credit_pages, true);
         }
     }
@@ -325,11 +329,11 @@ impl Publisher {
             Ok(Some(mut request)) => match self.prepare_batch(shared, &mut request, credit_pages) {
                 Ok(Some(PreparedBatch { sent, fingerprints, descriptor, may_deduplicate })) => {
                     let segment_bytes = get_max_segment_size(fingerprints.len());
-                    let mut pager = shared.pager.lock();
-                    let footprint = pager.get_footprint();
-                    let is_reserved =
-                        needs_reservation && pager.allowance.reserve_segment(&footprint, segment_bytes);
-                    drop(pager);
+                    let mut state = shared.lock();
+                    let footprint = state.core.account.get_footprint();
+                    let is_reserved = needs_reservation
+                        && state.core.account.allowance.reserve_segment(&footprint, segment_bytes);
+                    drop(state);
                     let segment_reservation_bytes = if is_reserved { segment_bytes } else { 0 };
                     let message =
                         ClientMessage::Publish { fingerprints, segment_reservation_bytes, may_deduplicate };
@@ -374,8 +378,9 @@ impl Publisher {
         let Some(job) = self.jobs.front_mut() else { return Ok(None) };
         let progress = job.get_progress();
         let _step = progress.lock_step();
-        let page_count =
-            credit_pages.min(request.len() / PAGE_SIZE).min(shared.pager.lock().count_evictable_pages());
+        let page_count = credit_pages
+            .min(request.len() / PAGE_SIZE)
+            .min(shared.lock().core.account.count_evictable_pages());
         let parts = job.stage_pages(shared, page_count);
         let mut batch = Batch::new(self.next_ticket);
         let result = batch
@@ -449,11 +454,9 @@ impl Publisher {
             return self.finish_front_job(Some("the pages do not compress".to_owned()));
         }
         // Another VM may find its pages in a shared segment, so the service decides about those.
-        let pager = shared.pager.lock();
-        let prefers_spilling =
-            (is_incompressible || !has_gain && pager.segments.is_owned) && pager.spill_file.is_some();
-        let was_declined = pager.segments.has_released_any(&segments);
-        drop(pager);
+        let prefers_spilling = (is_incompressible || !has_gain && shared.store.segments.is_owned())
+            && shared.store.has_spill_file();
+        let was_declined = shared.store.segments.has_released_any(&segments);
         let idle_job = self.jobs.front_mut().filter(|job| matches!(job.origin, JobOrigin::IdleTracker));
         self.has_incompressible_pages = prefers_spilling && idle_job.is_some();
         if let Some(job) = idle_job.filter(|_| prefers_spilling) {
@@ -467,10 +470,10 @@ impl Publisher {
         }
         let committed_count = batch.commit(shared, &validation.pages);
         if let freed_bytes @ 1.. = (committed_count * PAGE_SIZE).saturating_sub(validation.stored_bytes) {
-            shared.run_step(&mut Yielder::default(), |pager| pager.record_compression(freed_bytes));
+            shared.run_step(&mut Yielder::default(), |state| state.core.record_compression(freed_bytes));
         }
         if validation.has_mismatch {
-            shared.pager.lock().counters.rejected_delivery_count += u64::from(!was_declined);
+            shared.lock().counters.rejected_delivery_count += u64::from(!was_declined);
             self.abort_batch(shared);
         }
         if !validation.has_mismatch {
@@ -544,22 +547,27 @@ impl Publisher {
 /// The idle tracker queues no job, and so evicts no clean page, before its last one has ended. But in a storm, a
 /// credit is slow to come, and the pages of a job that ends must be found cold again.
 fn should_end_idle_job(shared: &Shared, stall_duration: Duration) -> bool {
-    let pager = shared.pager.lock();
-    pager.table.get_counts().kept > 0
-        && (!shared.is_connected() || stall_duration >= pager.reuse_period.max(ANSWER_TIMEOUT))
+    let state = shared.lock();
+    state.core.account.get_page_counts().kept > 0
+        && (!shared.is_connected()
+            || stall_duration >= state.speculation.get_reuse_period().max(ANSWER_TIMEOUT))
 }
 
 fn is_restoring(shared: &Shared) -> bool {
-    let pager = shared.pager.lock();
-    let mut regions =
-        pager.table.get_region_ranges().into_iter().filter_map(|range| pager.table.get_region(range.start));
+    let state = shared.lock();
+    let mut regions = state
+        .shard
+        .get_table()
+        .get_region_ranges()
+        .into_iter()
+        .filter_map(|range| state.shard.get_table().get_region(range.start));
     regions.any(|region| region.restore_count > 0)
 }
 
 fn unstage_parts(shared: &Shared, parts: &[Addresses]) {
     for part in parts {
-        let mut pager = shared.pager.lock();
-        let _ = pager.unstage_range(part);
-        shared.unlock(pager);
+        let mut state = shared.lock();
+        let _ = state.shard.unstage_range(part);
+        state.unlock_fair();
     }
 }

@@ -8,9 +8,9 @@ use coldpool_segment::{PAGE_SIZE, PageIndex, PageReader, SegmentId};
 
 use super::batch::resolve_segments;
 use crate::addresses::{CHUNK_SIZE, split_aligned};
-use crate::page_state::{SegmentLocation, SegmentSlot, Transition};
-use crate::pager::Pager;
+use crate::page_state::{SegmentLocation, SegmentSlot};
 use crate::runtime::shared::Shared;
+use crate::runtime::state::ClientState;
 
 /// Address range that is scanned in one hold of the lock.
 const SCAN_STEP_SIZE: usize = 8 * CHUNK_SIZE;
@@ -31,8 +31,8 @@ pub fn collect_live_pages(shared: &Shared, ids: &[SegmentId]) -> Vec<Vec<u8>> {
     }
     let (mut bitmaps, now) = (vec![Vec::new(); ids.len()], Instant::now());
     let find_bitmap = |slot: SegmentSlot| bitmap_indexes[usize::from(slot.0)];
-    visit_evicted_pages(shared, find_bitmap, |pager, address, location, index| {
-        if !pager.is_in_pass(now) && pager.apply(address, Transition::Forget) {
+    visit_evicted_pages(shared, find_bitmap, |state, address, location, index| {
+        if !state.speculation.is_in_pass(now) && state.shard.drop_stored_copy(address) {
             return;
         }
         let (bitmap, page) = (&mut bitmaps[index], location.page.to_usize());
@@ -66,7 +66,7 @@ impl Relocator {
     ) {
         let moves = validate_moves(shared, source_id, &target_ids, moves);
         self.pending.push(ValidatedMoves { source_id, target_ids, moves });
-        let page_count = shared.pager.lock().table.get_region_bytes() / PAGE_SIZE;
+        let page_count = shared.lock().core.account.get_footprint().region_bytes / PAGE_SIZE;
         // An empty list counts too, so that no service can make the queue grow without bound.
         let move_count: usize =
             self.pending.iter().map(|list| list.moves.len() + list.target_ids.len() + 8).sum();
@@ -96,9 +96,9 @@ impl Relocator {
         }
         moves.sort_unstable();
         let select_source = |slot: SegmentSlot| is_source[usize::from(slot.0)].then_some(());
-        visit_evicted_pages(shared, select_source, |pager, address, from, ()| {
+        visit_evicted_pages(shared, select_source, |state, address, from, ()| {
             if let Ok(index) = moves.binary_search_by_key(&from, |(from, _)| *from) {
-                pager.apply(address, Transition::Relocate { from, to: moves[index].1 });
+                state.shard.relocate_page(address, from, moves[index].1);
             }
         });
     }
@@ -130,9 +130,10 @@ fn validate_moves(
         is_equal.then_some((source_page, reference))
     };
     let validated_moves: Vec<_> = moves.into_iter().filter_map(validate_move).collect();
-    let mut pager = shared.pager.lock();
-    let has_mismatch = validated_moves.len() < move_count && !pager.segments.has_released_any(target_ids);
-    pager.counters.rejected_delivery_count += u64::from(has_mismatch);
+    let mut state = shared.lock();
+    let has_mismatch =
+        validated_moves.len() < move_count && !shared.store.segments.has_released_any(target_ids);
+    state.counters.rejected_delivery_count += u64::from(has_mismatch);
     validated_moves
 }
 
@@ -140,14 +141,14 @@ fn validate_moves(
 fn visit_evicted_pages<T>(
     shared: &Shared,
     select: impl Fn(SegmentSlot) -> Option<T>,
-    mut visit: impl FnMut(&mut Pager, usize, SegmentLocation, T),
+    mut visit: impl FnMut(&mut ClientState, usize, SegmentLocation, T),
 ) {
-    let regions = shared.pager.lock().table.get_region_ranges();
+    let regions = shared.lock().shard.get_table().get_region_ranges();
     let (mut yielder, mut pages) = (Yielder::default(), Vec::new());
     for step in regions.iter().flat_map(|region| split_aligned(region, SCAN_STEP_SIZE)) {
-        shared.run_step(&mut yielder, |pager| {
+        shared.run_step(&mut yielder, |state| {
             for chunk in split_aligned(&step, CHUNK_SIZE) {
-                let region = pager.table.get_region(chunk.start);
+                let region = state.shard.get_table().get_region(chunk.start);
                 if let Some(region) = region.filter(|region| {
                     let counts = region.get_chunk(chunk.start).counts;
                     counts.evicted + counts.kept > 0
@@ -157,7 +158,7 @@ fn visit_evicted_pages<T>(
                         Some((address, location, select(location.slot)?))
                     }));
                 }
-                pages.drain(..).for_each(|(address, location, value)| visit(pager, address, location, value));
+                pages.drain(..).for_each(|(address, location, value)| visit(state, address, location, value));
             }
         });
     }

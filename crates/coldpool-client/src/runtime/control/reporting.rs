@@ -13,7 +13,8 @@ use super::ControlThread;
 use super::idle_tracker::list_chunks;
 use crate::allowance::SpillStatus;
 use crate::error::print_error;
-use crate::pager::Pager;
+use crate::runtime::page_probe::read_long_term_pinned_bytes;
+use crate::runtime::state::ClientState;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const PRESSURE_REPORT_INTERVAL: Duration = Duration::from_millis(10);
@@ -53,18 +54,19 @@ impl ControlThread {
     }
 
     fn get_next_report_time(&self) -> Option<Instant> {
-        let pager = self.shared.pager.lock();
-        let interval = if pager.has_unreported_pressure() {
+        let state = self.shared.lock();
+        let interval = if state.core.account.has_unreported_pressure() {
             PRESSURE_REPORT_INTERVAL
-        } else if pager.has_unreported_changes() {
+        } else if state.core.account.has_unreported_changes() {
             REPORT_INTERVAL
-        } else if (pager.table.get_counts().discarding > 0
-            || pager.allowance.get_long_term_pinned_bytes() > 0)
-            && pager.get_zero_page_deadline().is_none()
+        } else if (state.core.account.get_page_counts().discarding > 0
+            || state.core.account.allowance.get_long_term_pinned_bytes() > 0)
+            && state.shard.get_zero_page_deadline().is_none()
         {
             DISCARD_CHECK_INTERVAL
         } else {
-            return pager
+            return state
+                .shard
                 .get_zero_page_deadline()
                 .map(|time| time.max(self.reporter.last_report_time + REPORT_INTERVAL));
         };
@@ -73,11 +75,11 @@ impl ControlThread {
 
     /// Reports the start and the end of a long wait for memory on standard error, which needs no service.
     fn monitor_memory_waits(&mut self) {
-        let (mut pager, now) = (self.shared.pager.lock(), Instant::now());
-        pager.remove_stale_waiters();
-        self.reporter.pin_reserve_deadline = pager.poll_pin_reserve(now);
-        let description = has_long_wait(&pager).then(|| describe_block(&pager)).flatten();
-        self.shared.unlock(pager);
+        let (mut state, now) = (self.shared.lock(), Instant::now());
+        let ClientState { core, shard, .. } = &mut *state;
+        self.reporter.pin_reserve_deadline = core.poll_waiters(shard);
+        let description = has_long_wait(&state).then(|| describe_block(&state)).flatten();
+        state.unlock_fair();
         if let Some(description) = description {
             if self.reporter.long_wait_time.replace(now).is_none() {
                 print_error(description);
@@ -89,16 +91,14 @@ impl ControlThread {
 
     pub(super) fn report_if_due(&mut self) {
         self.monitor_memory_waits();
-        if self.shared.pager.lock().has_unreported_failure() {
+        if self.shared.lock().shard.has_unreported_failure() {
             self.send_report();
-            self.shared.pager.lock().finish_failure_report();
+            self.shared.lock().shard.finish_failure_report();
         }
         if self.get_next_report_time().is_some_and(|deadline| deadline <= Instant::now()) {
             self.confirm_discards();
             let (now, mut yielder) = (Instant::now(), Yielder::default());
-            while self.shared.run_step(&mut yielder, |pager| {
-                pager.faults.may_unmap_zero_pages() && pager.expire_zero_pages(now)
-            }) {}
+            while self.shared.run_step(&mut yielder, |state| state.shard.expire_zero_pages(now)) {}
             self.send_report();
         }
     }
@@ -106,101 +106,99 @@ impl ControlThread {
     pub(super) fn send_report(&mut self) {
         self.reporter.last_report_time = Instant::now();
         self.release_segments(&[]);
-        let mut pager = self.shared.pager.lock();
-        if pager.allowance.get_long_term_pinned_bytes() > 0 {
-            pager.measure_long_term_pins();
+        let mut state = self.shared.lock();
+        if state.core.account.allowance.get_long_term_pinned_bytes() > 0 {
+            let pinned_bytes = state.run_unlocked(read_long_term_pinned_bytes);
+            state.core.record_long_term_pins(pinned_bytes.unwrap_or(0));
         }
-        pager.mark_reported();
-        let shared_segments = pager.segments.iterate_segments().filter(|_| !pager.segments.is_owned);
-        let segment_bytes: usize = shared_segments.map(|segment| segment.get_file().get_size()).sum();
+        state.core.mark_reported();
+        let segments = &self.shared.store.segments;
+        let segment_bytes = if segments.is_owned() { 0 } else { segments.sum_bytes() };
         self.shared
             .shared_file_bytes
             .store(segment_bytes + self.session.bases.sum_bytes(), Ordering::Relaxed);
         let Some(connection) = self.session.get_established_connection() else { return };
         // Reports must not pile up behind a service that is stopped.
         if connection.channel.get_queue_length() > 0 {
-            return pager.mark_changed();
+            return state.core.account.mark_changed();
         }
         let is_extended = connection.capabilities.contains(Capabilities::EXTENDED_CONTROL);
         // Release 0.1.0 judges a reclaim by the bytes of its answer, so earlier reports carry none.
-        let (returned_bytes, answers_reclaim) = if is_extended || pager.allowance.get_reclaim_kind().is_none()
-        {
-            pager.allowance.take_report()
-        } else {
-            (0, false)
-        };
+        let (returned_bytes, answers_reclaim) =
+            if is_extended || state.core.account.allowance.get_reclaim_kind().is_none() {
+                state.core.account.allowance.take_report()
+            } else {
+                (0, false)
+            };
         let eviction_blocker = self.publisher.eviction_blocker.clone();
-        // An admission would grant the loan. Otherwise the service must charge it, as it does unpooled memory.
+        // An admission would grant the borrowed allowance. Otherwise the service must charge it, as it does unpooled memory.
         let awaits_admission = self.late_admission.is_undecided();
-        let loan_bytes = if awaits_admission { 0 } else { pager.allowance.get_borrowed_bytes() };
+        let borrowed_bytes =
+            if awaits_admission { 0 } else { state.core.account.allowance.get_borrowed_bytes() };
         let unpooled_reason = match self.reporter.unpooled_reason.as_str() {
-            "" if loan_bytes > 0 => {
+            "" if borrowed_bytes > 0 => {
                 "added RAM that the service has not admitted needs more than the allowance"
             }
             reason => reason,
         };
-        // A loan is for metadata that may never be touched, so no other VM spills to repay it.
-        let mut needs = pager.get_needs();
-        needs.used_bytes = needs.used_bytes.saturating_sub(pager.allowance.get_borrowed_bytes());
+        // Borrowed allowance is for metadata that may never be touched, so no other VM spills to repay it.
+        let mut needs = state.core.get_needs();
+        needs.used_bytes = needs.used_bytes.saturating_sub(state.core.account.allowance.get_borrowed_bytes());
         let report = Box::new(Report {
             needs,
             returned_bytes,
             answers_reclaim,
-            dropped_references: pager.segments.take_dropped_counts(),
-            unpooled_bytes: self.reporter.unpooled_bytes + loan_bytes,
+            dropped_references: segments.take_dropped_counts(),
+            unpooled_bytes: self.reporter.unpooled_bytes + borrowed_bytes,
             unpooled_reason: limit_text(eviction_blocker.clone().or(Some(unpooled_reason.to_owned()))),
             finished_command_count: connection.finished_command_count,
             is_drained: self.settings.is_drained,
-            statistics: pager.get_statistics(),
+            statistics: state.get_statistics(),
         });
         let message = if is_extended {
-            let block_reason = describe_block(&pager);
-            let counts = pager.table.get_counts();
+            let block_reason = describe_block(&state);
+            let counts = state.core.account.get_page_counts();
             let is_incompressible = self.publisher.has_incompressible_pages && counts.staged > counts.evicted;
             let eviction_blocker = eviction_blocker
                 .or(is_incompressible.then(|| "its idle pages do not compress, and stay in RAM".to_owned()));
             let extension = ReportExtension {
                 is_blocked: block_reason.is_some(),
-                is_spill_failed: pager.allowance.get_spill_status() == SpillStatus::Failed,
-                owned_segment_bytes: pager.get_footprint().owned_segment_bytes.unwrap_or(0),
+                is_spill_failed: state.core.account.allowance.get_spill_status() == SpillStatus::Failed,
+                owned_segment_bytes: state.core.account.get_footprint().owned_segment_bytes.unwrap_or(0),
                 policy: self.settings.get_policy(),
                 eviction_blocker: limit_text(
-                    block_reason.or(eviction_blocker).or_else(|| self.settings.describe_inactivity(&pager)),
+                    block_reason.or(eviction_blocker).or_else(|| self.settings.describe_inactivity(&state)),
                 ),
                 command_error: limit_text(connection.command_error.clone()),
                 statistics: ExtendedStatistics {
-                    stall_microseconds: pager.get_stall_duration().as_micros().try_into().unwrap_or(u64::MAX),
+                    stall_microseconds: state.get_stall_duration().as_micros().try_into().unwrap_or(u64::MAX),
                 },
             };
             ClientMessage::ExtendedReport(report, Box::new(extension))
         } else {
             ClientMessage::Report(report)
         };
-        drop(pager);
+        drop(state);
         connection.send(&message);
     }
 
     /// Closes the segments without references, except `kept_ids`, unless references may be on their way.
     pub(super) fn release_segments(&mut self, kept_ids: &[SegmentId]) {
-        let suspects = self.shared.pager.lock().segments.take_suspects();
+        let suspects = self.shared.store.segments.take_suspects();
         suspects
             .into_iter()
             .for_each(|segment| self.session.send(&ClientMessage::SuspectSegment { segment }));
         let delivered_ids = self.session.get_delivered_segments();
-        let mut pager = self.shared.pager.lock();
+        let table = &self.shared.store.segments;
         // A delivery to an isolated client refers to no segment but its own.
-        if !pager.segments.is_owned && (self.publisher.is_awaiting_answer() || delivered_ids.is_some()) {
+        if !table.is_owned() && (self.publisher.is_awaiting_answer() || delivered_ids.is_some()) {
             return;
         }
-        let unreferenced =
-            pager.segments.take_unreferenced(&[kept_ids, delivered_ids.unwrap_or_default()].concat());
-        drop(pager);
-        let mut segments: Vec<_> = unreferenced.into_iter().map(|segment| segment.get_id()).collect();
+        let mut segments = table.close_unreferenced(&[kept_ids, delivered_ids.unwrap_or_default()].concat());
         if !segments.is_empty() {
-            let mut pager = self.shared.pager.lock();
-            pager.segments.finish_closing();
-            pager.mark_changed();
-            self.shared.unlock(pager);
+            let state = self.shared.lock();
+            state.core.account.mark_changed();
+            state.unlock_fair();
         }
         // A delivery brings its bases before the segments that need them.
         if delivered_ids.is_none() {
@@ -212,34 +210,34 @@ impl ControlThread {
     }
 
     fn confirm_discards(&self) {
-        if self.shared.pager.lock().table.get_counts().discarding > 0 {
+        if self.shared.lock().core.account.get_page_counts().discarding > 0 {
             let mut yielder = Yielder::default();
             for chunk in list_chunks(&self.shared) {
-                self.shared.run_step(&mut yielder, |pager| pager.confirm_discards(chunk.start));
+                self.shared.run_step(&mut yielder, |state| state.shard.confirm_discards(chunk.start));
             }
         }
     }
 }
 
-fn has_long_wait(pager: &Pager) -> bool {
-    pager.get_oldest_wait_start().is_some_and(|time| time.elapsed() >= LONG_WAIT_DURATION)
-        || pager.get_pin_overdraft() > 0
+fn has_long_wait(state: &ClientState) -> bool {
+    state.core.waiters.get_oldest_start_time().is_some_and(|time| time.elapsed() >= LONG_WAIT_DURATION)
+        || state.core.get_pinned_excess_bytes() > 0
 }
 
 /// Returns `None` unless the guest needs memory that spilling cannot give, or has not given for a long time.
-fn describe_block(pager: &Pager) -> Option<String> {
-    let cause = if let overdraft_bytes @ 1.. = pager.get_pin_overdraft() {
-        format!("pinned pages exceed it by {overdraft_bytes} bytes")
-    } else if pager.is_blocked() {
-        pager.describe_missing_spill_space()
-    } else if !has_long_wait(pager) {
+fn describe_block(state: &ClientState) -> Option<String> {
+    let cause = if let excess_bytes @ 1.. = state.core.get_pinned_excess_bytes() {
+        format!("pinned pages exceed it by {excess_bytes} bytes")
+    } else if state.core.is_blocked() {
+        state.core.describe_missing_spill_space()
+    } else if !has_long_wait(state) {
         return None;
-    } else if pager.is_awaiting_segment_release() {
+    } else if state.core.is_awaiting_segment_release() {
         "a segment must be freed first".to_owned()
     } else {
         "spilling is too slow".to_owned()
     };
-    let allowance_bytes = pager.allowance.get_bytes();
+    let allowance_bytes = state.core.account.allowance.get_bytes();
     Some(format!("the guest waits for memory beyond its allowance of {allowance_bytes} bytes: {cause}"))
 }
 

@@ -5,19 +5,21 @@
 use std::io;
 
 use coldpool_linux::shared_buffer::SharedBuffer;
-use coldpool_linux::sync::MutexGuard;
+
 use coldpool_protocol::footprint::{PUBLICATION_MARGIN, count_reservable_pages};
 use coldpool_segment::{PAGE_SIZE, get_max_segment_size};
 
-use crate::pager::Pager;
+use crate::allowance::{Purpose, Reservation};
+use crate::core::Account;
 use crate::runtime::shared::Shared;
 
 #[derive(Default)]
 pub struct RequestCache {
-    /// Still charged to the allowance.
     spare_buffer: Option<SharedBuffer>,
-    /// Charged as a buffer for the owned segment that will answer the request.
-    reserved_segment_bytes: usize,
+    /// For the one buffer that exists, whether it is spare or in use.
+    buffer_reservation: Reservation,
+    /// For the owned segment that will answer the request.
+    segment_reservation: Reservation,
     /// The last credit needed a segment reservation, so the host is short of memory.
     needs_reservation: bool,
 }
@@ -31,63 +33,70 @@ impl RequestCache {
         needs_reservation: bool,
     ) -> io::Result<Option<SharedBuffer>> {
         self.needs_reservation = needs_reservation;
-        let mut pager = shared.pager.lock();
-        let footprint = pager.get_footprint();
+        let mut state = shared.lock();
+        let footprint = state.core.account.get_footprint();
         let get_owned_bytes =
             |page_count| footprint.owned_segment_bytes.map_or(0, |_| get_max_segment_size(page_count));
-        let available_bytes = pager.get_available_buffer_bytes(0).min(get_max_owned_bytes(&pager, false));
+        let available_bytes = state
+            .core
+            .account
+            .get_available_buffer_bytes(0)
+            .min(get_max_owned_bytes(&state.core.account, false));
         let can_reuse = !needs_reservation && get_owned_bytes(credit_pages) <= available_bytes;
         let spare_buffer =
             self.spare_buffer.take_if(|buffer| can_reuse && buffer.len() / PAGE_SIZE >= credit_pages);
         let mut page_count = credit_pages;
         if spare_buffer.is_none() {
-            MutexGuard::unlocked(&mut pager, || self.free_buffer(shared));
-            page_count = count_request_pages(&pager, credit_pages, needs_reservation);
-            if page_count < credit_pages && !pager.has_full_allowance() {
-                pager.signal_pressure();
+            state.run_unlocked(|| self.free_buffer(shared));
+            page_count = count_request_pages(&state.core.account, credit_pages, needs_reservation);
+            if page_count < credit_pages && !state.core.account.has_full_allowance() {
+                state.core.signal_pressure();
             }
             if page_count == 0 {
                 return Ok(None);
             }
-            pager.charge_buffer(page_count * PAGE_SIZE);
+            self.buffer_reservation =
+                state.core.account.reserve_bytes(Purpose::Buffer, page_count * PAGE_SIZE);
         }
-        self.reserved_segment_bytes = get_owned_bytes(page_count);
-        pager.charge_buffer(self.reserved_segment_bytes);
-        drop(pager);
+        self.segment_reservation =
+            state.core.account.reserve_bytes(Purpose::Buffer, get_owned_bytes(page_count));
+        drop(state);
         let buffer =
             spare_buffer.map_or_else(|| SharedBuffer::new("coldpool-request", page_count * PAGE_SIZE), Ok);
         buffer.map(Some).inspect_err(|_| {
-            shared
-                .pager
-                .lock()
-                .release_buffer(page_count * PAGE_SIZE + std::mem::take(&mut self.reserved_segment_bytes))
+            release_reservation(shared, &mut self.buffer_reservation);
+            release_reservation(shared, &mut self.segment_reservation);
         })
     }
 
     /// Charges an owned segment of `bytes` that has arrived, if it fits. The caller then adds it to the table.
-    pub fn claim_segment_bytes(&mut self, pager: &mut Pager, bytes: usize) -> bool {
-        let fits =
-            pager.allowance.can_own_segment(&pager.get_footprint(), bytes, self.reserved_segment_bytes);
-        let used_bytes = if fits { bytes.min(self.reserved_segment_bytes) } else { 0 };
-        self.reserved_segment_bytes -= used_bytes;
-        pager.release_buffer(used_bytes);
+    pub fn claim_segment_bytes(&mut self, account: &Account, bytes: usize) -> bool {
+        let fits = account.allowance.can_own_segment(
+            &account.get_footprint(),
+            bytes,
+            self.segment_reservation.get_bytes(),
+        );
+        if fits {
+            self.segment_reservation.release_bytes(bytes);
+        }
+        account.mark_changed();
         fits
     }
 
     /// No service may still be reading `buffer`, unless [`Self::free_buffer`] follows.
     pub fn return_buffer(&mut self, shared: &Shared, buffer: SharedBuffer) {
         self.spare_buffer = Some(buffer);
-        shared.pager.lock().release_buffer(std::mem::take(&mut self.reserved_segment_bytes));
+        release_reservation(shared, &mut self.segment_reservation);
     }
 
     pub fn free_buffer(&mut self, shared: &Shared) {
-        if let Some(length) = self.spare_buffer.take().map(|buffer| buffer.len()) {
-            shared.pager.lock().release_buffer(length);
+        if self.spare_buffer.take().is_some() {
+            release_reservation(shared, &mut self.buffer_reservation);
         }
     }
 
     pub fn is_memory_short(&self, shared: &Shared) -> bool {
-        self.needs_reservation || shared.pager.lock().is_under_pressure()
+        self.needs_reservation || shared.lock().core.is_under_pressure()
     }
 
     /// Frees the spare buffer if no job is left for it or memory is short.
@@ -98,41 +107,48 @@ impl RequestCache {
     }
 }
 
+/// The end of the hold resumes the faults that wait for the memory.
+fn release_reservation(shared: &Shared, reservation: &mut Reservation) {
+    let state = shared.lock();
+    reservation.shrink_to(0);
+    state.core.account.mark_changed();
+}
+
 /// The size of the largest owned segment that the client could accept as the answer to a new request.
-fn get_max_owned_bytes(pager: &Pager, needs_new_buffer: bool) -> usize {
-    let footprint = pager.get_footprint();
+fn get_max_owned_bytes(account: &Account, needs_new_buffer: bool) -> usize {
+    let footprint = account.get_footprint();
     // A segment that becomes the largest counts twice against the headroom, and the previous largest only once.
     let bytes = footprint.largest_segment_bytes.saturating_add_signed(footprint.get_segment_headroom());
-    pager.allowance.get_max_segment_reservation(&footprint).min(bytes / (2 + usize::from(needs_new_buffer)))
+    account.allowance.get_max_segment_reservation(&footprint).min(bytes / (2 + usize::from(needs_new_buffer)))
 }
 
 /// The number of pages, up to `credit_pages`, for which a new request and its segment fit the allowance.
 ///
 /// Both come out of the client's own allowance, so a paused client ties up no shared memory. Half of the
 /// publication margin is enough to start; each commit then frees memory for a larger batch.
-fn count_request_pages(pager: &Pager, credit_pages: usize, needs_reservation: bool) -> usize {
+fn count_request_pages(account: &Account, credit_pages: usize, needs_reservation: bool) -> usize {
     let (footprint, mut available_bytes) =
-        (pager.get_footprint(), pager.get_available_buffer_bytes(PUBLICATION_MARGIN / 2));
-    if let reserve_bytes @ 1.. = pager.get_fault_reserve() {
+        (account.get_footprint(), account.get_available_buffer_bytes(PUBLICATION_MARGIN / 2));
+    if let reserve_bytes @ 1.. = account.get_fault_reserve() {
         // A request that took all free memory would stop every fault until its commit.
-        let free_bytes = pager.get_free_bytes();
+        let free_bytes = account.get_free_bytes();
         let request_bytes =
             free_bytes.saturating_sub(reserve_bytes / 2).max(free_bytes.min(reserve_bytes / 2));
         available_bytes = available_bytes.min(request_bytes.max(PUBLICATION_MARGIN / 2));
     }
     let page_count = credit_pages.min(available_bytes / PAGE_SIZE);
     if footprint.owned_segment_bytes.is_some() {
-        let segment_pages = count_reservable_pages(get_max_owned_bytes(pager, true), 0);
+        let segment_pages = count_reservable_pages(get_max_owned_bytes(account, true), 0);
         return page_count.min(segment_pages).min(count_reservable_pages(available_bytes, PAGE_SIZE));
     }
     if !needs_reservation {
         return page_count;
     }
-    let free_bytes = (pager.allowance.get_bytes() + PUBLICATION_MARGIN / 2)
+    let free_bytes = (account.allowance.get_bytes() + PUBLICATION_MARGIN / 2)
         .saturating_sub(footprint.get_used_bytes())
-        .min(pager.allowance.get_buffer_capacity(&footprint));
+        .min(account.allowance.get_buffer_capacity(&footprint));
     let page_count = page_count.min(count_reservable_pages(free_bytes, PAGE_SIZE));
-    match count_reservable_pages(pager.allowance.get_segment_reservation_limit(&footprint), 0) {
+    match count_reservable_pages(account.allowance.get_segment_reservation_limit(&footprint), 0) {
         // A client that can reserve nothing publishes without a reservation, and the service decides.
         0 => page_count,
         payable_count => page_count.min(payable_count),

@@ -8,10 +8,13 @@ use std::time::{Duration, Instant};
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::{PAGE_SIZE, SegmentId};
 
-use crate::page_state::{Access, PageState, SegmentSlot, Transition};
-use crate::pager::{Pager, RestoreError};
-use crate::runtime::restorer::{Loader, restore_pages};
+use crate::core::Claimant;
+use crate::page_state::{Access, PageState, SegmentSlot};
+use crate::runtime::restorer::restore_pages;
 use crate::runtime::shared::Shared;
+use crate::runtime::state::ClientState;
+use crate::shard::RestoreError;
+use crate::store::loader::Loader;
 
 /// Pages per step. Their buffer fits in the publication margin.
 const STEP_PAGES: usize = 32;
@@ -72,49 +75,50 @@ impl SegmentReleaser {
 
 /// Chooses the sparsest segment, if the VM is close to its full size or if freeing it relieves a shortage.
 fn begin_release(shared: &Shared, kept_ids: &[SegmentId]) -> Option<Release> {
-    let mut pager = shared.pager.lock();
-    pager.get_footprint().owned_segment_bytes?;
-    let is_due = pager.take_segment_release_request();
-    let is_short = pager.get_compression_shortfall() > 0 && !pager.needs_clean_eviction();
-    let segment = pager.segments.find_sparsest(kept_ids).filter(|_| is_due || is_short)?;
-    let is_garbage =
-        segment.live_bytes < segment.size && (is_due || segment.live_bytes <= pager.get_free_bytes());
-    if !is_garbage && !pager.is_awaiting_segment_release() {
+    let mut state = shared.lock();
+    state.core.account.get_footprint().owned_segment_bytes?;
+    let is_due = state.core.take_segment_release_request();
+    let is_short = state.core.get_compression_shortfall() > 0 && !state.core.needs_clean_eviction();
+    let segment = shared.store.segments.find_sparsest(kept_ids).filter(|_| is_due || is_short)?;
+    let is_garbage = segment.live_bytes < segment.size
+        && (is_due || segment.live_bytes <= state.core.account.get_free_bytes());
+    if !is_garbage && !state.core.is_awaiting_segment_release() {
         return None;
     }
-    drop(pager);
+    drop(state);
     let loader = Loader::for_background(shared.checksum_key, STEP_PAGES).ok()?;
     Some(Release { segment_id: segment.id, cursor: 0, loader, restored_pages: Vec::new() })
 }
 
 impl Release {
     fn run_step(&mut self, shared: &Shared, yielder: &mut Yielder) -> Step {
-        let plan = shared.run_step(yielder, |pager| {
-            let slot = pager.segments.find_slot(self.segment_id);
-            let slot = slot.filter(|slot| pager.segments.is_referenced(*slot)).ok_or(Step::Finish)?;
-            let page_count = if pager.has_allowance_for(STEP_PAGES * PAGE_SIZE) {
-                STEP_PAGES
-            } else {
-                (pager.get_free_bytes().max(pager.get_available_pin_reserve()) / PAGE_SIZE).min(STEP_PAGES)
-            };
+        let plan = shared.run_step(yielder, |state| {
+            let segments = &shared.store.segments;
+            let (slot, _) = segments
+                .find_segment(self.segment_id)
+                .filter(|(slot, _)| segments.is_referenced(*slot))
+                .ok_or(Step::Finish)?;
+            state.unmap_zero_pages_for(Claimant::Growth, STEP_PAGES * PAGE_SIZE);
+            let reservation = state.core.reserve_for_segment_release(STEP_PAGES * PAGE_SIZE);
+            let page_count = reservation.get_bytes() / PAGE_SIZE;
             if page_count == 0 {
                 // A fault that waits for this segment makes the client spill.
-                return Err(if pager.get_memory_wait_start().is_some() { Step::Retry } else { Step::Finish });
+                return Err(if state.core.waiters.is_waiting() { Step::Retry } else { Step::Finish });
             }
-            let pages = self.list_next_pages(pager, slot, page_count).ok_or(Step::Retry)?;
+            let pages = self.list_next_pages(state, slot, page_count).ok_or(Step::Retry)?;
             self.restored_pages.extend(&pages);
-            Ok(pager.plan_restore(pages, Access::Write))
+            Ok(state.shard.plan_restore(pages, Access::Write, reservation))
         });
         let plan = match plan {
             Ok(plan) => plan,
             Err(step) => return step,
         };
-        restore_pages(shared, &mut self.loader, yielder, plan, |pager, failures| {
+        restore_pages(shared, &mut self.loader, yielder, plan, |state, failures| {
             for (address, error) in failures.iter() {
                 match error {
-                    RestoreError::Load(_) => pager.fail_page(*address, error),
+                    RestoreError::Load(_) => state.shard.fail_page(*address, error),
                     // The next pass takes the pages for which the kernel is busy.
-                    _ => drop(pager.handle_restore_error(*address, error)),
+                    _ => drop(state.shard.handle_restore_error(*address, error)),
                 }
             }
         });
@@ -124,11 +128,13 @@ impl Release {
     /// Lists up to `page_count` of the segment's pages in the next chunk. Returns `None` at the end of a pass.
     fn list_next_pages(
         &mut self,
-        pager: &mut Pager,
+        state: &mut ClientState,
         slot: SegmentSlot,
         page_count: usize,
     ) -> Option<Vec<usize>> {
-        let Some((chunk, _)) = pager
+        let Some((chunk, _)) = state
+            .shard
+            .get_table()
             .iterate_chunks(self.cursor..usize::MAX)
             .find(|(_, chunk)| chunk.counts.evicted + chunk.counts.kept > 0)
         else {
@@ -137,9 +143,10 @@ impl Release {
         };
         let is_in_segment =
             |state: PageState| state.get_segment_location().is_some_and(|location| location.slot == slot);
-        let mut pages = pager.list_pages(&(chunk.start.max(self.cursor)..chunk.end), is_in_segment);
+        let mut pages =
+            state.shard.get_table().list_pages(&(chunk.start.max(self.cursor)..chunk.end), is_in_segment);
         // A kept page is in RAM already.
-        pages.retain(|address| !pager.apply(*address, Transition::Forget));
+        pages.retain(|address| !state.shard.drop_stored_copy(*address));
         self.cursor = pages.get(page_count).copied().unwrap_or(chunk.end);
         pages.truncate(page_count);
         Some(pages)

@@ -148,22 +148,23 @@ impl Session {
     }
 
     fn send_hello(&mut self, shared: &Shared, mut connection: Connection) {
-        let unreferenced_segments = shared.pager.lock().segments.take_unreferenced(&[]);
-        drop(unreferenced_segments);
-        let mut pager = shared.pager.lock();
-        pager.segments.finish_closing();
-        pager.allowance.reset_connection();
-        let held_segments = pager
+        shared.store.segments.close_unreferenced(&[]);
+        let mut state = shared.lock();
+
+        state.core.account.allowance.reset_connection();
+        let held_segments = shared
+            .store
             .segments
-            .iterate_segments()
-            .map(|segment| HeldSegment { id: segment.get_id(), size: segment.get_file().get_size() });
+            .list_usages()
+            .into_iter()
+            .map(|segment| HeldSegment { id: segment.id, size: segment.size });
         let previous_state = self.membership.as_ref().map(|membership| PreviousState {
             client_id: membership.client_id,
             domain_id: membership.domain_id,
-            allowance_bytes: pager.allowance.get_granted_bytes(),
+            allowance_bytes: state.core.account.allowance.get_granted_bytes(),
             segments: held_segments.collect(),
         });
-        drop(pager);
+        drop(state);
         let flags =
             if self.has_unpooled_memory { Capabilities::HAS_UNPOOLED_MEMORY } else { Capabilities::NONE };
         let flags = if self.has_exit_helper { flags.union(Capabilities::HAS_EXIT_HELPER) } else { flags };

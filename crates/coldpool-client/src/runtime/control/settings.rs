@@ -5,8 +5,9 @@ use std::time::Duration;
 use coldpool_protocol::{EvictionMode, VmPolicy};
 use coldpool_segment::PAGE_SIZE;
 
-use crate::MAX_REGION_BYTES;
-use crate::pager::Pager;
+use crate::addresses::MAX_REGION_BYTES;
+use crate::allowance::Purpose;
+use crate::runtime::state::ClientState;
 
 #[derive(Default)]
 pub struct EvictionSettings {
@@ -26,45 +27,45 @@ impl EvictionSettings {
         self.idle_threshold.filter(|_| mode != EvictionMode::Off && !self.is_drained)
     }
 
-    pub fn apply_policy(&mut self, pager: &mut Pager, policy: VmPolicy) {
+    pub fn apply_policy(&mut self, state: &mut ClientState, policy: VmPolicy) {
         if let Some(milliseconds) = policy.idle_threshold_ms {
             self.idle_threshold = (milliseconds > 0).then(|| Duration::from_millis(milliseconds.into()));
         }
         if let Some(bytes) = policy.min_resident_bytes {
             self.min_resident_bytes = bytes;
-            self.protect_memory(pager);
+            self.protect_memory(state);
         }
     }
 
     /// Keeps reclaims from spilling a VM that was restored, or admitted only to be observed.
-    pub fn update_protection(&mut self, pager: &mut Pager, mode: EvictionMode) {
-        self.keeps_full_size =
-            mode == EvictionMode::Observe && (self.keeps_full_size || pager.allowance.has_pending_region());
-        self.is_protection_suspended &= pager.allowance.get_reclaim_kind().is_some();
-        self.protect_memory(pager);
+    pub fn update_protection(&mut self, state: &mut ClientState, mode: EvictionMode) {
+        self.keeps_full_size = mode == EvictionMode::Observe
+            && (self.keeps_full_size || state.core.account.allowance.has_pending_region());
+        self.is_protection_suspended &= state.core.account.allowance.get_reclaim_kind().is_some();
+        self.protect_memory(state);
     }
 
     /// Lets the next reclaim take restored memory. The operator's resident minimum stays protected.
-    pub fn suspend_protection(&mut self, pager: &mut Pager) {
+    pub fn suspend_protection(&mut self, state: &mut ClientState) {
         self.is_protection_suspended = true;
-        self.protect_memory(pager);
+        self.protect_memory(state);
     }
 
-    fn protect_memory(&self, pager: &mut Pager) {
-        let counts = pager.table.get_counts();
+    fn protect_memory(&self, state: &mut ClientState) {
+        let counts = state.core.account.get_page_counts();
         let keeps_restored_memory = self.is_drained && !self.is_protection_suspended;
         let bytes = self.min_resident_bytes.max(match (self.keeps_full_size, keeps_restored_memory) {
             (true, _) => MAX_REGION_BYTES,
             (false, true) => {
                 (counts.charged - counts.zero_mapped) * PAGE_SIZE
-                    + pager.awaited_bytes
-                    + pager.get_zero_page_headroom()
+                    + state.core.account.get_reserved_bytes(Purpose::PendingRestore)
+                    + state.shard.get_zero_page_headroom()
             }
             (false, false) => 0,
         });
-        if bytes != pager.allowance.get_min_resident_bytes() {
-            pager.allowance.set_min_resident_bytes(bytes);
-            pager.mark_changed();
+        if bytes != state.core.account.allowance.get_min_resident_bytes() {
+            state.core.account.allowance.set_min_resident_bytes(bytes);
+            state.core.account.mark_changed();
         }
     }
 
@@ -77,10 +78,10 @@ impl EvictionSettings {
     }
 
     /// Says why a VM that is able to evict does not. The service knows of the mode and of a suspension itself.
-    pub fn describe_inactivity(&self, pager: &Pager) -> Option<String> {
-        let counts = pager.table.get_counts();
+    pub fn describe_inactivity(&self, state: &ClientState) -> Option<String> {
+        let counts = state.core.account.get_page_counts();
         let min_resident_bytes = self.min_resident_bytes;
-        if min_resident_bytes > 0 && pager.count_evictable_pages() == 0 {
+        if min_resident_bytes > 0 && state.core.account.count_evictable_pages() == 0 {
             return Some(format!(
                 "its resident memory is at or below its minimum of {min_resident_bytes} bytes"
             ));
@@ -103,15 +104,15 @@ mod tests {
     fn reclaim_takes_no_restored_page_for_a_zero_page() {
         let (shared, mapping) = create_shared(16);
         drop(add_spill_file(&shared));
-        let (mut pager, region) = (shared.pager.lock(), mapping.get_addresses());
+        let (mut state, region) = (shared.lock(), mapping.get_addresses());
         let restored_pages = region.start..region.start + 8 * CHUNK_SIZE;
-        iterate_pages(&restored_pages).for_each(|address| fill_page(&mut pager, address));
-        pager.record_zero_pages(&get_page_range(restored_pages.end));
+        iterate_pages(&restored_pages).for_each(|address| fill_page(&mut state, address));
+        state.shard.record_zero_pages(&get_page_range(restored_pages.end));
         let mut settings = EvictionSettings { is_drained: true, ..EvictionSettings::default() };
-        settings.update_protection(&mut pager, EvictionMode::On);
-        pager.allowance.set_reserved_spill_bytes(2 * region.len());
-        let allowance_bytes = pager.allowance.get_bytes();
-        pager.allowance.begin_reclaim(allowance_bytes, ReclaimKind::InUse);
-        assert!(!pager.has_reclaim_shortfall());
+        settings.update_protection(&mut state, EvictionMode::On);
+        state.core.account.allowance.set_reserved_spill_bytes(2 * region.len());
+        let allowance_bytes = state.core.account.allowance.get_bytes();
+        state.core.account.allowance.begin_reclaim(allowance_bytes, ReclaimKind::InUse);
+        assert_eq!(state.core.account.get_reclaim_shortfall(), 0);
     }
 }

@@ -12,10 +12,10 @@ use coldpool_protocol::{ClientMessage, SpillPolicy};
 use super::connection::Connection;
 use crate::runtime::shared::Shared;
 use crate::runtime::spill_thread::{
-    SPILL_THREAD_NAME, close_in_background, get_stall_deadline, replace_spill_thread, run_spill_thread,
-    should_abandon_call, spill_during_freeze,
+    SPILL_THREAD_NAME, close_in_background, get_stall_deadline, plan_spill_task, replace_spill_thread,
+    run_spill_thread, should_abandon_call, spill_during_freeze,
 };
-use crate::runtime::supervisor::SupervisorRequest;
+use crate::runtime::workers::SupervisorRequest;
 use crate::store::spill_file::{SpillFile, SpillWriter};
 
 /// How often an active VM looks for descriptors that the program has opened or closed without telling the client.
@@ -52,21 +52,21 @@ impl SpillSupply {
 
     /// The first file becomes the spill file. The spill thread closes a later one, or moves to it.
     pub fn accept_file(&mut self, shared: &Arc<Shared>, file: File, policy: SpillPolicy) {
-        let mut pager = shared.pager.lock();
-        pager.spill.policy = Some(policy);
-        if pager.spill_file.is_some() {
-            return pager.spill.offered_files.push(file);
+        let mut state = shared.lock();
+        state.core.disk.set_policy(policy);
+        if shared.store.has_spill_file() {
+            return state.spill_thread.offered_files.push(file);
         }
-        drop(pager);
+        drop(state);
         let result = self.spawn_spill_thread(shared, run_spill_thread);
-        let mut pager = shared.pager.lock();
+        let mut state = shared.lock();
         match result {
             Ok(()) => {
-                pager.spill_file = Some(SpillFile::new(file));
-                pager.record_spill_recovery();
+                shared.store.replace_spill_file(Some(SpillFile::new(file)));
+                state.core.record_spill_recovery();
             }
             Err(error) => {
-                pager.spill.error = format!("cannot start the spill thread: {error}");
+                state.core.disk.record_missing_file(format!("cannot start the spill thread: {error}"));
                 self.request_time = Some(Instant::now() + THREAD_RETRY_INTERVAL);
             }
         }
@@ -82,13 +82,16 @@ impl SpillSupply {
     /// Notices direct I/O and a disk that hangs, and asks for a spill file if the client needs one.
     pub fn check_spill_space(&mut self, shared: &Shared, connection: Option<&mut Connection>) {
         let now = Instant::now();
-        let mut pager = shared.pager.lock();
-        pager.check_disk_timeout(now);
-        let needs_check = pager.allowance.has_unpinned_io() || !pager.has_full_allowance();
+        let mut state = shared.lock();
+        state.core.check_disk_timeout();
+        let needs_check =
+            state.core.account.allowance.has_unpinned_io() || !state.core.account.has_full_allowance();
         self.request_time.take_if(|time| *time <= now);
-        let needs_file = pager.needs_spill_file() && self.request_time.is_none();
-        let unused_files = pager.spill_file.as_mut().map_or(Vec::new(), SpillFile::take_unused_files);
-        drop(pager);
+        let needs_file = (!shared.store.has_spill_file() || state.core.can_replace_spill_file())
+            && state.spill_thread.offered_files.is_empty()
+            && self.request_time.is_none();
+        let unused_files = shared.store.access_spill_file(SpillFile::take_unused_files).unwrap_or_default();
+        drop(state);
         close_in_background(unused_files);
         if needs_check && self.next_check_time <= now {
             self.next_check_time = now + DIRECT_IO_CHECK_INTERVAL;
@@ -105,22 +108,23 @@ impl SpillSupply {
     /// Ends each turn of the event loop, since any of its steps may have given the spill thread a task.
     pub fn wake_spill_thread(&mut self, shared: &Arc<Shared>) {
         let now = Instant::now();
-        let pager = shared.pager.lock();
-        let has_task = pager.plan_spill_task(now, shared.is_connected()).is_some();
-        let check_time = pager.allowance.has_unpinned_io().then_some(self.next_check_time);
-        let stall_time = get_stall_deadline(&pager);
+        let state = shared.lock();
+        let has_task = plan_spill_task(shared, &state).is_some();
+        let check_time = state.core.account.allowance.has_unpinned_io().then_some(self.next_check_time);
+        let stall_time = get_stall_deadline(shared, &state);
         let is_stalled = stall_time.is_some_and(|time| time <= now);
         let stall_check_time = if is_stalled { Some(now + THREAD_RETRY_INTERVAL) } else { stall_time };
-        let disk_deadline = pager.get_disk_deadline(has_task.then_some(now));
-        let needs_replacement = should_abandon_call(&pager) && self.replacement_time <= now;
+        let disk_deadline = state.core.get_disk_deadline(has_task);
+        let needs_replacement = should_abandon_call(&state) && self.replacement_time <= now;
         // The test of a failed disk can hang too, and has no deadline.
-        let offer_check_time = (!pager.spill.offered_files.is_empty()).then_some(now + THREAD_RETRY_INTERVAL);
+        let offer_check_time =
+            (!state.spill_thread.offered_files.is_empty()).then_some(now + THREAD_RETRY_INTERVAL);
         self.next_deadline =
             [disk_deadline, check_time, stall_check_time, offer_check_time, self.request_time]
                 .into_iter()
                 .flatten()
                 .min();
-        shared.unlock(pager);
+        state.unlock_fair();
         if has_task {
             shared.spill_condition.notify_one();
         }

@@ -32,10 +32,10 @@ impl UnpooledAdmission {
 impl ControlThread {
     pub(super) fn expect_release(&mut self, bytes: usize, deadline: Option<Instant>) {
         self.unpooled_admission.release_deadline = deadline;
-        let mut pager = self.shared.pager.lock();
-        let footprint = pager.get_footprint();
-        pager.allowance.expect_release(&footprint, bytes);
-        pager.mark_changed();
+        let mut state = self.shared.lock();
+        let footprint = state.core.account.get_footprint();
+        state.core.account.allowance.expect_release(&footprint, bytes);
+        state.core.account.mark_changed();
     }
 
     pub(super) fn advance_unpooled_admission(&mut self) {
@@ -57,9 +57,9 @@ impl ControlThread {
         {
             *reply = Some(next_reply);
             // The service judges the request by the allowance and the unpooled memory of the last report.
-            self.shared.pager.lock().allowance.finish_reclaim();
+            self.shared.lock().core.account.allowance.finish_reclaim();
             self.send_report();
-            let needs = self.shared.pager.lock().get_needs();
+            let needs = self.shared.lock().core.get_needs();
             if let Some(connection) = &mut self.session.connection {
                 connection.send_admission_request(&ClientMessage::AdmitUnpooled { needs, request });
             }

@@ -1,13 +1,12 @@
 //! Evicts kept pages again. Their stored copies are loaded as for a restore, and compared instead of mapped.
 
 use coldpool_linux::thread::Yielder;
-use coldpool_segment::PAGE_SIZE;
 
-use super::Loader;
-use crate::addresses::{Addresses, iterate_runs};
-use crate::page_state::{PageState, Transition};
-use crate::pager::Pager;
+use crate::addresses::Addresses;
+use crate::page_state::PageState;
 use crate::runtime::shared::Shared;
+use crate::runtime::state::ClientState;
+use crate::store::loader::Loader;
 
 /// The buffer of a caller without a loader, which the fixed overhead pays for.
 const TEMPORARY_BUFFER_PAGES: usize = 32;
@@ -41,7 +40,7 @@ pub fn evict_clean_parts(
 ) -> Vec<usize> {
     let mut yielder = Yielder::default();
     let stage_part =
-        |part: &Addresses| shared.run_step(&mut yielder, |pager| stage_candidates(pager, part, candidates));
+        |part: &Addresses| shared.run_step(&mut yielder, |state| stage_candidates(state, part, candidates));
     let staged_parts: Vec<_> = parts.iter().map(stage_part).filter(|pages| !pages.is_empty()).collect();
     // A scan after staging spares `check_references` one under the lock.
     if staged_parts.is_empty() || shared.check_direct_io().is_err() {
@@ -55,30 +54,32 @@ pub fn evict_clean_parts(
     let mut evicted_pages = Vec::new();
     let group_length = loader.get_pages().len();
     for group in staged_parts.iter().flat_map(|pages| pages.chunks(group_length)) {
-        let mut comparison = shared.run_step(&mut yielder, |pager| pager.plan_comparison(group));
-        loader.load_pages(&mut comparison.pages);
-        shared.run_step(&mut yielder, |pager| {
-            if pager.check_references(group[0]) {
-                iterate_runs(group).for_each(|run| pager.fail_damaged_pages(&run));
-                evicted_pages.extend(pager.finish_comparison(comparison, loader.get_pages()));
-                pager.free_unused_staging(&(group[0]..group[group.len() - 1] + PAGE_SIZE));
-            }
+        let mut pages = shared.run_step(&mut yielder, |state| state.shard.plan_comparison(group));
+        loader.load_pages(&mut pages);
+        shared.run_step(&mut yielder, |ClientState { core, shard, .. }| {
+            let dropped_pages =
+                shard.finish_comparison(group, &pages, loader.get_pages(), || core.may_drop_clean_page());
+            core.record_dropped_pages(&dropped_pages);
+            evicted_pages.extend(dropped_pages);
         });
     }
     evicted_pages
 }
 
 /// Returns the staged pages of `part` that have a stored copy and can be freed one by one.
-fn stage_candidates(pager: &mut Pager, part: &Addresses, candidates: Candidates) -> Vec<usize> {
-    if pager.table.get_region(part.start).is_none() || pager.allowance.has_unpinned_io() {
+fn stage_candidates(state: &mut ClientState, part: &Addresses, candidates: Candidates) -> Vec<usize> {
+    if state.shard.get_table().get_region(part.start).is_none()
+        || state.core.account.allowance.has_unpinned_io()
+    {
         return Vec::new();
     }
     if candidates != Candidates::Staged {
-        pager.stage_kept_pages(part, candidates == Candidates::Unprotected);
+        state.shard.stage_kept_pages(part, candidates == Candidates::Unprotected);
     }
-    let mut pages = pager.list_pages(part, |state| matches!(state, PageState::StagedKept(_)));
-    if !pages.is_empty() && !pager.split_staged_chunk(part.start) {
-        pages.drain(..).for_each(|address| _ = pager.apply(address, Transition::Forget));
+    let mut pages =
+        state.shard.get_table().list_pages(part, |state| matches!(state, PageState::StagedKept(_)));
+    if !pages.is_empty() && !state.shard.split_staged_chunk(part.start) {
+        pages.drain(..).for_each(|address| _ = state.shard.drop_stored_copy(address));
     }
     pages
 }

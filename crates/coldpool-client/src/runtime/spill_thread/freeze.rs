@@ -12,11 +12,11 @@ use std::time::{Duration, Instant};
 use coldpool_linux::spill_directory::write_through_mapping;
 use coldpool_linux::thread_states::ThreadDirectory;
 
-use super::abandonment::get_blocking_call_time;
-use super::{SPILL_THREAD_NAME, write_batch};
-use crate::pager::Pager;
+use super::batches::write_batch;
+use super::disk_calls::{SPILL_THREAD_NAME, get_blocking_call_time};
 use crate::runtime::shared::Shared;
-use crate::store::spill_file::{SpillFile, SpillWriter};
+use crate::runtime::state::ClientState;
+use crate::store::spill_file::SpillWriter;
 
 /// How long a fault first waits for a grant, and for the spill thread's call.
 const STALL_DURATION: Duration = Duration::from_secs(1);
@@ -28,31 +28,34 @@ const POLL_INTERVAL: Duration = Duration::from_micros(200);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// When [`spill_during_freeze`] should start, if a fault and a disk call both last until then.
-pub fn get_stall_deadline(pager: &Pager) -> Option<Instant> {
+pub fn get_stall_deadline(shared: &Shared, state: &ClientState) -> Option<Instant> {
     // A fault keeps its own start if it is resumed in vain, as for the buffer of a worker that exits and starts again.
-    let wait_start_time = pager.get_memory_wait_start()?.min(pager.get_oldest_wait_start()?);
-    Some(get_blocking_call_time(pager)?.max(wait_start_time) + STALL_DURATION)
+    let wait_start_time =
+        state.core.waiters.get_start_time()?.min(state.core.waiters.get_oldest_start_time()?);
+    Some(get_blocking_call_time(shared, state)?.max(wait_start_time) + STALL_DURATION)
 }
 
 /// Returns with the spill thread's call, or once it has not been needed for as long as its next start would take.
 pub fn spill_during_freeze(shared: &Shared, mut writer: SpillWriter) {
-    let (call_start_time, mut write_time) = (get_blocking_call_time(&shared.pager.lock()), Instant::now());
-    let Some(file) = shared.pager.lock().spill_file.as_ref().map(SpillFile::get_file) else { return };
+    let (call_start_time, mut write_time) = (get_blocking_call_time(shared, &shared.lock()), Instant::now());
+    let Some(file) = shared.store.access_spill_file(|file| file.get_file()) else { return };
     let Ok(device) = file.metadata().map(|metadata| metadata.dev()) else { return };
     let (mut requires_write, mut scan_time) = (true, None::<Instant>);
     while write_time.elapsed() < if requires_write { STALL_DURATION } else { UNCERTAIN_STALL_DURATION } {
-        let pager = shared.pager.lock();
-        if call_start_time.is_none() || get_blocking_call_time(&pager) != call_start_time {
+        let state = shared.lock();
+        if call_start_time.is_none() || get_blocking_call_time(shared, &state) != call_start_time {
             return;
         }
         scan_time.take_if(|time| time.elapsed() >= SCAN_INTERVAL);
         // Writing ahead of need lets the faults, which then read ahead, overlap with the disk.
-        let is_low = scan_time.is_some() && pager.get_free_bytes() < pager.get_fault_reserve();
+        let is_low = scan_time.is_some()
+            && state.core.account.get_free_bytes() < state.core.account.get_fault_reserve();
         let is_short =
-            (is_low || pager.get_memory_wait_start().is_some()) && pager.count_reserved_free_slots() > 0;
-        let stall_duration = get_stall_deadline(&pager).map(|deadline| STALL_DURATION + deadline.elapsed());
+            (is_low || state.core.waiters.is_waiting()) && state.core.account.count_reserved_free_slots() > 0;
+        let stall_duration =
+            get_stall_deadline(shared, &state).map(|deadline| STALL_DURATION + deadline.elapsed());
         requires_write &= stall_duration.is_none_or(|duration| duration < UNCERTAIN_STALL_DURATION);
-        drop(pager);
+        drop(state);
         if !is_short {
             thread::sleep(POLL_INTERVAL);
             continue;

@@ -10,12 +10,14 @@ use coldpool_protocol::SpillPolicy;
 use coldpool_segment::PAGE_SIZE;
 use rustix::fs::FallocateFlags;
 
-use super::abandonment::{get_device, is_abandoned, is_still_hanging};
-use super::{call_device, call_disk, close_in_background, get_spill_file};
+use super::disk_calls::{
+    access_spill_file, call_device, call_disk, close_in_background, get_current_file, get_device,
+    is_abandoned, is_still_hanging,
+};
 use crate::allowance::SpillStatus;
 use crate::error::print_error;
-use crate::pager::Pager;
 use crate::runtime::shared::Shared;
+use crate::runtime::state::ClientState;
 use crate::store::spill_file::SpillWriter;
 
 pub fn is_disk_full(error: &io::Error) -> bool {
@@ -25,13 +27,12 @@ pub fn is_disk_full(error: &io::Error) -> bool {
     )
 }
 
-fn get_policy(pager: &Pager) -> SpillPolicy {
-    pager.spill.policy.expect("a spill file comes with a policy")
+fn get_policy(state: &ClientState) -> SpillPolicy {
+    state.core.disk.get_policy().expect("a spill file comes with a policy")
 }
 
 fn is_on_same_file_system(shared: &Shared, offered_file: &File) -> bool {
-    let file = get_spill_file(&mut shared.pager.lock()).get_file();
-    get_device(&file) == get_device(offered_file)
+    get_device(&get_current_file(shared)) == get_device(offered_file)
 }
 
 fn close_file(shared: &Shared, file: File) -> io::Result<()> {
@@ -44,10 +45,10 @@ fn close_file(shared: &Shared, file: File) -> io::Result<()> {
 /// Closes the oldest file that the service has offered. If it is the only one and on another file system, the
 /// operator has changed the directory, and it becomes the spill file instead.
 pub fn take_offered_file(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
-    let mut pager = shared.pager.lock();
-    let file = pager.spill.offered_files.remove(0);
-    let is_latest = pager.spill.offered_files.is_empty();
-    drop(pager);
+    let mut state = shared.lock();
+    let file = state.spill_thread.offered_files.remove(0);
+    let is_latest = state.spill_thread.offered_files.is_empty();
+    drop(state);
     if is_latest { move_to_file(shared, writer, file) } else { close_file(shared, file) }
 }
 
@@ -57,7 +58,7 @@ pub fn move_to_file(shared: &Shared, writer: &mut SpillWriter, file: File) -> io
     if is_on_same_file_system(shared, &file) {
         return close_file(shared, file);
     }
-    let policy = get_policy(&shared.pager.lock());
+    let policy = get_policy(&shared.lock());
     match switch_file_system(shared, writer, file, policy, false) {
         Err(error) if !is_abandoned(&error) => {
             print_error(format_args!("cannot move to the new spill directory: {error}"));
@@ -91,22 +92,28 @@ fn switch_file_system(
 
 /// Returns a replaced file on the file system of `file`, and the length of its prefix that has disk space.
 fn find_earlier_file(shared: &Shared, file: &File) -> Option<(Arc<File>, usize)> {
-    let (device, mut pager) = (get_device(file), shared.pager.lock());
-    let is_hanging = pager.spill.abandoned_devices.contains(&device);
-    let mut files = get_spill_file(&mut pager).get_replaced_files().iter();
-    files.rfind(|(other, _)| !is_hanging && get_device(other) == device).cloned()
+    let device = get_device(file);
+    let is_hanging = shared.lock().core.disk.has_abandoned_call(device);
+    access_spill_file(shared, |spill_file| {
+        spill_file
+            .get_replaced_files()
+            .iter()
+            .rfind(|(other, _)| !is_hanging && get_device(other) == device)
+            .cloned()
+    })
 }
 
 /// A full disk needs no test, since the next reservation is one. A failed disk must accept a write.
 pub fn retry_disk(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
-    let has_failed = shared.pager.lock().allowance.get_spill_status() == SpillStatus::Failed;
+    let has_failed = shared.lock().core.account.allowance.get_spill_status() == SpillStatus::Failed;
     if has_failed && let Err(error) = test_file(shared, writer) {
-        let mut pager = shared.pager.lock();
-        let Some(file) = pager.spill.offered_files.pop_if(|_| !is_abandoned(&error)) else {
+        let mut state = shared.lock();
+        let Some(file) = state.spill_thread.offered_files.pop_if(|_| !is_abandoned(&error)) else {
             return Err(error);
         };
-        let (policy, is_empty) = (get_policy(&pager), get_spill_file(&mut pager).get_used_count() == 0);
-        drop(pager);
+        let (policy, is_empty) =
+            (get_policy(&state), access_spill_file(shared, |file| file.get_used_count()) == 0);
+        drop(state);
         if is_still_hanging(&error) {
             // The next retry tests the new file.
             return move_to_file(shared, writer, file).and(Err(error));
@@ -119,26 +126,27 @@ pub fn retry_disk(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
             return close_file(shared, file).and(Err(error));
         }
     }
-    let mut pager = shared.pager.lock();
-    pager.record_spill_recovery();
-    shared.unlock(pager);
+    let mut state = shared.lock();
+    state.core.record_spill_recovery();
+    state.unlock_fair();
     Ok(())
 }
 
 /// Writes to a free slot, which needs no new space, or else behind the file's end.
 fn test_file(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
     writer.begin_batch()?;
-    let mut pager = shared.pager.lock();
-    if pager.count_reserved_free_slots() == 0 {
-        drop(pager);
+    let state = shared.lock();
+    if state.core.account.count_reserved_free_slots() == 0 {
+        drop(state);
         return call_disk(shared, |file| test_append(file, writer));
     }
-    writer.add_page(get_spill_file(&mut pager), 0, &[0; PAGE_SIZE]);
-    drop(pager);
+    access_spill_file(shared, |file| writer.add_page(file, 0, &[0; PAGE_SIZE]));
+    drop(state);
     let result = call_disk(shared, |file| writer.write_batch(file));
-    let mut pager = shared.pager.lock();
-    let spill_file = get_spill_file(&mut pager);
-    writer.finish_batch(spill_file).into_iter().for_each(|(_, location)| spill_file.free_slot(location));
+    let _state = shared.lock();
+    access_spill_file(shared, |file| {
+        writer.finish_batch(file).into_iter().for_each(|(_, location)| file.free_slot(location))
+    });
     result
 }
 
@@ -162,7 +170,7 @@ fn replace_file(
     accepts_less: bool,
 ) -> io::Result<()> {
     let file = file.into();
-    let reserved_bytes = shared.pager.lock().allowance.get_reserved_spill_bytes();
+    let reserved_bytes = shared.lock().core.account.allowance.get_reserved_spill_bytes();
     let allocated_bytes = allocated_bytes.min(reserved_bytes);
     let (file, new_bytes) = call_device(shared, get_device(&file), || {
         test_append(&file, writer)?;
@@ -171,42 +179,45 @@ fn replace_file(
             (new_bytes, _) => Ok((file, new_bytes)),
         }
     })?;
-    let mut pager = shared.pager.lock();
-    get_spill_file(&mut pager).replace_file(file, if policy.is_thin { allocated_bytes } else { new_bytes });
-    pager.allowance.set_reserved_spill_bytes(new_bytes);
-    pager.mark_changed();
+    let mut state = shared.lock();
+    access_spill_file(shared, |spill_file| {
+        spill_file.replace_file(file, if policy.is_thin { allocated_bytes } else { new_bytes })
+    });
+    state.core.account.allowance.set_reserved_spill_bytes(new_bytes);
+    state.core.account.mark_changed();
     Ok(())
 }
 
 pub fn resize_file(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
-    let mut pager = shared.pager.lock();
-    let reserved_bytes = pager.allowance.get_reserved_spill_bytes();
-    let target_bytes = pager.allowance.get_spill_target(&pager.get_footprint());
-    let (policy, allocated_bytes) = (get_policy(&pager), get_spill_file(&mut pager).allocated_bytes);
+    let mut state = shared.lock();
+    let reserved_bytes = state.core.account.allowance.get_reserved_spill_bytes();
+    let target_bytes = state.core.account.allowance.get_spill_target(&state.core.account.get_footprint());
+    let (policy, allocated_bytes) =
+        (get_policy(&state), access_spill_file(shared, |file| file.allocated_bytes));
     if target_bytes < reserved_bytes {
-        get_spill_file(&mut pager).allocated_bytes = allocated_bytes.min(target_bytes);
-        pager.allowance.set_reserved_spill_bytes(target_bytes);
-        pager.mark_changed();
-        drop(pager);
+        access_spill_file(shared, |file| file.allocated_bytes = allocated_bytes.min(target_bytes));
+        state.core.account.allowance.set_reserved_spill_bytes(target_bytes);
+        state.core.account.mark_changed();
+        drop(state);
         return call_disk(shared, |file| file.set_len(target_bytes as u64));
     }
-    drop(pager);
+    drop(state);
     let (new_bytes, result) =
         call_disk(shared, |file| Ok(grow_file(file, allocated_bytes..target_bytes, policy)))?;
-    let mut pager = shared.pager.lock();
-    let spill_file = get_spill_file(&mut pager);
+    let mut state = shared.lock();
     if !policy.is_thin {
-        spill_file.allocated_bytes = new_bytes;
+        access_spill_file(shared, |file| file.allocated_bytes = new_bytes);
     }
     // Of a thin reservation that cannot be allocated, the slots that were written remain.
-    let written_bytes = reserved_bytes.min(spill_file.get_slot_count() * PAGE_SIZE);
-    pager.allowance.set_reserved_spill_bytes(new_bytes.max(if policy.is_thin {
+    let written_bytes =
+        reserved_bytes.min(access_spill_file(shared, |file| file.get_slot_count()) * PAGE_SIZE);
+    state.core.account.allowance.set_reserved_spill_bytes(new_bytes.max(if policy.is_thin {
         reserved_bytes
     } else {
         written_bytes
     }));
-    pager.mark_changed();
-    shared.unlock(pager);
+    state.core.account.mark_changed();
+    state.unlock_fair();
     // A failed disk still reports its free space, and would pass for a full one whose reservation is usable.
     if result.as_ref().is_err_and(is_disk_full) {
         test_file(shared, writer)?;

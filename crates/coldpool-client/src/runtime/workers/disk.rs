@@ -1,36 +1,40 @@
 //! The workers that resolve faults on spilled pages. A slow or hung disk blocks only them.
 
+use std::time::Instant;
+
 use coldpool_linux::thread::request_low_latency;
 
 use super::fault::FaultBuffers;
-use super::{IDLE_TIMEOUT, WorkerKind};
-use crate::runtime::restorer::Loader;
+use super::lifecycle::{IDLE_TIMEOUT, release_worker};
+use crate::runtime::faults::begin_next_disk_fault;
 use crate::runtime::shared::Shared;
+use crate::runtime::worker_counts::WorkerKind;
+use crate::store::loader::Loader;
 
 pub fn run_worker(shared: &Shared, loader: Loader) {
     request_low_latency();
     let (mut buffers, mut finished_task) = (FaultBuffers::new(loader), None);
     loop {
-        let mut pager = shared.pager.lock();
+        let mut state = shared.lock();
         let is_idle = match finished_task.take() {
             Some(task) => {
-                buffers.finish_task(&mut pager, task);
+                buffers.finish_task(&mut state, task);
                 false
             }
             None => {
-                !pager.faults.has_disk_faults()
+                !state.shard.faults.has_disk_faults()
                     && (shared.is_shut_down()
-                        || shared.disk_condition.wait_for(&mut pager, IDLE_TIMEOUT).timed_out())
-                    && !pager.faults.has_disk_faults()
+                        || !state.wait_until(&shared.disk_condition, Some(Instant::now() + IDLE_TIMEOUT)))
+                    && !state.shard.faults.has_disk_faults()
             }
         };
         if is_idle {
-            return super::release_worker(shared, pager, WorkerKind::Disk);
+            return release_worker(shared, state, WorkerKind::Disk);
         }
-        let task = pager.begin_next_disk_fault();
+        let task = begin_next_disk_fault(&mut state);
         let needs_fault_worker =
-            pager.faults.has_pending_faults() || pager.faults.get_next_wake_time().is_some();
-        shared.unlock_for_fault(pager);
+            state.shard.faults.has_pending_faults() || state.shard.faults.get_next_wake_time().is_some();
+        state.unlock_for_fault();
         if needs_fault_worker {
             shared.fault_poller.wake_worker();
         }

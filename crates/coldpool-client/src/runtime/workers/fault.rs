@@ -3,7 +3,6 @@
 //! All of them wait in one edge-triggered epoll set, so the kernel wakes one per fault: the one that slept last,
 //! whose caches are warm. That worker resolves the fault itself, without a hand-over.
 
-use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
@@ -12,59 +11,21 @@ use std::{io, iter, thread};
 use coldpool_linux::mapping::collapse_huge_pages;
 use coldpool_linux::thread::request_low_latency;
 use coldpool_linux::userfaultfd::{Event, MAX_EVENTS_PER_READ};
-use coldpool_linux::waker::Waker;
-use rustix::event::{Timespec, epoll};
-use rustix::io::Errno;
 
-use super::{IDLE_TIMEOUT, WorkerKind};
+use super::lifecycle::{IDLE_TIMEOUT, SupervisorRequest, release_worker};
 use crate::addresses::Addresses;
-use crate::error::abort_process;
 use crate::memory::ZeroedChunk;
-use crate::pager::{FaultTask, FaultWork, Pager, allocate_huge_page};
 use crate::runtime::events::{apply_events, read_pending_events};
-use crate::runtime::restorer::Loader;
+use crate::runtime::faults::begin_next_fault;
 use crate::runtime::shared::Shared;
-use crate::runtime::supervisor::SupervisorRequest;
+use crate::runtime::state::ClientState;
+use crate::runtime::worker_counts::WorkerKind;
+use crate::shard::{FaultTask, FaultWork, allocate_huge_page};
+use crate::store::loader::Loader;
 
 /// After two events this close together, a worker polls for as long instead of sleeping: waking an idle core costs
 /// more than a fault that decodes nothing. `journal/fault-latency.md` has the measurements.
 const SPIN_DURATION: Duration = Duration::from_micros(100);
-
-/// What the fault workers wait on.
-pub struct FaultPoller {
-    epoll: OwnedFd,
-    /// Never reset: each write is an edge.
-    waker: Waker,
-}
-
-impl FaultPoller {
-    pub fn new(userfaultfd: impl AsFd) -> io::Result<Self> {
-        let poller = Self { epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?, waker: Waker::new()? };
-        for descriptor in [userfaultfd.as_fd(), poller.waker.as_fd()] {
-            let flags = epoll::EventFlags::IN | epoll::EventFlags::ET;
-            epoll::add(&poller.epoll, descriptor, epoll::EventData::new_u64(0), flags)?;
-        }
-        Ok(poller)
-    }
-
-    /// Makes one worker look for work.
-    pub fn wake_worker(&self) {
-        self.waker.wake();
-    }
-
-    /// Returns false after `timeout`.
-    fn wait_for_event(&self, timeout: Option<Duration>) -> bool {
-        let mut events = [std::mem::MaybeUninit::uninit(); 2];
-        let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
-        match epoll::wait(&self.epoll, &mut events, timeout.as_ref()) {
-            Ok((events, _)) => !events.is_empty(),
-            Err(Errno::INTR) => true,
-            Err(errno) => abort_process(format_args!(
-                "the program closed or replaced the client's descriptors: {errno}"
-            )),
-        }
-    }
-}
 
 /// The buffers with which a worker does a fault's work outside the lock.
 pub struct FaultBuffers {
@@ -80,12 +41,12 @@ impl FaultBuffers {
     pub fn run_task(&mut self, task: &mut FaultTask) {
         match &mut task.work {
             FaultWork::Restore(plan) => self.loader.load_pages(&mut plan.pages),
-            FaultWork::AllocateChunk => allocate_huge_page(&mut self.zeros, task.get_address()),
+            FaultWork::AllocateChunk(_) => allocate_huge_page(&mut self.zeros, task.get_address()),
         }
     }
 
-    pub fn finish_task(&mut self, pager: &mut Pager, task: FaultTask) -> Option<Addresses> {
-        pager.finish_fault(task, self.loader.get_pages(), &mut self.zeros)
+    pub fn finish_task(&mut self, state: &mut ClientState, task: FaultTask) -> Option<Addresses> {
+        state.shard.finish_fault(task, self.loader.get_pages(), &mut self.zeros)
     }
 }
 
@@ -100,7 +61,7 @@ pub struct FaultWorker {
 
 impl FaultWorker {
     pub fn new(shared: Arc<Shared>, supervisor: Sender<SupervisorRequest>) -> io::Result<Self> {
-        let idle_timeout = (shared.pager.lock().count_workers(WorkerKind::Fault) > 1).then_some(IDLE_TIMEOUT);
+        let idle_timeout = (shared.lock().workers.get_count(WorkerKind::Fault) > 1).then_some(IDLE_TIMEOUT);
         let buffers = FaultBuffers::new(Loader::for_faults(shared.checksum_key)?);
         Ok(Self {
             shared,
@@ -119,7 +80,7 @@ impl FaultWorker {
             let wake_time = self.resolve_faults();
             idle_time = Instant::now();
             if !self.wait_for_work(wake_time, should_spin.then_some(idle_time + SPIN_DURATION)) {
-                return super::release_worker(&self.shared, self.shared.pager.lock(), WorkerKind::Fault);
+                return release_worker(&self.shared, self.shared.lock(), WorkerKind::Fault);
             }
         }
         self.shared.fault_poller.wake_worker();
@@ -146,24 +107,24 @@ impl FaultWorker {
     fn resolve_faults(&mut self) -> Option<Instant> {
         let (shared, mut finished_task) = (&*self.shared, None);
         loop {
-            let mut pager = shared.lock_pager();
+            let mut state = shared.lock_with_spinning();
             // Reading before the previous task wakes its thread counts the faults that really overlap.
             // A backlog comes first, so that one read takes many events.
-            let has_backlog = pager.faults.has_pending_faults();
+            let has_backlog = state.shard.faults.has_pending_faults();
             let now =
-                if has_backlog { Instant::now() } else { read_events(shared, &mut pager, &mut self.events) };
-            let mut new_workers: Vec<_> = iter::from_fn(|| pager.reserve_worker(now)).collect();
+                if has_backlog { Instant::now() } else { read_events(shared, &mut state, &mut self.events) };
+            let mut new_workers: Vec<_> = iter::from_fn(|| state.reserve_worker()).collect();
             let split_chunk =
-                finished_task.take().and_then(|task| self.buffers.finish_task(&mut pager, task));
-            let task = pager.begin_next_fault();
-            if pager.faults.may_be_discarding(now) {
-                pager.readahead.cancel();
-                pager.prefetcher.cancel();
+                finished_task.take().and_then(|task| self.buffers.finish_task(&mut state, task));
+            let task = begin_next_fault(&mut state);
+            if state.shard.faults.may_be_discarding(now) {
+                state.speculation.cancel_queued_tasks();
             }
-            new_workers.extend(iter::from_fn(|| pager.reserve_worker(now)));
-            let wake_time = pager.faults.get_next_wake_time();
-            let has_spare_faults = pager.faults.has_spare_faults(pager.count_workers(WorkerKind::Fault));
-            shared.unlock_for_fault(pager);
+            new_workers.extend(iter::from_fn(|| state.reserve_worker()));
+            let wake_time = state.shard.faults.get_next_wake_time();
+            let has_spare_faults =
+                state.shard.faults.has_spare_faults(state.workers.get_count(WorkerKind::Fault));
+            state.unlock_for_fault();
             if has_spare_faults {
                 shared.fault_poller.wake_worker();
             }
@@ -183,11 +144,11 @@ impl FaultWorker {
 }
 
 /// Reads all events, since the epoll set reports only new ones. Returns the time of the read.
-fn read_events(shared: &Shared, pager: &mut Pager, events: &mut Vec<Event>) -> Instant {
+fn read_events(shared: &Shared, state: &mut ClientState, events: &mut Vec<Event>) -> Instant {
     loop {
         read_pending_events(&shared.handles, events);
         let (now, is_drained) = (Instant::now(), events.len() < MAX_EVENTS_PER_READ);
-        apply_events(shared, pager, events, now);
+        apply_events(shared, state, events, now);
         if is_drained {
             return now;
         }

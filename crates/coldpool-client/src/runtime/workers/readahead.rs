@@ -2,15 +2,19 @@
 
 use std::time::{Duration, Instant};
 
+use coldpool_linux::thread::is_own_thread;
 use coldpool_protocol::EvictionMode;
 
-use super::WorkerKind;
+use super::lifecycle::release_worker;
 use crate::addresses::Addresses;
 use crate::heuristics::readahead::{Step, StepKind};
-use crate::page_state::PageState;
-use crate::pager::{Pager, RestorePlan};
-use crate::runtime::restorer::{Candidates, Loader, evict_clean_pages};
+use crate::page_state::{Access, PageState};
+use crate::runtime::restorer::{Candidates, evict_clean_pages};
 use crate::runtime::shared::Shared;
+use crate::runtime::state::ClientState;
+use crate::runtime::worker_counts::WorkerKind;
+use crate::shard::RestorePlan;
+use crate::store::loader::Loader;
 
 /// Short, because a bypass stays charged until its worker exits.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(50);
@@ -28,24 +32,24 @@ enum Task {
 pub fn run_worker(shared: &Shared, mut loader: Loader) {
     let mut finished_task = None;
     loop {
-        let mut pager = shared.lock_pager();
+        let mut state = shared.lock_with_spinning();
         if let Some(task) = finished_task.take() {
-            finish_task(&mut pager, task, &mut loader);
+            finish_task(&mut state, task, &mut loader);
         } else {
             // Another worker may take the task for which this one was woken.
             let deadline = Instant::now() + IDLE_TIMEOUT;
-            while pager.count_speculative_tasks() == 0 && !shared.is_shut_down() {
-                if shared.readahead_condition.wait_until(&mut pager, deadline).timed_out() {
+            while state.count_speculative_tasks() == 0 && !shared.is_shut_down() {
+                if !state.wait_until(&shared.readahead_condition, Some(deadline)) {
                     break;
                 }
             }
-            if pager.count_speculative_tasks() == 0 {
-                pager.end_bypass();
-                return super::release_worker(shared, pager, WorkerKind::Readahead);
+            if state.count_speculative_tasks() == 0 {
+                state.shard.end_bypass();
+                return release_worker(shared, state, WorkerKind::Readahead);
             }
         }
-        finished_task = begin_task(&mut pager);
-        shared.unlock_without_handoff(pager);
+        finished_task = begin_task(&mut state);
+        drop(state);
         match &mut finished_task {
             Some(Task::Restore(_, plan) | Task::Prefetch(_, plan)) => loader.load_pages(&mut plan.pages),
             Some(Task::EvictClean(step)) if *shared.eviction_mode.lock() == EvictionMode::On => {
@@ -56,50 +60,80 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
     }
 }
 
-fn begin_task(pager: &mut Pager) -> Option<Task> {
-    let Pager { readahead, table, .. } = pager;
-    let Some(step) = readahead.claim_step(|start| table.is_fresh_huge_chunk(start)) else {
-        let (window, plan) = pager.plan_prefetch()?;
-        pager.end_bypass();
-        return Some(Task::Prefetch(window, plan));
+fn begin_task(state: &mut ClientState) -> Option<Task> {
+    let table = state.shard.get_table();
+    let Some(step) = state.speculation.readahead.claim_step(|start| table.is_fresh_huge_chunk(start)) else {
+        return begin_prefetch(state);
     };
-    Some(match step.kind {
-        StepKind::EvictClean if pager.record_pass(&step.addresses, Instant::now()) => Task::EvictClean(step),
-        StepKind::EvictClean => Task::Done(step),
-        // Speculation must not take the memory that faults need.
-        _ if !pager.has_spare_bytes(2 * step.addresses.len()) => Task::Done(step),
-        StepKind::Bypass => {
-            pager.begin_bypass(&step.addresses);
+    if step.kind == StepKind::EvictClean {
+        return Some(if record_pass(state, &step.addresses) {
+            Task::EvictClean(step)
+        } else {
             Task::Done(step)
-        }
-        StepKind::Restore(access) => {
-            // A worker that stays busy must not leave earlier chunks charged.
-            pager.end_bypass();
-            let is_speculable =
-                |state: PageState| !state.is_charged() && !matches!(state, PageState::Spilled(_));
-            let pages = pager.list_pages(&step.addresses, is_speculable);
-            let has_absent_pages = !pages.is_empty();
-            let plan = pager.plan_speculation(pages, access);
-            if has_absent_pages && plan.pages.is_empty() {
-                // These holes may be mapped only after the guest has touched their chunk.
-                pager.readahead.suspend_stream(&step);
-            }
-            Task::Restore(step, plan)
-        }
-    })
+        });
+    }
+    let Some(reservation) = state.try_reserve_with_margin(step.addresses.len()) else {
+        return Some(Task::Done(step));
+    };
+    let StepKind::Restore(access) = step.kind else {
+        state.shard.begin_bypass(&step.addresses, reservation);
+        return Some(Task::Done(step));
+    };
+    // A worker that stays busy must not leave earlier chunks charged.
+    state.shard.end_bypass();
+    let is_speculable = |state: PageState| !state.is_charged() && !matches!(state, PageState::Spilled(_));
+    let pages = state.shard.get_table().list_pages(&step.addresses, is_speculable);
+    let has_absent_pages = !pages.is_empty();
+    let plan = state.shard.plan_speculation(pages, access, reservation);
+    if has_absent_pages && plan.pages.is_empty() {
+        // These holes may be mapped only after the guest has touched their chunk.
+        state.speculation.readahead.suspend_stream(&step);
+    }
+    Some(Task::Restore(step, plan))
+}
+
+/// Claims a window and plans its pages. They keep their stored copies, so a wrong guess is cheap to undo.
+fn begin_prefetch(state: &mut ClientState) -> Option<Task> {
+    let worker_limit = state.get_prefetch_worker_limit();
+    let window = state.speculation.prefetcher.claim_window(worker_limit)?;
+    let (reservation, mut pages) = (state.try_reserve_with_margin(window.len()), Vec::new());
+    if let Some(history) = state.shard.get_history_mut(window.start).filter(|_| reservation.is_some()) {
+        history.probe.record_prefetch(Instant::now());
+        pages =
+            state.shard.get_table().list_pages(&window, |state| matches!(state, PageState::Evicted { .. }));
+    }
+    let plan = state.shard.plan_speculation(pages, Access::Read, reservation.unwrap_or_default());
+    state.shard.end_bypass();
+    Some(Task::Prefetch(window, plan))
+}
+
+/// Records that a read-only pass has left `part` behind, and returns whether to evict it.
+fn record_pass(state: &mut ClientState, part: &Addresses) -> bool {
+    // A stream and the sweep can report the same pass.
+    let is_kept = |state| matches!(state, PageState::Kept(_) | PageState::StagedKept(_));
+    let is_evictable = (state.shard.get_table().get_region(part.start))
+        .is_some_and(|region| region.restore_count == 0 && region.find_run(part, is_kept).is_some());
+    let history = state.shard.get_history_mut(part.start).filter(|_| is_evictable);
+    state.speculation.record_pass(part, history, Instant::now(), is_own_thread)
+}
+
+/// Ends `step`, and the wait of the faults on the pages that it has left absent.
+pub fn finish_step(state: &mut ClientState, step: &Step) {
+    state.speculation.readahead.finish_step(step);
+    state.shard.faults.wake_deferred_faults(|address, _| step.addresses.contains(&address));
 }
 
 /// A page that fails is left for its fault to report.
-fn finish_task(pager: &mut Pager, task: Task, loader: &mut Loader) {
+fn finish_task(state: &mut ClientState, task: Task, loader: &mut Loader) {
     match task {
         Task::Restore(step, plan) => {
-            pager.finish_restore(plan, loader.get_pages());
-            pager.finish_readahead_step(&step);
+            state.shard.finish_restore(plan, loader.get_pages());
+            finish_step(state, &step);
         }
         Task::Prefetch(window, plan) => {
-            pager.finish_restore(plan, loader.get_pages());
-            pager.prefetcher.finish_window(&window);
+            state.shard.finish_restore(plan, loader.get_pages());
+            state.speculation.prefetcher.finish_window(&window);
         }
-        Task::EvictClean(step) | Task::Done(step) => pager.finish_readahead_step(&step),
+        Task::EvictClean(step) | Task::Done(step) => finish_step(state, &step),
     }
 }

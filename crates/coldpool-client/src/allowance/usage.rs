@@ -1,0 +1,116 @@
+//! What counts against the allowance. Shards and the store write it, and the core reads it, all without a lock.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use super::page_counts::{PageClass, PageCounts};
+use crate::page_state::PageState;
+
+/// A quantity whose owner reports each change.
+#[derive(Clone, Copy)]
+pub enum Gauge {
+    RegionBytes,
+    /// See [`PageCounts::split_zero`].
+    SplitZeroPages,
+    /// The discarded parts of huge pages that the kernel has not freed.
+    RemainderBytes,
+    /// The held segments, and those that are being closed.
+    SegmentBytes,
+    LargestSegmentBytes,
+    /// The spill slots whose metadata is allocated.
+    SpillSlots,
+    UsedSpillSlots,
+}
+
+/// What a [`super::Reservation`] is for, which determines how it counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// Guest pages that are being loaded. They count as charged.
+    Load,
+    /// A request, the segment that will answer it, or the memory of workers.
+    Buffer,
+    /// Pages that an explicit restore has yet to load. They count in the needs that the service is told, but not as used.
+    PendingRestore,
+    /// A region that is being released beyond the allowance. So many charged bytes do not count.
+    Exemption,
+}
+
+#[derive(Default)]
+pub struct MemoryUsage {
+    /// Indexed by [`PageClass`]. The classes are disjoint, so no reader finds a subset larger than its superset.
+    page_counts: [AtomicUsize; PageClass::ALL.len()],
+    gauges: [AtomicUsize; Gauge::UsedSpillSlots as usize + 1],
+    reserved_bytes: [AtomicUsize; Purpose::Exemption as usize + 1],
+    /// The segments count against the allowance.
+    owns_segments: AtomicBool,
+    has_changed: AtomicBool,
+}
+
+impl MemoryUsage {
+    /// Records that `page_count` pages have changed from `old_state` to `new_state`.
+    pub fn move_pages(&self, old_state: PageState, new_state: PageState, page_count: usize) {
+        let get_count = |state| PageClass::from_state(state).map(|class| &self.page_counts[class as usize]);
+        if let Some(count) = get_count(new_state) {
+            count.fetch_add(page_count, Relaxed);
+        }
+        if let Some(count) = get_count(old_state) {
+            count.fetch_sub(page_count, Relaxed);
+        }
+        self.mark_changed();
+    }
+
+    pub fn get_page_counts(&self) -> PageCounts {
+        let mut counts = PageCounts::default();
+        for class in PageClass::ALL {
+            counts.add_class(class, self.page_counts[class as usize].load(Relaxed).cast_signed());
+        }
+        counts.split_zero = self.get_gauge(Gauge::SplitZeroPages).min(counts.charged - counts.zero_mapped);
+        counts
+    }
+
+    pub fn get_gauge(&self, gauge: Gauge) -> usize {
+        self.gauges[gauge as usize].load(Relaxed)
+    }
+
+    /// For a gauge that has one owner.
+    pub fn set_gauge(&self, gauge: Gauge, value: usize) {
+        self.gauges[gauge as usize].store(value, Relaxed);
+    }
+
+    /// For a gauge to which each shard contributes: replaces `old_part` of it with `new_part`.
+    pub fn update_gauge(&self, gauge: Gauge, old_part: usize, new_part: usize) {
+        self.gauges[gauge as usize].fetch_add(new_part.wrapping_sub(old_part), Relaxed);
+    }
+
+    /// The sum of the reservations for `purpose`.
+    pub fn get_reserved_bytes(&self, purpose: Purpose) -> usize {
+        self.reserved_bytes[purpose as usize].load(Relaxed)
+    }
+
+    pub(super) fn update_reservation(&self, purpose: Purpose, old_bytes: usize, new_bytes: usize) {
+        self.reserved_bytes[purpose as usize].fetch_add(new_bytes.wrapping_sub(old_bytes), Relaxed);
+    }
+
+    pub fn owns_segments(&self) -> bool {
+        self.owns_segments.load(Relaxed)
+    }
+
+    pub fn take_segment_ownership(&self) {
+        self.owns_segments.store(true, Relaxed);
+    }
+
+    /// Records a change of which the service should be told.
+    pub fn mark_changed(&self) {
+        if !self.has_changed() {
+            self.has_changed.store(true, Relaxed);
+        }
+    }
+
+    pub fn has_changed(&self) -> bool {
+        self.has_changed.load(Relaxed)
+    }
+
+    pub fn clear_change(&self) {
+        self.has_changed.store(false, Relaxed);
+    }
+}

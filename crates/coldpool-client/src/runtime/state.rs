@@ -1,0 +1,186 @@
+//! Connects the shard, the core and the heuristics, none of which knows the others.
+
+use std::fs::File;
+use std::time::Duration;
+
+use coldpool_protocol::ClientStatistics;
+use coldpool_segment::PAGE_SIZE;
+
+use super::worker_counts::{WorkerCounts, WorkerKind};
+use crate::addresses::{Addresses, get_page_range, intersect};
+use crate::allowance::Reservation;
+use crate::core::{Claimant, Core};
+use crate::heuristics::speculation::Speculation;
+use crate::shard::{Shard, ShardEvent};
+
+/// What the spill thread and the control thread hand to each other.
+#[derive(Default)]
+pub struct SpillThreadState {
+    /// Files that the service sent after the first. The last one may replace it.
+    pub offered_files: Vec<File>,
+    pub is_shut_down: bool,
+    /// Pages that have returned from the disk, for the publisher.
+    pub restored_pages: Vec<Addresses>,
+    /// Where the search for spilled pages continues.
+    pub read_cursor: usize,
+}
+
+impl SpillThreadState {
+    /// Takes the parts of [`Self::restored_pages`] that lie in `addresses`.
+    pub fn take_restored_pages(&mut self, addresses: &Addresses) -> Vec<Addresses> {
+        let overlaps = |run: &mut Addresses| !intersect(run, addresses).is_empty();
+        let runs: Vec<_> = self.restored_pages.extract_if(.., overlaps).collect();
+        let remainders = runs.iter().flat_map(|run| [run.start..addresses.start, addresses.end..run.end]);
+        self.restored_pages.extend(remainders.filter(|run| !run.is_empty()));
+        runs.iter().map(|run| intersect(run, addresses)).collect()
+    }
+}
+
+/// The statistics that only the control thread writes.
+#[derive(Default)]
+pub struct ControlCounters {
+    pub observed_cold_bytes: usize,
+    pub rejected_delivery_count: u64,
+}
+
+/// The threads to wake once the lock is free.
+pub struct WakeUps {
+    pub fault_worker: bool,
+    pub control_thread: bool,
+    pub spill_thread: bool,
+}
+
+/// What the client's lock guards.
+pub struct ClientState {
+    pub core: Core,
+    pub shard: Shard,
+    pub speculation: Speculation,
+    pub workers: WorkerCounts,
+    pub spill_thread: SpillThreadState,
+    pub counters: ControlCounters,
+}
+
+impl ClientState {
+    /// Passes the shard's events on, and the core's actions back. It ends every hold of the lock.
+    pub fn route_events(&mut self) -> WakeUps {
+        let mut has_lost_page = false;
+        for event in self.shard.drain_events() {
+            match event {
+                ShardEvent::PagesKept(run) => self.core.record_returned_pages(&run),
+                ShardEvent::RegionsChanged => self.speculation.cancel_queued_tasks(),
+                ShardEvent::PageLost => has_lost_page = true,
+            }
+        }
+        let actions = self.core.take_actions(&mut self.shard);
+        self.shard.faults.resume_faults(&actions.resumed_faults);
+        for fault in &actions.stale_faults {
+            self.shard.faults.mark_ready(get_page_range(fault.address));
+        }
+        WakeUps {
+            fault_worker: !actions.resumed_faults.is_empty(),
+            control_thread: actions.wakes_control_thread || has_lost_page,
+            spill_thread: actions.wakes_spill_thread,
+        }
+    }
+
+    /// Unmaps zero pages, which need no storage, until `bytes` more fit for `claimant` without pressure.
+    pub fn unmap_zero_pages_for(&mut self, claimant: Claimant, bytes: usize) {
+        while self.core.should_unmap_zero_pages(claimant, bytes) && self.shard.free_pages_without_storage() {}
+    }
+
+    /// Like [`Core::try_reserve`], but zero pages make room first.
+    pub fn try_reserve(&mut self, claimant: Claimant, bytes: usize) -> Option<Reservation> {
+        self.unmap_zero_pages_for(claimant, bytes);
+        self.core.try_reserve(claimant, bytes)
+    }
+
+    /// Reserves twice `bytes`, since speculation must not take the memory that faults need.
+    pub fn try_reserve_with_margin(&mut self, bytes: usize) -> Option<Reservation> {
+        self.try_reserve(Claimant::Speculation, 2 * bytes)
+    }
+
+    /// Forgets the queued steps and windows. Those that are being loaded will map no page.
+    pub fn cancel_speculation(&mut self) {
+        self.speculation.cancel_queued_tasks();
+        self.shard.cancel_speculation();
+    }
+
+    pub fn get_prefetch_worker_limit(&self) -> usize {
+        self.workers.get_prefetch_limit(self.shard.faults.count_outstanding()[0])
+    }
+
+    /// The steps and windows that wait for a readahead worker.
+    pub fn count_speculative_tasks(&self) -> usize {
+        self.speculation.readahead.count_useful_workers()
+            + self.speculation.prefetcher.count_claimable_windows(self.get_prefetch_worker_limit())
+    }
+
+    /// Reserves one more worker if the outstanding work warrants it and it fits. The caller must start it.
+    pub fn reserve_worker(&mut self) -> Option<WorkerKind> {
+        let kind = WorkerKind::ALL
+            .into_iter()
+            .find(|kind| self.needs_worker(*kind) && self.make_room_for_worker(*kind));
+        match kind {
+            Some(kind) => self.workers.add_worker(&self.core.account, kind),
+            // A worker would fit after the next eviction, and undo it with steps that the guest has long passed.
+            None if self.workers.get_count(WorkerKind::Readahead) == 0 => {
+                self.speculation.readahead.drop_unclaimed_pages()
+            }
+            None => {}
+        }
+        kind
+    }
+
+    fn needs_worker(&self, kind: WorkerKind) -> bool {
+        let [fault_count, disk_fault_count] = self.shard.faults.count_outstanding();
+        let task_count = match kind {
+            WorkerKind::Fault => fault_count,
+            WorkerKind::Disk => disk_fault_count,
+            WorkerKind::Readahead => {
+                self.speculation.readahead.count_useful_workers()
+                    + self.speculation.prefetcher.count_useful_workers(self.get_prefetch_worker_limit())
+            }
+        };
+        self.workers.is_worker_useful(kind, task_count)
+    }
+
+    /// Returns whether the worker fits.
+    fn make_room_for_worker(&mut self, kind: WorkerKind) -> bool {
+        let (bytes, now) = (self.workers.get_charge(kind), self.core.get_time());
+        bytes == 0
+            || !self.shard.faults.may_be_discarding(now)
+                && self.workers.can_add_optional_worker(&self.core.account, bytes, now)
+                // A disk worker is small, and the only way to overlap reads when memory is short.
+                && (kind == WorkerKind::Disk || self.try_reserve_with_margin(bytes).is_some())
+    }
+
+    pub fn release_worker(&mut self, kind: WorkerKind) {
+        self.workers.remove_worker(kind);
+        self.core.account.mark_changed();
+        if self.workers.get_count(WorkerKind::Disk) == 0 {
+            self.shard.faults.requeue_disk_faults();
+        }
+    }
+
+    /// The time for which the guest has waited for stored pages, for readahead and for memory.
+    pub fn get_stall_duration(&self) -> Duration {
+        Duration::from_micros(self.shard.get_counters().refault_latency.total_microseconds)
+            + self.shard.faults.get_deferred_duration()
+            + self.core.waiters.get_total_duration(self.core.get_time())
+    }
+
+    pub fn get_statistics(&self) -> ClientStatistics {
+        let (account, counts) = (&self.core.account, self.core.account.get_page_counts());
+        ClientStatistics {
+            region_bytes: account.get_footprint().region_bytes,
+            resident_bytes: account.get_resident_bytes(),
+            evicted_bytes: (counts.evicted + counts.filled) * PAGE_SIZE,
+            filled_bytes: counts.filled * PAGE_SIZE,
+            spilled_bytes: counts.spilled * PAGE_SIZE,
+            spill_reserved_bytes: account.allowance.get_reserved_spill_bytes(),
+            observed_cold_bytes: self.counters.observed_cold_bytes,
+            rejected_delivery_count: self.counters.rejected_delivery_count,
+            ..self.shard.get_counters().clone()
+        }
+    }
+}

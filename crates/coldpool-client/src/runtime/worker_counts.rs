@@ -1,0 +1,108 @@
+//! Decides when a worker starts, and charges its memory.
+
+use std::time::{Duration, Instant};
+
+use crate::allowance::{Purpose, Reservation};
+use crate::core::Account;
+
+const MAX_WORKER_COUNT: usize = 16;
+/// The lock serializes a quarter of each fault. More workers would only wait for it, and leave no backlog that lets one
+/// read take many events. `journal/parallel-faults.md` has the measurements.
+const MAX_FAULT_WORKER_COUNT: usize = 4;
+/// How long only essential workers start after one could not.
+const SPAWN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WorkerKind {
+    /// Reads the userfaultfd, and resolves the faults that need no disk.
+    Fault,
+    /// Resolves faults on spilled pages.
+    Disk,
+    /// Restores pages that nothing waits for yet, at the priority of the guest.
+    Readahead,
+}
+
+impl WorkerKind {
+    pub const ALL: [Self; 3] = [Self::Fault, Self::Disk, Self::Readahead];
+
+    /// The memory of one worker: the touched parts of its stack, its decoder and its buffer.
+    pub const fn get_bytes(self) -> usize {
+        match self {
+            Self::Fault => 320 << 10,
+            Self::Disk => 64 << 10,
+            Self::Readahead => 1 << 20,
+        }
+    }
+
+    /// The workers that a fault cannot do without. The client's fixed overhead pays for them.
+    pub const fn get_essential_count(self) -> usize {
+        match self {
+            Self::Fault | Self::Disk => 1,
+            Self::Readahead => 0,
+        }
+    }
+}
+
+pub struct WorkerCounts {
+    /// Indexed by [`WorkerKind`]. It includes the workers that are about to start, whose memory is reserved.
+    reservations: [Vec<Reservation>; 3],
+    cpu_count: usize,
+    spawn_retry_time: Option<Instant>,
+}
+
+impl WorkerCounts {
+    /// The client starts with one fault worker.
+    pub fn new() -> Self {
+        let cpu_count = rustix::thread::sched_getaffinity(None).map_or(1, |cpus| cpus.count() as usize);
+        let reservations = [vec![Reservation::default()], Vec::new(), Vec::new()];
+        Self { reservations, cpu_count, spawn_retry_time: None }
+    }
+
+    pub fn get_count(&self, kind: WorkerKind) -> usize {
+        self.reservations[kind as usize].len()
+    }
+
+    /// What the next worker of `kind` costs.
+    pub fn get_charge(&self, kind: WorkerKind) -> usize {
+        if self.get_count(kind) < kind.get_essential_count() { 0 } else { kind.get_bytes() }
+    }
+
+    /// Whether `task_count` tasks for workers of `kind` can keep one more busy.
+    pub fn is_worker_useful(&self, kind: WorkerKind, task_count: usize) -> bool {
+        let max_count = match kind {
+            WorkerKind::Fault => self.cpu_count.min(MAX_FAULT_WORKER_COUNT),
+            WorkerKind::Disk => MAX_WORKER_COUNT,
+            WorkerKind::Readahead => self.cpu_count.min(MAX_WORKER_COUNT),
+        };
+        self.get_count(kind) < task_count.min(max_count)
+    }
+
+    /// Whether an optional worker of `bytes` may start at `now`, and fits the limits on buffers.
+    pub fn can_add_optional_worker(&self, account: &Account, bytes: usize, now: Instant) -> bool {
+        let reserved_bytes: usize = self.reservations.iter().flatten().map(Reservation::get_bytes).sum();
+        self.spawn_retry_time.is_none_or(|time| time <= now)
+            && reserved_bytes + bytes <= account.get_footprint().get_readahead_limit()
+            && bytes <= account.get_available_buffer_bytes(0)
+    }
+
+    pub fn add_worker(&mut self, account: &Account, kind: WorkerKind) {
+        let reservation = account.reserve_bytes(Purpose::Buffer, self.get_charge(kind));
+        self.reservations[kind as usize].push(reservation);
+    }
+
+    pub fn remove_worker(&mut self, kind: WorkerKind) {
+        self.reservations[kind as usize].pop();
+    }
+
+    pub fn delay_optional_workers(&mut self) {
+        self.spawn_retry_time = Some(Instant::now() + SPAWN_RETRY_INTERVAL);
+    }
+
+    /// Prefetching gets only the cores that `fault_count` outstanding faults leave, and none while they saturate the lock.
+    pub fn get_prefetch_limit(&self, fault_count: usize) -> usize {
+        match self.get_count(WorkerKind::Fault) {
+            MAX_FAULT_WORKER_COUNT => 0,
+            count => self.cpu_count.min(MAX_WORKER_COUNT).saturating_sub(fault_count.min(count).max(1)),
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! Starts the thread of a worker.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::Sender;
+
+use coldpool_linux::mapping::is_near_address_limit;
+use coldpool_linux::thread::ObservedThread;
+
+use super::fault::FaultWorker;
+use super::lifecycle::SupervisorRequest;
+use super::{disk, readahead};
+use crate::addresses::STEP_PAGES;
+use crate::runtime::shared::Shared;
+use crate::runtime::worker_counts::WorkerKind;
+use crate::store::loader::Loader;
+
+/// Starts a worker that [`crate::runtime::state::ClientState::reserve_worker`] has reserved. After an error it is released.
+pub fn spawn_worker(
+    shared: &Arc<Shared>,
+    kind: WorkerKind,
+    supervisor: Sender<SupervisorRequest>,
+) -> io::Result<ObservedThread> {
+    let worker_shared = Arc::clone(shared);
+    let is_optional = shared.lock().workers.get_count(kind) > kind.get_essential_count();
+    let result = match kind {
+        // The address reserve is for what a fault cannot do without.
+        _ if is_optional && is_near_address_limit() => Err(io::ErrorKind::OutOfMemory.into()),
+        WorkerKind::Fault => FaultWorker::new(worker_shared, supervisor)
+            .and_then(|worker| ObservedThread::spawn("coldpool-fault", || worker.run())),
+        WorkerKind::Disk => Loader::for_faults(shared.checksum_key).and_then(|loader| {
+            ObservedThread::spawn("coldpool-disk", move || disk::run_worker(&worker_shared, loader))
+        }),
+        WorkerKind::Readahead => Loader::for_background(shared.checksum_key, STEP_PAGES).and_then(|loader| {
+            ObservedThread::spawn("coldpool-ahead", move || readahead::run_worker(&worker_shared, loader))
+        }),
+    };
+    if result.is_err() {
+        let mut state = shared.lock();
+        state.release_worker(kind);
+        state.workers.delay_optional_workers();
+        state.unlock_fair();
+        shared.fault_poller.wake_worker();
+    }
+    result
+}

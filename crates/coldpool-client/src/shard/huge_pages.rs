@@ -1,0 +1,93 @@
+//! Gives a chunk the huge page that it would have without the client.
+
+use std::sync::LazyLock;
+
+use coldpool_linux::mapping::{MappedArray, unshare_page};
+use coldpool_segment::Page;
+
+use super::staging::can_move_huge_pages;
+use super::state::Shard;
+use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, iterate_pages};
+use crate::allowance::Reservation;
+use crate::heuristics::idle_policy::MIN_EDGE_PAGES_TO_SPLIT;
+use crate::memory::ZeroedChunk;
+use crate::page_state::{PageState, Transition};
+
+/// The part of a first touch that needs no lock. `zeros` has the mapping of the thread's previous huge page.
+pub fn allocate_huge_page(zeros: &mut Option<ZeroedChunk>, address: usize) {
+    if can_move_huge_pages() {
+        *zeros = ZeroedChunk::allocate(zeros.take(), address).ok();
+    }
+}
+
+impl Shard {
+    /// Serves the first read of a fresh huge chunk, which `_reservation` covers, as the kernel's huge zero page would. Returns whether it did.
+    pub fn map_zero_chunk(&mut self, address: usize, _reservation: Reservation) -> bool {
+        let region = self.table.expect_region_mut(address);
+        let chunk = region.get_chunk_range(address);
+        !region.get_chunk(address).has_seen_discard
+            && self
+                .install_zero_pages(chunk.start, CHUNK_PAGES)
+                .is_ok_and(|byte_count| address < chunk.start + byte_count)
+    }
+
+    /// Lists the absent pages of a hot `chunk` that should be a huge page again: one with fewer of them than would
+    /// justify a split. Returns `None` if it should not.
+    pub fn list_pages_for_collapse(&self, chunk: &Addresses) -> Option<Vec<usize>> {
+        let region = self.table.get_region(chunk.start)?;
+        let counts = region.get_chunk(chunk.start).counts;
+        let is_eligible = region.memory.uses_huge_pages()
+            && chunk.len() == CHUNK_SIZE
+            && counts.staged + counts.discarding + counts.spilled == 0
+            && CHUNK_PAGES - (counts.charged - counts.zero_mapped) < MIN_EDGE_PAGES_TO_SPLIT
+            && !region.memory.is_huge(chunk.start);
+        is_eligible.then(|| self.table.list_pages(chunk, |state| !state.is_charged()))
+    }
+
+    /// A split maps the shared zero page wherever the huge page had zeros, and a collapse refuses that page in a
+    /// registered range. Returns whether `chunk` is complete, and then gives each of them a page of its own.
+    pub fn prepare_collapse(&mut self, chunk: &Addresses) -> bool {
+        let Some(region) = self.table.get_region(chunk.start) else { return false };
+        let is_complete = region.get_chunk(chunk.start).counts.charged == CHUNK_PAGES;
+        for address in
+            region.memory.list_zero_pages(chunk).iter().flat_map(iterate_pages).filter(|_| is_complete)
+        {
+            unshare_page(address);
+            if self.table.get_state(address).is_some_and(PageState::is_zero_mapped) {
+                self.table.apply_transition(address, Transition::Install);
+            }
+        }
+        is_complete
+    }
+
+    /// Fills `chunk` if it is still a fresh huge chunk, and returns whether it needs a collapse. `zeros` is kept
+    /// only if it moved whole; any other outcome leaves pages or a page table in its mapping.
+    pub(super) fn install_fresh_chunk(&mut self, chunk: &Addresses, zeros: &mut Option<ZeroedChunk>) -> bool {
+        /// Never written, so it maps only the shared zero page.
+        static ZEROS: LazyLock<Option<MappedArray<Page>>> =
+            LazyLock::new(|| MappedArray::new(CHUNK_PAGES).ok());
+        let huge_page = zeros.take();
+        let region =
+            self.table.get_region(chunk.start).filter(|region| region.is_fresh_huge_chunk(chunk.start));
+        let Some(memory) = region.map(|region| &region.memory) else { return false };
+        let (progress, is_copied) = match huge_page {
+            Some(mut huge_page) => {
+                let progress = memory.install_chunk(chunk.start, &mut huge_page);
+                *zeros = (progress == Ok(CHUNK_SIZE) && memory.is_huge(chunk.start)).then_some(huge_page);
+                (progress, false)
+            }
+            None => (ZEROS.as_ref().map_or(Ok(0), |pages| memory.install_pages(chunk.start, pages)), true),
+        };
+        self.table.apply_to_range(&(chunk.start..chunk.start + progress.unwrap_or(0)), Transition::Install);
+        is_copied
+    }
+
+    /// See [`super::discards::Discards::begin_bypass`]. `_reservation` covers `chunks`.
+    pub fn begin_bypass(&mut self, chunks: &Addresses, _reservation: Reservation) {
+        self.discards.begin_bypass(&mut self.table, chunks);
+    }
+
+    pub fn end_bypass(&mut self) {
+        self.discards.end_bypass(&mut self.table);
+    }
+}

@@ -1,0 +1,134 @@
+//! The one way in which an absent page returns: plan it and reserve its allowance under the lock, load it
+//! outside, and map it if its state has not changed meanwhile.
+
+use std::time::Instant;
+
+use coldpool_segment::{PAGE_SIZE, Page};
+
+use super::errors::{InstallError, RestoreError};
+use super::state::{Shard, ShardEvent};
+use crate::addresses::Addresses;
+use crate::allowance::Reservation;
+use crate::page_state::{Access, PageState, Transition};
+use crate::store::loader::{PlannedPage, Source};
+
+/// Pages in ascending order, with the allowance for them. Dropping it cancels the restore.
+#[must_use]
+pub struct RestorePlan {
+    pub pages: Vec<PlannedPage>,
+    access: Access,
+    /// `None` if a thread has asked for the pages.
+    speculation_epoch: Option<u64>,
+    _reservation: Reservation,
+}
+
+impl Shard {
+    /// Plans those of `addresses` that are neither staged nor poisoned. `reservation` must cover the uncharged ones,
+    /// and its excess is released.
+    pub fn plan_restore(
+        &self,
+        addresses: impl IntoIterator<Item = usize>,
+        access: Access,
+        mut reservation: Reservation,
+    ) -> RestorePlan {
+        let plan_page = |address| self.store.plan_load(address, self.table.get_state(address)?, access);
+        let pages: Vec<_> = addresses.into_iter().filter_map(plan_page).collect();
+        reservation.shrink_to(pages.iter().filter(|page| !page.state.is_charged()).count() * PAGE_SIZE);
+        RestorePlan { pages, access, speculation_epoch: None, _reservation: reservation }
+    }
+
+    /// Like [`Self::plan_restore`], for pages that no thread has asked for.
+    pub fn plan_speculation(
+        &self,
+        addresses: Vec<usize>,
+        access: Access,
+        reservation: Reservation,
+    ) -> RestorePlan {
+        let addresses = addresses.into_iter().filter(|address| self.may_speculate(*address));
+        RestorePlan {
+            speculation_epoch: Some(self.speculation_epoch),
+            ..self.plan_restore(addresses, access, reservation)
+        }
+    }
+
+    /// The speculative plans that are being loaded will map no page.
+    pub fn cancel_speculation(&mut self) {
+        self.speculation_epoch += 1;
+    }
+
+    fn may_speculate(&self, address: usize) -> bool {
+        let region = self.table.get_region(address);
+        region.is_some_and(|region| {
+            region.get_state(address) != PageState::Unpopulated || region.may_prefill(address)
+        })
+    }
+
+    /// Maps the loaded `contents` of the pages whose state is still the planned one, and wakes their waiters.
+    /// Returns those of them that failed.
+    pub fn finish_restore(&mut self, plan: RestorePlan, contents: &mut [Page]) -> Vec<(usize, RestoreError)> {
+        let (mut failures, mut loaded_pages) = (Vec::new(), Vec::with_capacity(plan.pages.len()));
+        // A discard leaves an `Unpopulated` page in that state.
+        let is_current = |page: &PlannedPage| {
+            self.is_current(page)
+                && plan
+                    .speculation_epoch
+                    .is_none_or(|epoch| epoch == self.speculation_epoch && self.may_speculate(page.address))
+        };
+        for (index, page) in plan.pages.into_iter().enumerate().filter(|(_, page)| is_current(page)) {
+            match page.error {
+                Some(error) => failures.push((page.address, error.into())),
+                None => loaded_pages.push((index, page.address, matches!(page.source, Source::SharedZeros))),
+            }
+        }
+        for mut run in
+            loaded_pages.chunk_by(|first, second| first.1 + PAGE_SIZE == second.1 && first.2 == second.2)
+        {
+            while let [(index, address, is_shared_zeros), ..] = *run {
+                let result = if is_shared_zeros {
+                    self.install_zero_pages(address, run.len())
+                } else {
+                    self.install_contents(address, &mut contents[index..][..run.len()], plan.access)
+                };
+                let byte_count = result.unwrap_or_else(|error| {
+                    failures.push((address, error.into()));
+                    PAGE_SIZE
+                });
+                run = &run[byte_count / PAGE_SIZE..];
+            }
+        }
+        failures
+    }
+
+    fn install_contents(
+        &mut self,
+        address: usize,
+        contents: &mut [Page],
+        access: Access,
+    ) -> Result<usize, InstallError> {
+        let byte_count = self.table.expect_region_mut(address).memory.transfer_pages(address, contents)?;
+        let run = address..address + byte_count;
+        // A wake-up is slow, and the woken thread can preempt the holder of the lock.
+        self.faults.mark_ready(run.clone());
+        self.table.apply_to_range(
+            &run,
+            if access == Access::Write { Transition::Install } else { Transition::Keep },
+        );
+        if access != Access::Write {
+            self.events.push(ShardEvent::PagesKept(run));
+            self.table.expect_region_mut(address).get_chunk_mut(address).keep_time = Instant::now();
+        }
+        Ok(byte_count)
+    }
+
+    /// Whether what was loaded for `page` is still its content.
+    pub(super) fn is_current(&self, page: &PlannedPage) -> bool {
+        self.table.get_state(page.address) == Some(page.state) && self.store.is_source_current(page)
+    }
+
+    /// Records that an explicit restore has passed `addresses`, which then need no stored copy. Returns the first page
+    /// that is lost.
+    pub fn mark_restored(&mut self, addresses: &Addresses) -> Option<usize> {
+        self.table.apply_to_range(addresses, Transition::Restore);
+        self.table.find_run(addresses, |state| state == PageState::Poisoned).map(|run| run.start)
+    }
+}

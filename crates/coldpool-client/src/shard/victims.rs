@@ -1,0 +1,59 @@
+//! Chooses the pages that leave RAM when memory is short, for compression and for spilling alike.
+//!
+//! Only staging shows whether the guest uses a page. A clock therefore stages chunks ahead of need, the guest
+//! takes back what it touches, and the victims are the pages that have stayed staged for the longest time.
+
+use std::time::Instant;
+
+use coldpool_segment::PAGE_SIZE;
+
+use super::state::Shard;
+use super::victim_clock::ColdChunk;
+use crate::page_state::PageState;
+
+/// The clock keeps one of this many pages staged. More would give hot pages longer to return, at more faults.
+const CANDIDATE_DIVISOR: usize = 4;
+
+impl Shard {
+    /// The number of steps in which [`Self::stage_next_chunk`] visits every chunk that has pages in RAM.
+    pub fn count_chunks(&self) -> usize {
+        self.table.iterate_chunks(0..usize::MAX).filter(|(_, chunk)| chunk.counts.charged > 0).count()
+    }
+
+    pub fn lacks_victim_candidates(&self) -> bool {
+        let counts = self.table.get_counts();
+        counts.staged * CANDIDATE_DIVISOR < counts.charged
+    }
+
+    /// Stages the next chunk that has resident pages and no staged one. Returns false if there is none.
+    /// A region that is being restored is left alone, unless `is_urgent`.
+    pub fn stage_next_chunk(&mut self, is_urgent: bool) -> bool {
+        let Some(addresses) = self.victims.take_next_chunk(&self.table) else { return false };
+        if !is_urgent && self.table.expect_region_mut(addresses.start).restore_count > 0 {
+            return true;
+        }
+        self.confirm_discards(addresses.start);
+        let mut remaining = addresses.clone();
+        while let Some(run) = self.table.find_run(&remaining, PageState::can_stage) {
+            let candidates = self.victims.trim_run(&run);
+            self.stage_range(&candidates);
+            remaining.start = candidates.end + PAGE_SIZE;
+        }
+        let chunk = self.table.expect_region_mut(addresses.start).get_chunk_mut(addresses.start);
+        // One touch returns a whole huge page, so only a split finds the cold pages of a hot one.
+        if chunk.history.probe.begin_pressure_probe(Instant::now(), chunk.counts.staged) {
+            self.split_staged_chunk(addresses.start);
+        }
+        true
+    }
+
+    /// Returns the chunk whose pages have been staged for the longest time. It remains the
+    /// result until it has no staged page, or until [`Self::skip_coldest_chunk`].
+    pub fn find_coldest_chunk(&mut self) -> Option<ColdChunk> {
+        self.victims.find_coldest_chunk(&self.table)
+    }
+
+    pub fn skip_coldest_chunk(&mut self) {
+        self.victims.skip_coldest_chunk();
+    }
+}
