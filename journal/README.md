@@ -16,6 +16,7 @@ Each entry records one design decision: the problem, every option with its numbe
 
 | Entry | Outcome |
 |---|---|
+| [Where the time goes](where-the-time-goes.md) | The main job at full size, phase by phase and beside its limits, after each big change |
 | [The baseline](baseline.md) | The first working version and release 0.2, on every benchmark |
 | [Running guests](running-guests.md) | What real guests save over time, and how they wake up |
 | [Storm throughput](storm-throughput.md) | Where a storm's CPU time goes; request buffers are reused |
