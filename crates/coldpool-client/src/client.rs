@@ -25,7 +25,6 @@ use coldpool_protocol::{
 };
 use coldpool_segment::PAGE_SIZE;
 
-pub use self::regions::ReleaseLimits;
 use crate::addresses::{Addresses, intersect};
 use crate::core::UNPINNED_IO_MESSAGE;
 use crate::error::{Context, Error, FailureAction};
@@ -71,6 +70,15 @@ impl ClientOptions {
             preserves_holes: true,
         }
     }
+}
+
+/// Limits on the release of a region whose pages do not fit the allowance.
+#[derive(Clone, Copy, Debug)]
+pub struct ReleaseLimits {
+    /// Until when the release waits for a larger allowance.
+    pub grant_deadline: Instant,
+    /// After the deadline, up to this many bytes are restored beyond the allowance.
+    pub max_overdraft_bytes: usize,
 }
 
 /// Why the client manages no memory, and the ranges that it has declined for that reason.

@@ -11,7 +11,8 @@ use vm_memory::{
 };
 
 use crate::addresses::intersect;
-use crate::{Client, Error};
+use crate::client::Client;
+use crate::error::Error;
 
 /// Guest memory that a client manages. It keeps the mappings alive, so that they cannot be unmapped while
 /// they are registered. Dropping it restores them; if that fails, they stay mapped and managed for good.

@@ -7,7 +7,7 @@ use coldpool_linux::memory_map::MappingProperties;
 use coldpool_linux::signals::block_signals;
 use coldpool_linux::userfaultfd::Event;
 
-use super::Client;
+use super::{Client, ReleaseLimits};
 use crate::addresses::{Addresses, MAX_REGION_BYTES, MAX_REGIONS, get_page_range, intersect};
 use crate::allowance::Purpose;
 use crate::error::{Context, Error};
@@ -20,15 +20,6 @@ use crate::shard::Region;
 
 /// Unregistering waits this long at most for an allowance that keeps growing.
 const MAX_GRANT_DURATION: Duration = Duration::from_secs(60);
-
-/// Limits on the release of a region whose pages do not fit the allowance.
-#[derive(Clone, Copy, Debug)]
-pub struct ReleaseLimits {
-    /// Until when the release waits for a larger allowance.
-    pub grant_deadline: Instant,
-    /// After the deadline, up to this many bytes are restored beyond the allowance.
-    pub max_overdraft_bytes: usize,
-}
 
 impl Client {
     /// Manages a page-aligned private anonymous mapping, populated or not.

@@ -13,6 +13,7 @@
 //! `journal/idle-detection.md` compares the alternatives.
 
 mod budget;
+mod chunk_view;
 mod edges;
 mod fault_cost;
 mod rechecks;
@@ -24,7 +25,8 @@ use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
 pub use self::budget::ProbeBudget;
-use self::budget::SweepTimes;
+use self::budget::{MIN_PAGES_TO_SWEEP, SweepTimes};
+pub use self::chunk_view::ChunkView;
 use self::edges::Edges;
 use self::fault_cost::HandledFaults;
 use self::rechecks::RestoredPages;
@@ -41,8 +43,6 @@ const MAX_COARSE_RUNS: usize = 8;
 pub const MIN_EDGE_PAGES_TO_SPLIT: usize = CHUNK_PAGES / 8;
 /// A huge page stays whole unless it has this many scattered cold pages.
 const MIN_SCATTERED_PAGES_TO_SPLIT: usize = CHUNK_PAGES / 2;
-/// Fewer cold pages than this start no sweep: they may be the margin that an earlier probe left.
-const MIN_PAGES_TO_SWEEP: usize = 32;
 /// A sweep starts its probes in this many groups, over a quarter of a threshold.
 const SWEEP_GROUP_COUNT: usize = 8;
 /// Minimum number of idle periods between two fine probes of a chunk.
@@ -87,15 +87,6 @@ pub enum ProbeAction {
     Unstage,
     /// Unstage, and restore the huge page that the probe split.
     UnstageAndCollapse,
-}
-
-/// What the policy needs to know of a chunk's pages.
-pub trait ChunkView {
-    fn get_index(&self) -> usize;
-    fn get_resident_count(&self) -> usize;
-    fn get_staged_count(&self) -> usize;
-    fn iterate_resident_runs(&self) -> impl Iterator<Item = Addresses>;
-    fn is_huge(&self) -> bool;
 }
 
 #[derive(Clone)]

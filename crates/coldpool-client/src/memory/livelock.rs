@@ -2,7 +2,6 @@
 //! The caller holds the shard's lock, so the holder of that reference may be waiting for it.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use coldpool_linux::kernel::bugs::SPLIT_LIVELOCK;
 use coldpool_linux::kernel::get_kernel;
@@ -10,49 +9,12 @@ use coldpool_linux::thread::ThreadCpuClock;
 use coldpool_linux::userfaultfd::Progress;
 use rustix::io::Errno;
 
-use super::{GuestMemory, KernelHandles};
+use super::guest_memory::GuestMemory;
+use super::kernel_handles::WatchedMove;
 use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range};
-
-/// A move that has used this much CPU time spins. One that waits for a core or a lock is left alone.
-const MAX_MOVE_CPU_TIME: Duration = Duration::from_millis(100);
 
 pub fn has_split_livelock() -> bool {
     get_kernel().has_bug(&SPLIT_LIVELOCK)
-}
-
-/// A move into a staging area that is in progress.
-pub(super) struct WatchedMove {
-    destination: Addresses,
-    clock: ThreadCpuClock,
-    /// The value of `clock` when the move was first seen.
-    initial_cpu_time: Option<Duration>,
-    /// The page of `destination` that was filled to end the move.
-    filled_address: Option<usize>,
-}
-
-impl KernelHandles {
-    /// Ends a move into a staging area that has been spinning since an earlier call. The kernel tests the destination
-    /// before each attempt, and under the same lock as a fill, so either the page moves or the fill succeeds.
-    pub fn interrupt_spinning_move(&self) {
-        let mut watched_move = self.watched_move.lock();
-        let Some(watched) = watched_move.as_mut().filter(|watched| watched.filled_address.is_none()) else {
-            return;
-        };
-        let Some(cpu_time) = watched.clock.read_time() else { return };
-        if cpu_time < *watched.initial_cpu_time.get_or_insert(cpu_time) + MAX_MOVE_CPU_TIME {
-            return;
-        }
-        let mut address = watched.destination.start;
-        let scan = self.pagemap.visit_populated_pages(watched.destination.clone(), |run| {
-            if run.addresses.start == address {
-                address = run.addresses.end;
-            }
-        });
-        let is_filled = scan.is_ok()
-            && watched.destination.contains(&address)
-            && self.staging_faults.map_zero_pages(get_page_range(address)).is_ok();
-        watched.filled_address = is_filled.then_some(address);
-    }
 }
 
 impl GuestMemory {
@@ -102,6 +64,7 @@ impl GuestMemory {
 #[cfg(test)]
 mod tests {
     use std::thread;
+    use std::time::Duration;
 
     use coldpool_linux::kernel::bugs::WHOLE_MOVE_DURING_MIGRATION;
     use coldpool_linux::mapping::collapse_huge_pages;

@@ -4,7 +4,7 @@ use coldpool_linux::mapping::advise;
 use coldpool_linux::memory_policy::migrate_pages;
 use rustix::mm::Advice;
 
-use super::GuestMemory;
+use super::guest_memory::GuestMemory;
 use crate::addresses::Addresses;
 
 impl GuestMemory {

@@ -1,34 +1,15 @@
 //! Splits what a partial discard has left of a huge page. It keeps all 2 MiB allocated, and looks like base pages.
 
-use std::os::fd::OwnedFd;
-
 use coldpool_linux::mapping::advise;
-use rustix::fs::{Mode, OFlags};
-use rustix::io::{Errno, pread};
 use rustix::mm::Advice;
 
-use super::GuestMemory;
+use super::guest_memory::GuestMemory;
 use crate::addresses::Addresses;
 
 /// A failure of another process can fall into an attempt, but rarely into so many.
 const MAX_ATTEMPT_COUNT: usize = 8;
 /// The kernel counts no failure if it skips a page that is locked at that moment.
 const MIN_SUCCESS_COUNT: usize = 2;
-
-/// The host's count of failed splits, which is the only sign of one that an unprivileged process gets.
-pub(super) struct SplitFailureCounter(OwnedFd);
-
-impl SplitFailureCounter {
-    pub(super) fn open() -> Result<Self, Errno> {
-        let path = c"/sys/kernel/mm/transparent_hugepage/hugepages-2048kB/stats/split_failed";
-        rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty()).map(Self)
-    }
-
-    fn read_digits(&self) -> Option<[u8; 24]> {
-        let mut digits = [0; _];
-        pread(&self.0, &mut digits, 0).ok().map(|_| digits)
-    }
-}
 
 impl GuestMemory {
     /// Splits every huge page of which `chunk` maps only a part. Returns false if one may remain, as while any of

@@ -5,11 +5,13 @@
 
 use std::time::{Duration, Instant};
 
-use super::MIN_PAGES_TO_SWEEP;
 use super::fault_cost::{FaultCost, HandledFaults, Utilization};
 use super::rechecks::RecheckBudget;
 use super::split_budget::SplitBudget;
 use crate::addresses::CHUNK_PAGES;
+
+/// Fewer cold pages than this start no sweep: they may be the margin that an earlier probe left.
+pub const MIN_PAGES_TO_SWEEP: usize = 32;
 
 /// The threshold for which the limits on the guest's costs were chosen.
 const REFERENCE_THRESHOLD: Duration = Duration::from_secs(120);

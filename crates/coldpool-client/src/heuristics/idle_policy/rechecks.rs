@@ -5,7 +5,7 @@
 
 use coldpool_segment::PAGE_SIZE;
 
-use super::ChunkView;
+use super::chunk_view::ChunkView;
 use crate::addresses::{CHUNK_PAGES, iterate_pages};
 
 /// The smallest recheck while the budget is full.

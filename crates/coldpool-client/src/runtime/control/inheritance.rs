@@ -4,9 +4,10 @@ use coldpool_linux::process::generate_random;
 use coldpool_protocol::{ClientId, VmPolicy, derive_identity};
 use coldpool_segment::DomainId;
 
-use super::ControlThread;
-use super::session::Membership;
+use super::session::{Membership, Session};
+use super::settings::EvictionSettings;
 use crate::error::{Context, Error};
+use crate::runtime::shared::Shared;
 
 /// A VM's trust domain and the operator's settings for it. The default is that of a new VM.
 #[derive(Clone, Copy, Debug, Default)]
@@ -17,27 +18,31 @@ pub struct Inheritance {
     is_drained: bool,
 }
 
-impl ControlThread {
-    pub(super) fn get_inheritance(&self) -> Inheritance {
-        Inheritance {
-            domain_id: self.session.get_domain_id(),
-            is_isolated: self.session.membership.as_ref().is_some_and(|membership| membership.is_isolated),
-            policy: self.settings.get_policy(),
-            is_drained: self.settings.is_drained,
+impl Inheritance {
+    pub(super) fn capture_from(session: &Session, settings: &EvictionSettings) -> Self {
+        Self {
+            domain_id: session.get_domain_id(),
+            is_isolated: session.membership.as_ref().is_some_and(|membership| membership.is_isolated),
+            policy: settings.get_policy(),
+            is_drained: settings.is_drained,
         }
     }
 
     /// The child connects like a client whose ledger record was lost. No release of the service lets such a client
     /// share with any domain but the one that it names.
-    pub fn apply_inheritance(&mut self, inheritance: Inheritance) -> Result<(), Error> {
-        let Inheritance { domain_id, is_isolated, policy, is_drained } = inheritance;
-        self.settings.apply_policy(&mut self.shared.lock(), policy);
-        self.settings.is_drained = is_drained;
+    pub(super) fn apply_to(
+        self,
+        shared: &Shared,
+        session: &mut Session,
+        settings: &mut EvictionSettings,
+    ) -> Result<(), Error> {
+        let Self { domain_id, is_isolated, policy, is_drained } = self;
+        settings.apply_policy(&mut shared.lock(), policy);
+        settings.is_drained = is_drained;
         if let Some(domain_id) = domain_id {
             let client_id = ClientId(generate_random().context("generate a client ID")?);
             let domain_id = if is_isolated { derive_identity(client_id) } else { domain_id };
-            self.session.membership =
-                Some(Membership { client_id, domain_id, is_isolated, _ledger_record: None });
+            session.membership = Some(Membership { client_id, domain_id, is_isolated, _ledger_record: None });
         }
         Ok(())
     }

@@ -14,6 +14,7 @@ mod messages;
 mod pressure;
 mod publisher;
 mod relocation;
+mod reporter;
 mod reporting;
 mod request_cache;
 mod segment_release;
@@ -21,6 +22,7 @@ mod session;
 mod settings;
 mod spill_supply;
 mod unpooled_admission;
+mod unpooled_requests;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -44,7 +46,7 @@ use self::pressure::PressureReclaim;
 pub use self::publisher::MAX_EVICTION_DELAY;
 use self::publisher::Publisher;
 use self::relocation::Relocator;
-use self::reporting::Reporter;
+use self::reporter::Reporter;
 use self::segment_release::SegmentReleaser;
 use self::session::Session;
 use self::settings::EvictionSettings;
@@ -158,6 +160,11 @@ impl ControlThread {
         }
     }
 
+    /// Call it before [`Self::run`].
+    pub fn apply_inheritance(&mut self, inheritance: Inheritance) -> Result<(), Error> {
+        inheritance.apply_to(&self.shared, &mut self.session, &mut self.settings)
+    }
+
     pub fn run(mut self, mut receive_buffer: MappedArray<u8>) {
         assert_eq!(receive_buffer.len(), MAX_MESSAGE_SIZE);
         loop {
@@ -202,7 +209,9 @@ impl ControlThread {
                 self.session.retry_now();
                 self.begin_explicit_eviction(JobOrigin::Caller { deadline, progress, reply }, ranges);
             }
-            Request::GetInheritance { reply } => _ = reply.send(self.get_inheritance()),
+            Request::GetInheritance { reply } => {
+                _ = reply.send(Inheritance::capture_from(&self.session, &self.settings))
+            }
             Request::SetIdleThreshold(threshold) => {
                 self.settings.idle_threshold = threshold;
                 self.shared.lock().core.account.mark_changed();

@@ -23,27 +23,6 @@ const DISCARD_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A fault that has waited this long for memory is reported on standard error, whatever the cause.
 const LONG_WAIT_DURATION: Duration = Duration::from_secs(5);
 
-pub struct Reporter {
-    last_report_time: Instant,
-    /// When a wait for memory that is on standard error was last seen.
-    long_wait_time: Option<Instant>,
-    pin_reserve_deadline: Option<Instant>,
-    pub unpooled_bytes: usize,
-    pub unpooled_reason: String,
-}
-
-impl Default for Reporter {
-    fn default() -> Self {
-        Self {
-            last_report_time: Instant::now(),
-            long_wait_time: None,
-            pin_reserve_deadline: None,
-            unpooled_bytes: 0,
-            unpooled_reason: String::new(),
-        }
-    }
-}
-
 impl ControlThread {
     pub(super) fn get_report_deadline(&self) -> Option<Instant> {
         let wait_end_time = self.reporter.long_wait_time.map(|time| time + LONG_WAIT_DURATION);

@@ -1,0 +1,24 @@
+//! What the control thread remembers between two reports.
+
+use std::time::Instant;
+
+pub struct Reporter {
+    pub last_report_time: Instant,
+    /// When a wait for memory that is on standard error was last seen.
+    pub long_wait_time: Option<Instant>,
+    pub pin_reserve_deadline: Option<Instant>,
+    pub unpooled_bytes: usize,
+    pub unpooled_reason: String,
+}
+
+impl Default for Reporter {
+    fn default() -> Self {
+        Self {
+            last_report_time: Instant::now(),
+            long_wait_time: None,
+            pin_reserve_deadline: None,
+            unpooled_bytes: 0,
+            unpooled_reason: String::new(),
+        }
+    }
+}
