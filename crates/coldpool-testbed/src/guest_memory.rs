@@ -65,6 +65,11 @@ impl GuestMemory {
         self.get_words(page_index)[0].store(word, Ordering::Relaxed);
     }
 
+    /// Returns the previous word. The access is a write, and so is its fault.
+    pub fn swap_first_word(&self, page_index: usize, word: u64) -> u64 {
+        self.get_words(page_index)[0].swap(word, Ordering::Relaxed)
+    }
+
     /// Pins pages until the process exits, as a device's long-term mapping does.
     pub fn pin_pages(&self, pages: Range<usize>) -> io::Result<()> {
         let (ring, addresses) = (io_uring::IoUring::new(1)?, self.get_addresses(pages));
@@ -100,7 +105,7 @@ impl GuestMemory {
     /// Writes `page` and reads what it replaces. The first access is a write, and so is its fault.
     pub fn replace_page(&self, page_index: usize, page: &Page, previous_page: &mut Page) {
         let first_word = u64::from_ne_bytes(array::from_fn(|offset| page[offset]));
-        let previous_word = self.get_words(page_index)[0].swap(first_word, Ordering::Relaxed);
+        let previous_word = self.swap_first_word(page_index, first_word);
         self.read_page(page_index, previous_page);
         previous_page[..size_of::<u64>()].copy_from_slice(&previous_word.to_ne_bytes());
         self.write_page(page_index, page);

@@ -26,6 +26,7 @@ pub use coldpool_segment::PAGE_SIZE;
 pub use content::{ContentMix, ContentSource, PageClass, SyntheticContent, load_dump_specs};
 pub use fleet::Fleet;
 pub use guest::{FillReport, Guest, PageState};
+pub use guest_memory::GuestMemory;
 pub use host_memory::{MemoryUsage, count_descriptors, get_cpu_time, measure_memory};
 pub use known_issue::expect_failure;
 pub use latency::LatencyDistribution;
@@ -33,6 +34,9 @@ pub use launcher::{ChildProcess, Launcher, kill_children, run_interruptibly};
 pub use page_layout::{PageLayout, ReadOrder};
 pub use service::{ServiceProcess, ServiceSpec};
 pub use testbed::{Testbed, get_allocated_bytes};
-pub use vm::{Command, DEFAULT_REPLY_TIMEOUT, VmError, VmHandle, VmSpec, run_vm_process};
+pub use vm::{
+    Command, DEFAULT_REPLY_TIMEOUT, Reply, VmChannel, VmError, VmHandle, VmSpec, encode_reply,
+    run_vm_process, serve_commands,
+};
 pub use wait::{measure_peak, wait_until};
 pub use workload::{AccessPattern, Workload, WorkloadReport, is_present};

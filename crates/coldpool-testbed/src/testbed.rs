@@ -32,7 +32,12 @@ impl Testbed {
 
     /// Returns a budget that admits `vm_specs` without spilling, even if none of their pages compress.
     pub fn compute_unconstrained_budget(vm_specs: &[VmSpec]) -> usize {
-        vm_specs.iter().map(|spec| spec.size_bytes / 4 * 9 + (8 << 20)).sum::<usize>() + (512 << 20)
+        Self::compute_budget_for_sizes(vm_specs.iter().map(|spec| spec.size_bytes))
+    }
+
+    /// Like [`Self::compute_unconstrained_budget`], from the bytes of each VM.
+    pub fn compute_budget_for_sizes(sizes: impl Iterator<Item = usize>) -> usize {
+        sizes.map(|size_bytes| size_bytes / 4 * 9 + (8 << 20)).sum::<usize>() + (512 << 20)
     }
 
     /// Assigns the VMs to the service's declared domains in turn, or to its default domain if it has none.

@@ -6,12 +6,14 @@
 mod guest;
 mod host;
 mod oracle;
+mod request;
 mod statistics;
 mod trace;
 
 pub use guest::{GuestModel, Job, compute_load};
 pub use host::HostLayout;
 pub use oracle::{ORACLE_IDLE_TICKS, Oracle, OracleSample};
+pub use request::RequestModel;
 pub use statistics::{SavingSummary, compute_worst_window_mean};
 pub use trace::{Tick, Trace};
 

@@ -12,7 +12,7 @@ use crate::guest::{BACKGROUND_RATE, Band};
 use crate::{GuestModel, TICK_SECONDS, TICKS_PER_HOUR, compute_load, truncate_count};
 
 /// Shifts all runs, so that those of 512 pages straddle huge pages.
-const RUN_OFFSET_PAGES: u32 = 200;
+pub(crate) const RUN_OFFSET_PAGES: u32 = 200;
 /// Share of the runs that are in use only above some load, so that the working set grows toward the peak.
 const LOAD_DEPENDENT_SHARE: f64 = 0.4;
 /// A prime above any page count: its multiples, modulo a job's length, visit each page once.

@@ -10,7 +10,7 @@ mod latency;
 mod peer;
 mod peer_settings;
 mod ratio;
-mod report;
+pub mod report;
 mod restore;
 mod sharing;
 mod stampede;
@@ -33,10 +33,10 @@ use self::report::{Report, Section};
 
 /// Far above the expected time of an eviction or a compaction; it only turns a hang into an error.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(540);
-const DEFAULT_RESULT_DIRECTORY: &str = "target/benchmarks";
+pub const DEFAULT_RESULT_DIRECTORY: &str = "target/benchmarks";
 const KIB: f64 = 1024.0;
-const MIB: f64 = 1024.0 * KIB;
-const GIB: f64 = 1024.0 * MIB;
+pub const MIB: f64 = 1024.0 * KIB;
+pub const GIB: f64 = 1024.0 * MIB;
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Row {
@@ -128,7 +128,7 @@ fn convert_to_bytes(page_count: usize) -> f64 {
 }
 
 /// Returns the standard output of a program that succeeded.
-fn run_program(arguments: &[impl AsRef<OsStr> + Debug]) -> Result<Vec<u8>> {
+pub fn run_program(arguments: &[impl AsRef<OsStr> + Debug]) -> Result<Vec<u8>> {
     let output = Command::new(&arguments[0]).args(&arguments[1..]).output();
     let output = output.with_context(|| format!("cannot run {:?}", arguments[0]))?;
     ensure!(output.status.success(), "{arguments:?} failed: {}", String::from_utf8_lossy(&output.stderr));
@@ -155,9 +155,8 @@ pub fn execute(arguments: &Arguments) -> Result<()> {
         let name = row.to_possible_value().expect("no row is hidden").get_name().to_owned();
         let start = Instant::now();
         let section = run_row(*row, &environment).with_context(|| format!("the {name} row failed"))?;
-        let report = Report::new(name, environment.cpus.len(), section)?;
-        println!("## {} ({:.0?})\n\n{}", report.name, start.elapsed(), report.format_markdown(""));
-        report.write(&arguments.output_dir)?;
+        eprintln!("the {name} row took {:.0?}", start.elapsed());
+        Report::new(name, section)?.publish(&arguments.output_dir)?;
     }
     Ok(())
 }

@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::Result;
 use coldpool_sim::plot::{Chart, format_number};
 use procfs::{CpuInfo, Current, KernelVersion, Meminfo};
+use rustix::thread::sched_getaffinity;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -17,7 +18,7 @@ pub type Record = Vec<(String, Value)>;
 macro_rules! record {
     ($($title:literal => $value:expr),* $(,)?) => { vec![$(($title.to_owned(), serde_json::json!($value))),*] };
 }
-pub(super) use record;
+pub(crate) use record;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Section {
@@ -40,7 +41,8 @@ pub struct Report {
 }
 
 impl Report {
-    pub fn new(name: String, cpu_count: usize, section: Section) -> Result<Self> {
+    pub fn new(name: impl Into<String>, section: Section) -> Result<Self> {
+        let cpu_count = sched_getaffinity(None)?.count();
         let kernel = KernelVersion::current()?;
         let machine = format!(
             "{cpu_count} cores of {}, {:.0} GiB, Linux {}.{}",
@@ -49,7 +51,7 @@ impl Report {
             kernel.major,
             kernel.minor
         );
-        Ok(Self { name, machine, section })
+        Ok(Self { name: name.into(), machine, section })
     }
 
     fn get_chart_file_name(&self, chart_index: usize) -> String {
@@ -74,7 +76,9 @@ impl Report {
         charts.try_for_each(|(index, chart)| chart.draw(&directory.join(self.get_chart_file_name(index))))
     }
 
-    pub fn write(&self, directory: &Path) -> Result<()> {
+    /// Prints the report, and writes its files to `directory`.
+    pub fn publish(&self, directory: &Path) -> Result<()> {
+        println!("## {}\n\n{}", self.name, self.format_markdown(""));
         fs::write(directory.join(format!("{}.json", self.name)), serde_json::to_vec(self)?)?;
         fs::write(directory.join(format!("{}.md", self.name)), self.format_markdown(""))?;
         self.draw_charts(directory)

@@ -1,9 +1,8 @@
 //! The messages between a stand-in VM and its parent: one [`VmSpec`], then commands, each with one reply.
 
 use std::fmt::Display;
-use std::io::{self, Write};
+use std::io;
 use std::ops::Range;
-use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -122,8 +121,6 @@ pub enum Command {
     MarkMergeable,
 }
 
-pub(super) type Reply = Result<serde_json::Value, VmError>;
-
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
 pub enum VmError {
     #[error("page {page_index} differs from {state:?} at offset {offset} (is_all_zero: {is_all_zero})")]
@@ -154,10 +151,4 @@ impl From<coldpool_client::Error> for VmError {
     fn from(error: coldpool_client::Error) -> Self {
         Self::Client { errno: error.get_errno(), message: error.to_string() }
     }
-}
-
-pub(super) fn write_message(mut stream: &UnixStream, message: &impl Serialize) -> io::Result<()> {
-    let mut line = serde_json::to_vec(message)?;
-    line.push(b'\n');
-    stream.write_all(&line)
 }

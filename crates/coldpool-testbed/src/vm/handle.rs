@@ -1,29 +1,21 @@
 //! The parent's side of a stand-in VM.
 
-use std::io::{self, BufRead, BufReader};
 use std::ops::{Deref, DerefMut, Range};
-use std::os::fd::OwnedFd;
-use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use serde::Serialize;
+use anyhow::Result;
 use serde::de::DeserializeOwned;
 
-use super::command::{Reply, write_message};
-use crate::{ChildProcess, Command, FillReport, Launcher, VmError, VmSpec};
+use crate::{ChildProcess, Command, FillReport, Launcher, VmChannel, VmSpec};
 
 /// Turns a hung VM into an error.
 pub const DEFAULT_REPLY_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// Dereferences to its [`ChildProcess`] for signals, the exit status and the log.
 pub struct VmHandle {
-    process: ChildProcess,
+    channel: VmChannel,
     spec: VmSpec,
-    reader: BufReader<UnixStream>,
-    /// Keeps a partial reply across a timeout.
-    line: Vec<u8>,
 }
 
 impl VmHandle {
@@ -36,11 +28,10 @@ impl VmHandle {
 
     /// The caller receives the first reply, which says that the VM is ready.
     pub(crate) fn spawn_without_waiting(launcher: &Launcher, spec: &VmSpec) -> Result<Self> {
-        let (stream, child_stream) = UnixStream::pair()?;
-        let process = launcher.spawn_process(["stand-in-vm"], OwnedFd::from(child_stream).into())?;
-        let mut vm = Self { process, spec: spec.clone(), reader: BufReader::new(stream), line: Vec::new() };
-        vm.send_message(spec)?;
-        Ok(vm)
+        Ok(Self {
+            channel: VmChannel::spawn(launcher, ["stand-in-vm"], &spec.name, spec)?,
+            spec: spec.clone(),
+        })
     }
 
     pub fn get_spec(&self) -> &VmSpec {
@@ -56,36 +47,12 @@ impl VmHandle {
     }
 
     pub fn send_command(&mut self, command: &Command) -> Result<()> {
-        self.send_message(command)
+        self.channel.send_message(command)
     }
 
-    fn send_message(&mut self, message: &impl Serialize) -> Result<()> {
-        let result = write_message(self.reader.get_ref(), message).map_err(|_| self.describe_exit());
-        result.with_context(|| format!("VM {}", self.spec.name))
-    }
-
-    /// Waits for the reply to the oldest unanswered command. The error downcasts to [`VmError`].
+    /// Waits for the reply to the oldest unanswered command. The error downcasts to [`crate::VmError`].
     pub fn receive_reply<T: DeserializeOwned>(&mut self, timeout: Duration) -> Result<T> {
-        let value = self.read_reply(timeout).with_context(|| format!("VM {}", self.spec.name))?;
-        Ok(serde_json::from_value(value)?)
-    }
-
-    fn read_reply(&mut self, timeout: Duration) -> Reply {
-        self.reader.get_ref().set_read_timeout(Some(timeout.max(Duration::from_micros(1))))?;
-        match self.reader.read_until(b'\n', &mut self.line) {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => Err(VmError::Timeout(timeout)),
-            Ok(_) if self.line.ends_with(b"\n") => {
-                serde_json::from_slice(&std::mem::take(&mut self.line)).map_err(VmError::from_message)?
-            }
-            _ => Err(self.describe_exit()),
-        }
-    }
-
-    fn describe_exit(&mut self) -> VmError {
-        match self.process.wait_for_exit() {
-            Ok(status) => VmError::Exited { status: status.to_string(), log: self.process.read_log() },
-            Err(error) => error.into(),
-        }
+        self.channel.receive_reply(timeout)
     }
 
     pub fn execute<T: DeserializeOwned>(&mut self, command: &Command) -> Result<T> {
@@ -116,12 +83,12 @@ impl Deref for VmHandle {
     type Target = ChildProcess;
 
     fn deref(&self) -> &ChildProcess {
-        &self.process
+        &self.channel
     }
 }
 
 impl DerefMut for VmHandle {
     fn deref_mut(&mut self) -> &mut ChildProcess {
-        &mut self.process
+        &mut self.channel
     }
 }

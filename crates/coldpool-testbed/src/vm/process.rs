@@ -1,12 +1,9 @@
 //! The main loop of a stand-in VM process.
 
-use std::io::{self, BufRead};
 use std::iter::Sum;
 use std::ops::Range;
-use std::os::fd::AsFd;
-use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
-use std::{mem, panic, process, thread};
+use std::{mem, thread};
 
 use anyhow::Context;
 use coldpool_client::{Client, ClientOptions};
@@ -15,9 +12,8 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rustix::thread::{CpuSet, sched_setaffinity};
-use serde::Serialize;
 
-use super::command::{Reply, write_message};
+use super::channel::{Reply, encode_reply, serve_commands};
 use super::floor_handler::spawn_floor_handler;
 use crate::disk_image::{DiskImage, run_parallel_requests};
 use crate::workload::{WorkloadThread, find_absent_pages, split_range};
@@ -25,14 +21,10 @@ use crate::{Command, Guest, PageClass, VmError, VmSpec};
 
 /// Runs a stand-in VM until its parent closes the socket on standard input.
 pub fn run_vm_process() -> anyhow::Result<()> {
-    // A guest thread that panicked could hold a page lock of the model forever.
-    panic::set_hook(Box::new(|information| {
-        eprintln!("{information}");
-        process::abort();
-    }));
-    let stream = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    let mut lines = io::BufReader::new(&stream).lines();
-    let spec: VmSpec = serde_json::from_str(&lines.next().context("the parent sent no VM specification")??)?;
+    serve_commands(create_vm_process, VmProcess::execute)
+}
+
+fn create_vm_process(spec: VmSpec) -> anyhow::Result<VmProcess> {
     if let Some(cpu) = spec.pinned_cpu {
         let mut cpus = CpuSet::new();
         cpus.set(cpu);
@@ -40,24 +32,13 @@ pub fn run_vm_process() -> anyhow::Result<()> {
     }
     let guest =
         Guest::new(&spec).with_context(|| format!("cannot create a guest from {:?}", spec.content))?;
-    let vm = VmProcess {
+    Ok(VmProcess {
         guest: Box::leak(Box::new(guest)),
         spec,
         client: None,
         idle_client: None,
         workload_threads: Vec::new(),
-    };
-    // Dropping the client would restore every page just before the process exits.
-    let mut vm = mem::ManuallyDrop::new(vm);
-    write_message(&stream, &encode_reply(()))?;
-    for line in lines {
-        write_message(&stream, &vm.execute(serde_json::from_str(&line?)?))?;
-    }
-    Ok(())
-}
-
-fn encode_reply(value: impl Serialize) -> Reply {
-    serde_json::to_value(value).map_err(VmError::from_message)
+    })
 }
 
 struct VmProcess {
