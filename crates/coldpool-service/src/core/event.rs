@@ -14,7 +14,7 @@ use coldpool_segment::{
 use serde::{Deserialize, Serialize};
 
 use super::Setup;
-use super::compaction::Tolerance;
+use super::compaction::{DuplicateSearch, Tolerance};
 
 /// Time since the service started.
 pub type Time = Duration;
@@ -101,6 +101,11 @@ pub enum Event {
         sources: Vec<RewriteSource>,
         outputs: Result<Vec<SegmentInfo>, RewriteError>,
     },
+    /// Answers [`Action::FindDuplicates`] with the result of [`DuplicateSearch::find_duplicates`].
+    DuplicatesFound {
+        round: RoundId,
+        sources: Vec<RewriteSource>,
+    },
 }
 
 /// What the kernel says about a message or its sender.
@@ -175,6 +180,7 @@ pub enum Action {
     VerifySegment(SegmentKey),
     Rewrite(Box<Rewrite>),
     CancelRewrite(RoundId),
+    FindDuplicates(DuplicateSearch),
     LoadBase {
         path: PathBuf,
         info: BaseInfo,
@@ -359,6 +365,21 @@ pub struct RewriteSource {
 }
 
 impl RewriteSource {
+    pub(super) fn new(key: SegmentKey) -> Self {
+        Self {
+            key,
+            bitmaps: BTreeMap::new(),
+            targets: Vec::new(),
+            bonus_bytes: 0,
+            dead_bytes: 0,
+            is_chosen: false,
+        }
+    }
+
+    pub(super) fn get_memory_bytes(&self) -> usize {
+        size_of_val(&self.targets[..]) + self.bitmaps.values().map(Vec::len).sum::<usize>()
+    }
+
     /// Yields the pages that `holder` references, from the byte of its bitmap that has `start` on.
     pub fn iterate_references(&self, holder: ClientKey, start: usize) -> impl Iterator<Item = usize> {
         let bytes = self.bitmaps.get(&holder).into_iter().flatten().enumerate().skip(start / 8);

@@ -30,7 +30,7 @@ pub use self::bases::get_base_record_id;
 use self::bases::{Bases, EncodingJob};
 use self::budget::{Budget, Limits, Usage};
 use self::compaction::Compaction;
-pub use self::compaction::{Score, Tolerance};
+pub use self::compaction::{DuplicateSearch, Score, Tolerance};
 use self::deadlines::Deadlines;
 pub use self::event::*;
 use self::membership::{Hello, Membership, build_record, find_returning_client};
@@ -299,6 +299,9 @@ impl Core {
             Event::Rewritten { round, sources, outputs } => {
                 context.bases.unpin_copies(EncodingJob::Round(round));
                 self.compaction.finish_rewrite(round, sources, outputs, context)
+            }
+            Event::DuplicatesFound { round, sources } => {
+                self.compaction.finish_comparison(round, sources, context)
             }
         }
         self.context.store.release_segments(&mut self.context.budget, &mut self.context.outbox);

@@ -114,6 +114,14 @@ impl Service {
             Action::LogSkippedBase { path, error } => log_skipped_base(&path, &error),
             Action::Rewrite(rewrite) => return self.begin_rewrite(*rewrite),
             Action::CancelRewrite(round) => self.cancellations.get(&round)?.store(true, Ordering::Relaxed),
+            Action::FindDuplicates(search) => {
+                let mailbox = self.handle.0.clone();
+                self.segments.encoders.submit(move |_| {
+                    let (round, sources) = (search.round, search.find_duplicates());
+                    drop(search);
+                    mailbox.post_event(Event::DuplicatesFound { round, sources });
+                });
+            }
             Action::Log { domain, text } => self.log.write_vm_line(domain, text),
             Action::LogRefusal { domain, pid, count, refusal } => {
                 tracing::info!(%domain, pid, count, %refusal, "refusing a request");

@@ -496,6 +496,9 @@ impl Host {
                 self.schedule(1000, Task::Event(self.start_count, Event::SegmentClosed(segment)));
                 return earlier_key.filter(|key| *key != segment).map(Event::SegmentDeleted);
             }
+            Action::FindDuplicates(search) => {
+                (2000, Event::DuplicatesFound { round: search.round, sources: search.find_duplicates() })
+            }
             Action::Rewrite(rewrite) => {
                 self.schedule(5000, Task::Rewrite(self.start_count, rewrite));
                 return None;

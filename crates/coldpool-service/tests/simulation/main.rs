@@ -2,6 +2,7 @@
 //! messages. The seed determines the whole run.
 
 mod changed_limits;
+mod duplicates;
 mod full_pool;
 mod host;
 mod kernel;

@@ -4,12 +4,14 @@
 //! offers each holder the new locations. Holders validate and switch on their own; one that does not keeps its old
 //! segment, still charged. This module decides which scope gets a round, and with how many workers.
 
+mod duplicates;
 mod memory;
 mod plan;
 mod queue;
 mod relocation;
 mod round;
 mod score;
+mod search;
 mod selection;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,12 +21,15 @@ use coldpool_operator::CompactionStatus;
 use coldpool_protocol::RoundId;
 use coldpool_segment::{CompressionProfile, DomainId, SegmentId};
 
+pub use self::duplicates::DuplicateSearch;
 use self::memory::get_fixed_bytes;
 use self::plan::{Plan, estimate_round_bytes, get_available_round_bytes, get_max_segment_bytes, plan_round};
 use self::queue::ScopeQueue;
+use self::relocation::Relocation;
 use self::round::{Outcome, Round};
 pub use self::score::{Score, Tolerance};
-use self::selection::{Criteria, History, Lane, Reason, Selection, select_sources};
+use self::search::{Search, SearchPlan};
+use self::selection::{Criteria, History, Lane, Reason, select_sources};
 use super::deadlines::Deadlines;
 use super::registry::{Scope, ScopeKey};
 use super::{
@@ -64,6 +69,8 @@ struct WorkingClaim {
 #[derive(Default)]
 pub struct Compaction {
     rounds: BTreeMap<RoundId, Round>,
+    /// They count as rounds of [`Lane::Settling`].
+    searches: BTreeMap<RoundId, Search>,
     histories: BTreeMap<ScopeKey, Histories>,
     examination_times: Deadlines<ScopeKey>,
     /// One for each [`Lane`].
@@ -90,6 +97,7 @@ impl Compaction {
         self.rounds
             .values()
             .filter_map(Round::get_deadline)
+            .chain(self.searches.values().filter_map(Search::get_deadline))
             .chain(self.examination_times.get_earliest())
             .chain(self.queues.iter().filter_map(ScopeQueue::get_retry_time))
             .chain(self.working_claim.map(|claim| claim.expiry_time))
@@ -104,6 +112,7 @@ impl Compaction {
     fn request_scope(&mut self, scope: ScopeKey, context: &Context) {
         for (key, segment) in context.store.iterate_segments(scope) {
             let history = self.histories.entry(scope).or_default().entry(key).or_default();
+            history.search_count = 0;
             self.counters.requested_bytes += segment.size;
             self.counters.requested_bytes -= std::mem::replace(&mut history.requested_bytes, segment.size);
         }
@@ -115,10 +124,21 @@ impl Compaction {
         self.queues[Lane::Collection as usize].push_scope(scope);
     }
 
+    fn resume_after_round(&mut self, scope: ScopeKey) {
+        self.queues.iter_mut().for_each(|queue| queue.expire_retry(Time::MAX));
+        self.enqueue_scope(scope);
+    }
+
     /// Whether a round is about to free descriptors of `scope`.
     pub fn is_merging(&self, scope: ScopeKey) -> bool {
         self.iterate_plans(Lane::Collection)
             .any(|plan| plan.scope.key == scope && plan.has_reason(Reason::Descriptor))
+    }
+
+    /// Yields the scope of each active round of `lane`.
+    fn iterate_scopes(&self, lane: Lane) -> impl Iterator<Item = Scope> {
+        let searches = self.searches.values().filter(move |_| lane == Lane::Settling);
+        self.iterate_plans(lane).map(|plan| plan.scope).chain(searches.map(Search::get_scope))
     }
 
     fn iterate_plans(&self, lane: Lane) -> impl Iterator<Item = &Plan> {
@@ -136,16 +156,32 @@ impl Compaction {
         self.rounds.entry(id).and_modify(|round| round.record_live_pages(holder, segment, bitmap, context));
     }
 
+    fn iterate_relocations(&mut self) -> impl Iterator<Item = (RoundId, &mut Relocation)> {
+        let rounds = self.rounds.iter_mut().map(|(id, round)| (*id, round.get_relocation()));
+        let searches = self.searches.iter_mut().map(|(id, search)| (*id, search.get_relocation()));
+        rounds.chain(searches).filter_map(|(id, relocation)| Some((id, relocation?)))
+    }
+
     pub fn record_read_output(&mut self, holder: ClientKey, now: Time) {
-        self.rounds.values_mut().for_each(|round| round.record_read_output(holder, now));
+        self.iterate_relocations().for_each(|(_, relocation)| relocation.record_read_output(holder, now));
     }
 
     pub fn record_finished_relocation(&mut self, holder: ClientKey, id: RoundId, now: Time) {
-        self.rounds.entry(id).and_modify(|round| round.remove_holder(holder, false, now));
+        if let Some((_, relocation)) = self.iterate_relocations().find(|(round_id, _)| *round_id == id) {
+            relocation.remove_holder(holder, now);
+        }
     }
 
     pub fn end_session(&mut self, holder: ClientKey, now: Time) {
-        self.rounds.values_mut().for_each(|round| round.remove_holder(holder, true, now));
+        self.iterate_relocations().for_each(|(_, relocation)| relocation.remove_holder(holder, now));
+        self.rounds.values_mut().for_each(|round| round.end_session(holder, now));
+    }
+
+    pub fn finish_comparison(&mut self, id: RoundId, sources: Vec<RewriteSource>, context: &mut Context) {
+        self.searches
+            .get_mut(&id)
+            .expect("a search outlives its comparison")
+            .begin_relocation(sources, context);
     }
 
     pub fn finish_rewrite(
@@ -164,12 +200,16 @@ impl Compaction {
                 .iter()
                 .filter_map(get_history)
                 .any(|history| history.requested_bytes > 0 && !history.has_no_size_gain);
+        let is_searched = sources.iter().filter_map(get_history).all(|history| history.is_searched);
         self.counters.rewritten_bytes += round.finish_rewrite(sources, outputs, context);
         for key in round.get_outputs() {
             let requested_bytes =
                 context.store.get_segment(*key).filter(|_| is_requested).map_or(0, |segment| segment.size);
             self.counters.requested_bytes += requested_bytes;
-            histories.insert(*key, History { is_claimed: true, requested_bytes, ..History::default() });
+            histories.insert(
+                *key,
+                History { is_claimed: true, requested_bytes, is_searched, ..History::default() },
+            );
         }
     }
 
@@ -195,9 +235,15 @@ impl Compaction {
             if has_ended && let Some(round) = self.rounds.remove(&id) {
                 round.release(context);
                 self.counters.finished_round_count += 1;
-                self.queues.iter_mut().for_each(|queue| queue.expire_retry(Time::MAX));
-                self.enqueue_scope(scope);
+                self.resume_after_round(scope);
             }
+        }
+        for (_, search) in
+            self.searches.extract_if(.., |_, search| search.advance(context)).collect::<Vec<_>>()
+        {
+            let scope = search.get_scope().key;
+            search.release(self.histories.entry(scope).or_default(), context);
+            self.resume_after_round(scope);
         }
         while let Some(scope) = context.store.pop_changed_scope() {
             // An evicting VM can use up its remaining descriptors within the delay.
@@ -277,8 +323,8 @@ impl Compaction {
         let worker_count = context.config.get_worker_count();
         let [collection_wait, settling_wait] = self.queues.each_ref().map(ScopeQueue::get_wait_start_time);
         let is_settling_starved = settling_wait.is_some_and(|time| time + MAX_SETTLING_WAIT <= context.now)
-            && self.iterate_plans(Lane::Settling).next().is_none();
-        let is_blocked = self.iterate_plans(lane).count() >= 2 * (worker_count + 1)
+            && self.iterate_scopes(Lane::Settling).next().is_none();
+        let is_blocked = self.iterate_scopes(lane).count() >= 2 * (worker_count + 1)
             || self.rounds.values().any(Round::is_reserving_output);
         match lane {
             _ if is_blocked => 0,
@@ -287,8 +333,9 @@ impl Compaction {
             Lane::Settling if collection_wait.is_some() && !is_settling_starved => 0,
             Lane::Settling => {
                 let rounds = self.rounds.values().filter(|round| round.get_plan().lane == lane);
-                let limit = self.get_settling_task_limit(context);
-                limit.saturating_sub(rounds.map(Round::count_tasks).sum()).min(worker_count)
+                let task_count = rounds.map(Round::count_tasks).sum::<usize>()
+                    + self.searches.values().filter(|search| search.is_using_worker()).count();
+                self.get_settling_task_limit(context).saturating_sub(task_count).min(worker_count)
             }
         }
     }
@@ -299,8 +346,10 @@ impl Compaction {
             return false;
         }
         let task_count @ 1.. = self.count_free_tasks(lane, context) else { return false };
-        let has_capacity = |domain| !is_at_round_limit(&self.rounds, lane, domain, context);
-        let Some((key, wait_start_time)) = self.queues[lane as usize].pop_scope(has_capacity) else {
+        let mut queue = std::mem::take(&mut self.queues[lane as usize]);
+        let entry = queue.pop_scope(|domain| !self.is_at_round_limit(lane, domain, context));
+        self.queues[lane as usize] = queue;
+        let Some((key, wait_start_time)) = entry else {
             return false;
         };
         let mut histories = self.histories.remove(&key).unwrap_or_default();
@@ -321,7 +370,7 @@ impl Compaction {
 
     /// Returns whether `scope` may have another round in `lane`. If not, the end of a round brings it back.
     fn admit_scope(&mut self, scope: Scope, lane: Lane, context: &Context) -> bool {
-        let count_rounds = |lane| self.iterate_plans(lane).filter(|plan| plan.scope.key == scope.key).count();
+        let count_rounds = |lane| self.iterate_scopes(lane).filter(|other| other.key == scope.key).count();
         // The pages of a shared scope are settled together, so a request waits for the outputs of all of its rounds.
         let is_waiting_for_outputs = lane == Lane::Settling
             && !scope.is_private()
@@ -329,19 +378,28 @@ impl Compaction {
             && count_rounds(Lane::Collection) + count_rounds(Lane::Settling) > 0;
         // Half of the rounds are kept for other scopes.
         let max_round_count = MAX_ROUNDS_PER_SCOPE.min(context.config.get_worker_count() + 1);
-        if is_waiting_for_outputs || count_rounds(lane) >= max_round_count {
+        let is_searching = lane == Lane::Settling
+            && self.searches.values().any(|search| search.get_scope().key == scope.key);
+        if is_waiting_for_outputs || is_searching || count_rounds(lane) >= max_round_count {
             return false;
         }
-        let is_deferred = is_at_round_limit(&self.rounds, lane, scope.domain, context);
+        let is_deferred = self.is_at_round_limit(lane, scope.domain, context);
         if is_deferred {
             self.queues[lane as usize].defer_scope(scope);
         }
         !is_deferred
     }
 
+    /// Half of a lane's rounds are kept for other domains, because isolated clients that answer slowly can each hold one.
+    fn is_at_round_limit(&self, lane: Lane, domain: DomainId, context: &Context) -> bool {
+        self.iterate_scopes(lane).filter(|scope| scope.domain == domain).count()
+            > context.config.get_worker_count()
+            && context.budget.get_domain_client_count(domain) < context.registry.get_clients().len()
+    }
+
     fn build_criteria(&self, scope: Scope, lane: Lane, context: &Context) -> Criteria {
         let max_segment_bytes = get_max_segment_bytes(scope, context).min(context.config.max_file_bytes);
-        let may_settle = self.iterate_plans(Lane::Settling).next().is_some()
+        let may_settle = self.iterate_scopes(Lane::Settling).next().is_some()
             || context.budget.get_available_working_bytes()
                 >= get_fixed_bytes(CompressionProfile::Dense, 1) + max_segment_bytes;
         Criteria {
@@ -350,7 +408,7 @@ impl Compaction {
             settle_age: may_settle.then_some(context.config.settle_after),
             is_settling_idle: self.queues[Lane::Settling as usize].is_empty()
                 && self.count_free_tasks(Lane::Settling, context) > 0,
-            is_alone: self.rounds.is_empty(),
+            is_alone: self.rounds.is_empty() && self.searches.is_empty(),
         }
     }
 
@@ -369,16 +427,22 @@ impl Compaction {
         let is_idle = selection.sources.is_empty() && !selection.has_waiting_segments;
         self.examination_times
             .set_earliest(scope.key, context.now + if is_idle { idle_delay } else { EXAMINATION_DELAY });
-        match lane {
-            Lane::Collection if selection.needs_settling => {
-                self.queues[Lane::Settling as usize].push_scope(scope.key)
+        let search = SearchPlan::new(scope, histories, selection.needs_settling, context);
+        if lane == Lane::Settling {
+            self.skip_requests(std::mem::take(&mut selection.unreachable_keys), histories);
+            if let Some(has_memory) =
+                search.and_then(|plan| self.begin_search(plan, criteria, histories, context))
+            {
+                return has_memory;
             }
-            Lane::Collection => {}
-            Lane::Settling => self.skip_requests(std::mem::take(&mut selection.unreachable_keys), histories),
+        } else if selection.needs_settling || search.is_some() {
+            self.queues[Lane::Settling as usize].push_scope(scope.key);
         }
         let Some(&first) = selection.sources.first() else { return true };
         let is_at_excess_limit = context.budget.is_at_excess_limit(scope.domain);
-        if lane == Lane::Settling && !is_at_excess_limit && self.claim_memory(&selection, task_count, context)
+        if lane == Lane::Settling
+            && !is_at_excess_limit
+            && self.claim_memory(estimate_round_bytes(&selection.sources, task_count, context), context)
         {
             return false;
         }
@@ -407,10 +471,39 @@ impl Compaction {
         true
     }
 
-    /// Has the budget free the memory for a round with all of `selection`. Returns whether that is still under way.
-    fn claim_memory(&mut self, selection: &Selection, task_count: usize, context: &Context) -> bool {
-        let (now, needed_bytes) =
-            (context.now, estimate_round_bytes(&selection.sources, task_count, context));
+    /// Returns false if the search must wait for memory, and `None` if the scope must be settled without it.
+    fn begin_search(
+        &mut self,
+        mut plan: SearchPlan,
+        criteria: Criteria,
+        histories: &mut Histories,
+        context: &mut Context,
+    ) -> Option<bool> {
+        let scope = plan.get_scope();
+        if self.iterate_scopes(Lane::Settling).any(|other| other.key == scope.key) {
+            return Some(true);
+        }
+        let (needed_bytes, available_bytes) = (plan.get_memory_bytes(), get_available_round_bytes(context));
+        // Each search reads all fingerprints, so a partial one is worth the wait for the active rounds.
+        if self.claim_memory(needed_bytes, context) || needed_bytes > available_bytes && !criteria.is_alone {
+            return Some(false);
+        }
+        let source_keys: Vec<_> = plan.iterate_source_keys().collect();
+        let has_sources = plan.fit_into(available_bytes);
+        for key in if has_sources { plan.iterate_source_keys().collect() } else { source_keys } {
+            histories.entry(key).or_default().search_count += 1;
+        }
+        has_sources.then(|| {
+            self.last_round_id += 1;
+            let id = RoundId(self.last_round_id);
+            self.searches.insert(id, Search::begin(id, plan, available_bytes, context));
+            true
+        })
+    }
+
+    /// Has the budget free `needed_bytes` for a round. Returns whether that is still under way.
+    fn claim_memory(&mut self, needed_bytes: usize, context: &Context) -> bool {
+        let now = context.now;
         let expiry_time = now + WORKING_CLAIM_DURATION;
         self.working_claim.iter_mut().for_each(|claim| claim.expiry_time = expiry_time);
         if needed_bytes <= get_available_round_bytes(context) {
@@ -431,17 +524,4 @@ impl Compaction {
             self.counters.skipped_bytes += bytes;
         }
     }
-}
-
-/// Half of a lane's rounds are kept for other domains, because isolated clients that answer slowly can each hold one.
-fn is_at_round_limit(
-    rounds: &BTreeMap<RoundId, Round>,
-    lane: Lane,
-    domain: DomainId,
-    context: &Context,
-) -> bool {
-    let plans =
-        rounds.values().map(Round::get_plan).filter(|plan| plan.lane == lane && plan.scope.domain == domain);
-    plans.count() > context.config.get_worker_count()
-        && context.budget.get_domain_client_count(domain) < context.registry.get_clients().len()
 }

@@ -97,19 +97,11 @@ impl Round {
         queries.into_iter().for_each(|(holder, segments)| {
             outbox.send(holder, ServiceMessage::LivenessQuery { round: id, segments })
         });
-        let build_source = |key: &SegmentKey| RewriteSource {
-            key: *key,
-            bitmaps: BTreeMap::new(),
-            targets: Vec::new(),
-            bonus_bytes: 0,
-            dead_bytes: 0,
-            is_chosen: false,
-        };
         Self {
             id,
             phase,
             deadline: *now + RESPONSE_TIMEOUT,
-            sources: keys.iter().map(build_source).collect(),
+            sources: keys.iter().copied().map(RewriteSource::new).collect(),
             source_indexes,
             first_output_key: SegmentKey(0),
             outputs: Vec::new(),
@@ -204,20 +196,15 @@ impl Round {
         }
     }
 
-    pub fn record_read_output(&mut self, holder: ClientKey, now: Time) {
-        if let Phase::Relocating(relocation) = &mut self.phase {
-            relocation.record_read_output(holder, now);
-        }
+    pub fn get_relocation(&mut self) -> Option<&mut Relocation> {
+        if let Phase::Relocating(relocation) = &mut self.phase { Some(relocation) } else { None }
     }
 
-    /// The holder has finished its relocation, or its connection has ended.
-    pub fn remove_holder(&mut self, holder: ClientKey, has_disconnected: bool, now: Time) {
-        match &mut self.phase {
-            Phase::Querying(pending_counts) if has_disconnected => drop(pending_counts.remove(&holder)),
-            Phase::Relocating(relocation) => relocation.remove_holder(holder, now),
-            _ => {}
+    pub fn end_session(&mut self, holder: ClientKey, now: Time) {
+        if let Phase::Querying(pending_counts) = &mut self.phase {
+            pending_counts.remove(&holder);
         }
-        if has_disconnected && self.plan.scope.key == ScopeKey::Private(holder) {
+        if self.plan.scope.key == ScopeKey::Private(holder) {
             self.deadline = now;
         }
     }
@@ -440,10 +427,9 @@ impl Round {
             self.pinned_keys.insert(key);
             self.outputs.push(key);
         }
-        let get_bytes = |source: &RewriteSource| {
-            size_of_val(&source.targets[..]) + source.bitmaps.values().map(Vec::len).sum::<usize>()
-        };
-        context.budget.resize(&mut self.memory, self.sources.iter().map(get_bytes).sum());
+        context
+            .budget
+            .resize(&mut self.memory, self.sources.iter().map(RewriteSource::get_memory_bytes).sum());
         context.budget.resize(&mut self.descriptors, 0);
         if let Some(growth) = &mut self.growth {
             context.budget.limit_growth(growth, self.output_bytes);

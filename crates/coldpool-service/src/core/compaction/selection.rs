@@ -32,6 +32,10 @@ pub struct History {
     /// Consecutive rounds that should have freed the segment and did not.
     pub failure_count: u32,
     pub next_round_time: Time,
+    /// In a private scope, it has no live page in common with the other segments that have this flag.
+    pub is_searched: bool,
+    /// The searches for duplicates that have had it as a source.
+    pub search_count: u32,
 }
 
 /// The lanes have separate queues and limits, so that a short round never waits for a long one.
@@ -186,8 +190,7 @@ pub fn select_sources(
 
     // Once one segment is old enough, those of half its age join it.
     let is_older = |segment: &Segment, history: &History, divisor| {
-        let is_fast = segment.content.is_some_and(|content| !content.is_recompressed);
-        is_fast
+        segment.is_fast()
             && !history.has_no_size_gain
             && settle_age.is_some_and(|age| segment.creation_time + age / divisor <= *now)
     };
@@ -209,8 +212,7 @@ pub fn select_sources(
         };
         let score =
             Score { size, garbage_bytes, bonus_bytes: compute_bonus(segment, profile, reason, context) };
-        let page_count =
-            segment.content.map_or((size / 1024).min(MAX_SEGMENT_PAGES), |content| content.page_count);
+        let page_count = segment.estimate_page_count();
         let is_mergeable = (is_near_descriptor_limit || keys_near_descriptor_limit.contains(key))
             && can_merge(segment, page_count, max_segment_bytes);
         Some((

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
 use coldpool_protocol::{HeldSegment, MAX_HELD_SEGMENTS, Refusal, RefusalReason, ServiceMessage};
-use coldpool_segment::{BaseId, EncodingSet, Fingerprint, PAGE_SIZE, SegmentId};
+use coldpool_segment::{BaseId, EncodingSet, Fingerprint, MAX_SEGMENT_PAGES, PAGE_SIZE, SegmentId};
 
 use self::common_files::CommonFiles;
 use self::fetching::Fetch;
@@ -95,6 +95,16 @@ impl Segment {
         self.file.is_some() && !self.is_corrupt
     }
 
+    /// Whether settling would encode its pages again.
+    pub fn is_fast(&self) -> bool {
+        self.content.is_some_and(|content| !content.is_recompressed)
+    }
+
+    /// A guess, until the content is known.
+    pub fn estimate_page_count(&self) -> usize {
+        self.content.map_or((self.size / 1024).min(MAX_SEGMENT_PAGES), |content| content.page_count)
+    }
+
     fn add_garbage(&mut self, page_count: usize) {
         self.garbage_bytes =
             self.garbage_bytes.saturating_add(page_count.saturating_mul(PAGE_SIZE)).min(self.size);
@@ -165,6 +175,11 @@ impl Store {
 
     pub fn get_segment(&self, key: SegmentKey) -> Option<&Segment> {
         self.segments.get(&key)
+    }
+
+    /// Returns one fingerprint per page index, while the file is open.
+    pub fn get_fingerprints(&self, key: SegmentKey) -> Option<&[Fingerprint]> {
+        Some((*self.segments.get(&key)?.file.as_ref()?.fingerprints).as_ref())
     }
 
     pub fn has_segment(&self, scope: ScopeKey, id: SegmentId) -> bool {
@@ -449,6 +464,11 @@ impl Store {
             segment.add_garbage(count);
             self.changed_scopes.insert(segment.scope.key);
         }
+    }
+
+    /// Counts as garbage the pages that the holders were offered to find elsewhere.
+    pub fn record_moved_pages(&mut self, key: SegmentKey, count: usize) {
+        self.segments.entry(key).and_modify(|segment| segment.add_garbage(count));
     }
 
     /// Restarts the estimate of garbage, because the holders are being asked for the truth.
