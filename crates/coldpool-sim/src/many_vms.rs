@@ -10,7 +10,7 @@ use procfs::process::Process;
 
 use crate::bench::MIB;
 use crate::bench::report::{Record, Report, Section, record};
-use crate::guest_host::usage::{Usage, measure_usage};
+use crate::guest_host::usage::{HostUsage, measure_usage};
 use crate::guest_host::vm::{VmCommand, VmSpec};
 use crate::guest_host::{
     HostArguments, Interface, PageSource, Pool, Vms, compute_size_bytes, list_child_pids, parse_page_count,
@@ -54,28 +54,24 @@ struct Host {
 }
 
 impl Host {
-    /// Returns the usage of the VMs with their exit helpers, and that of all processes.
-    fn measure_usage(&self) -> Result<[Usage; 2]> {
-        let pids = list_child_pids()?;
-        let other_pids =
-            Vec::from_iter(pids.iter().copied().filter(|pid| Some(*pid) != self.pool.service.get_pid()));
-        Ok([measure_usage(&other_pids, &[], None)?.total, measure_usage(&pids, &[], None)?.total])
-    }
-
     /// Records a phase, and returns the tasks that the pool adds to a VM's one thread, on average.
     fn finish_phase(&mut self, name: &str) -> Result<f64> {
-        let (duration, [vm_usage, host_usage]) = (self.phase_start.elapsed(), self.measure_usage()?);
-        let vm_count = self.vms.0.len() as f64;
-        let added_task_count = vm_usage.thread_count as f64 / vm_count - 1.0;
+        let (duration, service_pids) =
+            (self.phase_start.elapsed(), Vec::from_iter(self.pool.service.get_pid()));
+        let HostUsage { total, members } = measure_usage(&list_child_pids()?, &service_pids, None)?;
+        let service_usage = members.first().copied().unwrap_or_default();
+        let (vm_count, vm_cpu_seconds) =
+            (self.vms.0.len() as f64, total.cpu_seconds - service_usage.cpu_seconds);
+        let added_task_count = (total.thread_count - service_usage.thread_count) as f64 / vm_count - 1.0;
         self.records.push(record! {
             "Phase" => name,
             "Time, s" => duration.as_secs_f64(),
-            "VMs' CPU, s" => vm_usage.cpu_seconds - self.phase_start_cpu_seconds,
+            "VMs' CPU, s" => vm_cpu_seconds - self.phase_start_cpu_seconds,
             "Added tasks per VM" => added_task_count,
-            "Service's threads" => host_usage.thread_count - vm_usage.thread_count,
-            "Host memory per VM, MiB" => host_usage.get_total_bytes() as f64 / vm_count / MIB,
+            "Service's threads" => service_usage.thread_count,
+            "Host memory per VM, MiB" => total.get_total_bytes() as f64 / vm_count / MIB,
         });
-        (self.phase_start, self.phase_start_cpu_seconds) = (Instant::now(), vm_usage.cpu_seconds);
+        (self.phase_start, self.phase_start_cpu_seconds) = (Instant::now(), vm_cpu_seconds);
         Ok(added_task_count)
     }
 

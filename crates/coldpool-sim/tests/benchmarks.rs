@@ -103,7 +103,7 @@ fn a_day_checks_every_page_and_reports_the_oracle_of_its_trace() {
         assert!((get_cell(host, "Saving / oracle, mean") - expected_ratio).abs() < 1e-9, "{host}");
     }
     let plain_usage = &workspace.read_json("control.json")["plain"]["usage_samples"][0];
-    assert!(plain_usage["vms"][0]["anonymous_bytes"].as_u64().unwrap() >= 16 << 20);
+    assert!(plain_usage["members"][0]["anonymous_bytes"].as_u64().unwrap() >= 16 << 20);
     assert!(fs::read_to_string(workspace.0.path().join("day-1.svg")).unwrap().contains("Oracle"));
     workspace.assert_refusal(
         &format!("{command_line} --seed 2"),

@@ -33,7 +33,7 @@ impl Group {
         if self.is_host {
             get_bytes(&usage.total) as f64
         } else {
-            self.sum_over_vms(|index| get_bytes(&usage.vms[index]) as f64)
+            self.sum_over_vms(|index| get_bytes(&usage.members[index]) as f64)
         }
     }
 

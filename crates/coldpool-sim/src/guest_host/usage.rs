@@ -43,26 +43,26 @@ impl Usage {
 pub struct HostUsage {
     /// All processes, and each file once.
     pub total: Usage,
-    /// Each VM, with the files that no other VM holds.
-    pub vms: Vec<Usage>,
+    /// The selected processes, each with the files that no other of them holds.
+    pub members: Vec<Usage>,
 }
 
 /// A device and an inode number.
 type FileId = (u64, u64);
 
-/// Measures `pids`, of which `vm_pids` are a subset.
-pub fn measure_usage(pids: &[u32], vm_pids: &[u32], spill_directory: Option<&Path>) -> Result<HostUsage> {
+/// Measures `pids`, of which `member_pids` are a subset.
+pub fn measure_usage(pids: &[u32], member_pids: &[u32], spill_directory: Option<&Path>) -> Result<HostUsage> {
     let spill_device = spill_directory.map(fs::metadata).transpose()?.map(|metadata| metadata.dev());
-    let vm_indexes: HashMap<_, _> =
-        vm_pids.iter().enumerate().map(|(index, pid)| (pid.cast_signed(), index)).collect();
-    let mut usage = HostUsage { total: Usage::default(), vms: vec![Usage::default(); vm_pids.len()] };
+    let member_indexes: HashMap<_, _> =
+        member_pids.iter().enumerate().map(|(index, pid)| (pid.cast_signed(), index)).collect();
+    let mut usage = HostUsage { total: Usage::default(), members: vec![Usage::default(); member_pids.len()] };
     let mut files: HashMap<FileId, (u64, Vec<usize>)> = HashMap::new();
     visit_processes(pids, |process| {
-        let (process_usage, vm_index) = (measure_process(process)?, vm_indexes.get(&process.pid));
+        let (process_usage, member_index) = (measure_process(process)?, member_indexes.get(&process.pid));
         usage.total.add(&process_usage);
-        vm_index.inspect(|index| usage.vms[**index] = process_usage);
+        member_index.inspect(|index| usage.members[**index] = process_usage);
         for (id, bytes) in list_unnamed_files(process)? {
-            files.entry(id).or_insert((bytes, Vec::new())).1.extend(vm_index);
+            files.entry(id).or_insert((bytes, Vec::new())).1.extend(member_index);
         }
         Ok(())
     })?;
@@ -71,7 +71,7 @@ pub fn measure_usage(pids: &[u32], vm_pids: &[u32], spill_directory: Option<&Pat
         let file_usage = Usage { file_bytes, disk_bytes, ..Usage::default() };
         usage.total.add(&file_usage);
         if let [index] = holders[..] {
-            usage.vms[index].add(&file_usage);
+            usage.members[index].add(&file_usage);
         }
     }
     Ok(usage)
@@ -118,6 +118,6 @@ mod tests {
         let pids = processes.each_ref().map(|process| process.get_pid());
         let usage = measure_usage(&pids, &pids, None).unwrap();
         assert_eq!(usage.total.file_bytes, 7 * 4096);
-        assert_eq!(Vec::from_iter(usage.vms.iter().map(|vm| vm.file_bytes)), [2 * 4096, 0, 0]);
+        assert_eq!(Vec::from_iter(usage.members.iter().map(|vm| vm.file_bytes)), [2 * 4096, 0, 0]);
     }
 }
