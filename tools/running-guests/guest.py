@@ -95,9 +95,25 @@ class Guest:
             time.sleep(0.1)
         return socket_path
 
-    def start(self, image_directory: Path, runtime_directory: Path) -> None:
+    def build_access_recorder(self) -> list[str]:
+        """Returns the launcher that records the guest's accesses to accesses.trace."""
+        library_path = self.directory / "access_recorder.so"
+        source_path = Path(__file__).with_name("access_recorder.c")
+        subprocess.run(
+            ["cc", "-O2", "-shared", "-fPIC", "-o", library_path, source_path],
+            check=True,
+        )
+        return [
+            "env",
+            f"LD_PRELOAD={library_path}",
+            f"ACCESS_TRACE_PATH={self.directory}/accesses.trace",
+        ]
+
+    def start(
+        self, image_directory: Path, runtime_directory: Path, records_accesses: bool
+    ) -> None:
         self.directory.mkdir(parents=True)
-        launcher = []
+        launcher = self.build_access_recorder() if records_accesses else []
         if self.build_directory:
             socket_path = self.start_service(self.build_directory, runtime_directory)
             launcher = [self.program, "run", "--socket", str(socket_path), "--"]
@@ -132,6 +148,8 @@ class Guest:
             "-append",
             "root=/dev/vda rw console=ttyS0 quiet no_timer_check systemd.default_timeout_start_sec=600",
         ]
+        if records_accesses:
+            command += f"-machine memory-backend=ram -object memory-backend-memfd,id=ram,size={RAM_BYTES}".split()
         with qemu_connection:
             self.qemu = self.start_process(
                 launcher + command,

@@ -33,7 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     add(
         "builds",
         type=Path,
-        nargs="+",
+        nargs="*",
         help="directories with a `coldpool` and its commit's packaging/coldpool.toml",
     )
     add(
@@ -61,6 +61,11 @@ def parse_arguments() -> argparse.Namespace:
         "--record-faults",
         action="store_true",
         help="save each wake-up's faults, the residency and the RAM; needs perf",
+    )
+    add(
+        "--record-accesses",
+        action="store_true",
+        help="save each control's accesses.trace for `coldpool-sim policy`; this distorts its memory and speed",
     )
     return parser.parse_args()
 
@@ -157,7 +162,9 @@ class Benchmark:
 
         def prepare_guest(guest: Guest) -> None:
             guest.start(
-                options.image_directory.resolve(), runtime_directory / guest.name
+                options.image_directory.resolve(),
+                runtime_directory / guest.name,
+                options.record_accesses and not guest.build_directory,
             )
             guest.call_agent("verify_stores")
             guest.call_agent("start_periodic_job", interval_seconds=options.job_seconds)
