@@ -6,5 +6,6 @@ pub mod idle;
 pub mod longrun;
 pub mod loop_disk;
 pub mod plot;
+pub mod policy;
 
 pub use coldpool_testbed::*;

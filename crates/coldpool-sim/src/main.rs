@@ -23,6 +23,7 @@ enum Cli {
     Faults(coldpool_sim::faults::FaultsCommand),
     Longrun(longrun_command::Arguments),
     Idle(idle_command::Arguments),
+    Policy(coldpool_sim::policy::PolicyCommand),
     UpdateDocs(bench::docs::Arguments),
 }
 
@@ -36,6 +37,7 @@ fn main() -> anyhow::Result<()> {
         Cli::Faults(command) => coldpool_sim::run_interruptibly(|| command.execute()),
         Cli::Longrun(arguments) => coldpool_sim::run_interruptibly(|| longrun_command::execute(&arguments)),
         Cli::Idle(arguments) => coldpool_sim::run_interruptibly(|| idle_command::execute(&arguments)),
+        Cli::Policy(command) => command.execute(),
         Cli::UpdateDocs(arguments) => bench::docs::execute(&arguments),
     }
 }

@@ -1,0 +1,262 @@
+//! The policy for one range of chunks: it records their faults, and keeps them in the order of their next visits.
+
+mod probing;
+mod shortage;
+
+use std::ops::{DerefMut, Range};
+use std::time::Duration;
+
+pub use self::shortage::Hand;
+use self::shortage::ShortageClock;
+use crate::CHUNK_PAGES;
+use crate::budget::StallBudget;
+use crate::chunk::{Chunk, Phase, ProbeKind};
+use crate::deadline_tree::DeadlineTree;
+use crate::history::{MAX_LEVEL, PageHistory, Periods};
+use crate::page_set::PageSet;
+
+/// The memory of a [`Stripe`] per chunk, without the histories. Each of its three trees has up to four nodes per chunk.
+pub const BYTES_PER_CHUNK: usize = size_of::<Chunk>() + 3 * 4 * size_of::<u64>();
+/// Incompressible pages are published again after 4 thresholds, then 8, and so on up to 256.
+const INCOMPRESSIBLE_EXPONENTS: Range<u8> = 2..9;
+
+/// Pages and chunks are indexed from the start of the stripe, which is aligned to a chunk. `H` holds two bytes per
+/// page. The stripe writes only those of pages that have been in RAM, so the memory can be mapped lazily.
+pub struct Stripe<H> {
+    histories: H,
+    chunks: Vec<Chunk>,
+    /// Chunks that have pages in RAM and no probe, by their next visit. A chunk that is entirely out of RAM is in
+    /// no tree, and costs no CPU.
+    waiting: DeadlineTree,
+    /// Chunks with a probe, by its end.
+    probes: DeadlineTree,
+    /// Chunks with staged pages, by the time from which those count as idle.
+    victims: DeadlineTree,
+    clock: ShortageClock,
+    /// As of the latest visit, so that a fault does not need the VM's budget.
+    periods: Periods,
+    split_touch_rate: f64,
+    used_count: usize,
+}
+
+impl<H: DerefMut<Target = [u16]>> Stripe<H> {
+    /// `histories` is zeroed, and covers whole chunks. [`Self::record_mapped_pages`] announces the pages in RAM.
+    pub fn new(histories: H, idle_threshold: Duration) -> Self {
+        let chunk_count = histories.len() / CHUNK_PAGES;
+        Self {
+            histories,
+            chunks: vec![Chunk::default(); chunk_count],
+            waiting: DeadlineTree::new(chunk_count),
+            probes: DeadlineTree::new(chunk_count),
+            victims: DeadlineTree::new(chunk_count),
+            clock: ShortageClock::default(),
+            periods: Periods::new(idle_threshold, Duration::ZERO),
+            split_touch_rate: 0.0,
+            used_count: 0,
+        }
+    }
+
+    pub fn get_idle_threshold(&self) -> Duration {
+        self.periods.threshold
+    }
+
+    /// Changes the unit of every time, so [`Self::reset_chunk`] must follow for each chunk with pages in RAM.
+    pub fn set_idle_threshold(&mut self, idle_threshold: Duration) {
+        self.periods = Periods::new(idle_threshold, Duration::ZERO);
+    }
+
+    /// Forgets the probe and the history of a chunk with pages in RAM, as if they had been mapped `now`.
+    pub fn reset_chunk(&mut self, index: usize, now: Duration) {
+        self.update_totals(index, 0.0, 0);
+        self.chunks[index] = Chunk::default();
+        self.schedule_visit(index, None);
+        self.histories[index * CHUNK_PAGES..][..CHUNK_PAGES].fill(0);
+        self.record_mapped_pages(index * CHUNK_PAGES..(index + 1) * CHUNK_PAGES, now);
+    }
+
+    /// Records a fault on the staged page at `page_index`, and returns the pages to move back.
+    pub fn record_touch(&mut self, page_index: usize, now: Duration) -> Range<usize> {
+        let (index, offset) = (page_index / CHUNK_PAGES, page_index % CHUNK_PAGES);
+        let (chunk, first_page) = (&mut self.chunks[index], page_index - offset);
+        let delay = now.saturating_sub(chunk.stage_time);
+        // In a shortage the levels count revolutions, and the hand has lowered this page's to 0.
+        let level_step = if chunk.phase == Phase::Probing(ProbeKind::Shortage) { MAX_LEVEL } else { 1 };
+        match &mut chunk.phase {
+            Phase::Probing(ProbeKind::Whole) => {
+                chunk.meter.record_touch(delay);
+                self.clock.record_touch_delay(delay);
+                // A measurement continues before the chunks that await their first probe.
+                let visit_time = if chunk.meter.is_measuring() { Duration::ZERO } else { now };
+                self.schedule_visit(index, Some(visit_time));
+                return first_page..first_page + CHUNK_PAGES;
+            }
+            Phase::Probing(_) if chunk.meter.is_outdated(delay) => chunk.is_rate_outdated = true,
+            Phase::Incompressible { remaining_touch_count: 0 } => {
+                chunk.incompressible_count = 0;
+                self.schedule_visit(index, Some(now));
+            }
+            Phase::Incompressible { remaining_touch_count } => *remaining_touch_count -= 1,
+            Phase::Waiting | Phase::Probing(_) | Phase::Evicting => {}
+        }
+        let (offsets, tick) = (self.chunks[index].extend_sequence(offset), self.periods.get_tick(now));
+        self.update_histories(index, offsets.clone(), |history| {
+            history.with_level(history.get_level() + level_step).with_tick(tick)
+        });
+        first_page + offsets.start..first_page + offsets.end
+    }
+
+    /// Records that evicted `pages` of one chunk are in RAM again, for a fault or ahead of one.
+    pub fn record_restored_pages(&mut self, pages: Range<usize>, now: Duration) {
+        let (periods, tick) = (self.periods, self.periods.get_tick(now));
+        self.update_histories(0, pages.clone(), |history| {
+            history.with_level(if periods.is_early_return(history, tick) {
+                history.get_level() + 1
+            } else {
+                0
+            })
+        });
+        self.record_mapped_pages(pages, now);
+    }
+
+    /// Records that `pages` of one chunk are in RAM now, and were not before.
+    pub fn record_mapped_pages(&mut self, pages: Range<usize>, now: Duration) {
+        let (index, tick) = (pages.start / CHUNK_PAGES, self.periods.get_tick(now));
+        self.update_histories(0, pages, |history| history.with_tick(tick));
+        self.request_visit(index, now);
+    }
+
+    /// Ends the eviction that [`crate::Action::Evict`] began. `incompressible_count` pages stay staged because
+    /// storing them would save nothing. Any others that remain are probed again.
+    pub fn finish_eviction(&mut self, index: usize, incompressible_count: usize, now: Duration) {
+        let chunk = &mut self.chunks[index];
+        if chunk.phase != Phase::Evicting {
+            return;
+        }
+        if incompressible_count == 0 {
+            chunk.incompressible_count = 0;
+            return self.schedule_visit(index, Some(now));
+        }
+        chunk.phase = Phase::Incompressible { remaining_touch_count: incompressible_count / 2 };
+        let exponent = INCOMPRESSIBLE_EXPONENTS.start + chunk.incompressible_count;
+        chunk.incompressible_count += u8::from(INCOMPRESSIBLE_EXPONENTS.contains(&(exponent + 1)));
+        self.waiting.set_deadline(index, Some(now + self.periods.threshold * (1 << exponent)));
+    }
+
+    /// Returns the chunk that [`Self::visit_chunk`] should get next, and when. A fault can bring that time forward,
+    /// but a delay of a fraction of the threshold does no harm.
+    pub fn find_next_visit(&self, budget: &StallBudget, now: Duration) -> Option<(usize, Duration)> {
+        let probe_end = self.probes.find_earliest();
+        if probe_end.is_some_and(|(_, time)| time <= now) {
+            return probe_end;
+        }
+        let probe_start =
+            self.waiting.find_earliest().map(|(index, time)| (index, time.max(budget.get_staging_time())));
+        probe_end.into_iter().chain(probe_start).min_by_key(|(_, time)| *time)
+    }
+
+    /// Touches per second of the huge pages that are split.
+    pub fn get_split_touch_rate(&self) -> f64 {
+        self.split_touch_rate.max(0.0)
+    }
+
+    /// The working set: the pages that were in RAM, and had not proved cold, at their chunk's last visit.
+    pub fn count_used_pages(&self) -> usize {
+        self.used_count
+    }
+
+    fn update_totals(&mut self, index: usize, split_touch_rate: f64, used_count: usize) {
+        let chunk = &mut self.chunks[index];
+        self.split_touch_rate +=
+            split_touch_rate - std::mem::replace(&mut chunk.split_touch_rate, split_touch_rate);
+        self.used_count = self.used_count + used_count - std::mem::replace(&mut chunk.used_count, used_count);
+    }
+
+    /// Ends the chunk's probe, if it has one. Without a `time`, the next page that is mapped schedules a visit.
+    fn schedule_visit(&mut self, index: usize, time: Option<Duration>) {
+        self.chunks[index].phase = Phase::Waiting;
+        self.probes.set_deadline(index, None);
+        self.waiting.set_deadline(index, time);
+    }
+
+    /// Makes sure that a waiting chunk is visited soon. At once, a probe would meet the thread that is filling it.
+    fn request_visit(&mut self, index: usize, now: Duration) {
+        let time = now + self.periods.threshold / 4;
+        if self.chunks[index].phase == Phase::Waiting
+            && self.waiting.get_deadline(index).is_none_or(|deadline| time < deadline)
+        {
+            self.waiting.set_deadline(index, Some(time));
+        }
+    }
+
+    fn get_history(&self, index: usize, offset: usize) -> PageHistory {
+        PageHistory(self.histories[index * CHUNK_PAGES + offset])
+    }
+
+    fn get_level(&self, index: usize, offset: usize) -> u16 {
+        self.get_history(index, offset).get_level()
+    }
+
+    fn stamp_pages(&mut self, index: usize, pages: &PageSet, time: Duration) {
+        let tick = self.periods.get_tick(time);
+        self.update_histories(index, pages.iter(), |history| history.with_tick(tick));
+    }
+
+    /// `offsets` count from the first page of the chunk at `index`.
+    fn update_histories(
+        &mut self,
+        index: usize,
+        offsets: impl Iterator<Item = usize>,
+        update: impl Fn(PageHistory) -> PageHistory,
+    ) {
+        let histories = &mut self.histories[index * CHUNK_PAGES..];
+        offsets.for_each(|offset| histories[offset] = update(PageHistory(histories[offset])).0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Action, ChunkView, DEFAULT_IDLE_THRESHOLD as THRESHOLD, Mapping, Objective};
+
+    fn create_budget() -> StallBudget {
+        StallBudget::new(
+            Objective { idle_threshold: THRESHOLD, max_stall: None, vcpu_count: 1.0 },
+            Duration::ZERO,
+        )
+    }
+
+    /// Visits the only chunk, whose first `staged_count` pages are staged, until there is an action.
+    fn await_action(stripe: &mut Stripe<Vec<u16>>, staged_count: usize, now: &mut Duration) -> Action {
+        let (staged, resident) = ((0..staged_count).collect(), (staged_count..CHUNK_PAGES).collect());
+        let (view, mut budget) = (ChunkView { resident, staged, mapping: Mapping::Base }, create_budget());
+        loop {
+            *now = stripe.find_next_visit(&budget, *now).unwrap().1.max(*now);
+            if let Some(action) = stripe.visit_chunk(0, &view, &mut budget, *now) {
+                return action;
+            }
+        }
+    }
+
+    #[test]
+    fn incompressible_pages_are_published_at_doubling_intervals_until_half_are_touched() {
+        let (mut stripe, mut now) = (Stripe::new(vec![0; CHUNK_PAGES], THRESHOLD), Duration::ZERO);
+        stripe.record_mapped_pages(0..CHUNK_PAGES, now);
+        for expected_thresholds in [0, 4, 8, 16, 32, 64, 128, 256, 256] {
+            let start_time = now;
+            assert!(matches!(await_action(&mut stripe, 100, &mut now), Action::StagePages(_)));
+            assert_eq!((now - start_time).as_secs() / THRESHOLD.as_secs(), expected_thresholds);
+            assert_eq!(await_action(&mut stripe, 100, &mut now), Action::Evict);
+            stripe.finish_eviction(0, 100, now);
+        }
+        (0..=50).rev().for_each(|page_index| _ = stripe.record_touch(page_index, now));
+        assert_eq!(stripe.find_next_visit(&create_budget(), now), Some((0, now)));
+    }
+
+    #[test]
+    fn a_stripe_of_512_gib_visits_only_the_chunks_with_pages() {
+        let (mut stripe, budget) = (Stripe::new(vec![0; 1 << 27], THRESHOLD), create_budget());
+        assert_eq!(stripe.find_next_visit(&budget, Duration::ZERO), None);
+        stripe.record_mapped_pages((1 << 27) - 1..1 << 27, Duration::ZERO);
+        assert_eq!(stripe.find_next_visit(&budget, Duration::ZERO), Some(((1 << 18) - 1, THRESHOLD / 4)));
+    }
+}
