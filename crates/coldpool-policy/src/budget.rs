@@ -109,9 +109,6 @@ impl StallBudget {
     /// How long a page must stay out of RAM to justify one fault.
     fn get_break_even_time(&self, level: f64) -> Duration {
         let (minimum, maximum) = BREAK_EVEN_THRESHOLDS;
-        if is_off!("CONTROLLER") {
-            return 4 * self.objective.idle_threshold;
-        }
         self.objective.idle_threshold.mul_f64(maximum * (minimum / maximum).powf(level.max(0.0)))
     }
 
@@ -125,7 +122,7 @@ impl StallBudget {
     }
 
     pub(crate) fn has_tokens(&self) -> bool {
-        self.level > 0.0 || is_off!("GATE")
+        self.level > 0.0
     }
 
     /// Delays the next probe for one that is expected to cause `fault_count` faults and `run_count` moves.
@@ -164,8 +161,7 @@ impl StallBudget {
     fn add_tokens(&mut self, seconds: f64) {
         let share = seconds / self.get_capacity();
         self.level = (self.level + share).clamp(MIN_LEVEL, 1.0);
-        self.backoff_level = (self.backoff_level + share)
-            .clamp(if is_off!("DEBT") { MIN_LEVEL } else { MIN_BACKOFF_LEVEL }, 1.0);
+        self.backoff_level = (self.backoff_level + share).clamp(MIN_BACKOFF_LEVEL, 1.0);
     }
 
     /// The touches per second of a split huge page that `cold_count` pages out of RAM justify.

@@ -98,8 +98,7 @@ impl Chunk {
     /// the cold pages that return with a hot run.
     pub fn extend_sequence(&mut self, offset: usize) -> Range<usize> {
         let start = if offset == self.sequence.end { self.sequence.start } else { offset };
-        let window =
-            if offset - start < MIN_SEQUENCE_PAGES || is_off!("SEQUENCE") { 1 } else { (offset - start) / 4 };
+        let window = if offset - start < MIN_SEQUENCE_PAGES { 1 } else { (offset - start) / 4 };
         self.sequence = start..CHUNK_PAGES.min(offset + window);
         offset..self.sequence.end
     }

@@ -58,10 +58,7 @@ impl Periods {
         let [first, second, third] =
             BACKOFF_FACTORS.map(|factor| count_ticks(break_even_time.max(threshold).mul_f64(factor)));
         let early_return = break_even_time.max(MIN_EARLY_RETURN_THRESHOLDS * threshold);
-        let mut backoff_ticks = [TICKS_PER_THRESHOLD / 2, first, second, third];
-        if is_off!("HISTORY") {
-            backoff_ticks = [second; 4];
-        }
+        let backoff_ticks = [TICKS_PER_THRESHOLD / 2, first, second, third];
         Self { threshold, early_return, early_return_ticks: count_ticks(early_return), backoff_ticks }
     }
 

@@ -12,15 +12,6 @@
 //!
 //! `journal/reclaim-policy.md` has the gain of each rule.
 
-/// For the ablations in the journal: a variable in the environment turns a rule off.
-macro_rules! is_off {
-    ($name:literal) => {{
-        static IS_OFF: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var(concat!("NO_", $name)).is_ok());
-        *IS_OFF
-    }};
-}
-
 mod budget;
 mod chunk;
 mod deadline_tree;

@@ -32,7 +32,6 @@ impl TouchMeter {
     /// Whether a touch of any page after `staged_duration` contradicts the rate.
     pub fn is_outdated(&self, staged_duration: Duration) -> bool {
         staged_duration.as_secs_f64() * self.get_rate().max(MIN_RELEVANT_RATE) < OUTDATED_PROBABILITY
-            && !is_off!("OUTDATED")
     }
 
     pub fn is_measuring(&self) -> bool {

@@ -100,8 +100,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             self.waiting.set_deadline(index, Some(now + threshold.mul_f64(draw_jitter(index, now))));
             return None;
         }
-        let is_sample =
-            view.resident.len() - unproved_count > CHUNK_PAGES - MIN_COLD_PAGES && !is_off!("SAMPLE");
+        let is_sample = view.resident.len() - unproved_count > CHUNK_PAGES - MIN_COLD_PAGES;
         let (pages, delay) = if is_sample {
             self.select_sample(index, view, now)
         } else {
@@ -154,12 +153,8 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
                 let seconds = TouchMeter::get_max_touch_count()
                     * estimate_whole_probe_seconds(run_count, view.resident.len());
                 let affordable_rate = MEASUREMENT_SHARE * chunk.meter.get_rate() * TLB_MISS_SECONDS;
-                if is_off!("REVIEW") {
-                    base_interval
-                } else {
-                    (seconds / affordable_rate / threshold.as_secs_f64())
-                        .clamp(REVIEW_THRESHOLDS, base_interval)
-                }
+
+                (seconds / affordable_rate / threshold.as_secs_f64()).clamp(REVIEW_THRESHOLDS, base_interval)
             }
         };
         chunk.is_rate_outdated = false;
@@ -173,7 +168,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         let is_in_use = kind == ProbeKind::Sample
             || kind == ProbeKind::Whole && 2 * self.count_proved_pages(index, view) > view.resident.len();
         let chunk = &mut self.chunks[index];
-        chunk.needs_long_probe = is_in_use && !is_off!("HOLD");
+        chunk.needs_long_probe = is_in_use;
         (chunk.phase, chunk.stage_time, chunk.sequence) = (Phase::Probing(kind), now, 0..0);
         self.waiting.set_deadline(index, None);
         self.probes.set_deadline(index, Some(now + self.periods.threshold));
@@ -200,7 +195,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             );
             return None;
         }
-        if chunk.needs_long_probe && !is_off!("RISK") {
+        if chunk.needs_long_probe {
             budget.anticipate_refaults(
                 view.staged.len() * if kind == ProbeKind::Sample { SAMPLE_STRIDE } else { 1 },
             );
@@ -255,9 +250,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
     /// Whether `cold_count` pages of a huge page are worth its TLB misses.
     fn should_split(&self, index: usize, cold_count: f64, budget: &StallBudget) -> bool {
         let max_rate = budget.get_justified_touch_rate(cold_count).min(budget.get_spare_touch_rate());
-        !is_off!("SPLIT")
-            && cold_count >= MIN_COLD_PAGES as f64
-            && (self.chunks[index].meter.get_rate() < max_rate || is_off!("RATE"))
+        cold_count >= MIN_COLD_PAGES as f64 && self.chunks[index].meter.get_rate() < max_rate
     }
 
     /// Collapses a split chunk that costs more than it saves, if `expected_count` of its resident pages are cold too.
@@ -273,8 +266,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         let cold_count = (CHUNK_PAGES - view.resident.len()) as f64 + expected_count;
         let is_unprofitable = cold_count < MIN_COLD_PAGES as f64
             || chunk.meter.get_rate() > COLLAPSE_MARGIN * budget.get_justified_touch_rate(cold_count)
-                && budget.has_costly_splits()
-                && !is_off!("RATE");
+                && budget.has_costly_splits();
         if view.mapping == Mapping::Huge {
             chunk.collapse_time = Duration::ZERO;
         }

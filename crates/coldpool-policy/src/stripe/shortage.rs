@@ -89,16 +89,13 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
     /// share of the pages in RAM that are staged. With `lacks_victim`, only a lack of chunks ends the search.
     pub fn find_candidate_chunk(&mut self, staged_share: f64, lacks_victim: bool) -> Option<(usize, Hand)> {
         let clock = &mut self.clock;
-        let (position, hand) =
-            if clock.whole_credit >= 1.0 && staged_share < MAX_WHOLE_SHARE && !is_off!("WHOLE_HAND") {
-                (&mut clock.whole_hand, Hand::Whole)
-            } else if lacks_victim
-                || clock.page_credit > 0.0 && staged_share < MAX_PAGE_SHARE && !is_off!("POOL")
-            {
-                (&mut clock.page_hand, Hand::Pages)
-            } else {
-                return None;
-            };
+        let (position, hand) = if clock.whole_credit >= 1.0 && staged_share < MAX_WHOLE_SHARE {
+            (&mut clock.whole_hand, Hand::Whole)
+        } else if lacks_victim || clock.page_credit > 0.0 && staged_share < MAX_PAGE_SHARE {
+            (&mut clock.page_hand, Hand::Pages)
+        } else {
+            return None;
+        };
         let index = self.waiting.find_next(*position).or_else(|| self.waiting.find_next(0))?;
         *position = index + 1;
         Some((index, hand))
@@ -126,11 +123,8 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
                 Action::StageWhole
             });
         }
-        let pages: PageSet = view
-            .resident
-            .iter()
-            .filter(|offset| self.get_level(index, *offset) == 0 || is_off!("LEVELS"))
-            .collect();
+        let pages: PageSet =
+            view.resident.iter().filter(|offset| self.get_level(index, *offset) == 0).collect();
         self.update_histories(index, view.resident.iter(), |history| {
             history.with_level(history.get_level().saturating_sub(1))
         });
