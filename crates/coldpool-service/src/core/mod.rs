@@ -665,9 +665,8 @@ impl Core {
             *text = text.replace(is_control_character, " ");
         }
         let is_owner = context.registry.get_client(client).scope.is_owned;
-        let owned_segments = context.store.iterate_holdings(client).take_while(|_| is_owner);
         let usage = Usage {
-            owned_segment_bytes: owned_segments.map(|(_, segment)| segment.size).sum(),
+            owned_segment_bytes: if is_owner { context.store.get_held_bytes(client) } else { 0 },
             region_bytes: report.statistics.region_bytes,
             has_evicted_pages: report.statistics.evicted_bytes > 0,
             spilled_bytes: report.statistics.spilled_bytes,

@@ -7,12 +7,11 @@ use std::sync::{Arc, mpsc};
 
 use coldpool_linux::memory_errors::{take_damaged_inodes, unblock_memory_errors};
 use coldpool_linux::thread::spawn_critical_thread;
-use coldpool_protocol::{RefusalReason, ServiceMessage};
+use coldpool_protocol::{ClientId, RefusalReason, ServiceMessage};
 use coldpool_segment::SegmentId;
 
 use super::Service;
 use super::bases::log_skipped_base;
-use super::processes::measure_process;
 use super::rewrite::{RewriteBases, run_rewrite};
 use super::segment_file::reopen_file;
 use crate::core::{
@@ -35,7 +34,8 @@ impl Service {
     fn execute_action(&mut self, action: Action) -> Option<Event> {
         match action {
             Action::WriteRecord { id, record, connection } => {
-                self.client_processes.record_process(id, record.pid);
+                let start_time = connection.and_then(|key| self.sockets.get_connection(key)?.start_time);
+                self.client_processes.record_process(id, record.pid, start_time);
                 let error = self.ledger.write_record(id, &record).err()?;
                 return self.fail_connection(connection?, "write the ledger record", &error);
             }
@@ -64,25 +64,16 @@ impl Service {
                     .remove_closed_connection(connection)
                     .then_some(Event::SocketClosed(connection));
             }
-            Action::CheckClient { client, id, pid } => {
-                if !self
-                    .ledger
-                    .is_locked(id)
-                    .unwrap_or_else(|| self.client_processes.is_client_running(id, pid))
-                {
-                    for id in [id, get_base_record_id(id)] {
-                        self.ledger.remove_record(id);
-                        self.client_processes.remove_client(id);
-                    }
+            Action::CheckClient { client, id, pid } => match self.ledger.is_locked(id) {
+                Some(true) => {}
+                Some(false) => {
+                    self.remove_records(id);
                     return Some(Event::ClientExited(client));
                 }
-            }
-            Action::CheckProcess(pid) => {
-                return (!self.markers.is_client_running(pid)).then_some(Event::ProcessExited(pid));
-            }
-            Action::MeasureProcess { client, pid } => {
-                return Some(Event::ProcessMeasured { client, memory: measure_process(pid) });
-            }
+                None => self.check_client_process(client, id, pid),
+            },
+            Action::CheckProcess(pid) => self.check_earlier_process(pid),
+            Action::MeasureProcess { client, pid } => self.measure_client(client, pid),
             Action::CheckSpillDisk { connection, should_create } => {
                 self.check_spill_disk(connection, should_create)
             }
@@ -128,6 +119,13 @@ impl Service {
             }
         }
         None
+    }
+
+    pub(super) fn remove_records(&mut self, id: ClientId) {
+        for id in [id, get_base_record_id(id)] {
+            self.ledger.remove_record(id);
+            self.client_processes.remove_client(id);
+        }
     }
 
     /// `result` is that of watching the file of `key` for its deletion.

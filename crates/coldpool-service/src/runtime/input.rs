@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::os::fd::OwnedFd;
 
+use coldpool_linux::interruption::interrupt_waits;
 use coldpool_linux::process::generate_random;
 use coldpool_linux::shared_buffer::get_fixed_size;
 use coldpool_linux::socket::{MAX_PACKET_DESCRIPTORS, Packet};
@@ -12,7 +13,7 @@ use coldpool_protocol::{
 use coldpool_segment::{DomainId, PAGE_SIZE, SegmentId};
 
 use super::Service;
-use super::processes::{is_privileged, measure_process};
+use super::processes::is_privileged;
 use super::segment_file::SegmentFile;
 use super::sockets::LISTENER_KEY;
 use crate::core::{ConnectionKey, Event, Inspection, Peer, check_protocol};
@@ -25,15 +26,25 @@ const MAX_QUEUE_LENGTH: usize = 256;
 impl Service {
     pub(super) fn serve_domain(&mut self, token: u64, buffer: &mut [u8]) {
         let Some((domain, keys)) = self.sockets.take_ready_sockets(token) else { return };
-        for key in &keys {
-            match *key {
-                // The listener gets as many turns as the connections together.
-                LISTENER_KEY => {
-                    _ = (0..keys.len().max(MAX_MESSAGES_PER_TURN)).all(|_| self.accept_connection(domain))
+        // One timer for all sockets, because it takes longer than a read.
+        interrupt_waits(|| {
+            for key in &keys {
+                match *key {
+                    // The listener gets as many turns as the connections together.
+                    LISTENER_KEY => {
+                        _ = (0..keys.len().max(MAX_MESSAGES_PER_TURN)).all(|_| self.accept_connection(domain))
+                    }
+                    key => self.handle_input(key, |service| service.read_connection(domain, key, buffer)),
                 }
-                key => self.read_connection(domain, key, buffer),
             }
-        }
+        });
+    }
+
+    /// Runs `handle`, whose events stem from the peer of connection `key`.
+    pub(super) fn handle_input(&mut self, key: ConnectionKey, handle: impl FnOnce(&mut Self)) {
+        self.input_connection = Some(key);
+        handle(self);
+        self.input_connection = None;
     }
 
     /// Returns false if there is none.
@@ -80,9 +91,10 @@ impl Service {
     }
 
     fn read_connection(&mut self, domain: DomainId, key: ConnectionKey, buffer: &mut [u8]) {
-        let uid = self.sockets.get_connection(key).map_or(0, |connection| connection.uid);
+        let (uid, pid) =
+            self.sockets.get_connection(key).map_or((0, 0), |connection| (connection.uid, connection.pid));
         for _ in 0..MAX_MESSAGES_PER_TURN {
-            if self.sockets.is_user_blocked(key) {
+            if self.sockets.is_input_blocked(key) {
                 return self.advance_output(key);
             }
             if self.sockets.is_congested(domain) {
@@ -104,10 +116,18 @@ impl Service {
                 Err(ProtocolError::Closed) => Err(None),
                 Err(error) => Err(Some(RefusalReason::Protocol.with_detail(error))),
             };
-            self.dispatch(match event {
-                Ok((message, inspection)) => Event::Message { connection: key, message, inspection },
-                Err(refusal) => Event::Disconnected { connection: key, refusal },
-            });
+            match event {
+                Ok((
+                    message @ (ClientMessage::Hello { .. }
+                    | ClientMessage::Admit { .. }
+                    | ClientMessage::AdmitUnpooled { .. }),
+                    _,
+                )) => self.inspect_sender(key, pid, message),
+                Ok((message, inspection)) => {
+                    self.dispatch(Event::Message { connection: key, message, inspection })
+                }
+                Err(refusal) => self.dispatch(Event::Disconnected { connection: key, refusal }),
+            }
             self.bases.drop_offered_copies();
             packet.descriptors.extend(self.request.take().map(Into::into));
             self.sockets.close_descriptors(domain, uid, packet.descriptors);
@@ -133,9 +153,6 @@ impl Service {
         )?;
         check_protocol(connection.get_queue_length() <= MAX_QUEUE_LENGTH, "too many answers are unread")?;
         Ok(match message {
-            ClientMessage::Hello { .. }
-            | ClientMessage::Admit { .. }
-            | ClientMessage::AdmitUnpooled { .. } => Inspection::Process(measure_process(connection.pid)),
             ClientMessage::Publish { .. } if packet.has_lost_descriptors => Inspection::None,
             ClientMessage::Publish { fingerprints, .. } => {
                 let valid_sizes = fingerprints.len() * PAGE_SIZE..=MAX_BATCH_PAGES * PAGE_SIZE;

@@ -1,7 +1,7 @@
 //! Connects the core to the kernel: the event loop, sockets, files, `/proc` and workers.
 //!
-//! The loop's own calls go to tmpfs, `/proc` and non-blocking sockets. Whatever can wait for a disk or a peer runs on
-//! another thread. The `tracing` subscriber must not block.
+//! The loop's own calls go to tmpfs and non-blocking sockets. Whatever can wait for a disk, a peer or a peer's process
+//! runs on another thread. The `tracing` subscriber must not block.
 
 mod actions;
 mod base_inspection;
@@ -11,6 +11,7 @@ mod domains;
 mod former_members;
 mod handle;
 mod input;
+mod inspector;
 mod ledger;
 mod log;
 mod processes;
@@ -56,16 +57,17 @@ use self::domains::{delete_closed_domains, open_domains};
 use self::former_members::FormerMembers;
 use self::handle::ReloadHandler;
 pub use self::handle::ServiceHandle;
+use self::inspector::Inspector;
 use self::ledger::Ledger;
 use self::log::Log;
-use self::processes::{ClientProcesses, Markers};
+use self::processes::{ClientProcesses, Markers, read_start_time};
 use self::segments::Segments;
 use self::sockets::Sockets;
 pub use self::spill::probe_spill_directory;
 use self::spill::{SpillDirectory, SpillError};
 pub use self::spill_helper::{SPILL_HELPER_COMMAND, run_spill_helper};
 use self::workers::{Callback, Mailbox, Workers};
-use crate::core::{BaseInfo, Core, DISK_TIMEOUT, Event, Inheritance, Setup, SpillDiskStatus};
+use crate::core::{BaseInfo, ConnectionKey, Core, DISK_TIMEOUT, Event, Inheritance, Setup, SpillDiskStatus};
 use crate::{Config, ConfigError, DomainConfig};
 
 /// The service stays below this many descriptors, whatever its limit allows.
@@ -153,7 +155,7 @@ pub struct Service {
     instance_id: u32,
     runtime_directory: RuntimeDirectory,
     ledger: Ledger,
-    markers: Markers,
+    inspector: Inspector,
     client_processes: ClientProcesses,
     former_members: FormerMembers,
     sockets: Sockets,
@@ -165,6 +167,8 @@ pub struct Service {
     operator_listener: UnixListener,
     handle: ServiceHandle,
     callbacks: Receiver<Callback>,
+    /// The connection whose message the core is handling.
+    input_connection: Option<ConnectionKey>,
     /// The request of the `Publish` that the core is handling.
     request: Option<File>,
     cancellations: HashMap<RoundId, Arc<AtomicBool>>,
@@ -197,7 +201,9 @@ impl Service {
         let ledger = Ledger::new(runtime_directory.create_ledger_directory()?);
         let (records, mut former_members) = (ledger.load_records()?, FormerMembers::load(&runtime_directory));
         let mut client_processes = ClientProcesses::default();
-        records.iter().for_each(|(id, record)| client_processes.record_process(*id, record.pid));
+        records.iter().for_each(|(id, record)| {
+            client_processes.record_process(*id, record.pid, read_start_time(record.pid))
+        });
         former_members.add_members(
             &runtime_directory,
             (&runtime_directory.read_socket_policies(&checked.config.domains), &checked.config.domains),
@@ -248,7 +254,7 @@ impl Service {
             instance_id: generate_random()?,
             runtime_directory,
             ledger,
-            markers,
+            inspector: Inspector::spawn(markers)?,
             client_processes,
             former_members,
             sockets,
@@ -260,6 +266,7 @@ impl Service {
             operator_listener,
             handle: ServiceHandle(mailbox),
             callbacks,
+            input_connection: None,
             request: None,
             cancellations: HashMap::new(),
             has_earlier_clients,

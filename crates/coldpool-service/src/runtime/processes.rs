@@ -190,23 +190,23 @@ pub fn is_process_running(pid: u32) -> bool {
 pub struct ClientProcesses(HashMap<ClientId, (u32, u64)>);
 
 impl ClientProcesses {
-    /// Call it while client `id` is known to run in process `pid`.
-    pub fn record_process(&mut self, id: ClientId, pid: u32) {
-        if self.0.get(&id).is_none_or(|(known_pid, _)| *known_pid != pid) {
-            self.0.extend(read_start_time(pid).map(|start_time| (id, (pid, start_time))));
-        }
+    /// Client `id` runs in the process `pid` that has `start_time`, if that is known.
+    pub fn record_process(&mut self, id: ClientId, pid: u32, start_time: Option<u64>) {
+        self.0.extend(start_time.map(|start_time| (id, (pid, start_time))));
     }
 
     pub fn remove_client(&mut self, id: ClientId) {
         self.0.remove(&id);
     }
 
-    /// Whether process `pid` runs a client, and is not known to have started after that of client `id`.
-    pub fn is_client_running(&self, id: ClientId, pid: u32) -> bool {
-        let known_time = self.0.get(&id).filter(|(known_pid, _)| *known_pid == pid).map(|(_, time)| *time);
-        is_process_running(pid)
-            && known_time.zip(read_start_time(pid)).is_none_or(|(known, time)| known == time)
+    pub fn get_start_time(&self, id: ClientId, pid: u32) -> Option<u64> {
+        self.0.get(&id).filter(|(known_pid, _)| *known_pid == pid).map(|(_, time)| *time)
     }
+}
+
+/// Whether process `pid` runs a client, and is not known to have started at another time than `start_time`.
+pub fn is_same_client_running(pid: u32, start_time: Option<u64>) -> bool {
+    is_process_running(pid) && start_time.zip(read_start_time(pid)).is_none_or(|(known, time)| known == time)
 }
 
 /// Returns the effective uid and all groups.

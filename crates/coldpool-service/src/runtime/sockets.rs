@@ -62,7 +62,11 @@ pub struct Connection {
     channel: Channel,
     pub domain: DomainId,
     pub pid: u32,
+    /// That of its process, once that has been inspected.
+    pub start_time: Option<u64>,
     pub uid: u32,
+    /// It is not read until these inspections of its process have ended.
+    pub inspection_count: usize,
     /// The core waits for [`Event::OutputRead`].
     is_tracked: bool,
     has_unread_descriptors: bool,
@@ -184,11 +188,12 @@ impl Sockets {
         self.domains[&id].is_congested()
     }
 
-    /// Such a connection is reported again once its user's descriptors are closed.
-    pub fn is_user_blocked(&self, key: ConnectionKey) -> bool {
-        let connection = self.connections.get(&key);
-        connection.is_some_and(|connection| {
-            self.domains[&connection.domain].blocked_users.contains_key(&connection.uid)
+    /// Whether the connection's process is being inspected, or its user has descriptors that are being closed. It is
+    /// reported again afterwards.
+    pub fn is_input_blocked(&self, key: ConnectionKey) -> bool {
+        self.connections.get(&key).is_some_and(|connection| {
+            connection.inspection_count > 0
+                || self.domains[&connection.domain].blocked_users.contains_key(&connection.uid)
         })
     }
 
@@ -219,7 +224,9 @@ impl Sockets {
             channel,
             domain,
             pid,
+            start_time: None,
             uid,
+            inspection_count: 0,
             is_tracked: false,
             has_unread_descriptors: false,
             is_closing: false,
@@ -250,12 +257,11 @@ impl Sockets {
         );
     }
 
-    /// An error means that the connection has ended.
+    /// An error means that the connection has ended. At the descriptor limit, the kernel closes what arrives within this
+    /// call, so the caller must be within [`interrupt_waits`].
     pub fn receive_packet(&self, key: ConnectionKey, buffer: &mut [u8]) -> io::Result<Option<Packet>> {
         let connection = self.connections.get(&key).filter(|connection| !connection.is_closing);
-        // At the descriptor limit, the kernel closes what arrives within this call.
-        connection
-            .map_or(Ok(None), |connection| interrupt_waits(|| connection.channel.receive_packet(buffer)))
+        connection.map_or(Ok(None), |connection| connection.channel.receive_packet(buffer))
     }
 
     /// A failed send needs no handling here: the next receive reports the end of the connection.

@@ -42,7 +42,7 @@ pub fn get_max_segment_bytes(scope: Scope, context: &Context) -> usize {
     // free those by itself.
     let is_near_limit = context.store.iterate_clients_near_descriptor_limit(scope.key).next().is_some();
     let needed_bytes =
-        if is_near_limit { context.store.sum_held_bytes(owner) / LARGE_SEGMENT_COUNT } else { 0 };
+        if is_near_limit { context.store.get_held_bytes(owner) / LARGE_SEGMENT_COUNT } else { 0 };
     let max_bytes = max_bytes.max(needed_bytes.min(context.budget.get_available_working_bytes() / 4));
     max_bytes.min(get_segment_limit(report.map_or(0, |(report, _)| report.statistics.region_bytes)))
 }

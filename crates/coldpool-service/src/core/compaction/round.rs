@@ -229,7 +229,7 @@ impl Round {
         } else if let Phase::ReservingOutput(owner) = self.phase {
             let covered_bytes = self.replaced_sources.iter().map(|(_, size)| size).sum::<usize>()
                 + self.growth.as_ref().map_or(0, Growth::get_paid_bytes);
-            let held_bytes = context.store.sum_held_bytes(owner);
+            let held_bytes = context.store.get_held_bytes(owner);
             self.output_reservation = context.budget.begin_output_reservation(
                 owner,
                 self.output_bytes,
@@ -497,7 +497,7 @@ impl Round {
         }
         if let Some(output_reservation) = self.output_reservation {
             if let ScopeKey::Private(owner) = self.plan.scope.key {
-                context.budget.set_owned_segment_bytes(owner, context.store.sum_held_bytes(owner));
+                context.budget.set_owned_segment_bytes(owner, context.store.get_held_bytes(owner));
             }
             context.budget.end_output_reservation(output_reservation);
         }

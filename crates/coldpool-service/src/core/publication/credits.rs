@@ -265,7 +265,7 @@ fn check_publication(client: ClientKey, context: &Context) -> Result<(), Refusal
         Err(RefusalReason::Descriptors.with_detail(format_args!("the client holds {held_count} segments")))
     } else if registry.get_transmission_capacity(client, budget) == 0 {
         Err(RefusalReason::Descriptors.with_detail("the client has not read its earlier deliveries"))
-    } else if scope.is_owned && store.sum_held_bytes(client) > budget.get_allowance_bytes(client) {
+    } else if scope.is_owned && store.get_held_bytes(client) > budget.get_allowance_bytes(client) {
         Err(RefusalReason::Budget.with_detail("the client's segments exceed its allowance"))
     } else {
         budget.check_publication_descriptors(scope.domain)?;

@@ -10,12 +10,13 @@ mod common_files;
 mod fetching;
 mod index;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
 use coldpool_protocol::{HeldSegment, MAX_HELD_SEGMENTS, Refusal, RefusalReason, ServiceMessage};
 use coldpool_segment::{BaseId, EncodingSet, Fingerprint, MAX_SEGMENT_PAGES, PAGE_SIZE, SegmentId};
+use hashbrown::HashMap;
 
 use self::common_files::CommonFiles;
 use self::fetching::Fetch;
@@ -114,14 +115,6 @@ impl Segment {
         self.has_duplicates |= page_count > 0;
         self.add_garbage(page_count);
     }
-
-    fn recharge(&mut self, scope: Scope, size: usize, common_files: &mut CommonFiles, budget: &mut Budget) {
-        common_files.remove_segment(self, budget);
-        (self.scope, self.size) = (scope, size.next_multiple_of(PAGE_SIZE));
-        let size = if common_files.add_segment(self, budget) { 0 } else { self.size };
-        let old_charges = std::mem::replace(&mut self.charges, charge_segment(scope, size, budget));
-        budget.release(old_charges);
-    }
 }
 
 fn charge_segment(scope: Scope, size: usize, budget: &mut Budget) -> [Charge; 2] {
@@ -142,6 +135,8 @@ pub struct Store {
     /// Inode numbers ascend, so a scope's segments are roughly in the order of their creation.
     keys: BTreeMap<(ScopeKey, SegmentId), SegmentKey>,
     holdings: BTreeMap<ClientKey, BTreeMap<SegmentId, SegmentKey>>,
+    /// The size of each client's `holdings`.
+    held_bytes: HashMap<ClientKey, usize>,
     /// The clients with more than [`MAX_SEGMENTS_FOR_SHARING`].
     clients_near_descriptor_limit: BTreeSet<(ScopeKey, ClientKey)>,
     common_files: CommonFiles,
@@ -195,8 +190,8 @@ impl Store {
         self.holdings.get(&client).into_iter().flatten().map(|(_, key)| (*key, &self.segments[key]))
     }
 
-    pub fn sum_held_bytes(&self, client: ClientKey) -> usize {
-        self.iterate_holdings(client).map(|(_, segment)| segment.size).sum()
+    pub fn get_held_bytes(&self, client: ClientKey) -> usize {
+        self.held_bytes.get(&client).copied().unwrap_or(0)
     }
 
     pub fn count_holdings(&self, client: ClientKey) -> usize {
@@ -329,11 +324,25 @@ impl Store {
         self.segments[&key].size
     }
 
+    fn recharge_segment(&mut self, key: SegmentKey, scope: Scope, size: usize, budget: &mut Budget) {
+        let (segment, size) =
+            (self.segments.get_mut(&key).expect("the segment is declared"), size.next_multiple_of(PAGE_SIZE));
+        for holder in &segment.holders {
+            self.held_bytes.entry(*holder).and_modify(|bytes| *bytes = *bytes - segment.size + size);
+        }
+        self.common_files.remove_segment(segment, budget);
+        (segment.scope, segment.size) = (scope, size);
+        let size = if self.common_files.add_segment(segment, budget) { 0 } else { size };
+        let old_charges = std::mem::replace(&mut segment.charges, charge_segment(scope, size, budget));
+        budget.release(old_charges);
+    }
+
     fn open_file(&mut self, key: SegmentKey, info: SegmentInfo, budget: &mut Budget) {
         let SegmentInfo { size, encodings, is_recompressed, fingerprints, base_ids, .. } = info;
+        let (scope, page_count) =
+            (self.segments[&key].scope, iterate_pages((*fingerprints).as_ref()).count());
+        self.recharge_segment(key, scope, size, budget);
         let segment = self.segments.get_mut(&key).expect("the segment is declared");
-        let (scope, page_count) = (segment.scope, iterate_pages((*fingerprints).as_ref()).count());
-        segment.recharge(scope, size, &mut self.common_files, budget);
         segment.base_ids = base_ids;
         segment.content = Some(Content {
             page_count,
@@ -415,16 +424,10 @@ impl Store {
         for HeldSegment { id, size } in held_segments {
             let known_key = self.keys.get(&(scope.key, *id)).copied();
             let key = known_key.unwrap_or_else(|| self.allocate_keys(1));
-            self.declare_segment(key, scope, *id, now, budget);
-            if let Some(segment) =
-                self.segments.get_mut(&key).filter(|segment| known_key.is_none() || segment.scope != scope)
-            {
-                segment.recharge(
-                    scope,
-                    known_key.map_or(*size, |_| segment.size),
-                    &mut self.common_files,
-                    budget,
-                );
+            let segment = self.declare_segment(key, scope, *id, now, budget);
+            if known_key.is_none() || segment.scope != scope {
+                let size = known_key.map_or(*size, |_| segment.size);
+                self.recharge_segment(key, scope, size, budget);
             }
             self.add_holder(client, key);
         }
@@ -432,7 +435,8 @@ impl Store {
 
     fn add_holder(&mut self, client: ClientKey, key: SegmentKey) {
         let segment = self.segments.get_mut(&key).expect("the segment exists");
-        segment.holders.insert(client);
+        *self.held_bytes.entry(client).or_default() +=
+            if segment.holders.insert(client) { segment.size } else { 0 };
         let holdings = self.holdings.entry(client).or_default();
         holdings.insert(segment.id, key);
         self.clients_near_descriptor_limit
@@ -447,6 +451,7 @@ impl Store {
         let held_count = self.count_holdings(client);
         let segment = self.segments.get_mut(&key).expect("a held segment exists");
         segment.holders.remove(&client);
+        self.held_bytes.entry(client).and_modify(|bytes| *bytes -= segment.size);
         // Any page may have been the holder's own.
         segment.garbage_bytes = segment.size;
         self.changed_segments.insert(key);
@@ -455,6 +460,7 @@ impl Store {
         }
         if held_count == 0 {
             self.holdings.remove(&client);
+            self.held_bytes.remove(&client);
         }
     }
 
