@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Setup;
 use super::compaction::{DuplicateSearch, Tolerance};
+use super::store::{IndexJob, IndexResult};
 
 /// Time since the service started.
 pub type Time = Duration;
@@ -86,6 +87,8 @@ pub enum Event {
     /// The last descriptor of a segment that the service has closed is gone, in any process.
     SegmentDeleted(SegmentKey),
     SegmentCorrupt(SegmentKey),
+    /// Answers [`Action::UpdateIndex`] with the result of [`IndexJob::apply_changes`].
+    IndexUpdated(IndexResult),
     /// Answers [`Action::LoadBase`] with the inode number of the new copy.
     BaseLoaded {
         info: BaseInfo,
@@ -175,6 +178,7 @@ pub enum Action {
         pages: Vec<(usize, Fingerprint)>,
     },
     Seal(SegmentKey),
+    UpdateIndex(IndexJob),
     CloseSegment(SegmentKey),
     /// Raises `SegmentCorrupt` if a page does not decode to its fingerprint.
     VerifySegment(SegmentKey),

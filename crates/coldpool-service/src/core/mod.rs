@@ -40,7 +40,7 @@ pub use self::spill_disk::DISK_TIMEOUT;
 use self::spill_disk::SpillDisk;
 pub use self::status::StatusBuilder;
 use self::store::Store;
-pub use self::store::{MAX_INDEX_BYTES_PER_PAGE, iterate_pages};
+pub use self::store::{IndexJob, IndexResult, MAX_INDEX_BYTES_PER_PAGE, iterate_pages};
 use crate::config::scale_bytes;
 use crate::{Config, DomainConfig};
 
@@ -216,10 +216,8 @@ impl Core {
         context.store.advance_fetches(now, &mut context.budget, &mut context.outbox);
         self.membership.advance(context);
         let is_running = !self.membership.is_recovering();
-        // Indexing starts once the segments have arrived, so that each index is allocated once and never rehashed.
-        if is_running {
-            context.store.index_recovered_segments(context.config.get_worker_count(), &mut context.budget);
-        }
+        let recovery_thread_count = is_running.then(|| context.config.get_worker_count());
+        context.store.begin_index_jobs(recovery_thread_count, &mut context.outbox);
         let is_indexing = is_running && context.store.has_unindexed_segments();
         let Context { registry, budget, store, bases, outbox, .. } = context;
         bases.advance(is_running, registry, store, budget, outbox);
@@ -227,10 +225,10 @@ impl Core {
         let is_examining = self.compaction.advance(may_compact, context);
         self.publication.advance(is_running, &self.compaction, context);
         context.store.release_segments(&mut context.budget, &mut context.outbox);
+        context.store.begin_index_jobs(None, &mut context.outbox);
         let is_rebalancing =
             is_running && context.budget.rebalance(now, MAX_STEPS_PER_TURN, &mut context.outbox);
-        self.has_unfinished_work = is_indexing
-            || is_examining
+        self.has_unfinished_work = is_examining
             || is_rebalancing
             || context.store.has_changed_scopes()
             || is_running && context.bases.can_load(&context.budget);
@@ -295,7 +293,10 @@ impl Core {
             }
             Event::BaseLoaded { info, result } => context.bases.finish_loading(info, result),
             Event::BaseVerified { id, is_intact } => context.bases.finish_verification(id, is_intact, now),
-            Event::SegmentCorrupt(segment) => context.store.mark_corrupt(segment, &mut context.budget),
+            Event::SegmentCorrupt(segment) => context.store.mark_corrupt(segment),
+            Event::IndexUpdated(result) => {
+                context.store.finish_index_job(result, &mut context.budget, &mut context.outbox)
+            }
             Event::Rewritten { round, sources, outputs } => {
                 context.bases.unpin_copies(EncodingJob::Round(round));
                 self.compaction.finish_rewrite(round, sources, outputs, context)

@@ -89,6 +89,10 @@ impl Service {
                 );
             }
             Action::Seal(segment) => self.segments.seal_segment(segment),
+            Action::UpdateIndex(job) => {
+                let mailbox = self.handle.0.clone();
+                self.indexers.submit(move |_| mailbox.post_event(Event::IndexUpdated(job.apply_changes())));
+            }
             Action::CloseSegment(segment) => {
                 let result = self.segments.close_segment(segment);
                 return self.report_unwatched_file(segment, result);

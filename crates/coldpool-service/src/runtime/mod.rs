@@ -160,6 +160,7 @@ pub struct Service {
     former_members: FormerMembers,
     sockets: Sockets,
     segments: Segments,
+    indexers: Workers,
     bases: BaseFiles,
     spill_directory: Option<SpillDirectory>,
     reload_handler: ReloadHandler,
@@ -247,6 +248,10 @@ impl Service {
         }
         let bases = BaseFiles::new(mailbox.clone());
         bases.workers.set_max_thread_count(checked.config.get_worker_count());
+        let indexers = Workers::new("coldpool-index");
+        indexers.set_max_thread_count(checked.config.get_worker_count().div_ceil(4));
+        // The event loop waits for the lock of a shard that they change.
+        indexers.set_urgent(true);
         let (setup, spill_directory) = checked.build_setup(identities);
         Ok(Self {
             core: Core::new(setup, inheritance, generate_random()?),
@@ -259,6 +264,7 @@ impl Service {
             former_members,
             sockets,
             segments,
+            indexers,
             bases,
             spill_directory,
             reload_handler: Arc::new(|| Err("this service has no configuration to reload".to_owned())),
@@ -327,7 +333,7 @@ impl Service {
                 self.report_memory_errors();
                 self.update_former_access();
                 self.sockets.list_stalled_connections().into_iter().for_each(|key| self.advance_output(key));
-                [&self.segments.encoders, &self.segments.closers, &self.bases.workers]
+                [&self.segments.encoders, &self.segments.closers, &self.bases.workers, &self.indexers]
                     .into_iter()
                     .for_each(Workers::spawn_if_needed);
                 if self.segments.encoders.get_thread_count() == 0 && std::mem::take(&mut needs_trim) {

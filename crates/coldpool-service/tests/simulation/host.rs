@@ -496,6 +496,7 @@ impl Host {
                 self.schedule(1000, Task::Event(self.start_count, Event::SegmentClosed(segment)));
                 return earlier_key.filter(|key| *key != segment).map(Event::SegmentDeleted);
             }
+            Action::UpdateIndex(job) => (3000, Event::IndexUpdated(job.apply_changes())),
             Action::FindDuplicates(search) => {
                 (2000, Event::DuplicatesFound { round: search.round, sources: search.find_duplicates() })
             }

@@ -399,7 +399,7 @@ impl Round {
         if let Err(RewriteError::Damaged(key)) = outputs {
             context
                 .log(scope.domain, "compaction has found a corrupt segment, which is no longer handed out");
-            context.store.mark_corrupt(key, &mut context.budget);
+            context.store.mark_corrupt(key);
             let holder = context.store.get_segment(key).and_then(|segment| segment.holders.first());
             holder.into_iter().for_each(|holder| {
                 context.bases.verify_held_copies(*holder, context.now, &mut context.outbox)

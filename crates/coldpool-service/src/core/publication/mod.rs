@@ -23,7 +23,7 @@ use self::placement::{PendingPages, limit_new_segments};
 use super::budget::{Charge, Resource};
 use super::compaction::Compaction;
 use super::registry::{Scope, ScopeKey};
-use super::store::{MAX_INDEX_BYTES_PER_PAGE, Origin};
+use super::store::{IndexState, MAX_INDEX_BYTES_PER_PAGE, Origin};
 use super::{Action, ClientKey, ConnectionKey, Context, Location, SegmentInfo, SegmentKey, Time};
 
 const PAGES_PER_BLOCK: usize = CompressionProfile::Fast.get_pages_per_block();
@@ -85,6 +85,8 @@ pub struct Publication {
     credits: Credits,
     /// Oldest first. Each has a job, so the limit on credits bounds them.
     open_segments: BTreeMap<ScopeKey, VecDeque<OpenSegment>>,
+    /// The pages of sealed segments that the index may still lack.
+    unindexed_segments: Vec<(ScopeKey, SegmentKey, EncodingSet, PendingPages)>,
     published_bytes: usize,
 }
 
@@ -203,6 +205,18 @@ impl Publication {
             return vec![None; request.fingerprints.len()];
         }
         let mut matches = context.store.find_pages(scope.key, &request.fingerprints, encodings);
+        let may_match = |other_encodings| !scope.is_private() && encodings.contains_all(other_encodings);
+        let find_pending_pages = |matches: &mut [Option<Location>], key, pages: &PendingPages| {
+            for (entry, fingerprint) in matches.iter_mut().zip(&request.fingerprints) {
+                *entry = entry.or_else(|| Some((key, pages.find_page(*fingerprint)?)));
+            }
+        };
+        for (other_scope, key, encodings, pages) in &self.unindexed_segments {
+            let is_inserting = context.store.get_index_state(*key) == IndexState::Inserting;
+            if *other_scope == scope.key && may_match(*encodings) && is_inserting {
+                find_pending_pages(&mut matches, *key, pages);
+            }
+        }
         // After a restart, a segment is indexed before its bases are verified.
         let lacks_base = |key| {
             context
@@ -212,12 +226,8 @@ impl Publication {
         };
         matches.iter_mut().for_each(|entry| _ = entry.take_if(|(key, _)| lacks_base(*key)));
         let open_segments = self.open_segments.get(&scope.key).into_iter().flatten();
-        for segment in
-            open_segments.filter(|segment| !scope.is_private() && encodings.contains_all(segment.encodings))
-        {
-            for (entry, fingerprint) in matches.iter_mut().zip(&request.fingerprints) {
-                *entry = entry.or_else(|| Some((segment.key, segment.pages.find_page(*fingerprint)?)));
-            }
+        for segment in open_segments.filter(|segment| may_match(segment.encodings)) {
+            find_pending_pages(&mut matches, segment.key, &segment.pages);
         }
         let sendable_count =
             context.registry.get_transmission_capacity(client, &context.budget).saturating_sub(1);
@@ -281,6 +291,8 @@ impl Publication {
 
     /// Seals the open segments that are complete, and grants credits if `may_grant`.
     pub fn advance(&mut self, may_grant: bool, compaction: &Compaction, context: &mut Context) {
+        self.unindexed_segments
+            .retain(|(_, key, ..)| context.store.get_index_state(*key) == IndexState::Inserting);
         // A scope's segments are sealed in order, because a request may refer to the pages of earlier ones.
         let is_complete = |segments: &&mut VecDeque<OpenSegment>, credits: &Credits, now| {
             let segment = &segments[0];
@@ -321,9 +333,10 @@ impl Publication {
             .open_segments
             .values_mut()
             .find_map(|segments| segments.pop_front_if(|segment| segment.key == key));
-        let OpenSegment { scope, jobs, descriptor, .. } =
+        let OpenSegment { scope, jobs, descriptor, encodings, pages, .. } =
             segment.expect("only the oldest open segment is sealed");
         self.open_segments.retain(|_, segments| !segments.is_empty());
+        self.unindexed_segments.extend((!scope.is_private()).then_some((scope.key, key, encodings, pages)));
         context.budget.release([descriptor]);
         let Context { store, budget, now, .. } = context;
         let result = result

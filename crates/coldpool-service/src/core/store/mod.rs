@@ -9,6 +9,7 @@
 mod common_files;
 mod fetching;
 mod index;
+mod indexing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,14 +21,13 @@ use hashbrown::HashMap;
 
 use self::common_files::CommonFiles;
 use self::fetching::Fetch;
-use self::index::Index;
 pub use self::index::{MAX_INDEX_BYTES_PER_PAGE, iterate_pages};
+use self::indexing::SharedIndex;
+pub use self::indexing::{IndexJob, IndexResult, IndexState};
 use super::budget::{Budget, Charge, Resource};
 use super::deadlines::Deadlines;
 use super::registry::{Scope, ScopeKey};
-use super::{
-    Action, Attachment, ClientKey, Fingerprints, Location, Outbox, Output, SegmentInfo, SegmentKey, Time,
-};
+use super::{Action, Attachment, ClientKey, Fingerprints, Outbox, Output, SegmentInfo, SegmentKey, Time};
 
 /// A client with more segments than this gets duplicates instead of further shared ones, and has some merged.
 pub const MAX_SEGMENTS_FOR_SHARING: usize = 160;
@@ -37,8 +37,6 @@ pub const MAX_SEGMENTS_FOR_PUBLICATION: usize = MAX_HELD_SEGMENTS - 32;
 pub const MAX_DELIVERED_SEGMENTS: usize = MAX_HELD_SEGMENTS - 12;
 /// A segment is verified at most this often, however many clients suspect it.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(30);
-/// What one thread indexes in about 40 ms.
-const INDEXED_PAGES_PER_THREAD: usize = 1 << 18;
 
 /// Where a segment's file comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,6 +80,7 @@ pub struct Segment {
     /// It may keep a retired base alive.
     pub is_obsolete: bool,
     file: Option<OpenFile>,
+    index_state: IndexState,
     /// The runtime will report the file's deletion.
     is_watched: bool,
     /// When a holder was last asked for the file, or last reported corruption.
@@ -122,13 +121,6 @@ fn charge_segment(scope: Scope, size: usize, budget: &mut Budget) -> [Charge; 2]
     [budget.charge(scope.domain, resource, size), budget.charge(scope.domain, Resource::SegmentCount, 1)]
 }
 
-struct SharedIndex {
-    index: Index,
-    charge: Charge,
-    /// Recovered segments that wait for [`Store::index_recovered_segments`], with their page counts.
-    pending: BTreeMap<SegmentKey, usize>,
-}
-
 #[derive(Default)]
 pub struct Store {
     segments: HashMap<SegmentKey, Segment>,
@@ -141,7 +133,9 @@ pub struct Store {
     clients_near_descriptor_limit: BTreeSet<(ScopeKey, ClientKey)>,
     common_files: CommonFiles,
     indexes: BTreeMap<ScopeKey, SharedIndex>,
-    unindexed_scopes: BTreeSet<ScopeKey>,
+    /// The scopes whose index may need a job, and those whose recovered segments are not all indexed.
+    changed_indexes: BTreeSet<ScopeKey>,
+    recovering_scopes: BTreeSet<ScopeKey>,
     /// A pinned segment stays open. A key may be pinned before its segment is sealed.
     pin_counts: HashMap<SegmentKey, usize>,
     /// Segments that may have to be closed or forgotten.
@@ -237,33 +231,6 @@ impl Store {
         self.changed_scopes.pop_first()
     }
 
-    /// Returns, for each fingerprint, a copy that a client with `encodings` can decode.
-    pub fn find_pages(
-        &self,
-        scope: ScopeKey,
-        fingerprints: &[Fingerprint],
-        encodings: EncodingSet,
-    ) -> Vec<Option<Location>> {
-        match self.indexes.get(&scope) {
-            Some(shared) => shared.index.find_pages(fingerprints, encodings).collect(),
-            None => vec![None; fingerprints.len()],
-        }
-    }
-
-    /// Returns, for each page index of an open segment, the copy that the index prefers.
-    pub fn find_copies(&self, key: SegmentKey, encodings: EncodingSet) -> Vec<Option<Location>> {
-        let segment = &self.segments[&key];
-        // The output of another segment's round can have taken over entries.
-        let entry_count =
-            self.indexes.get(&segment.scope.key).and_then(|shared| shared.index.get_entry_count(key));
-        let has_lost_entries =
-            entry_count.zip(segment.content).is_some_and(|(count, content)| count < content.page_count);
-        match segment.file.as_ref().filter(|_| segment.has_duplicates || has_lost_entries) {
-            Some(file) => self.find_pages(segment.scope.key, (*file.fingerprints).as_ref(), encodings),
-            None => vec![None; segment.content.map_or(0, |content| content.index_count)],
-        }
-    }
-
     fn declare_segment(
         &mut self,
         key: SegmentKey,
@@ -289,6 +256,7 @@ impl Store {
                 base_ids: Vec::new(),
                 is_obsolete: false,
                 file: None,
+                index_state: IndexState::Absent,
                 is_watched: false,
                 query_time: None,
                 charges: charge_segment(scope, 0, budget),
@@ -350,63 +318,15 @@ impl Store {
             encodings,
             is_recompressed,
         });
-        if !scope.is_private() {
-            let shared = self.indexes.entry(scope.key).or_insert_with(|| SharedIndex {
-                index: Index::new(self.index_seed),
-                charge: budget.charge(scope.domain, Resource::Index, 0),
-                pending: BTreeMap::new(),
-            });
-            if segment.origin == Origin::Recovery {
-                shared.pending.insert(key, page_count);
-                self.unindexed_scopes.insert(scope.key);
-            } else {
-                let should_replace = segment.origin == Origin::Compaction;
-                segment.record_duplicates(
-                    shared.index.insert_segment((key, encodings, fingerprints.clone()), should_replace),
-                );
-                budget.resize(&mut shared.charge, shared.index.get_memory_bytes());
-            }
-        }
         let charges = vec![
             budget.charge(scope.domain, Resource::Descriptors, 1),
             budget.charge(scope.domain, Resource::Working, if scope.is_owned { segment.size } else { 0 }),
         ];
         (segment.file, segment.query_time) = (Some(OpenFile { fingerprints, charges }), None);
+        if !scope.is_private() {
+            self.add_to_index(key, budget);
+        }
         self.changed_segments.insert(key);
-    }
-
-    pub fn has_unindexed_segments(&self) -> bool {
-        !self.unindexed_scopes.is_empty()
-    }
-
-    /// Indexes the next recovered segments of one scope, in an index with capacity for all of them.
-    pub fn index_recovered_segments(&mut self, max_thread_count: usize, budget: &mut Budget) {
-        let Some(scope) = self.unindexed_scopes.pop_first() else { return };
-        let shared = self.indexes.get_mut(&scope).expect("an index is never removed");
-        let (expected_page_count, mut files, mut page_count) = (shared.pending.values().sum(), Vec::new(), 0);
-        while page_count < max_thread_count * INDEXED_PAGES_PER_THREAD
-            && let Some((key, count)) = shared.pending.pop_first()
-        {
-            if let Some(Segment {
-                file: Some(file),
-                content: Some(content),
-                is_corrupt: false,
-                is_obsolete: false,
-                ..
-            }) = self.segments.get(&key)
-            {
-                files.push((key, content.encodings, file.fingerprints.clone()));
-            }
-            page_count += count;
-        }
-        let thread_count = page_count.div_ceil(INDEXED_PAGES_PER_THREAD).clamp(1, max_thread_count);
-        for ((key, ..), count) in
-            files.iter().zip(shared.index.insert_segments(&files, expected_page_count, thread_count))
-        {
-            self.segments.entry(*key).and_modify(|segment| segment.record_duplicates(count));
-        }
-        budget.resize(&mut shared.charge, shared.index.get_memory_bytes());
-        self.unindexed_scopes.extend((!shared.pending.is_empty()).then_some(scope));
     }
 
     /// Replaces what the client holds with what its ledger record or its `Hello` says.
@@ -492,16 +412,14 @@ impl Store {
 
     /// Has compaction replace the client's segments that may refer to `base`.
     pub fn mark_obsolete_segments(&mut self, client: ClientKey, base: BaseId) {
-        for key in self.holdings.get(&client).into_iter().flat_map(BTreeMap::values) {
-            let segment = self.segments.get_mut(key).expect("a held segment exists");
+        for key in self.iterate_holdings(client).map(|(key, _)| key).collect::<Vec<_>>() {
+            let segment = self.segments.get_mut(&key).expect("a held segment exists");
             segment.is_obsolete |= segment.content.is_none() || segment.base_ids.contains(&base);
-            // A match would give the base to further clients.
-            if segment.is_obsolete
-                && let Some(shared) = self.indexes.get_mut(&segment.scope.key)
-            {
-                shared.index.remove_segment(*key);
-            }
             self.changed_scopes.insert(segment.scope.key);
+            // A match would give the base to further clients.
+            if segment.is_obsolete {
+                self.remove_from_index(key, false);
+            }
         }
     }
 
@@ -560,8 +478,9 @@ impl Store {
                 segment.is_watched = true;
                 charges.push(budget.charge(scope.domain, Resource::Closing, if is_held { 0 } else { size }));
                 self.closing_charges.entry(key).or_default().extend(charges);
-                self.remove_from_index(key, budget);
-                outbox.push_action(Action::CloseSegment(key));
+                if !self.remove_from_index(key, true) {
+                    outbox.push_action(Action::CloseSegment(key));
+                }
             }
             if !is_held && let Some(segment) = self.segments.remove(&key) {
                 if self.keys.get(&(scope.key, segment.id)) == Some(&key) {
@@ -574,16 +493,6 @@ impl Store {
                     self.pending_deletions.insert(key, budget.charge(scope.domain, Resource::Segments, size));
                 }
             }
-        }
-    }
-
-    fn remove_from_index(&mut self, key: SegmentKey, budget: &mut Budget) {
-        if let Some(shared) = self.indexes.get_mut(&self.segments[&key].scope.key) {
-            shared.index.remove_segment(key);
-            if shared.pending.is_empty() {
-                shared.index.shrink();
-            }
-            budget.resize(&mut shared.charge, shared.index.get_memory_bytes());
         }
     }
 
@@ -607,10 +516,10 @@ impl Store {
     }
 
     /// Stops handing out the segment's pages. Its holders keep it.
-    pub fn mark_corrupt(&mut self, key: SegmentKey, budget: &mut Budget) {
+    pub fn mark_corrupt(&mut self, key: SegmentKey) {
         if let Some(segment) = self.segments.get_mut(&key) {
             segment.is_corrupt = true;
-            self.remove_from_index(key, budget);
+            self.remove_from_index(key, false);
         }
     }
 }
