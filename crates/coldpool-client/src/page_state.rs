@@ -24,7 +24,7 @@ pub struct Ticket(pub u64);
 
 /// Index into the client's segment table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct SegmentSlot(pub u8);
+pub struct SegmentSlot(pub u16);
 
 /// A page of a held segment. Its content never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -296,6 +296,8 @@ impl PageState {
 pub const MAX_SPILL_SLOTS: usize = 1 << 28;
 
 const PAGE_INDEX_BITS: u32 = MAX_SEGMENT_PAGES.ilog2();
+/// Limit on the slots of the segment table. A slot shares that field with a page index.
+pub const MAX_SEGMENT_SLOTS: usize = MAX_SPILL_SLOTS >> PAGE_INDEX_BITS;
 
 /// A state packs into 64 bits: a 4-bit tag, a 28-bit field and a 32-bit field. Zero is `Unpopulated`, so
 /// the untouched part of a page table needs no memory.
@@ -329,7 +331,7 @@ impl PageState {
     pub fn unpack(bits: u64) -> Self {
         let payload = bits & (u64::MAX >> 4);
         let (middle, low) = ((payload >> 32) as u32, payload as u32);
-        let slot = SegmentSlot((middle >> PAGE_INDEX_BITS) as u8);
+        let slot = SegmentSlot((middle >> PAGE_INDEX_BITS) as u16);
         let location = SegmentLocation { slot, page: PageIndex(middle % (1 << PAGE_INDEX_BITS)) };
         match bits >> 60 {
             0 => Self::Unpopulated,
@@ -358,7 +360,7 @@ mod tests {
     #[test]
     fn packing_preserves_the_extreme_value_of_every_field() {
         let location = SegmentLocation {
-            slot: SegmentSlot(u8::MAX),
+            slot: SegmentSlot(u16::try_from(MAX_SEGMENT_SLOTS - 1).unwrap()),
             page: PageIndex::from_usize(MAX_SEGMENT_PAGES - 1),
         };
         let spill_slot = u32::try_from(MAX_SPILL_SLOTS - 1).unwrap();

@@ -1,5 +1,8 @@
 //! A client's state without its threads, so that a test chooses the order of events.
 
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+
 use coldpool_linux::mapping::{Mapping, advise};
 use coldpool_linux::memfd::create_memfd;
 use coldpool_linux::memory_map::MappingProperties;
@@ -60,4 +63,32 @@ pub fn fill_page(state: &mut ClientState, address: usize) {
 pub fn touch_page(address: usize) -> bool {
     // SAFETY: populating does not change the content of memory.
     unsafe { advise(get_page_range(address), Advice::LinuxPopulateWrite) }.is_ok()
+}
+
+thread_local! { static ALLOCATION_COUNT: Cell<usize> = const { Cell::new(0) }; }
+
+struct CountingAllocator;
+
+#[global_allocator]
+static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+// SAFETY: every call goes to `System`, and the counter needs no allocation.
+unsafe impl GlobalAlloc for CountingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        ALLOCATION_COUNT.set(ALLOCATION_COUNT.get() + 1);
+        // SAFETY: this function has the same contract.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: this function has the same contract.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+/// Returns how often the calling thread allocates during `run`.
+pub fn count_allocations(run: impl FnOnce()) -> usize {
+    let initial_count = ALLOCATION_COUNT.get();
+    run();
+    ALLOCATION_COUNT.get() - initial_count
 }

@@ -12,7 +12,7 @@ use coldpool_client::{
 use coldpool_linux::memory_map::{MemoryMapFile, UnsupportedMapping};
 use coldpool_linux::private_descriptors::reserve_standard_streams;
 use coldpool_linux::userfaultfd::OpenError;
-use coldpool_protocol::{EvictionMode, MAX_HELD_SEGMENTS, RefusalReason};
+use coldpool_protocol::{BASIC_SEGMENT_LIMIT, EvictionMode, RefusalReason};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::advised_ranges::{CHANGE_DELAY, State};
@@ -58,7 +58,7 @@ fn start_client(options: ClientOptions, inheritance: Inheritance) -> Result<Clie
     Client::start_with_inheritance(options, inheritance).inspect_err(|_| {
         let limit = getrlimit(Resource::Nofile);
         // Any other value is the program's own.
-        let raised_limit = previous_limit.map(|count| count + 2 * MAX_HELD_SEGMENTS as u64);
+        let raised_limit = previous_limit.map(|count| count + 2 * BASIC_SEGMENT_LIMIT as u64);
         if limit.current == raised_limit {
             let _ = setrlimit(Resource::Nofile, Rlimit { current: previous_limit, ..limit });
         }

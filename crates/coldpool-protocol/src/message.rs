@@ -13,8 +13,12 @@ use crate::{Capabilities, ClientStatistics, ExtendedStatistics, VmName};
 
 /// Limit on the pages of one publication.
 pub const MAX_BATCH_PAGES: usize = 4096;
-/// Limit on the segments that a client holds.
-pub const MAX_HELD_SEGMENTS: usize = 236;
+/// Limit on the segments that a client holds without `Capabilities::WIDE_SEGMENT_SLOTS`, or until it has evicted tens of GiB.
+pub const BASIC_SEGMENT_LIMIT: usize = 236;
+/// Limit on the segments that any client holds.
+pub const MAX_HELD_SEGMENTS: usize = 2048;
+/// Limit on the segments that the references of one message name.
+pub const MAX_REFERENCED_SEGMENTS: usize = 1 << u8::BITS;
 /// Limit on the moves of one `Relocate`.
 pub const MAX_RELOCATION_MOVES: usize = 8192;
 /// Limit on the bytes of each text in a report.

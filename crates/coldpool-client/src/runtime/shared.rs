@@ -16,17 +16,18 @@ use coldpool_linux::thread::Yielder;
 use coldpool_linux::thread_states::ThreadDirectory;
 use coldpool_linux::userfaultfd::FaultScope;
 use coldpool_linux::waker::Waker;
-use coldpool_protocol::EvictionMode;
+use coldpool_protocol::{BASIC_SEGMENT_LIMIT, EvictionMode};
 
 use super::fault_poller::FaultPoller;
 use super::state::{ClientState, ControlCounters, SpillThreadState};
 use super::worker_counts::WorkerCounts;
+use crate::addresses::Addresses;
 use crate::allowance::MemoryUsage;
 use crate::core::Core;
 use crate::error::{Context, Error, FailureAction, print_error};
 use crate::heuristics::speculation::Speculation;
 use crate::memory::KernelHandles;
-use crate::shard::Shard;
+use crate::shard::{ChunkFilter, Shard};
 use crate::store::Store;
 use crate::store::descriptor_limit::raise_descriptor_limit;
 use crate::store::segment_table::ChecksumKey;
@@ -76,7 +77,7 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(fault_scope: FaultScope, failure_action: FailureAction) -> Result<Self, Error> {
-        raise_descriptor_limit();
+        raise_descriptor_limit(BASIC_SEGMENT_LIMIT);
         let checksum_key = ChecksumKey(generate_random().context("generate a checksum key")?);
         let descriptors =
             DescriptorDirectory::open(FILE_SYSTEM_TIMEOUT).context("open /proc/thread-self/fd")?;
@@ -211,6 +212,18 @@ impl Shared {
         state.unlock_fair();
         yielder.yield_if_due();
         result
+    }
+
+    /// Calls `visit` with each chunk that matches `filter`, in ascending order and in one step each.
+    pub fn visit_chunks(&self, filter: ChunkFilter, mut visit: impl FnMut(&mut ClientState, &Addresses)) {
+        let (mut cursor, mut yielder) = (0, Yielder::default());
+        while let Some(chunk) = self.run_step(&mut yielder, |state| {
+            let (chunk, _) = state.shard.get_table().find_chunks(filter, cursor..usize::MAX).next()?;
+            visit(state, &chunk);
+            Some(chunk)
+        }) {
+            cursor = chunk.end;
+        }
     }
 }
 

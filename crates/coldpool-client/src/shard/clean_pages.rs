@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use coldpool_segment::{PAGE_SIZE, Page};
 
+use super::chunk_index::ChunkFilter;
 use super::state::Shard;
 use crate::addresses::{Addresses, get_page_range, iterate_runs};
 use crate::page_state::{PageState, Transition};
@@ -28,9 +29,7 @@ impl Shard {
 
     /// Returns the first chunk with kept pages that overlaps `addresses`.
     pub fn find_kept_chunk(&self, addresses: Addresses) -> Option<Addresses> {
-        let mut chunks =
-            self.table.iterate_chunks(addresses).take_while(|_| self.table.get_counts().kept > 0);
-        chunks.find(|(_, chunk)| chunk.counts.kept > 0).map(|(addresses, _)| addresses)
+        self.table.find_chunks(ChunkFilter::Kept, addresses).next().map(|(addresses, _)| addresses)
     }
 
     /// Drops the stored copies of `chunk` if none of its pages has come back for `lifetime`: it has stayed in RAM

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use coldpool_segment::PAGE_SIZE;
+use smallvec::SmallVec;
 
 use crate::addresses::{Addresses, get_page_range};
 use crate::fault::Fault;
@@ -32,7 +33,7 @@ pub struct FaultQueue {
     deferred_duration: Duration,
 
     /// Ranges whose waiters are woken when the lock is released.
-    ready: Vec<Addresses>,
+    ready: SmallVec<[Addresses; 4]>,
     /// Until then a discard may hold the mmap lock. A new thread would queue for it, and every woken guest
     /// thread behind that.
     discard_end_time: Option<Instant>,
@@ -145,7 +146,7 @@ impl FaultQueue {
     }
 
     /// Returns the ranges whose waiters must repeat their access.
-    pub fn take_ready_ranges(&mut self) -> Vec<Addresses> {
+    pub fn take_ready_ranges(&mut self) -> SmallVec<[Addresses; 4]> {
         std::mem::take(&mut self.ready)
     }
 }

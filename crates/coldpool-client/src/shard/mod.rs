@@ -4,6 +4,8 @@
 //! Reading a discard event releases the `madvise` caller, so events are read, and pages are installed, under that lock.
 //! A shard takes no decision about the allowance: it is handed reservations, and returns [`ShardEvent`]s.
 
+mod chunk_index;
+mod chunk_set;
 mod clean_pages;
 mod discards;
 mod errors;
@@ -26,6 +28,8 @@ mod victims;
 mod zero_page_queue;
 mod zero_pages;
 
+pub use self::chunk_index::ChunkFilter;
+pub use self::chunk_set::ChunkSet;
 pub use self::errors::{InstallError, RestoreError};
 pub use self::faults::{FaultTask, FaultWork};
 pub use self::huge_pages::allocate_huge_page;

@@ -4,25 +4,33 @@ use std::sync::Arc;
 
 use coldpool_segment::PAGE_SIZE;
 
+use super::chunk_index::{ChunkFilter, ChunkIndex};
+use super::chunk_set::ChunkSet;
 use super::region::{Chunk, Region};
 use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, intersect, iterate_pages, split_aligned};
 use crate::allowance::{Gauge, MemoryUsage, PageCounts};
 use crate::error::Error;
-use crate::page_state::{PageState, Transition};
+use crate::page_state::{PageState, SegmentSlot, Transition};
 use crate::store::Store;
 
 pub struct PageTable {
     /// Sorted by address.
     regions: Vec<Region>,
     counts: PageCounts,
-
+    index: ChunkIndex,
     store: Arc<Store>,
     usage: Arc<MemoryUsage>,
 }
 
 impl PageTable {
     pub(super) fn new(store: Arc<Store>, usage: Arc<MemoryUsage>) -> Self {
-        Self { regions: Vec::new(), counts: PageCounts::default(), store, usage }
+        Self {
+            regions: Vec::new(),
+            counts: PageCounts::default(),
+            index: ChunkIndex::default(),
+            store,
+            usage,
+        }
     }
 
     pub fn is_fresh_huge_chunk(&self, address: usize) -> bool {
@@ -62,13 +70,39 @@ impl PageTable {
 
     /// Yields the chunks that overlap `addresses`.
     pub fn iterate_chunks(&self, addresses: Addresses) -> impl Iterator<Item = (Addresses, &Chunk)> {
-        let regions = std::iter::successors(self.find_next_region(addresses.start), |region: &&Region| {
-            self.find_next_region(region.get_addresses().end)
-        });
+        let end = addresses.end;
+        let regions = self.regions[self.find_index(addresses.start)..]
+            .iter()
+            .take_while(move |region| region.get_addresses().start < end);
         regions.flat_map(move |region| {
             split_aligned(&intersect(&region.get_addresses(), &addresses), CHUNK_SIZE)
                 .map(|part| (region.get_chunk_range(part.start), region.get_chunk(part.start)))
         })
+    }
+
+    /// Yields the chunks that overlap `addresses` and match `filter`, and visits no other.
+    pub fn find_chunks(
+        &self,
+        filter: ChunkFilter,
+        addresses: Addresses,
+    ) -> impl Iterator<Item = (Addresses, &Chunk)> {
+        (self.index.get_filter_set(filter).iterate_ranges(addresses))
+            .flat_map(|range| self.iterate_chunks(range))
+            .filter(move |(_, chunk)| filter.matches(&chunk.counts))
+    }
+
+    /// Like [`Self::find_chunks`], from `cursor` to the last address and then from the first.
+    pub fn find_chunks_from(
+        &self,
+        filter: ChunkFilter,
+        cursor: usize,
+    ) -> impl Iterator<Item = (Addresses, &Chunk)> {
+        self.find_chunks(filter, cursor..usize::MAX).chain(self.find_chunks(filter, 0..cursor))
+    }
+
+    /// A set with every chunk that has a page in the segment of `slot`. Others may have had one.
+    pub fn get_segment_chunks(&self, slot: SegmentSlot) -> Option<&ChunkSet> {
+        self.index.get_segment_set(slot)
     }
 
     /// Lists the pages of `addresses`, in one region, whose state satisfies `predicate`.
@@ -138,19 +172,36 @@ impl PageTable {
             counts.add_pages(old_state, -page_count.cast_signed());
             counts.add_pages(new_state, page_count.cast_signed());
         };
-        let chunk = region.get_chunk_mut(run.start);
+        let (chunk_range, chunk) = (region.get_chunk_range(run.start), region.get_chunk_mut(run.start));
+        let old_counts = chunk.counts;
         update_counts(&mut chunk.counts);
         if old_state.is_stored() && matches!(new_state, PageState::Resident | PageState::Kept(_)) {
             iterate_pages(run).for_each(|address| chunk.history.probe.record_refault(address));
         }
-        let split_zero_count = chunk.counts.split_zero;
+        let new_counts = chunk.counts;
+        self.index.update_counts(&chunk_range, &old_counts, &new_counts);
         update_counts(&mut self.counts);
-        if split_zero_count > 0 {
-            self.set_split_zero_count(run.start, split_zero_count);
+        if new_counts.split_zero > 0 {
+            self.set_split_zero_count(run.start, new_counts.split_zero);
         }
-        self.store.update_references(old_state, new_state, page_count);
+        self.update_references(run, old_state, new_state);
         self.usage.move_pages(old_state, new_state, page_count);
         true
+    }
+
+    fn update_references(&mut self, run: &Addresses, old_state: PageState, new_state: PageState) {
+        self.store.update_references(old_state, new_state, run.len() / PAGE_SIZE);
+        let [old_slot, new_slot] =
+            [old_state, new_state].map(|state| state.get_segment_location().map(|location| location.slot));
+        if old_slot == new_slot {
+            return;
+        }
+        if let Some(slot) = new_slot {
+            self.index.add_reference(slot, run.start);
+        }
+        if let Some(slot) = old_slot.filter(|slot| !self.store.segments.is_referenced(*slot)) {
+            self.index.remove_segment(slot);
+        }
     }
 
     /// Records a change of the usage that is no transition.

@@ -4,6 +4,7 @@
 use std::time::Instant;
 
 use coldpool_segment::{PAGE_SIZE, Page};
+use smallvec::SmallVec;
 
 use super::errors::{InstallError, RestoreError};
 use super::state::{Shard, ShardEvent};
@@ -15,10 +16,12 @@ use crate::store::loader::{PlannedPage, Source};
 /// Pages in ascending order, with the allowance for them. Dropping it cancels the restore.
 #[must_use]
 pub struct RestorePlan {
-    pub pages: Vec<PlannedPage>,
+    pub pages: SmallVec<[PlannedPage; 1]>,
     access: Access,
     /// `None` if a thread has asked for the pages.
     speculation_epoch: Option<u64>,
+    /// The copy itself wakes the waiters, which saves a system call. The woken thread can preempt the holder of the lock.
+    pub(super) wakes_under_lock: bool,
     _reservation: Reservation,
 }
 
@@ -32,9 +35,15 @@ impl Shard {
         mut reservation: Reservation,
     ) -> RestorePlan {
         let plan_page = |address| self.store.plan_load(address, self.table.get_state(address)?, access);
-        let pages: Vec<_> = addresses.into_iter().filter_map(plan_page).collect();
+        let pages: SmallVec<[_; 1]> = addresses.into_iter().filter_map(plan_page).collect();
         reservation.shrink_to(pages.iter().filter(|page| !page.state.is_charged()).count() * PAGE_SIZE);
-        RestorePlan { pages, access, speculation_epoch: None, _reservation: reservation }
+        RestorePlan {
+            pages,
+            access,
+            speculation_epoch: None,
+            wakes_under_lock: false,
+            _reservation: reservation,
+        }
     }
 
     /// Like [`Self::plan_restore`], for pages that no thread has asked for.
@@ -66,7 +75,8 @@ impl Shard {
     /// Maps the loaded `contents` of the pages whose state is still the planned one, and wakes their waiters.
     /// Returns those of them that failed.
     pub fn finish_restore(&mut self, plan: RestorePlan, contents: &mut [Page]) -> Vec<(usize, RestoreError)> {
-        let (mut failures, mut loaded_pages) = (Vec::new(), Vec::with_capacity(plan.pages.len()));
+        let (mut failures, mut loaded_pages) =
+            (Vec::new(), SmallVec::<[_; 1]>::with_capacity(plan.pages.len()));
         // A discard leaves an `Unpopulated` page in that state.
         let is_current = |page: &PlannedPage| {
             self.is_current(page)
@@ -87,7 +97,12 @@ impl Shard {
                 let result = if is_shared_zeros {
                     self.install_zero_pages(address, run.len())
                 } else {
-                    self.install_contents(address, &mut contents[index..][..run.len()], plan.access)
+                    self.install_contents(
+                        address,
+                        &mut contents[index..][..run.len()],
+                        plan.access,
+                        plan.wakes_under_lock,
+                    )
                 };
                 let byte_count = result.unwrap_or_else(|error| {
                     failures.push((address, error.into()));
@@ -104,11 +119,18 @@ impl Shard {
         address: usize,
         contents: &mut [Page],
         access: Access,
+        wakes_under_lock: bool,
     ) -> Result<usize, InstallError> {
-        let byte_count = self.table.expect_region_mut(address).memory.transfer_pages(address, contents)?;
+        let memory = &self.table.expect_region_mut(address).memory;
+        let byte_count = if wakes_under_lock {
+            memory.install_pages(address, contents)
+        } else {
+            memory.transfer_pages(address, contents)
+        }?;
         let run = address..address + byte_count;
-        // A wake-up is slow, and the woken thread can preempt the holder of the lock.
-        self.faults.mark_ready(run.clone());
+        if !wakes_under_lock {
+            self.faults.mark_ready(run.clone());
+        }
         self.table.apply_to_range(
             &run,
             if access == Access::Write { Transition::Install } else { Transition::Keep },

@@ -4,6 +4,7 @@ use std::time::Instant;
 
 use coldpool_segment::find_fill_pattern;
 
+use super::chunk_index::ChunkFilter;
 use super::state::Shard;
 use crate::addresses::{Addresses, get_bounds, iterate_pages, iterate_runs};
 use crate::page_state::{PageState, Ticket, Transition};
@@ -97,16 +98,13 @@ impl Shard {
     }
 
     pub fn has_spilled_pages(&self, addresses: &Addresses) -> bool {
-        self.table.get_counts().spilled > 0
-            && self.table.iterate_chunks(addresses.clone()).any(|(_, chunk)| chunk.counts.spilled > 0)
+        self.table.find_chunks(ChunkFilter::Spilled, addresses.clone()).next().is_some()
     }
 
     /// Lists up to `page_count` spilled pages of the first chunk at or after `cursor` that has some, and moves `cursor`
     /// past them. The search wraps around.
     pub fn list_next_spilled_pages(&self, cursor: &mut usize, page_count: usize) -> Option<Vec<usize>> {
-        let mut chunks =
-            self.table.iterate_chunks(*cursor..usize::MAX).chain(self.table.iterate_chunks(0..*cursor));
-        let (chunk, _) = chunks.find(|(_, chunk)| chunk.counts.spilled > 0)?;
+        let (chunk, _) = self.table.find_chunks_from(ChunkFilter::Spilled, *cursor).next()?;
         let start = if chunk.contains(cursor) { *cursor } else { chunk.start };
         let mut pages =
             self.table.list_pages(&(start..chunk.end), |state| matches!(state, PageState::Spilled(_)));

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Instant;
 
+use super::chunk_index::ChunkFilter;
 use super::page_table::PageTable;
 use crate::addresses::Addresses;
 use crate::fault::PROTECTED_FAULT_COUNT;
@@ -41,10 +42,7 @@ impl VictimClock {
 
     /// Moves the hand past the next chunk that has resident pages and no staged one, and returns that chunk.
     pub fn take_next_chunk(&mut self, table: &PageTable) -> Option<Addresses> {
-        let mut chunks =
-            table.iterate_chunks(self.hand..usize::MAX).chain(table.iterate_chunks(0..self.hand));
-        let (addresses, _) =
-            chunks.find(|(_, chunk)| chunk.counts.charged > 0 && chunk.counts.staged == 0)?;
+        let (addresses, _) = table.find_chunks_from(ChunkFilter::Unstaged, self.hand).next()?;
         self.hand = addresses.end;
         Some(addresses)
     }
@@ -53,8 +51,7 @@ impl VictimClock {
     /// result until it has no staged page, or until [`Self::skip_coldest_chunk`].
     pub fn find_coldest_chunk(&mut self, table: &PageTable) -> Option<ColdChunk> {
         self.find_listed_chunk(table).or_else(|| {
-            let staged_chunks =
-                table.iterate_chunks(0..usize::MAX).filter(|(_, chunk)| chunk.counts.staged > 0);
+            let staged_chunks = table.find_chunks(ChunkFilter::Staged, 0..usize::MAX);
             let mut candidates: Vec<_> = staged_chunks
                 .map(|(addresses, chunk)| (chunk.history.probe.get_stage_time(), addresses.start))
                 .collect();

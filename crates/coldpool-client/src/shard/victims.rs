@@ -7,6 +7,7 @@ use std::time::Instant;
 
 use coldpool_segment::PAGE_SIZE;
 
+use super::chunk_index::ChunkFilter;
 use super::state::Shard;
 use super::victim_clock::ColdChunk;
 use crate::page_state::PageState;
@@ -17,7 +18,7 @@ const CANDIDATE_DIVISOR: usize = 4;
 impl Shard {
     /// The number of steps in which [`Self::stage_next_chunk`] visits every chunk that has pages in RAM.
     pub fn count_chunks(&self) -> usize {
-        self.table.iterate_chunks(0..usize::MAX).filter(|(_, chunk)| chunk.counts.charged > 0).count()
+        self.table.find_chunks(ChunkFilter::Charged, 0..usize::MAX).count()
     }
 
     pub fn lacks_victim_candidates(&self) -> bool {

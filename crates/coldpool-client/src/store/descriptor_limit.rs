@@ -6,7 +6,6 @@
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
 use coldpool_linux::direct_io::DescriptorDirectory;
-use coldpool_protocol::MAX_HELD_SEGMENTS;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// `select` cannot watch a descriptor from this number on, so the lower ones are the program's.
@@ -22,11 +21,10 @@ pub struct DescriptorShortage {
     free_count: usize,
 }
 
-/// Raises the limit for all segments and as many free descriptors, so that [`check_free_descriptors`] passes.
-pub fn raise_descriptor_limit() {
+/// Raises the limit for `segment_count` more segments and as many free descriptors, so that [`check_free_descriptors`] passes.
+pub fn raise_descriptor_limit(segment_count: usize) {
     let limit = getrlimit(Resource::Nofile);
-    let raise =
-        |current: u64| (current + 2 * MAX_HELD_SEGMENTS as u64).min(limit.maximum.unwrap_or(u64::MAX));
+    let raise = |current: u64| (current + 2 * segment_count as u64).min(limit.maximum.unwrap_or(u64::MAX));
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.current.map(raise), ..limit });
 }
 

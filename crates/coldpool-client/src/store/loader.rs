@@ -7,6 +7,7 @@ use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::process::run_and_erase;
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::{Page, PageIndex, PageReader, build_filled_page};
+use smallvec::SmallVec;
 
 use crate::page_state::PageState;
 use crate::store::segment_table::{ChecksumKey, SegmentError, ValidatedSegment};
@@ -90,7 +91,7 @@ impl Loader {
     }
 
     fn load_contents(&mut self, pages: &mut [PlannedPage]) {
-        let mut order: Vec<usize> =
+        let mut order: SmallVec<[usize; 1]> =
             (0..pages.len()).filter(|index| !matches!(pages[*index].source, Source::SharedZeros)).collect();
         if let [first, .., last] = order[..] {
             self.pages.populate(first..last + 1);

@@ -3,21 +3,21 @@
 use std::collections::VecDeque;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, OnceLock};
 
 use coldpool_linux::memfd::{SealError, SealedFile};
 use coldpool_linux::sync::{Mutex, MutexGuard};
-use coldpool_protocol::MAX_HELD_SEGMENTS;
+use coldpool_protocol::{BASIC_SEGMENT_LIMIT, MAX_HELD_SEGMENTS};
 use coldpool_segment::{
     Base, BaseError, BaseId, DomainId, EncodedPage, Header, PAGE_SIZE, Page, PageIndex, PageReader,
     ReadError, SegmentId, SegmentSource, read_base_ids, read_header,
 };
 
 use crate::allowance::{Gauge, MemoryUsage};
-use crate::page_state::{PageState, SegmentSlot};
-use crate::store::descriptor_limit::renumber_descriptor;
+use crate::page_state::{MAX_SEGMENT_SLOTS, PageState, SegmentSlot};
+use crate::store::descriptor_limit::{raise_descriptor_limit, renumber_descriptor};
 
 #[derive(Debug, thiserror::Error)]
 pub enum SegmentError {
@@ -113,8 +113,14 @@ impl ChecksumKey {
     }
 }
 
+const SLOTS_PER_GROUP: usize = 64;
+const _: () = assert!(MAX_HELD_SEGMENTS <= MAX_SEGMENT_SLOTS);
+
 struct Entry {
     segment: Arc<ValidatedSegment>,
+    /// With `size`, a copy that spares a search of the table its cache misses.
+    id: SegmentId,
+    size: usize,
     is_suspect: bool,
 }
 
@@ -129,12 +135,12 @@ struct Slots {
 
 impl Slots {
     fn iterate_entries(&self) -> impl Iterator<Item = (SegmentSlot, &Entry)> {
-        let entries = (0..=u8::MAX).map(SegmentSlot).zip(&self.entries);
+        let entries = (0..=u16::MAX).map(SegmentSlot).zip(&self.entries);
         entries.filter_map(|(slot, entry)| Some((slot, entry.as_ref()?)))
     }
 
     fn find_entry(&self, id: SegmentId) -> Option<(SegmentSlot, &Entry)> {
-        self.iterate_entries().find(|(_, entry)| entry.segment.get_id() == id)
+        self.iterate_entries().find(|(_, entry)| entry.id == id)
     }
 
     fn get_entry_mut(&mut self, slot: SegmentSlot) -> &mut Entry {
@@ -142,12 +148,12 @@ impl Slots {
     }
 
     fn record_release(&mut self, id: SegmentId) {
-        self.released_ids.truncate(MAX_HELD_SEGMENTS);
+        self.released_ids.truncate(BASIC_SEGMENT_LIMIT.max(self.entries.len()));
         self.released_ids.push_front(id);
     }
 
     fn iterate_sizes(&self) -> impl Iterator<Item = usize> {
-        self.iterate_entries().map(|(_, entry)| entry.segment.get_file().get_size())
+        self.iterate_entries().map(|(_, entry)| entry.size)
     }
 }
 
@@ -165,8 +171,8 @@ struct ReferenceCounts {
 /// while that thread works without a lock.
 pub struct SegmentTable {
     slots: Mutex<Slots>,
-    /// Indexed by slot.
-    references: Box<[ReferenceCounts]>,
+    /// Indexed by slot, in groups that are allocated with their first segment.
+    references: [OnceLock<Box<[ReferenceCounts]>>; MAX_SEGMENT_SLOTS / SLOTS_PER_GROUP],
     usage: Arc<MemoryUsage>,
 }
 
@@ -179,8 +185,7 @@ pub struct SegmentUsage {
 
 impl SegmentTable {
     pub fn new(usage: Arc<MemoryUsage>) -> Self {
-        let references = (0..MAX_HELD_SEGMENTS).map(|_| ReferenceCounts::default()).collect();
-        Self { slots: Mutex::default(), references, usage }
+        Self { slots: Mutex::default(), references: Default::default(), usage }
     }
 
     /// Whether the segments count against the client's allowance.
@@ -200,13 +205,17 @@ impl SegmentTable {
         }
         slots.released_ids.retain(|id| *id != segment.get_id());
         let index = slots.entries.iter().position(Option::is_none).unwrap_or(slots.entries.len());
-        if index < MAX_HELD_SEGMENTS {
-            let length = slots.entries.len().max(index + 1);
-            slots.entries.resize_with(length, || None);
-            slots.entries[index] = Some(Entry { segment: Arc::new(segment), is_suspect: false });
-            self.references[index].dropped.store(0, SeqCst);
-            self.report_sizes(&slots);
+        let Some(slot) = u16::try_from(index).ok().filter(|_| index < MAX_SEGMENT_SLOTS) else { return };
+        if index == slots.entries.len() {
+            slots.entries.push(None);
+            if index >= BASIC_SEGMENT_LIMIT {
+                raise_descriptor_limit(1);
+            }
         }
+        let (id, size) = (segment.get_id(), segment.get_file().get_size());
+        slots.entries[index] = Some(Entry { segment: Arc::new(segment), id, size, is_suspect: false });
+        self.get_references(SegmentSlot(slot)).dropped.store(0, SeqCst);
+        self.report_sizes(&slots);
     }
 
     pub fn record_declined_segment(&self, id: SegmentId) {
@@ -233,8 +242,8 @@ impl SegmentTable {
 
     pub fn list_usages(&self) -> Vec<SegmentUsage> {
         let get_usage = |(slot, entry): (SegmentSlot, &Entry)| SegmentUsage {
-            id: entry.segment.get_id(),
-            size: entry.segment.get_file().get_size(),
+            id: entry.id,
+            size: entry.size,
             live_bytes: self.get_references(slot).evicted.load(SeqCst) * PAGE_SIZE,
         };
         self.slots.lock().iterate_entries().map(get_usage).collect()
@@ -291,11 +300,10 @@ impl SegmentTable {
     /// hold no lock. They stay charged meanwhile.
     pub fn close_unreferenced(&self, kept_ids: &[SegmentId]) -> Vec<SegmentId> {
         let mut slots = self.slots.lock();
-        let entries = (0..=u8::MAX).map(SegmentSlot).zip(&mut slots.entries);
+        let entries = (0..=u16::MAX).map(SegmentSlot).zip(&mut slots.entries);
         let segments: Vec<_> = entries
             .filter_map(|(slot, entry)| {
-                entry
-                    .take_if(|entry| !self.is_referenced(slot) && !kept_ids.contains(&entry.segment.get_id()))
+                entry.take_if(|entry| !self.is_referenced(slot) && !kept_ids.contains(&entry.id))
             })
             .map(|entry| entry.segment)
             .collect();
@@ -313,18 +321,20 @@ impl SegmentTable {
 
     pub fn take_dropped_counts(&self) -> Vec<(SegmentId, usize)> {
         let take_count = |(slot, entry): (SegmentSlot, &Entry)| {
-            (entry.segment.get_id(), self.get_references(slot).dropped.swap(0, SeqCst))
+            (entry.id, self.get_references(slot).dropped.swap(0, SeqCst))
         };
         self.slots.lock().iterate_entries().map(take_count).filter(|(_, count)| *count > 0).collect()
     }
 
     pub fn take_suspects(&self) -> Vec<SegmentId> {
         (self.slots.lock().entries.iter_mut().flatten())
-            .filter_map(|entry| std::mem::take(&mut entry.is_suspect).then(|| entry.segment.get_id()))
+            .filter_map(|entry| std::mem::take(&mut entry.is_suspect).then_some(entry.id))
             .collect()
     }
 
     fn get_references(&self, slot: SegmentSlot) -> &ReferenceCounts {
-        &self.references[usize::from(slot.0)]
+        let index = usize::from(slot.0);
+        let create_group = || (0..SLOTS_PER_GROUP).map(|_| ReferenceCounts::default()).collect();
+        &self.references[index / SLOTS_PER_GROUP].get_or_init(create_group)[index % SLOTS_PER_GROUP]
     }
 }

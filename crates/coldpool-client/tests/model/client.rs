@@ -129,7 +129,7 @@ pub struct Client {
 }
 
 fn get_location(slot: u8) -> SegmentLocation {
-    SegmentLocation { slot: SegmentSlot(slot), page: PageIndex(0) }
+    SegmentLocation { slot: SegmentSlot(slot.into()), page: PageIndex(0) }
 }
 
 impl Client {

@@ -83,7 +83,7 @@ fn declared_length_beyond_the_packet_is_refused_without_allocating_it() {
 #[test]
 fn largest_valid_messages_fit_one_packet() {
     let (segment, page) = (SegmentId(u64::MAX), PageIndex::from_usize(MAX_SEGMENT_PAGES - 1));
-    let segments = vec![segment; MAX_HELD_SEGMENTS];
+    let segments = vec![segment; MAX_REFERENCED_SEGMENTS];
     let reference = PageReference { segment_index: u8::MAX, page };
     let previous_state = Some(PreviousState {
         client_id: ClientId(u128::MAX),

@@ -665,6 +665,18 @@ impl Core {
             check_protocol(text.len() <= MAX_REASON_LENGTH, "a text of the report is too long")?;
             *text = text.replace(is_control_character, " ");
         }
+        if context
+            .registry
+            .get_session(client)
+            .is_some_and(|session| session.capabilities.contains(Capabilities::WIDE_SEGMENT_SLOTS))
+        {
+            let stored_bytes = report.statistics.evicted_bytes.saturating_sub(report.statistics.filled_bytes);
+            context.store.raise_segment_limits(
+                client,
+                context.registry.get_client(client).scope.key,
+                stored_bytes,
+            );
+        }
         let is_owner = context.registry.get_client(client).scope.is_owned;
         let usage = Usage {
             owned_segment_bytes: if is_owner { context.store.get_held_bytes(client) } else { 0 },

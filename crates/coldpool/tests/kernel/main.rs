@@ -28,6 +28,7 @@ mod incompressible_pages;
 mod invalid_deliveries;
 mod invisible_mounts;
 mod kernel_bugs;
+mod many_segments;
 mod memory_errors;
 mod memory_placement;
 mod memory_pressure;

@@ -10,6 +10,7 @@ use crate::addresses::CHUNK_PAGES;
 use crate::allowance::ReclaimKind;
 use crate::runtime::restorer::{Candidates, evict_clean_parts};
 use crate::runtime::shared::Shared;
+use crate::shard::ChunkFilter;
 
 /// The idle tracker gets this many thresholds to find a kept page cold again.
 const LIFETIME_THRESHOLDS: u32 = 8;
@@ -42,11 +43,8 @@ impl CleanPageClock {
             || self.eviction_time.is_some_and(|time| time.elapsed() < 4 * GRANT_WAIT);
         state.speculation.set_reuse_period(idle_threshold.unwrap_or(UNTRACKED_LIFETIME));
         let has_kept_pages = state.core.account.get_page_counts().kept > 0;
-        let mut victims: Vec<_> = (state.shard.get_table().iterate_chunks(self.hand..usize::MAX))
-            .chain(state.shard.get_table().iterate_chunks(0..self.hand))
-            .filter_map(|(addresses, chunk)| {
-                (chunk.counts.kept > 0).then_some((addresses, chunk.counts.kept))
-            })
+        let mut victims: Vec<_> = (state.shard.get_table().find_chunks_from(ChunkFilter::Kept, self.hand))
+            .map(|(addresses, chunk)| (addresses, chunk.counts.kept))
             .scan(0, |page_count, (addresses, kept_count)| {
                 (std::mem::replace(page_count, *page_count + kept_count) < CHUNK_PAGES).then_some(addresses)
             })

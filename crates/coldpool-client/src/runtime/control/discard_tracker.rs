@@ -9,7 +9,7 @@ use coldpool_linux::thread::Yielder;
 use coldpool_linux::thread_states::GracePeriod;
 
 use crate::runtime::shared::Shared;
-use crate::shard::GraceBoundary;
+use crate::shard::{ChunkFilter, GraceBoundary};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const SHORTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -74,11 +74,6 @@ impl DiscardTracker {
 }
 
 fn mark_grace_period(shared: &Shared, boundary: GraceBoundary) {
-    let chunks: Vec<_> = (shared.lock().shard.get_table().iterate_chunks(0..usize::MAX))
-        .filter_map(|(addresses, chunk)| (chunk.counts.discarding > 0).then_some(addresses))
-        .collect();
-    let mut yielder = Yielder::default();
-    for chunk in chunks {
-        shared.run_step(&mut yielder, |state| state.shard.mark_grace_period(&chunk, boundary));
-    }
+    shared
+        .visit_chunks(ChunkFilter::Discarding, |state, chunk| state.shard.mark_grace_period(chunk, boundary));
 }

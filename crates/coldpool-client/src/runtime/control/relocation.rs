@@ -1,5 +1,6 @@
 //! The client's side of compaction: reports live references and switches them to new segments.
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
 use coldpool_linux::thread::Yielder;
@@ -7,13 +8,11 @@ use coldpool_protocol::{MAX_RELOCATION_MOVES, PageReference};
 use coldpool_segment::{PAGE_SIZE, PageIndex, PageReader, SegmentId};
 
 use super::batch::resolve_segments;
-use crate::addresses::{CHUNK_SIZE, split_aligned};
+
 use crate::page_state::{SegmentLocation, SegmentSlot};
 use crate::runtime::shared::Shared;
 use crate::runtime::state::ClientState;
-
-/// Address range that is scanned in one hold of the lock.
-const SCAN_STEP_SIZE: usize = 8 * CHUNK_SIZE;
+use crate::shard::ChunkSet;
 
 /// Bounds the memory of pending moves, and the scans of a round that moves every page, whatever the VM's size.
 const PAGES_PER_PENDING_MOVE: usize = 32;
@@ -23,15 +22,11 @@ const PAGES_PER_PENDING_MOVE: usize = 32;
 /// A kept page gives up its reference here. It may have been written, and copying it would only cost time and
 /// memory. During a read-only pass it is about to leave RAM again, and stays live.
 pub fn collect_live_pages(shared: &Shared, ids: &[SegmentId]) -> Vec<Vec<u8>> {
-    let mut bitmap_indexes = [None; 256];
-    for (index, segment) in resolve_segments(shared, ids).into_iter().enumerate() {
-        if let Some((slot, _)) = segment {
-            bitmap_indexes[usize::from(slot.0)] = Some(index);
-        }
-    }
+    let segments = resolve_segments(shared, ids).into_iter().enumerate();
+    let bitmap_indexes = segments.filter_map(|(index, segment)| Some((segment?.0, index))).collect();
     let (mut bitmaps, now) = (vec![Vec::new(); ids.len()], Instant::now());
-    let find_bitmap = |slot: SegmentSlot| bitmap_indexes[usize::from(slot.0)];
-    visit_evicted_pages(shared, find_bitmap, |state, address, location, index| {
+
+    visit_segment_pages(shared, &bitmap_indexes, |state, address, location, index| {
         if !state.speculation.is_in_pass(now) && state.shard.drop_stored_copy(address) {
             return;
         }
@@ -49,7 +44,7 @@ struct ValidatedMoves {
     moves: Vec<(PageIndex, PageReference)>,
 }
 
-/// Collects the moves of a round, so that one scan of the page table applies many. They name segments by
+/// Collects the moves of a round, so that one scan of their chunks applies many. They name segments by
 /// identity, since a slot can be reused meanwhile.
 #[derive(Default)]
 pub struct Relocator {
@@ -78,11 +73,11 @@ impl Relocator {
     /// Switches the references that have a validated move. The others stay as they are.
     pub fn apply_moves(&mut self, shared: &Shared) {
         let mut moves = Vec::new();
-        let mut is_source = [false; 256];
+        let mut sources = BTreeMap::new();
         for list in std::mem::take(&mut self.pending) {
             let Some(Some((slot, _))) = resolve_segments(shared, &[list.source_id]).pop() else { continue };
             let targets = resolve_segments(shared, &list.target_ids);
-            is_source[usize::from(slot.0)] = true;
+            sources.insert(slot, ());
             moves.extend(list.moves.into_iter().filter_map(|(page, reference)| {
                 let (target_slot, _) = targets[usize::from(reference.segment_index)].as_ref()?;
                 Some((
@@ -95,8 +90,8 @@ impl Relocator {
             return;
         }
         moves.sort_unstable();
-        let select_source = |slot: SegmentSlot| is_source[usize::from(slot.0)].then_some(());
-        visit_evicted_pages(shared, select_source, |state, address, from, ()| {
+
+        visit_segment_pages(shared, &sources, |state, address, from, ()| {
             if let Ok(index) = moves.binary_search_by_key(&from, |(from, _)| *from) {
                 state.shard.relocate_page(address, from, moves[index].1);
             }
@@ -137,29 +132,33 @@ fn validate_moves(
     validated_moves
 }
 
-/// Calls `visit` with the address and location of each page whose slot `select` maps to a value, and that value.
-fn visit_evicted_pages<T>(
+/// Calls `visit` with the address and location of each page whose slot is in `slots`, and the value of that slot.
+/// It reads only the chunks that have referred to those segments.
+fn visit_segment_pages<T: Copy>(
     shared: &Shared,
-    select: impl Fn(SegmentSlot) -> Option<T>,
+    slots: &BTreeMap<SegmentSlot, T>,
     mut visit: impl FnMut(&mut ClientState, usize, SegmentLocation, T),
 ) {
-    let regions = shared.lock().shard.get_table().get_region_ranges();
-    let (mut yielder, mut pages) = (Yielder::default(), Vec::new());
-    for step in regions.iter().flat_map(|region| split_aligned(region, SCAN_STEP_SIZE)) {
+    let (mut chunks, mut yielder, mut pages) = (ChunkSet::default(), Yielder::default(), Vec::new());
+    for slot in slots.keys() {
         shared.run_step(&mut yielder, |state| {
-            for chunk in split_aligned(&step, CHUNK_SIZE) {
-                let region = state.shard.get_table().get_region(chunk.start);
-                if let Some(region) = region.filter(|region| {
-                    let counts = region.get_chunk(chunk.start).counts;
-                    counts.evicted + counts.kept > 0
-                }) {
-                    pages.extend(region.iterate_states(&chunk).filter_map(|(address, state)| {
-                        let location = state.get_segment_location()?;
-                        Some((address, location, select(location.slot)?))
-                    }));
-                }
-                pages.drain(..).for_each(|(address, location, value)| visit(state, address, location, value));
-            }
+            state
+                .shard
+                .get_table()
+                .get_segment_chunks(*slot)
+                .into_iter()
+                .for_each(|set| chunks.insert_all(set))
+        });
+    }
+    for range in chunks.iterate_ranges(0..usize::MAX) {
+        shared.run_step(&mut yielder, |state| {
+            let table = state.shard.get_table();
+            let states = table.iterate_chunks(range).flat_map(|(chunk, _)| table.iterate_states(&chunk));
+            pages.extend(states.filter_map(|(address, state)| {
+                let location = state.get_segment_location()?;
+                Some((address, location, *slots.get(&location.slot)?))
+            }));
+            pages.drain(..).for_each(|(address, location, value)| visit(state, address, location, value));
         });
     }
 }

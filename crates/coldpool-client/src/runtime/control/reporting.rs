@@ -10,11 +10,11 @@ use coldpool_protocol::{
 use coldpool_segment::SegmentId;
 
 use super::ControlThread;
-use super::idle_tracker::list_chunks;
 use crate::allowance::SpillStatus;
 use crate::error::print_error;
 use crate::runtime::page_probe::read_long_term_pinned_bytes;
 use crate::runtime::state::ClientState;
+use crate::shard::ChunkFilter;
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const PRESSURE_REPORT_INTERVAL: Duration = Duration::from_millis(10);
@@ -190,10 +190,9 @@ impl ControlThread {
 
     fn confirm_discards(&self) {
         if self.shared.lock().core.account.get_page_counts().discarding > 0 {
-            let mut yielder = Yielder::default();
-            for chunk in list_chunks(&self.shared) {
-                self.shared.run_step(&mut yielder, |state| state.shard.confirm_discards(chunk.start));
-            }
+            self.shared.visit_chunks(ChunkFilter::Discarding, |state, chunk| {
+                state.shard.confirm_discards(chunk.start)
+            });
         }
     }
 }

@@ -132,12 +132,12 @@ impl Release {
         slot: SegmentSlot,
         page_count: usize,
     ) -> Option<Vec<usize>> {
-        let Some((chunk, _)) = state
-            .shard
-            .get_table()
-            .iterate_chunks(self.cursor..usize::MAX)
-            .find(|(_, chunk)| chunk.counts.evicted + chunk.counts.kept > 0)
-        else {
+        let table = state.shard.get_table();
+        let ranges = table
+            .get_segment_chunks(slot)
+            .into_iter()
+            .flat_map(|set| set.iterate_ranges(self.cursor..usize::MAX));
+        let Some((chunk, _)) = ranges.flat_map(|range| table.iterate_chunks(range)).next() else {
             self.cursor = 0;
             return None;
         };

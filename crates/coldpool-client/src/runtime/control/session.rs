@@ -16,6 +16,7 @@ use crate::runtime::shared::Shared;
 use crate::store::base_table::BaseTable;
 
 const CAPABILITIES: Capabilities = Capabilities::EXTENDED_CONTROL
+    .union(Capabilities::WIDE_SEGMENT_SLOTS)
     .union(Capabilities::OWNED_SEGMENTS)
     .union(Capabilities::ADMISSION_PROGRESS)
     .union(Capabilities::RESTORED_RECLAIM)

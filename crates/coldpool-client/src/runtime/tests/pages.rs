@@ -5,23 +5,27 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::userfaultfd::Event;
 use coldpool_protocol::footprint::SPILL_BATCH_PAGES;
-use coldpool_segment::PAGE_SIZE;
+use coldpool_segment::{PAGE_SIZE, PageIndex};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, get_page_range, iterate_pages, split_aligned};
 use crate::allowance::{Purpose, ReclaimKind, Reservation};
 use crate::fault::PROTECTED_FAULT_COUNT;
 use crate::heuristics::readahead::RegionView;
-use crate::page_state::{Access, PageState, Transition};
+use crate::page_state::{Access, PageState, SegmentLocation, SegmentSlot, Ticket, Transition};
 use crate::runtime::faults::begin_next_fault;
 use crate::runtime::restorer::RestoreGuard;
 use crate::runtime::spill_thread::begin_batch;
 use crate::runtime::state::ClientState;
 use crate::runtime::worker_counts::WorkerKind;
 use crate::runtime::workers::finish_step;
-use crate::shard::{FaultWork, Region, RestorePlan};
+use crate::shard::{ChunkFilter, FaultWork, Region, RestorePlan};
 use crate::store::loader::Loader;
 use crate::store::spill_file::SpillWriter;
-use crate::test_support::{add_spill_file, create_shared, fill_page, get_region_mut, touch_page};
+use crate::test_support::{
+    add_spill_file, count_allocations, create_shared, fill_page, get_region_mut, touch_page,
+};
 
 fn plan_restore(state: &ClientState, pages: Vec<usize>) -> RestorePlan {
     let reservation = state.core.account.reserve_bytes(Purpose::Load, pages.len() * PAGE_SIZE);
@@ -331,4 +335,82 @@ fn wait_for_a_readahead_worker_counts_as_stall_time() {
     assert!(begin_fault(&mut state, step.addresses.start).is_none());
     finish_step(&mut state, &step);
     assert!(state.get_stall_duration() >= WAIT_DURATION);
+}
+
+#[test]
+fn chunk_index_agrees_with_a_scan_after_random_transitions_and_splits() {
+    const CHUNK_COUNT: usize = 6;
+    let (shared, mapping) = create_shared(CHUNK_COUNT);
+    let (mut state, region, mut random) =
+        (shared.lock(), mapping.get_addresses(), SmallRng::seed_from_u64(1));
+    let table = state.shard.get_table_mut();
+    for step_index in 1..20_000 {
+        if step_index == 1 || step_index == 10_000 {
+            let chunk_start = region.start + step_index % CHUNK_COUNT * CHUNK_SIZE;
+            table.apply_to_range(&(chunk_start..chunk_start + CHUNK_SIZE), Transition::Keep);
+            table.apply_to_range(&(chunk_start..chunk_start + CHUNK_SIZE), Transition::FindAbsent);
+            table.split_region(chunk_start + PAGE_SIZE).unwrap();
+        }
+        let address = region.start
+            + random.random_range(0..CHUNK_COUNT) * CHUNK_SIZE
+            + random.random_range(0..2) * PAGE_SIZE;
+        let location = SegmentLocation { slot: SegmentSlot(random.random_range(0..2)), page: PageIndex(0) };
+        let transitions = [
+            Transition::Keep,
+            Transition::Stage,
+            Transition::Publish(Ticket(0)),
+            Transition::Commit { ticket: Ticket(0), location, checksum: 0 },
+            Transition::Discard,
+            Transition::FindAbsent,
+        ];
+        table.apply_transition(address, transitions[random.random_range(0..transitions.len())]);
+        for filter in ChunkFilter::ALL {
+            let matches =
+                table.iterate_chunks(region.clone()).filter(|(_, chunk)| filter.matches(&chunk.counts));
+            let found = table.find_chunks(filter, region.clone());
+            assert!(
+                found.map(|(range, _)| range).eq(matches.map(|(range, _)| range)),
+                "{filter:?} at step {step_index}"
+            );
+        }
+        for address in split_aligned(&region, CHUNK_SIZE).flat_map(|chunk| iterate_pages(&chunk).take(2)) {
+            if let Some(location) = table.get_state(address).unwrap().get_segment_location() {
+                assert_eq!(
+                    table
+                        .get_segment_chunks(location.slot)
+                        .unwrap()
+                        .iterate_ranges(get_page_range(address))
+                        .count(),
+                    1
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn scattered_faults_allocate_nothing_once_the_queues_have_grown() {
+    let (shared, mapping) = create_shared(2);
+    let pages: Vec<_> = iterate_pages(&mapping.get_addresses()).step_by(2).collect();
+    for &address in &pages {
+        for transition in [Transition::Install, Transition::Stage, Transition::Fill([1; 4])] {
+            shared.lock().shard.get_table_mut().apply_transition(address, transition);
+        }
+    }
+    let mut loader = Loader::for_faults(shared.checksum_key).unwrap();
+    // Of two overlapping faults, one is woken after the unlock and the other by its copy.
+    let mut resolve_faults = |addresses: &[usize]| {
+        let events = addresses.iter().map(|&address| Event::Fault { address, is_write: false, thread_id: 0 });
+        shared.lock().shard.record_events(events, Instant::now());
+        for _ in addresses {
+            let mut task = begin_next_fault(&mut shared.lock()).unwrap();
+            let FaultWork::Restore(plan) = &mut task.work else { panic!("the fault restores no page") };
+            loader.load_pages(&mut plan.pages);
+            shared.lock().shard.finish_fault(task, loader.get_pages(), &mut None);
+        }
+    };
+    let (first_pages, later_pages) = pages.split_at(128);
+    assert!(count_allocations(|| first_pages.chunks(2).for_each(&mut resolve_faults)) > 0);
+    assert_eq!(count_allocations(|| later_pages.chunks(2).for_each(&mut resolve_faults)), 0);
+    assert_eq!(shared.lock().get_statistics().refault_count, pages.len() as u64);
 }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use coldpool_protocol::{MAX_RELOCATION_MOVES, RoundId, ServiceMessage};
+use coldpool_protocol::{MAX_REFERENCED_SEGMENTS, MAX_RELOCATION_MOVES, RoundId, ServiceMessage};
 use coldpool_segment::PageIndex;
 use hashbrown::HashMap;
 
@@ -20,8 +20,6 @@ const MESSAGE_TIMEOUT: Duration = Duration::from_secs(1);
 const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
 /// An evicting holder reads the answers to its publications behind these moves, whose validation takes a few ms.
 const MAX_MOVES_DURING_EVICTION: usize = 512;
-/// A message indexes its target segments with one byte.
-const MAX_TARGET_SEGMENTS: usize = 1 << u8::BITS;
 
 /// How far one holder has been told of its moves.
 #[derive(Default)]
@@ -133,7 +131,7 @@ impl Relocation {
             return false;
         };
         let (transmission_capacity, held_count) =
-            (registry.get_transmission_capacity(holder, budget), store.count_holdings(holder));
+            (registry.get_transmission_capacity(holder, budget), store.count_limited_holdings(holder));
         let (mut is_deliverable, mut new_count, mut moves, mut next_page) =
             (HashMap::new(), 0, Vec::new(), None);
         let max_move_count = self.get_max_move_count(holder, context);
@@ -142,7 +140,7 @@ impl Relocation {
             let is_new = !is_deliverable.contains_key(&key) && !store.is_holder(holder, key);
             if moves.len() == max_move_count
                 || is_new && new_count == transmission_capacity
-                || is_deliverable.len() == MAX_TARGET_SEGMENTS && !moves.is_empty()
+                || is_deliverable.len() == MAX_REFERENCED_SEGMENTS && !moves.is_empty()
             {
                 next_page = Some(page);
                 break;

@@ -300,8 +300,9 @@ impl Round {
         let sessions = holders.iter().filter_map(|holder| registry.get_session(*holder));
         let encodings = sessions
             .fold(EncodingSet::SUPPORTED, |encodings, session| encodings.intersect(session.encodings));
-        let has_capacity =
-            |holder: ClientKey, count| store.count_holdings(holder) + count <= MAX_SEGMENTS_FOR_SHARING;
+        let has_capacity = |holder: ClientKey, count| {
+            store.count_limited_holdings(holder) + count <= MAX_SEGMENTS_FOR_SHARING
+        };
         for source in &mut sources {
             // A page that is indexed in a segment outside the round moves there without a copy. This also keeps a
             // holder that was paused during an earlier round from causing the same copies again.
@@ -324,7 +325,8 @@ impl Round {
         let count_sources =
             |holder| sources.iter().filter(|source| source.bitmaps.contains_key(holder)).count();
         let may_mix_holders = holders.iter().all(|holder| {
-            store.count_holdings(*holder) + output_count <= MAX_SEGMENTS_FOR_SHARING + count_sources(holder)
+            store.count_limited_holdings(*holder) + output_count
+                <= MAX_SEGMENTS_FOR_SHARING + count_sources(holder)
         });
         // The store charges the copies of owned sources now that they are open.
         let max_output_bytes = self.plan.memory_bytes.saturating_sub(planning_bytes);

@@ -250,7 +250,7 @@ impl Credits {
 }
 
 fn is_awaiting_merge(client: ClientKey, compaction: &Compaction, context: &Context) -> bool {
-    context.store.count_holdings(client) >= MAX_SEGMENTS_FOR_PUBLICATION
+    context.store.count_limited_holdings(client) >= MAX_SEGMENTS_FOR_PUBLICATION
         && compaction.is_merging(context.registry.get_client(client).scope.key)
 }
 
@@ -261,7 +261,7 @@ fn check_publication(client: ClientKey, context: &Context) -> Result<(), Refusal
     registry.check_membership(client)?;
     if mode != EvictionMode::On {
         Err(RefusalReason::EvictionOff.with_detail(format_args!("the eviction mode is {mode}")))
-    } else if held_count >= MAX_SEGMENTS_FOR_PUBLICATION {
+    } else if store.count_limited_holdings(client) >= MAX_SEGMENTS_FOR_PUBLICATION {
         Err(RefusalReason::Descriptors.with_detail(format_args!("the client holds {held_count} segments")))
     } else if registry.get_transmission_capacity(client, budget) == 0 {
         Err(RefusalReason::Descriptors.with_detail("the client has not read its earlier deliveries"))

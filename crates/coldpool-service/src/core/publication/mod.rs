@@ -232,7 +232,12 @@ impl Publication {
         let sendable_count =
             context.registry.get_transmission_capacity(client, &context.budget).saturating_sub(1);
         let is_held = |key| context.store.is_holder(client, key);
-        limit_new_segments(&mut matches, is_held, context.store.count_holdings(client), sendable_count);
+        limit_new_segments(
+            &mut matches,
+            is_held,
+            context.store.count_limited_holdings(client),
+            sendable_count,
+        );
         matches
     }
 

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use coldpool_protocol::PageReference;
+use coldpool_protocol::{MAX_REFERENCED_SEGMENTS, PageReference};
 use coldpool_segment::{Fingerprint, PageIndex};
 use hashbrown::HashMap;
 
@@ -24,8 +24,11 @@ pub fn limit_new_segments(
     for (id, _) in matches.iter().flatten() {
         *match_counts.entry(*id).or_default() += 1;
     }
-    let mut candidates: Vec<_> = match_counts.into_iter().filter(|(id, _)| !is_held(*id)).collect();
-    candidates.sort_unstable_by_key(|(id, count)| (Reverse(*count), *id));
+    let mut counts: Vec<_> = match_counts.into_iter().collect();
+    counts.sort_unstable_by_key(|(id, count)| (!is_held(*id), Reverse(*count), *id));
+    // The answer also names the segment of the new pages.
+    let mut rejected: HashMap<_, _> = counts.drain(counts.len().min(MAX_REFERENCED_SEGMENTS - 1)..).collect();
+    let mut candidates: Vec<_> = counts.into_iter().filter(|(id, _)| !is_held(*id)).collect();
     let sendable_count = sendable_count.min(MAX_SEGMENTS_FOR_SHARING.saturating_sub(held_count));
     // The price of a descriptor, in matching pages, rises as the client runs out of them.
     let get_price = |position: usize| (held_count + position).saturating_sub(MAX_SEGMENTS_FOR_ANY_MATCH) / 4;
@@ -35,7 +38,7 @@ pub fn limit_new_segments(
         .enumerate()
         .take_while(|(position, (_, count))| *count > get_price(*position))
         .count();
-    let rejected: HashMap<_, _> = candidates.drain(accepted_count..).collect();
+    rejected.extend(candidates.drain(accepted_count..));
     for entry in matches {
         entry.take_if(|(id, _)| rejected.contains_key(id));
     }
@@ -89,7 +92,7 @@ pub fn build_references(locations: impl Iterator<Item = Location>) -> (Vec<Segme
     let build_reference = |(id, page)| {
         let segment_index = *positions.entry(id).or_insert_with(|| {
             segments.push(id);
-            u8::try_from(segments.len() - 1).expect("a client holds fewer than 256 segments")
+            u8::try_from(segments.len() - 1).expect("the locations lie in at most MAX_REFERENCED_SEGMENTS")
         });
         PageReference { segment_index, page }
     };
@@ -105,6 +108,14 @@ mod tests {
 
     fn build_matches(ids: &[u64]) -> Vec<Option<Location>> {
         ids.iter().map(|id| Some((SegmentKey(*id), PageIndex(0)))).collect()
+    }
+
+    #[test]
+    fn answer_to_a_client_with_many_segments_names_no_more_than_a_message_can() {
+        let mut matches = build_matches(&Vec::from_iter(0..1000));
+        limit_new_segments(&mut matches, |id| id.0 >= 10, 0, 32);
+        let locations = matches.into_iter().map(|entry| entry.unwrap_or((SegmentKey(1000), PageIndex(0))));
+        assert_eq!(build_references(locations).0.len(), MAX_REFERENCED_SEGMENTS);
     }
 
     #[test]

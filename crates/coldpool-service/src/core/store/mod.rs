@@ -15,7 +15,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
-use coldpool_protocol::{HeldSegment, MAX_HELD_SEGMENTS, Refusal, RefusalReason, ServiceMessage};
+use coldpool_protocol::{
+    BASIC_SEGMENT_LIMIT, HeldSegment, MAX_HELD_SEGMENTS, Refusal, RefusalReason, ServiceMessage,
+};
 use coldpool_segment::{BaseId, EncodingSet, Fingerprint, MAX_SEGMENT_PAGES, PAGE_SIZE, SegmentId};
 use hashbrown::HashMap;
 
@@ -32,9 +34,13 @@ use super::{Action, Attachment, ClientKey, Fingerprints, Outbox, Output, Segment
 /// A client with more segments than this gets duplicates instead of further shared ones, and has some merged.
 pub const MAX_SEGMENTS_FOR_SHARING: usize = 160;
 /// A client with this many segments publishes no more. The rest of its limit is left to compaction.
-pub const MAX_SEGMENTS_FOR_PUBLICATION: usize = MAX_HELD_SEGMENTS - 32;
+pub const MAX_SEGMENTS_FOR_PUBLICATION: usize = BASIC_SEGMENT_LIMIT - 32;
 /// A client with this many segments is sent no more. With its other descriptors it stays within 256.
-pub const MAX_DELIVERED_SEGMENTS: usize = MAX_HELD_SEGMENTS - 12;
+pub const MAX_DELIVERED_SEGMENTS: usize = BASIC_SEGMENT_LIMIT - 12;
+/// Those limits hold for a client that has stored up to this much.
+const BASIC_STORED_BYTES: usize = 32 << 30;
+/// Beyond that, they rise by one for each half of the pages that a segment can hold.
+const STORED_BYTES_PER_EXTRA_SEGMENT: usize = 256 << 20;
 /// A segment is verified at most this often, however many clients suspect it.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -129,6 +135,8 @@ pub struct Store {
     holdings: BTreeMap<ClientKey, BTreeMap<SegmentId, SegmentKey>>,
     /// The size of each client's `holdings`.
     held_bytes: HashMap<ClientKey, usize>,
+    /// How many of a client's segments count toward no limit.
+    extra_segment_counts: HashMap<ClientKey, usize>,
     /// The clients with more than [`MAX_SEGMENTS_FOR_SHARING`].
     clients_near_descriptor_limit: BTreeSet<(ScopeKey, ClientKey)>,
     common_files: CommonFiles,
@@ -192,6 +200,34 @@ impl Store {
         self.holdings.get(&client).map_or(0, BTreeMap::len)
     }
 
+    /// The number to compare with the limits on a client's segments.
+    pub fn count_limited_holdings(&self, client: ClientKey) -> usize {
+        self.count_holdings(client)
+            .saturating_sub(self.extra_segment_counts.get(&client).copied().unwrap_or(0))
+    }
+
+    /// Raises the limits of a client with wide slots, whose segments hold `stored_bytes` of its pages. They never fall
+    /// while it holds a segment, since a merge needs room for its output.
+    pub fn raise_segment_limits(&mut self, client: ClientKey, scope: ScopeKey, stored_bytes: usize) {
+        let held_count = self.count_holdings(client);
+        let stored_count = stored_bytes.saturating_sub(BASIC_STORED_BYTES) / STORED_BYTES_PER_EXTRA_SEGMENT;
+        // An earlier service has raised them further.
+        let recovered_count =
+            if held_count > BASIC_SEGMENT_LIMIT && !self.extra_segment_counts.contains_key(&client) {
+                held_count - MAX_SEGMENTS_FOR_PUBLICATION
+            } else {
+                0
+            };
+        let count = stored_count.max(recovered_count).min(MAX_HELD_SEGMENTS - BASIC_SEGMENT_LIMIT);
+        if count > 0 && held_count > 0 {
+            let extra_count = self.extra_segment_counts.entry(client).or_default();
+            *extra_count = count.max(*extra_count);
+            if self.count_limited_holdings(client) <= MAX_SEGMENTS_FOR_SHARING {
+                self.clients_near_descriptor_limit.remove(&(scope, client));
+            }
+        }
+    }
+
     /// The number of scopes that hold the file of `segment`. Rewriting it for one of several frees nothing.
     pub fn count_scopes(&self, segment: &Segment) -> usize {
         self.common_files.count_scopes(segment)
@@ -215,7 +251,7 @@ impl Store {
 
     pub fn has_client_at_publication_limit(&self, scope: ScopeKey) -> bool {
         let mut clients = self.iterate_clients_near_descriptor_limit(scope);
-        clients.any(|client| self.count_holdings(client) >= MAX_SEGMENTS_FOR_PUBLICATION)
+        clients.any(|client| self.count_limited_holdings(client) >= MAX_SEGMENTS_FOR_PUBLICATION)
     }
 
     pub fn is_closing(&self, key: SegmentKey) -> bool {
@@ -357,30 +393,31 @@ impl Store {
         let segment = self.segments.get_mut(&key).expect("the segment exists");
         *self.held_bytes.entry(client).or_default() +=
             if segment.holders.insert(client) { segment.size } else { 0 };
-        let holdings = self.holdings.entry(client).or_default();
-        holdings.insert(segment.id, key);
-        self.clients_near_descriptor_limit
-            .extend((holdings.len() > MAX_SEGMENTS_FOR_SHARING).then_some((segment.scope.key, client)));
-        self.changed_scopes.insert(segment.scope.key);
+        let scope = segment.scope.key;
+        self.holdings.entry(client).or_default().insert(segment.id, key);
+        let is_near_limit = self.count_limited_holdings(client) > MAX_SEGMENTS_FOR_SHARING;
+        self.clients_near_descriptor_limit.extend(is_near_limit.then_some((scope, client)));
+        self.changed_scopes.insert(scope);
     }
 
     pub fn remove_holder(&mut self, client: ClientKey, id: SegmentId) {
         let Some(key) = self.holdings.get_mut(&client).and_then(|holdings| holdings.remove(&id)) else {
             return;
         };
-        let held_count = self.count_holdings(client);
+        let (held_count, limited_count) = (self.count_holdings(client), self.count_limited_holdings(client));
         let segment = self.segments.get_mut(&key).expect("a held segment exists");
         segment.holders.remove(&client);
         self.held_bytes.entry(client).and_modify(|bytes| *bytes -= segment.size);
         // Any page may have been the holder's own.
         segment.garbage_bytes = segment.size;
         self.changed_segments.insert(key);
-        if held_count <= MAX_SEGMENTS_FOR_SHARING {
+        if limited_count <= MAX_SEGMENTS_FOR_SHARING {
             self.clients_near_descriptor_limit.remove(&(segment.scope.key, client));
         }
         if held_count == 0 {
             self.holdings.remove(&client);
             self.held_bytes.remove(&client);
+            self.extra_segment_counts.remove(&client);
         }
     }
 
@@ -426,7 +463,7 @@ impl Store {
     /// Returns those of `keys` that the client lacks, if it can be sent them.
     pub fn check_delivery(&self, client: ClientKey, keys: &[SegmentKey]) -> Result<Vec<SegmentKey>, Refusal> {
         let new_keys: Vec<_> = keys.iter().copied().filter(|key| !self.is_holder(client, *key)).collect();
-        if self.count_holdings(client) + new_keys.len() > MAX_DELIVERED_SEGMENTS {
+        if self.count_limited_holdings(client) + new_keys.len() > MAX_DELIVERED_SEGMENTS {
             return Err(RefusalReason::Descriptors.with_detail("the client cannot take more segments now"));
         }
         if !new_keys.iter().all(|key| self.get_segment(*key).is_some_and(Segment::is_usable)) {
