@@ -74,7 +74,7 @@ The p99 from arrival was 0.36, 0.47 and 2.0 ms for the three loads. In the worst
 
 ### What the tables say
 
-- **There is hardly a tail.** The last VM ends 1% to 6% after the 90th percentile. The last tenth had 1.0 to 1.3 times the mean CPU time, so they had a little more work; none met a fault of the host.
+- **There is hardly a tail.** The last VM ends at most 6% after the 90th percentile. The last tenth had 1.0 to 1.3 times the mean CPU time, so they had a little more work; none met a fault of the host.
 - **The fill waits inside the kernel.** Two thirds of the cores idle while nine VMs in ten have a client thread in uninterruptible sleep. That is coordination, not work.
 - **A storm is mostly work**, 26 to 29 µs per page, of which the service has 16. But nearly nine VMs in ten sleep on the service while up to a fifth of the cores idle.
 - **Settling is work**, 20 CPU-s per GiB, since it decodes, sorts and encodes every page a second time. Up to a fifth of the cores idle here too.
