@@ -8,8 +8,6 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use coldpool_linux::direct_io::DescriptorDirectory;
-use coldpool_linux::kernel::bugs::DISCARD_DURING_MAPPING_SPLIT;
-use coldpool_linux::kernel::get_kernel;
 use coldpool_linux::process::generate_random;
 use coldpool_linux::sync::{Condvar, Mutex, MutexGuard};
 use coldpool_linux::thread::Yielder;
@@ -27,7 +25,7 @@ use crate::core::Core;
 use crate::error::{Context, Error, FailureAction, print_error};
 use crate::heuristics::speculation::Speculation;
 use crate::memory::KernelHandles;
-use crate::shard::{ChunkFilter, Shard};
+use crate::shard::{ChunkFilter, Shard, can_bypass};
 use crate::store::Store;
 use crate::store::descriptor_limit::raise_descriptor_limit;
 use crate::store::segment_table::ChecksumKey;
@@ -86,11 +84,10 @@ impl Shared {
         let handles = Arc::new(KernelHandles::open(fault_scope)?);
         let usage = Arc::new(MemoryUsage::default());
         let store = Arc::new(Store::new(Arc::clone(&usage)));
-        let can_bypass = !get_kernel().has_bug(&DISCARD_DURING_MAPPING_SPLIT);
         let state = ClientState {
             core: Core::new(Arc::clone(&usage), Instant::now()),
             shard: Shard::new(Arc::clone(&store), usage, shard_descriptors, failure_action),
-            speculation: Speculation::new(can_bypass, std::process::id() as usize),
+            speculation: Speculation::new(can_bypass(), std::process::id() as usize),
             workers: WorkerCounts::new(),
             spill_thread: SpillThreadState::default(),
             counters: ControlCounters::default(),

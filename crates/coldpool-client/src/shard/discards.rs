@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use coldpool_linux::mapping::unshare_page;
 use coldpool_segment::PAGE_SIZE;
 
 use super::page_table::PageTable;
@@ -171,25 +172,30 @@ impl Discards {
     /// alternatives.
     pub fn begin_bypass(&mut self, table: &mut PageTable, chunks: &Addresses) {
         self.end_bypass(table);
-        let region = table.expect_region_mut(chunks.start);
-        // Even after an error, part of the range may be unregistered.
-        let _ = region.memory.stop_trapping(chunks.clone());
-        for chunk in split_aligned(chunks, CHUNK_SIZE) {
-            // A discard raises no event now.
-            region.get_chunk_mut(chunk.start).has_seen_discard = true;
-        }
-        table.apply_to_range(chunks, Transition::Install);
+        unregister_chunks(table, chunks);
         self.bypassed_chunks = Some(chunks.clone());
+    }
+
+    /// Has the kernel allocate the fresh huge `chunk` for a write at `address`, in a bypass that ends at once.
+    pub fn populate_in_bypass(&mut self, table: &mut PageTable, chunk: &Addresses, address: usize) {
+        unregister_chunks(table, chunk);
+        unshare_page(address);
+        self.register_chunks(table, chunk);
     }
 
     /// Registers the bypassed chunks again, and uncharges the pages that the guest did not map.
     pub fn end_bypass(&mut self, table: &mut PageTable) {
-        let Some(chunks) = self.bypassed_chunks.take() else { return };
+        if let Some(chunks) = self.bypassed_chunks.take() {
+            self.register_chunks(table, &chunks);
+        }
+    }
+
+    fn register_chunks(&mut self, table: &mut PageTable, chunks: &Addresses) {
         let memory = &table.expect_region_mut(chunks.start).memory;
         if let Err(errno) = memory.start_trapping(chunks.clone()) {
             abort_process(format_args!("cannot register {chunks:#x?} with the userfaultfd again: {errno}"));
         }
-        split_aligned(&chunks, CHUNK_SIZE).for_each(|chunk| self.uncharge_absent_pages(table, chunk.start));
+        split_aligned(chunks, CHUNK_SIZE).for_each(|chunk| self.uncharge_absent_pages(table, chunk.start));
     }
 
     /// Ends the bypass if it covers `address`.
@@ -203,4 +209,16 @@ impl Discards {
         self.unsplit_chunks.retain(|start| !addresses.contains(start));
         self.remainders.remove_chunks(addresses);
     }
+}
+
+/// Charges `chunks` as resident, and leaves their missing pages to the kernel.
+fn unregister_chunks(table: &mut PageTable, chunks: &Addresses) {
+    let region = table.expect_region_mut(chunks.start);
+    // Even after an error, part of the range may be unregistered.
+    let _ = region.memory.stop_trapping(chunks.clone());
+    for chunk in split_aligned(chunks, CHUNK_SIZE) {
+        // A discard raises no event now.
+        region.get_chunk_mut(chunk.start).has_seen_discard = true;
+    }
+    table.apply_to_range(chunks, Transition::Install);
 }

@@ -148,7 +148,7 @@ impl Shard {
                 None
             }
             FaultWork::AllocateChunk(_reservation) => {
-                let needs_collapse = self.install_fresh_chunk(&claim.addresses, zeros);
+                let needs_collapse = self.install_fresh_chunk(&claim.addresses, fault.address, zeros);
                 if is_unchanged(self) {
                     self.faults.push_fault(Fault { may_map_huge_page: false, ..fault });
                 }

@@ -2,6 +2,8 @@
 
 use std::sync::LazyLock;
 
+use coldpool_linux::kernel::bugs::DISCARD_DURING_MAPPING_SPLIT;
+use coldpool_linux::kernel::get_kernel;
 use coldpool_linux::mapping::{MappedArray, unshare_page};
 use coldpool_segment::Page;
 
@@ -12,6 +14,11 @@ use crate::allowance::Reservation;
 use crate::heuristics::idle_policy::MIN_EDGE_PAGES_TO_SPLIT;
 use crate::memory::ZeroedChunk;
 use crate::page_state::{PageState, Transition};
+
+/// Whether chunks may be unregistered from the userfaultfd for a moment, which splits their region's mapping.
+pub fn can_bypass() -> bool {
+    !get_kernel().has_bug(&DISCARD_DURING_MAPPING_SPLIT)
+}
 
 /// The part of a first touch that needs no lock. `zeros` has the mapping of the thread's previous huge page.
 pub fn allocate_huge_page(zeros: &mut Option<ZeroedChunk>, address: usize) {
@@ -60,9 +67,16 @@ impl Shard {
         is_complete
     }
 
-    /// Fills `chunk` if it is still a fresh huge chunk, and returns whether it needs a collapse. `zeros` is kept
-    /// only if it moved whole; any other outcome leaves pages or a page table in its mapping.
-    pub(super) fn install_fresh_chunk(&mut self, chunk: &Addresses, zeros: &mut Option<ZeroedChunk>) -> bool {
+    /// Fills `chunk` for a write at `address` if it is still a fresh huge chunk, and returns whether it needs a collapse.
+    /// `zeros` is kept only if it moved whole; any other outcome leaves pages or a page table in its mapping.
+    ///
+    /// A collapse is the last choice, because those of all VMs take turns. See `journal/first-touch-of-huge-pages.md`.
+    pub(super) fn install_fresh_chunk(
+        &mut self,
+        chunk: &Addresses,
+        address: usize,
+        zeros: &mut Option<ZeroedChunk>,
+    ) -> bool {
         /// Never written, so it maps only the shared zero page.
         static ZEROS: LazyLock<Option<MappedArray<Page>>> =
             LazyLock::new(|| MappedArray::new(CHUNK_PAGES).ok());
@@ -75,6 +89,10 @@ impl Shard {
                 let progress = memory.install_chunk(chunk.start, &mut huge_page);
                 *zeros = (progress == Ok(CHUNK_SIZE) && memory.is_huge(chunk.start)).then_some(huge_page);
                 (progress, false)
+            }
+            None if can_bypass() => {
+                self.discards.populate_in_bypass(&mut self.table, chunk, address);
+                return false;
             }
             None => (ZEROS.as_ref().map_or(Ok(0), |pages| memory.install_pages(chunk.start, pages)), true),
         };

@@ -32,7 +32,7 @@ pub use self::chunk_index::ChunkFilter;
 pub use self::chunk_set::ChunkSet;
 pub use self::errors::{InstallError, RestoreError};
 pub use self::faults::{FaultTask, FaultWork};
-pub use self::huge_pages::allocate_huge_page;
+pub use self::huge_pages::{allocate_huge_page, can_bypass};
 pub use self::publication::ValidatedPage;
 pub use self::region::Region;
 pub use self::regions::GraceBoundary;

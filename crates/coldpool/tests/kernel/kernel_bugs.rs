@@ -148,6 +148,23 @@ fn before_7_2_a_first_touch_gets_a_huge_page_without_a_move() {
     });
 }
 
+#[test]
+fn from_6_17_a_first_touch_needs_no_collapse_and_its_chunk_stays_pooled() {
+    run_isolated(|| {
+        assume_kernel_version("6.18.44");
+        let (_service, vm) = start_untouched_vm(3)?;
+        filter_advice(libc::MADV_COLLAPSE, SeccompAction::KillProcess)?;
+        for chunk_index in [2, 0] {
+            vm.rewrite_pages(chunk_index * SUBPAGE_COUNT + 7..chunk_index * SUBPAGE_COUNT + 8)?;
+        }
+        assert_eq!(vm.client.get_statistics().resident_bytes, 2 * HUGE_PAGE_SIZE);
+        assert_eq!(count_pages_of_huge_folios(vm.get_region())?, 2 * SUBPAGE_COUNT);
+        vm.evict_pages(0..3 * SUBPAGE_COUNT)?;
+        assert_eq!(count_populated_pages(vm.get_region())?, 0);
+        vm.verify_all()
+    });
+}
+
 /// The kernel would split the huge page, and spin if it had an extra reference.
 #[test]
 fn page_table_in_the_staging_area_does_not_split_a_huge_page_that_moves_whole() {

@@ -61,6 +61,12 @@ pub fn filter_long_discards(min_length: usize, action: SeccompAction) -> Result<
     apply_filter(libc::SYS_madvise, vec![SeccompRule::new(conditions)?], action)
 }
 
+/// Applies `action` to every `madvise` with this `advice`, in all threads.
+pub fn filter_advice(advice: i32, action: SeccompAction) -> Result<()> {
+    let condition = SeccompCondition::new(2, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, advice.try_into()?)?;
+    apply_filter(libc::SYS_madvise, vec![SeccompRule::new(vec![condition])?], action)
+}
+
 /// Applies `action` to every `mmap` of at least `min_length` bytes that the client places, in all threads.
 pub fn filter_long_placed_mappings(min_length: usize, action: SeccompAction) -> Result<()> {
     let flag = libc::MAP_FIXED_NOREPLACE.try_into()?;
