@@ -32,6 +32,7 @@ Each entry records one design decision: the problem, every option with its numbe
 | [Parallel faults](parallel-faults.md) | Plan under the lock, load without it, and map only pages whose state is unchanged |
 | [Yielding to faults](yielding-to-faults.md) | Background work yields its core to faults |
 | [Readahead](readahead.md) | Sequential faults start readahead |
+| [The first touch of a huge page](first-touch-of-huge-pages.md) | The kernel populates the chunk in a short bypass, since the collapses of all VMs take turns |
 | [Wake-up prefetching](wake-up-prefetching.md) | A burst of clustered faults prefetches the window around each |
 | [Kept references](kept-references.md) | A page that returns for a read keeps its stored copy, and leaves again by a comparison |
 | [Mapped zero pages](zero-pages.md) | The shared zero page is charged while it is mapped, and unmapped again soon |
