@@ -16,6 +16,8 @@ pub const STEP_PAGES: usize = 128;
 pub const STEP_SIZE: usize = STEP_PAGES * PAGE_SIZE;
 /// Limit on the regions of one client.
 pub const MAX_REGIONS: usize = 1024;
+/// Limit on the shards among which they are divided.
+pub const MAX_SHARD_COUNT: usize = 16;
 /// Limit on the total size of a client's regions: 960 GiB, which one spill file can cover.
 pub const MAX_REGION_BYTES: usize = 960 << 30;
 

@@ -25,7 +25,7 @@ use coldpool_protocol::{
 };
 use coldpool_segment::PAGE_SIZE;
 
-use crate::addresses::{Addresses, intersect};
+use crate::addresses::{Addresses, MAX_SHARD_COUNT, intersect};
 use crate::core::UNPINNED_IO_MESSAGE;
 use crate::error::{Context, Error, FailureAction};
 use crate::runtime::control::{ControlThread, EvictionProgress, Inheritance, MAX_EVICTION_DELAY, Request};
@@ -34,9 +34,12 @@ use crate::runtime::restorer::restore_ranges;
 use crate::runtime::shared::Shared;
 use crate::runtime::state::ClientState;
 use crate::runtime::supervisor::spawn_supervisor;
+
 use crate::runtime::worker_counts::WorkerKind;
 use crate::runtime::workers::{SupervisorRequest, spawn_worker};
 
+/// The number of userfaultfds, each with a lock of its own, among which a VM's memory is divided. The default is 1.
+const SHARD_COUNT_VARIABLE: &str = "COLDPOOL_SHARDS";
 /// A longer idle threshold is treated as this one.
 const MAX_IDLE_THRESHOLD: Duration = Duration::from_secs(365 * 24 * 3600);
 
@@ -93,6 +96,13 @@ impl Decline {
     }
 }
 
+/// Reads [`SHARD_COUNT_VARIABLE`].
+fn read_shard_count() -> Result<usize, Error> {
+    let Some(value) = std::env::var_os(SHARD_COUNT_VARIABLE) else { return Ok(1) };
+    let count = value.to_str().and_then(|text| text.trim().parse().ok());
+    count.filter(|count| (1..=MAX_SHARD_COUNT).contains(count)).ok_or(Error::ShardCount(value))
+}
+
 /// One VM's membership of the pool. It reconnects by itself after a service restart.
 ///
 /// Dropping a client restores and unregisters its regions. If that fails, its threads keep serving faults
@@ -145,13 +155,15 @@ impl Client {
         let endpoint = Endpoint::new(&options.socket_path).context("resolve the socket path")?;
         let marker_name = get_marker_thread_name(endpoint.get_path());
         let host_marker = HostMarker::new(endpoint.get_path());
-        let shared = Arc::new(Shared::new(options.fault_scope, options.failure_action)?);
+        let shared = Arc::new(Shared::new(options.fault_scope, options.failure_action, read_shard_count()?)?);
         let (requests, request_receiver) = mpsc::channel();
         let receive_buffer = MappedArray::new(MAX_MESSAGE_SIZE).context("map a message buffer")?;
-        let exit_pipe = notify_exit_helper(&shared.handles.guest_faults);
+        let userfaultfds: Vec<_> =
+            shared.handles.iter().map(|handles| handles.guest_faults.as_fd()).collect();
+        let exit_pipe = notify_exit_helper(&userfaultfds);
         let has_exit_helper = exit_pipe.is_some();
-        let keeper = DescriptorKeeper::spawn(&marker_name, shared.handles.guest_faults.as_fd(), exit_pipe)
-            .context("start a thread")?;
+        let keeper =
+            DescriptorKeeper::spawn(&marker_name, &userfaultfds, exit_pipe).context("start a thread")?;
         let mut client = Self {
             shared: shared.clone(),
             requests: requests.clone(),
@@ -271,7 +283,7 @@ impl Client {
 
     /// The registered regions, in address order. A forked child has none.
     pub fn get_regions(&self) -> Vec<Range<usize>> {
-        self.inspect_state(|state| state.shard.get_table().get_region_ranges())
+        self.inspect_state(|state| state.shards.get_registered_ranges().to_vec())
     }
 
     pub fn get_statistics(&self) -> ClientStatistics {

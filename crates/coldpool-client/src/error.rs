@@ -10,7 +10,7 @@ use coldpool_linux::userfaultfd::OpenError;
 use coldpool_protocol::{Refusal, RefusalReason};
 use rustix::io::Errno;
 
-use crate::addresses::{MAX_REGION_BYTES, MAX_REGIONS};
+use crate::addresses::{MAX_REGION_BYTES, MAX_REGIONS, MAX_SHARD_COUNT};
 pub use crate::standard_error::print_error;
 use crate::standard_error::{format_line, write_line};
 
@@ -57,6 +57,8 @@ pub enum Error {
     OutOfMemory(usize),
     #[error("the page at {0:#x} cannot be restored")]
     Unrestorable(usize),
+    #[error("COLDPOOL_SHARDS is {0:?}; it must be a number from 1 to {MAX_SHARD_COUNT}")]
+    ShardCount(std::ffi::OsString),
     #[error("the registration was cancelled")]
     Cancelled,
     #[error("the client belongs to the parent of this forked process")]
@@ -92,9 +94,11 @@ impl Error {
                 RefusalReason::Protocol => Errno::PROTO,
                 RefusalReason::EvictionOff | RefusalReason::Internal => Errno::IO,
             },
-            Self::Unaligned(_) | Self::Unsupported { .. } | Self::NotRegistered(_) | Self::NotRegion(_) => {
-                Errno::INVAL
-            }
+            Self::ShardCount(_)
+            | Self::Unaligned(_)
+            | Self::Unsupported { .. }
+            | Self::NotRegistered(_)
+            | Self::NotRegion(_) => Errno::INVAL,
             Self::Overlap(_) => Errno::EXIST,
             Self::RegionLimit => Errno::TOOBIG,
             Self::Uncovered { .. } | Self::OutOfMemory(_) => Errno::NOMEM,

@@ -12,7 +12,7 @@ use rustix::mm::Advice;
 
 use crate::addresses::{CHUNK_SIZE, get_page_range};
 use crate::core::SpillTask;
-use crate::memory::{AdoptedRange, GuestMemory};
+use crate::memory::{AdoptedRange, Cancellation};
 use crate::page_state::Transition;
 use crate::runtime::shared::Shared;
 use crate::runtime::spill_thread::run_task;
@@ -25,14 +25,19 @@ use crate::{FailureAction, FaultScope};
 pub fn create_shared(chunk_count: usize) -> (Shared, &'static Mapping) {
     let mapping = Box::leak(Box::new(Mapping::with_huge_page_offset(chunk_count * CHUNK_SIZE, 0).unwrap()));
     mapping.set_huge_pages(true);
-    let shared = Shared::new(FaultScope::UserModeOnly, FailureAction::RaiseSigbus).unwrap();
-    // SAFETY: `mapping` holds no Rust value and is never unmapped.
-    let range = unsafe { AdoptedRange::new(mapping.get_addresses()) };
-    let properties = MappingProperties { uses_huge_pages: true, is_inherited: false };
-    let memory = GuestMemory::new(range, properties, shared.handles.clone()).unwrap();
+    let shared = Shared::new(FaultScope::UserModeOnly, FailureAction::RaiseSigbus, 1).unwrap();
     shared.lock().core.account.allowance.add_grant(usize::MAX);
-    shared.lock().shard.add_region(Region::new(memory).unwrap()).unwrap();
+    register_mapping(&shared, mapping, true);
     (shared, mapping)
+}
+
+/// `mapping` must hold no Rust value, and stay mapped while `shared` is used.
+pub fn register_mapping(shared: &Shared, mapping: &Mapping, uses_huge_pages: bool) {
+    // SAFETY: the caller guarantees that.
+    let range = unsafe { AdoptedRange::new(mapping.get_addresses()) };
+    let properties = MappingProperties { uses_huge_pages, is_inherited: false };
+    let region = shared.create_region(&range, properties, false, &Cancellation::default()).unwrap();
+    shared.lock().shards.add_region(region).unwrap();
 }
 
 /// Gives the client a spill file that reserves nothing, and returns a function that spills one batch.
@@ -48,15 +53,21 @@ pub fn add_spill_file(shared: &Shared) -> impl FnMut() {
 }
 
 pub fn get_region_mut(state: &mut ClientState, address: usize) -> &mut Region {
-    state.shard.get_table_mut().get_region_mut(address).unwrap()
+    state.shards[address].get_table_mut().get_region_mut(address).unwrap()
 }
 
 /// Maps content that is no fill pattern at the untouched page `address`.
 pub fn fill_page(state: &mut ClientState, address: usize) {
     let mut page = [0; PAGE_SIZE];
     page[0] = 1;
-    state.shard.get_table().get_region(address).unwrap().memory.install_pages(address, &[page]).unwrap();
-    state.shard.get_table_mut().apply_transition(address, Transition::Install);
+    state.shards[address]
+        .get_table()
+        .get_region(address)
+        .unwrap()
+        .memory
+        .install_pages(address, &[page])
+        .unwrap();
+    state.shards[address].get_table_mut().apply_transition(address, Transition::Install);
 }
 
 /// Writes to the page at `address` from the kernel. Returns false if that needs a userfaultfd fault.

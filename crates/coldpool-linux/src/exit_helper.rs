@@ -139,15 +139,19 @@ impl ExitHelper {
     }
 }
 
-/// Gives `userfaultfd` to this process's helper, if it has one. A thread with a descriptor table of its own must be the
+/// Gives `userfaultfds` to this process's helper, if it has one. A thread with a descriptor table of its own must be the
 /// only holder of the result. A byte in that pipe tells the helper that the client was closed, and an end of file
 /// without one that the thread was killed.
-pub fn notify_exit_helper(userfaultfd: &Userfaultfd) -> Option<OwnedFd> {
+pub fn notify_exit_helper(userfaultfds: &[BorrowedFd<'_>]) -> Option<OwnedFd> {
     let helper = ExitHelper::from_environment()?;
     let (reader, writer) = io::pipe().ok()?;
     let status = File::open("/proc/self/status").ok()?;
     let process = pidfd_open(getpid(), PidfdFlags::empty()).ok()?;
-    let descriptors = [userfaultfd.as_fd().try_clone_to_owned().ok()?, process, reader.into(), status.into()];
+    let mut descriptors = userfaultfds
+        .iter()
+        .map(|descriptor| descriptor.try_clone_to_owned().ok())
+        .collect::<Option<Vec<_>>>()?;
+    descriptors.extend([process, reader.into(), status.into()]);
     helper.send_packet(&[0], &descriptors).map(|()| writer.into())
 }
 
@@ -176,11 +180,9 @@ fn serve_clients(service_socket_path: &Path) -> io::Result<()> {
                 return Ok(());
             }
             threads.retain(|thread| !thread.is_finished());
-            match <[OwnedFd; 4]>::try_from(packet.descriptors) {
-                Ok([userfaultfd, process, pipe, status]) if threads.len() < MAX_CLIENT_COUNT => {
-                    let client =
-                        Arc::new((Userfaultfd::from(userfaultfd), process, pipe, File::from(status)));
-                    threads.extend(spawn_watcher(scope, &client));
+            match WatchedClient::from_descriptors(packet.descriptors) {
+                Ok(client) if threads.len() < MAX_CLIENT_COUNT => {
+                    threads.extend(spawn_watcher(scope, &Arc::new(client)))
                 }
                 Ok(_) => {}
                 Err(descriptors) => {
@@ -192,33 +194,56 @@ fn serve_clients(service_socket_path: &Path) -> io::Result<()> {
     })
 }
 
+/// What [`notify_exit_helper`] sends.
+struct WatchedClient {
+    userfaultfds: Vec<Userfaultfd>,
+    process: OwnedFd,
+    pipe: OwnedFd,
+    status: File,
+}
+
+impl WatchedClient {
+    /// Returns `descriptors` if they are too few.
+    fn from_descriptors(mut descriptors: Vec<OwnedFd>) -> Result<Self, Vec<OwnedFd>> {
+        let Some(userfaultfd_count @ 1..) = descriptors.len().checked_sub(3) else { return Err(descriptors) };
+        let [process, pipe, status] = descriptors.split_off(userfaultfd_count).try_into()?;
+        Ok(Self {
+            userfaultfds: descriptors.into_iter().map(Userfaultfd::from).collect(),
+            process,
+            pipe,
+            status: status.into(),
+        })
+    }
+}
+
 /// Starts a thread for [`watch_process`] with the descriptors of `client`. While a limit on tasks prevents that, the
 /// caller watches the process itself.
 fn spawn_watcher<'scope>(
     scope: &'scope thread::Scope<'scope, '_>,
-    client: &Arc<(Userfaultfd, OwnedFd, OwnedFd, File)>,
+    client: &Arc<WatchedClient>,
 ) -> Option<thread::ScopedJoinHandle<'scope, ()>> {
     let create_watch = || {
         let client = Arc::clone(client);
-        move || watch_process(&client.0, client.1.as_fd(), client.2.as_fd(), &client.3)
+        move || watch_process(&client)
     };
     loop {
         if let Ok(thread) = thread::Builder::new().spawn_scoped(scope, create_watch()) {
             return Some(thread);
         }
-        if wait_for_input([client.1.as_fd(), client.2.as_fd()], Some(POLL_INTERVAL)) {
+        if wait_for_input([client.process.as_fd(), client.pipe.as_fd()], Some(POLL_INTERVAL)) {
             create_watch()();
             return None;
         }
     }
 }
 
-/// Returns once nothing can read zeros after the release of `userfaultfd`, or `process` has closed its client.
-fn watch_process(userfaultfd: &Userfaultfd, process: BorrowedFd<'_>, pipe: BorrowedFd<'_>, status: &File) {
+/// Returns once nothing can read zeros after the release of the userfaultfds, or the process has closed its client.
+fn watch_process(WatchedClient { userfaultfds, process, pipe, status }: &WatchedClient) {
+    let (process, pipe) = (process.as_fd(), pipe.as_fd());
     while !wait_for_input([process, pipe], Some(CORE_DUMP_CHECK_INTERVAL)) {
         // The dump has killed the client's threads, and waits uninterruptibly for a vhost worker that may need them.
         if read_text(status).is_ok_and(|text| text.lines().any(|line| line == "CoreDumping:\t1")) {
-            return fail_remote_faults(userfaultfd);
+            return fail_remote_faults(userfaultfds);
         }
     }
     if rustix::io::ioctl_fionread(pipe) != Ok(0) {
@@ -227,7 +252,7 @@ fn watch_process(userfaultfd: &Userfaultfd, process: BorrowedFd<'_>, pipe: Borro
     if !wait_for_input([process], Some(EXIT_TIMEOUT)) {
         release_memory(process);
     }
-    fail_remote_faults(userfaultfd);
+    fail_remote_faults(userfaultfds);
 }
 
 /// Frees the memory of `process` if it is exiting, and makes its later faults fail. A child makes the call, because a
@@ -247,29 +272,39 @@ fn release_memory(process: BorrowedFd<'_>) {
 }
 
 /// Poisons each page that a vhost worker or another process accesses, for as long as one keeps the address space alive.
-fn fail_remote_faults(userfaultfd: &Userfaultfd) {
+fn fail_remote_faults(userfaultfds: &[Userfaultfd]) {
     let (page_size, mut events) = (rustix::param::page_size(), Vec::new());
     // The client may have read a fault without resolving it.
     let all_addresses = MIN_ADDRESS..get_address_limit() - page_size;
-    while userfaultfd.has_address_space()
-        && userfaultfd.wake(all_addresses.clone()).is_ok()
-        && (!wait_for_input([userfaultfd.as_fd()], Some(POLL_INTERVAL))
-            || userfaultfd.read_events(&mut events).is_ok())
+    while userfaultfds
+        .iter()
+        .all(|userfaultfd| userfaultfd.has_address_space() && userfaultfd.wake(all_addresses.clone()).is_ok())
     {
-        for event in events.drain(..) {
-            if let Event::Fault { address, .. } = event {
-                let _ = userfaultfd.poison_pages(address..address + page_size);
+        if !wait_for_input(userfaultfds.iter().map(AsFd::as_fd), Some(POLL_INTERVAL)) {
+            continue;
+        }
+        for userfaultfd in userfaultfds {
+            if userfaultfd.read_events(&mut events).is_err() {
+                return;
+            }
+            for event in events.drain(..) {
+                if let Event::Fault { address, .. } = event {
+                    let _ = userfaultfd.poison_pages(address..address + page_size);
+                }
             }
         }
     }
 }
 
 /// Returns false after `timeout`.
-fn wait_for_input<const COUNT: usize>(
-    descriptors: [BorrowedFd<'_>; COUNT],
+fn wait_for_input<'a>(
+    descriptors: impl IntoIterator<Item = BorrowedFd<'a>>,
     timeout: Option<Duration>,
 ) -> bool {
-    let mut entries = descriptors.map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN));
+    let mut entries: Vec<_> = descriptors
+        .into_iter()
+        .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN))
+        .collect();
     let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
     rustix::io::retry_on_intr(|| poll(&mut entries, timeout.as_ref())).is_ok_and(|count| count > 0)
 }

@@ -13,6 +13,7 @@ use rustix::thread::futex::{self, Flags, Timespec};
 
 pub type Mutex<T> = lock_api::Mutex<RawMutex, T>;
 pub type MutexGuard<'a, T> = lock_api::MutexGuard<'a, RawMutex, T>;
+pub type ArcMutexGuard<T> = lock_api::ArcMutexGuard<RawMutex, T>;
 
 const UNLOCKED: u32 = 0;
 const LOCKED: u32 = 1;
@@ -64,9 +65,9 @@ impl RawMutex {
 }
 
 // SAFETY: a thread acquires the lock only by an atomic change from `UNLOCKED` or `HANDED_OFF` to a locked state,
-// and only the holder ends a locked state.
+// and only the holder ends a locked state. The state names no thread, so any thread may be the holder.
 unsafe impl lock_api::RawMutex for RawMutex {
-    type GuardMarker = lock_api::GuardNoSend;
+    type GuardMarker = lock_api::GuardSend;
 
     const INIT: Self = Self { state: AtomicU32::new(UNLOCKED), has_starving_waiter: AtomicBool::new(false) };
 

@@ -114,12 +114,12 @@ impl DescriptorKeeper {
     /// The thread also holds `release_pipe`, to which it writes a byte unless it is killed. An error writes one too.
     pub fn spawn(
         thread_name: &str,
-        descriptor: BorrowedFd<'_>,
+        descriptors: &[BorrowedFd<'_>],
         release_pipe: Option<OwnedFd>,
     ) -> io::Result<Self> {
         let pipe_number = release_pipe.as_ref().map(AsRawFd::as_raw_fd);
         let mut numbers: Vec<_> =
-            iter::once(descriptor.as_raw_fd()).chain(pipe_number).map(i32::cast_unsigned).collect();
+            descriptors.iter().map(AsRawFd::as_raw_fd).chain(pipe_number).map(i32::cast_unsigned).collect();
         numbers.sort_unstable();
         let (result_sender, result_receiver) = mpsc::channel();
         let (tasks, task_receiver) = mpsc::channel::<Box<dyn FnOnce() + Send>>();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::usage::{MemoryUsage, Purpose};
 
-/// The default holds nothing. Release one under the client's lock, whose unlock resumes the faults that wait for memory.
+/// The default holds nothing. A hold of the core's lock must end after a release, which resumes the faults that wait.
 #[derive(Default)]
 #[must_use = "dropping a reservation releases it"]
 pub struct Reservation {

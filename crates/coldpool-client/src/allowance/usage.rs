@@ -1,7 +1,9 @@
 //! What counts against the allowance. Shards and the store write it, and the core reads it, all without a lock.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
+
+use coldpool_segment::PAGE_SIZE;
 
 use super::page_counts::{PageClass, PageCounts};
 use crate::page_state::PageState;
@@ -39,6 +41,8 @@ pub enum Purpose {
 pub struct MemoryUsage {
     /// Indexed by [`PageClass`]. The classes are disjoint, so no reader finds a subset larger than its superset.
     page_counts: [AtomicUsize; PageClass::ALL.len()],
+    /// The sum of the charged classes. A reader of those could miss pages that move from one to another.
+    charged_count: AtomicUsize,
     gauges: [AtomicUsize; Gauge::UsedSpillSlots as usize + 1],
     reserved_bytes: [AtomicUsize; Purpose::Exemption as usize + 1],
     /// The segments count against the allowance.
@@ -49,6 +53,11 @@ pub struct MemoryUsage {
 impl MemoryUsage {
     /// Records that `page_count` pages have changed from `old_state` to `new_state`.
     pub fn move_pages(&self, old_state: PageState, new_state: PageState, page_count: usize) {
+        match (old_state.is_charged(), new_state.is_charged()) {
+            (false, true) => _ = self.charged_count.fetch_add(page_count, SeqCst),
+            (true, false) => _ = self.charged_count.fetch_sub(page_count, SeqCst),
+            _ => {}
+        }
         let get_count = |state| PageClass::from_state(state).map(|class| &self.page_counts[class as usize]);
         if let Some(count) = get_count(new_state) {
             count.fetch_add(page_count, Relaxed);
@@ -64,8 +73,21 @@ impl MemoryUsage {
         for class in PageClass::ALL {
             counts.add_class(class, self.page_counts[class as usize].load(Relaxed).cast_signed());
         }
+        counts.charged = counts.charged.max(self.charged_count.load(SeqCst));
         counts.split_zero = self.get_gauge(Gauge::SplitZeroPages).min(counts.charged - counts.zero_mapped);
         counts
+    }
+
+    /// The charged pages and those that are being loaded. A shard charges a page before it releases its reservation, so
+    /// reading in the opposite order can count the page twice, but never misses it.
+    pub fn get_charged_bytes(&self) -> usize {
+        let loading_bytes = self.get_reserved_bytes(Purpose::Load);
+        let charged_bytes = self.charged_count.load(SeqCst) * PAGE_SIZE;
+        loading_bytes + charged_bytes
+    }
+
+    pub fn count_spilled_pages(&self) -> usize {
+        self.page_counts[PageClass::Spilled as usize].load(Relaxed)
     }
 
     pub fn get_gauge(&self, gauge: Gauge) -> usize {
@@ -84,11 +106,11 @@ impl MemoryUsage {
 
     /// The sum of the reservations for `purpose`.
     pub fn get_reserved_bytes(&self, purpose: Purpose) -> usize {
-        self.reserved_bytes[purpose as usize].load(Relaxed)
+        self.reserved_bytes[purpose as usize].load(SeqCst)
     }
 
     pub(super) fn update_reservation(&self, purpose: Purpose, old_bytes: usize, new_bytes: usize) {
-        self.reserved_bytes[purpose as usize].fetch_add(new_bytes.wrapping_sub(old_bytes), Relaxed);
+        self.reserved_bytes[purpose as usize].fetch_add(new_bytes.wrapping_sub(old_bytes), SeqCst);
     }
 
     pub fn owns_segments(&self) -> bool {
@@ -101,16 +123,15 @@ impl MemoryUsage {
 
     /// Records a change of which the service should be told.
     pub fn mark_changed(&self) {
-        if !self.has_changed() {
-            self.has_changed.store(true, Relaxed);
-        }
+        self.has_changed.store(true, SeqCst);
     }
 
     pub fn has_changed(&self) -> bool {
-        self.has_changed.load(Relaxed)
+        self.has_changed.load(SeqCst)
     }
 
+    /// Call it before reading the usage for a report.
     pub fn clear_change(&self) {
-        self.has_changed.store(false, Relaxed);
+        self.has_changed.swap(false, SeqCst);
     }
 }

@@ -18,7 +18,7 @@ fn list_runs(
     chunk: &Addresses,
     predicate: impl Fn(PageState) -> bool,
 ) -> Vec<Addresses> {
-    let find_run = |start| state.shard.get_table().find_run(&(start..chunk.end), &predicate);
+    let find_run = |start| state.shards[chunk].get_table().find_run(&(start..chunk.end), &predicate);
     iter::successors(find_run(chunk.start), |run| find_run(run.end)).collect()
 }
 
@@ -49,12 +49,15 @@ impl Client {
         for chunk in self.iterate_chunks(addresses) {
             // The kernel refuses to move a pinned page.
             let may_drop_staged = self.shared.check_direct_io().is_ok()
-                && self.shared.run_step(&mut yielder, |state| state.shard.stage_range(&chunk))
+                && self.shared.run_step(&mut yielder, |state| state.shards[&chunk].stage_range(&chunk))
                 && self.shared.check_direct_io().is_ok();
             self.shared.run_step(&mut yielder, |state| {
-                let may_drop_staged = may_drop_staged && state.shard.check_references(chunk.start);
+                let may_drop_staged =
+                    may_drop_staged && state.shards[chunk.start].check_references(chunk.start);
                 let may_drop = |state: PageState| state.is_stored() || may_drop_staged && state.is_staged();
-                list_runs(state, &chunk, may_drop).iter().for_each(|run| state.shard.discard_range(run));
+                list_runs(state, &chunk, may_drop)
+                    .iter()
+                    .for_each(|run| state.shards[run].discard_range(run));
             });
         }
     }

@@ -12,11 +12,10 @@ use crate::addresses::{Addresses, MAX_REGION_BYTES, MAX_REGIONS, get_page_range,
 use crate::allowance::Purpose;
 use crate::error::{Context, Error};
 use crate::memory::{AdoptedRange, Cancellation, GuestMemory};
-use crate::page_state::PageState;
+
 use crate::runtime::control::Request;
 use crate::runtime::events::{apply_events, read_events_during};
 use crate::runtime::restorer::{ALLOWANCE_TIMEOUT, RestoreGuard, restore_range_until};
-use crate::shard::Region;
 
 /// Unregistering waits this long at most for an allowance that keeps growing.
 const MAX_GRANT_DURATION: Duration = Duration::from_secs(60);
@@ -98,13 +97,14 @@ impl Client {
         }
         // SAFETY: this function has the same contract.
         let range = unsafe { AdoptedRange::new(addresses.clone()) };
-        let mut memory = GuestMemory::new(range, properties, self.shared.handles.clone())?;
-        (memory.preserves_holes, memory.cancellation) = (self.preserves_holes, cancellation.clone());
+        let region = self.shared.create_region(&range, properties, self.preserves_holes, cancellation)?;
         let mut populated_bytes = 0;
-        memory
-            .visit_populated_pages(&addresses, |run| populated_bytes += run.len())
-            .context("scan the region with PAGEMAP_SCAN")?;
-        let region = Region::new(memory)?;
+        for stripe in &region.stripes {
+            stripe
+                .memory
+                .visit_populated_pages(&stripe.get_addresses(), |run| populated_bytes += run.len())
+                .context("scan the region with PAGEMAP_SCAN")?;
+        }
         self.call(|reply| Request::Register { region, populated_bytes, is_hotplug, reply })?
     }
 
@@ -120,7 +120,7 @@ impl Client {
         if regions.len() >= MAX_REGIONS {
             return Err(Error::RegionLimit);
         }
-        self.shared.lock().shard.split_region(address)
+        self.shared.lock().shards.split_region(address)
     }
 
     /// Joins the regions that cover `addresses` exactly, and have equal properties. No page is restored.
@@ -138,27 +138,23 @@ impl Client {
         let properties = properties.ok_or(Error::NotRegion(addresses.clone()))?;
         // SAFETY: every page of the range was adopted with its region.
         let range = unsafe { AdoptedRange::new(addresses) };
-        let mut memory = GuestMemory::new(range, properties, self.shared.handles.clone())?;
-        memory.preserves_holes = self.preserves_holes;
-        let merged = Region::new(memory)?;
+        let merged =
+            self.shared.create_region(&range, properties, self.preserves_holes, &Cancellation::default())?;
         let mut state = self.shared.lock();
-        let result = state.shard.merge_regions(&parts, merged);
+        let result = state.shards.merge_regions(merged);
         state.unlock_fair();
         result.map(drop)
     }
 
     /// Returns `None` unless `addresses` is exactly one region.
     pub fn get_region_properties(&self, addresses: &Range<usize>) -> Option<MappingProperties> {
-        self.inspect_state(|state| {
-            let region = state.shard.get_table().get_region(addresses.start)?;
-            (region.get_addresses() == *addresses).then_some(region.memory.properties)
-        })
+        self.inspect_state(|state| state.shards.get_region_properties(addresses))
     }
 
     /// Tells the client of `MADV_HUGEPAGE`, `MADV_NOHUGEPAGE` or `MADV_DONTFORK` on the region at `addresses`.
     pub fn set_region_properties(&self, addresses: &Range<usize>, properties: MappingProperties) {
         if let Ok(_serialized) = self.lock_region(addresses) {
-            self.shared.lock().shard.set_region_properties(addresses.start, properties);
+            self.shared.lock().shards.set_region_properties(addresses, properties);
         }
     }
 
@@ -208,12 +204,8 @@ impl Client {
         for _ in 0..MAX_PASS_COUNT {
             restore_range_until(&self.shared, addresses, grant_deadline)?;
             let mut state = self.shared.lock();
-            // A page whose poisoning the kernel has yet to accept would read as zeros.
-            let is_missing = |state: PageState| state.needs_restore() || state == PageState::Poisoned;
-            if state.shard.get_table().find_run(addresses, is_missing).is_none()
-                && state.shard.map_zero_pages(addresses).is_ok()
-            {
-                let memory = state.shard.remove_region(addresses)?;
+            if state.shards.prepare_release(addresses) {
+                let memory = state.shards.remove_region(addresses)?;
                 drop((state, memory));
                 return Ok(());
             }
@@ -226,9 +218,9 @@ impl Client {
     /// Drops the content of a region and stops managing it.
     pub fn discard_region(&self, addresses: Range<usize>) -> Result<(), Error> {
         let _serialized = self.lock_region(&addresses)?;
-        let memory = self.shared.lock().shard.remove_region(&addresses)?;
-        memory.drop_content().context("free the region's pages")?;
-        self.shared.lock().shard.forget_discards(&addresses);
+        let memories = self.shared.lock().shards.remove_region(&addresses)?;
+        memories.into_iter().try_for_each(GuestMemory::drop_content).context("free the region's pages")?;
+        self.shared.lock().shards.iterate_shards_mut().for_each(|shard| shard.forget_discards(&addresses));
         self.call(|reply| Request::Flush { reply })
     }
 
@@ -243,11 +235,14 @@ impl Client {
         let _serialized = self.lock_removals();
         let (mut state, mut events) = (self.shared.lock(), Vec::new());
         let unmap = || read_events_during(keeper, &self.shared.handles, &mut events, unmap);
-        let removed_regions = state.shard.unmap_regions(&addresses, unmap);
-        // The kernel also reports a call that has failed.
-        events
-            .retain(|event| !matches!(event, Event::Unmap(range) if intersect(range, &addresses) == *range));
-        apply_events(&self.shared, &mut state, &mut events, Instant::now());
+        let removed_regions = state.shards.unmap_regions(&addresses, unmap);
+        for (index, events) in events.iter_mut().enumerate() {
+            // The kernel also reports a call that has failed.
+            events.retain(
+                |event| !matches!(event, Event::Unmap(range) if intersect(range, &addresses) == *range),
+            );
+            apply_events(&self.shared, index, state.shards.get_shard_mut(index), events, Instant::now());
+        }
         state.unlock_fair();
         self.shared.fault_poller.wake_worker();
         removed_regions.is_some()

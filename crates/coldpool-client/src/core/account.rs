@@ -78,20 +78,21 @@ impl Account {
 
     /// Also returns the bytes of the remainders that take the VM beyond its size. The footprint omits them.
     fn get_footprint_and_excess_remainders(&self) -> (Footprint, usize) {
-        let (usage, counts) = (&self.usage, self.get_page_counts());
+        let usage = &self.usage;
         let region_bytes = usage.get_gauge(Gauge::RegionBytes);
         // Borrowed allowance is for metadata. Guest pages must not take the part for slots that do not exist yet.
         let borrowed_slot_count =
             (self.allowance.get_borrowed_bytes() / SPILL_SLOT_OVERHEAD).min(region_bytes / PAGE_SIZE);
         let mut footprint = Footprint {
             region_bytes,
-            charged_bytes: (counts.charged * PAGE_SIZE + usage.get_reserved_bytes(Purpose::Load))
+            charged_bytes: usage
+                .get_charged_bytes()
                 .saturating_sub(usage.get_reserved_bytes(Purpose::Exemption)),
             buffer_bytes: usage.get_reserved_bytes(Purpose::Buffer),
             spill_slot_count: usage.get_gauge(Gauge::SpillSlots).max(borrowed_slot_count),
             owned_segment_bytes: usage.owns_segments().then(|| usage.get_gauge(Gauge::SegmentBytes)),
             largest_segment_bytes: usage.get_gauge(Gauge::LargestSegmentBytes),
-            spilled_bytes: counts.spilled * PAGE_SIZE,
+            spilled_bytes: usage.count_spilled_pages() * PAGE_SIZE,
         };
         let remainder_bytes = usage.get_gauge(Gauge::RemainderBytes);
         let absent_bytes = region_bytes.saturating_sub(footprint.charged_bytes + footprint.spilled_bytes);

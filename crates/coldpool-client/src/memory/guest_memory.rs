@@ -27,6 +27,15 @@ impl AdoptedRange {
     pub unsafe fn new(addresses: Addresses) -> Self {
         Self(addresses)
     }
+
+    pub fn get_addresses(&self) -> Addresses {
+        self.0.clone()
+    }
+
+    /// The part of the range that lies in `addresses`.
+    pub fn get_part(&self, addresses: &Addresses) -> Self {
+        Self(intersect(&self.0, addresses))
+    }
 }
 
 /// Lets another thread withdraw a registration that waits for the service. Clones are equal, and share one flag.

@@ -1,6 +1,7 @@
-//! The descriptors through which the client manipulates its address space.
+//! The descriptors through which one shard manipulates the address space.
 
 use std::os::fd::OwnedFd;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -47,12 +48,12 @@ pub struct KernelHandles {
     pub guest_faults: Userfaultfd,
     guest_faults_inode_number: u64,
     /// Registers the staging areas. It reports nothing, so freeing a staged page raises no event.
-    pub(super) staging_faults: Userfaultfd,
+    pub(super) staging_faults: Arc<Userfaultfd>,
     /// Whether `guest_faults` has ever reported a discard.
     pub(super) has_seen_discard: AtomicBool,
-    pub(super) pagemap: Pagemap,
+    pub(super) pagemap: Arc<Pagemap>,
     /// `None` without huge pages or without access to `/sys`.
-    pub(super) split_failure_counter: Option<SplitFailureCounter>,
+    pub(super) split_failure_counter: Option<Arc<SplitFailureCounter>>,
     /// The shard's lock permits one move at a time.
     pub(super) watched_move: Mutex<Option<WatchedMove>>,
     /// Whether a move has ever had to be interrupted.
@@ -60,20 +61,28 @@ pub struct KernelHandles {
 }
 
 impl KernelHandles {
-    pub fn open(scope: FaultScope) -> Result<Self, Error> {
-        let guest_faults = Userfaultfd::open_with_unmap_events(scope)?;
-        Ok(Self {
-            guest_faults_inode_number: rustix::fs::fstat(&guest_faults)
-                .context("inspect the userfaultfd")?
-                .st_ino,
-            guest_faults,
-            staging_faults: Userfaultfd::open_without_events()?,
-            has_seen_discard: AtomicBool::new(false),
-            pagemap: Pagemap::open().context("open /proc/self/pagemap")?,
-            split_failure_counter: SplitFailureCounter::open().ok(),
-            watched_move: Mutex::new(None),
-            has_seen_livelock: AtomicBool::new(false),
-        })
+    /// Opens the handles of `shard_count` shards. They share all descriptors but `guest_faults`.
+    pub fn open_all(scope: FaultScope, shard_count: usize) -> Result<Vec<Arc<Self>>, Error> {
+        let userfaultfds = (0..shard_count).map(|_| Userfaultfd::open_with_unmap_events(scope));
+        let userfaultfds = userfaultfds.collect::<Result<Vec<_>, _>>()?;
+        let staging_faults = Arc::new(Userfaultfd::open_without_events()?);
+        let pagemap = Arc::new(Pagemap::open().context("open /proc/self/pagemap")?);
+        let split_failure_counter = SplitFailureCounter::open().ok().map(Arc::new);
+        let create_handles = |guest_faults| {
+            Ok(Arc::new(Self {
+                guest_faults_inode_number: rustix::fs::fstat(&guest_faults)
+                    .context("inspect the userfaultfd")?
+                    .st_ino,
+                guest_faults,
+                staging_faults: Arc::clone(&staging_faults),
+                has_seen_discard: AtomicBool::new(false),
+                pagemap: Arc::clone(&pagemap),
+                split_failure_counter: split_failure_counter.clone(),
+                watched_move: Mutex::new(None),
+                has_seen_livelock: AtomicBool::new(false),
+            }))
+        };
+        userfaultfds.into_iter().map(create_handles).collect()
     }
 
     pub fn record_discard(&self) {

@@ -83,7 +83,7 @@ mod tests {
             let (run, spinning_address) = (start..start + 4 * PAGE_SIZE, start + moved_count * PAGE_SIZE);
             let mut state = shared.lock();
             crate::addresses::iterate_pages(&run).for_each(|address| fill_page(&mut state, address));
-            let memory = &mut state.shard.get_table_mut().get_region_mut(start).unwrap().memory;
+            let memory = &mut state.shards[0].get_table_mut().get_region_mut(start).unwrap().memory;
             let spin = |memory: &GuestMemory| {
                 if moved_count > 0 {
                     memory.move_to_staging(&(start..spinning_address)).unwrap();
@@ -94,7 +94,7 @@ mod tests {
             let progress = thread::scope(|scope| {
                 let mover = scope.spawn(|| memory.watch_move(&run, spin));
                 while !mover.is_finished() {
-                    shared.handles.interrupt_spinning_move();
+                    shared.handles[0].interrupt_spinning_move();
                     thread::sleep(Duration::from_millis(10));
                 }
                 mover.join().unwrap()
@@ -112,7 +112,7 @@ mod tests {
     fn referenced_huge_page_is_refused_a_return_that_would_split_it() {
         let (shared, mapping) = create_shared(1);
         let (chunk, mut state) = (mapping.get_addresses(), shared.lock());
-        let memory = &mut state.shard.get_table_mut().get_region_mut(chunk.start).unwrap().memory;
+        let memory = &mut state.shards[0].get_table_mut().get_region_mut(chunk.start).unwrap().memory;
         memory.stop_trapping(chunk.clone()).unwrap();
         assert!(touch_page(chunk.start));
         collapse_huge_pages(chunk.clone()).unwrap();

@@ -1,4 +1,4 @@
-//! Applies the events of the guest's userfaultfd, also those that a thread causes while it holds the client's lock.
+//! Applies the events of the guest's userfaultfds, also those that a thread causes while it holds the client's lock.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,6 +13,7 @@ use crate::error::abort_process;
 use crate::memory::KernelHandles;
 use crate::runtime::shared::Shared;
 use crate::runtime::state::ClientState;
+use crate::shard::Shard;
 use crate::store::loader::Loader;
 
 const POLL_INTERVAL: Duration = Duration::from_micros(50);
@@ -24,42 +25,57 @@ pub fn read_pending_events(handles: &KernelHandles, events: &mut Vec<Event>) {
     }
 }
 
-/// Empties `events`, which were read at `event_time`. Their faults are then pending.
-pub fn apply_events(shared: &Shared, state: &mut ClientState, events: &mut Vec<Event>, event_time: Instant) {
+/// Empties `events`, which were read from shard `index` at `event_time`. Their faults are then pending.
+pub fn apply_events(
+    shared: &Shared,
+    index: usize,
+    shard: &mut Shard,
+    events: &mut Vec<Event>,
+    event_time: Instant,
+) {
+    let handles = &shared.handles[index];
     if events.iter().any(|event| matches!(event, Event::Remove(_))) {
-        shared.handles.record_discard();
+        handles.record_discard();
     }
     if events.iter().any(|event| matches!(event, Event::Remap { .. } | Event::Unmap(_))) {
         // A worker's own loader may hold the page of a finished task.
         let mut loader = Loader::for_faults(shared.checksum_key)
             .unwrap_or_else(|error| abort_process(format_args!("cannot follow an mremap: {error}")));
-        state.shard.follow_remaps(&shared.handles.guest_faults, &mut loader, events);
+        shard.follow_remaps(&handles.guest_faults, &mut loader, events);
     }
-    state.shard.release_grown_mappings(&shared.handles.guest_faults, events);
-    state.speculation.prefetcher.expire_windows(event_time);
-    state.shard.record_events(events.drain(..), event_time);
-    state.shard.faults.wake_deferred_faults(|address, wake_time| {
-        if wake_time <= event_time {
+    shard.release_grown_mappings(&handles.guest_faults, events);
+    shard.record_events(events.drain(..), event_time);
+}
+
+/// Ends the prefetching, and the waits of the deferred faults of shard `index`, that have timed out by `now`.
+pub fn expire_speculation(state: &mut ClientState, index: usize, now: Instant) {
+    state.speculation.prefetcher.expire_windows(now);
+    state.shards.get_shard_mut(index).faults.wake_deferred_faults(|address, wake_time| {
+        if wake_time <= now {
             state.speculation.readahead.stop_awaiting(address);
         }
-        wake_time <= event_time
+        wake_time <= now
     });
 }
 
-/// Calls `unmap` while `keeper` appends events to `events`. Unmapping a region waits until its event is read, and no
+/// Calls `unmap` while `keeper` reads the events of each shard into its entry of `events`. Unmapping a region waits until its event is read, and no
 /// worker can do that while the caller holds the client's lock.
 pub fn read_events_during<T>(
     keeper: &DescriptorKeeper,
-    handles: &Arc<KernelHandles>,
-    events: &mut Vec<Event>,
+    handles: &[Arc<KernelHandles>],
+    events: &mut Vec<Vec<Event>>,
     unmap: impl FnOnce() -> T,
 ) -> T {
-    let state = Arc::new((Arc::clone(handles), AtomicBool::new(false), Mutex::new(Vec::new())));
+    let state =
+        Arc::new((handles.to_vec(), AtomicBool::new(false), Mutex::new(vec![Vec::new(); handles.len()])));
     let keeper_state = Arc::clone(&state);
     keeper.submit_task(move || {
         let (handles, has_returned, events) = &*keeper_state;
         while !has_returned.load(Ordering::Acquire) {
-            read_pending_events(handles, &mut events.lock());
+            handles
+                .iter()
+                .zip(&mut *events.lock())
+                .for_each(|(handles, events)| read_pending_events(handles, events));
             thread::sleep(POLL_INTERVAL);
         }
     });

@@ -1,7 +1,7 @@
 //! The edge-triggered epoll set in which the fault workers wait.
 
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::Duration;
 
 use coldpool_linux::waker::Waker;
@@ -18,12 +18,19 @@ pub struct FaultPoller {
 }
 
 impl FaultPoller {
-    pub fn new(userfaultfd: impl AsFd) -> io::Result<Self> {
+    /// `userfaultfds` has one per shard.
+    pub fn new<'a>(userfaultfds: impl Iterator<Item = BorrowedFd<'a>>) -> io::Result<Self> {
         let poller = Self { epoll: epoll::create(epoll::CreateFlags::CLOEXEC)?, waker: Waker::new()? };
-        for descriptor in [userfaultfd.as_fd(), poller.waker.as_fd()] {
-            let flags = epoll::EventFlags::IN | epoll::EventFlags::ET;
-            epoll::add(&poller.epoll, descriptor, epoll::EventData::new_u64(0), flags)?;
-        }
+        let add_source = |index, descriptor: BorrowedFd<'_>| {
+            epoll::add(
+                &poller.epoll,
+                descriptor,
+                epoll::EventData::new_u64(index),
+                epoll::EventFlags::IN | epoll::EventFlags::ET,
+            )
+        };
+        (0..).zip(userfaultfds).try_for_each(|(index, descriptor)| add_source(index, descriptor))?;
+        add_source(0, poller.waker.as_fd())?;
         Ok(poller)
     }
 
@@ -32,13 +39,13 @@ impl FaultPoller {
         self.waker.wake();
     }
 
-    /// Returns false after `timeout`.
-    pub fn wait_for_event(&self, timeout: Option<Duration>) -> bool {
-        let mut events = [std::mem::MaybeUninit::uninit(); 2];
+    /// Returns the shard at which to look for work, or `None` after `timeout`. Any other event is left to another worker.
+    pub fn wait_for_event(&self, timeout: Option<Duration>) -> Option<usize> {
+        let mut events = [std::mem::MaybeUninit::uninit(); 1];
         let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
         match epoll::wait(&self.epoll, &mut events, timeout.as_ref()) {
-            Ok((events, _)) => !events.is_empty(),
-            Err(Errno::INTR) => true,
+            Ok((events, _)) => events.first().and_then(|event| usize::try_from(event.data.u64()).ok()),
+            Err(Errno::INTR) => Some(0),
             Err(errno) => abort_process(format_args!(
                 "the program closed or replaced the client's descriptors: {errno}"
             )),

@@ -22,26 +22,41 @@ const MAX_STREAM_WAIT: Duration = Duration::from_millis(16);
 /// Parallel readers have stopped after this long without a fault.
 const PARALLEL_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Resolves pending faults until one needs work outside the lock. [`crate::shard::Shard::finish_fault`] must follow.
-pub fn begin_next_fault(client: &mut ClientState) -> Option<FaultTask> {
-    std::iter::from_fn(|| client.shard.faults.pop_fault().map(|fault| begin_fault(client, fault)))
-        .flatten()
-        .next()
+/// Resolves the pending faults of shard `index` until one needs work outside the lock.
+/// [`crate::shard::Shard::finish_fault`] must follow.
+pub fn begin_next_fault(client: &mut ClientState, index: usize) -> Option<FaultTask> {
+    std::iter::from_fn(|| {
+        client.shards.get_shard_mut(index).faults.pop_fault().map(|fault| begin_fault(client, index, fault))
+    })
+    .flatten()
+    .next()
 }
 
-/// Like [`begin_next_fault`], for the faults on spilled pages.
-pub fn begin_next_disk_fault(client: &mut ClientState) -> Option<FaultTask> {
-    std::iter::from_fn(|| client.shard.faults.pop_disk_fault().map(|fault| begin_fault(client, fault)))
+/// Like [`begin_next_fault`], for the faults on spilled pages. It takes the shards in turn, from `first_index` on.
+pub fn begin_next_disk_fault(client: &mut ClientState, first_index: usize) -> Option<FaultTask> {
+    let shard_count = client.shards.get_shard_count();
+    (first_index..first_index + shard_count).map(|index| index % shard_count).find_map(|index| {
+        std::iter::from_fn(|| {
+            client
+                .shards
+                .get_shard_mut(index)
+                .faults
+                .pop_disk_fault()
+                .map(|fault| begin_fault(client, index, fault))
+        })
         .flatten()
         .next()
+    })
 }
 
-fn begin_fault(client: &mut ClientState, fault: Fault) -> Option<FaultTask> {
-    let (ClientState { core, shard, speculation, .. }, address) = (&mut *client, fault.address);
+fn begin_fault(client: &mut ClientState, shard_index: usize, fault: Fault) -> Option<FaultTask> {
+    let (ClientState { core, shards, speculation, .. }, address) = (&mut *client, fault.address);
     // The pin reserve orders waiting faults by their time.
     core.set_time(Instant::now());
-    let state = shard.inspect_fault(&fault)?;
-    core.track_pin_reserve_owner(&fault, shard);
+    // Outside the regions, the address does not tell the shard.
+    let state = shards.get_shard_mut(shard_index).inspect_fault(&fault)?;
+    core.track_pin_reserve_owner(&fault, shards);
+    let shard = &mut shards[address];
     // Another thread, or this one before a signal, has asked for the page already.
     if shard.faults.is_claimed(address, state) {
         return None;
@@ -76,9 +91,10 @@ fn begin_fault(client: &mut ClientState, fault: Fault) -> Option<FaultTask> {
 fn map_zero_chunk(client: &mut ClientState, fault: &Fault, state: PageState) -> bool {
     let is_mapped = state.plan_fault() == FaultAction::InstallZeros
         && fault.access == Access::Read
-        && client.shard.get_table().is_fresh_huge_chunk(fault.address)
-        && (client.try_reserve_with_margin(CHUNK_SIZE))
-            .is_some_and(|reservation| client.shard.map_zero_chunk(fault.address, reservation));
+        && client.shards[fault.address].get_table().is_fresh_huge_chunk(fault.address)
+        && (client.try_reserve_with_margin(CHUNK_SIZE)).is_some_and(|reservation| {
+            client.shards[fault.address].map_zero_chunk(fault.address, reservation)
+        });
     if is_mapped {
         record_absent_fault(
             client,
@@ -96,7 +112,7 @@ fn defer_to_readahead(client: &mut ClientState, fault: Fault, state: PageState) 
         && client.workers.get_count(WorkerKind::Readahead) > 0
         && client.speculation.readahead.throttle_pass(address)
     {
-        client.shard.faults.defer_fault(fault, fault.event_time + MAX_STEP_WAIT);
+        client.shards[fault.address].faults.defer_fault(fault, fault.event_time + MAX_STEP_WAIT);
         return true;
     }
     // A worker that is decoding the page wakes the guest itself. Racing it page by page would slow both.
@@ -104,7 +120,7 @@ fn defer_to_readahead(client: &mut ClientState, fault: Fault, state: PageState) 
     else {
         return false;
     };
-    client.shard.faults.defer_fault(fault, fault.event_time + timeout);
+    client.shards[fault.address].faults.defer_fault(fault, fault.event_time + timeout);
     record_absent_fault(client, &(address..address), &fault);
     true
 }
@@ -127,10 +143,10 @@ fn begin_task(client: &mut ClientState, fault: Fault, state: PageState) -> Optio
     if fault.access != Access::Read
         && fault.may_map_huge_page
         && state == PageState::Unpopulated
-        && client.shard.get_table().is_fresh_huge_chunk(fault.address)
+        && client.shards[fault.address].get_table().is_fresh_huge_chunk(fault.address)
         && let Some(reservation) = client.try_reserve(Claimant::Growth, CHUNK_SIZE)
     {
-        return Some(client.shard.begin_chunk_task(fault, reservation));
+        return Some(client.shards[fault.address].begin_chunk_task(fault, reservation));
     }
     let reservation = if state.is_charged() {
         Reservation::default()
@@ -138,12 +154,13 @@ fn begin_task(client: &mut ClientState, fault: Fault, state: PageState) -> Optio
         client.unmap_zero_pages_for(Claimant::Growth, PAGE_SIZE);
         client.core.reserve_fault_page(fault)?
     };
-    Some(client.shard.begin_page_task(fault, state, reservation))
+    Some(client.shards[fault.address].begin_page_task(fault, state, reservation))
 }
 
 /// Shows readahead a fault on an absent page, for which the pages of `mapped` need none.
 fn record_absent_fault(client: &mut ClientState, mapped: &Addresses, fault: &Fault) {
-    let ClientState { core, shard, speculation, .. } = client;
+    let ClientState { core, shards, speculation, .. } = client;
+    let shard = &mut shards[fault.address];
     let region = shard.get_table().get_region(mapped.start).expect("the page is registered");
     let counts = core.account.get_page_counts();
     let view = RegionView {
@@ -166,7 +183,8 @@ fn record_absent_fault(client: &mut ClientState, mapped: &Addresses, fault: &Fau
 
 /// Shows the prefetcher a fault on a page in the pool, after readahead has seen it.
 fn record_pool_fault(client: &mut ClientState, fault: &Fault) {
-    let (ClientState { core, shard, speculation, .. }, address) = (client, fault.address);
+    let (ClientState { core, shards, speculation, .. }, address) = (client, fault.address);
+    let shard = &mut shards[address];
     if !speculation.readahead.is_sequential_at(address)
         && let Some(region) = shard.get_table().get_region(address)
     {

@@ -1,4 +1,4 @@
-//! Answers the core's questions about single pages from a shard.
+//! Answers the core's questions about single pages from the shards.
 
 use std::fs::File;
 use std::io::Read;
@@ -8,7 +8,7 @@ use rustix::fs::{Mode, OFlags};
 use crate::addresses::{CHUNK_SIZE, get_page_range, iterate_runs, split_aligned};
 use crate::core::PageProbe;
 use crate::page_state::PageState;
-use crate::shard::Shard;
+use crate::shard::ShardSet;
 
 /// The memory that the process has registered with io_uring or RDMA. Direct I/O does not count.
 pub fn read_long_term_pinned_bytes() -> Option<usize> {
@@ -20,18 +20,18 @@ pub fn read_long_term_pinned_bytes() -> Option<usize> {
     Some(value.trim().parse::<usize>().ok()? << 10)
 }
 
-impl PageProbe for Shard {
+impl PageProbe for ShardSet {
     fn get_state(&self, address: usize) -> Option<PageState> {
-        self.get_table().get_state(address)
+        self[address].get_table().get_state(address)
     }
 
     fn has_outstanding_fault(&self, address: usize) -> bool {
-        self.faults.is_outstanding(address)
+        self[address].faults.is_outstanding(address)
     }
 
     fn stage_pages(&mut self, addresses: &[usize]) {
         for part in iterate_runs(addresses).flat_map(|run| split_aligned(&run, CHUNK_SIZE)) {
-            self.stage_range(&part);
+            self[&part].stage_range(&part);
         }
     }
 
@@ -40,10 +40,10 @@ impl PageProbe for Shard {
             return false;
         }
         let page = get_page_range(address);
-        self.stage_range(&page);
+        self[address].stage_range(&page);
         let is_pinned = self.is_page_mapped(address);
         // After an error, the page returns on its next access.
-        let _ = self.unstage_range(&page);
+        let _ = self[address].unstage_range(&page);
         is_pinned
     }
 

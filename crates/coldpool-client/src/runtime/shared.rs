@@ -2,19 +2,22 @@
 
 use std::io;
 use std::ops::{Deref, DerefMut};
-use std::os::fd::RawFd;
+use std::os::fd::{AsFd, RawFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use coldpool_linux::direct_io::DescriptorDirectory;
+use coldpool_linux::memory_map::MappingProperties;
 use coldpool_linux::process::generate_random;
-use coldpool_linux::sync::{Condvar, Mutex, MutexGuard};
+use coldpool_linux::signals::block_signals;
+use coldpool_linux::sync::{ArcMutexGuard, Condvar, Mutex, MutexGuard};
 use coldpool_linux::thread::Yielder;
 use coldpool_linux::thread_states::ThreadDirectory;
 use coldpool_linux::userfaultfd::FaultScope;
 use coldpool_linux::waker::Waker;
 use coldpool_protocol::{BASIC_SEGMENT_LIMIT, EvictionMode};
+use smallvec::SmallVec;
 
 use super::fault_poller::FaultPoller;
 use super::state::{ClientState, ControlCounters, SpillThreadState};
@@ -24,14 +27,17 @@ use crate::allowance::MemoryUsage;
 use crate::core::Core;
 use crate::error::{Context, Error, FailureAction, print_error};
 use crate::heuristics::speculation::Speculation;
-use crate::memory::KernelHandles;
-use crate::shard::{ChunkFilter, Shard, can_bypass};
+use crate::memory::{AdoptedRange, Cancellation, GuestMemory, KernelHandles};
+use crate::shard::{ChunkFilter, Region, Shard, ShardSet, StripedRegion, can_bypass};
 use crate::store::Store;
 use crate::store::descriptor_limit::raise_descriptor_limit;
 use crate::store::segment_table::ChecksumKey;
 
 /// How long the first scans wait for the type of a new mount, if only its file system can tell.
 const FILE_SYSTEM_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// How long a thread polls a lock before it sleeps.
+const SPIN_DURATION: Duration = Duration::from_micros(100);
 
 #[derive(Debug, thiserror::Error)]
 pub enum DirectIoError {
@@ -44,7 +50,10 @@ pub enum DirectIoError {
 pub struct Shared {
     state: Mutex<ClientState>,
     pub store: Arc<Store>,
-    pub handles: Arc<KernelHandles>,
+    /// The same locks as in `state`. The lock order is `descriptors`, `state`, shards, store.
+    shards: Vec<Arc<Mutex<Shard>>>,
+    /// One per shard.
+    pub handles: Vec<Arc<KernelHandles>>,
     pub checksum_key: ChecksumKey,
     pub control_waker: Waker,
     pub fault_poller: FaultPoller,
@@ -74,28 +83,39 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(fault_scope: FaultScope, failure_action: FailureAction) -> Result<Self, Error> {
+    pub fn new(
+        fault_scope: FaultScope,
+        failure_action: FailureAction,
+        shard_count: usize,
+    ) -> Result<Self, Error> {
         raise_descriptor_limit(BASIC_SEGMENT_LIMIT);
         let checksum_key = ChecksumKey(generate_random().context("generate a checksum key")?);
         let descriptors =
             DescriptorDirectory::open(FILE_SYSTEM_TIMEOUT).context("open /proc/thread-self/fd")?;
         let shard_descriptors =
             descriptors.open_with_shared_cache(Duration::ZERO).context("open /proc/thread-self/fd")?;
-        let handles = Arc::new(KernelHandles::open(fault_scope)?);
+        let handles = KernelHandles::open_all(fault_scope, shard_count)?;
         let usage = Arc::new(MemoryUsage::default());
         let store = Arc::new(Store::new(Arc::clone(&usage)));
+        let shard_descriptors = Arc::new(Mutex::new(shard_descriptors));
+        let create_shard = |_| {
+            Shard::new(Arc::clone(&store), Arc::clone(&usage), Arc::clone(&shard_descriptors), failure_action)
+        };
+        let shards: Vec<_> = (0..shard_count).map(create_shard).map(Mutex::new).map(Arc::new).collect();
         let state = ClientState {
             core: Core::new(Arc::clone(&usage), Instant::now()),
-            shard: Shard::new(Arc::clone(&store), usage, shard_descriptors, failure_action),
+            shards: ShardSet::new(&shards),
             speculation: Speculation::new(can_bypass(), std::process::id() as usize),
-            workers: WorkerCounts::new(),
+            workers: WorkerCounts::new(shard_count),
             spill_thread: SpillThreadState::default(),
             counters: ControlCounters::default(),
         };
         Ok(Self {
             state: Mutex::new(state),
             store,
-            fault_poller: FaultPoller::new(&handles.guest_faults).context("create an epoll set")?,
+            shards,
+            fault_poller: FaultPoller::new(handles.iter().map(|handles| handles.guest_faults.as_fd()))
+                .context("create an epoll set")?,
             handles,
             checksum_key,
             control_waker: Waker::new().context("create an eventfd")?,
@@ -156,7 +176,8 @@ impl Shared {
     /// Makes the scans use the calling thread's `/proc` directory. That of a program's thread is empty after its exit.
     pub fn reopen_descriptors(&self) -> io::Result<()> {
         self.descriptors.lock().reopen()?;
-        self.lock().shard.reopen_descriptors()
+        // The shards share one directory.
+        self.shards[0].lock().reopen_descriptors()
     }
 
     /// Returns the previous value. The caller holds the lock of `descriptors`.
@@ -178,27 +199,80 @@ impl Shared {
         StateGuard::new(self, self.state.lock())
     }
 
+    /// Creates the staging area and the page table of each stripe of `range`, which stays as it is.
+    pub fn create_region(
+        &self,
+        range: &AdoptedRange,
+        properties: MappingProperties,
+        preserves_holes: bool,
+        cancellation: &Cancellation,
+    ) -> Result<StripedRegion, Error> {
+        let addresses = range.get_addresses();
+        let layout = {
+            let _signals = block_signals();
+            self.state.lock().shards.choose_layout(addresses.len())
+        };
+        let create_stripe = |stripe: Addresses| {
+            let handles = Arc::clone(&self.handles[layout.get_shard_index(stripe.start)]);
+            let mut memory = GuestMemory::new(range.get_part(&stripe), properties, handles)?;
+            (memory.preserves_holes, memory.cancellation) = (preserves_holes, cancellation.clone());
+            Region::new(memory)
+        };
+        Ok(StripedRegion {
+            stripes: layout.split_range(&addresses).map(create_stripe).collect::<Result<_, _>>()?,
+            addresses,
+        })
+    }
+
+    pub fn get_shard_count(&self) -> usize {
+        self.shards.len()
+    }
+
+    /// Calls `step` under the lock of shard `index` alone, and then takes the core's lock, which routes its events.
+    /// Steps on different shards run in parallel.
+    pub fn lock_after_shard_step<T>(
+        &self,
+        index: usize,
+        step: impl FnOnce(&mut Shard) -> T,
+    ) -> (StateGuard<'_>, T) {
+        /// About as long as a worker holds the core's lock to begin a fault.
+        const CORE_SPIN_DURATION: Duration = Duration::from_micros(5);
+        if self.shards.len() == 1 {
+            // One lock has less overhead than two that exclude the same threads.
+            let mut state = self.lock_with_spinning();
+            let result = step(state.shards.get_shard_mut(index));
+            return (state, result);
+        }
+        let lock = &self.shards[index];
+        let mut shard =
+            spin_on_lock(SPIN_DURATION, || lock.try_lock_arc()).unwrap_or_else(|| lock.lock_arc());
+        let result = step(&mut shard);
+        // Waiting would violate the lock order.
+        if let Some(mut state) = spin_on_lock(CORE_SPIN_DURATION, || self.state.try_lock()) {
+            state.shards.adopt_guard(index, shard);
+            return (StateGuard::new(self, state), result);
+        }
+        let ready_ranges = shard.faults.take_ready_ranges();
+        drop(shard);
+        ready_ranges.into_iter().for_each(|addresses| _ = self.handles[index].guest_faults.wake(addresses));
+        let mut state = self.lock_with_spinning();
+        state.shards.get_shard_mut(index);
+        (state, result)
+    }
+
     /// Takes the lock, and polls it before sleeping: most holds are shorter than a wake-up.
     pub fn lock_with_spinning(&self) -> StateGuard<'_> {
-        const SPIN_DURATION: Duration = Duration::from_micros(100);
-        let mut deadline = None;
-        loop {
-            if let Some(state) = self.state.try_lock() {
-                return StateGuard::new(self, state);
-            }
-            let now = Instant::now();
-            if now >= *deadline.get_or_insert(now + SPIN_DURATION) {
-                return self.lock();
-            }
-            (0..16).for_each(|_| std::hint::spin_loop());
-        }
+        spin_on_lock(SPIN_DURATION, || self.state.try_lock())
+            .map_or_else(|| self.lock(), |state| StateGuard::new(self, state))
     }
 
     /// Calls `inspect` under the lock. Unlike [`Self::lock`], it then makes no system call, so any thread of the program may.
     pub fn inspect_state<T>(&self, inspect: impl FnOnce(&ClientState) -> T) -> T {
         let mut state = self.state.lock();
         state.core.set_time(Instant::now());
-        inspect(&state)
+        let result = inspect(&state);
+        state.shards.unlock_shards(drop);
+        result
     }
 
     /// Runs one short step of background work under the lock, then hands the lock and the core to any
@@ -215,7 +289,7 @@ impl Shared {
     pub fn visit_chunks(&self, filter: ChunkFilter, mut visit: impl FnMut(&mut ClientState, &Addresses)) {
         let (mut cursor, mut yielder) = (0, Yielder::default());
         while let Some(chunk) = self.run_step(&mut yielder, |state| {
-            let (chunk, _) = state.shard.get_table().find_chunks(filter, cursor..usize::MAX).next()?;
+            let chunk = state.shards.find_chunk(filter, cursor..usize::MAX)?;
             visit(state, &chunk);
             Some(chunk)
         }) {
@@ -224,7 +298,22 @@ impl Shared {
     }
 }
 
-/// One hold of the client's lock. It gives the core the time when it begins, and wakes the threads and the faults that its
+/// Repeats `try_lock` for up to `duration`.
+fn spin_on_lock<T>(duration: Duration, try_lock: impl Fn() -> Option<T>) -> Option<T> {
+    let mut deadline = None;
+    loop {
+        if let Some(guard) = try_lock() {
+            return Some(guard);
+        }
+        let now = Instant::now();
+        if now >= *deadline.get_or_insert(now + duration) {
+            return None;
+        }
+        (0..16).for_each(|_| std::hint::spin_loop());
+    }
+}
+
+/// One hold of the core's lock, and of the shards that it uses. It gives the core the time when it begins, and wakes the threads and the faults that its
 /// changes concern when it ends.
 ///
 /// Dropping it lets the next running thread have the lock. Handing it to one that sleeps would stop all workers until
@@ -243,13 +332,13 @@ impl<'a> StateGuard<'a> {
 
     /// Hands the lock to a thread that waits for it.
     pub fn unlock_fair(mut self) {
-        self.release_lock(MutexGuard::unlock_fair);
+        self.release_locks(true);
     }
 
     /// Also wakes the workers to which a fault has handed work.
     pub fn unlock_for_fault(self) {
         let (shared, step_count) = (self.shared, self.count_speculative_tasks());
-        let has_disk_faults = self.shard.faults.has_disk_faults();
+        let has_disk_faults = self.shards.summarize_faults().queued_disk_count > 0;
         drop(self);
         if has_disk_faults {
             shared.disk_condition.notify_one();
@@ -260,6 +349,7 @@ impl<'a> StateGuard<'a> {
     /// Waits for `condition` without the lock, and returns false after `deadline`. The hold must have changed nothing.
     pub fn wait_until(&mut self, condition: &Condvar, deadline: Option<Instant>) -> bool {
         let guard = self.guard.as_mut().expect("the lock is held");
+        guard.shards.unlock_shards(drop);
         let timeout = deadline.map_or(Duration::MAX, |time| time.saturating_duration_since(Instant::now()));
         let has_timed_out = condition.wait_for(guard, timeout).timed_out();
         guard.core.set_time(Instant::now());
@@ -268,23 +358,33 @@ impl<'a> StateGuard<'a> {
 
     /// Calls `run` without the lock.
     pub fn run_unlocked<T>(&mut self, run: impl FnOnce() -> T) -> T {
-        self.release_lock(drop);
+        self.release_locks(false);
         let result = run();
         *self = self.shared.lock();
         result
     }
 
-    fn release_lock(&mut self, unlock: fn(MutexGuard<'a, ClientState>)) {
+    fn release_locks(&mut self, is_fair: bool) {
         let (Some(mut state), shared) = (self.guard.take(), self.shared) else { return };
         let wake_ups = state.route_events();
-        let ready_ranges = state.shard.faults.take_ready_ranges();
-        let messages = state.shard.messages.take_messages();
-        unlock(state);
+        let (mut ready_ranges, mut messages) = (SmallVec::<[_; 4]>::new(), Vec::new());
+        for (index, shard) in state.shards.iterate_locked_shards() {
+            ready_ranges
+                .extend(shard.faults.take_ready_ranges().into_iter().map(|addresses| (index, addresses)));
+            messages.extend(shard.messages.take_messages().into_iter().map(|message| (index, message)));
+        }
+        if is_fair {
+            state.shards.unlock_shards(ArcMutexGuard::unlock_fair);
+            MutexGuard::unlock_fair(state);
+        } else {
+            state.shards.unlock_shards(drop);
+            drop(state);
+        }
         if wake_ups.fault_worker {
             shared.fault_poller.wake_worker();
         }
-        for addresses in ready_ranges {
-            let _ = shared.handles.guest_faults.wake(addresses);
+        for (index, addresses) in ready_ranges {
+            let _ = shared.handles[index].guest_faults.wake(addresses);
         }
         if wake_ups.spill_thread {
             shared.spill_condition.notify_one();
@@ -293,8 +393,8 @@ impl<'a> StateGuard<'a> {
             shared.control_waker.wake();
         }
         if !messages.is_empty() {
-            messages.iter().for_each(print_error);
-            shared.state.lock().shard.messages.finish_printing(messages.len());
+            messages.iter().for_each(|(_, message)| print_error(message));
+            messages.iter().for_each(|(index, _)| shared.shards[*index].lock().messages.finish_printing(1));
             shared.control_waker.wake();
         }
     }
@@ -316,6 +416,6 @@ impl DerefMut for StateGuard<'_> {
 
 impl Drop for StateGuard<'_> {
     fn drop(&mut self) {
-        self.release_lock(drop);
+        self.release_locks(false);
     }
 }

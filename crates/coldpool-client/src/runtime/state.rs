@@ -1,4 +1,4 @@
-//! Connects the shard, the core and the heuristics, none of which knows the others.
+//! Connects the shards, the core and the heuristics, none of which knows the others.
 
 use std::fs::File;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use crate::addresses::{Addresses, get_page_range, intersect};
 use crate::allowance::Reservation;
 use crate::core::{Claimant, Core};
 use crate::heuristics::speculation::Speculation;
-use crate::shard::{Shard, ShardEvent};
+use crate::shard::{Shard, ShardEvent, ShardSet};
 
 /// What the spill thread and the control thread hand to each other.
 #[derive(Default)]
@@ -50,10 +50,10 @@ pub struct WakeUps {
     pub spill_thread: bool,
 }
 
-/// What the client's lock guards.
+/// What the core's lock guards.
 pub struct ClientState {
     pub core: Core,
-    pub shard: Shard,
+    pub shards: ShardSet,
     pub speculation: Speculation,
     pub workers: WorkerCounts,
     pub spill_thread: SpillThreadState,
@@ -61,20 +61,22 @@ pub struct ClientState {
 }
 
 impl ClientState {
-    /// Passes the shard's events on, and the core's actions back. It ends every hold of the lock.
+    /// Passes the shards' events on, and the core's actions back. It ends every hold of the lock.
     pub fn route_events(&mut self) -> WakeUps {
         let mut has_lost_page = false;
-        for event in self.shard.drain_events() {
+        for event in self.shards.iterate_locked_shards().flat_map(|(_, shard)| shard.drain_events()) {
             match event {
                 ShardEvent::PagesKept(run) => self.core.record_returned_pages(&run),
                 ShardEvent::RegionsChanged => self.speculation.cancel_queued_tasks(),
                 ShardEvent::PageLost => has_lost_page = true,
             }
         }
-        let actions = self.core.take_actions(&mut self.shard);
-        self.shard.faults.resume_faults(&actions.resumed_faults);
+        let actions = self.core.take_actions(&mut self.shards);
+        for fault in actions.resumed_faults.iter().rev() {
+            self.shards[fault.address].faults.resume_fault(*fault);
+        }
         for fault in &actions.stale_faults {
-            self.shard.faults.mark_ready(get_page_range(fault.address));
+            self.shards[fault.address].faults.mark_ready(get_page_range(fault.address));
         }
         WakeUps {
             fault_worker: !actions.resumed_faults.is_empty(),
@@ -85,7 +87,8 @@ impl ClientState {
 
     /// Unmaps zero pages, which need no storage, until `bytes` more fit for `claimant` without pressure.
     pub fn unmap_zero_pages_for(&mut self, claimant: Claimant, bytes: usize) {
-        while self.core.should_unmap_zero_pages(claimant, bytes) && self.shard.free_pages_without_storage() {}
+        while self.core.should_unmap_zero_pages(claimant, bytes) && self.shards.free_pages_without_storage() {
+        }
     }
 
     /// Like [`Core::try_reserve`], but zero pages make room first.
@@ -102,11 +105,11 @@ impl ClientState {
     /// Forgets the queued steps and windows. Those that are being loaded will map no page.
     pub fn cancel_speculation(&mut self) {
         self.speculation.cancel_queued_tasks();
-        self.shard.cancel_speculation();
+        self.shards.iterate_shards_mut().for_each(|shard| shard.cancel_speculation());
     }
 
     pub fn get_prefetch_worker_limit(&self) -> usize {
-        self.workers.get_prefetch_limit(self.shard.faults.count_outstanding()[0])
+        self.workers.get_prefetch_limit(self.shards.summarize_faults().count_outstanding()[0])
     }
 
     /// The steps and windows that wait for a readahead worker.
@@ -116,10 +119,11 @@ impl ClientState {
     }
 
     /// Reserves one more worker if the outstanding work warrants it and it fits. The caller must start it.
-    pub fn reserve_worker(&mut self) -> Option<WorkerKind> {
+    /// `finished_count` faults that have just ended count as outstanding.
+    pub fn reserve_worker(&mut self, finished_count: usize) -> Option<WorkerKind> {
         let kind = WorkerKind::ALL
             .into_iter()
-            .find(|kind| self.needs_worker(*kind) && self.make_room_for_worker(*kind));
+            .find(|kind| self.needs_worker(*kind, finished_count) && self.make_room_for_worker(*kind));
         match kind {
             Some(kind) => self.workers.add_worker(&self.core.account, kind),
             // A worker would fit after the next eviction, and undo it with steps that the guest has long passed.
@@ -131,10 +135,10 @@ impl ClientState {
         kind
     }
 
-    fn needs_worker(&self, kind: WorkerKind) -> bool {
-        let [fault_count, disk_fault_count] = self.shard.faults.count_outstanding();
+    fn needs_worker(&self, kind: WorkerKind, finished_count: usize) -> bool {
+        let [fault_count, disk_fault_count] = self.shards.summarize_faults().count_outstanding();
         let task_count = match kind {
-            WorkerKind::Fault => fault_count,
+            WorkerKind::Fault => fault_count + finished_count,
             WorkerKind::Disk => disk_fault_count,
             WorkerKind::Readahead => {
                 self.speculation.readahead.count_useful_workers()
@@ -148,7 +152,7 @@ impl ClientState {
     fn make_room_for_worker(&mut self, kind: WorkerKind) -> bool {
         let (bytes, now) = (self.workers.get_charge(kind), self.core.get_time());
         bytes == 0
-            || !self.shard.faults.may_be_discarding(now)
+            || !self.shards.summarize_faults().may_be_discarding(now)
                 && self.workers.can_add_optional_worker(&self.core.account, bytes, now)
                 // A disk worker is small, and the only way to overlap reads when memory is short.
                 && (kind == WorkerKind::Disk || self.try_reserve_with_margin(bytes).is_some())
@@ -158,18 +162,24 @@ impl ClientState {
         self.workers.remove_worker(kind);
         self.core.account.mark_changed();
         if self.workers.get_count(WorkerKind::Disk) == 0 {
-            self.shard.faults.requeue_disk_faults();
+            self.shards.iterate_shards_mut().for_each(|shard| shard.faults.requeue_disk_faults());
         }
     }
 
     /// The time for which the guest has waited for stored pages, for readahead and for memory.
     pub fn get_stall_duration(&self) -> Duration {
-        Duration::from_micros(self.shard.get_counters().refault_latency.total_microseconds)
-            + self.shard.faults.get_deferred_duration()
+        let get_duration = |shard: &Shard| {
+            Duration::from_micros(shard.get_counters().refault_latency.total_microseconds)
+                + shard.faults.get_deferred_duration()
+        };
+        self.shards.iterate_shards().map(get_duration).sum::<Duration>()
             + self.core.waiters.get_total_duration(self.core.get_time())
     }
 
     pub fn get_statistics(&self) -> ClientStatistics {
+        // Locking the shards first waits for the counts of the pages that they have mapped.
+        let mut counters = ClientStatistics::default();
+        self.shards.iterate_shards().for_each(|shard| counters.merge(shard.get_counters()));
         let (account, counts) = (&self.core.account, self.core.account.get_page_counts());
         ClientStatistics {
             region_bytes: account.get_footprint().region_bytes,
@@ -180,7 +190,7 @@ impl ClientState {
             spill_reserved_bytes: account.allowance.get_reserved_spill_bytes(),
             observed_cold_bytes: self.counters.observed_cold_bytes,
             rejected_delivery_count: self.counters.rejected_delivery_count,
-            ..self.shard.get_counters().clone()
+            ..counters
         }
     }
 }

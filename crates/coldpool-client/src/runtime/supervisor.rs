@@ -41,7 +41,7 @@ pub fn spawn_supervisor(
                 && exit_receiver.recv_timeout(CHECK_INTERVAL) == Err(RecvTimeoutError::Timeout)
                 && supervisor.poll_status() == ThreadStatus::Running
             {
-                guard_shared.handles.interrupt_spinning_move();
+                guard_shared.handles.iter().for_each(|handles| handles.interrupt_spinning_move());
             }
             abort_if_killed(supervisor.join());
         }
@@ -84,7 +84,7 @@ fn supervise_threads(
             abort_if_killed(status);
             status == ThreadStatus::Running
         });
-        shared.handles.check_userfaultfd();
+        shared.handles.iter().for_each(|handles| handles.check_userfaultfd());
         let held_bytes = shared.shared_file_bytes.load(Ordering::Relaxed);
         if std::mem::replace(&mut named_bytes, held_bytes) != held_bytes {
             let _ = CString::new(marker.format_name(held_bytes)).map(|name| rustix::thread::set_name(&name));

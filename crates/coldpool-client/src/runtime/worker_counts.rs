@@ -6,9 +6,9 @@ use crate::allowance::{Purpose, Reservation};
 use crate::core::Account;
 
 const MAX_WORKER_COUNT: usize = 16;
-/// The lock serializes a quarter of each fault. More workers would only wait for it, and leave no backlog that lets one
+/// A shard's lock serializes a quarter of each fault. More workers would only wait for it, and leave no backlog that lets one
 /// read take many events. `journal/parallel-faults.md` has the measurements.
-const MAX_FAULT_WORKER_COUNT: usize = 4;
+const FAULT_WORKERS_PER_SHARD: usize = 4;
 /// How long only essential workers start after one could not.
 const SPAWN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -47,15 +47,17 @@ pub struct WorkerCounts {
     /// Indexed by [`WorkerKind`]. It includes the workers that are about to start, whose memory is reserved.
     reservations: [Vec<Reservation>; 3],
     cpu_count: usize,
+    max_fault_worker_count: usize,
     spawn_retry_time: Option<Instant>,
 }
 
 impl WorkerCounts {
     /// The client starts with one fault worker.
-    pub fn new() -> Self {
+    pub fn new(shard_count: usize) -> Self {
         let cpu_count = rustix::thread::sched_getaffinity(None).map_or(1, |cpus| cpus.count() as usize);
         let reservations = [vec![Reservation::default()], Vec::new(), Vec::new()];
-        Self { reservations, cpu_count, spawn_retry_time: None }
+        let max_fault_worker_count = MAX_WORKER_COUNT.min(FAULT_WORKERS_PER_SHARD * shard_count);
+        Self { reservations, cpu_count, max_fault_worker_count, spawn_retry_time: None }
     }
 
     pub fn get_count(&self, kind: WorkerKind) -> usize {
@@ -70,7 +72,7 @@ impl WorkerCounts {
     /// Whether `task_count` tasks for workers of `kind` can keep one more busy.
     pub fn is_worker_useful(&self, kind: WorkerKind, task_count: usize) -> bool {
         let max_count = match kind {
-            WorkerKind::Fault => self.cpu_count.min(MAX_FAULT_WORKER_COUNT),
+            WorkerKind::Fault => self.cpu_count.min(self.max_fault_worker_count),
             WorkerKind::Disk => MAX_WORKER_COUNT,
             WorkerKind::Readahead => self.cpu_count.min(MAX_WORKER_COUNT),
         };
@@ -101,7 +103,7 @@ impl WorkerCounts {
     /// Prefetching gets only the cores that `fault_count` outstanding faults leave, and none while they saturate the lock.
     pub fn get_prefetch_limit(&self, fault_count: usize) -> usize {
         match self.get_count(WorkerKind::Fault) {
-            MAX_FAULT_WORKER_COUNT => 0,
+            count if count >= FAULT_WORKERS_PER_SHARD => 0,
             count => self.cpu_count.min(MAX_WORKER_COUNT).saturating_sub(fault_count.min(count).max(1)),
         }
     }

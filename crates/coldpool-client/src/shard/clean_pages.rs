@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use coldpool_segment::{PAGE_SIZE, Page};
 
-use super::chunk_index::ChunkFilter;
 use super::state::Shard;
 use crate::addresses::{Addresses, get_page_range, iterate_runs};
 use crate::page_state::{PageState, Transition};
@@ -25,11 +24,6 @@ impl Shard {
             }
             remaining.start = victims.end + usize::from(victims != run) * PAGE_SIZE;
         }
-    }
-
-    /// Returns the first chunk with kept pages that overlaps `addresses`.
-    pub fn find_kept_chunk(&self, addresses: Addresses) -> Option<Addresses> {
-        self.table.find_chunks(ChunkFilter::Kept, addresses).next().map(|(addresses, _)| addresses)
     }
 
     /// Drops the stored copies of `chunk` if none of its pages has come back for `lifetime`: it has stayed in RAM

@@ -39,21 +39,67 @@ pub struct FaultQueue {
     discard_end_time: Option<Instant>,
 }
 
-impl FaultQueue {
-    pub fn has_pending_faults(&self) -> bool {
-        !self.pending.is_empty()
-    }
+/// The outstanding faults of one shard, or of several.
+#[derive(Clone, Copy, Default)]
+pub struct FaultSummary {
+    pub pending_count: usize,
+    /// The tasks in progress that need no disk.
+    pub task_count: usize,
+    pub queued_disk_count: usize,
+    pub disk_task_count: usize,
+    /// When the first deferred fault must be woken.
+    pub wake_time: Option<Instant>,
+    discard_end_time: Option<Instant>,
+}
 
-    /// Whether a fault is queued while one of `worker_count` fault workers has no task.
-    pub fn has_spare_faults(&self, worker_count: usize) -> bool {
-        self.has_pending_faults() && self.count_outstanding()[0] - self.pending.len() < worker_count
+impl FaultSummary {
+    pub fn merge(self, other: Self) -> Self {
+        Self {
+            pending_count: self.pending_count + other.pending_count,
+            task_count: self.task_count + other.task_count,
+            queued_disk_count: self.queued_disk_count + other.queued_disk_count,
+            disk_task_count: self.disk_task_count + other.disk_task_count,
+            wake_time: self.wake_time.into_iter().chain(other.wake_time).min(),
+            discard_end_time: self.discard_end_time.max(other.discard_end_time),
+        }
     }
 
     /// The faults that are queued or in progress: those that need no disk, and those that do.
     pub fn count_outstanding(&self) -> [usize; 2] {
-        let disk_count =
+        [self.pending_count + self.task_count, self.queued_disk_count + self.disk_task_count]
+    }
+
+    /// Whether a fault is queued while one of `worker_count` fault workers has no task.
+    pub fn has_spare_faults(&self, worker_count: usize) -> bool {
+        self.pending_count > 0 && self.task_count < worker_count
+    }
+
+    /// Whether a fault worker has something to do at `now` without a new event.
+    pub fn has_due_faults(&self, now: Instant) -> bool {
+        self.pending_count > 0 || self.wake_time.is_some_and(|time| time <= now)
+    }
+
+    pub fn may_be_discarding(&self, now: Instant) -> bool {
+        self.discard_end_time.is_some_and(|time| now < time)
+    }
+}
+
+impl FaultQueue {
+    pub fn get_summary(&self) -> FaultSummary {
+        let disk_task_count =
             self.active.iter().filter(|claim| matches!(claim.state, PageState::Spilled(_))).count();
-        [self.pending.len() + self.active.len() - disk_count, self.disk.len() + disk_count]
+        FaultSummary {
+            pending_count: self.pending.len(),
+            task_count: self.active.len() - disk_task_count,
+            queued_disk_count: self.disk.len(),
+            disk_task_count,
+            wake_time: self.deferred.iter().map(|(_, wake_time)| *wake_time).min(),
+            discard_end_time: self.discard_end_time,
+        }
+    }
+
+    pub fn has_pending_faults(&self) -> bool {
+        !self.pending.is_empty()
     }
 
     /// Whether a fault on the page at `address` is queued or in progress.
@@ -68,28 +114,14 @@ impl FaultQueue {
         self.ready.push(addresses);
     }
 
-    /// Queues `faults`, which have waited for memory, before all others. That wait is not part of their latency.
-    pub fn resume_faults(&mut self, faults: &[Fault]) {
-        for fault in faults.iter().rev() {
-            self.pending.push_front(Fault { event_time: Instant::now(), may_block: false, ..*fault });
-        }
-    }
-
-    pub fn has_disk_faults(&self) -> bool {
-        !self.disk.is_empty()
+    /// Queues `fault`, which has waited for memory, before all others. That wait is not part of its latency.
+    pub fn resume_fault(&mut self, fault: Fault) {
+        self.pending.push_front(Fault { event_time: Instant::now(), may_block: false, ..fault });
     }
 
     /// Gives the faults on spilled pages to the other workers, because no disk worker could be started.
     pub fn requeue_disk_faults(&mut self) {
         self.pending.extend(self.disk.drain(..));
-    }
-
-    pub fn get_next_wake_time(&self) -> Option<Instant> {
-        self.deferred.iter().map(|(_, wake_time)| *wake_time).min()
-    }
-
-    pub fn may_be_discarding(&self, now: Instant) -> bool {
-        self.discard_end_time.is_some_and(|time| now < time)
     }
 
     pub(super) fn record_discard(&mut self, addresses: &Addresses, event_time: Instant) {

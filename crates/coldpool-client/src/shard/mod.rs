@@ -1,4 +1,6 @@
-//! The pages behind one userfaultfd. Each method of [`Shard`] changes the address space and the page table together, so
+//! The pages behind each userfaultfd. [`ShardSet`] divides the regions among the shards, in stripes.
+//!
+//! Each method of [`Shard`] changes the address space and the page table together, so
 //! the two agree whenever its lock is free.
 //!
 //! Reading a discard event releases the `madvise` caller, so events are read, and pages are installed, under that lock.
@@ -13,6 +15,7 @@ mod failures;
 mod fault_queue;
 mod faults;
 mod huge_pages;
+mod layout;
 mod page_table;
 mod publication;
 mod region;
@@ -20,6 +23,9 @@ mod regions;
 mod remainders;
 mod remapping;
 mod restoring;
+mod set;
+mod set_regions;
+mod set_searches;
 mod spilling;
 mod staging;
 mod state;
@@ -37,5 +43,7 @@ pub use self::publication::ValidatedPage;
 pub use self::region::Region;
 pub use self::regions::GraceBoundary;
 pub use self::restoring::RestorePlan;
+pub use self::set::ShardSet;
+pub use self::set_regions::StripedRegion;
 pub use self::spilling::SpillBatch;
 pub use self::state::{Shard, ShardEvent};

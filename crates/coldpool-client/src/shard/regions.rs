@@ -3,6 +3,7 @@
 use coldpool_linux::memory_map::MappingProperties;
 use rustix::io::Errno;
 
+use super::chunk_index::ChunkFilter;
 use super::region::Region;
 use super::state::{Shard, ShardEvent};
 use crate::addresses::{Addresses, CHUNK_SIZE, intersect, iterate_pages, split_aligned};
@@ -19,7 +20,7 @@ pub enum GraceBoundary {
 
 impl Shard {
     /// Starts managing `region`. Faults wait for the lock, so no page appears between trapping and the scan.
-    pub fn add_region(&mut self, region: Region) -> Result<(), Error> {
+    pub(super) fn add_region(&mut self, region: Region) -> Result<(), Error> {
         let (addresses, populated_runs) = (region.get_addresses(), region.memory.attach()?);
         let preserves_holes = region.memory.preserves_holes;
         self.table.insert_region(region);
@@ -36,7 +37,7 @@ impl Shard {
     }
 
     /// Divides the region that has pages on both sides of `address` there. No page is restored.
-    pub fn split_region(&mut self, address: usize) -> Result<(), Error> {
+    pub(super) fn split_region(&mut self, address: usize) -> Result<(), Error> {
         self.end_speculation();
         let chunk = self.table.expect_region_mut(address).get_chunk_range(address);
         if chunk.start < address {
@@ -51,28 +52,35 @@ impl Shard {
         self.table.split_region(address)
     }
 
-    /// Replaces the adjacent regions `parts` with the new `merged`, and returns them. No page is restored, but staged
-    /// ones move back. After an error the regions stay.
-    pub fn merge_regions(&mut self, parts: &[Addresses], merged: Region) -> Result<Vec<Region>, Error> {
+    /// Moves back the staged pages of the region at `addresses`, for [`Self::merge_regions`].
+    pub(super) fn prepare_merge(&mut self, addresses: &Addresses) -> Result<(), Error> {
         self.end_speculation();
-        for part in parts {
-            if self.table.expect_region_mut(part.start).restore_count > 0 {
-                return Err(Errno::BUSY).context("merge a region that is being restored");
-            }
-            for chunk in split_aligned(part, CHUNK_SIZE) {
-                if self.table.expect_region_mut(chunk.start).get_chunk(chunk.start).counts.staged > 0 {
-                    self.unstage_all(&chunk).context("move staged pages back")?;
-                }
-            }
+        if self.table.expect_region_mut(addresses.start).restore_count > 0 {
+            return Err(Errno::BUSY).context("merge a region that is being restored");
         }
+        let chunks: Vec<_> =
+            self.table.find_chunks(ChunkFilter::Staged, addresses.clone()).map(|(chunk, _)| chunk).collect();
+        chunks.iter().try_for_each(|chunk| self.unstage_all(chunk)).context("move staged pages back")
+    }
+
+    /// Replaces the prepared regions that cover `merged` exactly, and returns them.
+    pub(super) fn merge_regions(&mut self, merged: Region) -> Vec<Region> {
         self.table.mark_changed();
-        Ok(self.table.merge_regions(merged))
+        self.table.merge_regions(merged)
+    }
+
+    /// Forgets the regions within `addresses`, which the program has unmapped.
+    pub(super) fn forget_unmapped_regions(&mut self, addresses: &Addresses) -> Vec<GuestMemory> {
+        self.forget_discards(addresses);
+        let regions =
+            self.table.get_region_ranges().into_iter().filter(|region| addresses.contains(&region.start));
+        regions.map(|region| self.forget_region(&region)).inspect(GuestMemory::wake_waiters).collect()
     }
 
     /// Maps the shared zero page wherever the client unmapped zeros, ignoring the allowance: the region is
     /// about to be removed. The program may then register it with a userfaultfd of its own, as postcopy
     /// migration does, and expects no fault on a page that it has written.
-    pub fn map_zero_pages(&mut self, addresses: &Addresses) -> Result<(), Errno> {
+    pub(super) fn map_zero_pages(&mut self, addresses: &Addresses) -> Result<(), Errno> {
         let mut remaining = addresses.clone();
         while let Some(run) = self.table.find_run(&remaining, PageState::is_unmapped_zeros) {
             remaining.start =
@@ -83,7 +91,7 @@ impl Shard {
     }
 
     /// Stops managing the region at `addresses`. Every page that is not mapped becomes zeros.
-    pub fn remove_region(&mut self, addresses: &Addresses) -> Result<GuestMemory, Error> {
+    pub(super) fn remove_region(&mut self, addresses: &Addresses) -> Result<GuestMemory, Error> {
         self.end_speculation();
         self.table.expect_region_mut(addresses.start).memory.detach()?;
         for mut remaining in self.list_used_chunks(addresses) {
@@ -98,28 +106,8 @@ impl Shard {
         Ok(self.forget_region(addresses))
     }
 
-    /// Calls `unmap`, and forgets the regions within `addresses` if it returns true. No page moves meanwhile,
-    /// so the content is intact if it returns false.
-    pub fn unmap_regions(
-        &mut self,
-        addresses: &Addresses,
-        unmap: impl FnOnce() -> bool,
-    ) -> Option<Vec<GuestMemory>> {
-        self.end_speculation();
-        let mut regions = self.table.get_region_ranges();
-        regions.retain(|region| addresses.contains(&region.start));
-        unmap().then(|| {
-            self.forget_discards(addresses);
-            regions
-                .iter()
-                .map(|region| self.forget_region(region))
-                .inspect(GuestMemory::wake_waiters)
-                .collect()
-        })
-    }
-
     /// A stream must not outlive its region: other regions may divide the same addresses differently.
-    fn end_speculation(&mut self) {
+    pub(super) fn end_speculation(&mut self) {
         self.end_bypass();
         self.cancel_speculation();
         self.events.push(ShardEvent::RegionsChanged);
@@ -220,22 +208,19 @@ impl Shard {
         self.table.apply_to_range(chunk, transition);
     }
 
-    pub fn set_region_properties(&mut self, address: usize, properties: MappingProperties) {
+    pub(super) fn set_region_properties(&mut self, address: usize, properties: MappingProperties) {
         if let Some(region) = self.table.get_region_mut(address) {
             region.memory.properties = properties;
         }
     }
 
-    /// Keeps eviction away from the region at `address`. Returns its addresses, for [`Self::unprotect_regions`].
-    pub fn protect_region(&mut self, address: usize) -> Addresses {
-        self.table.get_region_mut(address).map_or(0..0, |region| {
-            region.restore_count += 1;
-            region.get_addresses()
-        })
+    /// Keeps eviction away from the region at `address`.
+    pub(super) fn protect_region(&mut self, address: usize) {
+        self.table.expect_region_mut(address).restore_count += 1;
     }
 
     /// Each part of a region inherits its protection in a split.
-    pub fn unprotect_regions(&mut self, addresses: &Addresses) {
+    pub(super) fn unprotect_regions(&mut self, addresses: &Addresses) {
         for part in self.table.get_region_ranges().iter().filter(|part| addresses.contains(&part.start)) {
             let region = self.table.expect_region_mut(part.start);
             region.restore_count = region.restore_count.saturating_sub(1);

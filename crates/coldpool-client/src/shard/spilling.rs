@@ -4,7 +4,6 @@ use std::time::Instant;
 
 use coldpool_segment::find_fill_pattern;
 
-use super::chunk_index::ChunkFilter;
 use super::state::Shard;
 use crate::addresses::{Addresses, get_bounds, iterate_pages, iterate_runs};
 use crate::page_state::{PageState, Ticket, Transition};
@@ -15,21 +14,20 @@ const FIRST_TICKET: u64 = 1 << 59;
 
 /// Staged pages of one chunk that are on their way to the disk. A page that the guest touches loses the ticket.
 pub struct SpillBatch {
+    pub chunk_start: usize,
     pub addresses: Vec<usize>,
     ticket: Ticket,
     pub start_time: Instant,
 }
 
 impl Shard {
-    /// Takes up to `page_count` pages out of the coldest chunk. Returns `None` if no chunk has staged pages that can be
-    /// freed one by one.
-    pub fn select_spill_batch(&mut self, page_count: usize) -> Option<SpillBatch> {
-        let chunk = self.find_coldest_chunk()?.addresses;
+    /// Takes up to `page_count` staged pages of `chunk`. Returns `None` if they cannot be freed one by one.
+    pub fn select_spill_batch(&mut self, chunk: &Addresses, page_count: usize) -> Option<SpillBatch> {
         if !self.split_staged_chunk(chunk.start) {
-            let _ = self.unstage_range(&chunk);
+            let _ = self.unstage_range(chunk);
             return None;
         }
-        let states = self.table.get_region(chunk.start)?.iterate_states(&chunk);
+        let states = self.table.get_region(chunk.start)?.iterate_states(chunk);
 
         let pages: Vec<_> = states.filter(|(_, state)| state.is_staged()).take(page_count).collect();
         let ticket = Ticket(FIRST_TICKET + self.spill_batch_count);
@@ -43,7 +41,7 @@ impl Shard {
             self.table.apply_transition(address, Transition::Publish(ticket));
         }
         let addresses = pages.into_iter().map(|(address, _)| address).collect();
-        Some(SpillBatch { addresses, ticket, start_time: Instant::now() })
+        Some(SpillBatch { chunk_start: chunk.start, addresses, ticket, start_time: Instant::now() })
     }
 
     /// Copies the pages of `batch` into `writer`. Those that repeat one word need no disk.
@@ -95,21 +93,5 @@ impl Shard {
         self.free_unused_staging(&addresses);
         let is_freed = |address: &&usize| !self.table.get_state(**address).is_some_and(PageState::is_charged);
         batch.addresses.iter().filter(is_freed).count()
-    }
-
-    pub fn has_spilled_pages(&self, addresses: &Addresses) -> bool {
-        self.table.find_chunks(ChunkFilter::Spilled, addresses.clone()).next().is_some()
-    }
-
-    /// Lists up to `page_count` spilled pages of the first chunk at or after `cursor` that has some, and moves `cursor`
-    /// past them. The search wraps around.
-    pub fn list_next_spilled_pages(&self, cursor: &mut usize, page_count: usize) -> Option<Vec<usize>> {
-        let (chunk, _) = self.table.find_chunks_from(ChunkFilter::Spilled, *cursor).next()?;
-        let start = if chunk.contains(cursor) { *cursor } else { chunk.start };
-        let mut pages =
-            self.table.list_pages(&(start..chunk.end), |state| matches!(state, PageState::Spilled(_)));
-        *cursor = pages.get(page_count).copied().unwrap_or(chunk.end);
-        pages.truncate(page_count);
-        Some(pages)
     }
 }

@@ -221,7 +221,7 @@ impl Shard {
     }
 
     pub fn reopen_descriptors(&mut self) -> io::Result<()> {
-        self.descriptors.reopen()
+        self.descriptors.lock().reopen()
     }
 
     /// Call it for the chunk of `address` before copying or dropping its staged pages, in the same hold of the lock.
@@ -267,6 +267,6 @@ impl Shard {
 
     fn needs_reference_test(&mut self, address: usize) -> bool {
         let scan = self.table.get_region(address).map(|region| region.get_chunk(address).required_scan);
-        scan.is_some_and(|scan| self.descriptors.may_have_references(scan))
+        scan.is_some_and(|scan| self.descriptors.lock().may_have_references(scan))
     }
 }

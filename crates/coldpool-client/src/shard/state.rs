@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use coldpool_linux::direct_io::DescriptorDirectory;
+use coldpool_linux::sync::Mutex;
 use coldpool_protocol::ClientStatistics;
 
 use super::discards::Discards;
@@ -36,8 +37,8 @@ pub struct Shard {
     pub(super) zero_pages: ZeroPageQueue,
     pub(super) victims: VictimClock,
     pub(super) store: Arc<Store>,
-    /// For the reference tests of the fault path, which cannot wait for another thread.
-    pub(super) descriptors: DescriptorDirectory,
+    /// For the reference tests of the fault path, which cannot wait for a scan of the control thread.
+    pub(super) descriptors: Arc<Mutex<DescriptorDirectory>>,
     pub(super) events: Vec<ShardEvent>,
     /// The counters of faults and of lost pages.
     pub(super) counters: ClientStatistics,
@@ -55,7 +56,7 @@ impl Shard {
     pub fn new(
         store: Arc<Store>,
         usage: Arc<MemoryUsage>,
-        descriptors: DescriptorDirectory,
+        descriptors: Arc<Mutex<DescriptorDirectory>>,
         failure_action: FailureAction,
     ) -> Self {
         Self {

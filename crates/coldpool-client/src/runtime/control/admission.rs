@@ -10,7 +10,7 @@ use crate::allowance::SpillStatus;
 use crate::error::Error;
 use crate::runtime::shared::Shared;
 use crate::runtime::state::ClientState;
-use crate::shard::Region;
+use crate::shard::StripedRegion;
 
 /// Longer than a service takes to give its verdict or to announce it.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(15);
@@ -29,7 +29,7 @@ enum Phase {
 
 pub struct Admission {
     /// `None` once it is added.
-    region: Option<Region>,
+    region: Option<StripedRegion>,
     region_bytes: usize,
     reply: SyncSender<Result<(), Error>>,
     phase: Phase,
@@ -51,12 +51,12 @@ pub struct Admission {
 impl Admission {
     pub fn begin(
         shared: &Shared,
-        region: Region,
+        region: StripedRegion,
         populated_bytes: usize,
         may_skip_verdict: bool,
         reply: SyncSender<Result<(), Error>>,
     ) -> Self {
-        let region_bytes = region.get_addresses().len();
+        let region_bytes = region.addresses.len();
         let _ = shared.check_direct_io();
         shared.lock().core.account.allowance.begin_admission(region_bytes, populated_bytes);
         let start_time = Instant::now();
@@ -178,13 +178,13 @@ impl Admission {
         let footprint = state.core.account.get_footprint();
         if state.core.account.allowance.is_covered(&footprint) {
             let region = self.region.take().expect("the region is added once");
-            let addresses = region.get_addresses();
+
             if self.has_skipped_verdict {
                 state.core.account.allowance.borrow_floor(&footprint);
             }
             state.core.account.allowance.end_admission();
-            state.shard.add_region(region)?;
-            state.shard.find_zero_pages(&addresses);
+            state.shards.add_region(region)?;
+
             self.phase = Phase::SpillingExcess;
         } else if !state.core.account.allowance.is_awaiting_spill_space(&footprint) {
             let error = self.build_cover_error(state);

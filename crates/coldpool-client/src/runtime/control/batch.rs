@@ -82,7 +82,7 @@ impl Batch {
         for step in parts.iter().flat_map(|part| split_aligned(part, COPY_STEP_SIZE)) {
             request.populate(fingerprints.len() * PAGE_SIZE + step.len())?;
             let pages = request.as_chunks_mut().0;
-            shared.run_step(&mut yielder, |state| self.copy_pages(&mut state.shard, &step, pages));
+            shared.run_step(&mut yielder, |state| self.copy_pages(&mut state.shards[&step], &step, pages));
             // The copies are still in the cache, so hashing them here costs a fraction of a later pass.
             fingerprints
                 .extend(pages[fingerprints.len()..self.addresses.len()].iter().map(Fingerprint::compute));
@@ -148,8 +148,8 @@ impl Batch {
             }
             shared.run_step(&mut yielder, |state| {
                 for ((&index, decoded), proof) in step.iter().zip(&*decoded_pages).zip(proofs) {
-                    if let Some(staged) =
-                        state.shard.get_published_page(self.addresses[index], self.get_ticket(index))
+                    if let Some(staged) = state.shards[self.addresses[index]]
+                        .get_published_page(self.addresses[index], self.get_ticket(index))
                     {
                         validation.pages[index] = proof.filter(|_| decoded == staged);
                         if validation.pages[index].is_none() {
@@ -177,7 +177,7 @@ impl Batch {
         {
             shared.run_step(&mut yielder, |state| {
                 for &address in step {
-                    if state.shard.end_publication(
+                    if state.shards[address].end_publication(
                         address,
                         self.get_ticket(index),
                         results.get(index).copied().flatten(),
@@ -186,7 +186,7 @@ impl Batch {
                     }
                     index += 1;
                 }
-                free_step(&mut state.shard, step);
+                free_step(&mut state.shards[step[0]], step);
             });
         }
         self.evicted_pages.extend(&committed_pages);

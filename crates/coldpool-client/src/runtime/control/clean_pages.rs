@@ -43,8 +43,11 @@ impl CleanPageClock {
             || self.eviction_time.is_some_and(|time| time.elapsed() < 4 * GRANT_WAIT);
         state.speculation.set_reuse_period(idle_threshold.unwrap_or(UNTRACKED_LIFETIME));
         let has_kept_pages = state.core.account.get_page_counts().kept > 0;
-        let mut victims: Vec<_> = (state.shard.get_table().find_chunks_from(ChunkFilter::Kept, self.hand))
-            .map(|(addresses, chunk)| (addresses, chunk.counts.kept))
+        let mut victims: Vec<_> = (state.shards.find_chunks_from(ChunkFilter::Kept, self.hand))
+            .filter_map(|addresses| {
+                let kept_count = state.shards[&addresses].get_table().get_chunk(addresses.start)?.counts.kept;
+                Some((addresses, kept_count))
+            })
             .scan(0, |page_count, (addresses, kept_count)| {
                 (std::mem::replace(page_count, *page_count + kept_count) < CHUNK_PAGES).then_some(addresses)
             })
@@ -64,7 +67,9 @@ impl CleanPageClock {
         let lifetime = idle_threshold.map_or(UNTRACKED_LIFETIME, |threshold| threshold * LIFETIME_THRESHOLDS);
         let now = Instant::now();
         if self.next_expiry_time.take_if(|time| *time <= now).is_some() {
-            expire_kept_pages(shared, now, lifetime);
+            shared.visit_chunks(ChunkFilter::Kept, |state, chunk| {
+                state.shards[chunk].expire_kept_pages(chunk, now, lifetime)
+            });
         }
         // Without the service, a copy is the only way to free a page without the disk.
         let next_time = now + lifetime / LIFETIME_THRESHOLDS;
@@ -74,17 +79,5 @@ impl CleanPageClock {
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
         if self.is_evicting { Some(Instant::now()) } else { self.next_expiry_time }
-    }
-}
-
-fn expire_kept_pages(shared: &Shared, now: Instant, lifetime: Duration) {
-    let (mut address, mut yielder) = (0, Yielder::default());
-    while let Some(chunk) = shared.run_step(&mut yielder, |state| {
-        state
-            .shard
-            .find_kept_chunk(address..usize::MAX)
-            .inspect(|chunk| state.shard.expire_kept_pages(chunk, now, lifetime))
-    }) {
-        address = chunk.end;
     }
 }

@@ -9,7 +9,7 @@ use coldpool_linux::thread::Yielder;
 use coldpool_linux::thread_states::GracePeriod;
 
 use crate::runtime::shared::Shared;
-use crate::shard::{ChunkFilter, GraceBoundary};
+use crate::shard::{ChunkFilter, GraceBoundary, Shard};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const SHORTAGE_CHECK_INTERVAL: Duration = Duration::from_millis(10);
@@ -34,11 +34,13 @@ impl DiscardTracker {
     fn repeat_splits(&mut self, shared: &Shared) {
         let (start_time, mut yielder) = (Instant::now(), Yielder::default());
         if self.split_time.take_if(|time| *time <= start_time).is_some() {
-            for address in shared.run_step(&mut yielder, |state| state.shard.list_unsplit_chunks()) {
-                shared.run_step(&mut yielder, |state| state.shard.confirm_discards(address));
+            for address in shared.run_step(&mut yielder, |state| {
+                state.shards.iterate_shards().flat_map(Shard::list_unsplit_chunks).collect::<Vec<_>>()
+            }) {
+                shared.run_step(&mut yielder, |state| state.shards[address].confirm_discards(address));
             }
         }
-        if self.split_time.is_none() && shared.lock().shard.has_unsplit_chunks() {
+        if self.split_time.is_none() && shared.lock().shards.iterate_shards().any(Shard::has_unsplit_chunks) {
             self.split_time =
                 Some(Instant::now() + CHECK_INTERVAL.max(start_time.elapsed() * SPLIT_PAUSE_FACTOR));
         }
@@ -48,7 +50,7 @@ impl DiscardTracker {
         self.repeat_splits(shared);
         let Some(threads) = &shared.threads else { return };
         let (mut state, now) = (shared.lock(), Instant::now());
-        if !state.shard.has_unconfirmed_discards() {
+        if !state.shards.iterate_shards().any(Shard::has_unconfirmed_discards) {
             (self.grace_period, self.check_time) = (None, None);
             return;
         }
@@ -57,16 +59,23 @@ impl DiscardTracker {
             return;
         }
         if self.grace_period.is_none() {
-            state.shard.mark_grace_period_outside_regions(GraceBoundary::Begin);
+            state
+                .shards
+                .iterate_shards_mut()
+                .for_each(|shard| shard.mark_grace_period_outside_regions(GraceBoundary::Begin));
         }
         drop(state);
         if self.grace_period.is_none() {
             mark_grace_period(shared, GraceBoundary::Begin);
-            let is_needed = shared.lock().shard.has_unconfirmed_discards();
+            let is_needed = shared.lock().shards.iterate_shards().any(Shard::has_unconfirmed_discards);
             self.grace_period = is_needed.then(|| GracePeriod::begin(threads)).flatten();
         }
         if self.grace_period.take_if(|period| period.has_ended(threads)).is_some() {
-            shared.lock().shard.mark_grace_period_outside_regions(GraceBoundary::End);
+            shared
+                .lock()
+                .shards
+                .iterate_shards_mut()
+                .for_each(|shard| shard.mark_grace_period_outside_regions(GraceBoundary::End));
             mark_grace_period(shared, GraceBoundary::End);
         }
         self.check_time = Some(Instant::now());
@@ -74,6 +83,7 @@ impl DiscardTracker {
 }
 
 fn mark_grace_period(shared: &Shared, boundary: GraceBoundary) {
-    shared
-        .visit_chunks(ChunkFilter::Discarding, |state, chunk| state.shard.mark_grace_period(chunk, boundary));
+    shared.visit_chunks(ChunkFilter::Discarding, |state, chunk| {
+        state.shards[chunk].mark_grace_period(chunk, boundary)
+    });
 }

@@ -16,6 +16,7 @@ use crate::page_state::PageState;
 use crate::runtime::restorer::{Candidates, evict_clean_pages};
 use crate::runtime::shared::Shared;
 use crate::runtime::state::ClientState;
+use crate::shard::ChunkFilter;
 
 /// The delay before each retry of the huge pages that did not split. A split fails while a kernel thread holds
 /// the page's lock or a reference. It also fails on a pinned page, which therefore costs a job the sum of these.
@@ -168,9 +169,11 @@ impl EvictionJob {
     /// Keeps the idle tracker from finding the incompressible parts cold again soon.
     pub fn mark_incompressible_parts(&self, state: &mut ClientState) {
         for part in &self.incompressible_parts {
-            let staged_count =
-                state.shard.get_table().get_chunk(part.start).map_or(0, |chunk| chunk.counts.staged);
-            if let Some(history) = state.shard.get_history_mut(part.start) {
+            let staged_count = state.shards[part.start]
+                .get_table()
+                .get_chunk(part.start)
+                .map_or(0, |chunk| chunk.counts.staged);
+            if let Some(history) = state.shards[part.start].get_history_mut(part.start) {
                 history.probe.mark_incompressible(Instant::now(), staged_count);
             }
         }
@@ -193,12 +196,8 @@ impl EvictionJob {
             let state = shared.lock();
             let is_evictable = is_enabled
                 && state.core.account.count_evictable_pages() > 0
-                && state
-                    .shard
-                    .get_table()
-                    .get_region(range.start)
-                    .is_some_and(|region| region.restore_count == 0);
-            let chunk = state.shard.find_kept_chunk(range.clone()).filter(|_| is_evictable);
+                && !state.shards.is_protected(range.start);
+            let chunk = state.shards.find_chunk(ChunkFilter::Kept, range.clone()).filter(|_| is_evictable);
             drop(state);
             let Some(part) = chunk.map(|chunk| intersect(&chunk, &range)) else {
                 self.unsearched_count -= 1;
@@ -251,18 +250,19 @@ impl EvictionJob {
                     return;
                 }
                 if self.origin.takes_staged_only()
-                    || state.shard.stage_range(&part) && state.shard.split_staged_chunk(part.start)
+                    || state.shards[&part].stage_range(&part)
+                        && state.shards[part.start].split_staged_chunk(part.start)
                 {
                     if matches!(self.origin, JobOrigin::Operator { .. }) {
                         let find_run = |start| {
-                            state.shard.get_table().find_run(&(start..part.end), PageState::can_stage)
+                            state.shards[&part].get_table().find_run(&(start..part.end), PageState::can_stage)
                         };
                         self.busy_parts
                             .extend(std::iter::successors(find_run(part.start), |run| find_run(run.end)));
                     }
                     parts.push(part);
                 } else {
-                    let _ = state.shard.unstage_range(&part);
+                    let _ = state.shards[&part].unstage_range(&part);
                     self.busy_parts.push(part);
                 }
             });
@@ -289,10 +289,11 @@ impl EvictionJob {
         self.ranges.make_contiguous().sort_unstable_by_key(|range| range.start);
         !self.ranges.is_empty()
             || shared.is_connected()
-                && self
-                    .requested_ranges
-                    .iter()
-                    .any(|range| state.core.expects_unspill(|| state.shard.has_spilled_pages(range)))
+                && self.requested_ranges.iter().any(|range| {
+                    state.core.expects_unspill(|| {
+                        state.shards.find_chunk(ChunkFilter::Spilled, range.clone()).is_some()
+                    })
+                })
     }
 
     /// Says what remains after the last retry.
@@ -375,8 +376,10 @@ impl EvictionJob {
         part: &Addresses,
     ) -> impl Iterator<Item = usize> + use<'a> {
         let takes_resident = !self.origin.takes_staged_only();
-        let region =
-            state.shard.get_table().get_region(part.start).filter(|region| region.restore_count == 0);
+        let region = state.shards[part.start]
+            .get_table()
+            .get_region(part.start)
+            .filter(|region| region.restore_count == 0);
         let states = region.map(|region| region.iterate_states(part)).into_iter().flatten();
         states
             .filter(move |(_, state)| state.is_probed() || takes_resident && state.can_stage())

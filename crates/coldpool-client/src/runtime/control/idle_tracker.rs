@@ -118,7 +118,7 @@ impl IdleTracker {
             return Vec::new();
         }
         for addresses in &cold.chunks {
-            if let Some(history) = state.shard.get_history_mut(addresses.start) {
+            if let Some(history) = state.shards[addresses.start].get_history_mut(addresses.start) {
                 history.probe.mark_queued();
             }
         }
@@ -158,10 +158,10 @@ impl IdleTracker {
         // The guest writes to a zero page without an event, unless it is staged.
         let is_count_stale = (chunk.counts.split_zero > 0 && !chunk.is_staged_huge)
             || (action.is_some() && region.memory.uses_huge_pages());
-        state.shard.get_history_mut(addresses.start)?.probe = probe;
+        state.shards[addresses.start].get_history_mut(addresses.start)?.probe = probe;
         let action = action.inspect(|action| apply_action(state, addresses, action));
         if is_count_stale {
-            state.shard.count_split_zero_pages(addresses);
+            state.shards[addresses].count_split_zero_pages(addresses);
         }
         action
     }
@@ -176,8 +176,10 @@ impl IdleTracker {
             let addresses = &self.measured_chunks[index];
             let action = shared.run_step(&mut yielder, |state| {
                 get_probed_region(state, addresses)?;
-                let action =
-                    state.shard.get_history_mut(addresses.start)?.probe.advance_measurement(Instant::now());
+                let action = state.shards[addresses.start]
+                    .get_history_mut(addresses.start)?
+                    .probe
+                    .advance_measurement(Instant::now());
                 action.inspect(|action| apply_action(state, addresses, action))
             });
             if action != Some(ProbeAction::Stage) {
@@ -190,34 +192,36 @@ impl IdleTracker {
 
 /// `addresses` were listed in an earlier hold of the lock, so another region may have taken part of them since.
 fn get_probed_region<'a>(state: &'a ClientState, addresses: &Addresses) -> Option<&'a Region> {
-    let region = state.shard.get_table().get_region(addresses.start)?;
+    let region = state.shards[addresses.start].get_table().get_region(addresses.start)?;
     (region.restore_count == 0 && region.get_chunk_range(addresses.start) == *addresses).then_some(region)
 }
 
 fn apply_action(state: &mut ClientState, addresses: &Addresses, action: &ProbeAction) {
     match action {
-        ProbeAction::Stage => _ = state.shard.stage_range(addresses),
+        ProbeAction::Stage => _ = state.shards[addresses].stage_range(addresses),
         ProbeAction::StageAndSplit => {
-            state.shard.stage_range(addresses);
-            state.shard.split_staged_chunk(addresses.start);
+            state.shards[addresses].stage_range(addresses);
+            state.shards[addresses.start].split_staged_chunk(addresses.start);
         }
         ProbeAction::StageAround(gap) => {
             for edge in [addresses.start..gap.start, gap.end..addresses.end] {
                 let edge = intersect(&edge, addresses);
                 if !edge.is_empty() {
-                    state.shard.stage_range(&edge);
+                    state.shards[&edge].stage_range(&edge);
                 }
             }
         }
         ProbeAction::StagePages(pages) => {
-            iterate_runs(pages).for_each(|run| _ = state.shard.stage_range(&run))
+            iterate_runs(pages).for_each(|run| _ = state.shards[&run].stage_range(&run))
         }
-        ProbeAction::Unstage | ProbeAction::UnstageAndCollapse => drop(state.shard.unstage_range(addresses)),
+        ProbeAction::Unstage | ProbeAction::UnstageAndCollapse => {
+            _ = state.shards[addresses].unstage_range(addresses)
+        }
     }
 }
 
 pub fn list_chunks(shared: &Shared) -> Vec<Addresses> {
-    let regions = shared.lock().shard.get_table().get_region_ranges();
+    let regions = shared.lock().shards.get_registered_ranges().to_vec();
     regions.iter().flat_map(|region| split_aligned(region, CHUNK_SIZE)).collect()
 }
 
@@ -229,7 +233,10 @@ fn list_active_chunks(shared: &Shared) -> (Vec<Addresses>, f64) {
     for group in list_chunks(shared).chunks(CHUNKS_PER_LISTING_STEP) {
         shared.run_step(&mut yielder, |state| {
             active_chunks.extend(group.iter().filter_map(|addresses| {
-                let chunk = state.shard.get_table().get_region(addresses.start)?.get_chunk(addresses.start);
+                let chunk = state.shards[addresses.start]
+                    .get_table()
+                    .get_region(addresses.start)?
+                    .get_chunk(addresses.start);
                 let is_active = chunk.counts.charged > 0 || !chunk.history.probe.is_waiting();
                 is_active.then(|| {
                     split_touch_rate += chunk.history.probe.get_split_touch_rate();
@@ -244,8 +251,8 @@ fn list_active_chunks(shared: &Shared) -> (Vec<Addresses>, f64) {
 
 fn reset_chunk(shared: &Shared, addresses: &Addresses, start_time: Instant) {
     let mut state = shared.lock();
-    let _ = state.shard.unstage_range(addresses);
-    if let Some(history) = state.shard.get_history_mut(addresses.start) {
+    let _ = state.shards[addresses].unstage_range(addresses);
+    if let Some(history) = state.shards[addresses.start].get_history_mut(addresses.start) {
         history.probe = ChunkProbe::new(start_time);
     }
     state.unlock_fair();
@@ -293,7 +300,7 @@ mod tests {
             (IdleTracker::start(&shared, Duration::from_secs(1)), mapping.get_addresses());
         let mut state = shared.lock();
         fill_page(&mut state, chunk.start);
-        state.shard.stage_range(&chunk);
+        state.shards[&chunk].stage_range(&chunk);
         let stale_range = chunk.start..chunk.end + PAGE_SIZE;
         assert_eq!(tracker.advance_chunk(&mut state, &stale_range, false, &mut ColdChunks::default()), None);
     }

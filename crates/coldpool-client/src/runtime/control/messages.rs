@@ -177,7 +177,7 @@ impl ControlThread {
         let max_step_count =
             self.shared.lock().core.account.get_page_counts().charged.min(bytes / PAGE_SIZE + 1);
         let run_step = |state: &mut ClientState| {
-            state.core.account.get_free_bytes() < bytes && state.shard.free_pages_without_storage()
+            state.core.account.get_free_bytes() < bytes && state.shards.free_pages_without_storage()
         };
         let _ = (0..max_step_count).all(|_| self.shared.run_step(&mut yielder, run_step));
         let pinned_bytes = read_long_term_pinned_bytes().unwrap_or(0);
@@ -340,7 +340,7 @@ impl ControlThread {
     fn handle_command(&mut self, command: VmCommand) {
         let connection_index = self.connection_index;
         self.settings.is_drained = command == VmCommand::Restore;
-        let regions = self.shared.lock().shard.get_table().get_region_ranges();
+        let regions = self.shared.lock().shards.get_registered_ranges().to_vec();
         match command {
             VmCommand::Evict => {
                 self.begin_explicit_eviction(JobOrigin::Operator { connection_index }, regions)

@@ -57,7 +57,7 @@ use crate::error::Error;
 use crate::runtime::endpoint::Endpoint;
 use crate::runtime::shared::Shared;
 use crate::runtime::workers::SupervisorRequest;
-use crate::shard::Region;
+use crate::shard::StripedRegion;
 
 /// How soon a send is repeated that the kernel refused for too many descriptors in flight.
 const SEND_RETRY_INTERVAL: Duration = Duration::from_millis(10);
@@ -68,7 +68,7 @@ pub enum Request {
         reply: SyncSender<Result<(), Error>>,
     },
     Register {
-        region: Region,
+        region: StripedRegion,
         populated_bytes: usize,
         is_hotplug: bool,
         reply: SyncSender<Result<(), Error>>,

@@ -99,7 +99,7 @@ impl PressureReclaim {
         let (chunks, next_victim_time) =
             shared.run_step(&mut yielder, |state| select_victims(state, shortfall_bytes));
         let stage_chunk = |state: &mut ClientState| {
-            state.shard.lacks_victim_candidates() && state.shard.stage_next_chunk(false)
+            state.shards.lacks_victim_candidates() && state.shards.stage_next_chunk(false)
         };
         let _ = (0..CHUNKS_PER_TURN).all(|_| shared.run_step(&mut yielder, stage_chunk));
         if !chunks.is_empty() {
@@ -134,12 +134,12 @@ fn select_victims(state: &mut ClientState, bytes: usize) -> (Vec<Addresses>, Opt
     let (mut chunks, now) = (Vec::new(), Instant::now());
     while remaining_bytes > 0
         && let Some(chunk) =
-            state.shard.find_coldest_chunk().filter(|chunk| !chunks.contains(&chunk.addresses))
+            state.shards.find_coldest_chunk().filter(|chunk| !chunks.contains(&chunk.addresses))
     {
         if now < chunk.stage_time + MIN_VICTIM_AGE {
             return (chunks, Some(chunk.stage_time + MIN_VICTIM_AGE));
         }
-        state.shard.skip_coldest_chunk();
+        state.shards[&chunk.addresses].skip_coldest_chunk();
         remaining_bytes = remaining_bytes.saturating_sub(chunk.staged_count * PAGE_SIZE);
         chunks.push(chunk.addresses);
     }

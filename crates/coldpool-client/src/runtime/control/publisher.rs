@@ -554,20 +554,14 @@ fn should_end_idle_job(shared: &Shared, stall_duration: Duration) -> bool {
 }
 
 fn is_restoring(shared: &Shared) -> bool {
-    let state = shared.lock();
-    let mut regions = state
-        .shard
-        .get_table()
-        .get_region_ranges()
-        .into_iter()
-        .filter_map(|range| state.shard.get_table().get_region(range.start));
-    regions.any(|region| region.restore_count > 0)
+    let shards = &shared.lock().shards;
+    shards.get_registered_ranges().iter().any(|range| shards.is_protected(range.start))
 }
 
 fn unstage_parts(shared: &Shared, parts: &[Addresses]) {
     for part in parts {
         let mut state = shared.lock();
-        let _ = state.shard.unstage_range(part);
+        let _ = state.shards[part].unstage_range(part);
         state.unlock_fair();
     }
 }

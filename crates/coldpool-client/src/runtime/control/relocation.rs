@@ -27,7 +27,7 @@ pub fn collect_live_pages(shared: &Shared, ids: &[SegmentId]) -> Vec<Vec<u8>> {
     let (mut bitmaps, now) = (vec![Vec::new(); ids.len()], Instant::now());
 
     visit_segment_pages(shared, &bitmap_indexes, |state, address, location, index| {
-        if !state.speculation.is_in_pass(now) && state.shard.drop_stored_copy(address) {
+        if !state.speculation.is_in_pass(now) && state.shards[address].drop_stored_copy(address) {
             return;
         }
         let (bitmap, page) = (&mut bitmaps[index], location.page.to_usize());
@@ -93,7 +93,7 @@ impl Relocator {
 
         visit_segment_pages(shared, &sources, |state, address, from, ()| {
             if let Ok(index) = moves.binary_search_by_key(&from, |(from, _)| *from) {
-                state.shard.relocate_page(address, from, moves[index].1);
+                state.shards[address].relocate_page(address, from, moves[index].1);
             }
         });
     }
@@ -141,18 +141,11 @@ fn visit_segment_pages<T: Copy>(
 ) {
     let (mut chunks, mut yielder, mut pages) = (ChunkSet::default(), Yielder::default(), Vec::new());
     for slot in slots.keys() {
-        shared.run_step(&mut yielder, |state| {
-            state
-                .shard
-                .get_table()
-                .get_segment_chunks(*slot)
-                .into_iter()
-                .for_each(|set| chunks.insert_all(set))
-        });
+        shared.run_step(&mut yielder, |state| state.shards.collect_segment_chunks(*slot, &mut chunks));
     }
     for range in chunks.iterate_ranges(0..usize::MAX) {
         shared.run_step(&mut yielder, |state| {
-            let table = state.shard.get_table();
+            let table = state.shards[&range].get_table();
             let states = table.iterate_chunks(range).flat_map(|(chunk, _)| table.iterate_states(&chunk));
             pages.extend(states.filter_map(|(address, state)| {
                 let location = state.get_segment_location()?;

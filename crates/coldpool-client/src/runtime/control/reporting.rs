@@ -14,7 +14,7 @@ use crate::allowance::SpillStatus;
 use crate::error::print_error;
 use crate::runtime::page_probe::read_long_term_pinned_bytes;
 use crate::runtime::state::ClientState;
-use crate::shard::ChunkFilter;
+use crate::shard::{ChunkFilter, Shard};
 
 const REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const PRESSURE_REPORT_INTERVAL: Duration = Duration::from_millis(10);
@@ -34,19 +34,19 @@ impl ControlThread {
 
     fn get_next_report_time(&self) -> Option<Instant> {
         let state = self.shared.lock();
+        let get_zero_page_deadline =
+            || state.shards.iterate_shards().filter_map(Shard::get_zero_page_deadline).min();
         let interval = if state.core.account.has_unreported_pressure() {
             PRESSURE_REPORT_INTERVAL
         } else if state.core.account.has_unreported_changes() {
             REPORT_INTERVAL
         } else if (state.core.account.get_page_counts().discarding > 0
             || state.core.account.allowance.get_long_term_pinned_bytes() > 0)
-            && state.shard.get_zero_page_deadline().is_none()
+            && get_zero_page_deadline().is_none()
         {
             DISCARD_CHECK_INTERVAL
         } else {
-            return state
-                .shard
-                .get_zero_page_deadline()
+            return get_zero_page_deadline()
                 .map(|time| time.max(self.reporter.last_report_time + REPORT_INTERVAL));
         };
         Some(self.reporter.last_report_time + interval)
@@ -55,8 +55,8 @@ impl ControlThread {
     /// Reports the start and the end of a long wait for memory on standard error, which needs no service.
     fn monitor_memory_waits(&mut self) {
         let (mut state, now) = (self.shared.lock(), Instant::now());
-        let ClientState { core, shard, .. } = &mut *state;
-        self.reporter.pin_reserve_deadline = core.poll_waiters(shard);
+        let ClientState { core, shards, .. } = &mut *state;
+        self.reporter.pin_reserve_deadline = core.poll_waiters(shards);
         let description = has_long_wait(&state).then(|| describe_block(&state)).flatten();
         state.unlock_fair();
         if let Some(description) = description {
@@ -70,14 +70,21 @@ impl ControlThread {
 
     pub(super) fn report_if_due(&mut self) {
         self.monitor_memory_waits();
-        if self.shared.lock().shard.has_unreported_failure() {
+        if self.shared.lock().shards.iterate_shards().any(Shard::has_unreported_failure) {
             self.send_report();
-            self.shared.lock().shard.finish_failure_report();
+            self.shared
+                .lock()
+                .shards
+                .iterate_shards_mut()
+                .filter(|shard| shard.has_unreported_failure())
+                .for_each(Shard::finish_failure_report);
         }
         if self.get_next_report_time().is_some_and(|deadline| deadline <= Instant::now()) {
             self.confirm_discards();
             let (now, mut yielder) = (Instant::now(), Yielder::default());
-            while self.shared.run_step(&mut yielder, |state| state.shard.expire_zero_pages(now)) {}
+            while self.shared.run_step(&mut yielder, |state| {
+                state.shards.iterate_shards_mut().any(|shard| shard.expire_zero_pages(now))
+            }) {}
             self.send_report();
         }
     }
@@ -191,7 +198,7 @@ impl ControlThread {
     fn confirm_discards(&self) {
         if self.shared.lock().core.account.get_page_counts().discarding > 0 {
             self.shared.visit_chunks(ChunkFilter::Discarding, |state, chunk| {
-                state.shard.confirm_discards(chunk.start)
+                state.shards[chunk.start].confirm_discards(chunk.start)
             });
         }
     }

@@ -107,7 +107,7 @@ impl Release {
             }
             let pages = self.list_next_pages(state, slot, page_count).ok_or(Step::Retry)?;
             self.restored_pages.extend(&pages);
-            Ok(state.shard.plan_restore(pages, Access::Write, reservation))
+            Ok(state.shards.plan_restore(pages, Access::Write, reservation))
         });
         let plan = match plan {
             Ok(plan) => plan,
@@ -116,9 +116,9 @@ impl Release {
         restore_pages(shared, &mut self.loader, yielder, plan, |state, failures| {
             for (address, error) in failures.iter() {
                 match error {
-                    RestoreError::Load(_) => state.shard.fail_page(*address, error),
+                    RestoreError::Load(_) => state.shards[*address].fail_page(*address, error),
                     // The next pass takes the pages for which the kernel is busy.
-                    _ => drop(state.shard.handle_restore_error(*address, error)),
+                    _ => drop(state.shards[*address].handle_restore_error(*address, error)),
                 }
             }
         });
@@ -132,21 +132,17 @@ impl Release {
         slot: SegmentSlot,
         page_count: usize,
     ) -> Option<Vec<usize>> {
-        let table = state.shard.get_table();
-        let ranges = table
-            .get_segment_chunks(slot)
-            .into_iter()
-            .flat_map(|set| set.iterate_ranges(self.cursor..usize::MAX));
-        let Some((chunk, _)) = ranges.flat_map(|range| table.iterate_chunks(range)).next() else {
+        let Some(chunk) = state.shards.find_segment_chunk(slot, self.cursor) else {
             self.cursor = 0;
             return None;
         };
         let is_in_segment =
             |state: PageState| state.get_segment_location().is_some_and(|location| location.slot == slot);
-        let mut pages =
-            state.shard.get_table().list_pages(&(chunk.start.max(self.cursor)..chunk.end), is_in_segment);
+        let mut pages = state.shards[&chunk]
+            .get_table()
+            .list_pages(&(chunk.start.max(self.cursor)..chunk.end), is_in_segment);
         // A kept page is in RAM already.
-        pages.retain(|address| !state.shard.drop_stored_copy(*address));
+        pages.retain(|address| !state.shards[*address].drop_stored_copy(*address));
         self.cursor = pages.get(page_count).copied().unwrap_or(chunk.end);
         pages.truncate(page_count);
         Some(pages)

@@ -8,6 +8,7 @@ use coldpool_segment::PAGE_SIZE;
 use crate::addresses::MAX_REGION_BYTES;
 use crate::allowance::Purpose;
 use crate::runtime::state::ClientState;
+use crate::shard::Shard;
 
 #[derive(Default)]
 pub struct EvictionSettings {
@@ -59,7 +60,7 @@ impl EvictionSettings {
             (false, true) => {
                 (counts.charged - counts.zero_mapped) * PAGE_SIZE
                     + state.core.account.get_reserved_bytes(Purpose::PendingRestore)
-                    + state.shard.get_zero_page_headroom()
+                    + state.shards.iterate_shards().map(Shard::get_zero_page_headroom).sum::<usize>()
             }
             (false, false) => 0,
         });
@@ -107,7 +108,7 @@ mod tests {
         let (mut state, region) = (shared.lock(), mapping.get_addresses());
         let restored_pages = region.start..region.start + 8 * CHUNK_SIZE;
         iterate_pages(&restored_pages).for_each(|address| fill_page(&mut state, address));
-        state.shard.record_zero_pages(&get_page_range(restored_pages.end));
+        state.shards[restored_pages.end].record_zero_pages(&get_page_range(restored_pages.end));
         let mut settings = EvictionSettings { is_drained: true, ..EvictionSettings::default() };
         settings.update_protection(&mut state, EvictionMode::On);
         state.core.account.allowance.set_reserved_spill_bytes(2 * region.len());

@@ -54,11 +54,11 @@ pub fn evict_clean_parts(
     let mut evicted_pages = Vec::new();
     let group_length = loader.get_pages().len();
     for group in staged_parts.iter().flat_map(|pages| pages.chunks(group_length)) {
-        let mut pages = shared.run_step(&mut yielder, |state| state.shard.plan_comparison(group));
+        let mut pages = shared.run_step(&mut yielder, |state| state.shards[group[0]].plan_comparison(group));
         loader.load_pages(&mut pages);
-        shared.run_step(&mut yielder, |ClientState { core, shard, .. }| {
-            let dropped_pages =
-                shard.finish_comparison(group, &pages, loader.get_pages(), || core.may_drop_clean_page());
+        shared.run_step(&mut yielder, |ClientState { core, shards, .. }| {
+            let dropped_pages = shards[group[0]]
+                .finish_comparison(group, &pages, loader.get_pages(), || core.may_drop_clean_page());
             core.record_dropped_pages(&dropped_pages);
             evicted_pages.extend(dropped_pages);
         });
@@ -68,18 +68,18 @@ pub fn evict_clean_parts(
 
 /// Returns the staged pages of `part` that have a stored copy and can be freed one by one.
 fn stage_candidates(state: &mut ClientState, part: &Addresses, candidates: Candidates) -> Vec<usize> {
-    if state.shard.get_table().get_region(part.start).is_none()
+    if state.shards[part.start].get_table().get_region(part.start).is_none()
         || state.core.account.allowance.has_unpinned_io()
     {
         return Vec::new();
     }
     if candidates != Candidates::Staged {
-        state.shard.stage_kept_pages(part, candidates == Candidates::Unprotected);
+        state.shards[part].stage_kept_pages(part, candidates == Candidates::Unprotected);
     }
     let mut pages =
-        state.shard.get_table().list_pages(part, |state| matches!(state, PageState::StagedKept(_)));
-    if !pages.is_empty() && !state.shard.split_staged_chunk(part.start) {
-        pages.drain(..).for_each(|address| _ = state.shard.drop_stored_copy(address));
+        state.shards[part].get_table().list_pages(part, |state| matches!(state, PageState::StagedKept(_)));
+    if !pages.is_empty() && !state.shards[part.start].split_staged_chunk(part.start) {
+        pages.drain(..).for_each(|address| _ = state.shards[address].drop_stored_copy(address));
     }
     pages
 }

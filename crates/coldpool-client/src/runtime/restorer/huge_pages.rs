@@ -16,12 +16,12 @@ use crate::shard::RestorePlan;
 use crate::store::loader::Loader;
 
 fn plan_collapse(state: &mut ClientState, chunk: &Addresses) -> Option<RestorePlan> {
-    let pages = state.shard.list_pages_for_collapse(chunk)?;
+    let pages = state.shards[chunk].list_pages_for_collapse(chunk)?;
     let reservation = match pages.len() {
         0 => Reservation::default(),
         count => state.try_reserve(Claimant::Speculation, count * PAGE_SIZE)?,
     };
-    Some(state.shard.plan_speculation(pages, Access::ReadOrWrite, reservation))
+    Some(state.shards[chunk].plan_speculation(pages, Access::ReadOrWrite, reservation))
 }
 
 /// Does nothing unless nearly all of `chunk` is in RAM. A failure costs only speed.
@@ -31,11 +31,11 @@ pub fn restore_huge_page(shared: &Shared, chunk: &Addresses) {
     let create_loader = || Loader::for_background(shared.checksum_key, MIN_EDGE_PAGES_TO_SPLIT).ok();
     let is_complete = match (!plan.pages.is_empty()).then(create_loader).flatten() {
         Some(mut loader) => restore_pages(shared, &mut loader, &mut yielder, plan, |state, _| {
-            state.shard.prepare_collapse(chunk)
+            state.shards[chunk].prepare_collapse(chunk)
         }),
         None => shared.run_step(&mut yielder, |state| {
             drop(plan);
-            state.shard.prepare_collapse(chunk)
+            state.shards[chunk].prepare_collapse(chunk)
         }),
     };
     if is_complete {

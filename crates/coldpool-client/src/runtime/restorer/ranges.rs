@@ -39,7 +39,7 @@ pub fn restore_pages<T>(
 ) -> T {
     loader.load_pages(&mut plan.pages);
     shared.run_step(yielder, |state| {
-        let failures = state.shard.finish_restore(plan, loader.get_pages());
+        let failures = state.shards.finish_restore(plan, loader.get_pages());
         handle_failures(state, failures)
     })
 }
@@ -53,14 +53,14 @@ pub struct RestoreGuard<'a> {
 
 impl<'a> RestoreGuard<'a> {
     pub fn new(shared: &'a Shared, address: usize) -> Self {
-        let addresses = shared.lock().shard.protect_region(address);
+        let addresses = shared.lock().shards.protect_region(address);
         Self { shared, addresses }
     }
 }
 
 impl Drop for RestoreGuard<'_> {
     fn drop(&mut self) {
-        self.shared.lock().shard.unprotect_regions(&self.addresses);
+        self.shared.lock().shards.unprotect_regions(&self.addresses);
     }
 }
 
@@ -125,7 +125,7 @@ pub fn restore_range_until(
 fn unstage_and_count_missing_bytes(shared: &Shared, addresses: &Addresses) -> usize {
     let mut yielder = Yielder::default();
     for part in split_aligned(addresses, CHUNK_SIZE) {
-        shared.run_step(&mut yielder, |state| _ = state.shard.unstage_all(&part));
+        shared.run_step(&mut yielder, |state| _ = state.shards[&part].unstage_all(&part));
     }
     count_missing_bytes(shared, addresses)
 }
@@ -134,7 +134,7 @@ fn count_missing_bytes(shared: &Shared, addresses: &Addresses) -> usize {
     let mut yielder = Yielder::default();
     let count_pages = |part| {
         shared.run_step(&mut yielder, |state| {
-            state.shard.get_table().list_pages(&part, PageState::needs_loading).len()
+            state.shards[&part].get_table().list_pages(&part, PageState::needs_loading).len()
         })
     };
     split_aligned(addresses, CHUNK_SIZE).map(count_pages).sum::<usize>() * PAGE_SIZE
@@ -178,7 +178,8 @@ impl<'a> RangeRestore<'a> {
 
     fn run_pass(&mut self, addresses: &Addresses, grant_deadline: Instant) -> Result<(), Error> {
         self.wait_for_memory(self.estimate_growth(), grant_deadline)?;
-        self.restore_spilled_pages(addresses)?;
+        let layout = self.shared.lock().shards.get_layout();
+        layout.split_range(addresses).try_for_each(|stripe| self.restore_spilled_pages(&stripe))?;
         split_aligned(addresses, STEP_SIZE).try_for_each(|step| self.restore_step(&step))
     }
 
@@ -225,7 +226,7 @@ impl<'a> RangeRestore<'a> {
                 parts.next_if(|part| pages.len() + part.len() / PAGE_SIZE <= MAX_SORTED_PAGES)
             {
                 self.shared.run_step(&mut self.yielder, |state| {
-                    pages.extend(state.shard.get_table().iterate_states(&part).filter_map(
+                    pages.extend(state.shards[&part].get_table().iterate_states(&part).filter_map(
                         |(address, state)| match state {
                             PageState::Spilled(location) => Some((location.slot, address)),
                             _ => None,
@@ -244,16 +245,16 @@ impl<'a> RangeRestore<'a> {
 
     fn restore_step(&mut self, step: &Addresses) -> Result<(), Error> {
         // A batch in progress must not commit pages after they were found in RAM.
-        self.shared.run_step(&mut self.yielder, |state| _ = state.shard.unstage_all(step));
+        self.shared.run_step(&mut self.yielder, |state| _ = state.shards[step].unstage_all(step));
         while self.restore_group(step.clone().step_by(PAGE_SIZE))? {}
         self.shared.run_step(&mut self.yielder, |state| {
             // The caller finds the pages that stay staged.
-            let _ = state.shard.unstage_all(step);
-            state.shard.mark_restored(step).map_or(Ok(()), |address| Err(Error::Unrestorable(address)))
+            let _ = state.shards[step].unstage_all(step);
+            state.shards[step].mark_restored(step).map_or(Ok(()), |address| Err(Error::Unrestorable(address)))
         })
     }
 
-    /// Restores the stored ones of at most [`STEP_PAGES`] ascending `addresses`. Returns whether one was
+    /// Restores the stored ones of at most [`STEP_PAGES`] ascending `addresses` of one stripe. Returns whether one was
     /// relocated during its load, and is therefore still evicted.
     fn restore_group(&mut self, addresses: impl Iterator<Item = usize> + Clone) -> Result<bool, Error> {
         let headroom_deadline = Instant::now() + HEADROOM_TIMEOUT;
@@ -282,17 +283,16 @@ impl<'a> RangeRestore<'a> {
                 .find(|(_, error)| !matches!(error, RestoreError::Install(InstallError::Busy)))
             else {
                 return Ok(planned_states.iter().any(|(address, planned_state)| {
-                    let current_state = state.shard.get_table().get_state(*address);
+                    let current_state = state.shards[*address].get_table().get_state(*address);
                     matches!(current_state, Some(PageState::Evicted { .. }))
                         && current_state != Some(*planned_state)
                 }));
             };
             // The disk may recover before the guest needs the page.
             if !matches!(error, RestoreError::Load(LoadError::Spill(_))) {
-                let _ = state.shard.handle_restore_error(*address, error);
+                let _ = state.shards[*address].handle_restore_error(*address, error);
             } else {
-                state
-                    .shard
+                state.shards[*address]
                     .messages
                     .push_message(format!("the page at {address:#x} stays on the spill disk: {error}"));
             }
@@ -305,7 +305,10 @@ impl<'a> RangeRestore<'a> {
         self.shared.run_step(&mut self.yielder, |state| {
             let pages: Vec<_> = addresses
                 .filter(|address| {
-                    state.shard.get_table().get_state(*address).is_some_and(PageState::needs_loading)
+                    state.shards[*address]
+                        .get_table()
+                        .get_state(*address)
+                        .is_some_and(PageState::needs_loading)
                 })
                 .collect();
             let bytes = pages.len() * PAGE_SIZE;
@@ -314,7 +317,7 @@ impl<'a> RangeRestore<'a> {
                 _ => state.try_reserve(Claimant::Restore, bytes).ok_or(bytes)?,
             };
             self.pending.release_bytes(bytes);
-            Ok(state.shard.plan_restore(pages, Access::Write, reservation))
+            Ok(state.shards.plan_restore(pages, Access::Write, reservation))
         })
     }
 }
@@ -338,10 +341,13 @@ mod tests {
         let (shared, mapping) = create_shared(1);
         let (mut state, region) = (shared.lock(), mapping.get_addresses());
         fill_page(&mut state, region.start);
-        state.shard.stage_range(&region);
-        state.shard.publish_page(region.start, crate::page_state::Ticket(1)).unwrap();
+        state.shards[&region].stage_range(&region);
+        state.shards[region.start].publish_page(region.start, crate::page_state::Ticket(1)).unwrap();
         drop(state);
         assert_eq!(unstage_and_count_missing_bytes(&shared, &region), 0);
-        assert_eq!(shared.lock().shard.get_table().get_state(region.start), Some(PageState::Resident));
+        assert_eq!(
+            shared.lock().shards[region.start].get_table().get_state(region.start),
+            Some(PageState::Resident)
+        );
     }
 }

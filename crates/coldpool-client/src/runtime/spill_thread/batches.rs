@@ -12,10 +12,10 @@ use coldpool_segment::{PAGE_SIZE, Page};
 use super::disk_calls::{call_device, get_current_file, get_device};
 use crate::addresses::iterate_runs;
 use crate::core::{Claimant, SpillWrite, UNSPILL_BATCH_PAGES};
-use crate::page_state::Access;
+use crate::page_state::{Access, PageState};
 use crate::runtime::shared::Shared;
 use crate::runtime::state::ClientState;
-use crate::shard::{RestorePlan, SpillBatch};
+use crate::shard::{ChunkFilter, RestorePlan, SpillBatch};
 use crate::store::loader::{Loader, Source};
 use crate::store::spill_file::SpillWriter;
 
@@ -29,18 +29,18 @@ pub fn write_batch(
     write_pages: impl FnOnce(&mut SpillWriter, &File) -> io::Result<()>,
 ) -> io::Result<bool> {
     let mut yielder = Yielder::default();
-    if shared.run_step(&mut yielder, |state| state.shard.free_pages_without_storage()) {
+    if shared.run_step(&mut yielder, |state| state.shards.free_pages_without_storage()) {
         shared.run_step(&mut yielder, |state| state.core.advance_reclaim(0));
         return Ok(true);
     }
     writer.begin_batch()?;
     let Some(batch) = select_batch(shared, &mut yielder) else {
-        shared.run_step(&mut yielder, |state| state.core.record_missing_victims(&mut state.shard));
+        shared.run_step(&mut yielder, |state| state.core.record_missing_victims(&mut state.shards));
         shared.control_waker.wake();
         return Ok(false);
     };
     let copy_batch = |state: &mut ClientState| {
-        state.shard.copy_spill_batch(&batch, writer).then(|| get_current_file(shared))
+        state.shards[batch.chunk_start].copy_spill_batch(&batch, writer).then(|| get_current_file(shared))
     };
     let result = if shared.check_direct_io().is_ok()
         && let Some(file) = shared.run_step(&mut yielder, copy_batch)
@@ -77,21 +77,21 @@ fn select_batch(shared: &Shared, yielder: &mut Yielder) -> Option<SpillBatch> {
     // A throttle delays only the threads that touch a staged page.
     let stage_for_throttle = |state: &mut ClientState| {
         state.core.get_throttle_deadline(Instant::now()).is_some()
-            && state.shard.lacks_victim_candidates()
-            && state.shard.stage_next_chunk(true)
+            && state.shards.lacks_victim_candidates()
+            && state.shards.stage_next_chunk(true)
     };
     let _ = (0..THROTTLE_CHUNK_COUNT).all(|_| shared.run_step(yielder, stage_for_throttle));
     // Returns `None` to continue the search.
     let mut run_step = |step_count: usize| {
         shared.run_step(yielder, |state| {
-            if state.shard.lacks_victim_candidates() {
-                state.shard.stage_next_chunk(true);
+            if state.shards.lacks_victim_candidates() {
+                state.shards.stage_next_chunk(true);
             }
             if state.core.are_victims_scarce(step_count) { Some(None) } else { begin_batch(state).map(Some) }
         })
     };
     let result = run_step(0).or_else(|| {
-        let chunk_count = shared.lock().shard.count_chunks();
+        let chunk_count = shared.lock().shards.count_chunks();
         (1..=chunk_count).find_map(run_step)
     });
     result.flatten()
@@ -100,28 +100,34 @@ fn select_batch(shared: &Shared, yielder: &mut Yielder) -> Option<SpillBatch> {
 /// Takes as many pages of the coldest chunk as one write and the free slots hold. [`finish_batch`] must follow.
 pub fn begin_batch(state: &mut ClientState) -> Option<SpillBatch> {
     let page_count = SPILL_BATCH_PAGES.min(state.core.account.count_reserved_free_slots());
-    state.shard.select_spill_batch(page_count).inspect(|_| state.core.begin_spill_write())
+    let chunk = state.shards.find_coldest_chunk()?.addresses;
+    state.shards[&chunk].select_spill_batch(&chunk, page_count).inspect(|_| state.core.begin_spill_write())
 }
 
 pub fn finish_batch(state: &mut ClientState, batch: &SpillBatch, writer: &mut SpillWriter, is_written: bool) {
-    let freed_count = state.shard.finish_spill_batch(batch, writer, is_written);
+    let freed_count = state.shards[batch.chunk_start].finish_spill_batch(batch, writer, is_written);
     let write = SpillWrite { start_time: batch.start_time, page_count: batch.addresses.len(), freed_count };
     state.core.finish_spill_write((is_written && write.page_count > 0).then_some(write));
 }
 
 /// Plans the restore of the next spilled pages, which lie in one chunk.
 fn plan_unspill_batch(state: &mut ClientState) -> Option<RestorePlan> {
-    let pages =
-        state.shard.list_next_spilled_pages(&mut state.spill_thread.read_cursor, UNSPILL_BATCH_PAGES)?;
+    let cursor = state.spill_thread.read_cursor;
+    let chunk = state.shards.find_chunks_from(ChunkFilter::Spilled, cursor).next()?;
+    let part = if chunk.contains(&cursor) { cursor..chunk.end } else { chunk };
+    let mut pages =
+        state.shards[&part].get_table().list_pages(&part, |state| matches!(state, PageState::Spilled(_)));
+    state.spill_thread.read_cursor = pages.get(UNSPILL_BATCH_PAGES).copied().unwrap_or(part.end);
+    pages.truncate(UNSPILL_BATCH_PAGES);
     let reservation = state.try_reserve(Claimant::Growth, pages.len() * PAGE_SIZE)?;
-    Some(state.shard.plan_restore(pages, Access::Write, reservation))
+    Some(state.shards.plan_restore(pages, Access::Write, reservation))
 }
 
 /// Maps the pages of `plan`, and queues them for the pool. One that cannot be read stays where it is, and
 /// only an access to it stops the VM.
 fn finish_unspill_batch(state: &mut ClientState, plan: RestorePlan, contents: &mut [Page]) {
     let pages: Vec<_> = plan.pages.iter().map(|page| page.address).collect();
-    let failures = state.shard.finish_restore(plan, contents);
+    let failures = state.shards.finish_restore(plan, contents);
     state.core.record_spill_read(!failures.is_empty());
     state.spill_thread.restored_pages.extend(iterate_runs(&pages));
 }

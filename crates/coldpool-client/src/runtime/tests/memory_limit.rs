@@ -20,8 +20,8 @@ use crate::test_support::{add_spill_file, create_shared, fill_page};
 
 fn begin_write_faults(state: &mut ClientState, addresses: &[usize]) -> Option<FaultTask> {
     let events = addresses.iter().map(|&address| Event::Fault { address, is_write: true, thread_id: 0 });
-    state.shard.record_events(events, Instant::now());
-    begin_next_fault(state)
+    state.shards[0].record_events(events, Instant::now());
+    begin_next_fault(state, 0)
 }
 
 #[test]
@@ -43,7 +43,7 @@ fn faults_get_half_of_what_is_spilled_while_the_vm_exceeds_its_allowance() {
 
     spill_batch();
     let mut state = shared.lock();
-    assert_eq!(std::iter::from_fn(|| begin_next_fault(&mut state)).count(), SPILL_BATCH_PAGES / 2);
+    assert_eq!(std::iter::from_fn(|| begin_next_fault(&mut state, 0)).count(), SPILL_BATCH_PAGES / 2);
     assert!(state.core.account.exceeds_allowance());
 }
 
@@ -55,7 +55,7 @@ fn oldest_fault_gets_the_pin_reserve_if_a_search_finds_only_a_few_pages() {
     let mut state = shared.lock();
     pages.iter().for_each(|address| fill_page(&mut state, *address));
     // The search passes over protected pages as it does over pinned ones.
-    pages[..15].iter().for_each(|address| state.shard.protect_page(*address));
+    pages[..15].iter().for_each(|address| state.shards[*address].protect_page(*address));
     let used_bytes = state.core.account.get_footprint().get_used_bytes();
     state.core.account.allowance = AllowanceController::default();
     state.core.account.allowance.add_grant(used_bytes);
@@ -86,7 +86,7 @@ fn excess_without_a_victim_is_searched_again_only_after_a_delay() {
     assert_eq!(plan_task(&mut state), None);
 
     fill_page(&mut state, address);
-    state.shard.protect_page(address);
+    state.shards[address].protect_page(address);
     assert_eq!(plan_task(&mut state), Some(SpillTask::WriteBatch));
     state.run_unlocked(&mut spill_batch);
     state.core.advance_reclaim(0);
@@ -108,7 +108,7 @@ fn stall_behind_a_disk_call_continues_if_its_fault_is_resumed_in_vain() {
     drop(buffer);
     assert!(state.route_events().fault_worker);
     let _buffer = state.core.account.reserve_bytes(Purpose::Buffer, PAGE_SIZE);
-    assert!(begin_next_fault(&mut state).is_none());
+    assert!(begin_next_fault(&mut state, 0).is_none());
     assert_eq!(get_stall_deadline(&shared, &state), Some(deadline));
 }
 
@@ -121,11 +121,11 @@ fn resumed_fault_gets_the_freed_memory_or_keeps_its_spill_deadline() {
     let used_bytes = state.core.account.get_footprint().get_used_bytes();
     state.core.account.allowance.add_grant(used_bytes);
     let addresses = iterate_pages(&mapping.get_addresses()).step_by(8).take(2);
-    state.shard.record_events(
+    state.shards[0].record_events(
         addresses.map(|address| Event::Fault { address, is_write: true, thread_id: 1 }),
         start_time,
     );
-    assert!(begin_next_fault(&mut state).is_none());
+    assert!(begin_next_fault(&mut state, 0).is_none());
     let get_deadline = |state: &mut ClientState| {
         state.core.set_time(start_time);
         state.core.get_spill_deadline()
@@ -136,9 +136,9 @@ fn resumed_fault_gets_the_freed_memory_or_keeps_its_spill_deadline() {
     let worker_bytes = WorkerKind::Fault.get_bytes();
     state.core.account.allowance.add_grant(worker_bytes);
     assert!(state.route_events().fault_worker);
-    assert_eq!(state.reserve_worker(), None);
+    assert_eq!(state.reserve_worker(0), None);
     let _buffer = state.core.account.reserve_bytes(Purpose::Buffer, worker_bytes);
-    assert!(begin_next_fault(&mut state).is_none());
+    assert!(begin_next_fault(&mut state, 0).is_none());
     assert_eq!(get_deadline(&mut state), deadline);
 }
 
@@ -160,20 +160,19 @@ fn create_full_vm(excess_bytes: usize) -> (Shared, Addresses) {
 
 /// Returns whether a fault on the page at `address` has mapped it or has a task.
 fn access_page(state: &mut ClientState, address: usize, event_time: Instant) -> bool {
-    state
-        .shard
+    state.shards[0]
         .record_events([Event::Fault { address, is_write: true, thread_id: 0 }].into_iter(), event_time);
-    begin_next_fault(state).is_some() || state.shard.is_page_mapped(address)
+    begin_next_fault(state, 0).is_some() || state.shards.is_page_mapped(address)
 }
 
 /// Writes a batch for `duration`, during which the guest takes back all of its pages.
 fn run_undone_write(state: &mut ClientState, duration: Duration) {
-    state.shard.stage_next_chunk(true);
+    state.shards.stage_next_chunk(true);
     let (mut batch, mut writer) = (begin_batch(state).unwrap(), SpillWriter::new().unwrap());
     assert_eq!(batch.addresses.len(), SPILL_BATCH_PAGES);
     batch.start_time -= duration;
     writer.begin_batch().unwrap();
-    assert!(state.shard.copy_spill_batch(&batch, &mut writer));
+    assert!(state.shards[0].copy_spill_batch(&batch, &mut writer));
     assert!(batch.addresses.iter().all(|address| access_page(state, *address, Instant::now())));
     state.core.set_time(Instant::now());
     finish_batch(state, &batch, &mut writer, true);
@@ -191,9 +190,10 @@ fn guest_that_undoes_the_writes_of_a_reclaim_is_throttled_until_its_end() {
     assert!(state.core.get_throttle_deadline(start_time).is_some());
     assert_eq!(state.core.get_throttle_deadline(Instant::now() + THROTTLE_DURATION), None);
 
-    let staged_page = state.shard.get_table().find_run(&resident, |state| state.is_staged()).unwrap().start;
+    let staged_page =
+        state.shards[&resident].get_table().find_run(&resident, |state| state.is_staged()).unwrap().start;
     assert!(!access_page(&mut state, staged_page, start_time));
-    assert!(state.shard.faults.get_next_wake_time().is_some());
+    assert!(state.shards.summarize_faults().wake_time.is_some());
     state.core.finish_reclaim();
     assert!(access_page(&mut state, staged_page, start_time));
 }

@@ -20,7 +20,7 @@ use crate::runtime::spill_thread::begin_batch;
 use crate::runtime::state::ClientState;
 use crate::runtime::worker_counts::WorkerKind;
 use crate::runtime::workers::finish_step;
-use crate::shard::{ChunkFilter, FaultWork, Region, RestorePlan};
+use crate::shard::{ChunkFilter, FaultWork, Region, RestorePlan, StripedRegion};
 use crate::store::loader::Loader;
 use crate::store::spill_file::SpillWriter;
 use crate::test_support::{
@@ -29,7 +29,7 @@ use crate::test_support::{
 
 fn plan_restore(state: &ClientState, pages: Vec<usize>) -> RestorePlan {
     let reservation = state.core.account.reserve_bytes(Purpose::Load, pages.len() * PAGE_SIZE);
-    state.shard.plan_restore(pages, Access::Write, reservation)
+    state.shards[0].plan_restore(pages, Access::Write, reservation)
 }
 
 #[test]
@@ -37,9 +37,9 @@ fn discard_that_is_reported_during_a_bypass_lets_no_page_appear_uncharged() {
     let (shared, mapping) = create_shared(1);
     let mut state = shared.lock();
     let chunk = mapping.get_addresses();
-    state.shard.begin_bypass(&chunk, Reservation::default());
-    state.shard.discard_range(&chunk);
-    state.shard.confirm_discards(chunk.start);
+    state.shards[&chunk].begin_bypass(&chunk, Reservation::default());
+    state.shards[&chunk].discard_range(&chunk);
+    state.shards[chunk.start].confirm_discards(chunk.start);
     assert_eq!(state.core.account.get_footprint().charged_bytes, 0);
     assert!(!touch_page(chunk.start), "the kernel mapped a page without a userfaultfd fault");
 }
@@ -50,12 +50,12 @@ fn chunk_that_is_prepared_for_a_collapse_maps_no_shared_zero_page() {
     let (mut state, chunk) = (shared.lock(), mapping.get_addresses());
     iterate_pages(&chunk).skip(1).for_each(|address| fill_page(&mut state, address));
     get_region_mut(&mut state, chunk.start).memory.install_zero_pages(&get_page_range(chunk.start)).unwrap();
-    state.shard.record_zero_pages(&get_page_range(chunk.start));
+    state.shards[chunk.start].record_zero_pages(&get_page_range(chunk.start));
     let list_zero_pages = |state: &ClientState| {
-        state.shard.get_table().get_region(chunk.start).unwrap().memory.list_zero_pages(&chunk)
+        state.shards[chunk.start].get_table().get_region(chunk.start).unwrap().memory.list_zero_pages(&chunk)
     };
     assert_eq!(list_zero_pages(&state), [get_page_range(chunk.start)]);
-    assert!(state.shard.prepare_collapse(&chunk));
+    assert!(state.shards[&chunk].prepare_collapse(&chunk));
     assert_eq!(list_zero_pages(&state), []);
 }
 
@@ -73,11 +73,11 @@ fn page_that_was_spilled_again_during_its_load_is_not_mapped() {
     loader.load_pages(&mut plan.pages);
 
     // The second page moves to the first slot. Its old slot still authenticates.
-    state.shard.discard_range(&(pages[0]..pages[2]));
+    state.shards[&(pages[0]..pages[2])].discard_range(&(pages[0]..pages[2]));
     fill_page(&mut state, pages[1]);
     state.run_unlocked(&mut spill_batch);
-    assert!(state.shard.finish_restore(plan, loader.get_pages()).is_empty());
-    assert_eq!(state.shard.get_table().list_pages(&region, PageState::is_charged), [pages[2]]);
+    assert!(state.shards[0].finish_restore(plan, loader.get_pages()).is_empty());
+    assert_eq!(state.shards[&region].get_table().list_pages(&region, PageState::is_charged), [pages[2]]);
     assert_eq!(state.core.account.get_footprint().charged_bytes, PAGE_SIZE);
 }
 
@@ -103,12 +103,12 @@ fn reclaim_takes_bounded_steps_and_finishes_while_the_guest_refills_its_allowanc
         state.run_unlocked(&mut spill_batch);
         assert!(charged_bytes - state.core.account.get_footprint().charged_bytes <= BATCH_BYTES);
 
-        let mut pages = state.shard.get_table().list_pages(&region, PageState::is_stored);
+        let mut pages = state.shards[&region].get_table().list_pages(&region, PageState::is_stored);
         pages.truncate((state.core.account.get_free_bytes() / PAGE_SIZE).min(SPILL_BATCH_PAGES));
         refilled_count += pages.len();
         let mut plan = plan_restore(&state, pages);
         loader.load_pages(&mut plan.pages);
-        assert!(state.shard.finish_restore(plan, loader.get_pages()).is_empty());
+        assert!(state.shards[0].finish_restore(plan, loader.get_pages()).is_empty());
     }
     assert!(refilled_count > 0);
     assert_eq!(state.core.account.allowance.take_report(), (free_bytes + RECLAIM_BYTES, true));
@@ -121,14 +121,14 @@ fn filled_page_of_a_spill_batch_leaves_the_staging_area_before_the_write() {
     let (mut state, region) = (shared.lock(), mapping.get_addresses());
     let pages = [region.start, region.start + PAGE_SIZE];
     get_region_mut(&mut state, pages[0]).memory.install_pages(pages[0], &[[7; PAGE_SIZE]]).unwrap();
-    state.shard.get_table_mut().apply_transition(pages[0], Transition::Install);
+    state.shards[pages[0]].get_table_mut().apply_transition(pages[0], Transition::Install);
     fill_page(&mut state, pages[1]);
-    state.shard.stage_range(&region);
+    state.shards[&region].stage_range(&region);
     let batch = begin_batch(&mut state).unwrap();
-    state.shard.copy_spill_batch(&batch, &mut SpillWriter::new().unwrap());
+    state.shards[0].copy_spill_batch(&batch, &mut SpillWriter::new().unwrap());
 
     // The lock is free during the write, so the guest can restore the page and a probe can stage it again.
-    assert_eq!(state.shard.get_table().get_state(pages[0]), Some(PageState::Filled([7; 4])));
+    assert_eq!(state.shards[pages[0]].get_table().get_state(pages[0]), Some(PageState::Filled([7; 4])));
     let occupied_staging = get_region_mut(&mut state, pages[0]).memory.find_occupied_staging(&region);
     assert_eq!(occupied_staging, Some(get_page_range(pages[1])));
 }
@@ -157,12 +157,12 @@ fn readahead_that_found_no_worker_does_not_run_when_memory_returns() {
     let buffer = state.core.account.reserve_bytes(Purpose::Buffer, buffer_bytes);
     record_sequential_faults(&mut state, &region, 0..16);
     assert!(state.count_speculative_tasks() > 0);
-    assert_eq!(state.reserve_worker(), None);
+    assert_eq!(state.reserve_worker(0), None);
 
     drop(buffer);
-    assert_eq!(state.reserve_worker(), None);
+    assert_eq!(state.reserve_worker(0), None);
     record_sequential_faults(&mut state, &region, 16..17);
-    assert_eq!(state.reserve_worker(), Some(WorkerKind::Readahead));
+    assert_eq!(state.reserve_worker(0), Some(WorkerKind::Readahead));
 }
 
 #[test]
@@ -172,7 +172,7 @@ fn readahead_stream_ends_with_its_region() {
     let region = mapping.get_addresses();
     record_sequential_faults(&mut state, &region, 0..16);
     assert!(state.speculation.readahead.count_useful_workers() > 0);
-    state.shard.remove_region(&region).unwrap();
+    state.shards.remove_region(&region).unwrap();
     state.route_events();
     assert_eq!(state.speculation.readahead.claim_step(|_| false), None);
 }
@@ -184,15 +184,19 @@ fn transition_of_a_range_follows_the_state_of_each_page_and_counts_per_chunk() {
     let region = mapping.get_addresses();
     let boundary = region.start + CHUNK_SIZE;
     let resident_run = boundary - 3 * PAGE_SIZE..boundary + 5 * PAGE_SIZE;
-    state.shard.get_table_mut().apply_to_range(&resident_run, Transition::Install);
-    state
-        .shard
+    state.shards[&resident_run].get_table_mut().apply_to_range(&resident_run, Transition::Install);
+    state.shards[&(region.start..resident_run.end - PAGE_SIZE)]
         .get_table_mut()
         .apply_to_range(&(region.start..resident_run.end - PAGE_SIZE), Transition::Stage);
-    let get_counts = |address| state.shard.get_table().get_region(address).unwrap().get_chunk(address).counts;
+    let get_counts = |address: usize| {
+        state.shards[address].get_table().get_region(address).unwrap().get_chunk(address).counts
+    };
     assert_eq!([region.start, boundary].map(get_counts).map(|counts| counts.staged), [3, 4]);
-    assert_eq!(state.shard.get_table().find_run(&region, PageState::is_charged), Some(resident_run));
-    state.shard.get_table_mut().apply_to_range(&region, Transition::Install);
+    assert_eq!(
+        state.shards[&region].get_table().find_run(&region, PageState::is_charged),
+        Some(resident_run)
+    );
+    state.shards[&region].get_table_mut().apply_to_range(&region, Transition::Install);
     assert_eq!(
         (state.core.account.get_page_counts().charged, state.core.account.get_page_counts().staged),
         (2 * CHUNK_PAGES, 0)
@@ -205,11 +209,11 @@ fn speculation_leaves_a_page_absent_that_is_discarded_during_its_load() {
     let (mut state, region) = (shared.lock(), mapping.get_addresses());
     let pages = [region.start, region.start + CHUNK_SIZE];
     let reservation = state.try_reserve_with_margin(2 * PAGE_SIZE).unwrap();
-    let mut plan = state.shard.plan_speculation(pages.into(), Access::Write, reservation);
+    let mut plan = state.shards[0].plan_speculation(pages.into(), Access::Write, reservation);
     let mut loader = Loader::for_background(shared.checksum_key, 2).unwrap();
     loader.load_pages(&mut plan.pages);
-    state.shard.discard_range(&get_page_range(pages[0]));
-    assert!(state.shard.finish_restore(plan, loader.get_pages()).is_empty());
+    state.shards[pages[0]].discard_range(&get_page_range(pages[0]));
+    assert!(state.shards[0].finish_restore(plan, loader.get_pages()).is_empty());
     assert_eq!(pages.map(touch_page), [false, true]);
 }
 
@@ -220,12 +224,18 @@ fn page_whose_discard_is_in_progress_is_not_staged_after_a_new_registration() {
     let pages: Vec<_> = iterate_pages(&region).take(3).collect();
     pages.iter().for_each(|address| fill_page(&mut state, *address));
     // One event is read before the removal, and one after it. The kernel has dropped neither page.
-    state.shard.discard_range(&get_page_range(pages[0]));
-    let memory = state.shard.remove_region(&region).unwrap();
-    state.shard.discard_range(&get_page_range(pages[2]));
-    state.shard.add_region(Region::new(memory).unwrap()).unwrap();
-    state.shard.stage_range(&region);
-    assert_eq!(state.shard.get_table().list_pages(&region, PageState::is_staged), [pages[1]]);
+    state.shards[pages[0]].discard_range(&get_page_range(pages[0]));
+    let memory = state.shards.remove_region(&region).unwrap();
+    state.shards[pages[2]].discard_range(&get_page_range(pages[2]));
+    state
+        .shards
+        .add_region(StripedRegion {
+            addresses: region.clone(),
+            stripes: memory.into_iter().map(|memory| Region::new(memory).unwrap()).collect(),
+        })
+        .unwrap();
+    state.shards[&region].stage_range(&region);
+    assert_eq!(state.shards[&region].get_table().list_pages(&region, PageState::is_staged), [pages[1]]);
 }
 
 #[test]
@@ -235,10 +245,12 @@ fn split_keeps_the_pages_and_divides_the_counts_of_a_chunk() {
     let boundary = region.start + 2 * PAGE_SIZE;
     let pages: Vec<_> = iterate_pages(&region).take(5).chain([region.end - PAGE_SIZE]).collect();
     pages.iter().for_each(|address| fill_page(&mut state, *address));
-    split_aligned(&region, CHUNK_SIZE).for_each(|chunk| assert!(state.shard.stage_range(&chunk)));
-    state.shard.split_region(boundary).unwrap();
-    assert_eq!(state.shard.get_table().get_region_ranges(), [region.start..boundary, boundary..region.end]);
-    let get_counts = |address| state.shard.get_table().get_region(address).unwrap().get_chunk(address).counts;
+    split_aligned(&region, CHUNK_SIZE).for_each(|chunk| assert!(state.shards[&chunk].stage_range(&chunk)));
+    state.shards.split_region(boundary).unwrap();
+    assert_eq!(state.shards.get_registered_ranges().to_vec(), [region.start..boundary, boundary..region.end]);
+    let get_counts = |address: usize| {
+        state.shards[address].get_table().get_region(address).unwrap().get_chunk(address).counts
+    };
     let counts = [region.start, boundary, pages[5]].map(get_counts);
     assert_eq!(counts.map(|counts| (counts.charged, counts.staged)), [(2, 0), (3, 0), (1, 1)]);
     let memory = &get_region_mut(&mut state, pages[5]).memory;
@@ -250,9 +262,9 @@ fn restore_protects_both_parts_of_a_split_region_until_it_ends() {
     let (shared, mapping) = create_shared(2);
     let parts = [mapping.get_addresses().start, mapping.get_addresses().start + CHUNK_SIZE];
     let get_counts =
-        || parts.map(|part| shared.lock().shard.get_table().get_region(part).unwrap().restore_count);
+        || parts.map(|part| shared.lock().shards[part].get_table().get_region(part).unwrap().restore_count);
     let guard = RestoreGuard::new(&shared, parts[1]);
-    shared.lock().shard.split_region(parts[1]).unwrap();
+    shared.lock().shards.split_region(parts[1]).unwrap();
     assert_eq!(get_counts(), [1, 1]);
     drop(guard);
     assert_eq!(get_counts(), [0, 0]);
@@ -270,7 +282,7 @@ fn removal_of_a_region_reads_no_page_table_of_an_untouched_chunk() {
     fill_page(&mut state, region.end - PAGE_SIZE);
     // Each chunk has one page of entries, whose first read is a page fault.
     let initial_count = count_page_faults();
-    state.shard.remove_region(&region).unwrap();
+    state.shards.remove_region(&region).unwrap();
     assert!(count_page_faults() - initial_count < CHUNK_COUNT / 4);
     assert_eq!(state.core.account.get_footprint().charged_bytes, 0);
 }
@@ -280,9 +292,9 @@ fn split_at_a_chunk_boundary_keeps_the_resident_size_exact() {
     let (shared, mapping) = create_shared(2);
     let (mut state, address) = (shared.lock(), mapping.get_addresses().start);
     fill_page(&mut state, address);
-    state.shard.get_table_mut().set_split_zero_count(address, 1);
-    state.shard.split_region(address + CHUNK_SIZE).unwrap();
-    state.shard.get_table_mut().apply_transition(address, Transition::FindAbsent);
+    state.shards[address].get_table_mut().set_split_zero_count(address, 1);
+    state.shards.split_region(address + CHUNK_SIZE).unwrap();
+    state.shards[address].get_table_mut().apply_transition(address, Transition::FindAbsent);
     assert_eq!(state.get_statistics().resident_bytes, 0);
 }
 
@@ -293,23 +305,23 @@ fn access_that_is_repeated_after_its_refault_keeps_the_stored_copy() {
     let mut loader = Loader::for_faults(shared.checksum_key).unwrap();
     let mut read_page = |state: &mut ClientState, address| {
         let event = Event::Fault { address, is_write: false, thread_id: 0 };
-        state.shard.record_events([event].into_iter(), Instant::now());
-        if let Some(mut task) = begin_next_fault(state)
+        state.shards[0].record_events([event].into_iter(), Instant::now());
+        if let Some(mut task) = begin_next_fault(state, 0)
             && let FaultWork::Restore(plan) = &mut task.work
         {
             loader.load_pages(&mut plan.pages);
-            state.shard.finish_fault(task, loader.get_pages(), &mut None);
+            state.shards[0].finish_fault(task, loader.get_pages(), &mut None);
         }
-        state.shard.get_table().get_state(address).unwrap()
+        state.shards[address].get_table().get_state(address).unwrap()
     };
     let pages: Vec<_> = iterate_pages(&chunk).step_by(2).take(PROTECTED_FAULT_COUNT + 1).collect();
     for &address in &pages {
         for transition in [Transition::Install, Transition::Stage, Transition::Fill([1; 4])] {
-            state.shard.get_table_mut().apply_transition(address, transition);
+            state.shards[address].get_table_mut().apply_transition(address, transition);
         }
         read_page(&mut state, address);
     }
-    state.shard.stage_range(&chunk);
+    state.shards[&chunk].stage_range(&chunk);
     assert!(matches!(read_page(&mut state, pages[PROTECTED_FAULT_COUNT]), PageState::Kept(_)));
     assert_eq!(read_page(&mut state, pages[0]), PageState::Resident);
 }
@@ -322,10 +334,9 @@ fn wait_for_a_readahead_worker_counts_as_stall_time() {
     get_region_mut(&mut state, mapping.get_addresses().start).memory.properties.uses_huge_pages = false;
     let event_time = Instant::now() - WAIT_DURATION;
     let begin_fault = |state: &mut ClientState, address| {
-        state
-            .shard
+        state.shards[0]
             .record_events([Event::Fault { address, is_write: true, thread_id: 0 }].into_iter(), event_time);
-        begin_next_fault(state)
+        begin_next_fault(state, 0)
     };
     let step = iterate_pages(&mapping.get_addresses()).find_map(|address| {
         assert!(begin_fault(&mut state, address).is_some());
@@ -343,7 +354,7 @@ fn chunk_index_agrees_with_a_scan_after_random_transitions_and_splits() {
     let (shared, mapping) = create_shared(CHUNK_COUNT);
     let (mut state, region, mut random) =
         (shared.lock(), mapping.get_addresses(), SmallRng::seed_from_u64(1));
-    let table = state.shard.get_table_mut();
+    let table = state.shards[0].get_table_mut();
     for step_index in 1..20_000 {
         if step_index == 1 || step_index == 10_000 {
             let chunk_start = region.start + step_index % CHUNK_COUNT * CHUNK_SIZE;
@@ -394,19 +405,19 @@ fn scattered_faults_allocate_nothing_once_the_queues_have_grown() {
     let pages: Vec<_> = iterate_pages(&mapping.get_addresses()).step_by(2).collect();
     for &address in &pages {
         for transition in [Transition::Install, Transition::Stage, Transition::Fill([1; 4])] {
-            shared.lock().shard.get_table_mut().apply_transition(address, transition);
+            shared.lock().shards[address].get_table_mut().apply_transition(address, transition);
         }
     }
     let mut loader = Loader::for_faults(shared.checksum_key).unwrap();
     // Of two overlapping faults, one is woken after the unlock and the other by its copy.
     let mut resolve_faults = |addresses: &[usize]| {
         let events = addresses.iter().map(|&address| Event::Fault { address, is_write: false, thread_id: 0 });
-        shared.lock().shard.record_events(events, Instant::now());
+        shared.lock().shards[0].record_events(events, Instant::now());
         for _ in addresses {
-            let mut task = begin_next_fault(&mut shared.lock()).unwrap();
+            let mut task = begin_next_fault(&mut shared.lock(), 0).unwrap();
             let FaultWork::Restore(plan) = &mut task.work else { panic!("the fault restores no page") };
             loader.load_pages(&mut plan.pages);
-            shared.lock().shard.finish_fault(task, loader.get_pages(), &mut None);
+            shared.lock().shards[0].finish_fault(task, loader.get_pages(), &mut None);
         }
     };
     let (first_pages, later_pages) = pages.split_at(128);

@@ -14,18 +14,20 @@ use coldpool_linux::userfaultfd::{Event, MAX_EVENTS_PER_READ};
 
 use super::lifecycle::{IDLE_TIMEOUT, SupervisorRequest, release_worker};
 use crate::addresses::Addresses;
+use crate::addresses::MAX_SHARD_COUNT;
 use crate::memory::ZeroedChunk;
-use crate::runtime::events::{apply_events, read_pending_events};
+use crate::runtime::events::{apply_events, expire_speculation, read_pending_events};
 use crate::runtime::faults::begin_next_fault;
 use crate::runtime::shared::Shared;
-use crate::runtime::state::ClientState;
 use crate::runtime::worker_counts::WorkerKind;
-use crate::shard::{FaultTask, FaultWork, allocate_huge_page};
+use crate::shard::{FaultTask, FaultWork, Shard, allocate_huge_page};
 use crate::store::loader::Loader;
 
 /// After two events this close together, a worker polls for as long instead of sleeping: waking an idle core costs
 /// more than a fault that decodes nothing. `journal/fault-latency.md` has the measurements.
 const SPIN_DURATION: Duration = Duration::from_micros(100);
+/// After so many holds of one shard, a worker looks at the others. Their events may be waiting for a free worker.
+const MAX_HOLDS_PER_TURN: usize = 16;
 
 /// The buffers with which a worker does a fault's work outside the lock.
 pub struct FaultBuffers {
@@ -45,8 +47,8 @@ impl FaultBuffers {
         }
     }
 
-    pub fn finish_task(&mut self, state: &mut ClientState, task: FaultTask) -> Option<Addresses> {
-        state.shard.finish_fault(task, self.loader.get_pages(), &mut self.zeros)
+    pub fn finish_task(&mut self, shard: &mut Shard, task: FaultTask) -> Option<Addresses> {
+        shard.finish_fault(task, self.loader.get_pages(), &mut self.zeros)
     }
 }
 
@@ -74,56 +76,93 @@ impl FaultWorker {
 
     pub fn run(mut self) {
         request_low_latency();
-        let mut idle_time = Instant::now();
+        let (mut idle_time, mut shard_index) = (Instant::now(), 0);
         while !self.shared.is_shut_down() {
             let should_spin = idle_time.elapsed() < SPIN_DURATION;
-            let wake_time = self.resolve_faults();
+            let wake_time = self.resolve_faults(shard_index);
             idle_time = Instant::now();
-            if !self.wait_for_work(wake_time, should_spin.then_some(idle_time + SPIN_DURATION)) {
-                return release_worker(&self.shared, self.shared.lock(), WorkerKind::Fault);
+            match self.wait_for_work(wake_time, should_spin.then_some(idle_time + SPIN_DURATION)) {
+                Some(index) => shard_index = index,
+                None => return release_worker(&self.shared, self.shared.lock(), WorkerKind::Fault),
             }
         }
         self.shared.fault_poller.wake_worker();
     }
 
-    /// Returns false after the idle timeout.
-    fn wait_for_work(&self, wake_time: Option<Instant>, spin_deadline: Option<Instant>) -> bool {
+    /// Returns the shard at which to begin, or `None` after the idle timeout.
+    fn wait_for_work(&self, wake_time: Option<Instant>, spin_deadline: Option<Instant>) -> Option<usize> {
         let poller = &self.shared.fault_poller;
         if let Some(wake_time) = wake_time {
-            poller.wait_for_event(Some(wake_time.saturating_duration_since(Instant::now())));
-            return true;
+            return poller
+                .wait_for_event(Some(wake_time.saturating_duration_since(Instant::now())))
+                .or(Some(0));
         }
         while spin_deadline.is_some_and(|deadline| Instant::now() < deadline) {
-            if poller.wait_for_event(Some(Duration::ZERO)) {
-                return true;
+            if let Some(index) = poller.wait_for_event(Some(Duration::ZERO)) {
+                return Some(index);
             }
             thread::yield_now();
         }
         poller.wait_for_event(self.idle_timeout)
     }
 
-    /// Takes the lock once per task: to read events, finish the previous task and begin the next.
-    /// Returns when a deferred fault must be woken.
-    fn resolve_faults(&mut self) -> Option<Instant> {
-        let (shared, mut finished_task) = (&*self.shared, None);
+    /// Serves shard `index`, and then in turn every other that has work. Returns when a deferred fault must be woken.
+    pub fn resolve_faults(&mut self, mut index: usize) -> Option<Instant> {
+        let shard_count = self.shared.get_shard_count();
+        let mut due_shards = [false; MAX_SHARD_COUNT];
         loop {
-            let mut state = shared.lock_with_spinning();
-            // Reading before the previous task wakes its thread counts the faults that really overlap.
-            // A backlog comes first, so that one read takes many events.
-            let has_backlog = state.shard.faults.has_pending_faults();
-            let now =
-                if has_backlog { Instant::now() } else { read_events(shared, &mut state, &mut self.events) };
-            let mut new_workers: Vec<_> = iter::from_fn(|| state.reserve_worker()).collect();
-            let split_chunk =
-                finished_task.take().and_then(|task| self.buffers.finish_task(&mut state, task));
-            let task = begin_next_fault(&mut state);
-            if state.shard.faults.may_be_discarding(now) {
+            let wake_time = self.run_turn(index, &mut due_shards);
+            if due_shards[index]
+                && let Some(index) = self.shared.fault_poller.wait_for_event(Some(Duration::ZERO))
+            {
+                due_shards[index] = true;
+            }
+            match (1..=shard_count).map(|step| (index + step) % shard_count).find(|index| due_shards[*index])
+            {
+                Some(next_index) => index = next_index,
+                None => return wake_time,
+            }
+        }
+    }
+
+    /// Takes the locks once per task: to read events, finish the previous task and begin the next. Marks the shards that
+    /// have work left in `due_shards`, and returns when a deferred fault must be woken.
+    fn run_turn(&mut self, index: usize, due_shards: &mut [bool]) -> Option<Instant> {
+        let (shared, mut finished_task) = (&*self.shared, None);
+        let max_hold_count = if shared.get_shard_count() > 1 { MAX_HOLDS_PER_TURN } else { usize::MAX };
+        let mut hold_count = 0;
+        loop {
+            hold_count += 1;
+            let (mut state, (read_time, finished_count, split_chunk)) =
+                shared.lock_after_shard_step(index, |shard| {
+                    // Reading before the previous task wakes its thread counts the faults that really overlap.
+                    // A backlog comes first, so that one read takes many events.
+                    let read_time = (!shard.faults.has_pending_faults())
+                        .then(|| read_events(shared, index, shard, &mut self.events));
+                    let finished_count = usize::from(finished_task.is_some());
+                    (
+                        read_time,
+                        finished_count,
+                        finished_task.take().and_then(|task| self.buffers.finish_task(shard, task)),
+                    )
+                });
+            read_time.into_iter().for_each(|time| expire_speculation(&mut state, index, time));
+            let mut new_workers: Vec<_> = iter::from_fn(|| state.reserve_worker(finished_count)).collect();
+            let is_last_hold = hold_count >= max_hold_count;
+            let task = if is_last_hold { None } else { begin_next_fault(&mut state, index) };
+            let now = state.core.get_time();
+            if state.shards.summarize_faults().may_be_discarding(now) {
                 state.speculation.cancel_queued_tasks();
             }
-            new_workers.extend(iter::from_fn(|| state.reserve_worker()));
-            let wake_time = state.shard.faults.get_next_wake_time();
-            let has_spare_faults =
-                state.shard.faults.has_spare_faults(state.workers.get_count(WorkerKind::Fault));
+            new_workers.extend(iter::from_fn(|| state.reserve_worker(0)));
+            if task.is_none() {
+                due_shards[index] = is_last_hold;
+                for (other_index, faults) in state.shards.iterate_fault_summaries().enumerate() {
+                    due_shards[other_index] |= other_index != index && faults.has_due_faults(now);
+                }
+            }
+            let faults = state.shards.summarize_faults();
+            let has_spare_faults = faults.has_spare_faults(state.workers.get_count(WorkerKind::Fault));
             state.unlock_for_fault();
             if has_spare_faults {
                 shared.fault_poller.wake_worker();
@@ -136,19 +175,19 @@ impl FaultWorker {
             }
             match task {
                 Some(task) => self.buffers.run_task(finished_task.insert(task)),
-                None if has_backlog => {}
-                None => return wake_time,
+                None if read_time.is_none() && !is_last_hold => {}
+                None => return faults.wake_time,
             }
         }
     }
 }
 
-/// Reads all events, since the epoll set reports only new ones. Returns the time of the read.
-fn read_events(shared: &Shared, state: &mut ClientState, events: &mut Vec<Event>) -> Instant {
+/// Reads all events of shard `index`, since the epoll set reports only new ones. Returns the time of the read.
+fn read_events(shared: &Shared, index: usize, shard: &mut Shard, events: &mut Vec<Event>) -> Instant {
     loop {
-        read_pending_events(&shared.handles, events);
+        read_pending_events(&shared.handles[index], events);
         let (now, is_drained) = (Instant::now(), events.len() < MAX_EVENTS_PER_READ);
-        apply_events(shared, state, events, now);
+        apply_events(shared, index, shard, events, now);
         if is_drained {
             return now;
         }

@@ -20,7 +20,7 @@ pub enum SupervisorRequest {
 /// Ends an idle worker. Its memory may let another disk worker start, which only a fault worker decides.
 pub fn release_worker(shared: &Shared, mut state: StateGuard, kind: WorkerKind) {
     state.release_worker(kind);
-    let has_disk_faults = state.shard.faults.has_disk_faults();
+    let has_disk_faults = state.shards.summarize_faults().queued_disk_count > 0;
     state.unlock_fair();
     if has_disk_faults {
         shared.fault_poller.wake_worker();

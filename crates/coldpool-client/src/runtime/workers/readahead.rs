@@ -44,7 +44,7 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
                 }
             }
             if state.count_speculative_tasks() == 0 {
-                state.shard.end_bypass();
+                state.shards.iterate_shards_mut().for_each(|shard| shard.end_bypass());
                 return release_worker(shared, state, WorkerKind::Readahead);
             }
         }
@@ -61,8 +61,10 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
 }
 
 fn begin_task(state: &mut ClientState) -> Option<Task> {
-    let table = state.shard.get_table();
-    let Some(step) = state.speculation.readahead.claim_step(|start| table.is_fresh_huge_chunk(start)) else {
+    let shards = &state.shards;
+    let Some(step) =
+        state.speculation.readahead.claim_step(|start| shards[start].get_table().is_fresh_huge_chunk(start))
+    else {
         return begin_prefetch(state);
     };
     if step.kind == StepKind::EvictClean {
@@ -76,15 +78,15 @@ fn begin_task(state: &mut ClientState) -> Option<Task> {
         return Some(Task::Done(step));
     };
     let StepKind::Restore(access) = step.kind else {
-        state.shard.begin_bypass(&step.addresses, reservation);
+        state.shards[&step.addresses].begin_bypass(&step.addresses, reservation);
         return Some(Task::Done(step));
     };
     // A worker that stays busy must not leave earlier chunks charged.
-    state.shard.end_bypass();
+    state.shards[&step.addresses].end_bypass();
     let is_speculable = |state: PageState| !state.is_charged() && !matches!(state, PageState::Spilled(_));
-    let pages = state.shard.get_table().list_pages(&step.addresses, is_speculable);
+    let pages = state.shards[&step.addresses].get_table().list_pages(&step.addresses, is_speculable);
     let has_absent_pages = !pages.is_empty();
-    let plan = state.shard.plan_speculation(pages, access, reservation);
+    let plan = state.shards[&step.addresses].plan_speculation(pages, access, reservation);
     if has_absent_pages && plan.pages.is_empty() {
         // These holes may be mapped only after the guest has touched their chunk.
         state.speculation.readahead.suspend_stream(&step);
@@ -97,13 +99,16 @@ fn begin_prefetch(state: &mut ClientState) -> Option<Task> {
     let worker_limit = state.get_prefetch_worker_limit();
     let window = state.speculation.prefetcher.claim_window(worker_limit)?;
     let (reservation, mut pages) = (state.try_reserve_with_margin(window.len()), Vec::new());
-    if let Some(history) = state.shard.get_history_mut(window.start).filter(|_| reservation.is_some()) {
+    if let Some(history) =
+        state.shards[window.start].get_history_mut(window.start).filter(|_| reservation.is_some())
+    {
         history.probe.record_prefetch(Instant::now());
-        pages =
-            state.shard.get_table().list_pages(&window, |state| matches!(state, PageState::Evicted { .. }));
+        pages = state.shards[&window]
+            .get_table()
+            .list_pages(&window, |state| matches!(state, PageState::Evicted { .. }));
     }
-    let plan = state.shard.plan_speculation(pages, Access::Read, reservation.unwrap_or_default());
-    state.shard.end_bypass();
+    let plan = state.shards[&window].plan_speculation(pages, Access::Read, reservation.unwrap_or_default());
+    state.shards[&window].end_bypass();
     Some(Task::Prefetch(window, plan))
 }
 
@@ -111,27 +116,29 @@ fn begin_prefetch(state: &mut ClientState) -> Option<Task> {
 fn record_pass(state: &mut ClientState, part: &Addresses) -> bool {
     // A stream and the sweep can report the same pass.
     let is_kept = |state| matches!(state, PageState::Kept(_) | PageState::StagedKept(_));
-    let is_evictable = (state.shard.get_table().get_region(part.start))
+    let is_evictable = (state.shards[part.start].get_table().get_region(part.start))
         .is_some_and(|region| region.restore_count == 0 && region.find_run(part, is_kept).is_some());
-    let history = state.shard.get_history_mut(part.start).filter(|_| is_evictable);
+    let history = state.shards[part.start].get_history_mut(part.start).filter(|_| is_evictable);
     state.speculation.record_pass(part, history, Instant::now(), is_own_thread)
 }
 
 /// Ends `step`, and the wait of the faults on the pages that it has left absent.
 pub fn finish_step(state: &mut ClientState, step: &Step) {
     state.speculation.readahead.finish_step(step);
-    state.shard.faults.wake_deferred_faults(|address, _| step.addresses.contains(&address));
+    state.shards[step.addresses.start]
+        .faults
+        .wake_deferred_faults(|address, _| step.addresses.contains(&address));
 }
 
 /// A page that fails is left for its fault to report.
 fn finish_task(state: &mut ClientState, task: Task, loader: &mut Loader) {
     match task {
         Task::Restore(step, plan) => {
-            state.shard.finish_restore(plan, loader.get_pages());
+            state.shards[&step.addresses].finish_restore(plan, loader.get_pages());
             finish_step(state, &step);
         }
         Task::Prefetch(window, plan) => {
-            state.shard.finish_restore(plan, loader.get_pages());
+            state.shards[&window].finish_restore(plan, loader.get_pages());
             state.speculation.prefetcher.finish_window(&window);
         }
         Task::EvictClean(step) | Task::Done(step) => finish_step(state, &step),
