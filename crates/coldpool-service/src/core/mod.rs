@@ -678,8 +678,13 @@ impl Core {
             );
         }
         let is_owner = context.registry.get_client(client).scope.is_owned;
+        let shared_segments = context.store.iterate_holdings(client).take_while(|_| !is_owner);
         let usage = Usage {
             owned_segment_bytes: if is_owner { context.store.get_held_bytes(client) } else { 0 },
+            shared_segment_bytes: shared_segments
+                .map(|(_, segment)| segment.size / segment.holders.len())
+                .sum(),
+            stall_microseconds: extension.statistics.stall_microseconds.try_into().unwrap_or(usize::MAX),
             region_bytes: report.statistics.region_bytes,
             has_evicted_pages: report.statistics.evicted_bytes > 0,
             spilled_bytes: report.statistics.spilled_bytes,

@@ -5,6 +5,7 @@
 //! whatever its peer has not read. The first VM is isolated and owns its segments. The second shares them, and has
 //! no capabilities. `tools/check-planted-bugs` shows that bugs in either half fail this test.
 
+mod fairness;
 mod progress;
 mod restored_clients;
 mod scarce_disk;

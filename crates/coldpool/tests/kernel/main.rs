@@ -16,6 +16,7 @@ mod concurrent_faults;
 mod corruption;
 mod domains;
 mod explicit_restores;
+mod fairness;
 mod fault_harness;
 mod faulty_clients;
 mod faulty_domains;

@@ -18,9 +18,11 @@ const MIN_GROWTH_BYTES: usize = 32 << 20;
 pub enum Level {
     /// The least that the client can accept.
     Minimum,
-    /// What it uses. For this, clients that use more are made to spill.
+    /// What it is about to use within its equal share. For this, clients beyond their shares are made to spill.
+    Share,
+    /// What it uses. For this, clients beyond their shares that use more are made to spill.
     Used,
-    /// What it is about to use. For this, others are made to compress.
+    /// What it is about to use. For this, clients beyond their shares are made to compress.
     Imminent,
     /// What it will use if it keeps growing. For this, others give up their headroom.
     Expected,
@@ -29,7 +31,8 @@ pub enum Level {
 }
 
 impl Level {
-    pub const ALL: [Self; 5] = [Self::Minimum, Self::Used, Self::Imminent, Self::Expected, Self::Demand];
+    pub const ALL: [Self; 6] =
+        [Self::Minimum, Self::Share, Self::Used, Self::Imminent, Self::Expected, Self::Demand];
 }
 
 /// An allowance for each [`Level`], in ascending order.
@@ -56,6 +59,10 @@ pub struct Usage {
     pub region_bytes: usize,
     /// The segments in its allowance, as the service knows them.
     pub owned_segment_bytes: usize,
+    /// Its part of the segments that no allowance covers.
+    pub shared_segment_bytes: usize,
+    /// The time for which its guest has waited since the client started.
+    pub stall_microseconds: usize,
     pub has_evicted_pages: bool,
     pub spilled_bytes: usize,
     pub spill_reserved_bytes: usize,
@@ -149,6 +156,8 @@ pub struct Account {
     pub restore_limit_bytes: usize,
     /// The RAM of its whole process at the last measurement.
     pub process_resident_bytes: usize,
+    /// The stall that it has reported, with an exponential decay.
+    pub recent_stall_microseconds: usize,
     pub has_exit_helper: bool,
     pub session: Option<Session>,
 }
@@ -252,6 +261,7 @@ impl Account {
         if is_reclaimable { self.get_minimum_bytes() } else { self.compute_claims()[Level::Minimum as usize] }
     }
 
+    /// The claims of a client without a share, whose [`Level::Share`] equals its minimum.
     pub fn compute_claims(&self) -> Claims {
         let held_bytes = self.get_held_bytes();
         let Some((session, usage)) = self.get_usage() else { return Level::ALL.map(|_| held_bytes) };
@@ -288,7 +298,7 @@ impl Account {
         let mut claims = Level::ALL.map(|_| minimum_bytes);
         for (index, bytes) in extra_bytes.into_iter().enumerate() {
             let bytes = (usage.used_bytes + bytes).clamp(floor_sizes[index], usage.demand_bytes);
-            claims[index + 1] = claims[index].max(bytes + session.output_reservation_bytes);
+            claims[index + 2] = claims[index + 1].max(bytes + session.output_reservation_bytes);
         }
         claims
     }

@@ -10,6 +10,7 @@ mod account;
 mod admission;
 mod blocked_clients;
 mod descriptors;
+mod fairness;
 mod legacy_clients;
 mod planner;
 mod pool;
@@ -122,6 +123,7 @@ enum Timer {
     Admission,
     Join,
     Turn,
+    StallDecay,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -167,7 +169,7 @@ impl Budget {
         if std::mem::replace(&mut self.domains.entry(domain).or_default().quota_bytes, quota_bytes)
             != quota_bytes
         {
-            clients.for_each(|client| _ = self.refresh_summary(client));
+            clients.for_each(|client| _ = self.update_account(client, |_| ()));
         }
         self.changed_quotas.extend(quota_bytes.map(|_| domain));
     }
@@ -256,6 +258,7 @@ impl Budget {
 
     pub fn close_account(&mut self, client: ClientKey) {
         self.end_session(client);
+        self.deadlines.remove((Timer::StallDecay, client));
         let Some((id, _)) = self.accounts.remove(&client) else { return };
         self.host.set_summary(client, None);
         self.set_domain_summary(id, client, None);
@@ -311,6 +314,7 @@ impl Budget {
         let get_recorded_bytes =
             |budget: &Self| (budget.get_region_bytes(client), budget.get_client_spill_reserved_bytes(client));
         let recorded_bytes = get_recorded_bytes(self);
+        self.record_stall(client, usage.stall_microseconds, now);
         let needs_timer = self.update_account(client, |account| {
             let usage = usage.bound(account.claim_limit_bytes);
             account.allowance_bytes -= returned_bytes;
@@ -381,17 +385,22 @@ impl Budget {
         self.expire_deficit_waits(now);
         while let Some((timer, client)) = self.deadlines.pop_expired(now) {
             match timer {
-                Timer::Reclaim => self.expire_reclaim(client, now),
+                Timer::Reclaim => {
+                    self.expire_reclaim(client, now);
+                    self.cancel_overdue_compression(client, outbox);
+                }
                 Timer::FullShare if !self.admissible_clients.contains(&client) => {}
                 Timer::FullShare => self.finish_admission(client, outbox),
                 Timer::Admission => self.expire_admission(client, now, outbox),
                 Timer::Turn => drop(self.update_session(client, |session| session.has_turn = false)),
+                Timer::StallDecay => self.decay_stall(client, now),
                 Timer::Join => {
                     self.update_unpooled_memory(client, outbox, UnpooledMemory::release_unreported_bytes)
                 }
             }
         }
         self.assign_turn(now);
+        self.update_share(None);
         let is_unfinished = (0..max_step_count).all(|_| self.run_step(now, outbox));
         if !is_unfinished {
             self.advance_admissions(outbox);
@@ -414,6 +423,7 @@ impl Budget {
     /// Returns false if there is nothing to do.
     fn run_step(&mut self, now: Time, outbox: &mut Outbox) -> bool {
         if let Some(domain) = self.changed_quotas.pop_first() {
+            self.update_share(Some(domain));
             let Some(quota) = self.get_quota_planner(domain) else { return true };
             let (grant, reclaim) = (quota.plan_grant(), self.plan_reclaim(Some(domain), now));
             grant.into_iter().for_each(|(client, _)| _ = self.refresh_summary(client));
@@ -478,7 +488,9 @@ impl Budget {
             true => self.blocked_clients.insert(client),
             false => self.blocked_clients.remove(&client),
         };
-        let summary = ClientSummary::new(account, usize::MAX);
+        let Domain { quota_bytes, pool } = &self.domains[&domain];
+        let share_bytes = if quota_bytes.is_some() { pool.share_bytes } else { self.host.share_bytes };
+        let summary = ClientSummary::new(account, usize::MAX, share_bytes);
         self.set_domain_summary(domain, client, Some(summary));
         self.refresh_summary(client);
         Some(result)
@@ -503,6 +515,7 @@ impl Budget {
             Some(grant) => Some(ClientSummary::new(
                 account,
                 grant.filter(|(key, _)| *key == client).map_or(0, |grant| grant.1),
+                self.host.share_bytes,
             )),
         };
         self.host.set_summary(client, summary)

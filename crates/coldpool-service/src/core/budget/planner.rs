@@ -5,7 +5,7 @@
 
 use super::Resource;
 use super::account::{Level, MIN_TRANSFER_BYTES, ReclaimKind};
-use super::pool::{Pool, Total};
+use super::pool::{Pool, Rank, Total};
 use crate::core::ClientKey;
 
 /// An overcommitted host keeps this fraction of its capacity free, so that a growing VM waits for no reclaim.
@@ -34,7 +34,7 @@ pub struct AllowancePlanner<'a> {
     pub segment_reserve_bytes: usize,
 }
 
-fn get_shortfall(needed_bytes: usize, free_bytes: isize) -> usize {
+pub fn get_shortfall(needed_bytes: usize, free_bytes: isize) -> usize {
     needed_bytes.saturating_add_signed(-free_bytes)
 }
 
@@ -84,7 +84,7 @@ impl AllowancePlanner<'_> {
         self.pool.sums.deficits[level as usize]
     }
 
-    fn get_surplus(&self, level: Level) -> Option<usize> {
+    pub fn get_surplus(&self, level: Level) -> Option<usize> {
         self.get_capacity().checked_sub(self.pool.sums.claims[level as usize])
     }
 
@@ -117,7 +117,7 @@ impl AllowancePlanner<'_> {
 
     /// Returns the client with the most urgent claim and what it should get, if that is free.
     pub fn plan_grant(&self) -> Option<(ClientKey, usize)> {
-        let ((satisfied, offset), client, receiver_count) = self.pool.find_receiver()?;
+        let (Rank { level: satisfied, offset, .. }, client, receiver_count) = self.pool.find_receiver()?;
         let level = Level::ALL[satisfied.map_or(0, |level| level as usize + 1)];
         let deficit = self.pool.get_summary(client)?.deficits[level as usize];
         let urgent_level = if self.can_spill { Level::Imminent } else { Level::Minimum };
@@ -126,7 +126,8 @@ impl AllowancePlanner<'_> {
                 self.get_withheld_bytes().max(self.get_working_claim().saturating_sub(self.borrowed_bytes))
             }
             _ if level > urgent_level => self.get_withheld_bytes(),
-            _ => 0,
+            Level::Minimum | Level::Share => 0,
+            _ => self.get_share_reserve_bytes(),
         };
         // A claim gets what is compressed or spilled for it, so grants and reclaims ignore the same memory.
         let ignored_bytes = if level <= urgent_level && self.can_spill { self.unverified_bytes } else { 0 };
@@ -158,7 +159,8 @@ impl AllowancePlanner<'_> {
         ]
         .into_iter()
         .find_map(|kind| {
-            let ((level, offset), client, victim_count) = self.pool.find_victim(kind)?;
+            let (Rank { level, offset, .. }, client, victim_count) = self.pool.find_victim(kind)?;
+            let victim = self.pool.get_summary(client)?;
             let bytes = match (kind, level) {
                 (ReclaimKind::Unused, Some(Level::Demand)) => offset,
                 (ReclaimKind::Unused, Some(Level::Expected)) => {
@@ -182,16 +184,14 @@ impl AllowancePlanner<'_> {
                 (ReclaimKind::Uncovered, _) if self.pool.get_total(Total::BlockedCount) == 0 => 0,
                 (ReclaimKind::Uncovered, _) => get_shortfall(self.get_deficit(Level::Used), free_bytes),
                 (ReclaimKind::Compression, _) if !self.can_spill => 0,
-                // An eighth at a time, so that no VM loses hot pages while others keep cold ones.
-                (ReclaimKind::Compression, _) => {
-                    get_shortfall(imminent_bytes, verified_bytes).min(offset / 8)
-                }
-                (ReclaimKind::Spilling, _) => self.plan_spilling(offset, verified_bytes),
+                (ReclaimKind::Compression, _) => self.plan_compression(victim, offset, verified_bytes),
+                (ReclaimKind::Spilling, _) => self.plan_spilling(victim, offset, verified_bytes),
                 // A quarter at a time, so that all restored VMs take part.
                 (ReclaimKind::Restored, _) => self.get_unreclaimable_deficit(verified_bytes).min(offset / 4),
             };
             (bytes > 0).then(|| (client, kind, bytes.max(MIN_TRANSFER_BYTES).min(offset)))
         })
+        .or_else(|| self.plan_levelling(verified_bytes))
     }
 
     /// The most headroom to reclaim now. Its victim reserves disk space before the receiver frees any.
@@ -205,7 +205,10 @@ impl AllowancePlanner<'_> {
     /// What the client with the least headroom lacks of the mean, if it has less than half of that and the
     /// victim, with `victim_offset`, has more.
     fn get_imbalance(&self, victim_offset: usize, victim_count: usize) -> usize {
-        let Some(((Some(Level::Expected), offset), client, _)) = self.pool.find_receiver() else { return 0 };
+        let Some((Rank { level: Some(Level::Expected), offset, .. }, client, _)) = self.pool.find_receiver()
+        else {
+            return 0;
+        };
         let mean_bytes = self.pool.get_total(Total::Unused) / (victim_count + 1);
         let deficit =
             self.pool.get_summary(client).map_or(0, |summary| summary.deficits[Level::Demand as usize]);
@@ -232,28 +235,6 @@ impl AllowancePlanner<'_> {
         self.get_unreclaimable_deficit(
             (late_bytes + pending_bytes).cast_signed() - self.get_verified_deficit().cast_signed(),
         )
-    }
-
-    /// What the largest user, with `offset` above its minimum, must give up.
-    fn plan_spilling(&self, offset: usize, free_bytes: isize) -> usize {
-        let shortfall_bytes = get_shortfall(self.get_deficit(Level::Minimum), free_bytes);
-        if shortfall_bytes > 0 {
-            let surplus_bytes = self.get_surplus(Level::Minimum).unwrap_or(0);
-            return shortfall_bytes.min(offset.saturating_sub(surplus_bytes / self.pool.get_client_count()));
-        }
-        let Some(((Some(Level::Minimum), receiver_offset), client, _)) = self.pool.find_receiver() else {
-            return 0;
-        };
-        let Some(summary) = self.pool.get_summary(client) else { return 0 };
-        let missing_bytes = get_shortfall(summary.deficits[Level::Used as usize], free_bytes);
-        match offset.saturating_sub(receiver_offset) / 2 {
-            // Only a blocked client has this rank.
-            _ if receiver_offset == 0 => missing_bytes,
-            bytes @ MIN_TRANSFER_BYTES.. if self.pool.get_total(Total::Reclaiming) == 0 => {
-                bytes.min(missing_bytes)
-            }
-            _ => 0,
-        }
     }
 }
 
@@ -282,7 +263,10 @@ mod tests {
         let mut pool = Pool::default();
         for _ in 0..1000 {
             for (key, account) in (0..).zip(&accounts) {
-                pool.set_summary(ClientKey(key), Some(ClientSummary::new(account, usize::MAX)));
+                pool.set_summary(
+                    ClientKey(key),
+                    Some(ClientSummary::new(account, usize::MAX, capacity_mib * MIB / 2)),
+                );
             }
             let planner = AllowancePlanner {
                 pool: &pool,

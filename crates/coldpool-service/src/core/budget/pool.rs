@@ -53,6 +53,10 @@ pub enum Total {
     Guests,
     Coverage,
     ExitHelpers,
+    /// What reclaims can take before a client falls below its equal share.
+    AboveShare,
+    /// The clients among which the shares are divided.
+    GuestCount,
     BlockedCount,
     DisconnectedCount,
 }
@@ -60,8 +64,22 @@ pub enum Total {
 const TOTAL_COUNT: usize = Total::DisconnectedCount as usize + 1;
 const RECEIVER_QUEUE: usize = ReclaimKind::Restored as usize + 1;
 
-/// The highest claim that a client's allowance satisfies, if any, and the bytes beyond it.
-pub type Rank = (Option<Level>, usize);
+/// A client's position in a queue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Rank {
+    /// The highest claim that the client's allowance satisfies, if any.
+    pub level: Option<Level>,
+    /// Among victims of one level, a higher one comes first.
+    priority: u8,
+    /// The bytes beyond that claim. Below [`Level::Imminent`], those beyond the client's minimum.
+    pub offset: usize,
+}
+
+impl Rank {
+    fn new(level: Option<Level>, offset: usize) -> Self {
+        Self { level, priority: 0, offset }
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct ClientSummary {
@@ -69,15 +87,38 @@ pub struct ClientSummary {
     pub claims: Claims,
     /// What the client lacks for each claim, as far as another limit lets it have that.
     pub deficits: Claims,
+    /// The part of its deficits for which it spills or waits now.
+    pub used_deficit_bytes: usize,
+    /// See [`Account::is_active`].
+    pub is_active: bool,
+    pub has_stall: bool,
+    /// It is under pressure or has spilled, so only a reclaim that may spill takes memory from it.
+    pub is_short_of_memory: bool,
     /// Its position in the queue of each [`ReclaimKind`], and in that of the receivers.
     ranks: [Option<Rank>; RECEIVER_QUEUE + 1],
 }
 
 impl ClientSummary {
-    pub fn new(account: &Account, max_grant_bytes: usize) -> Self {
-        let (held_bytes, claims) = (account.get_held_bytes(), account.compute_claims());
-        let [minimum_bytes, used_bytes, _, _, demand_bytes] = claims;
-        let mut summary = Self { claims, ..Self::default() };
+    /// `share_bytes` is the equal share under the pool's limit.
+    pub fn new(account: &Account, max_grant_bytes: usize, share_bytes: usize) -> Self {
+        let (held_bytes, mut claims) = (account.get_held_bytes(), account.compute_claims());
+        let [minimum_bytes, _, used_bytes, imminent_bytes, _, demand_bytes] = claims;
+        let shared_bytes = account.get_usage().map_or(0, |(_, usage)| usage.shared_segment_bytes);
+        // The operator's restore entitles a client to its full size.
+        let share_bytes = share_bytes.saturating_sub(shared_bytes).max(account.restore_limit_bytes);
+        let urgent_bytes = if account.has_priority() { used_bytes } else { minimum_bytes };
+        claims[Level::Share as usize] = imminent_bytes.min(share_bytes).max(urgent_bytes);
+        claims[Level::Used as usize] = used_bytes.max(claims[Level::Share as usize]);
+        let mut summary = Self {
+            claims,
+            used_deficit_bytes: used_bytes.saturating_sub(held_bytes).min(max_grant_bytes),
+            is_active: account.is_active(),
+            is_short_of_memory: account
+                .get_usage()
+                .is_some_and(|(_, usage)| usage.is_under_pressure || usage.spilled_bytes > 0),
+            has_stall: account.recent_stall_microseconds > 0,
+            ..Self::default()
+        };
         let mut set_total = |total: Total, value: usize| summary.totals[total as usize] = value;
         set_total(Total::Allowances, account.allowance_bytes);
         set_total(Total::Held, held_bytes);
@@ -89,6 +130,7 @@ impl ClientSummary {
         set_total(Total::SpillReserved, account.get_spill_reserved_bytes());
         set_total(Total::DisconnectedCount, account.session.is_none().into());
         let region_bytes = account.get_region_bytes();
+        set_total(Total::GuestCount, (region_bytes > 0).into());
         let Some((session, usage)) = account.get_usage() else {
             let demand_bytes = Footprint::new(region_bytes, true).get_demand_bytes();
             set_total(Total::Used, held_bytes);
@@ -137,8 +179,22 @@ impl ClientSummary {
         set_total(Total::Spilled, usage.spilled_bytes);
         set_total(Total::BlockedCount, usage.is_blocked.into());
 
+        // A client that is briefly slow, or has turned out to use its allowance, still pays before those within their shares.
+        let kept_bytes = account.get_unreclaimable_bytes();
+        let may_spill = !account.has_priority() && !session.has_turn;
+        let above_bytes = held_bytes.saturating_sub(share_bytes.max(kept_bytes));
+        let is_above_share = may_spill && above_bytes >= MIN_TRANSFER_BYTES;
+        set_total(Total::AboveShare, if is_above_share { above_bytes } else { 0 });
+
         let get_rank = |level: Level| {
-            Some((Some(level), held_bytes.checked_sub(claims[level as usize]).filter(|bytes| *bytes > 0)?))
+            Some(Rank::new(
+                Some(level),
+                held_bytes.checked_sub(claims[level as usize]).filter(|bytes| *bytes > 0)?,
+            ))
+        };
+        let victim_rank = match is_above_share {
+            true => Some(Rank::new(Some(Level::Share), held_bytes - kept_bytes)),
+            false => get_rank(Level::Minimum),
         };
         let mut set_rank = |kind: ReclaimKind, rank: Option<Rank>| summary.ranks[kind as usize] = rank;
         let mut deficits = claims.map(|bytes| bytes.saturating_sub(held_bytes).min(max_grant_bytes));
@@ -149,12 +205,9 @@ impl ClientSummary {
         } else if account.allowance_bytes > 0 {
             let excess = get_rank(Level::Demand).filter(|_| held_bytes >= demand_bytes + MIN_TRANSFER_BYTES);
             let unused = excess.or(get_rank(Level::Expected)).or(get_rank(Level::Imminent));
-            set_total(Total::Unused, unused.map_or(0, |(_, bytes)| bytes));
+            set_total(Total::Unused, unused.map_or(0, |rank| rank.offset));
             set_rank(ReclaimKind::Unused, unused);
-            set_rank(
-                ReclaimKind::Spilling,
-                get_rank(Level::Minimum).filter(|_| !account.has_priority() && !session.has_turn),
-            );
+            set_rank(ReclaimKind::Spilling, victim_rank.filter(|_| may_spill));
             if usage.is_restored
                 && session.declined_kind != Some(ReclaimKind::Restored)
                 && !usage.is_spill_failed
@@ -166,15 +219,19 @@ impl ClientSummary {
                     usage.has_evicted_pages || usage.spilled_bytes > account.displaced_bytes + RESIDENT_FLOOR;
                 set_rank(
                     ReclaimKind::Restored,
-                    (bytes > 0).then_some((is_incomplete.then_some(Level::Minimum), bytes)),
+                    (bytes > 0).then_some(Rank::new(is_incomplete.then_some(Level::Minimum), bytes)),
                 );
             }
             if session.declined_kind.is_none() && !usage.is_under_pressure && !usage.is_blocked {
                 if usage.is_spill_failed {
                     let bytes = held_bytes.saturating_sub(usage.used_bytes + MIN_TRANSFER_BYTES);
-                    set_rank(ReclaimKind::Uncovered, (bytes > 0).then_some((None, bytes)));
-                } else if session.is_extended && usage.spilled_bytes == 0 {
-                    set_rank(ReclaimKind::Compression, get_rank(Level::Minimum));
+                    set_rank(ReclaimKind::Uncovered, (bytes > 0).then_some(Rank::new(None, bytes)));
+                } else if session.is_extended
+                    && usage.spilled_bytes == 0
+                    && (is_above_share || !account.is_active())
+                {
+                    let priority = account.get_compression_priority();
+                    set_rank(ReclaimKind::Compression, victim_rank.map(|rank| Rank { priority, ..rank }));
                 }
             }
         }
@@ -185,10 +242,12 @@ impl ClientSummary {
             // A client whose guest is stopped precedes all others of its level.
             let offset = match satisfied {
                 _ if account.has_priority() => 0,
-                Some(Level::Minimum) => 1 + held_bytes.saturating_sub(confirmed_bytes),
+                Some(Level::Minimum | Level::Share | Level::Used) => {
+                    1 + held_bytes.saturating_sub(confirmed_bytes)
+                }
                 _ => offset,
             };
-            summary.ranks[RECEIVER_QUEUE] = Some((satisfied, offset));
+            summary.ranks[RECEIVER_QUEUE] = Some(Rank::new(satisfied, offset));
         }
         Self { deficits, ..summary }
     }
@@ -196,11 +255,17 @@ impl ClientSummary {
     pub fn get_total(&self, total: Total) -> usize {
         self.totals[total as usize]
     }
+
+    pub fn can_compress(&self) -> bool {
+        self.ranks[ReclaimKind::Compression as usize].is_some()
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Pool {
     pub charges: [usize; Resource::COUNT],
+    /// The equal share of the limit, with which `summaries` were computed.
+    pub share_bytes: usize,
     /// The sums of `summaries`.
     pub sums: ClientSummary,
     summaries: BTreeMap<ClientKey, ClientSummary>,
@@ -232,6 +297,10 @@ impl Pool {
 
     pub fn get_summary(&self, client: ClientKey) -> Option<&ClientSummary> {
         self.summaries.get(&client)
+    }
+
+    pub fn list_clients(&self) -> Vec<ClientKey> {
+        self.summaries.keys().copied().collect()
     }
 
     pub fn get_client_count(&self) -> usize {

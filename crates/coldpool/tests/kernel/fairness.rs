@@ -1,0 +1,68 @@
+//! VMs within their equal shares beside one that wants more than the whole budget.
+
+use coldpool_protocol::ClientStatistics;
+use coldpool_testbed::{AccessPattern, Command, PageClass, VmHandle, Workload, WorkloadReport, wait_until};
+
+use crate::support::*;
+
+const BUDGET_MIB: usize = 256;
+const QUIET_VM_MIB: usize = 24;
+const NEIGHBOR_MIB: usize = 288;
+
+fn get_statistics(vm: &mut VmHandle) -> Result<ClientStatistics> {
+    vm.execute(&Command::GetStatistics)
+}
+
+/// The neighbor grows to its full size and then thrashes, while one more VM boots.
+fn check_quiet_vms(shares_pages: bool, neighbor_class: PageClass) -> Result<()> {
+    // The service plans around a VM that spills nothing for 2 s, which the other tests' writes could cause on a real disk.
+    let disk = LoopDisk::create_in("/dev/shm".as_ref(), "ext4", 512 << 20)?;
+    let spill_parent = Some(disk.root.get_spill_directory());
+    let host =
+        ConfiguredHost::start(HostConfig { shares_pages, spill_parent, ..HostConfig::new(BUDGET_MIB) })?;
+    let start_quiet_vm = |seed| host.start_filled_vm(DOMAIN, seed, QUIET_VM_MIB, PageClass::Private);
+    let mut quiet_vms = (1..=3).map(start_quiet_vm).collect::<Result<Vec<_>>>()?;
+    let mut neighbor = host.start_filled_vm(DOMAIN, 4, NEIGHBOR_MIB, neighbor_class)?;
+    let workload = Workload::new(neighbor.get_all_pages(), AccessPattern::Uniform);
+    neighbor.execute::<()>(&Command::StartWorkload(Workload {
+        write_fraction: 1.0,
+        write_class: neighbor_class,
+        ..workload
+    }))?;
+    let mut later_vm = start_quiet_vm(5)?;
+    let refault_count = get_statistics(&mut neighbor)?.refault_count + 5000;
+    wait_until(TIMEOUT, "the neighbor to thrash", || {
+        Ok(get_statistics(&mut neighbor)?.refault_count >= refault_count)
+    })?;
+    for vm in &mut quiet_vms {
+        vm.verify_all()?;
+        let statistics = get_statistics(vm)?;
+        let expected = ClientStatistics {
+            region_bytes: QUIET_VM_MIB * MIB,
+            resident_bytes: QUIET_VM_MIB * MIB,
+            spill_reserved_bytes: statistics.spill_reserved_bytes,
+            ..ClientStatistics::default()
+        };
+        assert_eq!(statistics, expected);
+    }
+    wait_until(TIMEOUT, "the later VM to get its share", || {
+        later_vm.verify_all()?;
+        Ok(get_statistics(&mut later_vm)?.resident_bytes == QUIET_VM_MIB * MIB)
+    })?;
+    neighbor.execute::<WorkloadReport>(&Command::FinishWorkloads).map(drop)
+}
+
+#[test]
+fn isolated_vms_within_their_shares_lose_no_page_to_a_thrashing_neighbor() -> Result<()> {
+    check_quiet_vms(false, PageClass::Private)
+}
+
+#[test]
+fn isolated_vms_within_their_shares_lose_no_page_to_an_incompressible_neighbor() -> Result<()> {
+    check_quiet_vms(false, PageClass::Random)
+}
+
+#[test]
+fn sharing_vms_within_their_shares_lose_no_page_to_a_thrashing_neighbor() -> Result<()> {
+    check_quiet_vms(true, PageClass::Private)
+}
