@@ -10,21 +10,33 @@
 )]
 
 mod bytes;
+mod decoder;
 mod encoder;
 mod features;
 mod filters;
 mod history;
+mod models;
+mod parser;
 mod payload;
 mod sources;
+mod symbols;
+mod tables;
 #[cfg(test)]
 mod tests;
 
 use arrayvec::ArrayVec;
+pub use decoder::PayloadDecoder;
 pub use encoder::{DenseEncoder, EncodedRecord};
-pub use payload::{PayloadDecoder, PayloadEncoder};
+pub use payload::PayloadEncoder;
 pub use sources::BasePageReader;
 
 use crate::{BaseLocation, PageIndex};
+
+/// What the command that trains the models needs.
+pub mod training {
+    pub use super::models::{MAX_SAMPLES, Sample};
+    pub use super::tables::*;
+}
 
 /// Limit on the direct references of a page.
 pub const MAX_REFERENCES: usize = 3;

@@ -1,5 +1,6 @@
 //! Encodes each guest as an isolated VM, and decodes it in order and at random.
 
+use std::fs::File;
 use std::hint::black_box;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -98,10 +99,10 @@ fn print_row(name: &str, measurements: &[&Measurement], overhead_mib: f64) {
 }
 
 fn measure_guest(path: &Path, bases: &[Arc<Base>], options: &Options) -> anyhow::Result<Measurement> {
-    let guest = Guest::read(path, bases)?;
+    let guest = Guest::read(File::open(path).with_context(|| path.display().to_string())?, bases)?;
     let mut measurement = Measurement { nonzero_count: guest.nonzero_count, ..Measurement::default() };
     let start_time = get_cpu_time();
-    let records = encode_guest(&guest, bases, &options.limits);
+    let records = encode_guest(&guest, bases, &options.limits, |_| ());
     measurement.encoding_time = get_cpu_time() - start_time;
     measurement.stored_bytes = records.iter().map(Record::get_stored_bytes).sum();
 

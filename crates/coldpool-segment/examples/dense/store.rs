@@ -1,13 +1,12 @@
 //! The distinct pages of one guest, and their records in memory.
 
 use std::collections::HashSet;
-use std::fs::File;
-use std::io::{BufReader, Read};
+use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
-use coldpool_segment::dense::{DenseEncoder, Reference, References};
+use coldpool_segment::dense::{DenseEncoder, PayloadEncoder, Reference, References};
 use coldpool_segment::{Base, Fingerprint, PAGE_SIZE, Page, PageIndex, find_fill_pattern};
 
 /// What a segment adds to a record's payload: its length, checksum and fingerprint, and each reference.
@@ -29,12 +28,10 @@ pub struct Guest {
 }
 
 impl Guest {
-    pub fn read(path: &Path, bases: &[Arc<Base>]) -> anyhow::Result<Self> {
-        let file = File::open(path).with_context(|| path.display().to_string())?;
-        let page_count = file.metadata()?.len() / PAGE_SIZE as u64;
-        let (mut reader, mut page) = (BufReader::with_capacity(1 << 18, file), [0; PAGE_SIZE]);
+    pub fn read(source: impl Read, bases: &[Arc<Base>]) -> anyhow::Result<Self> {
+        let (mut reader, mut page) = (BufReader::with_capacity(1 << 18, source), [0; PAGE_SIZE]);
         let (mut guest, mut fingerprints) = (Self { nonzero_count: 0, pages: Vec::new() }, HashSet::new());
-        for _ in 0..page_count {
+        while !reader.fill_buf()?.is_empty() {
             reader.read_exact(&mut page)?;
             let pattern = find_fill_pattern(&page);
             guest.nonzero_count += usize::from(pattern != Some([0; 4]));
@@ -87,8 +84,13 @@ pub struct Limits {
     history_pages: usize,
 }
 
-/// Returns one record per page.
-pub fn encode_guest(guest: &Guest, bases: &[Arc<Base>], limits: &Limits) -> Vec<Record> {
+/// Returns one record per page, and calls `inspect_page` after each page that it encodes.
+pub fn encode_guest(
+    guest: &Guest,
+    bases: &[Arc<Base>],
+    limits: &Limits,
+    mut inspect_page: impl FnMut(&PayloadEncoder),
+) -> Vec<Record> {
     let (mut records, mut payload) = (Vec::with_capacity(guest.pages.len()), Vec::new());
     let mut read_earlier = |index: PageIndex, page: &mut Page| {
         guest.pages[index.to_usize()].as_ref().map(|source| *page = **source).is_some()
@@ -109,6 +111,7 @@ pub fn encode_guest(guest: &Guest, bases: &[Arc<Base>], limits: &Limits) -> Vec<
             if let Some(page) = page {
                 payload.clear();
                 let encoded = encoder.encode_page(index, page, number, &mut read_earlier, &mut payload);
+                inspect_page(encoder.get_payload_encoder());
                 let make_record = |references| Record::Dense { references, payload: payload.clone() };
                 (number, record) = (encoded.segment, encoded.references.map_or(Record::Raw, make_record));
             }

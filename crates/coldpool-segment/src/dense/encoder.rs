@@ -17,8 +17,9 @@ const BYTES_PER_REFERENCE: i32 = 16;
 const RAW_PAGE_COST: u8 = 6;
 const BASE_PAGE_COST: u8 = 12;
 const MAX_CLOSURE_COST: u32 = 240;
-/// Bytes that a reference must save for each unit of time that it adds to a fault.
-const BYTES_PER_COST: i32 = 2;
+/// Bytes that a reference must save for every 8 units of time that it adds to a fault.
+const CACHED_PAGE_PRICE: i32 = 16;
+const UNCACHED_PAGE_PRICE: i32 = 32;
 
 /// One bit for each segment number.
 type SegmentSet = [u64; (1 << u16::BITS) / 64];
@@ -107,12 +108,13 @@ impl DenseEncoder {
         let pages: ArrayVec<_, MAX_REFERENCES> =
             slots.iter().map(|slot| self.sources.get_page(*slot)).collect();
 
-        let start = payload.len();
         let is_encoded = self.payload_encoder.encode(page, &pages, payload);
         drop(pages);
         let id = PageId::from_segment(index);
         if is_encoded {
-            selection.closure.add_page(id, 4 + ((payload.len() - start) / 42) as u8);
+            selection
+                .closure
+                .add_page(id, (self.payload_encoder.estimate_decoding_time() / 256).min(255) as u8);
         } else {
             selection = Selection::new(default_segment);
             selection.closure.add_page(id, RAW_PAGE_COST);
@@ -121,6 +123,11 @@ impl DenseEncoder {
         self.sources.insert_page(id, page);
         let references = selection.pages.iter().map(|id| self.sources.get_reference(*id));
         EncodedRecord { segment: selection.segment, references: is_encoded.then(|| references.collect()) }
+    }
+
+    /// See [`PayloadEncoder::get_last_samples`].
+    pub fn get_payload_encoder(&self) -> &PayloadEncoder {
+        &self.payload_encoder
     }
 
     /// No later record belongs to `segment`, or refers to its pages.
@@ -182,8 +189,12 @@ impl DenseEncoder {
                 let Some(closure) = selection.closure.unite(&candidate.closure) else { continue };
                 let added_cost = (closure.get_cost() - selection.closure.get_cost()).cast_signed();
                 // A page that is not cached is also decoded again by a sequential restore.
-                let price = BYTES_PER_COST * if self.sources.is_cached(candidate.page) { 1 } else { 2 };
-                let score = saving - added_cost * price;
+                let price = if self.sources.is_cached(candidate.page) {
+                    CACHED_PAGE_PRICE
+                } else {
+                    UNCACHED_PAGE_PRICE
+                };
+                let score = saving - added_cost * price / 8;
                 if score > best_score && closure.get_cost() <= MAX_CLOSURE_COST {
                     (best_score, best_extension) = (score, Some((candidate.page, features, closure)));
                 }

@@ -1,13 +1,12 @@
 //! Features: a content-defined sample of a page's strings, from which its overlap with another page is estimated.
 
-use std::array;
-
 use multiversion::multiversion;
 
-use super::bytes::{compare_bytes, get_array, iterate_bits, load_u32, load_u64};
+use super::bytes::{build_array, compare_bytes, get_array, load_u32, load_u64};
 use crate::{PAGE_SIZE, Page};
 
 pub const MAX_FEATURES: usize = 256;
+const MAX_FEATURES_PER_LINE: usize = 4;
 const STRING_LENGTH: usize = 12;
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 const BLOOM_WORDS: usize = 128;
@@ -41,18 +40,25 @@ fn compute_hashes(page: &Page, hashes: &mut [u32; MAX_FEATURES]) -> usize {
         let is_new = std::mem::replace(&mut recent_hashes[(hash >> 22) as usize], hash) != hash;
         count += usize::from(is_new & (count < MAX_FEATURES - 1));
     };
-    for (cell, cell_index) in page.as_chunks::<32>().0.iter().zip(0_u64..) {
-        let (mut hash, mut has_pointer) = (cell_index, false);
-        for word in cell.as_chunks().0.iter().map(|bytes| u64::from_le_bytes(*bytes)) {
-            // Address space randomization preserves only the page offset of a pointer.
-            let is_pointer = ((word >> 40).wrapping_sub(1) < 127) | (word >> 56 == 0xff);
-            hash = hash.rotate_left(23).wrapping_add(if is_pointer { word & 0xfff } else { word });
-            hash = hash.wrapping_mul(MULTIPLIER);
-            has_pointer |= is_pointer;
-        }
-        if has_pointer & (hash >> 62 == 0) {
-            insert_hash(finish_hash(hash));
-        }
+    let (words, mut cell_hashes, mut cell_count) = (page.as_chunks::<8>().0, [0; PAGE_SIZE / 32], 0);
+    // A word's hash depends on its offset, and its lowest bit marks a pointer.
+    let word_hashes: [u32; PAGE_SIZE / 8] = build_array(|index| {
+        let word = u64::from_le_bytes(words[index]);
+        // Address space randomization preserves only the page offset of a pointer.
+        let is_pointer = ((word >> 40).wrapping_sub(1) < 127) | (word >> 56 == 0xff);
+        let word = if is_pointer { word & 0xfff } else { word };
+        let hash = (word as u32 ^ ((word >> 32) as u32).rotate_left(13))
+            .wrapping_add((index as u32) << 13)
+            .wrapping_mul(0x9e37_79b1);
+        (hash ^ hash >> 15).wrapping_mul(0x85eb_ca6b) & !7 | u32::from(is_pointer)
+    });
+    for [a, b, c, d] in word_hashes.as_chunks().0 {
+        let hash = a.wrapping_add(*b).wrapping_add(*c).wrapping_add(*d);
+        cell_hashes[cell_count % (PAGE_SIZE / 32)] = hash;
+        cell_count += usize::from((hash & 7 != 0) & (hash >> 30 == 0));
+    }
+    for &hash in &cell_hashes[..cell_count] {
+        insert_hash(finish_hash(hash.into()));
     }
     // The offsets are selected by a weak hash in byte lanes, so that the strong one is computed for few of them.
     let mut selectors = [0_u8; PAGE_SIZE];
@@ -60,15 +66,24 @@ fn compute_hashes(page: &Page, hashes: &mut [u32; MAX_FEATURES]) -> usize {
         let sum = (a ^ (b >> 1)).wrapping_add(c << 1).wrapping_add(*d) ^ e.wrapping_add(f >> 2);
         *selector = sum.wrapping_add(*b) & 31;
     }
+    let (mut offsets, mut offset_count) = ([0_u16; PAGE_SIZE / 64 * MAX_FEATURES_PER_LINE], 0);
     for start in (0..PAGE_SIZE).step_by(64) {
-        let masks: [u64; 2] =
-            array::from_fn(|half| compare_bytes(get_array(&selectors, start + 32 * half), &[5; 32]).into());
-        for offset in iterate_bits(masks[0] | masks[1] << 32) {
-            let offset = (start + offset).min(PAGE_SIZE - STRING_LENGTH);
-            let hash =
-                load_u64(page, offset).wrapping_mul(MULTIPLIER) ^ u64::from(load_u32(page, offset + 8));
-            insert_hash(finish_hash(hash));
+        let [low, high] =
+            build_array(|half| compare_bytes(get_array(&selectors, start + 32 * half), &[5; 32]));
+        let mut mask = u64::from(low) | u64::from(high) << 32;
+        // A fixed number of steps has no branch. It skips the rest, which is mostly a repeated string.
+        let selected_count = (mask.count_ones() as usize).min(MAX_FEATURES_PER_LINE);
+        for offset in &mut offsets[offset_count..][..MAX_FEATURES_PER_LINE] {
+            *offset = start as u16 + mask.trailing_zeros() as u16;
+            mask &= mask.wrapping_sub(1);
         }
+        offset_count += selected_count;
+    }
+    for &offset in &offsets[..offset_count] {
+        let offset = usize::from(offset).min(PAGE_SIZE - STRING_LENGTH);
+        insert_hash(finish_hash(
+            load_u64(page, offset).wrapping_mul(MULTIPLIER) ^ u64::from(load_u32(page, offset + 8)),
+        ));
     }
     count
 }
@@ -88,7 +103,7 @@ impl FeatureSet {
     }
 
     pub fn unite(self, other: Self) -> Self {
-        Self(array::from_fn(|index| self.0[index] | other.0[index]))
+        Self(build_array(|index| self.0[index] | other.0[index]))
     }
 
     pub fn count_features(&self) -> u32 {
@@ -125,8 +140,8 @@ fn find_features(filter: &BloomFilter, features: &Features) -> FeatureSet {
     for (group, hashes) in
         features.hashes.as_chunks::<32>().0[..features.count.div_ceil(32)].iter().enumerate()
     {
-        let flags = hashes.map(|hash| {
-            let (index, bits) = locate_bits(hash);
+        let flags = build_array(|position| {
+            let (index, bits) = locate_bits(hashes[position]);
             u8::from(filter.0[index] & bits == bits)
         });
         let valid_mask = (1 << (features.count - 32 * group).min(32)) - 1;

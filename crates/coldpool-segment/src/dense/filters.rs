@@ -2,7 +2,7 @@
 
 use multiversion::multiversion;
 
-use super::bytes::{compare_bytes, get_array, iterate_bits, load_u64};
+use super::bytes::{build_array, compare_bytes, get_array, iterate_bits, load_u64};
 use crate::{PAGE_SIZE, Page};
 
 const WORD_COUNT: usize = PAGE_SIZE / 8;
@@ -94,6 +94,7 @@ fn exchange_pointers(page: &mut Page, address: u32) {
 }
 
 /// Returns the page address that the most 32-bit values point into, if there are enough of them.
+#[inline(never)]
 pub fn guess_address(page: &Page) -> Option<u32> {
     let (mut previous_words, mut votes) = ([0_u32; 256], [0_u16; 256]);
     for word in page.as_chunks().0.iter().map(|bytes| u32::from_le_bytes(*bytes)) {
@@ -116,7 +117,7 @@ pub fn guess_address(page: &Page) -> Option<u32> {
 ))]
 pub fn select_conversion(page: &Page) -> (Conversion, bool) {
     let (mut sign_count, mut call_count) = (0_u16, 0_u16);
-    for [opcode, .., top_byte] in page.array_windows::<5>() {
+    for (opcode, top_byte) in page[..PAGE_SIZE - 128].iter().zip(&page[4..]) {
         let is_sign = top_byte.wrapping_add(1) < 2;
         sign_count += u16::from(is_sign);
         call_count += u16::from(is_sign & (*opcode == CALL_OPCODE));
@@ -147,8 +148,7 @@ pub fn apply_predictor(page: &mut Page, reference: Option<&Page>) -> Option<Pred
     if let Some(reference) = reference {
         let differences = subtract_words(&words, &read_words(reference));
         if differences.iter().filter(|difference| *difference & 0xff == 0).count() >= WORD_COUNT / 4 {
-            let changed_words =
-                std::array::from_fn(|index| if differences[index] == 0 { 0 } else { words[index] });
+            let changed_words = build_array(|index| if differences[index] == 0 { 0 } else { words[index] });
             let count = count_distinct_words(&differences);
             if (count + 4) * 4 < count_distinct_words(&changed_words) * 3 {
                 best = Some((count, Predictor::Reference, differences));
@@ -170,15 +170,16 @@ pub fn apply_predictor(page: &mut Page, reference: Option<&Page>) -> Option<Pred
 }
 
 /// The inverse of [`apply_predictor`]. Every `record` decodes to some page.
+/// `page` starts as the reference, if the predictor uses one.
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
-pub fn revert_predictor(predictor: Predictor, record: &Page, reference: &Page, page: &mut Page) {
+pub fn revert_predictor(predictor: Predictor, record: &Page, page: &mut Page) {
     let mut used_count = 0;
     for (index, &code) in record[..WORD_COUNT].iter().enumerate() {
         used_count += usize::from(code == NEW_DIFFERENCE);
         let number = std::hint::select_unpredictable(code == NEW_DIFFERENCE, used_count, code.into());
         let difference = load_u64(record, WORD_COUNT - 8 + 8 * number.min(MAX_DIFFERENCES));
         let prediction = match predictor {
-            Predictor::Reference => load_u64(reference, 8 * index),
+            Predictor::Reference => load_u64(page, 8 * index),
             Predictor::EarlierWord { stride } => {
                 index.checked_sub(stride).map_or(0, |index| load_u64(page, 8 * index))
             }
@@ -191,12 +192,11 @@ pub fn revert_predictor(predictor: Predictor, record: &Page, reference: &Page, p
 /// Finds the stride at which the most words continue a non-constant arithmetic progression.
 #[inline(always)]
 fn find_stride(words: &Words) -> Option<usize> {
-    let low_bits = words.map(|word| word as u16);
+    let low_bits: [u16; WORD_COUNT] = build_array(|index| words[index] as u16);
     let (mut best_count, mut best_stride) = (24, None);
     for stride in 1..=MAX_STRIDE {
         const START: usize = 2 * MAX_STRIDE;
-        let [a, b, c] =
-            [0, stride, 2 * stride].map(|lag| get_array::<{ WORD_COUNT - START }, _>(&low_bits, START - lag));
+        let (a, b, c) = (&low_bits[START..], &low_bits[START - stride..], &low_bits[START - 2 * stride..]);
         let mut count = 0_u16;
         for ((a, b), c) in a.iter().zip(b).zip(c) {
             count += u16::from((a != b) & (a.wrapping_sub(*b) == b.wrapping_sub(*c)));
@@ -243,10 +243,10 @@ fn hash_word(word: u64) -> usize {
 
 #[inline(always)]
 fn subtract_words(words: &Words, predictions: &Words) -> Words {
-    std::array::from_fn(|index| words[index].wrapping_sub(predictions[index]))
+    build_array(|index| words[index].wrapping_sub(predictions[index]))
 }
 
 #[inline(always)]
 fn read_words(page: &Page) -> Words {
-    std::array::from_fn(|index| load_u64(page, 8 * index))
+    build_array(|index| load_u64(page, 8 * index))
 }

@@ -1,6 +1,7 @@
 //! What the encoder remembers of a run's earlier pages: an index of their features, and their decoding costs.
 
 use arrayvec::ArrayVec;
+use coldpool_linux::mapping::advise_huge_pages;
 
 use super::MAX_DECODED_RECORDS;
 use super::features::{BloomFilter, FeatureSet, Features, MAX_FEATURES};
@@ -74,6 +75,7 @@ impl History {
     pub fn new(page_capacity: usize) -> Self {
         let capacity = limit_capacity(page_capacity);
         let buckets = vec![[0; _]; capacity * BUCKETS_PER_PAGE];
+        advise_huge_pages(&buckets);
         Self { summaries: Vec::with_capacity(capacity), buckets, capacity, page_count: 0 }
     }
 

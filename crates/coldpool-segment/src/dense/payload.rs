@@ -1,21 +1,80 @@
-//! The payload of a dense record: a header with the page's filters, then one zstd frame with the references as its prefix.
+//! Encodes a page against given references. `docs/format.md` specifies the payload.
 
-use std::io;
-
-use coldpool_linux::mapping::MappedArray;
-use zstd::zstd_safe::{self, CCtx, CParameter, DCtx, DParameter, FrameFormat};
+use arrayvec::ArrayVec;
+use multiversion::multiversion;
+use zerocopy::IntoBytes;
 
 use super::MAX_REFERENCES;
-use super::filters::{self, Conversion, MAX_STRIDE, Predictor};
+use super::bytes::{build_array, get_array, load_into_cache};
+use super::filters::{self, Conversion, Predictor};
+use super::models::{Sample, get_encoding_families};
+use super::parser::Parser;
+use super::symbols::*;
+use super::tables::*;
 use crate::{PAGE_SIZE, Page};
 
 /// A longer payload saves too little to be worth its decoding time.
 const MAX_PAYLOAD_BYTES: usize = PAGE_SIZE * 97 / 100;
+/// A model is selected by this many of its symbols.
+const LITERAL_SAMPLES: usize = 128;
+const SEQUENCE_SAMPLES: usize = 64;
+/// Holds any payload: no byte of a page takes more than 48 bits.
+const OUTPUT_BYTES: usize = 8 * PAGE_SIZE;
 
+/// The symbols of a page.
+struct Streams {
+    /// Two zeros, then the literals. The second array has their differences from the bytes at the latest offset.
+    literals: [[u8; 2 + PAGE_SIZE + 32]; 2],
+    classes: LiteralClasses,
+    /// For each family, the context of each literal.
+    contexts: [[u16; PAGE_SIZE]; TOKEN_FAMILY],
+    literal_count: usize,
+    tokens: Vec<Symbol>,
+    lengths: Vec<Symbol>,
+    new_matches: [NewMatch; MAX_SEQUENCES],
+    offsets: Vec<Symbol>,
+}
+
+impl Streams {
+    #[inline(always)]
+    fn get_literal(&self, family: usize, index: usize) -> Sample {
+        let symbols = &self.literals[usize::from(family == DIFFERENCE_FAMILY)];
+        (self.contexts[family][index % PAGE_SIZE], symbols[2 + index % PAGE_SIZE])
+    }
+
+    #[inline(always)]
+    fn set_contexts(&mut self, family: usize) {
+        let (symbols, contexts) =
+            (&self.literals[usize::from(family == DIFFERENCE_FAMILY)], &mut self.contexts[family]);
+        for (group, contexts) in
+            contexts.as_chunks_mut::<32>().0.iter_mut().enumerate().take(self.literal_count.div_ceil(32))
+        {
+            let (classes, symbols) =
+                (get_array::<32, _>(&self.classes.0, 32 * group), get_array::<33, _>(symbols, 32 * group));
+            *contexts = build_array(|lane| {
+                get_literal_context(family, classes[lane], symbols[lane + 1], symbols[lane]) as u16
+            });
+        }
+        let lane_length = get_lane_length(self.literal_count);
+        for start in (1..LANE_COUNT).map(|lane| lane * lane_length).filter(|start| *start > 0) {
+            contexts[start] = get_literal_context(family, self.classes.0[start], 0, 0) as u16;
+            contexts[start + 1] =
+                get_literal_context(family, self.classes.0[start + 1], symbols[2 + start], 0) as u16;
+        }
+    }
+
+    fn get_symbols(&self, family: usize) -> &[Symbol] {
+        [&self.tokens, &self.lengths, &self.offsets][family - TOKEN_FAMILY]
+    }
+}
+
+/// Has no state between pages, and does not allocate after its creation.
 pub struct PayloadEncoder {
-    context: CCtx<'static>,
-    /// The converted references, then the filtered page.
-    window: Vec<Page>,
+    window: Box<Window>,
+    parser: Box<Parser>,
+    sequences: Vec<Sequence>,
+    streams: Box<Streams>,
+    output: Box<[u8; OUTPUT_BYTES + 8]>,
 }
 
 impl Default for PayloadEncoder {
@@ -25,23 +84,28 @@ impl Default for PayloadEncoder {
 }
 
 impl PayloadEncoder {
-    pub const MEMORY_BYTES: usize = 512 << 10;
+    pub const MEMORY_BYTES: usize = size_of::<(Window, Parser, Streams)>()
+        + MAX_SEQUENCES * size_of::<(Sequence, [Symbol; 3])>()
+        + OUTPUT_BYTES
+        + 8;
 
     pub fn new() -> Self {
-        use CParameter::*;
-        let mut context = CCtx::create();
-        for parameter in [
-            Format(FrameFormat::Magicless),
-            ContentSizeFlag(false),
-            CompressionLevel(6),
-            MinMatch(4),
-            Strategy(zstd_safe::Strategy::ZSTD_lazy),
-            SearchLog(3),
-            UseRowMatchFinder(zstd_safe::ParamSwitch::Disable),
-        ] {
-            context.set_parameter(parameter).expect("the zstd parameters are constants in their range");
+        Self {
+            window: Box::new(Window([0; _])),
+            parser: Parser::new(),
+            sequences: Vec::with_capacity(MAX_SEQUENCES),
+            streams: Box::new(Streams {
+                literals: [[0; _]; _],
+                classes: LiteralClasses([0; _]),
+                contexts: [[0; _]; _],
+                literal_count: 0,
+                tokens: Vec::with_capacity(MAX_SEQUENCES),
+                lengths: Vec::with_capacity(MAX_SEQUENCES),
+                new_matches: [NewMatch::default(); _],
+                offsets: Vec::with_capacity(MAX_SEQUENCES),
+            }),
+            output: Box::new([0; _]),
         }
-        Self { context, window: vec![[0; PAGE_SIZE]; MAX_REFERENCES + 1] }
     }
 
     /// Appends the payload of `page`. Returns false, with `payload` unchanged, if the page is to be stored raw.
@@ -49,102 +113,281 @@ impl PayloadEncoder {
     /// # Panics
     /// If there are more than [`MAX_REFERENCES`] `references`.
     pub fn encode(&mut self, page: &Page, references: &[&Page], payload: &mut Vec<u8>) -> bool {
-        let start = payload.len();
+        assert!(references.len() <= MAX_REFERENCES);
+        // Each field of the header is a value and its number of bits.
+        let mut header = ArrayVec::<(usize, u32), { MAX_REFERENCES + 8 }>::new();
         let (conversion, has_words) = filters::select_conversion(page);
-        payload.push(match conversion {
-            Conversion::None => 0,
-            Conversion::Calls => 1,
-            Conversion::Pointers { .. } => 2,
+        header.push(match conversion {
+            Conversion::None => (0, 2),
+            Conversion::Calls => (1, 2),
+            Conversion::Pointers { .. } => (2, 2),
         });
-        let window = &mut self.window[..=references.len()];
-        for (source, copy) in [page].iter().chain(references).zip(window.iter_mut().rev()) {
+        for (number, source) in [page].iter().chain(references).enumerate() {
             let mut conversion = conversion;
             if let Conversion::Pointers { address } = &mut conversion {
-                *address = filters::guess_address(source).unwrap_or(*address);
-                payload.extend(&address.to_le_bytes()[1..]);
+                *address = (number > 0).then(|| filters::guess_address(source)).flatten().unwrap_or(*address);
+                header.push((*address as usize >> 12, 20));
             }
+            let copy = self.window.get_page_mut(number);
             *copy = **source;
             conversion.apply(copy);
         }
-        let (filtered_page, prefix) = window.split_last_mut().expect("the window includes the page");
-        let predictor = has_words.then(|| filters::apply_predictor(filtered_page, prefix.last())).flatten();
-        payload[start] |= match predictor {
-            None => 0,
-            Some(Predictor::Reference) => 1,
-            Some(Predictor::EarlierWord { stride }) => stride as u8 + 1,
-        } << 2;
-        let prefix = if predictor.is_some() { &[] } else { prefix.as_flattened() };
-        let frame_start = payload.len();
-        payload.resize(start + MAX_PAYLOAD_BYTES, 0);
-        let _ = self.context.reset(zstd_safe::ResetDirective::SessionOnly);
-        let length =
-            compress_with_prefix(&mut self.context, prefix, filtered_page, &mut payload[frame_start..]);
-        payload.truncate(length.map_or(start, |length| frame_start + length));
-        length.is_some()
-    }
-}
-
-/// Returns `None` if the frame does not fit in `frame`.
-#[allow(unsafe_code)]
-fn compress_with_prefix(
-    context: &mut CCtx<'static>,
-    prefix: &[u8],
-    page: &Page,
-    frame: &mut [u8],
-) -> Option<usize> {
-    // SAFETY: only the lifetime changes. zstd reads a prefix only for the next frame, which ends within this call.
-    let prefix = unsafe { std::slice::from_raw_parts(prefix.as_ptr(), prefix.len()) };
-    context.ref_prefix(prefix).ok()?;
-    context.compress2(frame, page).ok()
-}
-
-/// Decodes untrusted payloads without allocating.
-pub struct PayloadDecoder {
-    context: DCtx<'static>,
-    window: MappedArray<Page>,
-}
-
-impl PayloadDecoder {
-    pub fn new() -> io::Result<Self> {
-        let mut context = DCtx::try_create().ok_or(io::ErrorKind::OutOfMemory)?;
-        context
-            .set_parameter(DParameter::Format(FrameFormat::Magicless))
-            .map_err(|_| io::ErrorKind::Unsupported)?;
-        Ok(Self { context, window: MappedArray::new(MAX_REFERENCES + 2)? })
-    }
-
-    /// Returns `None` if `payload` is malformed. `references` are the pages that it was encoded with, in that order.
-    pub fn decode(&mut self, mut payload: &[u8], references: &[&Page], page: &mut Page) -> Option<()> {
-        let tag = *payload.split_off_first()?;
-        let mut read_conversion = || match tag & 3 {
-            0 => Some(Conversion::None),
-            1 => Some(Conversion::Calls),
-            2 => payload.split_off(..3).map(|bytes| Conversion::Pointers {
-                address: u32::from_le_bytes([0, bytes[0], bytes[1], bytes[2]]),
-            }),
-            _ => None,
+        let (filtered_page, reference) = self.window.split_first_pages();
+        let reference = references.first().map(|_| reference);
+        let predictor = has_words.then(|| filters::apply_predictor(filtered_page, reference)).flatten();
+        header.push(match predictor {
+            None => (0, 1),
+            Some(Predictor::Reference) => (0b11, 2),
+            Some(Predictor::EarlierWord { stride }) => ((stride - 1) << 2 | 0b01, 7),
+        });
+        let reference_count = if predictor.is_some() { 0 } else { references.len() };
+        self.window.set_reference_count(reference_count);
+        self.parser.parse_page(&self.window, reference_count, &mut self.sequences);
+        convert_to_symbols(&self.window, &self.sequences, reference_count, &mut self.streams);
+        let Some((family, literal_model)) = select_literal_model(&self.streams) else { return false };
+        let mut writer = BitWriter { output: &mut self.output, start: OUTPUT_BYTES, bits: 0, bit_count: 0 };
+        writer = match family {
+            TEXT_FAMILY => write_literals::<TEXT_FAMILY>(writer, &self.streams, literal_model),
+            BINARY_FAMILY => write_literals::<BINARY_FAMILY>(writer, &self.streams, literal_model),
+            _ => write_literals::<DIFFERENCE_FAMILY>(writer, &self.streams, literal_model),
         };
-        let conversion = read_conversion()?;
-        // The first page stays zero, so that zstd never finds the magic number of a dictionary.
-        let (filtered_page, prefix) = self.window.get_mut(..=references.len() + 1)?.split_last_mut()?;
-        for (reference, copy) in references.iter().zip(prefix.iter_mut().rev()) {
-            *copy = **reference;
-            read_conversion()?.apply(copy);
+        writer = write_sequences(writer, &self.streams);
+        // A set bit marks the end of the padding.
+        for &(value, count) in header.iter().rev().chain([&(1, 1)]) {
+            writer.flush_bits();
+            writer.write_bits(value, count);
         }
-        let (predictor, reference) = match usize::from(tag >> 2) {
-            0 => (None, None),
-            1 => (Some(Predictor::Reference), Some(prefix.last()?)),
-            code => (Some(Predictor::EarlierWord { stride: (code - 1).min(MAX_STRIDE) }), None),
-        };
-        let dictionary = if predictor.is_some() { &[] } else { prefix.as_flattened() };
-        let length = self.context.decompress_using_dict(&mut filtered_page[..], payload, dictionary).ok()?;
-        match predictor {
-            None => *page = *filtered_page,
-            Some(predictor) => {
-                filters::revert_predictor(predictor, filtered_page, reference.unwrap_or(filtered_page), page);
+        writer.write_bits(0, writer.bit_count.wrapping_neg() % 8);
+        writer.flush_bits();
+        let start = writer.start;
+        let bytes = &self.output[start + 8..];
+        if bytes.len() <= MAX_PAYLOAD_BYTES {
+            payload.extend_from_slice(bytes);
+        }
+        bytes.len() <= MAX_PAYLOAD_BYTES
+    }
+
+    /// Returns the symbols of the last page in each family of models, for training.
+    pub fn get_last_samples(&self) -> [Vec<Sample>; FAMILY_COUNT] {
+        std::array::from_fn(|family| match family {
+            TOKEN_FAMILY.. => {
+                self.streams.get_symbols(family).iter().map(|symbol| (symbol.context, symbol.value)).collect()
+            }
+            _ => {
+                (0..self.streams.literal_count).map(|index| self.streams.get_literal(family, index)).collect()
+            }
+        })
+    }
+
+    /// Estimates the time to decode the last page, in nanoseconds.
+    pub(super) fn estimate_decoding_time(&self) -> usize {
+        2000 + 2 * self.streams.literal_count + 20 * self.sequences.len()
+    }
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+fn convert_to_symbols(
+    window: &Window,
+    sequences: &[Sequence],
+    reference_count: usize,
+    streams: &mut Streams,
+) {
+    let (mut position, mut literal_count, mut new_count) = (0, 0, 0);
+    let (mut token, mut previous_length, mut latest_offset) =
+        (0, 0, RecentOffsets::new(reference_count).0[0]);
+    streams.tokens.resize(sequences.len(), Symbol::default());
+    streams.lengths.resize(sequences.len(), Symbol::default());
+    for ((sequence, token_symbol), length_symbol) in
+        sequences.iter().zip(&mut streams.tokens).zip(&mut streams.lengths)
+    {
+        let (run_length, length): (usize, usize) = (sequence.run_length.into(), sequence.match_length.into());
+        *token_symbol = make_token_symbol(
+            get_token_context(position, token, previous_length),
+            run_length,
+            sequence.kind.into(),
+        );
+        token = token_symbol.value;
+        streams.classes.set_run(literal_count, position, run_length);
+        let mut copied_count = 0;
+        loop {
+            let (index, target) =
+                (PAGE_START + position + copied_count, 2 + (literal_count + copied_count) % PAGE_SIZE);
+            let (bytes, predicted_bytes) =
+                (window.get_bytes::<32>(index), window.get_bytes::<32>(index - latest_offset));
+            let differences: [u8; 32] = build_array(|lane| bytes[lane].wrapping_sub(predicted_bytes[lane]));
+            streams.literals[0][target..target + 32].copy_from_slice(bytes);
+            streams.literals[1][target..target + 32].copy_from_slice(&differences);
+            copied_count += 32;
+            if copied_count >= run_length {
+                break;
             }
         }
-        conversion.revert(page);
-        (length == PAGE_SIZE).then_some(())
+        (position, literal_count) = (position + run_length, literal_count + run_length);
+        if length == 0 {
+            break;
+        }
+        *length_symbol =
+            make_length_symbol(get_length_context(position, token, previous_length), position, length);
+        let Sequence { run_length, match_length, kind, offset } = *sequence;
+        streams.new_matches[new_count] =
+            NewMatch { position: position as u16, length: match_length, run_length, offset };
+        new_count += usize::from(usize::from(kind) == NEW_OFFSET_KIND);
+        (position, previous_length, latest_offset) = (position + length, length_symbol.value, offset.into());
     }
+    streams
+        .lengths
+        .truncate(sequences.len() - usize::from(sequences.last().is_some_and(|last| last.match_length == 0)));
+    streams.literal_count = literal_count;
+    streams.set_contexts(TEXT_FAMILY);
+    streams.set_contexts(BINARY_FAMILY);
+    streams.set_contexts(DIFFERENCE_FAMILY);
+    let mut contexts = OffsetContexts::new(reference_count);
+    streams.offsets.resize(new_count, Symbol::default());
+    for (symbol, new_match) in streams.offsets.iter_mut().zip(&streams.new_matches) {
+        let NewMatch { position, length, run_length, offset } = *new_match;
+        *symbol = contexts.make_symbol(position.into(), offset.into(), length.into(), run_length.into());
+    }
+}
+
+/// Returns a family and its model, or `None` if the literals alone are too large.
+#[multiversion(targets(
+    "x86_64+avx512bw+avx512dq+avx512vl+bmi1+bmi2+lzcnt+popcnt",
+    "x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"
+))]
+fn select_literal_model(streams: &Streams) -> Option<(usize, usize)> {
+    // An odd step does not resonate with aligned fields.
+    let step = streams.literal_count.div_ceil(LITERAL_SAMPLES) | 1;
+    let (count, mut best) = (streams.literal_count.div_ceil(step), (usize::MAX, 0, 0));
+    for (family, models) in get_encoding_families()[..TOKEN_FAMILY].iter().enumerate() {
+        let get_sample = |index| streams.get_literal(family, index * step);
+        let model = models.select_model(count, get_sample);
+        best = best.min((models.models[model].compute_price(count, get_sample), family, model));
+    }
+    let (price, family, model) = best;
+    (price * step <= PAGE_SIZE * 8 * PRICE_SCALE as usize).then_some((family, model))
+}
+
+#[multiversion(targets(
+    "x86_64+avx512bw+avx512dq+avx512vl+bmi1+bmi2+lzcnt+popcnt",
+    "x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"
+))]
+fn select_sequence_model(streams: &Streams, family: usize) -> usize {
+    let symbols = streams.get_symbols(family);
+    let step = symbols.len().div_ceil(SEQUENCE_SAMPLES).max(1);
+    let get_sample = |index: usize| (symbols[index * step].context, symbols[index * step].value);
+    let index = get_encoding_families()[family].select_model(symbols.len().div_ceil(step), get_sample);
+    if symbols.len() >= 32 {
+        load_into_cache(
+            get_encoding_families()[family].models[index].next_states[..SEQUENCE_TABLES * SEQUENCE_STATES]
+                .as_bytes(),
+        );
+    }
+    index
+}
+
+/// Writes backwards, so that the decoder reads forwards.
+struct BitWriter<'a> {
+    output: &'a mut [u8; OUTPUT_BYTES + 8],
+    /// The complete bytes start 8 bytes after this index.
+    start: usize,
+    bits: u64,
+    bit_count: u32,
+}
+
+impl BitWriter<'_> {
+    #[inline(always)]
+    fn write_bits(&mut self, value: usize, count: u32) {
+        (self.bits, self.bit_count) = (self.bits << count | value as u64, self.bit_count + count);
+    }
+
+    /// Makes room for 56 bits.
+    #[inline(always)]
+    fn flush_bits(&mut self) {
+        let word = self.bits.wrapping_shl(self.bit_count.wrapping_neg());
+        self.output[self.start..self.start + 8].copy_from_slice(&word.to_le_bytes());
+        self.start -= self.bit_count as usize / 8;
+        self.bit_count %= 8;
+    }
+
+    /// Needs room for [`LITERAL_STATE_BITS`].
+    #[inline(always)]
+    fn write_symbol(&mut self, model: &EncodingModel, (context, symbol): Sample, state: &mut usize) {
+        let transition = model.transitions[model.get_table(context)][usize::from(symbol)];
+        if transition.index_bias >> 15 != 0 {
+            std::hint::cold_path();
+            self.write_bits(symbol.into(), 8);
+            self.flush_bits();
+        }
+        let count = u32::from((*state as u16).wrapping_add(transition.bit_count_bias)) >> 10;
+        self.write_bits(*state & ((1 << count) - 1), count);
+        let index = (*state >> count) + usize::from(transition.index_bias);
+        *state = model.next_states[index % model.next_states.len()].into();
+    }
+
+    #[inline(always)]
+    fn write_with_extra_bits(&mut self, model: &EncodingModel, symbol: &Symbol, state: &mut usize) {
+        self.write_bits(symbol.extra_bits.into(), symbol.extra_bit_count.into());
+        self.write_symbol(model, (symbol.context, symbol.value), state);
+    }
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+fn write_literals<'a, const FAMILY: usize>(
+    writer: BitWriter<'a>,
+    streams: &Streams,
+    model_index: usize,
+) -> BitWriter<'a> {
+    let mut writer = BitWriter { ..writer };
+    let (model, count) = (&get_encoding_families()[FAMILY].models[model_index], streams.literal_count);
+    let lane_length = get_lane_length(count);
+    let [mut first, mut second, mut third, mut fourth] = [LITERAL_STATES; LANE_COUNT];
+    for index in (LANE_COUNT * lane_length..count).rev() {
+        writer.write_symbol(model, streams.get_literal(FAMILY, index), &mut fourth);
+        writer.flush_bits();
+    }
+    for index in (0..lane_length).rev() {
+        writer.write_symbol(model, streams.get_literal(FAMILY, index + 3 * lane_length), &mut fourth);
+        writer.write_symbol(model, streams.get_literal(FAMILY, index + 2 * lane_length), &mut third);
+        writer.write_symbol(model, streams.get_literal(FAMILY, index + lane_length), &mut second);
+        writer.write_symbol(model, streams.get_literal(FAMILY, index), &mut first);
+        writer.flush_bits();
+    }
+    if count > 0 {
+        for state in &[fourth, third, second, first][..if lane_length > 0 { LANE_COUNT } else { 1 }] {
+            writer.write_bits(state - LITERAL_STATES, LITERAL_STATE_BITS);
+        }
+        writer.write_bits(model_index, MODELS_PER_FAMILY.ilog2());
+    }
+    writer.write_bits(FAMILY, 2);
+    writer.flush_bits();
+    writer
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+fn write_sequences<'a>(writer: BitWriter<'a>, streams: &Streams) -> BitWriter<'a> {
+    let [(token_index, token_model), (length_index, length_model), (offset_index, offset_model)] =
+        [TOKEN_FAMILY, LENGTH_FAMILY, OFFSET_FAMILY].map(|family| {
+            let index = select_sequence_model(streams, family);
+            (index, &get_encoding_families()[family].models[index])
+        });
+    let mut writer = BitWriter { ..writer };
+    let mut state = SEQUENCE_STATES;
+    for symbol in streams.offsets.iter().rev() {
+        writer.write_with_extra_bits(offset_model, symbol, &mut state);
+        writer.flush_bits();
+    }
+    if !streams.offsets.is_empty() {
+        writer.write_bits(offset_index, MODELS_PER_FAMILY.ilog2());
+    }
+    for (index, token) in streams.tokens.iter().enumerate().rev() {
+        if let Some(length) = streams.lengths.get(index) {
+            writer.write_with_extra_bits(length_model, length, &mut state);
+        }
+        writer.write_with_extra_bits(token_model, token, &mut state);
+        writer.flush_bits();
+    }
+    writer.write_bits(state - SEQUENCE_STATES, SEQUENCE_STATE_BITS);
+    writer.write_bits(length_index, MODELS_PER_FAMILY.ilog2());
+    writer.write_bits(token_index, MODELS_PER_FAMILY.ilog2());
+    writer
 }

@@ -7,13 +7,16 @@ use crate::test_pages::*;
 use crate::{PAGE_SIZE, Page};
 
 fn make_sample_page(kind: u64, seed: u64) -> Page {
-    match kind % 7 {
+    match kind % 9 {
         0 => make_random_page(seed),
         1 => make_record_page(seed, 0),
         2 => make_record_page(seed, 9),
         3 => make_code_page(seed),
         4 => make_linked_page(seed),
         5 => make_array_page(seed),
+        // Small alphabets give the most sequences, and symbols that no model expects.
+        6 => make_random_page(seed).map(|byte| byte % (2 << seed)),
+        7 => make_page(|index| [0, 0, generate_word(seed, index).to_le_bytes()[0]]),
         _ => make_relocated_page(seed % 2, seed),
     }
 }
@@ -21,7 +24,7 @@ fn make_sample_page(kind: u64, seed: u64) -> Page {
 /// Pages of every kind with few seeds, so that they resemble each other, shifted and partly overwritten.
 fn generate_page() -> impl Strategy<Value = Page> {
     let edits = prop::collection::vec((0..PAGE_SIZE, 0..300_usize, any::<u8>()), 0..8);
-    (0..7_u64, 0..3_u64, prop_oneof![Just(0), 0..PAGE_SIZE], edits).prop_map(|(kind, seed, shift, edits)| {
+    (0..9_u64, 0..3_u64, prop_oneof![Just(0), 0..PAGE_SIZE], edits).prop_map(|(kind, seed, shift, edits)| {
         let mut page = make_sample_page(kind, seed);
         page.rotate_left(shift);
         for (offset, length, byte) in edits {
@@ -154,6 +157,16 @@ proptest! {
     #[test]
     fn a_run_decodes_to_its_pages(pages in prop::collection::vec(generate_page(), 1..40), capacity in 0..50_usize) {
         check_run(&pages, capacity);
+    }
+
+    #[test]
+    fn arbitrary_bytes_do_not_make_the_decoder_panic(
+        payload in prop::collection::vec(any::<u8>(), 0..5000),
+        reference_count in 0..=MAX_REFERENCES + 1,
+    ) {
+        let references = vec![&[7; PAGE_SIZE]; reference_count];
+        let result = PayloadDecoder::new().unwrap().decode(&payload, &references, &mut [0; PAGE_SIZE]);
+        prop_assert!(result.is_none() || (payload.len() <= PAGE_SIZE && reference_count <= MAX_REFERENCES));
     }
 
     /// The result must not depend on what the decoder held before, which may be another page.
