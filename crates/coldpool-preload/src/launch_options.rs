@@ -26,3 +26,8 @@ pub fn get_launch_options() -> Option<&'static LaunchOptions> {
     });
     OPTIONS.as_ref()
 }
+
+/// Whether memory for which the service has no capacity may be used all the same.
+pub fn allows_unpooled() -> bool {
+    get_launch_options().is_none_or(|options| options.allows_unpooled)
+}

@@ -1,4 +1,4 @@
-//! The calls that give memory to another userfaultfd, to a device or to a nested guest.
+//! The calls that give memory to a device, and the dispatch of every `ioctl`.
 //!
 //! VFIO, vDPA, VDUSE and AF_XDP pin pages without being able to wait for a userfaultfd, and get `EFAULT` at a page
 //! that is not mapped. `journal/pinned-memory.md` lists the interfaces.
@@ -6,9 +6,7 @@
 use std::ffi::{c_int, c_ulong, c_void};
 use std::ops::Range;
 
-use coldpool_linux::kernel::get_kernel;
-use coldpool_linux::kvm::offers_nested_virtualization;
-use linux_raw_sys::general::{uffdio_move, uffdio_range};
+use linux_raw_sys::general::{uffdio_move, uffdio_range, uffdio_register};
 use linux_raw_sys::ioctl::{
     UFFDIO_REGISTER, UFFDIO_UNREGISTER, VFIO_IOMMU_MAP_DMA, VFIO_SET_IOMMU, VHOST_SCSI_SET_ENDPOINT,
     VHOST_SET_OWNER, VHOST_VDPA_GET_DEVICE_ID,
@@ -16,19 +14,18 @@ use linux_raw_sys::ioctl::{
 use rustix::io::Errno;
 use rustix::ioctl::{Opcode, opcode};
 
+use super::kvm::control_kvm;
+use super::userfaultfd::{get_range_pages, register_range};
 use super::{add_restriction, change_mappings, get_pages, return_integer};
 use crate::ALL_ADDRESSES;
 use crate::attachment::Shortage;
-use crate::process_state::update_attachment;
-use crate::range_filter::ADVISED_FILTER;
 use crate::restriction::{DescriptorIdentity, Restriction};
-use crate::startup::end_startup;
 
 const UFFDIO_MOVE: Opcode = opcode::read_write::<uffdio_move>(0xAA, 0x05);
 const IOMMU_IOAS_ALLOC: Opcode = opcode::none(b';', 0x81);
 const IOMMU_IOAS_MAP: Opcode = opcode::none(b';', 0x85);
 const VDUSE_IOTLB_REG_UMEM: Opcode = opcode::write::<[u64; 6]>(0x81, 0x18);
-const KVM_RUN: Opcode = opcode::none(0xAE, 0x80);
+const MSHV_SET_GUEST_MEMORY: Opcode = opcode::write::<[u64; 4]>(0xB8, 0x02);
 const KVM_MEMORY_ENCRYPT_REG_REGION: Opcode = opcode::read::<[u64; 2]>(0xAE, 0xBB);
 
 /// Keeps `addresses` out of the pool while `descriptor` is open.
@@ -52,27 +49,23 @@ fn is_vdpa_device(descriptor: c_int) -> bool {
 }
 
 #[inline(never)]
-#[expect(clippy::cast_possible_truncation, reason = "requests have 32 bits, and addresses fit a usize")]
+#[expect(clippy::cast_possible_truncation, reason = "requests have 32 bits")]
 pub(super) unsafe fn ioctl(descriptor: c_int, request: c_ulong, argument: *mut c_void) -> c_int {
     let call = forward_call!(SYS_ioctl, descriptor, request.cast_signed(), argument);
     // A device can be given any RAM at any time, also through `write`.
     let pin_memory = |interface, shortage| {
         prepare_pinning(descriptor, ALL_ADDRESSES, interface, shortage).and_then(|()| call())
     };
-    let release_range = |start: u64, length: u64| {
-        change_mappings(get_pages(start as *const c_void, length as usize), Shortage::Overdraw, call)
-    };
+    let release_range = |start, length| change_mappings(get_range_pages(start, length), Shortage::Overdraw, call);
     return_integer(match request as Opcode {
-        // A range can have only one userfaultfd, so the pool yields to postcopy migration and background snapshots.
-        UFFDIO_REGISTER | UFFDIO_UNREGISTER if !argument.is_null() => {
-            // SAFETY: the argument of both requests starts with a `uffdio_range`.
+        UFFDIO_REGISTER if !argument.is_null() => {
+            // SAFETY: this is the type of the request's argument.
+            register_range(unsafe { argument.cast::<uffdio_register>().read_unaligned() }, call)
+        }
+        UFFDIO_UNREGISTER if !argument.is_null() => {
+            // SAFETY: this is the type of the request's argument.
             let range = unsafe { argument.cast::<uffdio_range>().read_unaligned() };
-            let pages = get_pages(range.start as *const c_void, range.len as usize);
-            release_range(range.start, range.len).inspect(|_| {
-                if request as Opcode == UFFDIO_REGISTER && ADVISED_FILTER.may_overlap(&pages) {
-                    update_attachment(|attachment| attachment.begin_yield(&pages));
-                }
-            })
+            release_range(range.start, range.len)
         }
         UFFDIO_MOVE if !argument.is_null() => {
             // SAFETY: this is the type of the request's argument.
@@ -89,21 +82,9 @@ pub(super) unsafe fn ioctl(descriptor: c_int, request: c_ulong, argument: *mut c
         VHOST_SCSI_SET_ENDPOINT => pin_memory("vhost-scsi", Shortage::Overdraw),
         VDUSE_IOTLB_REG_UMEM => pin_memory("VDUSE", Shortage::Fail),
         KVM_MEMORY_ENCRYPT_REG_REGION => pin_memory("SEV", Shortage::Overdraw),
-        KVM_RUN => {
-            end_startup();
-            call()
-        }
-        request => call().and_then(|result| {
-            // SAFETY: the kernel has accepted the argument.
-            if unsafe { offers_nested_virtualization(request, argument) }
-                && let Err(cause) = get_kernel().check_nested_virtualization()
-            {
-                let restriction =
-                    Restriction { addresses: ALL_ADDRESSES, reason: cause.to_string(), descriptor: None };
-                add_restriction(restriction, Shortage::Overdraw)?;
-            }
-            Ok(result)
-        }),
+        MSHV_SET_GUEST_MEMORY => pin_memory("MSHV", Shortage::Overdraw),
+        // SAFETY: the program passes `argument` to the kernel for this request.
+        request => unsafe { control_kvm(descriptor, request, argument, call) },
     })
 }
 

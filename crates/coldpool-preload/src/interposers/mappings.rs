@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use linux_raw_sys::general::MADV_COLLAPSE;
 
+use super::userfaultfd::record_munlockall;
 use super::{CallResult, change_mappings, dispatch_call, get_pages, return_integer};
 use crate::advised_ranges::State;
 use crate::attachment::{Attachment, FlagAdvice, check_mapped};
@@ -12,7 +13,7 @@ use crate::launch_options::get_launch_options;
 use crate::outage::retry_during_outage;
 use crate::process_state::{advise_range, inspect_attachment, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
-use crate::startup::{end_startup, record_ram_block};
+use crate::startup::{admit_unpoolable_range, end_startup, record_ram_block};
 
 #[inline(never)]
 pub(super) unsafe fn madvise(address: *mut c_void, length: usize, advice: c_int) -> c_int {
@@ -54,12 +55,23 @@ pub(super) unsafe fn madvise(address: *mut c_void, length: usize, advice: c_int)
         | libc::MADV_POPULATE_READ
         | libc::MADV_POPULATE_WRITE => call(),
         _ if advice.cast_unsigned() == MADV_COLLAPSE => call(),
-        _ => change_mappings_within_budget(&pages, call),
+        _ => change_mappings_within_budget(&pages, false, call),
     })
 }
 
-fn change_mappings_within_budget(pages: &Range<usize>, call: impl Fn() -> CallResult) -> CallResult {
-    retry_during_outage(|shortage| change_mappings(pages.clone(), shortage, &call))
+/// With `is_unpoolable`, the guest can still fill `pages` after the call, but they cannot be pooled.
+fn change_mappings_within_budget(pages: &Range<usize>, is_unpoolable: bool, call: impl Fn() -> CallResult) -> CallResult {
+    let admit_and_call = || {
+        if is_unpoolable {
+            admit_unpoolable_range(pages);
+        }
+        call()
+    };
+    retry_during_outage(|shortage| change_mappings(pages.clone(), shortage, admit_and_call))
+}
+
+fn is_unpoolable_protection(protection: c_int, key: c_int) -> bool {
+    protection & libc::PROT_WRITE != 0 && (protection != libc::PROT_READ | libc::PROT_WRITE || key > 0)
 }
 
 /// Makes `call` unless `pages` may be pooled. If so, calls `discard` while no pooled mapping changes.
@@ -96,26 +108,27 @@ fn free_pages(attachment: &Attachment, pages: &Range<usize>) -> CallResult {
 }
 
 macro_rules! interpose_mapping_change {
-    ($($name:ident($($argument:ident: $type:ty),*) => $number:ident;)*) => {$(
+    ($($name:ident($($argument:ident: $type:ty),*) => $number:ident, $is_unpoolable:expr;)*) => {$(
         #[inline(never)]
         pub(super) unsafe fn $name(address: *const c_void, length: usize $(, $argument: $type)*) -> c_int {
             let call = forward_call!($number, address, length $(, $argument)*);
-            return_integer(change_mappings_within_budget(&get_pages(address, length), call))
+            return_integer(change_mappings_within_budget(&get_pages(address, length), $is_unpoolable, call))
         }
     )*};
 }
 
 // UFFDIO_MOVE needs the same protection and locking in the region as in its staging area.
 interpose_mapping_change! {
-    mprotect(protection: c_int) => SYS_mprotect;
-    pkey_mprotect(protection: c_int, key: c_int) => SYS_pkey_mprotect;
-    mlock() => SYS_mlock;
-    mlock2(flags: c_uint) => SYS_mlock2;
+    mprotect(protection: c_int) => SYS_mprotect, is_unpoolable_protection(protection, 0);
+    pkey_mprotect(protection: c_int, key: c_int) => SYS_pkey_mprotect, is_unpoolable_protection(protection, key);
+    mlock() => SYS_mlock, true;
+    mlock2(flags: c_uint) => SYS_mlock2, true;
 }
 
 #[inline(never)]
 pub(super) unsafe fn mlockall(flags: c_int) -> c_int {
-    return_integer(change_mappings_within_budget(&(0..usize::MAX), forward_call!(SYS_mlockall, flags)))
+    let call = forward_call!(SYS_mlockall, flags);
+    return_integer(change_mappings_within_budget(&(0..usize::MAX), flags & libc::MCL_CURRENT != 0, call))
 }
 
 /// Makes a call that unlocks `addresses`. Pooled memory is never locked, so it stays pooled.
@@ -134,5 +147,6 @@ pub(super) unsafe fn munlock(address: *const c_void, length: usize) -> c_int {
 
 #[inline(never)]
 pub(super) unsafe fn munlockall() -> c_int {
+    record_munlockall();
     unlock_pages(&(0..usize::MAX), forward_call!(SYS_munlockall))
 }

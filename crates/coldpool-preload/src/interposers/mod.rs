@@ -41,11 +41,13 @@ mod exec;
 mod exports;
 mod futexes;
 mod heap;
+mod kvm;
 mod mappings;
 mod processes;
 mod residency;
 mod system_calls;
 mod unmapping;
+mod userfaultfd;
 
 use std::ffi::{c_int, c_long, c_void};
 use std::ops::Range;
@@ -61,6 +63,7 @@ use crate::attachment::{Attachment, Shortage};
 use crate::process_state::{await_registration_backlog, inspect_attachment, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
 use crate::restriction::Restriction;
+use crate::startup::admit_unpoolable_range;
 
 type CallResult = Result<c_long, Errno>;
 
@@ -118,7 +121,10 @@ fn add_restriction(restriction: Restriction, shortage: Shortage) -> Result<(), E
     if inspect_attachment(|attachment| attachment.restrictions.contains(&restriction)) {
         return Ok(());
     }
-    update_attachment(|attachment| attachment.add_restriction(restriction, shortage))
+    let addresses = restriction.addresses.clone();
+    update_attachment(|attachment| attachment.add_restriction(restriction, shortage))?;
+    admit_unpoolable_range(&addresses);
+    Ok(())
 }
 
 /// A function that this library precedes in the lookup order.

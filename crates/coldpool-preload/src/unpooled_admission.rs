@@ -1,0 +1,104 @@
+//! Gets RAM for guest memory that cannot be pooled, or that is about to leave the pool, before the guest takes it.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use coldpool_client::Error;
+use coldpool_protocol::UnpooledRequest;
+use rustix::io::Errno;
+
+use crate::advised_ranges::{AdvisedRange, State, are_overlapping};
+use crate::attachment::Attachment;
+use crate::launch_options::allows_unpooled;
+use crate::print_warning;
+use crate::process_state::inspect_attachment;
+use crate::startup::{SILENCE_TIMEOUT, measure_silence};
+
+/// The unpoolable memory of a starting VM at its last request, and at its last admission.
+static REQUESTED_BYTES: AtomicUsize = AtomicUsize::new(0);
+static ADMITTED_BYTES: AtomicUsize = AtomicUsize::new(0);
+
+/// Sums the memory that no registration will pool, counting all unpooled memory within `addresses` as such.
+fn sum_unpoolable_bytes(attachment: &Attachment, addresses: &Range<usize>) -> usize {
+    let is_unpoolable = |range: &&AdvisedRange| match range.state {
+        State::Pooled | State::Registering(_) => false,
+        State::Unsupported { .. } | State::Yielded { .. } => true,
+        State::Pending { .. } | State::OptedOut => {
+            let restricted_ranges = attachment.restrictions.iter().map(|other| &other.addresses);
+            restricted_ranges.chain([addresses]).any(|other| are_overlapping(other, &range.addresses))
+        }
+    };
+    attachment.ranges.0.iter().filter(is_unpoolable).map(|range| range.addresses.len()).sum()
+}
+
+/// A request to the service.
+pub struct PendingAdmission {
+    bytes: usize,
+    verdict: Receiver<Result<(), Error>>,
+}
+
+impl PendingAdmission {
+    fn send(attachment: &Attachment, request: UnpooledRequest) -> Option<Self> {
+        let verdict = attachment.get_client()?.request_unpooled_admission(request).ok()?;
+        Some(Self { bytes: request.bytes, verdict })
+    }
+
+    /// Asks for the unpoolable memory of a starting VM, unless that has not grown.
+    pub fn send_at_start(addresses: &Range<usize>) -> Option<Self> {
+        inspect_attachment(|attachment| {
+            let bytes = sum_unpoolable_bytes(attachment, addresses);
+            let has_grown = REQUESTED_BYTES.swap(bytes, Ordering::Relaxed) < bytes;
+            has_grown.then(|| Self::send(attachment, UnpooledRequest { bytes, is_temporary: false }))?
+        })
+    }
+
+    /// Returns all the bytes that the starting VM has been refused. `Disconnected` means that it may continue.
+    pub fn receive_refused_bytes(&self, timeout: Duration) -> Result<usize, RecvTimeoutError> {
+        match self.verdict.recv_timeout(timeout)? {
+            Ok(()) => ADMITTED_BYTES.store(self.bytes, Ordering::Relaxed),
+            Err(error) if error.is_out_of_capacity() => {
+                print_warning(format_args!("{} bytes that cannot be pooled are not admitted: {error}", self.bytes));
+                return Ok(self.bytes.saturating_sub(ADMITTED_BYTES.load(Ordering::Relaxed)));
+            }
+            Err(_) => {}
+        }
+        Err(RecvTimeoutError::Disconnected)
+    }
+}
+
+/// Keeps the allowance for the pooled part of `addresses` until `deadline`, in place of any earlier such range.
+/// Returns the size of that part.
+pub fn expect_release(addresses: &Range<usize>, deadline: Option<Instant>) -> usize {
+    inspect_attachment(|attachment| {
+        let ranges = attachment.ranges.iterate_overlapping(addresses).filter(|range| range.state.is_with_client());
+        let bytes = ranges
+            .map(|range| range.addresses.end.min(addresses.end) - range.addresses.start.max(addresses.start))
+            .sum();
+        let _ = attachment.get_client().map(|client| client.expect_release(bytes, deadline));
+        bytes
+    })
+}
+
+/// Waits until there is RAM for the expected release and for the unpooled part of `addresses`, which another
+/// userfaultfd will have. It succeeds without that RAM if the service is down or hung, and with `--allow-unpooled`.
+pub fn await_temporary_admission(addresses: &Range<usize>) -> Result<(), Errno> {
+    let start = Instant::now();
+    let admission = inspect_attachment(|attachment| {
+        let bytes = sum_unpoolable_bytes(attachment, addresses);
+        PendingAdmission::send(attachment, UnpooledRequest { bytes, is_temporary: true })
+    });
+    let Some(PendingAdmission { verdict, .. }) = admission else { return Ok(()) };
+    while let Some(timeout) = SILENCE_TIMEOUT.checked_sub(measure_silence(start)) {
+        match verdict.recv_timeout(timeout) {
+            Err(RecvTimeoutError::Timeout) => {}
+            Ok(Err(error)) if error.is_out_of_capacity() && !allows_unpooled() => {
+                print_warning(format_args!("no RAM for the memory of another userfaultfd: {error}"));
+                return Err(Errno::NOMEM);
+            }
+            _ => break,
+        }
+    }
+    Ok(())
+}
