@@ -20,6 +20,7 @@ mod range_filter;
 mod restriction;
 mod start_failure;
 mod startup;
+mod unpooled_admission;
 
 use std::ops::Range;
 

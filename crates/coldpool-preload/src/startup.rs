@@ -16,12 +16,14 @@ use coldpool_protocol::launch;
 
 use crate::advised_ranges::{AdvisedRange, State};
 use crate::attachment::Attachment;
-use crate::launch_options::get_launch_options;
+use crate::launch_options::allows_unpooled;
 use crate::print_warning;
-use crate::process_state::inspect_attachment;
+use crate::process_state::{SERVICE_TIMEOUT, inspect_attachment};
+use crate::range_filter::ADVISED_FILTER;
+use crate::unpooled_admission::PendingAdmission;
 
-/// How long a starting VM waits for a service that sends nothing. The promised limit is 2 s.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(1800);
+/// How long an admission waits for a service that sends nothing. The promised limit is 2 s.
+pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(1800);
 /// After a longer pause between two advices, a guest may have run and lost its pages to reclaim.
 const MAX_ADVICE_INTERVAL: Duration = Duration::from_secs(1);
 /// After a longer pause, an advice that the service does not answer is taken for a hotplug.
@@ -84,13 +86,17 @@ pub fn record_ram_block(addresses: &Range<usize>) {
 }
 
 /// QEMU's main thread creates all RAM before it enters the event loop from which a hotplug comes. Before
-/// that, GLib can poll for it while a character device waits for its client, and block drivers poll before any advice.
-pub fn record_poll(is_from_library: impl FnOnce() -> bool, includes_signalfd: impl FnOnce() -> bool) {
+/// that, GLib can poll for it while a character device waits for its client, and block drivers poll without the signalfd.
+pub fn record_poll(
+    is_from_library: impl FnOnce() -> bool,
+    includes_signalfd: impl FnOnce() -> bool,
+    may_include_signalfd: impl FnOnce() -> bool,
+) {
     if has_started() {
         return;
     }
     let is_event_loop = match (LAST_ADVICE_END.get(), *IS_QEMU) {
-        (Some(_), is_qemu) => !(is_qemu && is_from_library()),
+        (Some(_), is_qemu) => !is_qemu || !is_from_library() && may_include_signalfd(),
         // Only the event loop polls the signalfd. With `-preconfig`, it also runs before there is a machine.
         (None, is_qemu) => {
             let has_machine = !*HAS_PRECONFIG_OPTION || HAS_SEEN_ROM.load(Ordering::Relaxed);
@@ -105,11 +111,14 @@ pub fn record_poll(is_from_library: impl FnOnce() -> bool, includes_signalfd: im
 /// Waits for the registrations of an advice that began at `start`: until `timeout`, or in a starting VM for as long
 /// as the service is alive. `refusals` reports the bytes refused so far, and is disconnected once nothing is due.
 pub fn await_admission(refusals: &Receiver<usize>, start: Instant, timeout: Duration) {
-    let pause = LAST_ADVICE_END.get().map_or(Duration::MAX, |end| start.saturating_duration_since(end));
+    let pause = measure_pause(start);
     let is_first = !HAS_SEEN_ADVICE.swap(true, Ordering::Relaxed);
     let result = refusals.recv_timeout(timeout.saturating_sub(start.elapsed()));
     if is_first || result != Err(RecvTimeoutError::Timeout) || !may_be_unanswered_hotplug(start, pause) {
-        await_verdicts(refusals, result, start, is_first, pause > MAX_ADVICE_INTERVAL);
+        await_verdicts(|timeout| refusals.recv_timeout(timeout), result, start, is_first, pause);
+        await_unpooled_verdict(&(0..0), is_first, pause, |start| {
+            !is_first && may_be_unanswered_hotplug(start, pause)
+        });
     }
     await_hotplug(refusals);
     // The data may be gone by the next advice.
@@ -122,6 +131,42 @@ pub fn await_admission(refusals: &Receiver<usize>, start: Instant, timeout: Dura
         end_startup();
     }
     LAST_ADVICE_END.set(Some(Instant::now()));
+}
+
+/// The time from the end of this thread's last advice to `start`.
+fn measure_pause(start: Instant) -> Duration {
+    LAST_ADVICE_END.get().map_or(Duration::MAX, |end| start.saturating_duration_since(end))
+}
+
+/// For how long since `start` the service has sent nothing.
+pub fn measure_silence(start: Instant) -> Duration {
+    let silence_start = inspect_attachment(|attachment| Some(attachment.get_client()?.get_silence_start()));
+    silence_start.unwrap_or(start).max(start).elapsed()
+}
+
+/// Follows the release of `addresses` for a call that keeps them out of the pool. A starting VM needs their full size.
+pub fn admit_unpoolable_range(addresses: &Range<usize>) {
+    if !has_started() && ADVISED_FILTER.may_overlap(addresses) {
+        await_unpooled_verdict(addresses, false, measure_pause(Instant::now()), |_| false);
+    }
+}
+
+/// Holds up a starting VM until its unpoolable memory, with `addresses`, is admitted. `may_skip_verdict` gets the time of
+/// a request whose verdict is late.
+fn await_unpooled_verdict(
+    addresses: &Range<usize>,
+    is_first: bool,
+    pause: Duration,
+    may_skip_verdict: impl FnOnce(Instant) -> bool,
+) {
+    let start = Instant::now();
+    if !has_started()
+        && let Some(admission) = PendingAdmission::send_at_start(addresses)
+        && let result = admission.receive_refused_bytes(SERVICE_TIMEOUT)
+        && (result != Err(RecvTimeoutError::Timeout) || !may_skip_verdict(start))
+    {
+        await_verdicts(|timeout| admission.receive_refused_bytes(timeout), result, start, is_first, pause);
+    }
 }
 
 /// Holds up the advice of a pooled guest while its registration proceeds without the service. Nothing limits the RAM
@@ -160,23 +205,25 @@ fn is_search_quick(attachment: &Attachment) -> bool {
 }
 
 fn await_verdicts(
-    refusals: &Receiver<usize>,
+    receive_refused_bytes: impl Fn(Duration) -> Result<usize, RecvTimeoutError>,
     mut result: Result<usize, RecvTimeoutError>,
     start: Instant,
     is_first: bool,
-    has_paused: bool,
+    pause: Duration,
 ) {
     while result != Err(RecvTimeoutError::Disconnected) && !has_started() {
-        if !is_first && inspect_attachment(|attachment| has_guest_data(attachment, has_paused)) {
+        // QEMU has other signs of a running guest, so the search only confirms its refusal.
+        if !is_first
+            && (result.is_ok() || !*IS_QEMU)
+            && inspect_attachment(|attachment| has_guest_data(attachment, pause > MAX_ADVICE_INTERVAL))
+        {
             return end_startup();
         }
         if result.is_ok_and(|refused_bytes| is_first || refused_bytes > MAX_FIRMWARE_BYTES) {
             return handle_refusal();
         }
-        let silence_start =
-            inspect_attachment(|attachment| Some(attachment.get_client()?.get_silence_start()));
-        let silence = silence_start.unwrap_or(start).max(start).elapsed();
-        result = refusals.recv_timeout(SILENCE_TIMEOUT.saturating_sub(silence));
+        let silence = measure_silence(start);
+        result = receive_refused_bytes(SILENCE_TIMEOUT.saturating_sub(silence));
         if silence >= SILENCE_TIMEOUT && result == Err(RecvTimeoutError::Timeout) {
             if inspect_attachment(|attachment| attachment.start_failure.is_none()) {
                 print_warning(format_args!(
@@ -189,7 +236,7 @@ fn await_verdicts(
 }
 
 fn handle_refusal() {
-    if get_launch_options().is_some_and(|options| !options.allows_unpooled) {
+    if !allows_unpooled() {
         print_warning(
             "the VM does not fit and cannot start; with --allow-unpooled it would run outside the pool",
         );
@@ -203,21 +250,25 @@ fn has_guest_data(attachment: &Attachment, has_paused: bool) -> bool {
     let mut ranges: Vec<_> = attachment.ranges.0.iter().collect();
     // The firmware is small, and ends the search at once.
     ranges.sort_by_key(|range| range.addresses.len());
-    ranges.into_iter().any(|AdvisedRange { addresses, state }| match (state, attachment.get_client()) {
-        (State::Pooled, Some(client)) => [SAMPLE_STRIDE, size_of::<u64>()]
-            .into_iter()
-            .flat_map(|stride| {
-                client.iterate_data_pages(addresses.clone()).flat_map(move |run| run.step_by(stride))
-            })
-            // SAFETY: a pooled range is readable, and its mapping changes only under the lock that the caller holds.
-            .any(|address| unsafe { (address as *const u64).read_volatile() } != 0),
-        // A file can hold data from an earlier run, as that of an NVDIMM does.
-        (State::Unsupported { .. } | State::OptedOut, _) if *IS_QEMU => false,
-        // The kernel unmaps the pages of a file when it reclaims them, so an absent one proves nothing.
-        (State::Unsupported { .. } | State::OptedOut, _) if has_paused => {
-            count_zero_bytes(addresses) != Some(addresses.len())
+    // QEMU fills its flash memory while it creates the machine, and its main RAM only afterwards.
+    let skipped_count = if *IS_QEMU { ranges.len().saturating_sub(1) } else { 0 };
+    ranges.into_iter().skip(skipped_count).any(|AdvisedRange { addresses, state }| {
+        match (state, attachment.get_client()) {
+            (State::Pooled, Some(client)) => [SAMPLE_STRIDE, size_of::<u64>()]
+                .into_iter()
+                .flat_map(|stride| {
+                    client.iterate_data_pages(addresses.clone()).flat_map(move |run| run.step_by(stride))
+                })
+                // SAFETY: a pooled range is readable, and its mapping changes only under the lock that the caller holds.
+                .any(|address| unsafe { (address as *const u64).read_volatile() } != 0),
+            // A file can hold data from an earlier run, as that of an NVDIMM does.
+            (State::Unsupported { .. } | State::OptedOut, _) if *IS_QEMU => false,
+            // The kernel unmaps the pages of a file when it reclaims them, so an absent one proves nothing.
+            (State::Unsupported { .. } | State::OptedOut, _) if has_paused => {
+                count_zero_bytes(addresses) != Some(addresses.len())
+            }
+            _ => count_zero_bytes(addresses).is_none(),
         }
-        _ => count_zero_bytes(addresses).is_none(),
     })
 }
 

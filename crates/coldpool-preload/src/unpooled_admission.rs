@@ -59,7 +59,10 @@ impl PendingAdmission {
         match self.verdict.recv_timeout(timeout)? {
             Ok(()) => ADMITTED_BYTES.store(self.bytes, Ordering::Relaxed),
             Err(error) if error.is_out_of_capacity() => {
-                print_warning(format_args!("{} bytes that cannot be pooled are not admitted: {error}", self.bytes));
+                print_warning(format_args!(
+                    "{} bytes that cannot be pooled are not admitted: {error}",
+                    self.bytes
+                ));
                 return Ok(self.bytes.saturating_sub(ADMITTED_BYTES.load(Ordering::Relaxed)));
             }
             Err(_) => {}
@@ -72,7 +75,8 @@ impl PendingAdmission {
 /// Returns the size of that part.
 pub fn expect_release(addresses: &Range<usize>, deadline: Option<Instant>) -> usize {
     inspect_attachment(|attachment| {
-        let ranges = attachment.ranges.iterate_overlapping(addresses).filter(|range| range.state.is_with_client());
+        let ranges =
+            attachment.ranges.iterate_overlapping(addresses).filter(|range| range.state.is_with_client());
         let bytes = ranges
             .map(|range| range.addresses.end.min(addresses.end) - range.addresses.start.max(addresses.start))
             .sum();

@@ -56,7 +56,8 @@ pub(super) unsafe fn ioctl(descriptor: c_int, request: c_ulong, argument: *mut c
     let pin_memory = |interface, shortage| {
         prepare_pinning(descriptor, ALL_ADDRESSES, interface, shortage).and_then(|()| call())
     };
-    let release_range = |start, length| change_mappings(get_range_pages(start, length), Shortage::Overdraw, call);
+    let release_range =
+        |start, length| change_mappings(get_range_pages(start, length), Shortage::Overdraw, call);
     return_integer(match request as Opcode {
         UFFDIO_REGISTER if !argument.is_null() => {
             // SAFETY: this is the type of the request's argument.

@@ -2,6 +2,7 @@
 
 use std::ffi::{c_int, c_void};
 use std::mem::MaybeUninit;
+use std::path::Path;
 use std::sync::atomic::{AtomicI32, Ordering};
 
 static SIGNALFD_NUMBER: AtomicI32 = AtomicI32::new(-1);
@@ -52,6 +53,14 @@ fn is_in_library(address: *const c_void) -> bool {
         .is_some_and(|(object, executable)| object != executable)
 }
 
+/// Whether descriptor `number` may be a signalfd, or multiplex one.
+fn may_report_signals(number: c_int) -> bool {
+    let Ok(target) = std::fs::read_link(format!("/proc/thread-self/fd/{number}")) else { return true };
+    ["anon_inode:[signalfd]", "anon_inode:[eventpoll]", "anon_inode:[io_uring]"]
+        .map(Path::new)
+        .contains(&&*target)
+}
+
 /// # Safety
 /// The contract of `ppoll`.
 unsafe extern "C-unwind" fn poll_for_caller(
@@ -64,13 +73,13 @@ unsafe extern "C-unwind" fn poll_for_caller(
     // The cancellation of a thread unwinds through this call.
     type Ppoll =
         unsafe extern "C-unwind" fn(*mut c_void, libc::nfds_t, *const c_void, *const c_void) -> c_int;
-    let includes_signalfd = || {
-        let number = SIGNALFD_NUMBER.load(Ordering::Relaxed);
-        // SAFETY: QEMU, the only program for which this is called, passes `count` valid entries.
-        let get_number = |index| unsafe { (*descriptors.cast::<libc::pollfd>().add(index)).fd };
-        number >= 0 && (0..count.try_into().unwrap_or(0)).map(get_number).any(|other| other == number)
-    };
-    crate::startup::record_poll(|| is_in_library(caller), includes_signalfd);
+    let signalfd_number = SIGNALFD_NUMBER.load(Ordering::Relaxed);
+    // SAFETY: QEMU, the only program for which this is called, passes `count` valid entries.
+    let get_number = |index| unsafe { (*descriptors.cast::<libc::pollfd>().add(index)).fd };
+    let iterate_numbers = || (0..count.try_into().unwrap_or(0)).map(get_number).filter(|number| *number >= 0);
+    let includes_signalfd = || iterate_numbers().any(|number| number == signalfd_number);
+    let may_include_signalfd = || signalfd_number < 0 || iterate_numbers().any(may_report_signals);
+    crate::startup::record_poll(|| is_in_library(caller), includes_signalfd, may_include_signalfd);
     crate::process_state::retry_registration_thread();
     // SAFETY: the symbol has this signature, and the arguments are the caller's.
     unsafe { get_next_function!(ppoll: Ppoll)(descriptors, count, timeout, signals) }

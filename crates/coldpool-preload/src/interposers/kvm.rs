@@ -57,7 +57,9 @@ fn decline_pooling(reason: impl ToString) -> Result<(), Errno> {
 unsafe fn find_obstacle(descriptor: c_int, request: Opcode, argument: *const c_void) -> Option<&'static str> {
     match request {
         // A guest starts to use them without any call of its VMM.
-        KVM_CREATE_VM if cfg!(target_arch = "s390x") => Some("eviction does not save the storage keys of an s390 guest"),
+        KVM_CREATE_VM if cfg!(target_arch = "s390x") => {
+            Some("eviction does not save the storage keys of an s390 guest")
+        }
         KVM_CREATE_VM if argument.addr() & ARM_CONFIDENTIAL_TYPES != 0 => {
             Some("the guest is confidential (pKVM or CCA), and KVM pins its memory")
         }
@@ -67,7 +69,9 @@ unsafe fn find_obstacle(descriptor: c_int, request: Opcode, argument: *const c_v
         }
         // SAFETY: a `kvm_enable_cap` starts with the capability.
         KVM_ENABLE_CAP if !argument.is_null() => match unsafe { argument.cast::<u32>().read_unaligned() } {
-            KVM_CAP_PPC_SECURE_GUEST => Some("the guest is confidential (PEF), and the ultravisor owns its memory"),
+            KVM_CAP_PPC_SECURE_GUEST => {
+                Some("the guest is confidential (PEF), and the ultravisor owns its memory")
+            }
             KVM_CAP_ARM_MTE => update_scratch_vms(|vms| match vms.iter_mut().find(|vm| vm.0 == descriptor) {
                 Some((_, has_mte)) => {
                     *has_mte = true;

@@ -60,7 +60,11 @@ pub(super) unsafe fn madvise(address: *mut c_void, length: usize, advice: c_int)
 }
 
 /// With `is_unpoolable`, the guest can still fill `pages` after the call, but they cannot be pooled.
-fn change_mappings_within_budget(pages: &Range<usize>, is_unpoolable: bool, call: impl Fn() -> CallResult) -> CallResult {
+fn change_mappings_within_budget(
+    pages: &Range<usize>,
+    is_unpoolable: bool,
+    call: impl Fn() -> CallResult,
+) -> CallResult {
     let admit_and_call = || {
         if is_unpoolable {
             admit_unpoolable_range(pages);

@@ -71,11 +71,16 @@ pub fn register_range(request: uffdio_register, call: impl FnOnce() -> CallResul
     }
     // The source has stopped the guest by now. After a failure it would run on neither host.
     let is_postcopy = handles_missing_pages && (is_qemu() || IS_POSTCOPY_EXPECTED.load(Ordering::Relaxed));
-    let admit_pages = || await_temporary_admission(&pages).or_else(|errno| is_postcopy.then_some(()).ok_or(errno));
+    let admit_pages =
+        || await_temporary_admission(&pages).or_else(|errno| is_postcopy.then_some(()).ok_or(errno));
     // Pooled pages need an allowance for their restore, and then a charge for as long as they are outside the pool.
     let pooled_bytes = expect_release(if is_postcopy { &ALL_ADDRESSES } else { &pages }, None);
-    let result = (if pooled_bytes > 0 { admit_pages() } else { Ok(()) })
-        .and_then(|()| change_mappings(pages.clone(), Shortage::Overdraw, || admit_pages().and_then(|()| call())));
-    expect_release(&if is_postcopy { ALL_ADDRESSES } else { 0..0 }, Some(Instant::now() + NEXT_BLOCK_TIMEOUT));
+    let result = (if pooled_bytes > 0 { admit_pages() } else { Ok(()) }).and_then(|()| {
+        change_mappings(pages.clone(), Shortage::Overdraw, || admit_pages().and_then(|()| call()))
+    });
+    expect_release(
+        &if is_postcopy { ALL_ADDRESSES } else { 0..0 },
+        Some(Instant::now() + NEXT_BLOCK_TIMEOUT),
+    );
     result.inspect(|_| update_attachment(|attachment| attachment.begin_yield(&pages)))
 }
