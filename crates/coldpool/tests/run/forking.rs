@@ -132,9 +132,9 @@ fn clone3_with_an_unmapped_argument_fails_with_efault() -> Result<()> {
 }
 
 /// Runs `commands` in a VM of 128 MiB on a budget of 96 MiB. The inner result fails if its RAM exceeds that budget.
-fn measure_overcommitted(commands: impl FnOnce(&mut Program) -> Result<()>) -> Result<Result<()>> {
+fn measure_overcommitted(commands: impl FnOnce(&mut Pool, &mut Program) -> Result<()>) -> Result<Result<()>> {
     const MAX_PEAK_KIB: u64 = 112 << 10;
-    let (_pool, mut program) = Program::spawn_overcommitted()?;
+    let (mut pool, mut program) = Program::spawn_overcommitted()?;
     let process = procfs::process::Process::new(program.process.get_pid().cast_signed())?;
     let check_peak = || {
         let peak_kib = process.status()?.vmhwm.context("no VmHWM")?;
@@ -144,14 +144,14 @@ fn measure_overcommitted(commands: impl FnOnce(&mut Program) -> Result<()>) -> R
     // Resets the peak, which the set-up has raised.
     process.clear_refs(procfs::process::ClearRefs::PeakRSS)?;
     check_peak()?;
-    commands(&mut program)?;
+    commands(&mut pool, &mut program)?;
     program.execute_all("verify 0 128")?;
     Ok(check_peak())
 }
 
 #[test]
 fn a_fork_whose_restore_does_not_fit_the_budget_fails() -> Result<()> {
-    measure_overcommitted(|program| {
+    measure_overcommitted(|_, program| {
         for function in ["fork", "_Fork", "clone", "syscall", "clone3"] {
             assert_eq!(program.execute(&format!("run_child {function}"))?, libc::ENOMEM, "{function}");
         }
@@ -160,8 +160,21 @@ fn a_fork_whose_restore_does_not_fit_the_budget_fails() -> Result<()> {
 }
 
 #[test]
-fn known_issue_another_userfaultfd_restores_beyond_the_budget() -> Result<()> {
-    let result = measure_overcommitted(|program| program.execute_all("register_userfaultfd 0 128"))?;
+fn another_userfaultfd_is_refused_memory_that_does_not_fit_the_budget() -> Result<()> {
+    measure_overcommitted(|_, program| {
+        for command in ["register_userfaultfd 0 128", "probe_postcopy"] {
+            assert_eq!(program.execute(command)?, libc::ENOMEM, "{command}");
+        }
+        Ok(())
+    })?
+}
+
+#[test]
+fn known_issue_another_userfaultfd_restores_beyond_the_budget_during_an_outage() -> Result<()> {
+    let result = measure_overcommitted(|pool, program| {
+        pool.service.kill();
+        program.execute_all("register_userfaultfd 0 128")
+    })?;
     expect_failure("exceeds the budget", result)
 }
 

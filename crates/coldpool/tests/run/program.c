@@ -90,6 +90,12 @@ static int register_userfaultfd(char *start, size_t length) {
     return ioctl(descriptor, UFFDIO_API, &api) < 0 ? -1 : ioctl(descriptor, UFFDIO_REGISTER, &request);
 }
 
+/* Makes the calls with which QEMU tests whether the host supports postcopy. */
+static int probe_postcopy(void) {
+    char *page = mmap(NULL, 4096, READ_WRITE, PRIVATE, -1, 0);
+    return munlockall() < 0 || register_userfaultfd(page, 4096) < 0 ? -1 : close(device);
+}
+
 static int install_filter(struct sock_fprog *filter) {
     prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
     return syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_TSYNC, filter);
@@ -174,6 +180,7 @@ static int execute_command(char *line) {
     COMMAND("munlock", munlock(start, length));
     COMMAND("munlockall", munlockall());
     COMMAND("register_userfaultfd", register_userfaultfd(start, length));
+    COMMAND("probe_postcopy", probe_postcopy());
     COMMAND("daemonize", daemon(1, 1));
     COMMAND("chroot", chroot(text) < 0 ? -1 : chdir("/"));
     COMMAND("access", access(text, F_OK));
@@ -186,6 +193,8 @@ static int execute_command(char *line) {
     COMMAND("open_device", device = dup2(open("/dev/null", O_RDWR), 900));
     COMMAND("emulate_device", emulate_device());
     COMMAND("control_device", ioctl(device, offset, text));
+    COMMAND("control_with_structure", ioctl(offset, length / MIB, (int[64]){value}));
+    COMMAND("control_with_value", ioctl(offset, length / MIB, (unsigned long)(unsigned)value));
     COMMAND("close_device", close(device));
     COMMAND("mount_overlay", mount_overlay(text));
     COMMAND("open", open(text, O_RDWR));
@@ -204,6 +213,7 @@ static int execute_command(char *line) {
     COMMAND("prepare_race", prepare_race(offset));
     COMMAND("run_race", run_race());
     COMMAND("map_untouched", (memory = mmap(NULL, size, READ_WRITE, PRIVATE, -1, 0)) == MAP_FAILED ? -1 : 0);
+    COMMAND("map_shared_untouched", (memory = mmap(NULL, size, READ_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0)) == MAP_FAILED ? -1 : 0);
     COMMAND("without_heap", execute_without_heap(strstr(line, text)));
     COMMAND("sleep", sleep(offset));
     COMMAND("ppoll", ppoll(NULL, 0, &(struct timespec){0}, NULL));

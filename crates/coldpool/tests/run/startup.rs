@@ -90,7 +90,10 @@ fn a_refused_first_advice_ends_qemu_only_before_its_machine_runs() -> Result<()>
 
 /// Runs QEMU with `options` in a budget of 96 MiB, and gives its monitor `command`.
 fn check_qemu_status(options: &str, command: &str, expected_status: i32) -> Result<()> {
-    let pool = Pool::start(96 * MIB)?;
+    check_qemu_status_in(&Pool::start(96 * MIB)?, options, command, expected_status)
+}
+
+pub fn check_qemu_status_in(pool: &Pool, options: &str, command: &str, expected_status: i32) -> Result<()> {
     let (monitor_input, mut commands) = std::io::pipe()?;
     std::io::Write::write_all(&mut commands, format!("{command}\nquit\n").as_bytes())?;
     let options =
