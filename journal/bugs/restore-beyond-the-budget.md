@@ -27,8 +27,24 @@ and switched to postcopy.
 | Fails with `ENOMEM` | The destination exits. The source stays in `postcopy-paused` and refuses `cont`, so the guest runs on neither host |
 | Overdraws | The migration completes |
 
-Waiting for memory instead would stop this guest for good, since the source has paused it and it exceeds the whole budget. So the overdraft stays, and the restored pages count as unpooled memory.
+Waiting for memory instead would stop this guest for good, since the source has paused it and it exceeds the whole budget. So that call still cannot fail.
+
+## Fix for `UFFDIO_REGISTER`
+
+With a guest of 1 GiB arriving on a full host of 1,280 MiB, the destination used 1.5 times its budget. The room has to be found earlier, and QEMU gives a sign: when a destination enables `postcopy-ram`,
+and again when the migration begins, it calls `munlockall` and registers one page of its own. It survives a failure of either probe with the guest running on its source.
+
+| Step | What the library does |
+|---|---|
+| The probe | Raises the VM's minimum to its full size, and asks for it with `AdmitUnpooled`. A refusal fails the probe |
+| `UFFDIO_REGISTER` on guest RAM | The same for that range, then releases it, then has it admitted as unpooled memory, so that untouched pages are charged too. A refusal fails the call, except at the switch to postcopy |
+| `KVM_RUN`, or 60 s after a probe without KVM | Lowers the minimum again. Nothing else shows that a migration has ended in precopy |
+
+Releasing the RAM at the probe would have been simpler, but without KVM nothing would say when to pool it again, and precopy could not evict. Charging it as unpooled memory while it is still pooled counts it twice.
+
+The limit of an equal share does not apply, since the guest above needs 80% of the budget. The request is bounded by the size at which the VM was admitted. A compromised VMM gains what it could get by touching unpooled memory, without touching it.
 
 ## Tests
 
-In `tests/run/forking.rs`: `a_fork_whose_restore_does_not_fit_the_budget_fails`, whose case was expected to fail before, and `known_issue_another_userfaultfd_restores_beyond_the_budget`.
+In `tests/run/forking.rs`: `a_fork_whose_restore_does_not_fit_the_budget_fails`, whose case was expected to fail before, `another_userfaultfd_is_refused_memory_that_does_not_fit_the_budget`, and
+`known_issue_another_userfaultfd_restores_beyond_the_budget_during_an_outage`. `tests/run/other_userfaultfd.rs` has the room and QEMU's refusals.

@@ -272,6 +272,13 @@ impl RandomClient {
             0..8 => ClientMessage::RequestCredit { page_count: random.draw_size() },
             8..12 => return self.send_report(0, random.draw_chance(4), random),
             12 => return self.release_segment(segment, random),
+            14 if self.is_extended => ClientMessage::AdmitUnpooled {
+                needs: random.draw_needs(),
+                request: coldpool_protocol::UnpooledRequest {
+                    bytes: random.draw_size(),
+                    is_temporary: random.draw_chance(2),
+                },
+            },
             13 | 14 => ClientMessage::Admit { needs: random.draw_needs() },
             15 => ClientMessage::SuspectSegment { segment },
             16 => ClientMessage::LivePages { round, segment, bitmap: vec![0xff; 9] },

@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::fs;
+use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -86,6 +87,18 @@ fn descriptors_do_not_lead_out_of_a_chroot_with_seccomp_and_without_cap_sys_admi
 fn known_issue_descriptors_lead_out_of_a_chroot_if_a_filter_precedes_run() -> Result<()> {
     let result = check_directory_descriptors(build_filter_wrapper(libc::SYS_unshare), ADVISE);
     expect_failure("leads out of the chroot", result)
+}
+
+#[test]
+fn known_issue_a_seccomp_allowlist_ends_the_program() -> Result<()> {
+    let pool = Pool::start(256 * MIB)?;
+    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    program.execute_all("install_allowlist; map_private; dontneed 0 16; fill; verify 0 16")?;
+    let result = program.execute_all("mergeable 0 16").map_err(|_| {
+        let signal = program.process.wait_for_exit().ok().and_then(|status| status.signal());
+        anyhow::anyhow!("ended by signal {signal:?}")
+    });
+    expect_failure(&format!("ended by signal Some({})", libc::SIGSYS), result)
 }
 
 /// Executes `command` while the client reconnects with the process's working directory. Returns its errno.

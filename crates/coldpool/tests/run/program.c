@@ -111,6 +111,19 @@ static int filter_system_call(uint32_t number, uint32_t action) {
     return install_filter(&(struct sock_fprog){4, instructions});
 }
 
+/* Allows what a VMM needs to map memory and to run threads. */
+static int install_allowlist(void) {
+#define ALLOW(name) BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_##name, 0, 1), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)
+    struct sock_filter instructions[] = {
+        BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
+        ALLOW(read), ALLOW(write), ALLOW(lseek), ALLOW(fstat), ALLOW(newfstatat), ALLOW(brk), ALLOW(mmap), ALLOW(munmap),
+        ALLOW(mprotect), ALLOW(madvise), ALLOW(msync), ALLOW(futex), ALLOW(clone), ALLOW(clone3), ALLOW(rseq), ALLOW(gettid),
+        ALLOW(getpid), ALLOW(set_robust_list), ALLOW(rt_sigprocmask), ALLOW(rt_sigaction), ALLOW(prctl), ALLOW(exit_group),
+        BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_KILL_PROCESS),
+    };
+    return install_filter(&(struct sock_fprog){sizeof instructions / sizeof *instructions, instructions});
+}
+
 /* Makes every evicted page unrestorable: the client's segments become /dev/zero. */
 static int replace_segments(void) {
     int zeros = open("/dev/zero", O_RDONLY);
@@ -186,6 +199,7 @@ static int execute_command(char *line) {
     COMMAND("access", access(text, F_OK));
     COMMAND("open_to_read", open(text, O_RDONLY));
     COMMAND("deny_userfaultfd", filter_system_call(SYS_userfaultfd, SECCOMP_RET_ERRNO | EPERM));
+    COMMAND("install_allowlist", install_allowlist());
     COMMAND("forbid_unshare", filter_system_call(SYS_unshare, SECCOMP_RET_KILL_PROCESS));
     COMMAND("replace_segments", (signal(SIGBUS, survive_sigbus), replace_segments()));
     COMMAND("register_umem", register_umem(start, length));

@@ -43,7 +43,7 @@ struct Request {
     minimum_bytes: usize,
     region_bytes: usize,
     demand_bytes: usize,
-    /// The minimums of the other clients of the same process.
+    /// The minimums of the other clients of the same process, and its unpooled memory that is admitted already.
     sibling_bytes: usize,
     /// The client's unpooled charge that ends with the admission, and the part of it that becomes allowance.
     released_bytes: usize,
@@ -378,7 +378,12 @@ impl Budget {
         let is_admitted_size =
             usage.region_bytes + total_bytes <= account.peak_region_bytes + unpooled.never_pooled_bytes;
         let is_growth = new_bytes > 0 && !is_admitted_size;
+        let pooled_request = self.build_request(client, usage, siblings);
+        let process_clients = siblings.iter().filter(|key| **key != client).chain([&client]);
+        let admitted_bytes: usize =
+            process_clients.map(|key| self.accounts[key].1.unpooled.admitted_bytes).sum();
         Request {
+            sibling_bytes: pooled_request.sibling_bytes + admitted_bytes,
             minimum_bytes: usage.minimum_bytes + new_bytes,
             demand_bytes: usage.demand_bytes + new_bytes,
             region_bytes: account.get_guest_bytes() + if is_growth { new_bytes } else { 0 },
@@ -387,7 +392,7 @@ impl Budget {
             is_temporary: request.is_temporary
                 && is_admitted_size
                 && usage.minimum_bytes <= self.get_max_minimum_bytes(client),
-            ..self.build_request(client, usage, siblings)
+            ..pooled_request
         }
     }
 
