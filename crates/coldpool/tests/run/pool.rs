@@ -45,6 +45,17 @@ impl Pool {
         Ok(Self { _spill_directory: Some(directory), ..Self::start_with(PROGRAM_PATH.as_ref(), spec)? })
     }
 
+    /// The same with the defaults of a configuration file, which isolate each VM.
+    pub fn start_isolating(budget_bytes: usize) -> Result<Self> {
+        let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+        let config = format!(
+            "budget = '{budget_bytes}B'\nspill_dir = {:?}\n[[domain]]\nname = 'test'",
+            directory.path()
+        );
+        let pool = Self::start_with(PROGRAM_PATH.as_ref(), ServiceSpec::from_config(&config))?;
+        Ok(Self { _spill_directory: Some(directory), ..pool })
+    }
+
     pub fn start_with(program: &Path, spec: ServiceSpec) -> Result<Self> {
         let launcher = Launcher::new(program);
         let scratch_directory = tempfile::tempdir()?;
