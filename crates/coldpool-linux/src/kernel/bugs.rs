@@ -1,6 +1,7 @@
 //! The kernel bugs that the client's calls can reach. `journal/kernel-bugs.md` has the evidence.
 //!
-//! Only verified backports are listed, so a stable kernel may count as affected although it has the fix.
+//! Only verified backports are listed, so a stable kernel may count as affected although it has the fix. Those of vendors
+//! are in [`super::vendors`].
 
 use super::{MIN_VERSION, Version};
 
@@ -46,7 +47,7 @@ pub const ALL_BUGS: [&Bug; 8] = [
     &UNPINNED_NESTED_PAGES,
 ];
 
-const SWAP_CACHE_MOVE: Bug = Bug {
+pub const SWAP_CACHE_MOVE: Bug = Bug {
     reference: "commit c50f8e6053b0",
     effect: "moving a page that is in the swap cache can crash the host",
     guard: Guard::Decline,
@@ -55,7 +56,7 @@ const SWAP_CACHE_MOVE: Bug = Bug {
     fixed_in: Version::new(6, 14, 0),
 };
 
-const SWAP_CACHE_RACE: Bug = Bug {
+pub const SWAP_CACHE_RACE: Bug = Bug {
     reference: "CVE-2025-38242",
     effect: "moving a page while it is swapped in can crash the host",
     guard: Guard::Decline,
@@ -64,7 +65,7 @@ const SWAP_CACHE_RACE: Bug = Bug {
     fixed_in: Version::new(6, 16, 0),
 };
 
-const PARTIAL_MOVE_DURING_MIGRATION: Bug = Bug {
+pub const PARTIAL_MOVE_DURING_MIGRATION: Bug = Bug {
     reference: "CVE-2025-38686",
     effect: "moving part of a huge page while the kernel migrates it can crash the host",
     guard: Guard::Decline,

@@ -1,6 +1,7 @@
-//! Decides from the kernel's version whether memory may be pooled, and which calls to avoid.
+//! Decides from the kernel's version and its vendor's build number whether memory may be pooled, and which calls to avoid.
 
 pub mod bugs;
+mod vendors;
 mod version;
 
 use std::ops::Range;
@@ -8,23 +9,24 @@ use std::sync::LazyLock;
 use std::{env, fmt, iter};
 
 use self::bugs::{ALL_BUGS, Bug, Guard, UNPINNED_NESTED_PAGES};
+use self::vendors::VendorBuild;
 pub use self::version::Version;
 use crate::HUGE_PAGE_SIZE;
 
 pub const MIN_VERSION: Version = Version::new(6, 12, 0);
-/// Replaces the version from `uname`, for a vendor's kernel that has the fixes of a later upstream release.
+/// Replaces the output of `uname -r`, for a vendor's kernel that has the fixes of a later upstream release.
 pub const VERSION_VARIABLE: &str = "COLDPOOL_KERNEL_VERSION";
 
 /// Returns the running kernel, which is examined once.
 pub fn get_kernel() -> Kernel {
     static KERNEL: LazyLock<Kernel> = LazyLock::new(|| {
         let names = rustix::system::uname();
-        Kernel(match env::var_os(VERSION_VARIABLE) {
-            Some(text) => Version::parse(&text.to_string_lossy()),
+        match env::var_os(VERSION_VARIABLE) {
+            Some(text) => Kernel::from_uname(&text.to_string_lossy(), ""),
             None => {
-                Version::from_uname(&names.release().to_string_lossy(), &names.version().to_string_lossy())
+                Kernel::from_uname(&names.release().to_string_lossy(), &names.version().to_string_lossy())
             }
-        })
+        }
     });
     *KERNEL
 }
@@ -41,15 +43,19 @@ pub(crate) fn split_to_avoid(bug: &Bug, addresses: Range<usize>) -> impl Iterato
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Kernel(Version);
+pub struct Kernel {
+    version: Version,
+    /// `None` unless the vendor is known.
+    build: Option<VendorBuild>,
+}
 
 /// Why memory is not pooled on a kernel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UnsafeKernel {
     #[error("{0} is too old; Linux {MIN_VERSION} or later is required")]
     TooOld(Kernel),
-    #[error("on {kernel}, {} ({}); Linux {fixed_in} fixes that{}", bug.effect, bug.reference, get_advice(bug))]
-    Bug { kernel: Kernel, bug: &'static Bug, fixed_in: Version },
+    #[error("on {kernel}, {} ({}); {fixed_in} fixes that{}", bug.effect, bug.reference, get_advice(bug))]
+    Bug { kernel: Kernel, bug: &'static Bug, fixed_in: Kernel },
 }
 
 fn get_advice(bug: &Bug) -> String {
@@ -60,29 +66,43 @@ fn get_advice(bug: &Bug) -> String {
 }
 
 impl Kernel {
+    /// Takes the output of `uname -r` and `uname -v`.
+    fn from_uname(release: &str, build: &str) -> Self {
+        Self { version: Version::from_uname(release, build), build: VendorBuild::parse(release) }
+    }
+
+    /// If this kernel has `bug`, returns the nearest one that does not: of its vendor, or else upstream.
+    fn find_fix(self, bug: &Bug) -> Option<Self> {
+        let version = bug.find_fix(self.version)?;
+        match self.build.and_then(|build| Some((build, build.find_fix(bug)?))) {
+            Some((build, fix)) => (build.number < fix.number).then_some(Self { build: Some(fix), ..self }),
+            None => Some(Self { version, build: None }),
+        }
+    }
+
     pub fn has_bug(self, bug: &Bug) -> bool {
-        bug.find_fix(self.0).is_some()
+        self.find_fix(bug).is_some()
     }
 
     /// Returns the bugs of this kernel, each with the nearest release that fixes it.
-    pub fn iterate_bugs(self) -> impl Iterator<Item = (&'static Bug, Version)> {
-        ALL_BUGS.into_iter().filter_map(move |bug| Some((bug, bug.find_fix(self.0)?)))
+    pub fn iterate_bugs(self) -> impl Iterator<Item = (&'static Bug, Self)> {
+        ALL_BUGS.into_iter().filter_map(move |bug| Some((bug, self.find_fix(bug)?)))
     }
 
     /// Fails if no memory may be pooled. Of several bugs, the error names the one that was fixed last.
     pub fn check_pooling(self) -> Result<(), UnsafeKernel> {
-        if self.0 < MIN_VERSION {
+        if self.version < MIN_VERSION {
             return Err(UnsafeKernel::TooOld(self));
         }
         self.check_bugs(|bug| bug.guard == Guard::Decline)
     }
 
     /// Returns the nearest release, from this one on, that passes [`Self::check_pooling`].
-    pub fn find_poolable_version(self) -> Version {
+    pub fn find_poolable_kernel(self) -> Self {
         match self.check_pooling() {
-            Ok(()) => self.0,
-            Err(UnsafeKernel::TooOld(_)) => Self(MIN_VERSION).find_poolable_version(),
-            Err(UnsafeKernel::Bug { fixed_in, .. }) => Self(fixed_in).find_poolable_version(),
+            Ok(()) => self,
+            Err(UnsafeKernel::TooOld(_)) => Self { version: MIN_VERSION, build: None }.find_poolable_kernel(),
+            Err(UnsafeKernel::Bug { fixed_in, .. }) => fixed_in.find_poolable_kernel(),
         }
     }
 
@@ -94,14 +114,16 @@ impl Kernel {
 
     fn check_bugs(self, is_relevant: impl Fn(&Bug) -> bool) -> Result<(), UnsafeKernel> {
         let bugs = self.iterate_bugs().filter(|(bug, _)| is_relevant(bug));
-        bugs.max_by_key(|(_, fixed_in)| *fixed_in)
+        bugs.max_by_key(|(_, fixed_in)| (fixed_in.version, fixed_in.build.map(|build| build.number)))
             .map_or(Ok(()), |(bug, fixed_in)| Err(UnsafeKernel::Bug { kernel: self, bug, fixed_in }))
     }
 }
 
 impl fmt::Display for Kernel {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Linux {}", self.0)
+        write!(formatter, "Linux {}", self.version)?;
+        self.build
+            .map_or(Ok(()), |build| write!(formatter, " ({} build {})", build.vendor.name, build.number))
     }
 }
 
@@ -111,7 +133,7 @@ mod tests {
     use super::*;
 
     fn parse_kernel(text: &str) -> Kernel {
-        Kernel(Version::parse(text))
+        Kernel::from_uname(text, "")
     }
 
     #[test]
@@ -134,6 +156,59 @@ mod tests {
     fn kernel_before_the_minimum_is_declined() {
         for kernel in ["6.8.12", "6.11.11", "6.12-rc7", "unknown"].map(parse_kernel) {
             assert_eq!(kernel.check_pooling(), Err(UnsafeKernel::TooOld(kernel)));
+        }
+    }
+
+    #[test]
+    fn vendor_kernel_has_the_bugs_that_its_build_has_not_fixed() {
+        const RHEL_BUGS: &[&str] = &["commit 4165b7d1c45c", "CVE-2026-99919"];
+        for (release, build, expected_references) in [
+            ("6.12.0-264.9.1.el10_3.x86_64", "#1 SMP PREEMPT_DYNAMIC", RHEL_BUGS),
+            ("6.12.0-264.29.1.el10_3.x86_64_v2", "#1 SMP PREEMPT_DYNAMIC", RHEL_BUGS),
+            ("6.12.0-264.29.1.0.1.el10_3.aarch64+debug", "#1 SMP PREEMPT_DYNAMIC", RHEL_BUGS),
+            ("6.12.0-258.el10.x86_64", "#1 SMP PREEMPT_DYNAMIC", RHEL_BUGS),
+            (
+                "7.0.14-12-pve",
+                "#1 SMP PREEMPT_DYNAMIC PMX 7.0.14-12 (2026-08-11T11:05Z)",
+                &["commit 4165b7d1c45c", "CVE-2026-99919", "CVE-2026-74674"],
+            ),
+            ("7.0.14-19-pve", "#1 SMP PREEMPT_DYNAMIC PMX 7.0.14-19 (2026-09-18T07:31Z)", RHEL_BUGS),
+            (
+                "7.0.14-30-pve",
+                "#1 SMP PREEMPT_DYNAMIC PMX 7.0.14-30 (2026-11-16T21:55Z)",
+                &["commit 4165b7d1c45c"],
+            ),
+        ] {
+            let kernel = Kernel::from_uname(release, build);
+            let references: Vec<_> = kernel.iterate_bugs().map(|(bug, _)| bug.reference).collect();
+            assert_eq!(references, expected_references, "{release}");
+            assert_eq!(kernel.check_nested_virtualization(), Ok(()), "{release}");
+        }
+    }
+
+    #[test]
+    fn earlier_build_is_declined_and_told_the_build_that_pools() {
+        for release in
+            ["6.12.0-55.43.1.el10_0.x86_64", "6.12.0-211.74.1.el10_2.x86_64", "6.12.0-257.el10.x86_64"]
+        {
+            let error = parse_kernel(release).check_pooling().unwrap_err().to_string();
+            assert!(error.ends_with("Linux 6.12 (RHEL 10 build 258) fixes that"), "{error}");
+        }
+    }
+
+    #[test]
+    fn unknown_build_is_judged_by_its_upstream_version() {
+        for release in [
+            "6.12.0-301.33.4.3.el10uek.x86_64",
+            "6.12.0-264-generic",
+            "6.12.0-264.custom.el10.x86_64",
+            "6.12.0-el10",
+            "6.12.9-264.el10.x86_64",
+            "5.14.0-741.el9.x86_64",
+            "6.14.11-9-pve",
+        ] {
+            let kernel = parse_kernel(release);
+            assert!(kernel.build.is_none() && kernel.check_pooling().is_err(), "{release}");
         }
     }
 

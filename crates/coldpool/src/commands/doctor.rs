@@ -143,8 +143,8 @@ fn check_kernel() -> Outcome {
     let kernel = get_kernel();
     kernel.check_pooling().map_err(|error| {
         let remedy = format!(
-            "boot Linux {} or later; if the vendor has backported a later release's fixes, name it in {VERSION_VARIABLE}",
-            kernel.find_poolable_version()
+            "boot {} or later; if the vendor has backported a later release's fixes, name it in {VERSION_VARIABLE}",
+            kernel.find_poolable_kernel()
         );
         Severity::Failure.with_remedy(format!("no memory is pooled: {error}"), remedy)
     })?;
@@ -167,7 +167,7 @@ fn find_kernel_restrictions() -> impl Iterator<Item = Problem> {
         |(bug, fixed_in)| {
             let Guard::Restrict(restriction) = bug.guard else { return None };
             let symptom = format!("{} ({})\n{restriction}", bug.effect, bug.reference);
-            Some(Severity::Warning.with_remedy(symptom, format!("Linux {fixed_in} has the fix")))
+            Some(Severity::Warning.with_remedy(symptom, format!("{fixed_in} has the fix")))
         },
     )
 }

@@ -47,7 +47,9 @@ fn memory_that_is_advised_after_the_cpuid_request_is_not_pooled() -> Result<()> 
 
 #[test]
 fn other_features_and_later_kernels_leave_the_memory_pooled() -> Result<()> {
-    for (kernel_version, features) in [("6.12.124", OTHER_FEATURES), ("6.16.2", [VMX, SVM])] {
+    for (kernel_version, features) in
+        [("6.12.124", OTHER_FEATURES), ("6.16.2", [VMX, SVM]), ("6.12.0-264.9.1.el10_3.x86_64", [VMX, SVM])]
+    {
         let (mut pool, mut program) = spawn_program(kernel_version)?;
         program.execute_all(&format!("{ADVISE}; set_cpuid2 {}; set_cpuid2 {}", features[0], features[1]))?;
         pool.evict_vm(VM_NAME, 16 * MIB)?;
