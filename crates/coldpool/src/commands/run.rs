@@ -41,9 +41,9 @@ const MIN_LIBRARY_DESCRIPTOR: i32 = 100;
 /// Run an unmodified program, such as QEMU, with its memory in the pool
 ///
 /// Pools the memory that the program advises MADV_MERGEABLE, as QEMU does for guest RAM. The program must
-/// be dynamically linked. It replaces this process, and starts even if the service is down or hung.
-/// If the service has no capacity for the RAM with which the guest starts, the program ends with exit status 75. Other
-/// memory that cannot be pooled is charged to the budget, and `coldpool status` gives the reason.
+/// be dynamically linked, and have no seccomp allowlist. It replaces this process, and starts even if the service is down or hung.
+/// If the service has no capacity for the RAM with which the guest starts, the program ends with exit status 75. Memory
+/// that cannot be pooled needs its full size in the budget, and `coldpool status` gives the reason.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Socket of the trust domain
