@@ -42,6 +42,9 @@ and again when the migration begins, it calls `munlockall` and registers one pag
 
 Releasing the RAM at the probe would have been simpler, but without KVM nothing would say when to pool it again, and precopy could not evict. Charging it as unpooled memory while it is still pooled counts it twice.
 
+The first version was refused after 20 s in 6 of 12 runs of its test. The neighbor compressed for the reclaim, and the limit on segments went by its last report, 200 ms old. So its segments, which cannot be
+spilled, took up to 13 MiB of the memory that the request was waiting for. While an admission waits, the limit now also counts the segments that the service has delivered since. Segments that exist already still count against the room.
+
 The limit of an equal share does not apply, since the guest above needs 80% of the budget. The request is bounded by the size at which the VM was admitted. A compromised VMM gains what it could get by touching unpooled memory, without touching it.
 
 ## Tests

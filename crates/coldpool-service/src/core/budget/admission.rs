@@ -36,6 +36,18 @@ pub fn estimate_region_bytes(demand_bytes: usize, owns_segments: bool) -> usize 
     })
 }
 
+/// While an admission waits for memory, the owned segments that no report includes yet. Its reclaims add them faster
+/// than clients report, and they would take the memory for good.
+fn get_unreported_segment_bytes(planner: &AllowancePlanner<'_>) -> usize {
+    if planner.get_deficit(Level::Minimum) == 0 && planner.get_verified_deficit() == 0 {
+        return 0;
+    }
+    planner
+        .pool
+        .get_charge(Resource::OwnedSegments)
+        .saturating_sub(planner.pool.get_total(Total::OwnedSegments))
+}
+
 struct Request {
     domain: DomainId,
     /// `None` for a VM that has yet to connect.
@@ -279,7 +291,7 @@ impl Budget {
                 let exempt_bytes =
                     if is_first_segment { planner.pool.get_total(Total::Protected) } else { 0 };
                 self.get_segment_headroom(*domain, &planner.add_balance(exempt_bytes))
-                    <= self.get_legacy_share_bytes(&planner)
+                    <= self.get_legacy_share_bytes(&planner) + get_unreported_segment_bytes(&planner)
             }
             // The client keeps its pages in RAM in any case, and compressed ones take less.
             true => may_have_leaked && planner.get_fundable_bytes(planner.pool.get_total(Total::Floor)) == 0,
