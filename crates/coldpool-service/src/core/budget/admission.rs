@@ -580,3 +580,46 @@ impl Budget {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    #[test]
+    fn unreported_segments_do_not_take_the_memory_of_a_waiting_admission() {
+        let (mut budget, mut outbox, domain) = (Budget::default(), Outbox::default(), DomainId(1));
+        budget.set_limits(Limits {
+            budget_bytes: 320 * MIB,
+            can_spill: true,
+            max_guest_bytes: usize::MAX,
+            ..Limits::default()
+        });
+        budget.set_eviction_mode(EvictionMode::On);
+        budget.set_spill_space(Some(1 << 40));
+        budget.set_quota(domain, None, std::iter::empty());
+        let needs = Footprint::new(192 * MIB, true).get_needs(MAX_BYTES);
+        let [publisher, receiver] = [ClientKey(1), ClientKey(2)].map(|client| {
+            budget.open_account(client, domain, 150 * MIB, 0);
+            budget.raise_claim_limit(client, MAX_BYTES);
+            budget.begin_session(client, 150 * MIB, true, true);
+            let usage = Usage { region_bytes: 192 * MIB, ..Usage::default() }.with_needs(needs);
+            budget.apply_report(client, usage, 0, false, Time::ZERO, &mut outbox).unwrap();
+            client
+        });
+        budget.set_unpooled_request(receiver, Some(UnpooledRequest { bytes: 0, is_temporary: true }));
+        budget.request_admission(
+            receiver,
+            MemoryNeeds { minimum_bytes: 192 * MIB, ..needs },
+            &[],
+            Time::ZERO,
+            &mut outbox,
+        );
+        assert!(budget.is_admission_pending(receiver));
+        let mut segments = budget.charge(domain, Resource::OwnedSegments, 80 * MIB);
+        assert_eq!(budget.check_segment_headroom(publisher, false), Ok(()));
+        budget.resize(&mut segments, 120 * MIB);
+        assert!(budget.check_segment_headroom(publisher, false).is_err());
+    }
+}
