@@ -6,10 +6,8 @@
 #[expect(dead_code, reason = "this target builds no base")]
 mod support;
 
-use coldpool_segment::{BlockEncoder, CompressionProfile, EncodingSet, Page};
-use support::{
-    DOMAIN_ID, SEGMENT_ID, assemble_segment, encode_blocks_with, open_base, read_segment_with_bases,
-};
+use coldpool_segment::Page;
+use support::{IDENTITY, TIERS, encode_segment, open_base, read_segment_with_bases};
 
 const BASE: &[u8] = include_bytes!("../../tests/fixtures/bases/v1.base");
 /// Its pages equal, resemble and differ from those of [`BASE`].
@@ -24,14 +22,10 @@ libfuzzer_sys::fuzz_target!(|file: &[u8]| {
     for (result, expected) in read_segment_with_bases(SEGMENT, &bases).unwrap().into_iter().zip(&pages) {
         assert!(result.ok().is_none_or(|page| page == *expected), "a damaged base gave a wrong page");
     }
-    let encoder = BlockEncoder::with_bases(CompressionProfile::Fast, EncodingSet::SUPPORTED, &bases);
-    let segment = assemble_segment(
-        SEGMENT_ID,
-        DOMAIN_ID,
-        CompressionProfile::Fast,
-        &encode_blocks_with(encoder, CompressionProfile::Fast, &pages),
-    );
-    let actual: Vec<Page> =
-        read_segment_with_bases(&segment, &bases).unwrap().into_iter().flatten().collect();
-    assert!(actual == pages, "the encoder offered a damaged page");
+    for tier in TIERS {
+        let segment = encode_segment(IDENTITY, *tier, &bases, &pages);
+        let actual: Vec<Page> =
+            read_segment_with_bases(&segment, &bases).unwrap().into_iter().flatten().collect();
+        assert!(actual == pages, "the encoder of {tier:?} offered a damaged page");
+    }
 });

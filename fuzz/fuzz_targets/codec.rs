@@ -1,8 +1,13 @@
-//! Checks that any pages survive encoding, and feeds arbitrary streams to the filters behind zstd.
+//! Checks that any pages survive encoding, and feeds arbitrary streams to the filters of version 1.
 
 #![no_main]
 
-use coldpool_segment::{BlockDecoder, BlockEncoder, CompressionProfile, Encoding, EncodingSet, PAGE_SIZE};
+#[path = "../../crates/coldpool-segment/tests/format/support.rs"]
+#[expect(dead_code, reason = "this target uses no base")]
+mod support;
+
+use coldpool_segment::{BlockDecoder, Encoding, PAGE_SIZE};
+use support::{IDENTITY, TIERS, encode_segment, read_segment};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&[selector, hex_length], bytes)) = input.split_first_chunk() else { return };
@@ -23,15 +28,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             .iter_mut()
             .zip(bytes.iter().cycle())
             .for_each(|(byte, value)| *byte = *value);
-        let profile = if selector < 160 { CompressionProfile::Fast } else { CompressionProfile::Dense };
-        let mut encoder = BlockEncoder::new(profile, EncodingSet::SUPPORTED);
-        let (encoding, block) = encoder.encode_block(&pages);
-        decoder.load_block(encoding, &block, page_count).unwrap();
-        for (index, page) in pages.iter().enumerate() {
-            assert!(
-                decoder.decode_page(index).unwrap() == Some(page),
-                "{encoding:?} at {profile:?} changed page {index}"
-            );
-        }
+        let tier = TIERS[usize::from(selector / 4) % TIERS.len()];
+        let results = read_segment(&encode_segment(IDENTITY, tier, &[], &pages)).unwrap();
+        assert!(results.into_iter().flatten().eq(pages), "{tier:?} changed a page");
     }
 });

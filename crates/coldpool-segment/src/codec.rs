@@ -1,4 +1,4 @@
-//! Block encodings: the conversion between a few pages and their stored bytes.
+//! The blocks of version 1. This build decodes all their encodings, and writes the simplest for clients of 0.3.0.
 //!
 //! [`Encoding`] lists the representations. [`filtered`] and the modules that it names specify the
 //! reversible filters that run before zstd. `journal/block-encoding.md` has the gain of each.
@@ -9,7 +9,6 @@ mod decompressor;
 mod delta;
 mod filtered;
 mod hex;
-mod matcher;
 mod pointers;
 mod references;
 #[cfg(test)]
@@ -17,16 +16,14 @@ mod tests;
 
 use std::io;
 use std::ops::Range;
-use std::sync::Arc;
 
 use coldpool_linux::mapping::MappedArray;
 use serde::{Deserialize, Serialize};
-use zstd::zstd_safe::{self, CCtx, CParameter, find_frame_compressed_size};
+use zstd::zstd_safe::{CCtx, find_frame_compressed_size};
 
 pub(crate) use self::decompressor::Decompressor;
-use self::matcher::BaseMatcher;
 pub(crate) use self::references::{BlockLayout, Reference, apply_delta, split_base_ids};
-use crate::{Base, BaseLocation, Fingerprint, MAX_BASES, MAX_BLOCK_PAGES, PAGE_SIZE, Page};
+use crate::{BaseLocation, MAX_BLOCK_PAGES, PAGE_SIZE, Page};
 
 /// Stored representation of a block. The values are part of the segment format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,7 +57,11 @@ impl EncodingSet {
     /// What every client must decode.
     pub const REQUIRED: Self = Self(0b11);
     /// What this build decodes.
-    pub const SUPPORTED: Self = Self(0b1111);
+    pub const SUPPORTED: Self = Self(Self::BLOCKS.0 | Self::RECORDS.0);
+    /// The encodings of version 1, which a client of release 0.3.0 decodes.
+    pub const BLOCKS: Self = Self(0b1111);
+    /// Version 2 with all of its record kinds. A new kind takes a new bit.
+    pub const RECORDS: Self = Self(1 << 4);
 
     pub fn contains(self, encoding: Encoding) -> bool {
         self.0 & 1 << encoding as u8 != 0
@@ -75,167 +76,35 @@ impl EncodingSet {
     }
 }
 
-/// Trade-off between encoding time and stored size.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CompressionProfile {
-    /// For publication, while the pages still occupy RAM.
-    Fast,
-    /// For pages that stayed cold.
-    Dense,
-}
-
-impl CompressionProfile {
-    /// `journal/block-size.md` has the ratio and decoding time of other sizes.
-    pub const fn get_pages_per_block(self) -> usize {
-        8
-    }
-
-    /// Upper bound of the memory that a [`BlockEncoder`] allocates.
-    pub const fn get_encoder_memory_bytes(self) -> usize {
-        match self {
-            Self::Fast => 512 << 10,
-            Self::Dense => 2 << 20,
-        }
-    }
-
-    /// `journal/block-size.md` and `journal/encoding-time.md` have the size and time of other parameters.
-    fn get_zstd_parameters(self) -> &'static [CParameter] {
-        use CParameter::*;
-        match self {
-            Self::Fast => &[CompressionLevel(1), MinMatch(6), HashLog(13)],
-            // Level 6 alone would search twice as deep in short blocks, to store 0.2% less.
-            Self::Dense => &[
-                CompressionLevel(6),
-                MinMatch(4),
-                HashLog(16),
-                Strategy(zstd_safe::Strategy::ZSTD_lazy),
-                SearchLog(3),
-                UseRowMatchFinder(zstd_safe::ParamSwitch::Disable),
-            ],
-        }
-    }
-}
-
+/// Writes references to equal base pages, and one zstd frame of the other pages.
+#[derive(Default)]
 pub struct BlockEncoder {
-    inner_encoder: InnerEncoder,
-    matcher: Option<BaseMatcher>,
-    inner_pages: Vec<Page>,
+    context: CCtx<'static>,
+    frame: Vec<u8>,
     output: Vec<u8>,
 }
 
 impl BlockEncoder {
-    /// `allowed_encodings` must include [`EncodingSet::REQUIRED`].
-    pub fn new(profile: CompressionProfile, allowed_encodings: EncodingSet) -> Self {
-        Self::with_bases(profile, allowed_encodings, &[])
-    }
-
-    /// The encoder refers to `bases`, at most [`MAX_BASES`], only if [`Encoding::BaseRelative`] is allowed.
-    pub fn with_bases(
-        profile: CompressionProfile,
-        allowed_encodings: EncodingSet,
-        bases: &[Arc<Base>],
-    ) -> Self {
-        assert!(allowed_encodings.contains_all(EncodingSet::REQUIRED) && bases.len() <= MAX_BASES);
-        let uses_bases = allowed_encodings.contains(Encoding::BaseRelative) && !bases.is_empty();
-        Self {
-            inner_encoder: InnerEncoder::new(profile, allowed_encodings),
-            matcher: uses_bases.then(|| BaseMatcher::new(bases)),
-            inner_pages: Vec::new(),
-            output: Vec::new(),
-        }
-    }
-
-    /// Returns, for each of `fingerprints`, an intact base page that has it. The caller need not read such a page.
-    pub fn find_base_pages(&mut self, fingerprints: &[Fingerprint]) -> Vec<Option<BaseLocation>> {
-        match &mut self.matcher {
-            Some(matcher) => matcher.find_equal_pages(fingerprints),
-            None => vec![None; fingerprints.len()],
-        }
-    }
-
-    /// Encodes one block of at most [`MAX_BLOCK_PAGES`] pages. The result is never longer than `pages`.
-    pub fn encode_block(&mut self, pages: &[Page]) -> (Encoding, Vec<u8>) {
-        let fingerprints: Vec<_> = pages.iter().map(Fingerprint::compute).collect();
-        let base_pages = self.find_base_pages(&fingerprints);
-        let other_pages = pages.iter().zip(&base_pages).filter(|(_, base_page)| base_page.is_none());
-        let other_pages: Vec<_> = other_pages.map(|(page, _)| *page).collect();
-        let (encoding, bytes) = self.encode_partial_block(&base_pages, &other_pages);
-        (encoding, bytes.to_vec())
-    }
-
-    /// Like [`Self::encode_block`]. `base_pages` comes from [`Self::find_base_pages`], and `pages` has one page for each `None` in it.
-    pub fn encode_partial_block<'a>(
+    /// `pages` has one page for each `None` in `base_pages`. The result is never longer than all the pages.
+    pub fn encode_block<'a>(
         &'a mut self,
         base_pages: &[Option<BaseLocation>],
         pages: &'a [Page],
     ) -> (Encoding, &'a [u8]) {
-        let Some(matcher) = &mut self.matcher else { return self.inner_encoder.encode_block(pages) };
-        self.inner_pages.resize(self.inner_pages.len().max(pages.len()), [0; PAGE_SIZE]);
-        let mut other_pages = pages.iter().zip(&mut self.inner_pages);
-        let mut references = [Reference::None; MAX_BLOCK_PAGES];
-        let references = &mut references[..base_pages.len()];
-        for (base_page, reference) in base_pages.iter().zip(references.iter_mut()) {
-            *reference = base_page.map(Reference::Equal).unwrap_or_else(|| {
-                let (page, inner_page) = other_pages.next().expect("there is a page for each None");
-                matcher.match_page(page, inner_page)
-            });
-        }
-        if references.iter().all(|reference| *reference == Reference::None) {
-            return self.inner_encoder.encode_block(pages);
-        }
-        let (inner_encoding, inner_bytes) = self.inner_encoder.encode_block(&self.inner_pages[..pages.len()]);
-        self.output.clear();
-        references::write_prefix(references, inner_encoding, &mut self.output);
-        self.output.extend_from_slice(inner_bytes);
-        // A reference is far shorter than its page, so only a block without base pages can be too long.
-        if self.output.len() < base_pages.len() * PAGE_SIZE {
-            (Encoding::BaseRelative, &self.output)
-        } else {
-            (Encoding::Raw, pages.as_flattened())
-        }
-    }
-}
-
-/// Produces the encodings that need no base.
-struct InnerEncoder {
-    profile: CompressionProfile,
-    allowed_encodings: EncodingSet,
-    context: CCtx<'static>,
-    streams: filtered::Streams,
-    output: Vec<u8>,
-}
-
-impl InnerEncoder {
-    fn new(profile: CompressionProfile, allowed_encodings: EncodingSet) -> Self {
-        let mut context = CCtx::create();
-        for &parameter in profile.get_zstd_parameters() {
-            context.set_parameter(parameter).expect("the zstd parameters are constants in their range");
-        }
-        let streams = filtered::Streams::new(profile.get_pages_per_block());
-        Self { profile, allowed_encodings, context, streams, output: Vec::new() }
-    }
-
-    fn encode_block<'a>(&'a mut self, pages: &'a [Page]) -> (Encoding, &'a [u8]) {
         let input = pages.as_flattened();
-        // The filters cost too much time for their gain while pages wait in RAM.
-        let (encoding, streams) = if self.profile == CompressionProfile::Dense
-            && self.allowed_encodings.contains(Encoding::Filtered)
-            && self.streams.encode_pages(pages)
-        {
-            (Encoding::Filtered, [&self.streams.main[..], &self.streams.hex[..]])
-        } else {
-            (Encoding::Zstd, [input, &[]])
+        self.frame.resize(input.len(), 0);
+        // zstd fails when its frame does not fit.
+        let (encoding, bytes) = match self.context.compress(&mut self.frame[..], input, 1) {
+            Ok(length) => (Encoding::Zstd, &self.frame[..length]),
+            Err(_) => (Encoding::Raw, input),
         };
-        self.output.resize(input.len().max(self.output.len()), 0);
-        let output = &mut self.output[..input.len()];
-        // zstd fails when its frames do not fit in `output`.
-        let length = streams.into_iter().filter(|stream| !stream.is_empty()).try_fold(0, |length, stream| {
-            self.context.compress2(&mut output[length..], stream).map(|frame_length| length + frame_length)
-        });
-        match length {
-            Ok(length) if length < input.len() => (encoding, &output[..length]),
-            _ => (Encoding::Raw, input),
+        if base_pages.iter().all(Option::is_none) {
+            return (encoding, bytes);
         }
+        self.output.clear();
+        references::write_prefix(base_pages, encoding, &mut self.output);
+        self.output.extend_from_slice(bytes);
+        (Encoding::BaseRelative, &self.output)
     }
 }
 

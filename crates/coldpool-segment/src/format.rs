@@ -1,12 +1,12 @@
 //! Layout of a segment. All integers are little-endian.
 //!
 //! ```text
-//! header | blocks, in any order | base identities | block table | fingerprints
+//! header | groups, in any order | base identities | group table | fingerprints
 //! ```
 //!
-//! A block holds 1 to `pages_per_block` pages and decodes without any other block. Every block owns
-//! `pages_per_block` page indexes, so a reader finds a page's table entry by division and keeps only
-//! the header in memory. There is one fingerprint per page index.
+//! A group is a sequence of [records](crate::record) in version 2, and one compressed block in version 1. Every group
+//! owns `pages_per_group` page indexes, so a reader finds a page's table entry by division and keeps only the
+//! header in memory. There is one fingerprint per page index.
 
 use std::ops::Range;
 
@@ -14,28 +14,58 @@ use twox_hash::XxHash3_64;
 use zerocopy::little_endian::{U16, U32, U64, U128};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::codec::split_base_ids;
-use crate::{BaseId, CompressionProfile, DomainId, Encoding, EncodingSet, Fingerprint, PAGE_SIZE, SegmentId};
+use crate::record::GroupEntry;
+use crate::{BaseId, DomainId, Encoding, EncodingSet, Fingerprint, PAGE_SIZE, SegmentId};
 
-pub const FORMAT_VERSION: u16 = 1;
 pub const HEADER_SIZE: usize = size_of::<Header>();
+/// The page indexes of a group in version 2, and of a block that this build writes in version 1.
+pub const GROUP_PAGES: usize = 8;
 pub const MAX_BLOCK_PAGES: usize = 32;
 /// Limit on the page indexes of one segment: 512 MiB of guest memory.
 pub const MAX_SEGMENT_PAGES: usize = 1 << 17;
 
 const MAGIC: [u8; 8] = *b"COLDPOOL";
-/// The blocks were encoded at [`CompressionProfile::Dense`]. Readers ignore flags that they do not know.
+/// The pages are in the dense tier. Readers ignore flags that they do not know.
 const FLAG_RECOMPRESSED: u8 = 1;
+/// A record refers to another record of the segment.
+const FLAG_REFERENCES: u8 = 2;
+
+/// The values are the versions of the segment format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SegmentFormat {
+    /// Compressed blocks of several pages, for clients of release 0.3.0.
+    Blocks = 1,
+    Records = 2,
+}
+
+impl SegmentFormat {
+    /// The best format for clients that decode `encodings`.
+    pub fn select(encodings: EncodingSet) -> Self {
+        if encodings.contains_all(EncodingSet::RECORDS) { Self::Records } else { Self::Blocks }
+    }
+
+    pub(crate) const fn get_entry_size(self) -> usize {
+        match self {
+            Self::Blocks => size_of::<BlockEntry>(),
+            Self::Records => size_of::<GroupEntry>(),
+        }
+    }
+
+    /// The size of the group table and the fingerprints for `index_count` page indexes.
+    pub const fn get_table_bytes(self, index_count: usize) -> usize {
+        index_count.div_ceil(GROUP_PAGES) * (self.get_entry_size() + GROUP_PAGES * size_of::<Fingerprint>())
+    }
+}
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
     #[error("the file is not a segment")]
     Magic,
-    #[error("segment format version {0} is not supported; this build reads version {FORMAT_VERSION}")]
+    #[error("segment format version {0} is not supported; this build reads versions 1 and 2")]
     Version(u16),
     #[error("the segment uses encodings {:#b}; this build decodes {:#b}", .0.0, EncodingSet::SUPPORTED.0)]
     Encodings(EncodingSet),
-    #[error("{block_count} blocks of {pages_per_block} pages exceed the limits of the format")]
+    #[error("{block_count} groups of {pages_per_block} pages exceed the limits of the format")]
     Geometry { block_count: usize, pages_per_block: usize },
     #[error("the segment has {actual} bytes, but its header implies {expected}")]
     Size { actual: usize, expected: usize },
@@ -62,6 +92,30 @@ pub struct Header {
 }
 
 impl Header {
+    /// `base_count` identities end at `table_offset`.
+    pub(crate) fn new(
+        (id, domain_id): (SegmentId, DomainId),
+        encodings: EncodingSet,
+        (is_recompressed, has_references): (bool, bool),
+        (base_count, group_count): (u8, usize),
+        table_offset: usize,
+    ) -> Self {
+        Self {
+            magic: MAGIC,
+            version: U16::new(SegmentFormat::select(encodings) as u16),
+            pages_per_block: GROUP_PAGES.try_into().expect("GROUP_PAGES is a small constant"),
+            flags: (u8::from(is_recompressed) * FLAG_RECOMPRESSED)
+                | (u8::from(has_references) * FLAG_REFERENCES),
+            encodings: encodings.0.into(),
+            domain_id: domain_id.0.into(),
+            segment_id: id.0.into(),
+            block_count: narrow_offset(group_count),
+            table_offset: narrow_offset(table_offset),
+            base_count,
+            reserved: [0; 15],
+        }
+    }
+
     /// Checks the header against the file that contains it and the domain that received it.
     pub(crate) fn validate(
         &self,
@@ -73,11 +127,14 @@ impl Header {
         let actual_domain_id = DomainId(self.domain_id.get());
         if self.magic != MAGIC {
             Err(FormatError::Magic)
-        } else if self.version != FORMAT_VERSION {
+        } else if self.version != self.get_format() as u16 {
             Err(FormatError::Version(self.version.get()))
-        } else if !EncodingSet::SUPPORTED.contains_all(self.get_encodings()) {
+        } else if !EncodingSet::SUPPORTED.contains_all(self.get_encodings())
+            || SegmentFormat::select(self.get_encodings()) != self.get_format()
+        {
             Err(FormatError::Encodings(self.get_encodings()))
         } else if !(1..=MAX_BLOCK_PAGES).contains(&pages_per_block)
+            || self.get_format() == SegmentFormat::Records && pages_per_block != GROUP_PAGES
             || self.get_index_count() > MAX_SEGMENT_PAGES
         {
             Err(FormatError::Geometry { block_count, pages_per_block })
@@ -96,6 +153,14 @@ impl Header {
         SegmentId(self.segment_id.get())
     }
 
+    pub fn get_format(&self) -> SegmentFormat {
+        if self.version == SegmentFormat::Blocks as u16 {
+            SegmentFormat::Blocks
+        } else {
+            SegmentFormat::Records
+        }
+    }
+
     pub fn get_size(&self) -> usize {
         self.get_fingerprint_range().end
     }
@@ -106,6 +171,11 @@ impl Header {
 
     pub fn is_recompressed(&self) -> bool {
         self.flags & FLAG_RECOMPRESSED != 0
+    }
+
+    /// A hint for caching and copying. Reading does not depend on it.
+    pub fn has_references(&self) -> bool {
+        self.flags & FLAG_REFERENCES != 0
     }
 
     pub fn get_block_count(&self) -> usize {
@@ -123,13 +193,14 @@ impl Header {
 
     /// Size of the identities of the bases that the blocks refer to. They end where the block table starts.
     pub(crate) fn get_base_list_size(&self) -> usize {
-        let has_bases = self.get_encodings().contains(Encoding::BaseRelative);
+        let has_bases = self.get_format() == SegmentFormat::Records
+            || self.get_encodings().contains(Encoding::BaseRelative);
         if has_bases { usize::from(self.base_count) * size_of::<BaseId>() } else { 0 }
     }
 
     /// File offset of the table entry of `block_index`.
     pub fn get_entry_offset(&self, block_index: usize) -> usize {
-        self.table_offset.get() as usize + block_index * size_of::<BlockEntry>()
+        self.table_offset.get() as usize + block_index * self.get_format().get_entry_size()
     }
 
     pub fn get_fingerprint_range(&self) -> Range<usize> {
@@ -138,7 +209,7 @@ impl Header {
     }
 }
 
-/// One row of the block table.
+/// One row of the group table in version 1.
 #[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 pub struct BlockEntry {
@@ -185,84 +256,13 @@ impl BlockEntry {
     }
 }
 
-/// The block table and fingerprints of a segment under construction.
-pub struct SegmentTables {
-    profile: CompressionProfile,
-    base_count: u8,
-    /// The identities of `base_count` bases, then the block table.
-    table: Vec<u8>,
-    fingerprints: Vec<Fingerprint>,
-}
-
-impl SegmentTables {
-    pub fn new(profile: CompressionProfile) -> Self {
-        Self { profile, base_count: 0, table: Vec::new(), fingerprints: Vec::new() }
-    }
-
-    /// Records block `block_index`. Blocks may arrive in any order; one that never does stays empty.
-    pub fn set_block(&mut self, block_index: usize, entry: BlockEntry, fingerprints: &[Fingerprint]) {
-        let pages_per_block = self.profile.get_pages_per_block();
-        assert!(
-            fingerprints.len() <= pages_per_block && (block_index + 1) * pages_per_block <= MAX_SEGMENT_PAGES
-        );
-        let entry_offset = self.get_base_list_size() + block_index * size_of::<BlockEntry>();
-        if entry_offset >= self.table.len() {
-            self.table.resize(entry_offset + size_of::<BlockEntry>(), 0);
-            self.fingerprints.resize((block_index + 1) * pages_per_block, Fingerprint::UNUSED);
-        }
-        self.table[entry_offset..][..size_of::<BlockEntry>()].copy_from_slice(entry.as_bytes());
-        self.fingerprints[block_index * pages_per_block..][..fingerprints.len()]
-            .copy_from_slice(fingerprints);
-    }
-
-    /// Records the bases that the block `bytes` refers to. Readers refuse a block whose bases are not recorded.
-    pub fn add_bases(&mut self, encoding: Encoding, bytes: &[u8]) {
-        let ids = split_base_ids(bytes).filter(|_| encoding == Encoding::BaseRelative);
-        for id in ids.map_or(&[][..], |(ids, _)| ids) {
-            if self.base_count < u8::MAX
-                && !self.table[..self.get_base_list_size()].as_chunks().0.contains(&id.0)
-            {
-                self.table.splice(..0, id.0);
-                self.base_count += 1;
-            }
-        }
-    }
-
-    fn get_base_list_size(&self) -> usize {
-        usize::from(self.base_count) * size_of::<BaseId>()
-    }
-
-    /// The two byte strings that follow the blocks, in file order.
-    pub fn get_trailer(&self) -> [&[u8]; 2] {
-        [&self.table, self.fingerprints.as_bytes()]
-    }
-
-    /// Builds the header of a segment whose blocks end at `trailer_offset`.
-    pub fn build_header(&self, id: SegmentId, domain_id: DomainId, trailer_offset: usize) -> Header {
-        let entries = <[BlockEntry]>::ref_from_bytes(&self.table[self.get_base_list_size()..])
-            .expect("the table consists of whole entries");
-        Header {
-            magic: MAGIC,
-            version: FORMAT_VERSION.into(),
-            pages_per_block: self.profile.get_pages_per_block().try_into().expect("at most MAX_BLOCK_PAGES"),
-            flags: if self.profile == CompressionProfile::Dense { FLAG_RECOMPRESSED } else { 0 },
-            encodings: entries.iter().fold(0, |set, entry| set | 1 << entry.encoding).into(),
-            domain_id: domain_id.0.into(),
-            segment_id: id.0.into(),
-            block_count: narrow_offset(entries.len()),
-            table_offset: narrow_offset(trailer_offset + self.get_base_list_size()),
-            base_count: self.base_count,
-            reserved: [0; 15],
-        }
-    }
-}
-
-/// Upper bound of the memory of a segment with `page_count` pages in full blocks and one short block.
+/// Upper bound of the memory of a segment with `page_count` pages in full groups and one short group, in either format.
 pub const fn get_max_segment_size(page_count: usize) -> usize {
-    let table_bytes = (page_count + MAX_BLOCK_PAGES) * (size_of::<Fingerprint>() + size_of::<BlockEntry>());
+    // A page needs 13.5 bytes. The rest covers the identities of bases, each of which shortens at least one page.
+    let table_bytes = (page_count + MAX_BLOCK_PAGES) * 22;
     (HEADER_SIZE + page_count * PAGE_SIZE + table_bytes).next_multiple_of(PAGE_SIZE)
 }
 
-fn narrow_offset(value: usize) -> U32 {
+pub(crate) fn narrow_offset(value: usize) -> U32 {
     U32::new(value.try_into().expect("MAX_SEGMENT_PAGES keeps a segment below 4 GiB"))
 }

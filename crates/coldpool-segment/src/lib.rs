@@ -3,25 +3,39 @@
 
 mod base;
 mod codec;
+mod copying;
 pub mod dense;
+mod fast;
 mod format;
 mod identifiers;
 mod page;
+mod placement;
+mod profile;
 mod reader;
-mod similarity;
+mod record;
 #[cfg(test)]
 mod test_pages;
+mod writer;
 
 pub use base::{
-    BASE_FORMAT_VERSION, Base, BaseBuilder, BaseCodec, BaseError, BaseHeader, BaseLocation, BasePageEncoder,
-    EncodedBasePage, MAX_BASE_PAGES, MAX_BASES,
+    BASE_FORMAT_VERSION, Base, BaseBuilder, BaseCodec, BaseError, BaseHeader, BaseLocation, BaseMatcher,
+    BasePageEncoder, EncodedBasePage, MAX_BASE_PAGES, MAX_BASES,
 };
-pub use codec::{BlockDecoder, BlockEncoder, CompressionProfile, DecodeError, Encoding, EncodingSet};
+pub use codec::{BlockDecoder, BlockEncoder, DecodeError, Encoding, EncodingSet};
+pub use copying::{CopySource, RecordCopier, Retention};
+pub use dense::{DenseEncoder, MAX_DECODED_RECORDS, MAX_REFERENCES, Reference, References};
+pub use fast::{FastCodec, FastEncoder};
 pub use format::{
-    BlockEntry, FORMAT_VERSION, FormatError, HEADER_SIZE, Header, MAX_BLOCK_PAGES, MAX_SEGMENT_PAGES,
-    SegmentTables, get_max_segment_size,
+    BlockEntry, FormatError, GROUP_PAGES, HEADER_SIZE, Header, MAX_BLOCK_PAGES, MAX_SEGMENT_PAGES,
+    SegmentFormat, get_max_segment_size,
 };
 pub use identifiers::{BaseId, DomainId, PageIndex, SegmentId};
 pub use page::{Fingerprint, PAGE_SIZE, Page, build_filled_page, find_fill_pattern};
-pub use reader::{EncodedPage, PageReader, ReadError, SegmentSource, read_base_ids, read_header};
-pub use similarity::{PageSummary, Sketch, arrange_pages};
+pub use placement::{MAX_OPEN_SEGMENTS, OpenSegment, Placement, PlacementLimits};
+pub use profile::{CompressionProfile, MIN_HISTORY_PAGES};
+pub use reader::{
+    EncodedPage, PageComparator, PageReader, ReadError, SegmentSource, read_base_ids, read_header,
+    read_page_sizes,
+};
+pub use record::{MAX_RECORD_SIZE, Record, RecordKind};
+pub use writer::{Appender, SegmentSink, SegmentWriter};

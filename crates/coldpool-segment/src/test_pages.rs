@@ -1,4 +1,4 @@
-//! Generators of the kinds of page that the filters and the sketch look for.
+//! Generators of the kinds of page that the filters look for.
 
 use twox_hash::XxHash3_64;
 

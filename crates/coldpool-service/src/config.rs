@@ -149,7 +149,7 @@ impl Config {
     }
 
     /// A segment of this size can be rewritten within the compaction reserve, which also pays for an owned source.
-    pub(crate) fn get_max_segment_bytes(&self, is_owned: bool) -> usize {
+    pub fn get_max_segment_bytes(&self, is_owned: bool) -> usize {
         self.get_compaction_reserve_bytes() / if is_owned { 3 } else { 2 }
     }
 

@@ -11,7 +11,7 @@ use coldpool_linux::memfd::{SealError, SealedFile};
 use coldpool_linux::sync::{Mutex, MutexGuard};
 use coldpool_protocol::{BASIC_SEGMENT_LIMIT, MAX_HELD_SEGMENTS};
 use coldpool_segment::{
-    Base, BaseError, BaseId, DomainId, EncodedPage, Header, PAGE_SIZE, Page, PageIndex, PageReader,
+    Base, BaseError, BaseId, DomainId, Header, PAGE_SIZE, Page, PageComparator, PageIndex, PageReader,
     ReadError, SegmentId, SegmentSource, read_base_ids, read_header,
 };
 
@@ -35,7 +35,7 @@ pub enum SegmentError {
 pub struct ValidatedSegment {
     file: SealedFile,
     header: Header,
-    /// Every base that its blocks refer to, so that none can be closed before the segment.
+    /// Every base that its pages refer to, in the order of its list, so that none can be closed before the segment.
     bases: Vec<Arc<Base>>,
 }
 
@@ -46,6 +46,10 @@ impl SegmentSource for ValidatedSegment {
 
     fn find_base(&self, id: BaseId) -> Option<&Base> {
         self.bases.iter().map(Arc::as_ref).find(|base| base.get_id() == id)
+    }
+
+    fn get_base_id(&self, _: &Header, position: usize) -> Option<BaseId> {
+        self.bases.get(position).map(|base| base.get_id())
     }
 }
 
@@ -81,12 +85,14 @@ impl ValidatedSegment {
         reader.read_page(self, &self.header, index)
     }
 
-    pub fn read_encoded_page<'a>(
+    /// Whether page `indexes[0]` of this segment equals page `indexes[1]` of `other`.
+    pub fn has_equal_page(
         &self,
-        reader: &'a mut PageReader,
-        index: PageIndex,
-    ) -> Result<EncodedPage<'a>, ReadError> {
-        reader.read_encoded_page(self, &self.header, index)
+        other: &Self,
+        indexes: [PageIndex; 2],
+        comparator: &mut PageComparator,
+    ) -> bool {
+        comparator.are_pages_equal([(self, &self.header), (other, &other.header)], indexes).unwrap_or(false)
     }
 
     /// Reads an evicted page and checks it against the checksum that was recorded at its commit.

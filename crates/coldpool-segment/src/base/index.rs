@@ -6,7 +6,7 @@
 use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use crate::similarity::hash_cells;
+use super::cells::hash_cells;
 use crate::{Fingerprint, Page, PageIndex};
 
 pub const FEATURE_COUNT: usize = 8;

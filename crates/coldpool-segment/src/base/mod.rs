@@ -4,9 +4,11 @@
 //! earlier calls or on their callers.
 
 mod builder;
+mod cells;
 mod codec;
 mod format;
 mod index;
+mod matcher;
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
@@ -20,6 +22,7 @@ pub use format::{BASE_FORMAT_VERSION, BaseHeader, MAX_BASE_PAGES};
 use format::{PageEntry, compute_checksum};
 use index::Bucket;
 pub(crate) use index::Features;
+pub use matcher::BaseMatcher;
 use ring::digest::{Context, SHA256};
 use zerocopy::IntoBytes;
 

@@ -13,27 +13,17 @@ const CALL_OPCODE: u8 = 0xe8;
 const CALL_LENGTH: usize = 5;
 const UNUSED_BITS: u32 = 32 - 25;
 
-/// Converts `page`, which has index `page_index` in its block, and returns the number of calls.
-pub fn make_absolute(page: &mut Page, page_index: usize) -> usize {
-    convert_calls(page, page_index, i32::wrapping_add)
-}
-
+/// Decodes `page`, which has index `page_index` in its block.
 pub fn make_relative(page: &mut Page, page_index: usize) {
-    convert_calls(page, page_index, i32::wrapping_sub);
-}
-
-fn convert_calls(page: &mut Page, page_index: usize, combine: impl Fn(i32, i32) -> i32) -> usize {
-    let (mut offset, mut call_count) = (0, 0);
+    let mut offset = 0;
     while let Some(distance) = memchr(CALL_OPCODE, &page[offset..]) {
         offset += distance;
         let Some(operand) = page[offset + 1..].first_chunk_mut() else { break };
         if matches!(operand, [_, _, _, 0x00 | 0xff]) {
             let block_offset = i32::try_from(page_index * PAGE_SIZE + offset).unwrap_or(0);
-            let target = combine(i32::from_le_bytes(*operand), block_offset);
+            let target = i32::from_le_bytes(*operand).wrapping_sub(block_offset);
             *operand = (target << UNUSED_BITS >> UNUSED_BITS).to_le_bytes();
-            call_count += 1;
         }
         offset += CALL_LENGTH;
     }
-    call_count
 }

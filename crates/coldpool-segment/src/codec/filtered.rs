@@ -1,4 +1,4 @@
-//! The streams of [`Encoding::Filtered`](super::Encoding::Filtered), and the choice of each page's filter.
+//! The streams of [`Encoding::Filtered`](super::Encoding::Filtered).
 //!
 //! The main stream has one record per page, in order. A record starts with a tag byte:
 //!
@@ -28,73 +28,6 @@ pub const HEX_FLAG: u8 = 128;
 
 /// The most bytes that one page adds to both streams together: a tag, `base` and the page.
 pub const MAX_RECORD_SIZE: usize = 1 + 4 + PAGE_SIZE;
-
-/// A page with fewer calls is unlikely to be machine code.
-const MIN_CALL_COUNT: usize = 8;
-
-pub struct Streams {
-    pub main: Vec<u8>,
-    pub hex: Vec<u8>,
-}
-
-impl Streams {
-    /// Reserves capacity for `page_count` records, and for one more page because packing may be undone.
-    pub fn new(page_count: usize) -> Self {
-        let main = Vec::with_capacity((page_count + 1) * MAX_RECORD_SIZE);
-        Self { main, hex: Vec::with_capacity(page_count * PAGE_SIZE / 2) }
-    }
-
-    /// Replaces the streams with the records of `pages`. Returns false if no filter applied to any page.
-    pub fn encode_pages(&mut self, pages: &[Page]) -> bool {
-        self.main.clear();
-        self.hex.clear();
-        let mut is_filtered = false;
-        for (page_index, page) in pages.iter().enumerate() {
-            let tag_offset = self.main.len();
-            self.main.push(PLAIN);
-            let tag = self.append_filtered_page(page, &pages[..page_index]);
-            self.main[tag_offset] = tag;
-            is_filtered |= tag != PLAIN;
-        }
-        is_filtered
-    }
-
-    /// Chooses a filter, appends the parameter and body of the record of `page`, and returns its tag.
-    fn append_filtered_page(&mut self, page: &Page, earlier_pages: &[Page]) -> u8 {
-        let mut body = *page;
-        // Text has no zero byte, and pointers and counters nearly always do.
-        let has_words = memchr::memchr(0, page).is_some();
-        let base = has_words.then(|| pointers::find_base(page)).flatten();
-        if let Some(base) = base {
-            pointers::make_relative(&mut body, base);
-        }
-        if has_words && let Some(predictor) = delta::choose_predictor(page, earlier_pages, &body) {
-            let (tag, parameter) = match predictor {
-                Predictor::EarlierPage { distance } => (PAGE_DELTA, distance),
-                Predictor::EarlierWord { stride } => (STRIDE_DELTA, stride),
-            };
-            self.main.push(parameter);
-            delta::encode_page(page, earlier_pages, predictor, &mut self.main);
-            tag
-        } else if let Some(base) = base {
-            self.main.extend(base.to_le_bytes());
-            self.append_body(POINTERS, &body)
-        } else if calls::make_absolute(&mut body, earlier_pages.len()) >= MIN_CALL_COUNT {
-            self.append_body(CALLS, &body)
-        } else {
-            self.append_body(PLAIN, page)
-        }
-    }
-
-    /// Appends `body`, packed if that is shorter, and returns `tag` with the matching [`HEX_FLAG`].
-    fn append_body(&mut self, tag: u8, body: &Page) -> u8 {
-        if hex::pack_page(body, &mut self.main, &mut self.hex) {
-            return tag | HEX_FLAG;
-        }
-        self.main.extend_from_slice(body);
-        tag
-    }
-}
 
 /// Consumes the records of `indexes`, given the earlier `pages` of the block. Returns `None` if they are malformed.
 pub fn decode_pages(

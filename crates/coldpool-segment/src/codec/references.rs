@@ -41,22 +41,21 @@ impl Reference {
     }
 }
 
-/// Appends the prefix for `references`, one per page.
-pub fn write_prefix(references: &[Reference], inner_encoding: Encoding, output: &mut Vec<u8>) {
-    let mut ids: Vec<BaseId> =
-        references.iter().filter_map(|reference| Some(reference.get_location()?.base)).collect();
+/// Appends the prefix of a block whose pages equal `base_pages`, or are in the inner block.
+pub fn write_prefix(base_pages: &[Option<BaseLocation>], inner_encoding: Encoding, output: &mut Vec<u8>) {
+    let mut ids: Vec<BaseId> = base_pages.iter().flatten().map(|location| location.base).collect();
     ids.sort_unstable();
     ids.dedup();
     let narrow = |value: usize| u8::try_from(value).expect("a block has at most MAX_BLOCK_PAGES bases");
     output.extend([inner_encoding as u8, narrow(ids.len())]);
     output.extend(ids.as_bytes());
-    for reference in references {
-        let Some(BaseLocation { base, page }) = reference.get_location() else {
+    for base_page in base_pages {
+        let Some(BaseLocation { base, page }) = *base_page else {
             output.push(0);
             continue;
         };
         let base_index = ids.partition_point(|id| *id < base);
-        output.push(narrow(2 * base_index + 1 + usize::from(reference.has_inner_page())));
+        output.push(narrow(2 * base_index + 1));
         output.extend(&page.0.to_le_bytes()[..3]);
     }
 }

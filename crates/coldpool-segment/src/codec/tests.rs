@@ -1,23 +1,38 @@
-//! Round trips, the gain of each filter, the stored format, and malformed input.
+//! The stored format of blocks, and malformed input.
 
 use proptest::collection::vec;
 use proptest::prelude::*;
-use proptest::sample::{Index, select};
+use proptest::sample::Index;
 
-use super::filtered::{CALLS, HEX_FLAG, PAGE_DELTA, PLAIN, POINTERS, STRIDE_DELTA, Streams, decode_pages};
+use super::filtered::{CALLS, HEX_FLAG, PAGE_DELTA, PLAIN, POINTERS, STRIDE_DELTA, decode_pages};
 use super::hex::MARKER;
 use super::*;
-use crate::PAGE_SIZE;
 use crate::test_pages::*;
+use crate::{DomainId, PAGE_SIZE, PageIndex, PageReader, SegmentId, read_header};
 
-const PROFILES: [CompressionProfile; 2] = [CompressionProfile::Fast, CompressionProfile::Dense];
+/// Blocks of release 0.3.0, each with three pages that favor one filter.
+const FIXTURE: &[u8] = include_bytes!("../../../../tests/fixtures/segments/v1-all-filters.segment");
+const FIXTURE_GENERATORS: [fn(u64) -> Page; 5] = [
+    |seed| make_record_page(seed, 0),
+    make_code_page,
+    make_linked_page,
+    make_array_page,
+    |guest| make_relocated_page(0, guest),
+];
 
-/// Encodes `pages`, checks that they decode, and returns the block.
-fn encode_and_verify(encoder: &mut BlockEncoder, pages: &[Page]) -> (Encoding, Vec<u8>) {
-    let (encoding, bytes) = encoder.encode_block(pages);
-    assert!(bytes.len() <= size_of_val(pages));
-    assert!(decode_block(encoding, &bytes, pages.len()).unwrap() == pages, "{encoding:?} changed the pages");
-    (encoding, bytes.to_vec())
+/// Returns the bytes and the pages of a block of the fixture.
+fn read_fixture_block(block_index: usize) -> (Vec<u8>, Vec<Page>) {
+    let (id, domain_id) =
+        (SegmentId(0x0102_0304_0506_0708), DomainId(0x1112_1314_1516_1718_2122_2324_2526_2728));
+    let (header, mut reader) =
+        (read_header(FIXTURE, FIXTURE.len(), id, domain_id).unwrap(), PageReader::default());
+    let page = reader.read_encoded_page(FIXTURE, &header, PageIndex::from_usize(8 * block_index)).unwrap();
+    assert_eq!(page.encoding, Encoding::Filtered);
+    (page.block_bytes.to_vec(), (0..3).map(FIXTURE_GENERATORS[block_index]).collect())
+}
+
+fn generate_block() -> impl Strategy<Value = (Vec<u8>, Vec<Page>)> {
+    (0..FIXTURE_GENERATORS.len()).prop_map(read_fixture_block)
 }
 
 fn decode_block(encoding: Encoding, bytes: &[u8], page_count: usize) -> Result<Vec<Page>, DecodeError> {
@@ -35,59 +50,10 @@ fn decode_streams(main: &[u8], hex: &[u8], page_count: usize) -> Option<Vec<Page
     decode_pages(&mut [main, hex], &mut pages, 0..page_count).map(|()| pages)
 }
 
-/// Byte strings that a filter treats specially.
-fn generate_patch() -> impl Strategy<Value = Vec<u8>> {
-    prop_oneof![
-        vec(any::<u8>(), 1..16),
-        vec(select(&b"0123456789abcdef"[..]), 12..40),
-        vec(select(&b"0123456789abcdef"[..]), 500..1100),
-        vec(select(&b"/09:`afgAF"[..]), 1..40),
-        vec(select(&[MARKER, 0, 0xe8, 0xff][..]), 1..40),
-        (-4100..4100).prop_map(|distance| pointers::TAG.wrapping_add_signed(distance).to_le_bytes().to_vec()),
-    ]
-}
-
-fn generate_page() -> impl Strategy<Value = Page> {
-    let page = prop_oneof![
-        select(&[0, b'a', MARKER, 0xe8][..]).prop_map(|byte| [byte; PAGE_SIZE]),
-        (0..4u64).prop_map(make_random_page),
-        (0..4u64, 0..9usize).prop_map(|(seed, header_length)| make_record_page(seed, header_length)),
-        any::<u64>().prop_map(make_code_page),
-        any::<u64>().prop_map(make_linked_page),
-        any::<u64>().prop_map(make_array_page),
-        (0..2u64, any::<u64>()).prop_map(|(seed, guest)| make_relocated_page(seed, guest)),
-    ];
-    let offset = prop_oneof![0..8usize, 0..PAGE_SIZE, PAGE_SIZE - 24..PAGE_SIZE];
-    (page, vec((offset, generate_patch()), 0..6)).prop_map(|(mut page, patches)| {
-        for (offset, patch) in patches {
-            page[offset..].iter_mut().zip(patch).for_each(|(byte, value)| *byte = value);
-        }
-        page
-    })
-}
-
-fn generate_block(max_page_count: usize) -> impl Strategy<Value = Vec<Page>> {
-    // Boxing keeps the strategy's copies of each page off the stack.
-    vec(generate_page().boxed(), 1..=max_page_count)
-}
-
 proptest! {
     #[test]
-    fn blocks_round_trip_in_an_allowed_encoding(
-        blocks in vec(generate_block(MAX_BLOCK_PAGES), 2),
-        profile in select(&PROFILES[..]),
-        allowed in select(&[EncodingSet::REQUIRED, EncodingSet::SUPPORTED, EncodingSet(u32::MAX)][..]),
-    ) {
-        let mut encoder = BlockEncoder::new(profile, allowed);
-        for pages in blocks {
-            prop_assert!(allowed.contains(encode_and_verify(&mut encoder, &pages).0));
-        }
-    }
-
-    #[test]
-    fn a_block_with_a_wrong_length_or_page_count_is_an_error(pages in generate_block(4), cut: Index) {
-        let mut encoder = BlockEncoder::new(CompressionProfile::Dense, EncodingSet::SUPPORTED);
-        let (encoding, bytes) = encode_and_verify(&mut encoder, &pages);
+    fn a_block_with_a_wrong_length_or_page_count_is_an_error((bytes, pages) in generate_block(), cut: Index) {
+        let encoding = Encoding::Filtered;
         prop_assert!(decode_block(encoding, &bytes[..cut.index(bytes.len())], pages.len()).is_err());
         prop_assert!(decode_block(encoding, &[&bytes[..], &[0]].concat(), pages.len()).is_err());
         for page_count in [pages.len() - 1, pages.len() + 1, MAX_BLOCK_PAGES + 1] {
@@ -97,115 +63,58 @@ proptest! {
 
     #[test]
     fn a_corrupt_block_does_not_affect_the_next_one(
-        pages in generate_block(4),
+        (bytes, pages) in generate_block(),
         changes in vec(any::<(Index, u8)>(), 1..4),
     ) {
-        let mut encoder = BlockEncoder::new(CompressionProfile::Dense, EncodingSet::SUPPORTED);
-        let (encoding, bytes) = encoder.encode_block(&pages);
-        let mut corrupt_bytes = bytes.to_vec();
+        let mut corrupt_bytes = bytes.clone();
         changes.into_iter().for_each(|(index, value)| *index.get_mut(&mut corrupt_bytes) = value);
         let mut decoder = BlockDecoder::default();
-                for claimed_encoding in [Encoding::Raw, Encoding::Zstd, Encoding::Filtered] {
+        for claimed_encoding in [Encoding::Raw, Encoding::Zstd, Encoding::Filtered] {
             // Either result is valid: the block checksum detects the changes that still decode.
-                        let is_loaded = decoder.load_block(claimed_encoding, &corrupt_bytes, pages.len()).is_ok();
+            let is_loaded = decoder.load_block(claimed_encoding, &corrupt_bytes, pages.len()).is_ok();
             let result = decode_all_pages(&mut decoder);
             prop_assert!(is_loaded || result?.is_empty());
         }
-        decoder.load_block(encoding, &bytes, pages.len())?;
+        decoder.load_block(Encoding::Filtered, &bytes, pages.len())?;
         prop_assert!(decode_all_pages(&mut decoder)? == pages);
     }
 
     #[test]
-    fn pages_of_successive_blocks_decode_in_any_order(
-        blocks in vec((generate_block(8), vec(0..9usize, 1..12)), 2),
-    ) {
-        let mut encoder = BlockEncoder::new(CompressionProfile::Dense, EncodingSet::SUPPORTED);
+    fn pages_of_successive_blocks_decode_in_any_order(blocks in vec((generate_block(), vec(0..4usize, 1..12)), 2)) {
         let mut decoder = BlockDecoder::default();
-        for (pages, indexes) in blocks {
-            let (encoding, bytes) = encoder.encode_block(&pages);
-            decoder.load_block(encoding, &bytes, pages.len())?;
+        for ((bytes, pages), indexes) in blocks {
+            decoder.load_block(Encoding::Filtered, &bytes, pages.len())?;
             for index in indexes {
                 prop_assert!(decoder.decode_page(index)? == pages.get(index), "page {index} differs");
             }
         }
     }
 
-
     /// zstd rejects most corrupt frames, so this test corrupts what a valid frame can carry.
     #[test]
     fn corrupt_streams_fail_or_overwrite_every_output_byte(
-        pages in generate_block(3),
+        (bytes, pages) in generate_block(),
         changes in vec((prop_oneof![0..8usize, any::<usize>()], prop_oneof![0..5u8, Just(MARKER), any::<u8>()]), 1..4),
     ) {
-        let mut streams = Streams::new(pages.len());
-        streams.encode_pages(&pages);
-        let length = streams.main.len();
-        changes.into_iter().for_each(|(offset, value)| streams.main[offset % length] = value);
+        let mut decoder = BlockDecoder::default();
+        decoder.load_block(Encoding::Filtered, &bytes, pages.len())?;
+        let [mut main, hex] = decoder.stream_ranges.clone().map(|range| decoder.streams[range].to_vec());
+        let length = main.len();
+        changes.into_iter().for_each(|(offset, value)| main[offset % length] = value);
         let mut decoded = vec![[0x55; PAGE_SIZE]; pages.len()];
-        let result = decode_pages(&mut [&streams.main, &streams.hex], &mut decoded, 0..pages.len()).map(|()| decoded);
-        prop_assert!(result == decode_streams(&streams.main, &streams.hex, pages.len()));
-    }
-}
-
-#[test]
-fn each_filter_shrinks_its_kind_of_page() {
-    type PageGenerator = fn(u64) -> Page;
-    let cases: [(u8, PageGenerator); 5] = [
-        (PLAIN | HEX_FLAG, |seed| make_record_page(seed, 0)),
-        (CALLS, make_code_page),
-        (POINTERS, make_linked_page),
-        (STRIDE_DELTA, make_array_page),
-        (PLAIN, |guest| make_relocated_page(0, guest)),
-    ];
-    let profile = CompressionProfile::Dense;
-    for (first_tag, make_page) in cases {
-        let pages: Vec<Page> = (0..8).map(make_page).collect();
-        let mut streams = Streams::new(pages.len());
-        streams.encode_pages(&pages);
-        assert_eq!(streams.main[0], first_tag);
-        let [plain_size, filtered_size] = [EncodingSet::REQUIRED, EncodingSet::SUPPORTED]
-            .map(|allowed| encode_and_verify(&mut BlockEncoder::new(profile, allowed), &pages).1.len());
-        assert!(
-            filtered_size < plain_size * 95 / 100,
-            "tag {first_tag}: {filtered_size} of {plain_size} bytes"
-        );
+        let result = decode_pages(&mut [&main, &hex], &mut decoded, 0..pages.len()).map(|()| decoded);
+        prop_assert!(result == decode_streams(&main, &hex, pages.len()));
     }
 }
 
 #[test]
 fn incompressible_pages_are_stored_raw() {
-    let pages: Vec<Page> = (0..8).map(make_random_page).collect();
-    for profile in PROFILES {
-        let mut encoder = BlockEncoder::new(profile, EncodingSet::SUPPORTED);
-        assert_eq!(encode_and_verify(&mut encoder, &pages).0, Encoding::Raw);
-        assert_eq!(encode_and_verify(&mut encoder, &[[1; PAGE_SIZE]]).0, Encoding::Zstd);
-    }
-}
-
-#[test]
-fn pages_round_trip_on_both_sides_of_the_difference_limit() {
-    let mut encoder = BlockEncoder::new(CompressionProfile::Dense, EncodingSet::SUPPORTED);
-    for difference_count in 250..260 {
-        let make_word = |index| generate_word(0, index).wrapping_add(index % (difference_count + 1));
-        let pages = [make_random_page(0), make_page(|index| make_word(index).to_le_bytes())];
-        let is_delta = encode_and_verify(&mut encoder, &pages).0 == Encoding::Filtered;
-        assert_eq!(is_delta, difference_count <= 254);
-    }
-}
-
-#[test]
-fn encoders_stay_within_their_declared_memory() {
-    for profile in PROFILES {
-        let mut encoder = BlockEncoder::new(profile, EncodingSet::SUPPORTED);
-        for page_count in 1..=profile.get_pages_per_block() {
-            encoder.encode_block(&vec![make_record_page(0, 0); page_count]);
-            encoder.encode_block(&vec![[b'a'; PAGE_SIZE]; page_count]);
-            encoder.encode_block(&vec![[0; PAGE_SIZE]; page_count]);
-        }
-        let encoder = encoder.inner_encoder;
-        let buffers = [&encoder.streams.main, &encoder.streams.hex, &encoder.output];
-        let size = encoder.context.sizeof() + buffers.map(Vec::capacity).iter().sum::<usize>();
-        assert!(size <= profile.get_encoder_memory_bytes(), "{profile:?}: {size} bytes");
+    let mut encoder = BlockEncoder::default();
+    for (pages, expected) in
+        [((0..8).map(make_random_page).collect(), Encoding::Raw), (vec![[1; PAGE_SIZE]], Encoding::Zstd)]
+    {
+        let (encoding, bytes) = encoder.encode_block(&vec![None; pages.len()], &pages);
+        assert!(encoding == expected && decode_block(encoding, bytes, pages.len()).unwrap() == pages);
     }
 }
 

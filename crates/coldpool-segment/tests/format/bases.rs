@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use coldpool_segment::{
-    Base, BaseCodec, BaseError, BlockEncoder, CompressionProfile, Encoding, EncodingSet, Fingerprint,
-    PAGE_SIZE, Page, PageIndex, PageReader, ReadError, get_max_segment_size, read_base_ids,
+    Base, BaseCodec, BaseError, BaseMatcher, EncodingSet, Fingerprint, PAGE_SIZE, Page, PageComparator,
+    PageIndex, PageReader, ReadError, SegmentId, get_max_segment_size, read_base_ids, read_page_sizes,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -12,7 +12,7 @@ use proptest::sample::{Index, select};
 use twox_hash::XxHash3_64;
 
 use crate::support::{
-    DOMAIN_ID, PinnedSegment, SEGMENT_ID, assemble_segment, build_base, encode_blocks_with, open_base,
+    DOMAIN_ID, IDENTITY, PinnedSegment, TIERS, Tier, build_base, encode_segment, open_base,
     read_segment_with_bases,
 };
 
@@ -20,7 +20,7 @@ const PAGES_PER_BASE: u64 = 6;
 
 /// A table of kernel addresses for an even `seed`, and random bytes for an odd one. Each `guest` has its own
 /// randomization offset, and guest 0 is the one in the bases.
-fn make_page(seed: u64, guest: u64) -> Page {
+pub fn make_page(seed: u64, guest: u64) -> Page {
     let make_word = |index: usize| match XxHash3_64::oneshot_with_seed(seed, &index.to_le_bytes()) {
         random if seed.is_multiple_of(2) => 0xffff_8880_0000_0000 + (guest << 21) + random % (1 << 28),
         random => random ^ if index.is_multiple_of(100) { guest } else { 0 },
@@ -34,7 +34,7 @@ fn make_base_pages(base_index: u64) -> Vec<Page> {
     (0..PAGES_PER_BASE).map(|index| make_page(base_index * PAGES_PER_BASE + index, 0)).collect()
 }
 
-fn make_bases() -> [Arc<Base>; 2] {
+pub fn make_bases() -> [Arc<Base>; 2] {
     [(0, BaseCodec::Lz4), (1, BaseCodec::Zstd)]
         .map(|(base_index, codec)| open_base(&build_base(codec, &make_base_pages(base_index))).unwrap())
 }
@@ -46,16 +46,6 @@ fn generate_pages() -> impl Strategy<Value = Vec<Page>> {
         .prop_map(|parameters| parameters.into_iter().map(|(seed, guest)| make_page(seed, guest)).collect())
 }
 
-fn encode_segment(
-    profile: CompressionProfile,
-    encodings: EncodingSet,
-    bases: &[Arc<Base>],
-    pages: &[Page],
-) -> Vec<u8> {
-    let blocks = encode_blocks_with(BlockEncoder::with_bases(profile, encodings, bases), profile, pages);
-    assemble_segment(SEGMENT_ID, DOMAIN_ID, profile, &blocks)
-}
-
 fn read_all_pages(segment: &[u8], bases: &[Arc<Base>]) -> Vec<Page> {
     read_segment_with_bases(segment, bases).unwrap().into_iter().flatten().collect()
 }
@@ -65,12 +55,12 @@ proptest! {
 
     #[test]
     fn pages_read_back_in_any_order_with_the_listed_bases(
-        profile in select(&[CompressionProfile::Fast, CompressionProfile::Dense]),
+        tier in select(TIERS),
         pages in generate_pages(),
         order in vec(any::<Index>(), 1..60),
     ) {
         let bases = make_bases();
-        let bytes = encode_segment(profile, EncodingSet::SUPPORTED, &bases, &pages);
+        let bytes = encode_segment(IDENTITY, tier, &bases, &pages);
         prop_assert!(bytes.len() <= get_max_segment_size(pages.len()));
         let (segment, header) = PinnedSegment::open(&bytes, &bases)?;
         let mut reader = PageReader::default();
@@ -80,34 +70,36 @@ proptest! {
     }
 
     #[test]
-    fn a_client_without_the_encoding_needs_no_base(pages in generate_pages(), bits in 0..8u32) {
-        let allowed = EncodingSet(bits | EncodingSet::REQUIRED.0);
-        let segment = encode_segment(CompressionProfile::Fast, allowed, &make_bases(), &pages);
-        prop_assert!(segment == encode_segment(CompressionProfile::Fast, allowed, &[], &pages));
-        prop_assert!(read_all_pages(&segment, &[]) == pages);
+    fn a_client_without_the_encoding_needs_no_base(bits in 0..8u32) {
+        let fingerprints: Vec<_> = make_base_pages(0).iter().map(Fingerprint::compute).collect();
+        let mut matcher = BaseMatcher::new(EncodingSet(bits | EncodingSet::REQUIRED.0), &make_bases());
+        prop_assert!(matcher.find_equal_pages(&fingerprints).iter().all(Option::is_none));
     }
 
     #[test]
-    fn equal_encoded_pages_decode_to_equal_pages(first in generate_pages(), second in generate_pages()) {
-        let bases = make_bases();
-        let first_bytes = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &bases, &first);
-        let second_bytes = encode_segment(CompressionProfile::Dense, EncodingSet::SUPPORTED, &bases, &second);
+    fn comparator_finds_exactly_the_equal_pages(
+        tiers in [select(TIERS), select(TIERS)],
+        first in generate_pages(),
+        second in generate_pages(),
+    ) {
+        let (bases, second_id) = (make_bases(), SegmentId(2));
+        let first_bytes = encode_segment(IDENTITY, tiers[0], &bases, &first);
+        let second_bytes = encode_segment((second_id, DOMAIN_ID), tiers[1], &bases, &second);
         let (first_segment, first_header) = PinnedSegment::open(&first_bytes, &bases)?;
-        let (second_segment, second_header) = PinnedSegment::open(&second_bytes, &bases)?;
-        let (mut first_reader, mut second_reader) = (PageReader::default(), PageReader::default());
+        let (second_segment, second_header) = PinnedSegment::open_with_id(&second_bytes, second_id, &bases)?;
+        let segments = [(&first_segment, &first_header), (&second_segment, &second_header)];
+        let mut comparator = PageComparator::new()?;
         for (first_page, first_index) in first.iter().zip((0..).map(PageIndex)) {
-            let is_in_base = bases.iter().any(|base| base.contains(Fingerprint::compute(first_page)));
             for (second_page, second_index) in second.iter().zip((0..).map(PageIndex)) {
-                let is_equal = first_reader.read_encoded_page(&first_segment, &first_header, first_index)?
-                    == second_reader.read_encoded_page(&second_segment, &second_header, second_index)?;
-                prop_assert!(!is_equal || first_page == second_page);
-prop_assert!(is_equal || first_page != second_page || !is_in_base);
+                let is_equal = comparator.are_pages_equal(segments, [first_index, second_index])?;
+                prop_assert_eq!(is_equal, first_page == second_page);
             }
         }
     }
 
     #[test]
     fn a_damaged_base_gives_an_error_or_the_original_page_and_is_not_offered(
+        tier in select(TIERS),
         codec in select(&BaseCodec::ALL),
         pages in generate_pages(),
         changes in vec((any::<Index>(), any::<bool>(), 1..=u8::MAX), 1..4),
@@ -115,7 +107,7 @@ prop_assert!(is_equal || first_page != second_page || !is_in_base);
         let mut bytes = build_base(codec, &make_base_pages(0));
         let base = open_base(&bytes)?;
         let table_offset = bytes.len() - base.get_header().get_table_bytes();
-        let segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &[base], &pages);
+        let segment = encode_segment(IDENTITY, tier, &[base], &pages);
         for (index, is_in_tables, mask) in changes {
             let range = if is_in_tables { table_offset..bytes.len() } else { 64..table_offset };
             bytes[range.start + index.index(range.len())] ^= mask;
@@ -125,12 +117,13 @@ prop_assert!(is_equal || first_page != second_page || !is_in_base);
             let is_damaged = matches!(result, Err(ReadError::Base(BaseError::Page { .. })));
             prop_assert!(is_damaged || result? == *expected);
         }
-        let new_segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &bases, &pages);
+        let new_segment = encode_segment(IDENTITY, tier, &bases, &pages);
         prop_assert!(read_all_pages(&new_segment, &bases) == pages);
     }
 
     #[test]
     fn any_changed_byte_is_detected_and_never_causes_a_wrong_page(
+        tier in select(TIERS),
         codec in select(&BaseCodec::ALL),
         offset in prop_oneof![0..64usize, any::<usize>()],
         mask in 1..=u8::MAX,
@@ -142,7 +135,7 @@ prop_assert!(is_equal || first_page != second_page || !is_in_base);
         if let Ok(base) = open_base(&bytes) {
             prop_assert!(matches!(base.verify_digest(), Err(BaseError::Digest)));
             let bases = [base];
-            let segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &bases, &pages);
+            let segment = encode_segment(IDENTITY, tier, &bases, &pages);
             prop_assert!(read_all_pages(&segment, &bases) == pages);
         }
     }
@@ -159,12 +152,17 @@ prop_assert!(is_equal || first_page != second_page || !is_in_base);
 
 #[test]
 fn an_equal_page_costs_a_reference_and_a_relocated_page_a_small_delta() {
-    let mut encoder =
-        BlockEncoder::with_bases(CompressionProfile::Fast, EncodingSet::SUPPORTED, &make_bases());
-    for (guest, max_length) in [(0, 2 + 2 * 8 + 8 * 4), (1, 300)] {
-        let pages: Vec<Page> = (2..10).map(|seed| make_page(seed, guest)).collect();
-        let (encoding, bytes) = encoder.encode_block(&pages);
-        assert!(encoding == Encoding::BaseRelative && bytes.len() <= max_length, "{} bytes", bytes.len());
+    let bases = make_bases();
+    for (tier, guest, max_bytes) in
+        [(Tier::Blocks, 0, 2 + 2 * 8 + 8 * 4), (Tier::Lz4, 0, 8 * 7), (Tier::Dense, 1, 300)]
+    {
+        // A dense encoder searches mostly the base that has matched before.
+        let seeds = if tier == Tier::Dense { 0..PAGES_PER_BASE } else { 2..10 };
+        let pages: Vec<Page> = seeds.map(|seed| make_page(seed, guest)).collect();
+        let bytes = encode_segment(IDENTITY, tier, &bases, &pages);
+        let (segment, header) = PinnedSegment::open(&bytes, &bases).unwrap();
+        let stored_bytes: u16 = read_page_sizes(&segment, &header).unwrap().iter().sum();
+        assert!(stored_bytes <= max_bytes, "{tier:?}: {stored_bytes} bytes");
     }
 }
 
@@ -172,14 +170,15 @@ fn an_equal_page_costs_a_reference_and_a_relocated_page_a_small_delta() {
 fn a_segment_lists_exactly_the_bases_that_it_needs() {
     let bases = make_bases();
     let pages = [make_page(PAGES_PER_BASE, 0), make_page(PAGES_PER_BASE, 1), make_page(100, 0)];
-    let bytes = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &bases, &pages);
+    let bytes = encode_segment(IDENTITY, Tier::Dense, &bases, &pages);
     let (segment, header) = PinnedSegment::open(&bytes, &bases[..1]).unwrap();
     assert_eq!(read_base_ids(&segment, &header).unwrap(), [bases[1].get_id()]);
 
     let mut reader = PageReader::default();
     for index in [PageIndex(0), PageIndex(1)] {
         assert!(matches!(reader.read_page(&segment, &header, index), Err(ReadError::MissingBase(_))));
-        assert!(matches!(reader.read_encoded_page(&segment, &header, index), Err(ReadError::MissingBase(_))));
+        let result = PageComparator::new().unwrap().are_pages_equal([(&segment, &header); 2], [index; 2]);
+        assert!(matches!(result, Err(ReadError::MissingBase(_))));
     }
     assert_eq!(reader.read_page(&segment, &header, PageIndex(2)).unwrap(), &pages[2]);
 }
@@ -191,7 +190,7 @@ fn header_errors_name_their_cause() {
     assert!(matches!(open_base(&bytes), Err(BaseError::Codec(2))));
     bytes[8] = 2;
     assert!(matches!(open_base(&bytes), Err(BaseError::Version(2))));
-    let segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &[], &make_base_pages(0));
+    let segment = encode_segment(IDENTITY, Tier::Lz4, &[], &make_base_pages(0));
     for other_file in [&segment[..], &[], b"text"] {
         assert!(matches!(open_base(other_file), Err(BaseError::Magic)));
     }
@@ -204,7 +203,7 @@ fn a_base_with_the_other_codec_in_its_header_is_not_offered() {
         let mut bytes = build_base(codec, &pages);
         bytes[10] ^= 1;
         let bases = [open_base(&bytes).unwrap()];
-        let segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &bases, &pages);
+        let segment = encode_segment(IDENTITY, Tier::Lz4, &bases, &pages);
         assert!(read_all_pages(&segment, &[]) == pages);
     }
 }

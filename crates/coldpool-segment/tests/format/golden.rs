@@ -8,23 +8,31 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use coldpool_segment::{
-    Base, BaseCodec, BlockEncoder, CompressionProfile, Encoding, EncodingSet, Fingerprint, Header, PAGE_SIZE,
-    Page, read_header,
+    Base, BaseCodec, Encoding, Fingerprint, Header, PAGE_SIZE, Page, PageIndex, PageReader, RecordKind,
+    read_page_sizes,
 };
 use twox_hash::XxHash3_64;
 use zerocopy::IntoBytes;
 
 use crate::support::{
-    DOMAIN_ID, SEGMENT_ID, assemble_segment, build_base, encode_blocks_with, list_encodings, open_base,
+    IDENTITY, PinnedSegment, Tier, build_base, encode_segment, list_encodings, open_base,
     read_segment_with_bases,
 };
 
 struct Fixture {
     name: &'static str,
-    encoding: Encoding,
-    profile: CompressionProfile,
+    form: Form,
+    is_recompressed: bool,
     content: Content,
     page_count: u64,
+}
+
+/// What a fixture must contain.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Form {
+    Block(Encoding),
+    /// The tier that wrote it, and some of the kinds of its records.
+    Records(Tier, &'static [RecordKind]),
 }
 
 #[derive(Clone, Copy)]
@@ -39,31 +47,52 @@ enum Content {
 const FIXTURES: &[Fixture] = &[
     Fixture {
         name: "v1-raw",
-        encoding: Encoding::Raw,
-        profile: CompressionProfile::Fast,
+        form: Form::Block(Encoding::Raw),
+        is_recompressed: false,
         content: Content::Random,
         page_count: 1,
     },
     Fixture {
         name: "v1-zstd",
-        encoding: Encoding::Zstd,
-        profile: CompressionProfile::Fast,
+        form: Form::Block(Encoding::Zstd),
+        is_recompressed: false,
         content: Content::Records,
         page_count: 9,
     },
     Fixture {
         name: "v1-filtered",
-        encoding: Encoding::Filtered,
-        profile: CompressionProfile::Dense,
+        form: Form::Block(Encoding::Filtered),
+        is_recompressed: true,
         content: Content::Records,
         page_count: 17,
     },
     Fixture {
         name: "v1-base-relative",
-        encoding: Encoding::BaseRelative,
-        profile: CompressionProfile::Fast,
+        form: Form::Block(Encoding::BaseRelative),
+        is_recompressed: false,
         content: Content::Guest,
         page_count: 9,
+    },
+    Fixture {
+        name: "v2-raw",
+        form: Form::Records(Tier::Lz4, &[RecordKind::Raw]),
+        is_recompressed: false,
+        content: Content::Random,
+        page_count: 2,
+    },
+    Fixture {
+        name: "v2-lz4",
+        form: Form::Records(Tier::Lz4, &[RecordKind::Lz4, RecordKind::BasePage]),
+        is_recompressed: false,
+        content: Content::Records,
+        page_count: 10,
+    },
+    Fixture {
+        name: "v2-zstd",
+        form: Form::Records(Tier::Zstd, &[RecordKind::Zstd]),
+        is_recompressed: false,
+        content: Content::Records,
+        page_count: 3,
     },
 ];
 
@@ -76,10 +105,19 @@ impl Fixture {
         (0..self.page_count).map(|page_index| generate_page(self.content, page_index)).collect()
     }
 
-    fn check_encoding(&self, segment: &[u8]) -> Header {
-        let header = read_header(segment, segment.len(), SEGMENT_ID, DOMAIN_ID).unwrap();
-        let is_used = header.get_encodings().contains_all(EncodingSet(1 << self.encoding as u8));
-        assert!(is_used, "{} has {:?}, not {:?}", self.name, header.get_encodings(), self.encoding);
+    fn check_form(&self, bytes: &[u8]) -> Header {
+        let (segment, header) = PinnedSegment::open(bytes, &[]).unwrap();
+        let mut reader = PageReader::default();
+        let is_used = match self.form {
+            Form::Block(encoding) => header.get_encodings().contains(encoding),
+            Form::Records(_, kinds) => kinds.iter().all(|kind| {
+                let mut indexes = (0..header.get_index_count()).map(PageIndex::from_usize);
+                indexes.any(|index| {
+                    reader.read_record(&segment, &header, index).is_ok_and(|record| record.kind == *kind)
+                })
+            }),
+        };
+        assert!(is_used, "{} lacks {:?}", self.name, self.form);
         header
     }
 }
@@ -132,13 +170,8 @@ fn generate_page(content: Content, page_index: u64) -> Page {
 fn fixtures_decode_to_their_pages_and_fingerprints() {
     for fixture in FIXTURES {
         let (segment, expected) = (fs::read(fixture.get_path()).unwrap(), fixture.generate_pages());
-        let header = fixture.check_encoding(&segment);
-        assert_eq!(
-            header.is_recompressed(),
-            fixture.profile == CompressionProfile::Dense,
-            "{}",
-            fixture.name
-        );
+        let header = fixture.check_form(&segment);
+        assert_eq!(header.is_recompressed(), fixture.is_recompressed, "{}", fixture.name);
         let actual: Vec<Page> = read_segment_with_bases(&segment, &[open_base_fixture(BaseCodec::Zstd)])
             .unwrap()
             .into_iter()
@@ -160,17 +193,11 @@ fn base_fixtures_are_intact_and_their_indexes_find_equal_and_similar_pages() {
     for codec in BaseCodec::ALL {
         let bases = [open_base_fixture(codec)];
         bases[0].verify_digest().unwrap();
-        let profile = CompressionProfile::Fast;
         let pages = [&generate_base_pages()[..], &[generate_page(Content::Guest, 1)]].concat();
-        let mut encoder = BlockEncoder::with_bases(profile, EncodingSet::SUPPORTED, &bases);
-        let (encoding, bytes) = encoder.encode_block(&pages);
-        assert!(
-            encoding == Encoding::BaseRelative && bytes.len() < 112,
-            "{encoding:?} with {} bytes",
-            bytes.len()
-        );
-        let segment =
-            assemble_segment(SEGMENT_ID, DOMAIN_ID, profile, &encode_blocks_with(encoder, profile, &pages));
+        let segment = encode_segment(IDENTITY, Tier::Dense, &bases, &pages);
+        let (source, header) = PinnedSegment::open(&segment, &bases).unwrap();
+        let stored_bytes: u16 = read_page_sizes(&source, &header).unwrap().iter().sum();
+        assert!(stored_bytes < 112, "{stored_bytes} bytes");
         let actual: Vec<Page> =
             read_segment_with_bases(&segment, &bases).unwrap().into_iter().flatten().collect();
         assert!(actual == pages, "the {codec:?} base decodes to other pages");
@@ -180,7 +207,10 @@ fn base_fixtures_are_intact_and_their_indexes_find_equal_and_similar_pages() {
 #[test]
 fn every_encoding_has_a_fixture() {
     for encoding in list_encodings() {
-        assert!(FIXTURES.iter().any(|fixture| fixture.encoding == encoding), "{encoding:?} has no fixture");
+        assert!(
+            FIXTURES.iter().any(|fixture| fixture.form == Form::Block(encoding)),
+            "{encoding:?} has no fixture"
+        );
     }
 }
 
@@ -191,12 +221,12 @@ fn write_missing_fixtures() {
         fs::write(get_base_path(codec), build_base(codec, &generate_base_pages())).unwrap();
     }
     for fixture in FIXTURES.iter().filter(|fixture| !fixture.get_path().exists()) {
-        let allowed = EncodingSet(EncodingSet::REQUIRED.0 | 1 << fixture.encoding as u8);
-        let encoder =
-            BlockEncoder::with_bases(fixture.profile, allowed, &[open_base_fixture(BaseCodec::Zstd)]);
-        let blocks = encode_blocks_with(encoder, fixture.profile, &fixture.generate_pages());
-        let segment = assemble_segment(SEGMENT_ID, DOMAIN_ID, fixture.profile, &blocks);
-        fixture.check_encoding(&segment);
+        let Form::Records(tier, _) = fixture.form else {
+            panic!("only release 0.3.0 writes {}", fixture.name)
+        };
+        let segment =
+            encode_segment(IDENTITY, tier, &[open_base_fixture(BaseCodec::Zstd)], &fixture.generate_pages());
+        fixture.check_form(&segment);
         fs::write(fixture.get_path(), segment).unwrap();
     }
 }

@@ -3,4 +3,5 @@
 mod bases;
 mod golden;
 mod properties;
+mod records;
 mod support;

@@ -1,20 +1,17 @@
 //! Properties that hold for every segment, however it was damaged.
 
 use coldpool_segment::{
-    CompressionProfile, DomainId, EncodingSet, Fingerprint, FormatError, HEADER_SIZE, PAGE_SIZE, Page,
-    PageIndex, PageReader, ReadError, SegmentId, get_max_segment_size, read_header,
+    DomainId, Encoding, Fingerprint, FormatError, GROUP_PAGES, HEADER_SIZE, PAGE_SIZE, Page, PageIndex,
+    PageReader, ReadError, SegmentFormat, SegmentId, get_max_segment_size, read_header,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
 
 use crate::support::{
-    DOMAIN_ID, SEGMENT_ID, StoredBlock, assemble_segment, encode_blocks, list_encodings, read_segment,
+    DOMAIN_ID, IDENTITY, SEGMENT_ID, SegmentBuilder, TIERS, Tier, encode_segment, list_encodings,
+    read_segment,
 };
-
-pub fn encode_segment(profile: CompressionProfile, encodings: EncodingSet, pages: &[Page]) -> Vec<u8> {
-    assemble_segment(SEGMENT_ID, DOMAIN_ID, profile, &encode_blocks(profile, encodings, pages))
-}
 
 /// Pages that repeat a random prefix, so that they range from uniform to incompressible.
 fn generate_pages() -> impl Strategy<Value = Vec<Page>> {
@@ -26,20 +23,16 @@ fn generate_pages() -> impl Strategy<Value = Vec<Page>> {
     vec(page.prop_map(Box::new), 1..40).prop_map(|pages| pages.into_iter().map(|page| *page).collect())
 }
 
-fn generate_profile() -> impl Strategy<Value = CompressionProfile> {
-    select(&[CompressionProfile::Fast, CompressionProfile::Dense])
-}
-
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(128))]
 
     #[test]
     fn pages_read_back_in_any_order(
-        profile in generate_profile(),
+        tier in select(TIERS),
         pages in generate_pages(),
         order in vec(any::<Index>(), 1..60),
     ) {
-        let segment = encode_segment(profile, EncodingSet::SUPPORTED, &pages);
+        let segment = encode_segment(IDENTITY, tier, &[], &pages);
         prop_assert!(segment.len() <= get_max_segment_size(pages.len()));
         let header = read_header(&segment[..], segment.len(), SEGMENT_ID, DOMAIN_ID)?;
         let mut reader = PageReader::default();
@@ -57,9 +50,9 @@ proptest! {
         pages in generate_pages(),
         indexes in vec((any::<Index>(), any::<Index>()), 1..60),
     ) {
-        let pages_per_block = CompressionProfile::Fast.get_pages_per_block();
+        let pages_per_block = GROUP_PAGES;
         let pages = [&pages[..pages.len() / pages_per_block * pages_per_block], &pages].concat();
-        let segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &pages);
+        let segment = encode_segment(IDENTITY, Tier::Blocks, &[], &pages);
         let header = read_header(&segment[..], segment.len(), SEGMENT_ID, DOMAIN_ID)?;
         let (mut first_reader, mut second_reader) = (PageReader::default(), PageReader::default());
         let blocks: Vec<_> = pages.chunks(pages_per_block).collect();
@@ -78,20 +71,12 @@ proptest! {
     }
 
     #[test]
-    fn encoder_uses_only_allowed_encodings(profile in generate_profile(), pages in generate_pages(), bits: u32) {
-        let allowed = EncodingSet(bits | EncodingSet::REQUIRED.0).intersect(EncodingSet::SUPPORTED);
-        let segment = encode_segment(profile, allowed, &pages);
-        let header = read_header(&segment[..], segment.len(), SEGMENT_ID, DOMAIN_ID)?;
-        prop_assert!(allowed.contains_all(header.get_encodings()));
-    }
-
-    #[test]
     fn damage_after_validation_gives_an_error_or_the_original_page(
-        profile in generate_profile(),
+        tier in select(TIERS),
         pages in generate_pages(),
         changes in vec((any::<Index>(), any::<bool>(), 1..=u8::MAX), 1..4),
     ) {
-        let mut segment = encode_segment(profile, EncodingSet::SUPPORTED, &pages);
+        let mut segment = encode_segment(IDENTITY, tier, &[], &pages);
         let header = read_header(&segment[..], segment.len(), SEGMENT_ID, DOMAIN_ID)?;
         let table = header.get_entry_offset(0)..header.get_fingerprint_range().start;
         for (index, is_in_table, mask) in changes {
@@ -104,8 +89,8 @@ proptest! {
     }
 
     #[test]
-    fn damaged_header_never_causes_a_panic(pages in generate_pages(), changes in vec((0..HEADER_SIZE, any::<u8>()), 1..4)) {
-        let mut segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &pages);
+    fn damaged_header_never_causes_a_panic(tier in select(TIERS), pages in generate_pages(), changes in vec((0..HEADER_SIZE, any::<u8>()), 1..4)) {
+        let mut segment = encode_segment(IDENTITY, tier, &[], &pages);
         for (offset, value) in changes {
             segment[offset] = value;
         }
@@ -116,8 +101,8 @@ proptest! {
     }
 
     #[test]
-    fn segment_of_another_length_is_rejected(pages in generate_pages(), length: Index) {
-        let mut segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &pages);
+    fn segment_of_another_length_is_rejected(tier in select(TIERS), pages in generate_pages(), length: Index) {
+        let mut segment = encode_segment(IDENTITY, tier, &[], &pages);
         let length = length.index(2 * segment.len());
         prop_assume!(length != segment.len());
         segment.resize(length, 0);
@@ -130,19 +115,20 @@ proptest! {
     fn arbitrary_block_with_a_valid_checksum_does_not_spoil_the_next_block(
         encoding in select(list_encodings()),
         bytes in vec(any::<u8>(), 0..200),
-        page_count in 0..=CompressionProfile::Fast.get_pages_per_block(),
+        page_count in 0..=GROUP_PAGES,
     ) {
         let page = [7; PAGE_SIZE];
-        let invalid = StoredBlock { encoding, bytes, fingerprints: vec![Fingerprint::UNUSED; page_count] };
-        let valid = encode_blocks(CompressionProfile::Fast, EncodingSet::SUPPORTED, &[page]).remove(0);
-        let results = read_segment(&assemble_segment(SEGMENT_ID, DOMAIN_ID, CompressionProfile::Fast, &[invalid, valid]))?;
-        prop_assert!(results[CompressionProfile::Fast.get_pages_per_block()].as_ref().ok() == Some(&page));
+        let mut builder = SegmentBuilder::new(SegmentFormat::Blocks);
+        builder.add_block((encoding, &bytes), &vec![Fingerprint::UNUSED; page_count]);
+        builder.add_block((Encoding::Zstd, &zstd::bulk::compress(&page, 1)?), &[Fingerprint::compute(&page)]);
+        let results = read_segment(&builder.finish(IDENTITY, false))?;
+        prop_assert!(results[GROUP_PAGES].as_ref().ok() == Some(&page));
     }
 }
 
 #[test]
 fn header_errors_name_their_cause() {
-    let segment = encode_segment(CompressionProfile::Fast, EncodingSet::SUPPORTED, &[[1; PAGE_SIZE]]);
+    let segment = encode_segment(IDENTITY, Tier::Lz4, &[], &[[1; PAGE_SIZE]]);
     let get_error = |segment: &[u8], id, domain_id| match read_header(segment, segment.len(), id, domain_id) {
         Err(ReadError::Format(error)) => error,
         result => panic!("expected a format error, got {result:?}"),
@@ -153,7 +139,8 @@ fn header_errors_name_their_cause() {
         get_error(&segment, SEGMENT_ID, DOMAIN_ID)
     };
     assert_eq!(get_error_with_byte(0, b'X'), FormatError::Magic);
-    assert_eq!(get_error_with_byte(8, 2), FormatError::Version(2));
+    assert_eq!(get_error_with_byte(8, 3), FormatError::Version(3));
+    assert!(matches!(get_error_with_byte(8, 1), FormatError::Encodings(_)));
     assert!(matches!(get_error_with_byte(10, 0), FormatError::Geometry { pages_per_block: 0, .. }));
     assert!(matches!(get_error_with_byte(10, 255), FormatError::Geometry { pages_per_block: 255, .. }));
     assert!(matches!(get_error_with_byte(15, 0x80), FormatError::Encodings(_)));

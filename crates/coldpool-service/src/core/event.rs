@@ -9,7 +9,7 @@ use coldpool_protocol::{
     ClientId, ClientMessage, DomainName, HeldSegment, Refusal, RoundId, ServiceMessage, SpillPolicy, VmName,
 };
 use coldpool_segment::{
-    BaseId, CompressionProfile, DomainId, EncodingSet, Fingerprint, PageIndex, SegmentId,
+    BaseId, CompressionProfile, DomainId, EncodingSet, FastCodec, Fingerprint, PageIndex, SegmentId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -172,6 +172,7 @@ pub enum Action {
         segment: SegmentKey,
         identity: DomainId,
         encodings: EncodingSet,
+        codec: FastCodec,
         bases: Vec<SegmentId>,
         first_block_index: usize,
         /// Each page's index in the request, and the fingerprint that the client claims.

@@ -77,12 +77,12 @@ impl Service {
             Action::CheckSpillDisk { connection, should_create } => {
                 self.check_spill_disk(connection, should_create)
             }
-            Action::Encode { segment, identity, encodings, bases, first_block_index, pages } => {
+            Action::Encode { segment, identity, encodings, codec, bases, first_block_index, pages } => {
                 let request = self.request.take().expect("only a valid request is encoded");
                 self.segments.encode_request(
                     segment,
                     identity,
-                    (encodings, self.bases.list_mappings(&bases)),
+                    (encodings, codec, self.bases.list_mappings(&bases)),
                     first_block_index,
                     request,
                     &pages,

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use coldpool_linux::memfd::{SealedFile, SealedMapping};
 use coldpool_linux::shared_buffer::get_fixed_size;
 use coldpool_segment::{
-    Base, BaseId, BlockEntry, DomainId, Fingerprint, Header, PAGE_SIZE, Page, PageIndex, PageReader,
-    ReadError, SegmentId, SegmentSource, read_base_ids, read_header,
+    Base, BaseId, DomainId, Fingerprint, Header, PAGE_SIZE, Page, PageIndex, PageReader, ReadError,
+    SegmentId, SegmentSource, read_base_ids, read_header,
 };
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
@@ -45,6 +45,10 @@ impl SegmentSource for SegmentView<'_> {
 
     fn find_base(&self, id: BaseId) -> Option<&Base> {
         self.bases.iter().map(Arc::as_ref).find(|base| base.get_id() == id)
+    }
+
+    fn get_base_id(&self, _: &Header, position: usize) -> Option<BaseId> {
+        self.segment.base_ids.get(position).copied()
     }
 }
 
@@ -135,11 +139,5 @@ impl SegmentFile {
     /// Yields the pages that exist, with their fingerprints.
     pub fn iterate_pages(&self) -> impl Iterator<Item = (PageIndex, Fingerprint)> {
         iterate_pages(self.as_ref())
-    }
-
-    pub fn read_block_table(&self) -> io::Result<Vec<BlockEntry>> {
-        let mut entries = vec![BlockEntry::new_zeroed(); self.header.get_block_count()];
-        self.file.get_file().read_bytes(self.header.get_entry_offset(0), entries.as_mut_bytes())?;
-        Ok(entries)
     }
 }

@@ -1,143 +1,95 @@
-//! Builds one segment from groups of blocks that several workers encode at the same time.
+//! Writes pages into a new segment in the fast tier, and seals segments.
 
-use std::fs::File;
 use std::io;
-use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use coldpool_linux::memfd::{SealedFile, create_memfd};
-use coldpool_linux::thread::Yielder;
 use coldpool_segment::{
-    Base, BaseLocation, BlockEncoder, BlockEntry, CompressionProfile, DomainId, Encoding, EncodingSet,
-    Fingerprint, HEADER_SIZE, Page, PageIndex, PageReader, ReadError, SegmentId, SegmentTables,
+    Appender, Base, BaseLocation, BaseMatcher, BlockEncoder, DomainId, EncodingSet, FastCodec, FastEncoder,
+    Fingerprint, GROUP_PAGES, Page, Record, SegmentFormat, SegmentId, SegmentWriter,
 };
-use parking_lot::Mutex;
-use zerocopy::IntoBytes;
 
-use super::segment_file::{SegmentFile, SegmentView};
+use super::segment_file::SegmentFile;
 
 /// Limit on the pages that a worker holds at once.
-pub const GROUP_PAGES: usize = 64;
+pub const BUFFER_PAGES: usize = 64;
 
-/// A page that is stored as a reference, and so is never read.
-#[derive(Clone, Copy)]
-pub struct BasePage {
-    location: BaseLocation,
-    fingerprint: Fingerprint,
+pub fn create_writer(encodings: EncodingSet) -> io::Result<SegmentWriter> {
+    Ok(SegmentWriter::new(create_memfd("coldpool-segment")?, SegmentFormat::select(encodings)))
+}
+
+/// Appends the tables, writes the header and seals the file. Every appender must have been flushed.
+pub fn seal_writer(
+    writer: SegmentWriter,
+    identity: DomainId,
+    is_recompressed: bool,
+) -> io::Result<SegmentFile> {
+    let id = SegmentId(writer.get_sink().metadata()?.ino());
+    let (file, header) = writer.finish(id, identity, is_recompressed)?;
+    // Frees the rest of the last huge page, if tmpfs uses those.
+    file.set_len(header.get_size() as u64)?;
+    SegmentFile::open(SealedFile::seal(file)?, identity)
 }
 
 /// Returns those of `items` whose page no base has.
-pub fn select_other_pages<T: Copy>(items: &[T], base_pages: &[Option<BasePage>]) -> Vec<T> {
+pub fn select_other_pages<T: Copy>(items: &[T], base_pages: &[Option<BaseLocation>]) -> Vec<T> {
     items.iter().zip(base_pages).filter(|(_, base_page)| base_page.is_none()).map(|(item, _)| *item).collect()
 }
 
-/// Consecutive blocks that are written with one call, because writers of one file exclude each other in the kernel.
-pub struct Group {
-    encoder: BlockEncoder,
-    bytes: Vec<u8>,
-    /// Each block's encoding, range in `bytes` and fingerprints.
-    blocks: Vec<(Encoding, Range<usize>, Vec<Fingerprint>)>,
-    yielder: Yielder,
+enum Encoder {
+    Records(FastEncoder),
+    Blocks(BlockEncoder),
 }
 
-impl Group {
-    pub fn new(profile: CompressionProfile, encodings: EncodingSet, bases: &[Arc<Base>]) -> Self {
-        Self {
-            encoder: BlockEncoder::with_bases(profile, encodings, bases),
-            bytes: Vec::new(),
-            blocks: Vec::new(),
-            yielder: Yielder::default(),
-        }
+/// Encodes the pages of requests for clients that decode the given encodings.
+pub struct RequestEncoder {
+    pub matcher: BaseMatcher,
+    encoder: Encoder,
+}
+
+impl RequestEncoder {
+    pub fn new(encodings: EncodingSet, codec: FastCodec, bases: &[Arc<Base>]) -> Self {
+        let encoder = match SegmentFormat::select(encodings) {
+            SegmentFormat::Records => Encoder::Records(FastEncoder::new(codec)),
+            SegmentFormat::Blocks => Encoder::Blocks(BlockEncoder::default()),
+        };
+        Self { matcher: BaseMatcher::new(encodings, bases), encoder }
     }
 
-    pub fn get_byte_count(&self) -> usize {
-        self.bytes.len()
-    }
-
-    pub fn find_base_pages(&mut self, fingerprints: &[Fingerprint]) -> Vec<Option<BasePage>> {
-        let locations = self.encoder.find_base_pages(fingerprints).into_iter().zip(fingerprints);
-        locations
-            .map(|(location, &fingerprint)| Some(BasePage { location: location?, fingerprint }))
-            .collect()
-    }
-
-    /// Appends a block, which consumes one of `other_pages` for each `None` in `base_pages`.
-    pub fn encode_block(&mut self, base_pages: &[Option<BasePage>], other_pages: &mut &[Page]) {
-        let (start, all_pages) = (self.bytes.len(), *other_pages);
-        let mut hash_next_page =
-            || Fingerprint::compute(other_pages.split_off_first().expect("the page was read"));
-        let (locations, fingerprints): (Vec<_>, _) = base_pages
-            .iter()
-            .map(|page| {
-                page.map_or_else(|| (None, hash_next_page()), |page| (Some(page.location), page.fingerprint))
-            })
-            .unzip();
-        let pages = &all_pages[..all_pages.len() - other_pages.len()];
-        let (encoding, bytes) = self.encoder.encode_partial_block(&locations, pages);
-        self.bytes.extend_from_slice(bytes);
-        self.blocks.push((encoding, start..self.bytes.len(), fingerprints));
-        self.yielder.yield_if_due();
-    }
-
-    /// Appends the block of `view` that starts with `first_page`, without decoding it.
-    pub fn copy_block(
+    /// Appends one page for each of `base_pages`, which [`Self::matcher`] has found for the claimed `fingerprints`.
+    /// Each `None` takes one of `other_pages`, and gets the fingerprint of those bytes.
+    pub fn append_pages(
         &mut self,
-        view: &SegmentView<'_>,
-        first_page: PageIndex,
-        reader: &mut PageReader,
-    ) -> Result<(), ReadError> {
-        let page = reader.read_encoded_page(view, &view.segment.header, first_page)?;
-        let (start, fingerprints) =
-            (self.bytes.len(), &view.segment.as_ref()[first_page.to_usize()..][..page.block_page_count]);
-        self.bytes.extend_from_slice(page.block_bytes);
-        self.blocks.push((page.encoding, start..self.bytes.len(), fingerprints.to_vec()));
-        self.yielder.yield_if_due();
-        Ok(())
-    }
-}
-
-pub struct SegmentWriter {
-    file: File,
-    identity: DomainId,
-    end_offset: AtomicUsize,
-    tables: Mutex<SegmentTables>,
-}
-
-impl SegmentWriter {
-    pub fn create(identity: DomainId, profile: CompressionProfile) -> io::Result<Self> {
-        let (file, tables) = (create_memfd("coldpool-segment")?, Mutex::new(SegmentTables::new(profile)));
-        Ok(Self { file, identity, end_offset: AtomicUsize::new(HEADER_SIZE), tables })
-    }
-
-    /// Empties `group` into the blocks from `first_block_index` on.
-    pub fn write_group(&self, first_block_index: usize, group: &mut Group) -> io::Result<()> {
-        let offset = self.end_offset.fetch_add(group.bytes.len(), Ordering::Relaxed);
-        self.file.write_all_at(&group.bytes, offset as u64)?;
-        for (index, (encoding, range, fingerprints)) in group.blocks.drain(..).enumerate() {
-            let bytes = &group.bytes[range.clone()];
-            let entry = BlockEntry::new(offset + range.start, encoding, fingerprints.len(), bytes);
-            let mut tables = self.tables.lock();
-            tables.set_block(first_block_index + index, entry, &fingerprints);
-            tables.add_bases(encoding, bytes);
+        (writer, appender): (&SegmentWriter, &mut Appender),
+        base_pages: &[Option<BaseLocation>],
+        fingerprints: &mut [Fingerprint],
+        mut other_pages: &[Page],
+    ) -> io::Result<()> {
+        for (base_pages, fingerprints) in
+            base_pages.chunks(GROUP_PAGES).zip(fingerprints.chunks_mut(GROUP_PAGES))
+        {
+            let group_pages = other_pages;
+            for (base_page, fingerprint) in base_pages.iter().zip(&mut *fingerprints) {
+                let page =
+                    base_page.is_none().then(|| other_pages.split_off_first().expect("the page was read"));
+                *fingerprint = page.map_or(*fingerprint, Fingerprint::compute);
+                if let Encoder::Records(encoder) = &mut self.encoder {
+                    let record =
+                        page.map(|page| encoder.encode_page(page)).or(base_page.map(Record::from_base_page));
+                    appender.append_record(
+                        writer,
+                        &record.expect("there is a page or a base page"),
+                        *fingerprint,
+                    )?;
+                }
+            }
+            if let Encoder::Blocks(encoder) = &mut self.encoder {
+                let block =
+                    encoder.encode_block(base_pages, &group_pages[..group_pages.len() - other_pages.len()]);
+                appender.append_block(writer, block, fingerprints)?;
+            }
         }
-        group.bytes.clear();
         Ok(())
-    }
-
-    /// Appends the tables, writes the header and seals the file. Every `write_group` must have succeeded.
-    pub fn seal(self) -> io::Result<SegmentFile> {
-        let (tables, table_offset) = (self.tables.into_inner(), self.end_offset.into_inner());
-        let mut offset = table_offset;
-        for bytes in tables.get_trailer() {
-            self.file.write_all_at(bytes, offset as u64)?;
-            offset += bytes.len();
-        }
-        let header = tables.build_header(SegmentId(self.file.metadata()?.ino()), self.identity, table_offset);
-        self.file.write_all_at(header.as_bytes(), 0)?;
-        // Frees the rest of the last huge page, if tmpfs uses those.
-        self.file.set_len(offset as u64)?;
-        SegmentFile::open(SealedFile::seal(self.file)?, self.identity)
     }
 }

@@ -1,4 +1,4 @@
-//! The files behind the core's segment keys, from the first block that is encoded until the kernel frees them.
+//! The files behind the core's segment keys, from the first page that is encoded until the kernel frees them.
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
@@ -10,13 +10,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use coldpool_linux::memfd::SealedFile;
+use coldpool_linux::thread::Yielder;
 use coldpool_segment::{
-    Base, CompressionProfile, DomainId, EncodingSet, Fingerprint, PAGE_SIZE, Page, SegmentId,
+    Appender, Base, DomainId, EncodingSet, FastCodec, Fingerprint, GROUP_PAGES, PAGE_SIZE, Page, SegmentId,
+    SegmentWriter,
 };
 use rustix::fs::inotify;
 
 use super::segment_file::{SegmentFile, SegmentView};
-use super::segment_writer::{GROUP_PAGES, Group, SegmentWriter, select_other_pages};
+use super::segment_writer::{BUFFER_PAGES, RequestEncoder, create_writer, seal_writer, select_other_pages};
 use super::workers::{BlockingThread, Mailbox, Workers};
 use crate::core::{Event, SegmentInfo, SegmentKey};
 
@@ -28,8 +30,8 @@ const TASK_PAGES: usize = 512;
 
 pub struct Segments {
     files: HashMap<SegmentKey, Arc<SegmentFile>>,
-    /// The segments that publication is writing, or the first error of each.
-    writers: HashMap<SegmentKey, io::Result<Arc<SegmentWriter>>>,
+    /// The segments that publication is writing, with their identities, or the first error of each.
+    writers: HashMap<SegmentKey, io::Result<(Arc<SegmentWriter>, DomainId)>>,
     /// Reports when the last descriptor and mapping of a closed segment are gone, in any process.
     inotify: OwnedFd,
     watches: HashMap<i32, SegmentKey>,
@@ -82,18 +84,16 @@ impl Segments {
         &mut self,
         key: SegmentKey,
         identity: DomainId,
-        (encodings, bases): (EncodingSet, Vec<Arc<Base>>),
+        (encodings, codec, bases): (EncodingSet, FastCodec, Vec<Arc<Base>>),
         first_block_index: usize,
         request: File,
         pages: &[(usize, Fingerprint)],
     ) {
-        let writer = self
-            .writers
-            .entry(key)
-            .or_insert_with(|| SegmentWriter::create(identity, CompressionProfile::Fast).map(Arc::new));
+        let writer =
+            self.writers.entry(key).or_insert_with(|| Ok((Arc::new(create_writer(encodings)?), identity)));
         let build_event =
             move |stored_bytes| Event::Encoded { segment: key, first_block_index, stored_bytes };
-        let Ok(writer) = writer else {
+        let Ok((writer, _)) = writer else {
             self.closers.submit(|_| drop(request));
             return self.mailbox.post_event(build_event(0));
         };
@@ -103,12 +103,11 @@ impl Segments {
         for (task_index, pages) in pages.chunks(TASK_PAGES).map(<[_]>::to_vec).enumerate() {
             let (writer, request, remaining_count, mailbox) =
                 (writer.clone(), request.clone(), remaining_count.clone(), self.mailbox.clone());
-            let block_index =
-                first_block_index + task_index * TASK_PAGES / CompressionProfile::Fast.get_pages_per_block();
+            let group_index = first_block_index + task_index * TASK_PAGES / GROUP_PAGES;
             let (bases, stored_bytes) = (bases.clone(), stored_bytes.clone());
             self.encoders.submit(move |buffer| {
-                let group = Group::new(CompressionProfile::Fast, encodings, &bases);
-                let result = encode_pages(&writer, group, block_index, &request, &pages, buffer);
+                let encoder = RequestEncoder::new(encodings, codec, &bases);
+                let result = encode_pages(&writer, encoder, group_index, &request, &pages, buffer);
                 drop((writer, request));
                 match result {
                     Ok(bytes) => _ = stored_bytes.fetch_add(bytes, Ordering::Relaxed),
@@ -128,8 +127,9 @@ impl Segments {
         let mailbox = self.mailbox.clone();
         self.sealer.submit(move || {
             let file = writer
-                .and_then(|writer| {
-                    Arc::into_inner(writer).expect("a task drops its writer before it reports").seal()
+                .and_then(|(writer, identity)| {
+                    let writer = Arc::into_inner(writer).expect("a task drops its writer before it reports");
+                    seal_writer(writer, identity, false)
                 })
                 .map_err(|error| error.to_string());
             mailbox.post(move |service| {
@@ -196,28 +196,27 @@ impl Segments {
 }
 
 /// Encodes `pages` of `request`, given by ascending index and claimed fingerprint. Its client may be rewriting it, so they are copied.
-/// Returns the size of the blocks.
+/// Returns the size of the records.
 fn encode_pages(
     writer: &SegmentWriter,
-    mut group: Group,
-    first_block_index: usize,
+    mut encoder: RequestEncoder,
+    first_group_index: usize,
     request: &File,
     pages: &[(usize, Fingerprint)],
     buffer: &mut [Page],
 ) -> io::Result<usize> {
-    let (pages_per_block, mut stored_bytes) = (CompressionProfile::Fast.get_pages_per_block(), 0);
-    for (group_index, pages) in pages.chunks(GROUP_PAGES).enumerate() {
-        let (indexes, fingerprints): (Vec<_>, Vec<_>) = pages.iter().copied().unzip();
-        let base_pages = group.find_base_pages(&fingerprints);
+    let (mut appender, mut yielder) = (Appender::new(first_group_index), Yielder::default());
+    for pages in pages.chunks(BUFFER_PAGES) {
+        let (indexes, mut fingerprints): (Vec<_>, Vec<_>) = pages.iter().copied().unzip();
+        let base_pages = encoder.matcher.find_equal_pages(&fingerprints);
         let mut unread = &mut *buffer;
         for run in select_other_pages(&indexes, &base_pages).chunk_by(|first, second| first + 1 == *second) {
-            let destination = unread.split_off_mut(..run.len()).expect("the buffer holds a group");
+            let destination = unread.split_off_mut(..run.len()).expect("the buffer holds BUFFER_PAGES");
             request.read_exact_at(destination.as_flattened_mut(), (run[0] * PAGE_SIZE) as u64)?;
         }
-        let mut other_pages = &*buffer;
-        base_pages.chunks(pages_per_block).for_each(|block| group.encode_block(block, &mut other_pages));
-        stored_bytes += group.get_byte_count();
-        writer.write_group(first_block_index + group_index * GROUP_PAGES / pages_per_block, &mut group)?;
+        encoder.append_pages((writer, &mut appender), &base_pages, &mut fingerprints, buffer)?;
+        yielder.yield_if_due();
     }
-    Ok(stored_bytes)
+    appender.flush(writer)?;
+    Ok(appender.get_byte_count())
 }

@@ -13,7 +13,7 @@ use coldpool_segment::Page;
 use parking_lot::{Condvar, Mutex};
 
 use super::Service;
-use super::segment_writer::GROUP_PAGES;
+use super::segment_writer::BUFFER_PAGES;
 use crate::core::Event;
 
 const IDLE_TIMEOUT: Duration = Duration::from_millis(300);
@@ -90,7 +90,7 @@ impl Workers {
         self.queue.0.lock().thread_count
     }
 
-    /// Runs `task` on a worker, with a buffer of [`GROUP_PAGES`].
+    /// Runs `task` on a worker, with a buffer of [`BUFFER_PAGES`].
     pub fn submit(&self, task: impl FnOnce(&mut [Page]) + Send + 'static) {
         self.queue.0.lock().tasks.push_back(Box::new(task));
         self.queue.1.notify_one();
@@ -138,7 +138,7 @@ impl Workers {
             let shared_queue = self.queue.clone();
             let spawn =
                 |buffer| spawn_critical_thread(self.thread_name, move || run_worker(&shared_queue, buffer));
-            queue.thread_count += usize::from(MappedArray::new(GROUP_PAGES).and_then(spawn).is_ok());
+            queue.thread_count += usize::from(MappedArray::new(BUFFER_PAGES).and_then(spawn).is_ok());
         }
     }
 }

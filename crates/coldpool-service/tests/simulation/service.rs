@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use coldpool_segment::{CompressionProfile, DomainId, Fingerprint, PageIndex, SegmentId};
+use coldpool_segment::{CompressionProfile, DomainId, Fingerprint, GROUP_PAGES, PageIndex, SegmentId};
 use coldpool_service::core::{
     ConnectionKey, Core, Event, Rewrite, RewriteError, Score, SegmentInfo, SegmentKey,
 };
@@ -42,7 +42,7 @@ impl Service {
         pages: impl Iterator<Item = Fingerprint>,
     ) {
         let (_, contents) = self.open_segments.entry(key).or_insert((identity, Vec::new()));
-        let start = first_block_index * CompressionProfile::Fast.get_pages_per_block();
+        let start = first_block_index * GROUP_PAGES;
         assert!(contents.len() <= start, "two requests got the same block");
         contents.resize(start, Fingerprint::UNUSED);
         contents.extend(pages);

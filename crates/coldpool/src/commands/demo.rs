@@ -151,6 +151,9 @@ fn evict_guests(testbed: &mut Testbed, page_count: usize, non_zero_bytes: usize)
         eviction.join().expect("the eviction thread does not panic")
     })?;
     println!("   {} left RAM in {elapsed:.1?}.", format_bytes(evicted_page_count * PAGE_SIZE));
+    let start = Instant::now();
+    testbed.service.compact(EVICTION_TIMEOUT)?;
+    println!("   `coldpool compact` moved them to the dense tier in {:.1?}.", start.elapsed());
     let usage = measure_memory_between_rounds(testbed)?;
     print_memory(&usage);
     println!(

@@ -3,11 +3,15 @@
 use std::collections::HashSet;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use coldpool_segment::{Base, CompressionProfile, MAX_BASES, PAGE_SIZE};
+use coldpool_protocol::footprint::get_segment_limit;
+use coldpool_segment::{
+    Base, CompressionProfile, MAX_BASES, MAX_OPEN_SEGMENTS, PAGE_SIZE, PlacementLimits, SegmentFormat,
+};
+use coldpool_service::Config;
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -88,7 +92,7 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
     };
     ensure!(model.non_zero_bytes > 0, "the dumps contain only zeros");
     let one_domain =
-        measure_layout("one domain", &dumps, &bases, &[DomainPlan::new(&contents, 0..dumps.len())], &model)?;
+        measure_layout(false, &dumps, &bases, &[DomainPlan::new(&contents, 0..dumps.len())], &model)?;
     let plans: Vec<_> =
         (0..dumps.len()).into_par_iter().map(|index| DomainPlan::new(&contents, index..index + 1)).collect();
     let report = Report {
@@ -100,7 +104,7 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
         cold_fraction: model.cold_fraction,
         without_pool: model.compute_without_pool(),
         one_domain,
-        domain_per_guest: measure_layout("one domain each", &dumps, &bases, &plans, &model)?,
+        domain_per_guest: measure_layout(true, &dumps, &bases, &plans, &model)?,
     };
     let text = if arguments.json { serde_json::to_string_pretty(&report)? } else { format_report(&report) };
     Ok(writeln!(io::stdout(), "{text}")?)
@@ -131,16 +135,28 @@ fn load_bases(paths: &[PathBuf]) -> anyhow::Result<Vec<Arc<Base>>> {
 }
 
 fn measure_layout(
-    label: &str,
+    is_isolated: bool,
     dumps: &[PageFile],
     bases: &[Arc<Base>],
     plans: &[DomainPlan],
     model: &CapacityModel,
 ) -> io::Result<Layout> {
+    let label = if is_isolated { "one domain each" } else { "one domain" };
     let page_count: usize = plans.iter().map(DomainPlan::get_page_count).sum();
-    let measure_stage = |stage_label, profile, max_bytes| {
+    // An isolated VM limits the size of its segments, and the budget that of all.
+    let config = Config::new(Path::new(""), model.budget_bytes, Vec::new());
+    let vm_limit = if is_isolated { get_segment_limit(model.guest_bytes / dumps.len()) } else { usize::MAX };
+    let measure_stage = |stage_label, profile, max_bytes: usize| {
+        let limits = PlacementLimits {
+            format: SegmentFormat::Records,
+            max_segment_bytes: config.get_max_segment_bytes(is_isolated).min(vm_limit),
+            max_open_count: if profile == CompressionProfile::Dense { MAX_OPEN_SEGMENTS } else { 1 },
+            fast_record_bytes: (max_bytes / page_count.max(1)).min(PAGE_SIZE),
+        };
         let progress = start_progress_bar(format!("{label}, {stage_label}"), page_count * PAGE_SIZE);
-        let sizes = plans.par_iter().map(|plan| measure_stored_bytes(dumps, bases, plan, profile, &progress));
+        let sizes = plans
+            .par_iter()
+            .map(|plan| measure_stored_bytes(dumps, bases, plan, (profile, limits), &progress));
         let stored_bytes = sizes.sum::<io::Result<usize>>()?.min(max_bytes);
         io::Result::Ok(Stage { stored_bytes, capacity: model.compute_with_pool(stored_bytes, page_count) })
     };

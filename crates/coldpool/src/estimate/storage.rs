@@ -5,9 +5,10 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use coldpool_segment::dense::EncodedRecord;
 use coldpool_segment::{
-    Base, BlockEncoder, BlockEntry, CompressionProfile, EncodingSet, Fingerprint, HEADER_SIZE, PAGE_SIZE,
-    PageSummary, Sketch, arrange_pages,
+    Base, BaseMatcher, CompressionProfile, DenseEncoder, EncodingSet, FastCodec, FastEncoder, Fingerprint,
+    MAX_SEGMENT_PAGES, OpenSegment, PAGE_SIZE, Page, PageIndex, Placement, PlacementLimits, Record,
 };
 use indicatif::ProgressBar;
 use rayon::prelude::*;
@@ -15,16 +16,16 @@ use rayon::prelude::*;
 use super::DumpContent;
 use crate::input::PageFile;
 
-/// Similar pages are sought within one segment. The other half of its indexes is for short blocks.
-const PAGES_PER_SEGMENT: usize = coldpool_segment::MAX_SEGMENT_PAGES / 2;
+/// The pages that the service encodes together, and the recent ones among which it seeks references.
+const PARTITION_PAGES: usize = MAX_SEGMENT_PAGES;
+const HISTORY_PAGES: usize = 1 << 16;
 
 /// The first occurrence of a page's content in a domain.
 #[derive(Clone, Copy)]
 struct UniquePage {
     dump_index: usize,
     page_index: u32,
-    /// Identifies the set of dumps that contain the page.
-    owner: u64,
+    is_shared: bool,
 }
 
 /// The pages that one domain stores.
@@ -34,20 +35,14 @@ impl DomainPlan {
     /// The domain's members are `contents[dump_indexes]`.
     pub fn new(contents: &[DumpContent], dump_indexes: Range<usize>) -> Self {
         let mut pages = Vec::new();
-        // Maps a fingerprint to its index in `pages` and to the last dump that contained it.
-        let mut index = HashMap::new();
-        // Maps an owner and one more dump to the owner that stands for their union.
-        let mut owners = HashMap::new();
+        let mut positions = HashMap::new();
         for dump_index in dump_indexes {
             for &(page_index, fingerprint) in &contents[dump_index].stored_pages {
-                let (unique_index, last_dump_index) = index.entry(fingerprint).or_insert_with(|| {
-                    pages.push(UniquePage { dump_index, page_index, owner: 0 });
-                    (pages.len() - 1, usize::MAX)
+                let position = *positions.entry(fingerprint).or_insert_with(|| {
+                    pages.push(UniquePage { dump_index, page_index, is_shared: false });
+                    pages.len() - 1
                 });
-                if std::mem::replace(last_dump_index, dump_index) != dump_index {
-                    let (page, new_owner) = (&mut pages[*unique_index], owners.len() as u64 + 1);
-                    page.owner = *owners.entry((page.owner, dump_index)).or_insert(new_owner);
-                }
+                pages[position].is_shared |= pages[position].dump_index != dump_index;
             }
         }
         Self(pages)
@@ -63,50 +58,59 @@ pub fn measure_stored_bytes(
     dumps: &[PageFile],
     bases: &[Arc<Base>],
     plan: &DomainPlan,
-    profile: CompressionProfile,
+    (profile, limits): (CompressionProfile, PlacementLimits),
     progress: &ProgressBar,
 ) -> io::Result<usize> {
     let mut pages = plan.0.clone();
-    if profile == CompressionProfile::Dense {
-        pages.sort_by_key(|page| page.owner);
-    }
-    let measure_chunk = |pages| measure_segment(dumps, bases, pages, profile, progress);
-    pages.par_chunks(PAGES_PER_SEGMENT).map(measure_chunk).sum()
+    // As in the service, the shared pages come first.
+    pages.sort_by_key(|page| (!page.is_shared).then_some(page.dump_index));
+    let partition_pages = pages.len().div_ceil((pages.len() / PARTITION_PAGES).max(1)).max(1);
+    pages
+        .par_chunks(partition_pages)
+        .map(|pages| measure_partition(dumps, bases, pages, (profile, limits), progress))
+        .sum()
 }
 
-fn measure_segment(
+fn measure_partition(
     dumps: &[PageFile],
     bases: &[Arc<Base>],
     pages: &[UniquePage],
-    profile: CompressionProfile,
+    (profile, limits): (CompressionProfile, PlacementLimits),
     progress: &ProgressBar,
 ) -> io::Result<usize> {
     let read_page = |page: &UniquePage| dumps[page.dump_index].read_page(page.page_index);
-    let pages_per_block = profile.get_pages_per_block();
-    let blocks: Vec<Vec<UniquePage>> = match profile {
-        CompressionProfile::Fast => pages.chunks(pages_per_block).map(<[_]>::to_vec).collect(),
-        CompressionProfile::Dense => {
-            let summarize_page = |page| {
-                let content = read_page(page)?;
-                let fingerprint = Fingerprint::compute(&content);
-                let is_base_page = bases.iter().any(|base| base.contains(fingerprint));
-                let sketch = if is_base_page { Sketch::default() } else { Sketch::compute(&content) };
-                Ok(PageSummary { sketch, owner: page.owner })
-            };
-            let summaries = pages.par_iter().map(summarize_page).collect::<io::Result<Vec<_>>>()?;
-            let select_pages =
-                |indexes: Vec<u32>| indexes.into_iter().map(|index| pages[index as usize]).collect();
-            arrange_pages(&summaries).into_iter().map(select_pages).collect()
+    let mut read_earlier = |index: PageIndex, output: &mut Page| {
+        read_page(&pages[index.to_usize()]).map(|page| *output = page).is_ok()
+    };
+    let (mut matcher, mut fast_encoder) =
+        (BaseMatcher::new(EncodingSet::SUPPORTED, bases), FastEncoder::new(FastCodec::Lz4));
+    let mut dense_encoder = (profile == CompressionProfile::Dense)
+        .then(|| DenseEncoder::new(bases, HISTORY_PAGES.min(pages.len())));
+    let (mut placement, mut size, mut payload) = (Placement::<()>::new(limits), 0, Vec::new());
+    for (page, index) in pages.iter().zip((0..).map(PageIndex)) {
+        while let Some(segment) = placement.close_full_segment() {
+            dense_encoder.iter_mut().for_each(|encoder| encoder.close_segment(segment.number));
+            size += get_size(segment);
         }
-    };
-    let table_bytes_per_block = size_of::<BlockEntry>() + pages_per_block * size_of::<Fingerprint>();
-    let measure_block = |encoder: &mut BlockEncoder, block: &Vec<UniquePage>| {
-        let contents = block.iter().map(read_page).collect::<io::Result<Vec<_>>>()?;
-        progress.inc((block.len() * PAGE_SIZE) as u64);
-        Ok(encoder.encode_block(&contents).1.len() + table_bytes_per_block)
-    };
-    let create_encoder = || BlockEncoder::with_bases(profile, EncodingSet::SUPPORTED, bases);
-    let block_bytes: io::Result<usize> =
-        blocks.par_iter().with_min_len(64).map_init(create_encoder, measure_block).sum();
-    Ok((HEADER_SIZE + block_bytes?).next_multiple_of(PAGE_SIZE))
+        let mut number = placement.advance_stripe(pages.len() - index.to_usize());
+        let page = read_page(page)?;
+        let record = match (matcher.find_equal_page(Fingerprint::compute(&page)), &mut dense_encoder) {
+            (Some(location), _) => Record::from_base_page(location),
+            (None, None) => fast_encoder.encode_page(&page),
+            (None, Some(encoder)) => {
+                payload.clear();
+                let EncodedRecord { segment, references } =
+                    encoder.encode_page(index, &page, number, &mut read_earlier, &mut payload);
+                number = segment;
+                Record::from_dense_payload(&page, references, &payload)
+            }
+        };
+        placement.get_segment(number).add_records(record.get_size(), 1);
+        progress.inc(PAGE_SIZE as u64);
+    }
+    Ok(size + placement.close_all().into_iter().map(get_size).sum::<usize>())
+}
+
+fn get_size(segment: OpenSegment<()>) -> usize {
+    segment.predict_size(0, 0) / PAGE_SIZE * PAGE_SIZE
 }

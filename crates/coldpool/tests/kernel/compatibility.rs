@@ -10,7 +10,7 @@ use crate::support::*;
 
 const PAGE_COUNT: usize = 32;
 
-/// Hexadecimal text, for which both compression profiles choose an encoding beyond the required ones.
+/// Hexadecimal text.
 fn generate_digests() -> Vec<u8> {
     let digests = (0..).map(|index: u64| {
         format!("{:031x}\n", u128::from(index).wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835) >> 4)
@@ -46,9 +46,8 @@ fn service_never_sends_an_encoding_that_the_client_did_not_announce() -> Result<
     let socket_path = service.get_socket_path(DOMAIN);
     let mut new_client = MockClient::connect(&socket_path)?;
     let new_delivery = new_client.publish_bytes(&generate_digests())?;
-    // Only recompression uses the filters.
     service.send_request(&OperatorRequest::Compact)?;
-    let new_files = follow_compaction(&mut new_client)?;
+    let new_files = follow_compaction(&mut new_client, 0xff)?;
     assert!(!uses_only_required_encodings(&new_client, &new_files[0]), "the content needs no new encoding");
     let segments = vec![new_client.read_header(&new_delivery.files[0]).unwrap().get_id()];
     new_client.peer.send_message(&ClientMessage::Release { segments })?;
@@ -60,11 +59,11 @@ fn service_never_sends_an_encoding_that_the_client_did_not_announce() -> Result<
     assert_eq!(old_delivery.references.len(), PAGE_COUNT);
     assert!(old_delivery.files.iter().all(|file| uses_only_required_encodings(&old_client, file)));
 
-    // Compaction merges the two copies, and must choose an encoding that both holders decode.
+    // Compaction rewrites both copies, and must choose an encoding that each holder decodes.
     service.send_request(&OperatorRequest::Compact)?;
     let (_, old_files) = std::thread::scope(|scope| {
-        let new_files = scope.spawn(|| follow_compaction(&mut new_client).unwrap());
-        let old_files = follow_compaction(&mut old_client).unwrap();
+        let new_files = scope.spawn(|| follow_compaction(&mut new_client, 0x55).unwrap());
+        let old_files = follow_compaction(&mut old_client, 0xff).unwrap();
         (new_files.join().unwrap(), old_files)
     });
     assert!(
@@ -73,8 +72,8 @@ fn service_never_sends_an_encoding_that_the_client_did_not_announce() -> Result<
     Ok(())
 }
 
-/// Reports every page as live, and returns the segments of the first relocation.
-fn follow_compaction(client: &mut MockClient) -> Result<Vec<SealedFile>> {
+/// Reports the pages in `live_mask` of every eight as live, and returns the segments of the first relocation.
+fn follow_compaction(client: &mut MockClient, live_mask: u8) -> Result<Vec<SealedFile>> {
     let mut files = Vec::new();
     loop {
         let (message, descriptors) =
@@ -86,7 +85,7 @@ fn follow_compaction(client: &mut MockClient) -> Result<Vec<SealedFile>> {
                     client.peer.send_message(&ClientMessage::LivePages {
                         round,
                         segment,
-                        bitmap: vec![0xff; PAGE_COUNT / 8],
+                        bitmap: vec![live_mask; PAGE_COUNT / 8],
                     })
                 })?
             }

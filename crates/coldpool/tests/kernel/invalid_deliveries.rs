@@ -60,7 +60,7 @@ fn empty_segment_is_refused() {
 
 #[test]
 fn segment_of_a_later_format_version_is_refused() {
-    assert_segment_is_refused("version 2", |draft| draft.bytes[8] = 2);
+    assert_segment_is_refused("version 3", |draft| draft.bytes[8] = 3);
 }
 
 #[test]
@@ -113,7 +113,7 @@ fn references_to_a_segment_that_was_never_sent_are_refused() {
 }
 
 #[test]
-fn only_the_pages_of_a_corrupt_block_are_requested_again() {
+fn only_the_page_of_a_corrupt_record_is_requested_again() {
     run_isolated(|| {
         let (mut service, vm) = MockService::start(PAGE_COUNT)?;
         let evicted_count = evict_with(&vm, 0..PAGE_COUNT, || {
@@ -122,7 +122,7 @@ fn only_the_pages_of_a_corrupt_block_are_requested_again() {
             draft.bytes[HEADER_SIZE + 20] ^= 1;
             service.publish_segment(draft, create_references(0..PAGE_COUNT))?;
             let retried_pages = service.receive_request()?;
-            assert!(retried_pages == pages[..8]);
+            assert!(retried_pages == pages[..1]);
             service.publish_pages(&retried_pages).map(drop)
         })?;
         assert_eq!(evicted_count, PAGE_COUNT);
@@ -134,11 +134,11 @@ fn only_the_pages_of_a_corrupt_block_are_requested_again() {
 fn assert_damage_is_reported(offset: usize) {
     run_isolated(|| {
         let (mut service, vm) = MockService::start(PAGE_COUNT)?;
-        // These pages fill the first block, so that the client keeps no reference to the segment.
-        let evicted_count = evict_with(&vm, 0..8, || {
+        // With one page, the client keeps no reference to the segment.
+        let evicted_count = evict_with(&vm, 0..1, || {
             let mut draft = SegmentDraft::new(&service.receive_request()?)?;
             draft.bytes[offset] ^= 1;
-            let id = service.publish_segment(draft, create_references(0..8))?;
+            let id = service.publish_segment(draft, create_references(0..1))?;
             let is_reported = service.peer.receive_until(|message, _| match message {
                 ClientMessage::SuspectSegment { segment } if segment == id => Some(true),
                 ClientMessage::Release { segments } if segments.contains(&id) => Some(false),
@@ -148,7 +148,7 @@ fn assert_damage_is_reported(offset: usize) {
             let retried_pages = service.receive_request()?;
             service.publish_pages(&retried_pages).map(drop)
         })?;
-        assert_eq!(evicted_count, 8);
+        assert_eq!(evicted_count, 1);
         vm.verify_all()
     });
 }
@@ -159,7 +159,7 @@ fn damaged_header_of_a_delivery_is_reported() {
 }
 
 #[test]
-fn damaged_block_of_a_delivery_is_reported() {
+fn damaged_record_of_a_delivery_is_reported() {
     assert_damage_is_reported(HEADER_SIZE + 20);
 }
 

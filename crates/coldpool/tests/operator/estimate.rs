@@ -69,9 +69,10 @@ fn the_estimate_matches_what_the_service_stores() -> Result<()> {
     let parts = [&program[PAGE_SIZE..][..12 * MIB], &program[PAGE_SIZE + 4 * MIB..]];
     let paths =
         [write_dump(directory.path(), "a", &parts[..1])?, write_dump(directory.path(), "b", &parts[1..])?];
-    let report = run_estimate(&paths, &["--json"]).parse_json();
-
     let mut service = start_service(&[])?;
+    let budget = format!("--budget={}B", service.get_status()?.budget_bytes);
+    let report = run_estimate(&paths, &["--json", &budget]).parse_json();
+
     let mut vms = Vec::new();
     for path in paths {
         let vm = start_vm_from_file(&service, path, 12 * MIB)?;

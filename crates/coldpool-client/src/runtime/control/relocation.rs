@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use coldpool_linux::thread::Yielder;
 use coldpool_protocol::{MAX_RELOCATION_MOVES, PageReference};
-use coldpool_segment::{PAGE_SIZE, PageIndex, PageReader, SegmentId};
+use coldpool_segment::{PAGE_SIZE, PageComparator, PageIndex, SegmentId};
 
 use super::batch::resolve_segments;
 
@@ -107,22 +107,17 @@ fn validate_moves(
 ) -> Vec<(PageIndex, PageReference)> {
     let Some(Some((_, source))) = resolve_segments(shared, &[source_id]).pop() else { return Vec::new() };
     let targets = resolve_segments(shared, target_ids);
-    let (Ok(mut source_reader), Ok(mut target_reader)) = (PageReader::new(), PageReader::new()) else {
-        return Vec::new();
-    };
+    let Ok(mut comparator) = PageComparator::new() else { return Vec::new() };
     let mut yielder = Yielder::default();
     let move_count = moves.len();
-    // The target's blocks are the larger ones, so they are read in order.
+    // A target's records refer to recent ones, so they are read in order.
     moves.sort_unstable_by_key(|(_, reference)| (reference.segment_index, reference.page));
     let validate_move = |(source_page, reference): (PageIndex, PageReference)| {
         yielder.yield_if_due();
         let (_, target) = targets.get(usize::from(reference.segment_index))?.as_ref()?;
-        // A block that was copied unchanged needs no decoding.
-        let is_equal = source.read_encoded_page(&mut source_reader, source_page).ok()?
-            == target.read_encoded_page(&mut target_reader, reference.page).ok()?
-            || source.read_page(&mut source_reader, source_page).ok()?
-                == target.read_page(&mut target_reader, reference.page).ok()?;
-        is_equal.then_some((source_page, reference))
+        source
+            .has_equal_page(target, [source_page, reference.page], &mut comparator)
+            .then_some((source_page, reference))
     };
     let validated_moves: Vec<_> = moves.into_iter().filter_map(validate_move).collect();
     let mut state = shared.lock();

@@ -678,6 +678,16 @@ impl Budget {
             || host.get_deficit(Level::Imminent).cast_signed() > host.get_projected_balance().max(0)
     }
 
+    /// Whether the budget and the quota of `domain` can afford records that are larger than necessary: a sixteenth is
+    /// available, and the segments, which cannot be spilled, take less than half of what they may.
+    pub fn can_afford_larger_records(&self, domain: DomainId) -> bool {
+        let can_afford = |planner: AllowancePlanner<'_>| {
+            planner.get_available_bytes() >= planner.get_capacity() / 16
+                && planner.pool.get_segment_bytes() < self.get_segment_headroom(domain, &planner)
+        };
+        !self.is_short_of_memory() && self.iterate_planners(domain).all(can_afford)
+    }
+
     pub fn get_unknown_client_bytes(&self) -> usize {
         self.host.get_charge(Resource::UnknownClients)
     }

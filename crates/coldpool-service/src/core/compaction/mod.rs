@@ -39,6 +39,8 @@ use super::{
 /// A scope is examined this long after it has changed. Pages that are copied during a burst of refaults die at
 /// once, so it exceeds the interval of a client's reports.
 const EXAMINATION_DELAY: Duration = Duration::from_millis(300);
+/// Fast records take half as much again as dense ones and cannot be spilled, so a full host settles them sooner.
+const URGENT_SETTLE_AGE: Duration = Duration::from_secs(5);
 /// The same for an isolated VM near its descriptor limit.
 const MERGE_DELAY: Duration = Duration::from_millis(10);
 /// A query costs each holder a scan of its page table, so a fruitless one delays the next by this much per holder.
@@ -405,7 +407,10 @@ impl Compaction {
         Criteria {
             lane,
             max_segment_bytes,
-            settle_age: may_settle.then_some(context.config.settle_after),
+            settle_age: may_settle.then(|| match context.budget.can_afford_larger_records(scope.domain) {
+                true => context.config.settle_after,
+                false => context.config.settle_after.min(URGENT_SETTLE_AGE),
+            }),
             is_settling_idle: self.queues[Lane::Settling as usize].is_empty()
                 && self.count_free_tasks(Lane::Settling, context) > 0,
             is_alone: self.rounds.is_empty() && self.searches.is_empty(),

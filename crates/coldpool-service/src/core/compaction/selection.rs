@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
-use coldpool_segment::{CompressionProfile, MAX_SEGMENT_PAGES};
+use coldpool_segment::{CompressionProfile, MAX_SEGMENT_PAGES, SegmentFormat};
 
 use super::score::{Score, Tolerance};
 use crate::core::registry::Scope;
@@ -258,7 +258,11 @@ pub fn select_sources(
     // A round with an obsolete segment fails on a full host, which must not keep the garbage of the others.
     let get_method = |candidate: &Candidate| {
         let is_obsolete = store.get_segment(candidate.key).is_some_and(|segment| segment.is_obsolete);
-        (candidate.profile, candidate.has_rejected_moves, is_obsolete)
+        // A holder of release 0.3.0 would make the round turn records into blocks.
+        let content = store.get_segment(candidate.key).and_then(|segment| segment.content);
+        let has_blocks =
+            content.is_some_and(|content| SegmentFormat::select(content.encodings) == SegmentFormat::Blocks);
+        (candidate.profile, candidate.has_rejected_moves, is_obsolete, has_blocks && !scope.is_private())
     };
     let (method, mut page_count) = (sources.first().map(get_method), 0);
     sources.retain(|candidate| Some(get_method(candidate)) == method);

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use coldpool_protocol::{Capabilities, PageReference, Refusal, RefusalReason, ServiceMessage};
 use coldpool_segment::{
-    CompressionProfile, EncodingSet, Fingerprint, MAX_SEGMENT_PAGES, PAGE_SIZE, get_max_segment_size,
+    EncodingSet, FastCodec, Fingerprint, GROUP_PAGES, MAX_SEGMENT_PAGES, PAGE_SIZE, get_max_segment_size,
 };
 
 use self::credits::{Credits, get_available_segment_bytes};
@@ -26,7 +26,6 @@ use super::registry::{Scope, ScopeKey};
 use super::store::{IndexState, MAX_INDEX_BYTES_PER_PAGE, Origin};
 use super::{Action, ClientKey, ConnectionKey, Context, Location, SegmentInfo, SegmentKey, Time};
 
-const PAGES_PER_BLOCK: usize = CompressionProfile::Fast.get_pages_per_block();
 /// How long an open segment accepts requests.
 const OPEN_DURATION: Duration = Duration::from_millis(60);
 /// An open segment takes a third of its scope's publishing clients, so that some validate while others wait for
@@ -78,6 +77,11 @@ impl OpenSegment {
     fn is_accepting(&self, now: Time) -> bool {
         now < self.closing_time && self.jobs.len() < self.max_job_count && !self.is_sealing
     }
+}
+
+/// LZ4 takes a third of the time of zstd and a third more memory, which a nearly full host does not have.
+fn select_codec(scope: Scope, context: &Context) -> FastCodec {
+    if context.budget.can_afford_larger_records(scope.domain) { FastCodec::Lz4 } else { FastCodec::Zstd }
 }
 
 #[derive(Default)]
@@ -159,10 +163,10 @@ impl Publication {
         job.charges.push(context.budget.charge(scope.domain, resource, unreserved_bytes));
 
         let segment = self.join_open_segment(scope, encodings, request.fingerprints.len(), context);
-        let first_block_index = segment.pages.index_count / PAGES_PER_BLOCK;
+        let first_block_index = segment.pages.index_count / GROUP_PAGES;
         let pages = segment.pages.place_pages(
             segment.key,
-            PAGES_PER_BLOCK,
+            GROUP_PAGES,
             &request.fingerprints,
             &mut matches,
             request.may_deduplicate,
@@ -184,6 +188,7 @@ impl Publication {
                 segment,
                 identity,
                 encodings,
+                codec: select_codec(scope, context),
                 bases,
                 first_block_index,
                 pages: pages.into_iter().map(|index| (index, request.fingerprints[index])).collect(),
@@ -256,7 +261,7 @@ impl Publication {
         let can_join = |segment: &OpenSegment| {
             segment.encodings == encodings
                 && segment.is_accepting(context.now)
-                && segment.pages.index_count + page_count.next_multiple_of(PAGES_PER_BLOCK) <= max_index_count
+                && segment.pages.index_count + page_count.next_multiple_of(GROUP_PAGES) <= max_index_count
         };
         if !segments.back().is_some_and(can_join) {
             let job_count: usize = segments.iter().map(|segment| segment.jobs.len()).sum();

@@ -1,29 +1,34 @@
-//! The middle of a compaction round, as straight-line code: a thread of its own waits while the workers assess,
-//! arrange and encode the live pages.
+//! The middle of a compaction round, as straight-line code: a thread of its own waits while the workers assess
+//! the sources, and copy or encode their live pages.
 
+mod assessment;
 mod layout;
+mod output;
+mod partition;
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
-use coldpool_linux::thread::Yielder;
 use coldpool_segment::{
-    Base, BlockEntry, CompressionProfile, Fingerprint, HEADER_SIZE, MAX_SEGMENT_PAGES, PAGE_SIZE, Page,
-    PageIndex, PageReader, ReadError, Sketch,
+    Base, CompressionProfile, DenseEncoder, Fingerprint, MAX_OPEN_SEGMENTS, MAX_SEGMENT_PAGES,
+    MIN_HISTORY_PAGES, PAGE_SIZE, Page, PlacementLimits, ReadError, SegmentFormat,
 };
-use parking_lot::Mutex;
 
-use self::layout::{Layout, LivePage, SourcePage, add_owner, get_single_owner, is_source_block, plan_layout};
+use self::assessment::{Assessment, assess_source};
+use self::layout::{Layout, LivePage, Method, SourcePage, plan_partitions};
+use self::output::Outputs;
+use self::partition::{Partition, Plan};
 use super::segment_file::{SegmentFile, SegmentView};
-use super::segment_writer::{GROUP_PAGES, Group, SegmentWriter, select_other_pages};
 use super::workers::Workers;
-use crate::core::{Location, Rewrite, RewriteError, RewriteSource, Score, SegmentKey};
+use crate::core::{Rewrite, RewriteError, RewriteSource, Score};
 
-/// The pages of one task. Publications wait for the workers meanwhile.
-const TASK_PAGES: usize = 1024;
-/// A round that copies only a part of its pages arranges as many as would fit at this compression ratio.
-const MAX_EXPECTED_RATIO: usize = 8;
+/// A page refers only to pages of its partition, so a round is divided only into ones of at least 512 MiB.
+const MIN_PARTITION_PAGES: usize = MAX_SEGMENT_PAGES;
+/// The buffer and the tables of an open segment.
+const OPEN_SEGMENT_BYTES: usize = 192 << 10;
+/// Memory in which a round makes progress even if it frees no source.
+const MIN_PARTIAL_GROWTH: usize = 128 * PAGE_SIZE;
 
 pub struct RewriteBases {
     pub for_reading: Vec<Arc<Base>>,
@@ -31,31 +36,14 @@ pub struct RewriteBases {
 }
 
 /// What the tasks of a round share.
-struct Job {
+pub struct Job {
     /// Without its sources.
     rewrite: Rewrite,
     files: Vec<Arc<SegmentFile>>,
     bases: RewriteBases,
     is_cancelled: Arc<AtomicBool>,
-    outputs: Mutex<Outputs>,
     /// The index of the first source that could not be read, and whether that was for lack of a base.
     unreadable_source: OnceLock<(u32, bool)>,
-}
-
-#[derive(Default)]
-struct Outputs {
-    segments: Vec<Output>,
-    total_bytes: usize,
-    max_bytes: usize,
-    /// A group did not fit, so some pages have no new location.
-    is_truncated: bool,
-}
-
-struct Output {
-    writer: Arc<SegmentWriter>,
-    part_index: usize,
-    block_count: usize,
-    bytes: usize,
 }
 
 /// Rewrites the sources of `rewrite`, whose `files` are in the same order. Returns them with the new segments.
@@ -67,20 +55,15 @@ pub fn run_rewrite(
     is_cancelled: Arc<AtomicBool>,
 ) -> (Vec<RewriteSource>, Result<Vec<SegmentFile>, RewriteError>) {
     let sources = std::mem::take(&mut rewrite.sources);
-    let job = Arc::new(Job {
-        rewrite,
-        files,
-        bases,
-        is_cancelled,
-        outputs: Mutex::default(),
-        unreadable_source: OnceLock::new(),
-    });
+    let job = Arc::new(Job { rewrite, files, bases, is_cancelled, unreadable_source: OnceLock::new() });
     let shared = job.clone();
-    let assess =
-        move |(index, source), _: &mut [Page]| Ok(assess_source(source, index, &shared.files[index]));
-    let assessments = workers.map(sources.into_iter().enumerate(), job.rewrite.max_task_count, assess);
-    let (mut sources, live_pages): (Vec<_>, Vec<_>) =
-        assessments.expect("an assessment cannot fail").into_iter().unzip();
+    let assess = move |(index, mut source), _: &mut [Page]| {
+        let (assessment, pages) = assess_source(&shared, &mut source, index);
+        Ok((source, assessment, pages))
+    };
+    let results = workers.map(sources.into_iter().enumerate(), job.rewrite.max_task_count, assess);
+    let (mut sources, assessments, live_pages): (Vec<_>, Vec<_>, Vec<_>) =
+        results.expect("an assessment cannot fail").into_iter().collect();
     let get_score = |(source, file): (&RewriteSource, &Arc<SegmentFile>)| Score {
         size: file.header.get_size(),
         garbage_bytes: source.dead_bytes,
@@ -89,12 +72,14 @@ pub fn run_rewrite(
     let scores: Vec<_> = sources.iter().zip(&job.files).map(get_score).collect();
     let choices = job.rewrite.tolerance.choose_sources(&scores, job.rewrite.max_output_bytes);
     sources.iter_mut().zip(&choices).for_each(|(source, is_chosen)| source.is_chosen = *is_chosen);
-    let pages = live_pages
-        .into_iter()
-        .zip(&choices)
-        .filter(|(_, is_chosen)| **is_chosen)
-        .flat_map(|(pages, _)| pages)
-        .collect();
+    let mut page_lists: Vec<_> =
+        live_pages.into_iter().zip(&choices).filter(|(_, is_chosen)| **is_chosen).collect();
+    // Inode numbers ascend, so this is the order of eviction, in which neighbours in a guest's memory stay together.
+    page_lists.sort_by_key(|(pages, _)| {
+        pages.first().map(|page| job.files[page.location.source_index as usize].header.get_id())
+    });
+    let pages = page_lists.into_iter().flat_map(|(pages, _)| pages).collect();
+    let copy = PageCopy { job: job.clone(), assessments: Arc::new(assessments), workers };
     let get_bytes = |file: &SegmentFile| file.header.get_size().next_multiple_of(PAGE_SIZE);
     let source_bytes: usize = job
         .files
@@ -103,13 +88,18 @@ pub fn run_rewrite(
         .map(|(file, is_chosen)| get_bytes(file) * usize::from(*is_chosen))
         .sum();
     let result = match job.rewrite.max_growth_bytes {
-        Some(growth_bytes) => {
-            copy_growing_pages(&job, pages, (source_bytes, growth_bytes), &mut sources, workers)
+        Some(growth_bytes) => copy.copy_growing_pages(pages, (source_bytes, growth_bytes), &mut sources),
+        None => {
+            copy.copy_pages(pages, job.rewrite.max_output_bytes, &mut sources).and_then(|plan| {
+                match plan.outputs.is_full() {
+                    true => Err(plan.outputs.build_limit_error(&job.rewrite)),
+                    false => Ok(plan.outputs.take_segments()),
+                }
+            })
         }
-        None => copy_pages(&job, pages, job.rewrite.max_output_bytes, &mut sources, workers),
     };
     let outputs = match result {
-        // Dense blocks have fewer pages where they would be slow to decode, so some content grows.
+        // The blocks of an earlier release can be smaller.
         Ok(files)
             if job.rewrite.profile == CompressionProfile::Dense
                 && job.rewrite.max_growth_bytes.is_none()
@@ -126,115 +116,132 @@ pub fn run_rewrite(
     (sources, outputs)
 }
 
-/// Finds the referenced pages that have no target yet, and the bytes of all others.
-fn assess_source(
-    mut source: RewriteSource,
-    index: usize,
-    file: &SegmentFile,
-) -> (RewriteSource, Vec<LivePage>) {
-    let mut owners = vec![0; source.targets.len()];
-    for holder in source.bitmaps.keys() {
-        let owner = get_single_owner(holder.0);
-        source.iterate_references(*holder, 0).for_each(|page| owners[page] = add_owner(owners[page], owner));
-    }
-    let (header, table) = (&file.header, file.read_block_table().unwrap_or_default());
-    let page_overhead =
-        (HEADER_SIZE + header.get_size() - header.get_entry_offset(0)) / file.iterate_pages().count().max(1);
-    let (source_index, mut pages) =
-        (u32::try_from(index).expect("descriptors bound the sources"), Vec::new());
-    for (page, fingerprint) in file.iterate_pages() {
-        let owner = owners[page.to_usize()];
-        if owner != 0 && source.targets[page.to_usize()].is_none() {
-            pages.push(LivePage { location: SourcePage { source_index, page }, fingerprint, owner });
-        } else if let Some(entry) = table.get(page.to_usize() / header.get_pages_per_block()) {
-            source.dead_bytes += entry.get_byte_range().len() / entry.get_page_count().max(1) + page_overhead;
-        }
-    }
-    source.dead_bytes =
-        if pages.is_empty() { header.get_size() } else { source.dead_bytes.min(header.get_size()) };
-    (source, pages)
+/// The part of a round that follows the choice of its sources.
+struct PageCopy<'a> {
+    job: Arc<Job>,
+    assessments: Arc<Vec<Assessment>>,
+    workers: &'a Workers,
 }
 
-/// Copies all `pages` if that takes at most `growth_bytes` more than the `source_bytes` that it frees, and otherwise
-/// those that fit into `growth_bytes`. Without its base, one source can exceed the memory of any round.
-fn copy_growing_pages(
-    job: &Arc<Job>,
-    mut pages: Vec<LivePage>,
-    (source_bytes, growth_bytes): (usize, usize),
-    sources: &mut [RewriteSource],
-    workers: &Workers,
-) -> io::Result<Vec<SegmentFile>> {
-    let max_bytes = job.rewrite.max_output_bytes.min(source_bytes + growth_bytes);
-    if growth_bytes < max_bytes.min(source_bytes + 2 * GROUP_PAGES * PAGE_SIZE) {
-        let result = copy_pages(job, pages.clone(), max_bytes, sources, workers);
-        if !job.outputs.lock().is_truncated {
-            return result;
+impl PageCopy<'_> {
+    /// Copies all `pages` if that takes at most `growth_bytes` more than the `source_bytes` that it frees, and
+    /// otherwise those that fit into `growth_bytes`. Without its base, one source can exceed the memory of any round.
+    fn copy_growing_pages(
+        &self,
+        pages: Vec<LivePage>,
+        (source_bytes, growth_bytes): (usize, usize),
+        sources: &mut [RewriteSource],
+    ) -> io::Result<Vec<SegmentFile>> {
+        let max_bytes = self.job.rewrite.max_output_bytes.min(source_bytes + growth_bytes);
+        if growth_bytes < max_bytes.min(source_bytes + MIN_PARTIAL_GROWTH) {
+            let plan = self.copy_pages(pages.clone(), max_bytes, sources)?;
+            if !plan.outputs.is_full() {
+                return Ok(plan.outputs.take_segments());
+            }
+            for LivePage { location, .. } in &pages {
+                sources[location.source_index as usize].targets[location.page.to_usize()] = None;
+            }
         }
-        for LivePage { location, .. } in &pages {
-            sources[location.source_index as usize].targets[location.page.to_usize()] = None;
+        let plan = self.copy_pages(pages, growth_bytes, sources)?;
+        let error = plan.outputs.is_full().then(|| plan.outputs.build_limit_error(&self.job.rewrite));
+        let segments = plan.outputs.take_segments();
+        error.filter(|_| segments.is_empty()).map_or(Ok(segments), Err)
+    }
+
+    /// Dense records are smaller than their sources. What that leaves of the round's memory goes to `task_count`
+    /// encoders, for open segments and for the history in which they find references.
+    fn build_plan(&self, sources: &[RewriteSource], max_bytes: usize, task_count: usize) -> Plan {
+        let Rewrite {
+            profile, max_task_count, max_output_bytes, max_segment_bytes, max_growth_bytes, ..
+        } = self.job.rewrite;
+        let chosen = self.assessments.iter().zip(sources).filter(|(_, source)| source.is_chosen);
+        let (live_bytes, page_count) = chosen.fold((0, 0), |(bytes, count), (assessment, _)| {
+            (bytes + assessment.copied_bytes, count + assessment.copied_count)
+        });
+        let needed_bytes = live_bytes
+            + live_bytes / 16
+            + SegmentFormat::Records.get_table_bytes(page_count)
+            + MIN_PARTIAL_GROWTH;
+        let (mut output_bytes, mut history_pages, mut max_open_count) = (max_bytes, MIN_HISTORY_PAGES, 1);
+        if profile == CompressionProfile::Dense && max_growth_bytes.is_none() {
+            let total_bytes =
+                max_output_bytes + (max_task_count - task_count) * profile.get_encoder_memory_bytes();
+            let spare_bytes = total_bytes.saturating_sub(needed_bytes) / task_count;
+            let extra_count = (spare_bytes / 4 / OPEN_SEGMENT_BYTES)
+                .min(live_bytes / max_segment_bytes)
+                .min(MAX_OPEN_SEGMENTS - 1);
+            let get_extra_bytes = |history_pages| {
+                DenseEncoder::get_memory_bytes(history_pages) - profile.get_encoder_memory_bytes()
+                    + extra_count * OPEN_SEGMENT_BYTES
+            };
+            while history_pages < page_count / task_count && get_extra_bytes(2 * history_pages) <= spare_bytes
+            {
+                history_pages *= 2;
+            }
+            max_open_count += extra_count;
+            output_bytes = max_bytes.min(total_bytes - task_count * get_extra_bytes(history_pages));
+        }
+        Plan {
+            job: self.job.clone(),
+            assessments: self.assessments.clone(),
+            outputs: Outputs::new(output_bytes),
+            history_pages,
+            limits: PlacementLimits {
+                format: self.job.get_format(),
+                max_segment_bytes,
+                max_open_count,
+                fast_record_bytes: live_bytes / page_count.max(1),
+            },
         }
     }
-    let mut remaining_count = MAX_EXPECTED_RATIO * growth_bytes / PAGE_SIZE + GROUP_PAGES;
-    pages.retain(|page| {
-        remaining_count -= usize::from(remaining_count > 0 && !job.is_base_page(page.location));
-        remaining_count > 0
-    });
-    copy_pages(job, pages, growth_bytes, sources, workers)
-}
 
-/// Writes `pages` into up to `max_bytes` of new segments, and sets their targets in `sources`.
-fn copy_pages(
-    job: &Arc<Job>,
-    pages: Vec<LivePage>,
-    max_bytes: usize,
-    sources: &mut [RewriteSource],
-    workers: &Workers,
-) -> io::Result<Vec<SegmentFile>> {
-    let Rewrite { profile, max_task_count, should_group_by_holder, may_mix_holders, may_deduplicate, .. } =
-        job.rewrite;
-    *job.outputs.lock() = Outputs { max_bytes, ..Outputs::default() };
-    let arrange =
-        move |pages, _: &mut [Page]| Ok(Layout::new(pages, should_group_by_holder, may_deduplicate));
-    let Layout { pages, duplicates } = workers.map([pages], 1, arrange)?.remove(0);
-    let shared = job.clone();
-    let compute_sketches = move |locations: Vec<SourcePage>, _: &mut [Page]| {
-        let mut sketches = vec![Sketch::default(); locations.len()];
-        let (indexes, locations): (Vec<_>, Vec<_>) =
-            locations.into_iter().enumerate().filter(|(_, location)| !shared.is_base_page(*location)).unzip();
-        shared.visit_pages(&locations, &mut PageReader::default(), |index, page| {
-            sketches[indexes[index]] = Sketch::compute(page)
-        })?;
-        Ok(sketches)
-    };
-    let batches = pages.chunks(TASK_PAGES).map(|pages| pages.iter().map(|page| page.location).collect());
-    let sketches = (profile == CompressionProfile::Dense)
-        .then(|| workers.map(batches, max_task_count, compute_sketches))
-        .transpose()?;
-    let plan = move |(pages, sketches): (Vec<_>, _), _: &mut [Page]| {
-        Ok(plan_layout(&pages, sketches, may_mix_holders))
-    };
-    let parts = workers.map([(pages, sketches.map(|sketches| sketches.concat()))], 1, plan)?.remove(0);
+    /// Writes `pages` into up to `max_bytes` of new segments, and sets the targets of those that fit in `sources`.
+    fn copy_pages(
+        &self,
+        pages: Vec<LivePage>,
+        max_bytes: usize,
+        sources: &mut [RewriteSource],
+    ) -> io::Result<Arc<Plan>> {
+        let Rewrite { profile, max_task_count, may_deduplicate, .. } = self.job.rewrite;
+        let may_mix_holders = self.job.rewrite.may_mix_holders && profile == CompressionProfile::Dense;
+        let task_count = (pages.len() / MIN_PARTITION_PAGES).clamp(1, max_task_count);
+        let methods: Vec<Method> = self.assessments.iter().map(|assessment| assessment.method).collect();
+        let arrange = move |pages, _: &mut [Page]| {
+            let Layout { pages, duplicates } = Layout::new(pages, &methods, may_deduplicate);
+            Ok((
+                plan_partitions(&pages, &methods, pages.len().div_ceil(task_count), may_mix_holders),
+                duplicates,
+            ))
+        };
+        let (page_lists, duplicates) = self.workers.map([pages], 1, arrange)?.remove(0);
 
-    let block_count = TASK_PAGES / profile.get_pages_per_block();
-    let tasks = parts
-        .iter()
-        .enumerate()
-        .flat_map(|(index, blocks)| blocks.chunks(block_count).map(move |blocks| (index, blocks.to_vec())));
-    let shared = job.clone();
-    let write =
-        move |(index, blocks): (_, Vec<_>), buffer: &mut [Page]| shared.write_blocks(index, &blocks, buffer);
-    let get_index = |location: SourcePage| (location.source_index as usize, location.page.to_usize());
-    for (location, target) in workers.map(tasks, max_task_count, write)?.into_iter().flatten() {
-        let (source, page) = get_index(location);
-        sources[source].targets[page] = Some(target);
+        let active_count = page_lists.len().clamp(1, max_task_count);
+        let plan = Arc::new(self.build_plan(sources, max_bytes, active_count));
+        let mut waiting = page_lists.into_iter().map(|pages| Partition::new(plan.clone(), pages));
+        let mut active: Vec<_> = waiting.by_ref().take(active_count).collect();
+        let get_index = |location: SourcePage| (location.source_index as usize, location.page.to_usize());
+        while !active.is_empty() {
+            let run_step = |mut partition: Partition, buffer: &mut [Page]| {
+                partition.run_step(buffer).map(|()| partition)
+            };
+            active = self.workers.map(active, active_count, run_step)?;
+            for (location, target) in active
+                .extract_if(.., |partition| partition.is_complete())
+                .flat_map(|partition| partition.targets)
+            {
+                let (source, page) = get_index(location);
+                sources[source].targets[page] = Some(target);
+            }
+            active.extend(waiting.by_ref().take(active_count - active.len()));
+        }
+        for ((source, page), (original_source, original_page)) in
+            duplicates.into_iter().map(|(copy, original)| (get_index(copy), get_index(original)))
+        {
+            sources[source].targets[page] = sources[original_source].targets[original_page];
+        }
+        drop(waiting);
+        Ok(plan)
     }
-    for ((source, page), (original_source, original_page)) in
-        duplicates.into_iter().map(|(copy, original)| (get_index(copy), get_index(original)))
-    {
-        sources[source].targets[page] = sources[original_source].targets[original_page];
-    }
-    let outputs = std::mem::take(&mut job.outputs.lock().segments).into_iter();
-    outputs.map(|output| Arc::into_inner(output.writer).expect("the tasks have ended").seal()).collect()
 }
 
 impl Job {
@@ -246,148 +253,12 @@ impl Job {
         self.get_source(location.source_index).segment.as_ref()[location.page.to_usize()]
     }
 
-    fn is_base_page(&self, location: SourcePage) -> bool {
-        self.bases.for_encoding.iter().any(|base| base.contains(self.get_fingerprint(location)))
+    fn get_format(&self) -> SegmentFormat {
+        SegmentFormat::select(self.rewrite.encodings)
     }
 
     fn record_read_error(&self, source_index: u32, error: ReadError) -> io::Error {
         let _ = self.unreadable_source.set((source_index, matches!(error, ReadError::MissingBase(_))));
         io::Error::other(error)
-    }
-
-    /// Reads `locations` in source order, which decodes each block once, and passes each page to `visit`.
-    fn visit_pages(
-        &self,
-        locations: &[SourcePage],
-        reader: &mut PageReader,
-        mut visit: impl FnMut(usize, &Page),
-    ) -> io::Result<()> {
-        if self.is_cancelled.load(Ordering::Relaxed) {
-            return Err(io::Error::other("a VM needs its memory"));
-        }
-        let mut order: Vec<usize> = (0..locations.len()).collect();
-        order.sort_unstable_by_key(|index| locations[*index]);
-        let mut yielder = Yielder::default();
-        for index in order {
-            let SourcePage { source_index, page } = locations[index];
-            let page = self.get_source(source_index).read_page(reader, page);
-            visit(index, page.map_err(|error| self.record_read_error(source_index, error))?);
-            yielder.yield_if_due();
-        }
-        Ok(())
-    }
-
-    /// The file of `block`, if that is a whole block of it that is valid in the outputs as it is.
-    fn find_whole_block(&self, block: &[SourcePage]) -> Option<SegmentView<'_>> {
-        let (file, Rewrite { profile, encodings, .. }) =
-            (&self.files[block[0].source_index as usize], &self.rewrite);
-        let is_valid = file.header.is_recompressed() == (*profile == CompressionProfile::Dense)
-            && file.header.get_pages_per_block() == profile.get_pages_per_block()
-            && encodings.contains_all(file.header.get_encodings())
-            && file.base_ids.iter().all(|id| self.bases.for_encoding.iter().any(|base| base.get_id() == *id));
-        (is_valid && is_source_block(block, profile.get_pages_per_block()))
-            .then(|| self.get_source(block[0].source_index))
-    }
-
-    /// Returns the new location of each page.
-    fn write_blocks(
-        &self,
-        part_index: usize,
-        blocks: &[Vec<SourcePage>],
-        buffer: &mut [Page],
-    ) -> io::Result<Vec<(SourcePage, Location)>> {
-        let pages_per_block = self.rewrite.profile.get_pages_per_block();
-        let (mut group, mut reader) = (
-            Group::new(self.rewrite.profile, self.rewrite.encodings, &self.bases.for_encoding),
-            PageReader::default(),
-        );
-        let mut targets = Vec::new();
-        for blocks in
-            blocks.chunks(GROUP_PAGES / pages_per_block).take_while(|_| !self.outputs.lock().is_truncated)
-        {
-            let locations: Vec<_> = blocks
-                .iter()
-                .filter(|block| self.find_whole_block(block).is_none())
-                .flatten()
-                .copied()
-                .collect();
-            let fingerprints: Vec<_> =
-                locations.iter().map(|location| self.get_fingerprint(*location)).collect();
-            let base_pages = group.find_base_pages(&fingerprints);
-            let locations = select_other_pages(&locations, &base_pages);
-            self.visit_pages(&locations, &mut reader, |index, page| buffer[index] = *page)?;
-            let (mut base_pages, mut other_pages) = (&base_pages[..], &*buffer);
-            for block in blocks {
-                match self.find_whole_block(block) {
-                    Some(source) => group
-                        .copy_block(&source, block[0].page, &mut reader)
-                        .map_err(|error| self.record_read_error(block[0].source_index, error))?,
-                    None => {
-                        let block = base_pages.split_off(..block.len()).expect("each page was looked up");
-                        group.encode_block(block, &mut other_pages)
-                    }
-                }
-            }
-            let Some((writer, key, first_block_index)) =
-                self.allocate_blocks(part_index, blocks.len(), group.get_byte_count())?
-            else {
-                break;
-            };
-            writer.write_group(first_block_index, &mut group)?;
-            for (block_index, block) in (first_block_index..).zip(blocks) {
-                let indexes =
-                    (block_index * pages_per_block..).map(|index| (key, PageIndex::from_usize(index)));
-                targets.extend(block.iter().copied().zip(indexes));
-            }
-        }
-        Ok(targets)
-    }
-
-    /// Reserves space for a group whose size is now known, so that no output passes a limit whatever its content.
-    /// Returns `None` if the group is left to a later round.
-    fn allocate_blocks(
-        &self,
-        part_index: usize,
-        block_count: usize,
-        block_bytes: usize,
-    ) -> io::Result<Option<(Arc<SegmentWriter>, SegmentKey, usize)>> {
-        let (rewrite, outputs) = (&self.rewrite, &mut *self.outputs.lock());
-        let pages_per_block = rewrite.profile.get_pages_per_block();
-        let bytes = block_bytes
-            + block_count * (size_of::<BlockEntry>() + pages_per_block * size_of::<Fingerprint>());
-        let has_capacity = |index: &usize| {
-            let output = &outputs.segments[*index];
-            output.bytes + bytes <= rewrite.max_segment_bytes
-                && (output.block_count + block_count) * pages_per_block <= MAX_SEGMENT_PAGES
-        };
-        let index =
-            outputs.segments.iter().rposition(|output| output.part_index == part_index).filter(has_capacity);
-        // The header, and the rounding to whole pages.
-        let bytes = bytes + if index.is_none() { 2 * PAGE_SIZE } else { 0 };
-        let index = index.unwrap_or(outputs.segments.len());
-        outputs.total_bytes += bytes;
-        outputs.is_truncated |= outputs.total_bytes > outputs.max_bytes || index >= rewrite.max_output_count;
-        if outputs.is_truncated && rewrite.max_growth_bytes.is_some() && !outputs.segments.is_empty() {
-            return Ok(None);
-        } else if outputs.is_truncated {
-            return Err(io::Error::other(format!(
-                "{} bytes in {} new segments exceed the reserved {} bytes or {} descriptors",
-                outputs.total_bytes,
-                index + 1,
-                outputs.max_bytes,
-                rewrite.max_output_count
-            )));
-        }
-        if index == outputs.segments.len() {
-            let writer = Arc::new(SegmentWriter::create(rewrite.identity, rewrite.profile)?);
-            outputs.segments.push(Output { writer, part_index, block_count: 0, bytes: 0 });
-        }
-        let output = &mut outputs.segments[index];
-        (output.block_count, output.bytes) = (output.block_count + block_count, output.bytes + bytes);
-        Ok(Some((
-            output.writer.clone(),
-            SegmentKey(rewrite.first_key.0 + index as u64),
-            output.block_count - block_count,
-        )))
     }
 }

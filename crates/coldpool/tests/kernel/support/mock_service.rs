@@ -15,11 +15,11 @@ use coldpool_protocol::{
     Capabilities, ClientId, ClientMessage, EvictionMode, MemoryNeeds, PageReference, Report, ServiceMessage,
     VmCommand,
 };
-use coldpool_segment::{CompressionProfile, DomainId, EncodingSet, PAGE_SIZE, Page, PageIndex, SegmentId};
+use coldpool_segment::{DomainId, PAGE_SIZE, Page, PageIndex, SegmentId};
 use rustix::event::{PollFd, PollFlags, poll};
 use tempfile::TempDir;
 
-use super::segment::{DOMAIN_ID, assemble_segment, encode_blocks};
+use super::segment::{DOMAIN_ID, Tier, encode_segment};
 use super::{
     LocalVm, MIB, Peer, create_filled_guest, create_options, create_vm_spec, list_segments, wait_for_socket,
 };
@@ -43,13 +43,7 @@ impl SegmentDraft {
     pub fn with_domain(pages: &[Page], domain_id: DomainId) -> Result<Self> {
         let file = create_memfd("coldpool-segment")?;
         let id = SegmentId(file.metadata()?.ino());
-        let blocks = encode_blocks(CompressionProfile::Fast, EncodingSet::REQUIRED, pages);
-        Ok(Self {
-            file,
-            id,
-            bytes: assemble_segment(id, domain_id, CompressionProfile::Fast, &blocks),
-            is_sealed: true,
-        })
+        Ok(Self { file, id, bytes: encode_segment((id, domain_id), Tier::Lz4, &[], pages), is_sealed: true })
     }
 
     pub fn write_file(mut self) -> Result<std::os::fd::OwnedFd> {

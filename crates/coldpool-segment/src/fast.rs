@@ -1,0 +1,66 @@
+//! The fast tier: records that cost little to encode and depend on no other record.
+
+use zstd::zstd_safe::{CCtx, CParameter};
+
+use crate::codec::Decompressor;
+use crate::{PAGE_SIZE, Page, Record, RecordKind};
+
+/// A page that LZ4 leaves this large is tried with zstd, whose entropy coder halves hexadecimal text, for example.
+const MAX_LZ4_BYTES: usize = PAGE_SIZE / 8 * 7;
+
+/// `journal/page-records.md` has the size and the time of each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FastCodec {
+    Lz4,
+    /// For pages that have no room for the larger records of LZ4.
+    Zstd,
+}
+
+pub struct FastEncoder {
+    codec: FastCodec,
+    context: CCtx<'static>,
+    buffer: Vec<u8>,
+}
+
+impl FastEncoder {
+    pub fn new(codec: FastCodec) -> Self {
+        let mut context = CCtx::create();
+        for parameter in [CParameter::CompressionLevel(1), CParameter::ContentSizeFlag(false)] {
+            context.set_parameter(parameter).expect("the zstd parameters are constants in their range");
+        }
+        // LZ4 checks no bounds if its worst case fits.
+        Self { codec, context, buffer: vec![0; PAGE_SIZE + 64] }
+    }
+
+    pub fn encode_page<'a>(&'a mut self, page: &'a Page) -> Record<'a> {
+        if self.codec == FastCodec::Lz4
+            && let Ok(length @ ..MAX_LZ4_BYTES) =
+                lz4::block::compress_to_buffer(page, None, false, &mut self.buffer)
+        {
+            return Record::new(RecordKind::Lz4, &self.buffer[..length]);
+        }
+        match self.context.compress2(&mut self.buffer[..], page) {
+            Ok(length) => Record::new(RecordKind::Zstd, &self.buffer[..length]).or_raw(page),
+            Err(_) => Record::new(RecordKind::Raw, page),
+        }
+    }
+}
+
+/// Returns `None` if `record` is not of the fast tier, or does not decode to one page.
+pub(crate) fn decode_fast_record(
+    record: &Record<'_>,
+    decompressor: &mut Decompressor,
+    page: &mut Page,
+) -> Option<()> {
+    let length = match record.kind {
+        RecordKind::Raw => {
+            record.payload.try_into().ok().map(|payload: &Page| *page = *payload).map(|()| PAGE_SIZE)
+        }
+        RecordKind::Lz4 => {
+            lz4::block::decompress_to_buffer(record.payload, PAGE_SIZE.try_into().ok(), page).ok()
+        }
+        RecordKind::Zstd => decompressor.decompress(page, record.payload),
+        RecordKind::BasePage | RecordKind::Dense => None,
+    };
+    (length? == PAGE_SIZE).then_some(())
+}
