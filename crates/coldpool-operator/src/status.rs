@@ -52,6 +52,9 @@ pub struct BaseStatus {
     pub id: Option<String>,
     pub page_count: usize,
     pub size_bytes: usize,
+    /// An estimate of how much larger the segments would be without it. It pays if this exceeds `size_bytes`.
+    #[serde(default)]
+    pub saved_bytes: usize,
     pub state: BaseState,
     pub error: Option<String>,
 }
@@ -154,6 +157,9 @@ pub struct Usage {
     pub used_bytes: usize,
     /// RAM of segments.
     pub object_bytes: usize,
+    /// The parts of `object_bytes` in each tier. After a restart, a segment is in neither until the service has read it.
+    pub fast_bytes: usize,
+    pub dense_bytes: usize,
     /// The part of `object_bytes` that belongs to VMs that have not reported to this service.
     pub unreported_object_bytes: usize,
     pub allowance_bytes: usize,

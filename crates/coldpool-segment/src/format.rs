@@ -1,7 +1,7 @@
 //! Layout of a segment. All integers are little-endian.
 //!
 //! ```text
-//! header | groups, in any order | base identities | group table | fingerprints
+//! header | groups, in any order | base savings | base identities | group table | fingerprints
 //! ```
 //!
 //! A group is a sequence of [records](crate::record) in version 2, and one compressed block in version 1. Every group

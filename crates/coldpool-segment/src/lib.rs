@@ -34,8 +34,8 @@ pub use page::{Fingerprint, PAGE_SIZE, Page, build_filled_page, find_fill_patter
 pub use placement::{MAX_OPEN_SEGMENTS, OpenSegment, Placement, PlacementLimits};
 pub use profile::{CompressionProfile, MIN_HISTORY_PAGES};
 pub use reader::{
-    EncodedPage, PageComparator, PageReader, ReadError, SegmentSource, read_base_ids, read_header,
-    read_page_sizes,
+    EncodedPage, PageComparator, PageReader, ReadError, SegmentSource, read_base_ids, read_base_savings,
+    read_header, read_page_sizes,
 };
 pub use record::{MAX_RECORD_SIZE, Record, RecordKind};
 pub use writer::{Appender, SegmentSink, SegmentWriter};

@@ -8,7 +8,7 @@ use crate::{
 };
 
 /// The header, the list of bases and the rounding to whole pages.
-const FIXED_SEGMENT_BYTES: usize = HEADER_SIZE + MAX_BASES * 8 + PAGE_SIZE;
+const FIXED_SEGMENT_BYTES: usize = HEADER_SIZE + MAX_BASES * 12 + PAGE_SIZE;
 /// This many consecutive pages go to the same segment, unless their references are in another.
 const STRIPE_PAGES: usize = 2048;
 pub const MAX_OPEN_SEGMENTS: usize = 32;

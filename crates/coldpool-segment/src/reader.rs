@@ -10,6 +10,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 
 use coldpool_linux::memfd::{SealedFile, SealedMapping};
+use zerocopy::little_endian::U32;
 use zerocopy::{FromBytes, IntoBytes};
 
 use self::blocks::BlockReader;
@@ -114,6 +115,18 @@ pub fn read_base_ids(source: &(impl SegmentSource + ?Sized), header: &Header) ->
         ids.as_mut_bytes(),
     )?;
     Ok(ids)
+}
+
+/// Returns, for each of [`read_base_ids`], about how many bytes larger the segment would be without that base.
+/// Version 1 does not record it, and yields zeros.
+pub fn read_base_savings(source: &(impl SegmentSource + ?Sized), header: &Header) -> io::Result<Vec<usize>> {
+    let mut savings = vec![U32::ZERO; header.get_base_list_size() / size_of::<BaseId>()];
+    if header.get_format() == SegmentFormat::Records {
+        let offset =
+            header.get_entry_offset(0).saturating_sub(header.get_base_list_size() + savings.as_bytes().len());
+        source.read_bytes(offset, savings.as_mut_bytes())?;
+    }
+    Ok(savings.into_iter().map(|bytes| bytes.get() as usize).collect())
 }
 
 /// Returns the stored size of each page index, without the tables. A block is divided evenly among its pages.

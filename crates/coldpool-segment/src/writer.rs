@@ -3,15 +3,16 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use zerocopy::IntoBytes;
+use zerocopy::little_endian::U32;
 
 use crate::codec::split_base_ids;
 use crate::format::narrow_offset;
 use crate::record::{Descriptor, GroupEntry, MAX_SEGMENT_BASES};
 use crate::{
-    BaseId, BlockEntry, DomainId, Encoding, EncodingSet, Fingerprint, GROUP_PAGES, HEADER_SIZE, Header,
+    Base, BaseId, BlockEntry, DomainId, Encoding, EncodingSet, Fingerprint, GROUP_PAGES, HEADER_SIZE, Header,
     MAX_SEGMENT_PAGES, PageIndex, Record, Reference, SegmentFormat, SegmentId,
 };
 
@@ -34,6 +35,8 @@ struct Tables {
     encodings: EncodingSet,
     has_references: bool,
     base_ids: Vec<BaseId>,
+    /// One for each of `base_ids`.
+    base_savings: Vec<U32>,
     entries: Vec<u8>,
     fingerprints: Vec<Fingerprint>,
 }
@@ -51,6 +54,7 @@ impl<S: SegmentSink> SegmentWriter<S> {
             encodings: if format == SegmentFormat::Records { EncodingSet::RECORDS } else { EncodingSet(0) },
             has_references: false,
             base_ids: Vec::new(),
+            base_savings: Vec::new(),
             entries: Vec::new(),
             fingerprints: Vec::new(),
         };
@@ -67,12 +71,13 @@ impl<S: SegmentSink> SegmentWriter<S> {
 
     /// Returns the position of `id` in the segment's list of bases.
     fn add_base(&self, id: BaseId) -> io::Result<u8> {
-        let ids = &mut self.lock_tables().base_ids;
+        let Tables { base_ids: ids, base_savings, .. } = &mut *self.lock_tables();
         let position = ids.iter().position(|other| *other == id).unwrap_or(ids.len());
         if position == MAX_SEGMENT_BASES {
             return Err(io::Error::other(format!("a segment refers to at most {MAX_SEGMENT_BASES} bases")));
         }
         ids.extend((position == ids.len()).then_some(id));
+        base_savings.resize(ids.len(), U32::ZERO);
         Ok(position.try_into().expect("MAX_SEGMENT_BASES is below 256"))
     }
 
@@ -83,14 +88,22 @@ impl<S: SegmentSink> SegmentWriter<S> {
         domain_id: DomainId,
         is_recompressed: bool,
     ) -> io::Result<(S, Header)> {
-        let Tables { mut end_offset, encodings, has_references, base_ids, entries, fingerprints } =
-            self.tables.into_inner().unwrap_or_else(PoisonError::into_inner);
+        let Tables {
+            mut end_offset,
+            encodings,
+            has_references,
+            base_ids,
+            base_savings,
+            entries,
+            fingerprints,
+        } = self.tables.into_inner().unwrap_or_else(PoisonError::into_inner);
         let counts =
             (base_ids.len().try_into().expect("add_base limits the bases"), fingerprints.len() / GROUP_PAGES);
-        let table_offset = end_offset + base_ids.as_bytes().len();
+        let base_savings = if self.format == SegmentFormat::Records { base_savings.as_bytes() } else { &[] };
+        let table_offset = end_offset + base_savings.len() + base_ids.as_bytes().len();
         let header =
             Header::new((id, domain_id), encodings, (is_recompressed, has_references), counts, table_offset);
-        for bytes in [base_ids.as_bytes(), &entries, fingerprints.as_bytes()] {
+        for bytes in [base_savings, base_ids.as_bytes(), &entries, fingerprints.as_bytes()] {
             self.sink.write_bytes(end_offset, bytes)?;
             end_offset += bytes.len();
         }
@@ -109,6 +122,8 @@ pub struct Appender {
     descriptors: Vec<Descriptor>,
     /// Each block's encoding, size and page count.
     blocks: Vec<(Encoding, usize, usize)>,
+    /// The bases that records may refer to, and what each has saved since the last flush.
+    bases: Vec<(Arc<Base>, usize)>,
     /// Saves the writer's lock for most references to a base.
     last_base: Option<(BaseId, u8)>,
     has_references: bool,
@@ -117,8 +132,9 @@ pub struct Appender {
 
 impl Appender {
     /// The first page gets the first index of group `group_index`.
-    pub fn new(group_index: usize) -> Self {
-        Self { first_index: group_index * GROUP_PAGES, ..Self::default() }
+    pub fn new(group_index: usize, bases: &[Arc<Base>]) -> Self {
+        let bases = bases.iter().map(|base| (base.clone(), 0)).collect();
+        Self { first_index: group_index * GROUP_PAGES, bases, ..Self::default() }
     }
 
     pub fn get_next_index(&self) -> PageIndex {
@@ -146,6 +162,15 @@ impl Appender {
         self.descriptors.push(record.serialize(index, get_position, &mut self.bytes)?);
         self.has_references |=
             record.references.iter().any(|reference| matches!(reference, Reference::Segment(_)));
+        // Without the base, the page would take about as much as the base's page does.
+        if let Some(location) = record.references.iter().find_map(|reference| match reference {
+            Reference::Base(location) => Some(location),
+            Reference::Segment(_) => None,
+        }) && let Some((base, saved_bytes)) =
+            self.bases.iter_mut().find(|(base, _)| base.get_id() == location.base)
+        {
+            *saved_bytes += base.get_stored_size(location.page).saturating_sub(record.get_size());
+        }
         self.fingerprints.push(fingerprint);
         self.flush_if_full(writer).map(|()| index)
     }
@@ -187,6 +212,11 @@ impl Appender {
             tables.entries.resize(end_index / GROUP_PAGES * entry_size, 0);
         }
         tables.fingerprints[self.first_index..end_index].copy_from_slice(&self.fingerprints);
+        for (base, saved_bytes) in &mut self.bases {
+            if let Some(position) = tables.base_ids.iter().position(|id| *id == base.get_id()) {
+                tables.base_savings[position] += narrow_offset(std::mem::take(saved_bytes));
+            }
+        }
         tables.has_references |= self.has_references;
         tables.encodings.0 |= self.blocks.iter().fold(0, |set, (encoding, ..)| set | 1 << *encoding as u8);
         let mut rows = tables.entries[self.first_index / GROUP_PAGES * entry_size..].chunks_mut(entry_size);

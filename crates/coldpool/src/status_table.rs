@@ -251,14 +251,30 @@ fn shorten_name(name: &str) -> String {
 fn list_host_notes(host: &HostStatus) -> Vec<Option<String>> {
     let unknown_size = format_bytes(host.unknown_client_bytes);
     let mut notes = vec![
+        (host.usage.object_bytes > 0).then(|| {
+            format!(
+                "{} fast, {} dense",
+                format_bytes(host.usage.fast_bytes),
+                format_bytes(host.usage.dense_bytes)
+            )
+        }),
         (host.base_bytes > 0).then(|| format!("{} in bases", format_bytes(host.base_bytes))),
         (host.unknown_client_bytes > 0).then(|| format!("{unknown_size} charged for unknown clients")),
         host.spill_error.as_ref().map(|error| format!("CANNOT SPILL: {error}")),
     ];
-    notes.extend(host.bases.iter().filter(|base| base.state != BaseState::Loaded).map(|base| {
+    notes.extend(host.bases.iter().map(|base| {
         let name = base.path.as_ref().or(base.id.as_ref())?;
         let cause = base.error.as_ref().map(|error| format!(": {error}")).unwrap_or_default();
-        Some(format!("base {name} {}{cause}", get_variant_name(base.state)))
+        Some(match base.state {
+            BaseState::Loaded => {
+                format!(
+                    "base {name} takes {} and saves {}",
+                    format_bytes(base.size_bytes),
+                    format_bytes(base.saved_bytes)
+                )
+            }
+            state => format!("base {name} {}{cause}", get_variant_name(state)),
+        })
     }));
     notes
 }

@@ -111,7 +111,7 @@ fn reload_and_wait_for_log(service: &mut ServiceProcess, config: &str, text: &st
 fn isolated_vms_share_only_the_base_and_read_it_with_the_service_dead() -> Result<()> {
     let (image, private_image) = (Image::build(1)?, Image::build(2)?);
     let mut service = start_service(&build_config("512MiB", &[&image.base_path], ""))?;
-    let base_status = serde_json::to_value(service.get_status()?.bases)?;
+    let mut expected_bases = service.get_status()?.bases;
     let mut vms = [&image, &image, &private_image, &private_image]
         .map(|image| image.start_vm(&service))
         .into_iter()
@@ -123,10 +123,35 @@ fn isolated_vms_share_only_the_base_and_read_it_with_the_service_dead() -> Resul
         assert_eq!(list_bases(vm.get_pid())? == service_bases, is_public);
         assert!(!fs::read_to_string(format!("/proc/{}/maps", vm.get_pid()))?.contains("coldpool-base"));
     }
-    assert_eq!(serde_json::to_value(&status.bases)?, base_status);
+    // Each page of two VMs is a record of 7 bytes instead of 4,096.
+    expected_bases[0].saved_bytes = 2 * (IMAGE_BYTES - IMAGE_BYTES / 4096 * 7);
+    assert_eq!(serde_json::to_value(&status.bases)?, serde_json::to_value(expected_bases)?);
     assert!((IMAGE_BYTES..IMAGE_BYTES / 10 * 11).contains(&status.base_bytes), "{}", status.base_bytes);
     service.kill();
     vms.iter_mut().try_for_each(|vm| vm.verify_all().map(drop))
+}
+
+#[test]
+fn status_shows_each_tier_and_the_saving_of_a_base_also_after_a_restart() -> Result<()> {
+    let image = Image::build(1)?;
+    let mut service = start_service(&build_config("512MiB", &[&image.base_path], ""))?;
+    let _vm = image.start_vm(&service)?;
+    let has_figures = |status: &HostStatus, is_dense: bool| {
+        let usage = &status.usage;
+        [usage.fast_bytes, usage.dense_bytes]
+            == if is_dense { [0, usage.object_bytes] } else { [usage.object_bytes, 0] }
+            && status.bases[0].saved_bytes == IMAGE_BYTES - IMAGE_BYTES / 4096 * 7
+    };
+    service.wait_for_status(TIMEOUT, |status| has_figures(status, false))?;
+    service.compact(TIMEOUT)?;
+    service.wait_for_status(TIMEOUT, |status| has_figures(status, true))?;
+    service.restart()?;
+    service.wait_for_status(TIMEOUT, |status| has_figures(status, true))?;
+    let mut command = std::process::Command::new(PROGRAM_PATH);
+    let output = command.args(["status", "--runtime-dir"]).arg(service.get_runtime_directory()).output()?;
+    let text = String::from_utf8(output.stdout)?;
+    assert!(text.contains("0 B fast") && text.contains("and saves 16.0 MiB"), "{text}");
+    Ok(())
 }
 
 #[test]

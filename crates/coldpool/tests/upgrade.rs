@@ -157,6 +157,55 @@ fn vms_of_a_domain_without_isolate_vms_keep_their_pages_and_later_ones_are_isola
     Ok(())
 }
 
+/// Returns the format versions of the segments that `vm` holds.
+fn list_segment_versions(vm: &VmHandle) -> Result<BTreeSet<u8>> {
+    let is_segment = |path: &std::path::PathBuf| {
+        std::fs::read_link(path).is_ok_and(|target| target.to_string_lossy().contains("coldpool-segment"))
+    };
+    let paths = std::fs::read_dir(format!("/proc/{}/fd", vm.get_pid()))?.flatten().map(|entry| entry.path());
+    Ok(paths.filter(is_segment).filter_map(|path| std::fs::read(path).ok()?.get(8).copied()).collect())
+}
+
+#[test]
+#[ignore = "needs an earlier release; run tools/check-release"]
+fn clients_of_both_segment_formats_evict_in_one_domain_through_an_upgrade_and_a_rollback() -> Result<()> {
+    let (older, newer) = (Launcher::find_release("0_3_0")?, Launcher::new(PROGRAM_PATH));
+    for isolates_vms in [false, true] {
+        let config = format!("budget = '1G'\n[[domain]]\nname = 'default'\nisolate_vms = {isolates_vms}");
+        let mut service = ServiceProcess::start(&newer, ServiceSpec::from_config(&config))?;
+        let mut vms = Vec::new();
+        for (launcher, seed) in [&newer, &older, &newer, &older].into_iter().zip(1..) {
+            let content = ContentSource::Synthetic(SyntheticContent::new(seed));
+            vms.push(VmHandle::spawn(launcher, &VmSpec::new("vm", 4 * VM_BYTES, content))?);
+        }
+        for vm in &mut vms {
+            vm.attach(service.get_socket_path("default"))?;
+            vm.fill()?;
+            vm.evict_all(TIMEOUT)?;
+        }
+        assert!(list_segment_versions(&vms[0])?.contains(&2));
+        for launcher in [&newer, &older, &newer, &older] {
+            service.launcher = launcher.clone();
+            service.restart()?;
+            service.wait_for_recovery(vms.len(), TIMEOUT)?;
+            service.compact(TIMEOUT)?;
+            // A third of the pages dies, so that the next service finds garbage in the segments of this one.
+            for vm in &mut vms {
+                let pages = 0..vm.get_page_count() / 3;
+                vm.execute::<()>(&Command::Rewrite { pages: pages.clone(), class: PageClass::Private })?;
+                assert!(vm.evict_all(TIMEOUT)? >= pages.len());
+            }
+            service.compact(TIMEOUT)?;
+            assert!(list_segment_versions(&vms[0])?.contains(&2));
+            assert_eq!(list_segment_versions(&vms[1])?, BTreeSet::from([1]));
+            assert_eq!(service.get_status()?.usage.statistics.rejected_delivery_count, 0);
+        }
+        service.kill();
+        vms.iter_mut().try_for_each(|vm| vm.verify_all().map(drop))?;
+    }
+    Ok(())
+}
+
 /// Guests of twice the budget, one with this build's client, run through an upgrade, a rollback and another upgrade.
 /// The host's monitor checks the budget, and that isolated VMs share no segment.
 fn check_full_host(version: &str, isolates_vms: bool) -> Result<()> {

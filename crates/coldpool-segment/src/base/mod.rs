@@ -28,7 +28,7 @@ use zerocopy::IntoBytes;
 
 use crate::codec::Decompressor;
 use crate::reader::read_value;
-use crate::{BaseId, Fingerprint, Page, PageIndex, SegmentSource};
+use crate::{BaseId, Fingerprint, PAGE_SIZE, Page, PageIndex, SegmentSource};
 
 /// Limit on the bases of one encoder.
 pub const MAX_BASES: usize = 32;
@@ -199,6 +199,11 @@ impl<S: SegmentSource + ?Sized> Base<S> {
         let bytes = self.read_encoded_page(index, buffer)?;
         let is_decoded = self.header.get_codec().decompress_page(decompressor, bytes, page);
         is_decoded.then_some(()).ok_or(BaseError::Page { id: self.get_id(), page: index })
+    }
+
+    /// Zero if the base lacks page `index`.
+    pub(crate) fn get_stored_size(&self, index: PageIndex) -> usize {
+        self.read_entry(index).map_or(0, |entry| usize::from(entry.length.get()).min(PAGE_SIZE))
     }
 
     fn read_entry(&self, index: PageIndex) -> Option<PageEntry> {

@@ -156,11 +156,12 @@ fn an_equal_page_costs_a_reference_and_a_relocated_page_a_small_delta() {
     for (tier, guest, max_bytes) in
         [(Tier::Blocks, 0, 2 + 2 * 8 + 8 * 4), (Tier::Lz4, 0, 8 * 7), (Tier::Dense, 1, 300)]
     {
-        // A dense encoder searches mostly the base that has matched before.
-        let seeds = if tier == Tier::Dense { 0..PAGES_PER_BASE } else { 2..10 };
+        // A dense encoder searches only one of its bases for most pages.
+        let (seeds, bases) =
+            if tier == Tier::Dense { (0..PAGES_PER_BASE, &bases[..1]) } else { (2..10, &bases[..]) };
         let pages: Vec<Page> = seeds.map(|seed| make_page(seed, guest)).collect();
-        let bytes = encode_segment(IDENTITY, tier, &bases, &pages);
-        let (segment, header) = PinnedSegment::open(&bytes, &bases).unwrap();
+        let bytes = encode_segment(IDENTITY, tier, bases, &pages);
+        let (segment, header) = PinnedSegment::open(&bytes, bases).unwrap();
         let stored_bytes: u16 = read_page_sizes(&segment, &header).unwrap().iter().sum();
         assert!(stored_bytes <= max_bytes, "{tier:?}: {stored_bytes} bytes");
     }

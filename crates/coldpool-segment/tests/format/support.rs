@@ -46,7 +46,7 @@ pub struct SegmentBuilder {
 
 impl SegmentBuilder {
     pub fn new(format: SegmentFormat) -> Self {
-        Self { writer: SegmentWriter::new(Buffer::default(), format), appender: Appender::new(0) }
+        Self { writer: SegmentWriter::new(Buffer::default(), format), appender: Appender::new(0, &[]) }
     }
 
     pub fn add_record(&mut self, record: &Record<'_>, fingerprint: Fingerprint) -> PageIndex {
@@ -71,6 +71,7 @@ pub fn encode_segment(
 ) -> Vec<u8> {
     let encodings = if tier == Tier::Blocks { EncodingSet::BLOCKS } else { EncodingSet::SUPPORTED };
     let mut builder = SegmentBuilder::new(SegmentFormat::select(encodings));
+    builder.appender = Appender::new(0, bases);
     let fingerprints: Vec<_> = pages.iter().map(Fingerprint::compute).collect();
     let base_pages = BaseMatcher::new(encodings, bases).find_equal_pages(&fingerprints);
     if tier == Tier::Blocks {

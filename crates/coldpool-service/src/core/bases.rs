@@ -539,6 +539,7 @@ impl Bases {
             id: info.map(|info| info.id.to_string()),
             page_count: info.map_or(0, |info| info.page_count),
             size_bytes: size,
+            saved_bytes: 0,
             state,
             error,
         };

@@ -327,6 +327,8 @@ pub struct SegmentInfo {
     pub is_recompressed: bool,
     pub fingerprints: Fingerprints,
     pub base_ids: Vec<BaseId>,
+    /// The bytes that each of `base_ids` saves.
+    pub base_savings: Vec<usize>,
 }
 
 /// Copies the live pages of those `sources` that are worth it into new segments.

@@ -1,10 +1,11 @@
 //! The status, in pages, so that no single call visits every client.
 
+use std::collections::HashMap;
 use std::ops::Bound;
 
 use coldpool_operator::{CompactionStatus, DomainStatus, HostStatus, Usage, VmStatus};
 use coldpool_protocol::{EvictionMode, Refusal, Report, ReportExtension};
-use coldpool_segment::DomainId;
+use coldpool_segment::{BaseId, DomainId};
 
 use super::budget::Resource;
 use super::registry::{Client, Domain};
@@ -18,6 +19,7 @@ pub struct StatusBuilder {
     status: HostStatus,
     domain_ids: Vec<DomainId>,
     last_client: Option<ClientKey>,
+    base_savings: HashMap<BaseId, usize>,
 }
 
 impl StatusBuilder {
@@ -25,6 +27,16 @@ impl StatusBuilder {
     pub fn finish(self) -> HostStatus {
         let mut status = self.status;
         status.usage.used_bytes = status.service_bytes + status.base_bytes;
+        // A base can be listed under several paths and copies, and its saving counts once.
+        for (id, saved_bytes) in self.base_savings {
+            let id = Some(id.to_string());
+            status
+                .bases
+                .iter_mut()
+                .filter(|base| base.id == id)
+                .take(1)
+                .for_each(|base| base.saved_bytes = saved_bytes);
+        }
         for domain in &mut status.domains {
             // The domain's `object_bytes` replace the VMs' shares, which are rounded and leave out unheld segments.
             for VmStatus { usage, .. } in &domain.vms {
@@ -56,6 +68,8 @@ fn add_usage(total: &mut Usage, usage: &Usage) {
     total.unreported_client_count += usage.unreported_client_count;
     total.used_bytes += usage.used_bytes;
     total.object_bytes += usage.object_bytes;
+    total.fast_bytes += usage.fast_bytes;
+    total.dense_bytes += usage.dense_bytes;
     total.unreported_object_bytes += usage.unreported_object_bytes;
     total.allowance_bytes += usage.allowance_bytes;
     total.unpooled_bytes += usage.unpooled_bytes;
@@ -79,6 +93,11 @@ impl Core {
         let mut clients = registry.get_clients().range((start, Bound::Unbounded));
         for (key, client) in clients.by_ref().take(VMS_PER_PAGE) {
             builder.last_client = Some(*key);
+            for (_, segment) in self.context.store.iterate_holdings(*key) {
+                for (id, saved_bytes) in segment.base_ids.iter().zip(&segment.base_savings) {
+                    *builder.base_savings.entry(*id).or_default() += saved_bytes / segment.holders.len();
+                }
+            }
             if let Ok(index) = builder.domain_ids.binary_search(&client.scope.domain) {
                 builder.status.domains[index].vms.push(self.build_vm_status(*key, client));
             }
@@ -154,6 +173,12 @@ impl Core {
         let (budget, store) = (&self.context.budget, &self.context.store);
         let object_bytes: usize =
             store.iterate_holdings(key).map(|(_, segment)| segment.size / segment.holders.len()).sum();
+        let sum_tier = |is_dense| {
+            let segments = store.iterate_holdings(key).map(|(_, segment)| segment);
+            let segments = segments
+                .filter(|segment| segment.content.is_some_and(|content| content.is_recompressed == is_dense));
+            segments.map(|segment| segment.size / segment.holders.len()).sum()
+        };
         let (report, extension) = client.report.clone().unwrap_or_default();
         let owned_bytes = match (client.scope.is_owned, &client.report) {
             (false, _) => 0,
@@ -191,6 +216,8 @@ impl Core {
                     + unpooled_bytes
                     + object_bytes,
                 object_bytes,
+                fast_bytes: sum_tier(false),
+                dense_bytes: sum_tier(true),
                 unreported_object_bytes: if client.report.is_none() { object_bytes } else { 0 },
                 allowance_bytes: budget.get_allowance_bytes(key),
                 unpooled_bytes: report

@@ -9,7 +9,7 @@ use coldpool_linux::memfd::{SealedFile, SealedMapping};
 use coldpool_linux::shared_buffer::get_fixed_size;
 use coldpool_segment::{
     Base, BaseId, DomainId, Fingerprint, Header, PAGE_SIZE, Page, PageIndex, PageReader, ReadError,
-    SegmentId, SegmentSource, read_base_ids, read_header,
+    SegmentId, SegmentSource, read_base_ids, read_base_savings, read_header,
 };
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
@@ -20,6 +20,7 @@ pub struct SegmentFile {
     pub file: SealedFile,
     pub header: Header,
     pub base_ids: Vec<BaseId>,
+    base_savings: Vec<usize>,
     /// It exceeds the size if the file has huge pages.
     allocated_bytes: usize,
     /// The index compares against these, so fingerprints exist once in RAM.
@@ -111,6 +112,7 @@ impl SegmentFile {
             .try_for_each(|offset| file.read_bytes(offset, &mut buffer))?;
         Ok(Self {
             base_ids: read_base_ids(&file, &header)?,
+            base_savings: read_base_savings(&file, &header)?,
             fingerprints: file.map_tail(header.get_fingerprint_range().start)?,
             file,
             header,
@@ -133,6 +135,7 @@ impl SegmentFile {
             is_recompressed: self.header.is_recompressed(),
             fingerprints: self.clone(),
             base_ids: self.base_ids.clone(),
+            base_savings: self.base_savings.clone(),
         }
     }
 

@@ -107,7 +107,14 @@ impl Segments {
             let (bases, stored_bytes) = (bases.clone(), stored_bytes.clone());
             self.encoders.submit(move |buffer| {
                 let encoder = RequestEncoder::new(encodings, codec, &bases);
-                let result = encode_pages(&writer, encoder, group_index, &request, &pages, buffer);
+                let result = encode_pages(
+                    &writer,
+                    encoder,
+                    Appender::new(group_index, &bases),
+                    &request,
+                    &pages,
+                    buffer,
+                );
                 drop((writer, request));
                 match result {
                     Ok(bytes) => _ = stored_bytes.fetch_add(bytes, Ordering::Relaxed),
@@ -200,12 +207,12 @@ impl Segments {
 fn encode_pages(
     writer: &SegmentWriter,
     mut encoder: RequestEncoder,
-    first_group_index: usize,
+    mut appender: Appender,
     request: &File,
     pages: &[(usize, Fingerprint)],
     buffer: &mut [Page],
 ) -> io::Result<usize> {
-    let (mut appender, mut yielder) = (Appender::new(first_group_index), Yielder::default());
+    let mut yielder = Yielder::default();
     for pages in pages.chunks(BUFFER_PAGES) {
         let (indexes, mut fingerprints): (Vec<_>, Vec<_>) = pages.iter().copied().unzip();
         let base_pages = encoder.matcher.find_equal_pages(&fingerprints);

@@ -73,6 +73,7 @@ impl File {
             is_recompressed,
             fingerprints: self.pages.clone(),
             base_ids: Vec::new(),
+            base_savings: Vec::new(),
         }
     }
 }

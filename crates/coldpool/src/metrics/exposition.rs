@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 
-use coldpool_operator::{BaseState, HostStatus, Usage, VmStatus};
+use coldpool_operator::{BaseState, BaseStatus, HostStatus, Usage, VmStatus};
 use coldpool_protocol::{EvictionMode, LatencyHistogram, RefusalReason};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
@@ -39,6 +39,8 @@ const DETAILED_USAGE_METRICS: &[Definition<Usage>] = &[
     ("used_bytes", Gauge, "RAM in use, including overhead and segments.", |usage| usage.used_bytes as f64),
     ("allowance_bytes", Gauge, "RAM that VMs may use without asking.", |usage| usage.allowance_bytes as f64),
     ("object_bytes", Gauge, "RAM of the segments that store evicted pages.", |usage| usage.object_bytes as f64),
+    ("fast_bytes", Gauge, "Object bytes in the fast tier.", |usage| usage.fast_bytes as f64),
+    ("dense_bytes", Gauge, "Object bytes in the dense tier.", |usage| usage.dense_bytes as f64),
     ("spill_reserved_bytes", Gauge, "Disk space of spill files.", |usage| usage.statistics.spill_reserved_bytes as f64),
     ("observed_cold_bytes", Gauge, "Cold pages found in observe mode.", |usage| usage.statistics.observed_cold_bytes as f64),
     ("probe_faults", Counter, "Faults on pages under test for coldness.", |usage| usage.statistics.probe_fault_count as f64),
@@ -61,6 +63,12 @@ const HOST_METRICS: &[Definition<HostStatus>] = &[
     ("recovering", Gauge, "1 while a restarted service waits for its clients.", |host| host.is_recovering.into()),
     ("published_bytes", Counter, "Segment bytes written by eviction.", |host| host.compaction.published_bytes as f64),
     ("rewritten_bytes", Counter, "Segment bytes written by compaction.", |host| host.compaction.rewritten_bytes as f64),
+];
+
+#[rustfmt::skip]
+const BASE_METRICS: &[Definition<BaseStatus>] = &[
+    ("size_bytes", Gauge, "Memory of the base.", |base| base.size_bytes as f64),
+    ("saved_bytes", Gauge, "About how much larger the segments would be without the base.", |base| base.saved_bytes as f64),
 ];
 
 #[rustfmt::skip]
@@ -118,6 +126,13 @@ impl Collector for StatusCollector {
         writer.write_family("host_mode", Gauge, "1 for the eviction mode in effect.", modes)?;
         writer.write_definitions("host", HOST_METRICS, &[(Labels::new(), host)])?;
         writer.write_usage("host", &[(Labels::new(), &host.usage)])?;
+
+        let bases =
+            host.bases.iter().filter(|base| matches!(base.state, BaseState::Loaded | BaseState::Retired));
+        let bases: Vec<_> = bases
+            .filter_map(|base| Some((vec![("base", base.path.clone().or(base.id.clone())?)], base)))
+            .collect();
+        writer.write_definitions("base", BASE_METRICS, &bases)?;
 
         let quotas =
             domains.iter().filter_map(|(labels, domain)| Some((labels.clone(), domain.quota_bytes? as f64)));

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
-use coldpool_segment::{CompressionProfile, MAX_SEGMENT_PAGES, SegmentFormat};
+use coldpool_segment::{CompressionProfile, MAX_SEGMENT_PAGES, PAGE_SIZE, SegmentFormat};
 
 use super::score::{Score, Tolerance};
 use crate::core::registry::Scope;
@@ -190,6 +190,9 @@ pub fn select_sources(
 
     // Once one segment is old enough, those of half its age join it.
     let is_older = |segment: &Segment, history: &History, divisor| {
+        // Settling incompressible pages early would free nothing.
+        let is_raw = segment.content.is_some_and(|content| segment.size >= content.page_count * PAGE_SIZE);
+        let settle_age = settle_age.map(|age| if is_raw { config.settle_after } else { age });
         segment.is_fast()
             && !history.has_no_size_gain
             && settle_age.is_some_and(|age| segment.creation_time + age / divisor <= *now)

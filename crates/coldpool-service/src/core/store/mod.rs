@@ -83,6 +83,7 @@ pub struct Segment {
     pub is_corrupt: bool,
     /// The bases that its blocks refer to, once its content is known.
     pub base_ids: Vec<BaseId>,
+    pub base_savings: Vec<usize>,
     /// It may keep a retired base alive.
     pub is_obsolete: bool,
     file: Option<OpenFile>,
@@ -290,6 +291,7 @@ impl Store {
                 has_duplicates: false,
                 is_corrupt: false,
                 base_ids: Vec::new(),
+                base_savings: Vec::new(),
                 is_obsolete: false,
                 file: None,
                 index_state: IndexState::Absent,
@@ -342,12 +344,12 @@ impl Store {
     }
 
     fn open_file(&mut self, key: SegmentKey, info: SegmentInfo, budget: &mut Budget) {
-        let SegmentInfo { size, encodings, is_recompressed, fingerprints, base_ids, .. } = info;
+        let SegmentInfo { size, encodings, is_recompressed, fingerprints, base_ids, base_savings, .. } = info;
         let (scope, page_count) =
             (self.segments[&key].scope, iterate_pages((*fingerprints).as_ref()).count());
         self.recharge_segment(key, scope, size, budget);
         let segment = self.segments.get_mut(&key).expect("the segment is declared");
-        segment.base_ids = base_ids;
+        (segment.base_ids, segment.base_savings) = (base_ids, base_savings);
         segment.content = Some(Content {
             page_count,
             index_count: (*fingerprints).as_ref().len(),

@@ -7,7 +7,7 @@ use super::layout::{LivePage, Method, SourcePage, add_owner, get_single_owner};
 use crate::core::RewriteSource;
 
 /// A dense source is encoded again once the dead records that a copy would keep exceed this share of the live ones.
-const MAX_RETAINED_PERCENT: usize = 25;
+const MAX_RETAINED_PERCENT: usize = 8;
 
 pub struct Assessment {
     pub method: Method,

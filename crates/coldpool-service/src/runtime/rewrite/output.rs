@@ -1,11 +1,12 @@
 //! The new segments of a round, and their limits.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use coldpool_segment::{
-    Appender, CompressionProfile, Encoding, Fingerprint, GROUP_PAGES, OpenSegment, PageIndex, ReadError,
-    Record, SegmentWriter,
+    Appender, Base, CompressionProfile, Encoding, Fingerprint, GROUP_PAGES, OpenSegment, PageIndex,
+    ReadError, Record, SegmentWriter,
 };
 use parking_lot::Mutex;
 
@@ -88,6 +89,7 @@ pub struct OutputFile {
 pub struct Output<'a> {
     pub rewrite: &'a Rewrite,
     pub outputs: &'a Outputs,
+    pub bases: &'a [Arc<Base>],
     pub segment: &'a mut OpenSegment<OutputFile>,
 }
 
@@ -104,7 +106,7 @@ impl Output<'_> {
         bytes: usize,
         index_count: usize,
     ) -> Result<(&SegmentWriter, &mut Appender), AppendError> {
-        let Self { rewrite, outputs, segment } = self;
+        let Self { rewrite, outputs, bases, segment } = self;
         if !segment.has_capacity(bytes, index_count) {
             return Err(AppendError::SegmentFull);
         }
@@ -115,6 +117,7 @@ impl Output<'_> {
             let segments = &mut *outputs.segments.lock();
             outputs.require(segments.len() < rewrite.max_output_count)?;
             *writer = Some((segments.len(), create_writer(rewrite.encodings).map_err(AppendError::Io)?));
+            *appender = Appender::new(0, bases);
             segments.push(None);
         }
         Ok((&writer.as_ref().expect("it was just created").1, appender))

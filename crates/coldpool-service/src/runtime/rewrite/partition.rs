@@ -37,7 +37,12 @@ pub struct Plan {
 
 impl Plan {
     fn bind_output<'a>(&'a self, segment: &'a mut OpenSegment<OutputFile>) -> Output<'a> {
-        Output { rewrite: &self.job.rewrite, outputs: &self.outputs, segment }
+        Output {
+            rewrite: &self.job.rewrite,
+            outputs: &self.outputs,
+            bases: &self.job.bases.for_encoding,
+            segment,
+        }
     }
 
     fn seal_segment(&self, mut segment: OpenSegment<OutputFile>, codecs: &mut Codecs) -> io::Result<()> {
