@@ -59,6 +59,7 @@ Each entry records one design decision: the problem, every option with its numbe
 | [Block encoding](block-encoding.md) | Reversible filters run before zstd |
 | [Block size: ratio against decoding time](block-size.md) | Blocks have at most 8 pages, which trades ratio for decoding time |
 | [Similar pages](similar-pages.md) | Sketches group similar pages into one block |
+| [The dense codec](dense-codec.md) | One page against up to three similar pages, with pre-trained tables instead of zstd |
 | [The CPU time of eviction and settling](encoding-time.md) | The CPU time of the first pass and of settling |
 | [Public bases](public-bases.md) | Isolated VMs refer to the pages of public images |
 | [The life cycle of a base](base-life-cycle.md) | A base is charged once, and stays for as long as a segment needs it |

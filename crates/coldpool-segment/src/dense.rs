@@ -1,7 +1,7 @@
 //! The dense tier: one page is coded against a few similar pages of its segment or of a base.
 //!
 //! [`DenseEncoder`] selects those references. [`PayloadEncoder`] and [`PayloadDecoder`] convert between a page and
-//! its payload, given the references. `docs/format.md` specifies the payload, and `journal/dense-codec.md` has
+//! its payload, given the references. `docs/dense-payload.md` specifies the payload, and `journal/dense-codec.md` has
 //! the gain of each part.
 
 #![expect(

@@ -1,4 +1,4 @@
-//! Decodes a payload. `docs/format.md` specifies it.
+//! Decodes a payload. `docs/dense-payload.md` specifies it.
 
 use std::io;
 

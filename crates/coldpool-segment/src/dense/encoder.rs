@@ -12,7 +12,9 @@ use crate::{Base, Page, PageIndex};
 
 /// What a reference saves for each feature that only it has, and what it costs, in bytes.
 const BYTES_PER_FEATURE: i32 = 12;
-const BYTES_PER_REFERENCE: i32 = 16;
+const BYTES_PER_REFERENCE: i32 = 4;
+/// The bases are not searched if an earlier page has this share of the features.
+const SKIP_BASE_PERCENT: usize = 75;
 /// Decoding times, in the units of a [`Closure`].
 const RAW_PAGE_COST: u8 = 6;
 const BASE_PAGE_COST: u8 = 12;
@@ -39,12 +41,11 @@ struct Candidate {
     closure: Closure,
 }
 
-struct Selection {
+struct Selection<'a> {
     segment: u16,
+    /// The estimated saving in bytes, net of the price of the decoding time.
     score: i32,
-    pages: ArrayVec<PageId, MAX_REFERENCES>,
-    features: FeatureSet,
-    closure: Closure,
+    candidates: ArrayVec<&'a Candidate, MAX_REFERENCES>,
 }
 
 /// Encodes a run: pages in address order, which fill several segments at once.
@@ -102,27 +103,27 @@ impl DenseEncoder {
             }
         }
         let mut slots = ArrayVec::<usize, MAX_REFERENCES>::new();
-        selection
-            .pages
-            .retain(|id| self.sources.load_page(*id, read_earlier).map(|slot| slots.push(slot)).is_some());
+        selection.candidates.retain(|candidate| {
+            self.sources.load_page(candidate.page, read_earlier).map(|slot| slots.push(slot)).is_some()
+        });
         let pages: ArrayVec<_, MAX_REFERENCES> =
             slots.iter().map(|slot| self.sources.get_page(*slot)).collect();
-
-        let is_encoded = self.payload_encoder.encode(page, &pages, payload);
+        let kept_count = self.payload_encoder.encode_with_fewer_references(page, &pages, payload);
         drop(pages);
-        let id = PageId::from_segment(index);
-        if is_encoded {
-            selection
-                .closure
-                .add_page(id, (self.payload_encoder.estimate_decoding_time() / 256).min(255) as u8);
-        } else {
-            selection = Selection::new(default_segment);
-            selection.closure.add_page(id, RAW_PAGE_COST);
+        selection.candidates.truncate(kept_count.unwrap_or(0));
+
+        let (mut closure, mut covered) = (Closure::EMPTY, FeatureSet::default());
+        for candidate in &selection.candidates {
+            closure = closure.unite(&candidate.closure).expect("the union with more candidates had room");
+            covered = covered.unite(candidate.features);
         }
-        self.history.add_page(id, selection.segment, selection.closure, &features, selection.features);
+        let (id, cost) = (PageId::from_segment(index), self.payload_encoder.estimate_decoding_time() / 256);
+        closure.add_page(id, kept_count.map_or(RAW_PAGE_COST, |_| cost.min(255) as u8));
+        self.history.add_page(id, selection.segment, closure, &features, covered);
         self.sources.insert_page(id, page);
-        let references = selection.pages.iter().map(|id| self.sources.get_reference(*id));
-        EncodedRecord { segment: selection.segment, references: is_encoded.then(|| references.collect()) }
+        let references =
+            selection.candidates.iter().map(|candidate| self.sources.get_reference(candidate.page));
+        EncodedRecord { segment: selection.segment, references: kept_count.map(|_| references.collect()) }
     }
 
     /// See [`PayloadEncoder::get_last_samples`].
@@ -156,7 +157,10 @@ impl DenseEncoder {
                 },
             ),
         );
-        if let Some(id) = self.sources.find_base_page(page)
+        if candidates.iter().all(|candidate: &Candidate| {
+            candidate.features.count_features() as usize * 100
+                < features.get_hashes().len() * SKIP_BASE_PERCENT + 1
+        }) && let Some(id) = self.sources.find_base_page(page)
             && let Some(slot) = self.sources.load_page(id, read_earlier)
         {
             let filter = BloomFilter::new(&Features::compute(self.sources.get_page(slot)));
@@ -173,21 +177,21 @@ impl DenseEncoder {
     }
 
     /// Greedy set cover: adds the candidate whose features save the most bytes, net of its decoding time.
-    fn select_references(&self, candidates: &[Candidate], segment: u16) -> Selection {
-        let mut selection = Selection::new(segment);
-        while !selection.pages.is_full() {
+    fn select_references<'a>(&self, candidates: &'a [Candidate], segment: u16) -> Selection<'a> {
+        let mut selection = Selection { segment, score: 0, candidates: ArrayVec::new() };
+        let (mut covered, mut closure) = (FeatureSet::default(), Closure::EMPTY);
+        while !selection.candidates.is_full() {
             let (mut best_score, mut best_extension) = (0, None);
             for candidate in
                 candidates.iter().filter(|candidate| candidate.segment.is_none_or(|own| own == segment))
             {
-                let features = selection.features.unite(candidate.features);
-                let new_count = features.count_features() - selection.features.count_features();
+                let new_count = covered.unite(candidate.features).count_features() - covered.count_features();
                 let saving = new_count.cast_signed() * BYTES_PER_FEATURE - BYTES_PER_REFERENCE;
                 if saving <= best_score {
                     continue;
                 }
-                let Some(closure) = selection.closure.unite(&candidate.closure) else { continue };
-                let added_cost = (closure.get_cost() - selection.closure.get_cost()).cast_signed();
+                let Some(union) = closure.unite(&candidate.closure) else { continue };
+                let added_cost = (union.get_cost() - closure.get_cost()).cast_signed();
                 // A page that is not cached is also decoded again by a sequential restore.
                 let price = if self.sources.is_cached(candidate.page) {
                     CACHED_PAGE_PRICE
@@ -195,27 +199,15 @@ impl DenseEncoder {
                     UNCACHED_PAGE_PRICE
                 };
                 let score = saving - added_cost * price / 8;
-                if score > best_score && closure.get_cost() <= MAX_CLOSURE_COST {
-                    (best_score, best_extension) = (score, Some((candidate.page, features, closure)));
+                if score > best_score && union.get_cost() <= MAX_CLOSURE_COST {
+                    (best_score, best_extension) = (score, Some((candidate, union)));
                 }
             }
-            let Some((page, features, closure)) = best_extension else { break };
-            selection.pages.push(page);
+            let Some((candidate, union)) = best_extension else { break };
+            selection.candidates.push(candidate);
             selection.score += best_score;
-            (selection.features, selection.closure) = (features, closure);
+            (covered, closure) = (covered.unite(candidate.features), union);
         }
         selection
-    }
-}
-
-impl Selection {
-    fn new(segment: u16) -> Self {
-        Self {
-            segment,
-            score: 0,
-            pages: ArrayVec::new(),
-            features: FeatureSet::default(),
-            closure: Closure::EMPTY,
-        }
     }
 }

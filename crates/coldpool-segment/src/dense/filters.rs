@@ -7,6 +7,13 @@ use crate::{PAGE_SIZE, Page};
 
 const WORD_COUNT: usize = PAGE_SIZE / 8;
 pub const MAX_STRIDE: usize = 32;
+const GUESS_BYTES: usize = PAGE_SIZE / 2;
+const MIN_VOTES: u16 = 4;
+const STRIDE_PERCENT: u16 = 60;
+const MIN_PROGRESSIONS: u16 = 24;
+const DELTA_PERCENT: u16 = 75;
+const POINTER_GAIN: u16 = 5;
+const MIN_SIGNS: u16 = 64;
 const CALL_OPCODE: u8 = 0xe8;
 const POINTER_RANGE: u32 = 1 << 15;
 const POINTER_TAG: u32 = 0x9d9d_8000;
@@ -97,7 +104,7 @@ fn exchange_pointers(page: &mut Page, address: u32) {
 #[inline(never)]
 pub fn guess_address(page: &Page) -> Option<u32> {
     let (mut previous_words, mut votes) = ([0_u32; 256], [0_u16; 256]);
-    for word in page.as_chunks().0.iter().map(|bytes| u32::from_le_bytes(*bytes)) {
+    for word in page[..GUESS_BYTES].as_chunks().0.iter().map(|bytes| u32::from_le_bytes(*bytes)) {
         if word.wrapping_add(1 << 16) >= 1 << 17 {
             let bucket = ((word >> 12).wrapping_mul(0x9e37_79b1) >> 24) as usize;
             // A value that repeats the previous one of its bucket is a constant, and has no vote.
@@ -105,7 +112,7 @@ pub fn guess_address(page: &Page) -> Option<u32> {
             previous_words[bucket] = word;
         }
     }
-    let most_votes = votes.iter().copied().max().filter(|&count| count >= 6)?;
+    let most_votes = votes.iter().copied().max().filter(|&count| count >= MIN_VOTES)?;
     let address = previous_words[votes.iter().position(|&count| count == most_votes)?] & !0xfff;
     (address.abs_diff(POINTER_TAG) > 4 * POINTER_RANGE).then_some(address)
 }
@@ -122,7 +129,7 @@ pub fn select_conversion(page: &Page) -> (Conversion, bool) {
         sign_count += u16::from(is_sign);
         call_count += u16::from(is_sign & (*opcode == CALL_OPCODE));
     }
-    if sign_count < 64 {
+    if sign_count < MIN_SIGNS {
         return (Conversion::None, false);
     }
     if call_count >= 12 && sign_count < 1400 && sign_count / 40 < call_count {
@@ -132,7 +139,8 @@ pub fn select_conversion(page: &Page) -> (Conversion, bool) {
         guess_address(page).map(|address| Conversion::Pointers { address }).filter(|conversion| {
             let mut converted_page = *page;
             conversion.apply(&mut converted_page);
-            count_distinct_words(&read_words(&converted_page)) + 5 <= count_distinct_words(&read_words(page))
+            count_distinct_words(&read_words(&converted_page)) + POINTER_GAIN
+                <= count_distinct_words(&read_words(page))
         });
     (conversion.unwrap_or(Conversion::None), true)
 }
@@ -150,7 +158,7 @@ pub fn apply_predictor(page: &mut Page, reference: Option<&Page>) -> Option<Pred
         if differences.iter().filter(|difference| *difference & 0xff == 0).count() >= WORD_COUNT / 4 {
             let changed_words = build_array(|index| if differences[index] == 0 { 0 } else { words[index] });
             let count = count_distinct_words(&differences);
-            if (count + 4) * 4 < count_distinct_words(&changed_words) * 3 {
+            if (count + 4) * 100 < count_distinct_words(&changed_words) * DELTA_PERCENT {
                 best = Some((count, Predictor::Reference, differences));
             }
         }
@@ -160,7 +168,9 @@ pub fn apply_predictor(page: &mut Page, reference: Option<&Page>) -> Option<Pred
         predictions[stride..].copy_from_slice(&words[..WORD_COUNT - stride]);
         let differences = subtract_words(&words, &predictions);
         let count = count_distinct_words(&differences);
-        if count < best.as_ref().map_or(count_distinct_words(&words) * 60 / 100, |(count, ..)| *count) {
+        if count
+            < best.as_ref().map_or(count_distinct_words(&words) * STRIDE_PERCENT / 100, |(count, ..)| *count)
+        {
             best = Some((count, Predictor::EarlierWord { stride }, differences));
         }
     }
@@ -193,7 +203,7 @@ pub fn revert_predictor(predictor: Predictor, record: &Page, page: &mut Page) {
 #[inline(always)]
 fn find_stride(words: &Words) -> Option<usize> {
     let low_bits: [u16; WORD_COUNT] = build_array(|index| words[index] as u16);
-    let (mut best_count, mut best_stride) = (24, None);
+    let (mut best_count, mut best_stride) = (MIN_PROGRESSIONS, None);
     for stride in 1..=MAX_STRIDE {
         const START: usize = 2 * MAX_STRIDE;
         let (a, b, c) = (&low_bits[START..], &low_bits[START - stride..], &low_bits[START - 2 * stride..]);

@@ -21,6 +21,7 @@ const LITERAL_COST: i64 = 20;
 const RECENT_OFFSET_COSTS: [i64; 3] = [34, 44, 44];
 const NEW_OFFSET_COST: i64 = 38;
 const ALIGNED_OFFSET_SAVING: i64 = 6;
+const SKIP_SHIFT: usize = 6;
 const LAZY_COST: i64 = 4;
 const PAGE_END: usize = PAGE_START + PAGE_SIZE;
 
@@ -146,7 +147,7 @@ fn find_sequences(parser: &Parser, window: &Window, reference_count: usize, sequ
         }
         let mut best = parser.find_match::<3, SEARCH_DEPTH>(window, index, &recent_offsets);
         if best >> 32 <= 0 {
-            index += 1 + ((index - run_start) >> 6);
+            index += 1 + ((index - run_start) >> SKIP_SHIFT);
             continue;
         }
         while best >> 16 & 0xffff < GOOD_LENGTH && index < PAGE_END - MIN_MATCH_LENGTH {

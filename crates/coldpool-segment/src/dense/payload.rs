@@ -1,4 +1,4 @@
-//! Encodes a page against given references. `docs/format.md` specifies the payload.
+//! Encodes a page against given references. `docs/dense-payload.md` specifies the payload.
 
 use arrayvec::ArrayVec;
 use multiversion::multiversion;
@@ -68,6 +68,12 @@ impl Streams {
     }
 }
 
+struct Filters {
+    /// That of the page, then those of its references.
+    conversions: ArrayVec<Conversion, { MAX_REFERENCES + 1 }>,
+    predictor: Option<Predictor>,
+}
+
 /// Has no state between pages, and does not allocate after its creation.
 pub struct PayloadEncoder {
     window: Box<Window>,
@@ -113,36 +119,70 @@ impl PayloadEncoder {
     /// # Panics
     /// If there are more than [`MAX_REFERENCES`] `references`.
     pub fn encode(&mut self, page: &Page, references: &[&Page], payload: &mut Vec<u8>) -> bool {
-        assert!(references.len() <= MAX_REFERENCES);
-        // Each field of the header is a value and its number of bits.
-        let mut header = ArrayVec::<(usize, u32), { MAX_REFERENCES + 8 }>::new();
+        let filters = self.parse_page(page, references);
+        self.write_payload(&filters, references.len(), payload)
+    }
+
+    /// Like [`Self::encode`], but leaves out the last references if the payload needs none of them. Returns the
+    /// number of references that it keeps.
+    pub(super) fn encode_with_fewer_references(
+        &mut self,
+        page: &Page,
+        references: &[&Page],
+        payload: &mut Vec<u8>,
+    ) -> Option<usize> {
+        let filters = self.parse_page(page, references);
+        let reference_count = match filters.predictor {
+            Some(predictor) => usize::from(predictor == Predictor::Reference),
+            None => count_used_references(&self.sequences, references.len()),
+        };
+        self.write_payload(&filters, reference_count, payload).then_some(reference_count)
+    }
+
+    /// Fills the window and the sequences.
+    fn parse_page(&mut self, page: &Page, references: &[&Page]) -> Filters {
         let (conversion, has_words) = filters::select_conversion(page);
-        header.push(match conversion {
-            Conversion::None => (0, 2),
-            Conversion::Calls => (1, 2),
-            Conversion::Pointers { .. } => (2, 2),
-        });
+        let mut conversions = ArrayVec::new();
         for (number, source) in [page].iter().chain(references).enumerate() {
             let mut conversion = conversion;
-            if let Conversion::Pointers { address } = &mut conversion {
-                *address = (number > 0).then(|| filters::guess_address(source)).flatten().unwrap_or(*address);
-                header.push((*address as usize >> 12, 20));
+            if let Conversion::Pointers { address } = &mut conversion
+                && number > 0
+            {
+                *address = filters::guess_address(source).unwrap_or(*address);
             }
             let copy = self.window.get_page_mut(number);
             *copy = **source;
             conversion.apply(copy);
+            conversions.push(conversion);
         }
         let (filtered_page, reference) = self.window.split_first_pages();
         let reference = references.first().map(|_| reference);
         let predictor = has_words.then(|| filters::apply_predictor(filtered_page, reference)).flatten();
-        header.push(match predictor {
+        let reference_count = if predictor.is_some() { 0 } else { references.len() };
+        self.window.set_reference_count(reference_count);
+        self.parser.parse_page(&self.window, reference_count, &mut self.sequences);
+        Filters { conversions, predictor }
+    }
+
+    fn write_payload(&mut self, filters: &Filters, reference_count: usize, payload: &mut Vec<u8>) -> bool {
+        // Each field of the header is a value and its number of bits.
+        let mut header = ArrayVec::<(usize, u32), { MAX_REFERENCES + 3 }>::new();
+        header.push(match filters.conversions[0] {
+            Conversion::None => (0, 2),
+            Conversion::Calls => (1, 2),
+            Conversion::Pointers { .. } => (2, 2),
+        });
+        for conversion in &filters.conversions[..=reference_count] {
+            if let Conversion::Pointers { address } = conversion {
+                header.push((*address as usize >> 12, 20));
+            }
+        }
+        header.push(match filters.predictor {
             None => (0, 1),
             Some(Predictor::Reference) => (0b11, 2),
             Some(Predictor::EarlierWord { stride }) => ((stride - 1) << 2 | 0b01, 7),
         });
-        let reference_count = if predictor.is_some() { 0 } else { references.len() };
-        self.window.set_reference_count(reference_count);
-        self.parser.parse_page(&self.window, reference_count, &mut self.sequences);
+        let reference_count = if filters.predictor.is_some() { 0 } else { reference_count };
         convert_to_symbols(&self.window, &self.sequences, reference_count, &mut self.streams);
         let Some((family, literal_model)) = select_literal_model(&self.streams) else { return false };
         let mut writer = BitWriter { output: &mut self.output, start: OUTPUT_BYTES, bits: 0, bit_count: 0 };
@@ -183,6 +223,19 @@ impl PayloadEncoder {
     pub(super) fn estimate_decoding_time(&self) -> usize {
         2000 + 2 * self.streams.literal_count + 20 * self.sequences.len()
     }
+}
+
+/// Keeps the first reference in any case, because the initial offsets and the first differences depend on it.
+fn count_used_references(sequences: &[Sequence], reference_count: usize) -> usize {
+    let (mut position, mut used_count) = (0, 1);
+    for sequence in sequences.iter().take_while(|_| reference_count > 1) {
+        position += usize::from(sequence.run_length);
+        // The differences of the next literals are taken at this offset too, but from later positions.
+        used_count = used_count
+            .max((usize::from(sequence.offset) + PAGE_SIZE - 1).saturating_sub(position) / PAGE_SIZE);
+        position += usize::from(sequence.match_length);
+    }
+    used_count.min(reference_count)
 }
 
 #[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]

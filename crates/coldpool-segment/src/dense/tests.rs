@@ -1,6 +1,8 @@
 use std::collections::HashSet;
 
 use proptest::prelude::*;
+use twox_hash::XxHash3_64;
+use zerocopy::IntoBytes;
 
 use super::*;
 use crate::test_pages::*;
@@ -88,6 +90,12 @@ fn check_run(pages: &[Page], page_capacity: usize) -> Vec<(References, usize)> {
         (references, payload.len())
     };
     pages.iter().enumerate().map(encode_page).collect()
+}
+
+/// Stored records depend on every entry, and the fixtures use only a few models.
+#[test]
+fn the_decoding_tables_never_change() {
+    assert_eq!(XxHash3_64::oneshot(models::get_decoding_models().as_bytes()), 2_140_093_849_888_751_932);
 }
 
 #[test]

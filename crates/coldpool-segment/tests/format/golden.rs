@@ -42,6 +42,8 @@ enum Content {
     Records,
     /// Pages that equal, resemble and differ from those of the base fixture.
     Guest,
+    /// Pages for each filter of the dense codec, and pages that are made of parts of earlier ones.
+    Mixed,
 }
 
 const FIXTURES: &[Fixture] = &[
@@ -93,6 +95,20 @@ const FIXTURES: &[Fixture] = &[
         is_recompressed: false,
         content: Content::Records,
         page_count: 3,
+    },
+    Fixture {
+        name: "v2-dense",
+        form: Form::Records(Tier::Dense, &[RecordKind::Dense]),
+        is_recompressed: true,
+        content: Content::Mixed,
+        page_count: 24,
+    },
+    Fixture {
+        name: "v2-dense-with-base",
+        form: Form::Records(Tier::Dense, &[RecordKind::Dense, RecordKind::BasePage]),
+        is_recompressed: true,
+        content: Content::Guest,
+        page_count: 10,
     },
 ];
 
@@ -160,10 +176,53 @@ fn generate_page(content: Content, page_index: u64) -> Page {
             }
             (Content::Guest, _) if page_index == 2 => word_index,
             (Content::Guest, _) => return generate_page(Content::Records, page_index),
+            (Content::Mixed, _) => return generate_mixed_page(page_index),
         };
         *word = value.to_le_bytes();
     }
     page
+}
+
+fn generate_mixed_page(page_index: u64) -> Page {
+    let mut bytes = Vec::new();
+    for item_index in 0_u64.. {
+        let random = XxHash3_64::oneshot_with_seed(page_index, &item_index.to_le_bytes());
+        let offset = bytes.len() as u64;
+        let padding = |byte, count: u64| vec![byte; usize::try_from(count).unwrap()];
+        bytes.extend(match page_index % 8 {
+            0 | 1 => {
+                format!("request {item_index} took {} ms for {:x}\n", random % 999, random >> 24).into_bytes()
+            }
+            // Calls of four functions.
+            2 => [
+                &[0xe8],
+                &(random % 4 * 70_001 + 9000 - offset).to_le_bytes()[..4],
+                &padding(0x90, random >> 59),
+            ]
+            .concat(),
+            // Objects that point to themselves.
+            3 => [
+                &(0x7f00_8000_0000 + (page_index << 12) + offset).to_le_bytes()[..],
+                &padding(0, random >> 62 << 3),
+            ]
+            .concat(),
+            4 => (item_index * 40 + item_index % 3 * 7919 + page_index).to_le_bytes().to_vec(),
+            // The same addresses in kernels at different offsets.
+            5 => (0xffff_8880_0000_0000
+                + (page_index << 30)
+                + (XxHash3_64::oneshot(&item_index.to_le_bytes()) >> 40))
+                .to_le_bytes()
+                .to_vec(),
+            6 => (item_index * 37 + random % 9).to_le_bytes()[..4].to_vec(),
+            _ => generate_mixed_page(page_index - [7, 6, 1][bytes.len() / 1500])[bytes.len() % 1500 + 3..]
+                [..100]
+                .to_vec(),
+        });
+        if bytes.len() >= PAGE_SIZE {
+            break;
+        }
+    }
+    *bytes.first_chunk().unwrap()
 }
 
 #[test]
