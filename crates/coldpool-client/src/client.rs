@@ -28,6 +28,7 @@ use coldpool_segment::PAGE_SIZE;
 use crate::addresses::{Addresses, MAX_SHARD_COUNT, intersect};
 use crate::core::UNPINNED_IO_MESSAGE;
 use crate::error::{Context, Error, FailureAction};
+use crate::memory::KernelHandles;
 use crate::runtime::control::{ControlThread, EvictionProgress, Inheritance, MAX_EVICTION_DELAY, Request};
 use crate::runtime::endpoint::Endpoint;
 use crate::runtime::restorer::restore_ranges;
@@ -155,7 +156,8 @@ impl Client {
         let endpoint = Endpoint::new(&options.socket_path).context("resolve the socket path")?;
         let marker_name = get_marker_thread_name(endpoint.get_path());
         let host_marker = HostMarker::new(endpoint.get_path());
-        let shared = Arc::new(Shared::new(options.fault_scope, options.failure_action, read_shard_count()?)?);
+        let handles = KernelHandles::open_all(options.fault_scope, read_shard_count()?)?;
+        let shared = Arc::new(Shared::new(handles, options.failure_action)?);
         let (requests, request_receiver) = mpsc::channel();
         let receive_buffer = MappedArray::new(MAX_MESSAGE_SIZE).context("map a message buffer")?;
         let userfaultfds: Vec<_> =

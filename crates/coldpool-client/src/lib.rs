@@ -29,7 +29,11 @@ mod runtime;
 mod shard;
 mod standard_error;
 mod store;
+mod sync;
 
+#[cfg(test)]
+#[allow(unsafe_code)]
+mod model;
 #[cfg(test)]
 #[allow(unsafe_code)]
 mod test_support;

@@ -12,7 +12,7 @@ use rustix::mm::Advice;
 
 use crate::addresses::{CHUNK_SIZE, get_page_range};
 use crate::core::SpillTask;
-use crate::memory::{AdoptedRange, Cancellation};
+use crate::memory::{AdoptedRange, Cancellation, KernelHandles};
 use crate::page_state::Transition;
 use crate::runtime::shared::Shared;
 use crate::runtime::spill_thread::run_task;
@@ -25,7 +25,11 @@ use crate::{FailureAction, FaultScope};
 pub fn create_shared(chunk_count: usize) -> (Shared, &'static Mapping) {
     let mapping = Box::leak(Box::new(Mapping::with_huge_page_offset(chunk_count * CHUNK_SIZE, 0).unwrap()));
     mapping.set_huge_pages(true);
-    let shared = Shared::new(FaultScope::UserModeOnly, FailureAction::RaiseSigbus, 1).unwrap();
+    let shared = Shared::new(
+        KernelHandles::open_all(FaultScope::UserModeOnly, 1).unwrap(),
+        FailureAction::RaiseSigbus,
+    )
+    .unwrap();
     shared.lock().core.account.allowance.add_grant(usize::MAX);
     register_mapping(&shared, mapping, true);
     (shared, mapping)

@@ -8,7 +8,7 @@ use syn::visit::{self, Visit};
 use syn::{Attribute, ExprMethodCall, ImplItemFn, ItemFn, ItemMod, ItemUse, UseTree};
 
 /// Any module may import these.
-const COMMON_MODULES: [&str; 5] = ["addresses", "error", "fault", "page_state", "standard_error"];
+const COMMON_MODULES: [&str; 6] = ["addresses", "error", "fault", "page_state", "standard_error", "sync"];
 /// Every other top-level module, with those that it may import.
 const LAYERS: [(&str, &[&str]); 9] = [
     ("allowance", &[]),
@@ -24,11 +24,12 @@ const LAYERS: [(&str, &[&str]); 9] = [
 /// They do no I/O and read no clock.
 const PURE_MODULES: [&str; 6] = ["addresses", "allowance", "core", "fault", "heuristics", "page_state"];
 /// Prefixes of the paths through which a module could do either. Some of them only lead to a function that does.
-const IMPURE_PATHS: [&str; 16] = [
+const IMPURE_PATHS: [&str; 17] = [
     "coldpool_linux",
     "coldpool_protocol::Channel",
     "crate::error",
     "crate::standard_error",
+    "crate::sync",
     "eprintln",
     "println",
     "rustix",
@@ -111,6 +112,12 @@ impl Visit<'_> for References {
     fn visit_impl_item_fn(&mut self, item: &ImplItemFn) {
         if !is_test_only(&item.attrs) {
             visit::visit_impl_item_fn(self, item);
+        }
+    }
+
+    fn visit_local(&mut self, local: &syn::Local) {
+        if !is_test_only(&local.attrs) {
+            visit::visit_local(self, local);
         }
     }
 

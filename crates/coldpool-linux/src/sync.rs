@@ -111,6 +111,7 @@ fn wake_waiters(word: &AtomicU32, max_count: i32) -> bool {
     futex::wake(word, Flags::PRIVATE, max_count.cast_unsigned()).is_ok_and(|count| count > 0)
 }
 
+#[derive(Default)]
 pub struct WaitTimeoutResult(bool);
 
 impl WaitTimeoutResult {
@@ -153,10 +154,14 @@ impl Condvar {
         self.wait_for(guard, deadline.saturating_duration_since(Instant::now()))
     }
 
-    pub fn wait_for<T>(&self, guard: &mut MutexGuard<'_, T>, timeout: Duration) -> WaitTimeoutResult {
+    pub fn wait_for<R: lock_api::RawMutex, T>(
+        &self,
+        guard: &mut lock_api::MutexGuard<'_, R, T>,
+        timeout: Duration,
+    ) -> WaitTimeoutResult {
         self.waiter_count.fetch_add(1, SeqCst);
         let (count, timeout) = (self.notification_count.load(SeqCst), Timespec::try_from(timeout).ok());
-        MutexGuard::unlocked(guard, || {
+        lock_api::MutexGuard::unlocked(guard, || {
             let result = futex::wait(&self.notification_count, Flags::PRIVATE, count, timeout.as_ref());
             self.waiter_count.fetch_sub(1, SeqCst);
             WaitTimeoutResult(result == Err(Errno::TIMEDOUT))

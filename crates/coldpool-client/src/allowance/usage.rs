@@ -6,7 +6,13 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use coldpool_segment::PAGE_SIZE;
 
 use super::page_counts::{PageClass, PageCounts};
+#[cfg(test)]
+use crate::model::scheduling::OrderedCounter;
 use crate::page_state::PageState;
+
+/// In unit tests, the model checker can switch threads at each access.
+#[cfg(not(test))]
+type OrderedCounter = AtomicUsize;
 
 /// A quantity whose owner reports each change.
 #[derive(Clone, Copy)]
@@ -42,9 +48,9 @@ pub struct MemoryUsage {
     /// Indexed by [`PageClass`]. The classes are disjoint, so no reader finds a subset larger than its superset.
     page_counts: [AtomicUsize; PageClass::ALL.len()],
     /// The sum of the charged classes. A reader of those could miss pages that move from one to another.
-    charged_count: AtomicUsize,
+    charged_count: OrderedCounter,
     gauges: [AtomicUsize; Gauge::UsedSpillSlots as usize + 1],
-    reserved_bytes: [AtomicUsize; Purpose::Exemption as usize + 1],
+    reserved_bytes: [OrderedCounter; Purpose::Exemption as usize + 1],
     /// The segments count against the allowance.
     owns_segments: AtomicBool,
     has_changed: AtomicBool,

@@ -134,7 +134,7 @@ impl GuestMemory {
 
     /// Wakes the threads that wait for a page of the range, also after it was unmapped.
     pub fn wake_waiters(&self) {
-        let _ = self.handles.guest_faults.wake(self.get_addresses());
+        self.handles.wake_faults(self.get_addresses());
     }
 
     /// Gives the part from `address` on, and its staging area, to a new owner.
@@ -298,7 +298,7 @@ impl GuestMemory {
                 Err(Errno::AGAIN) if self.handles.has_seen_discard.load(Ordering::Relaxed) => {
                     match fill(&self.handles.staging_faults, addresses.clone()) {
                         Ok(byte_count) => {
-                            let _ = self.handles.guest_faults.wake(addresses);
+                            self.handles.wake_faults(addresses);
                             Ok(byte_count)
                         }
                         Err(Errno::EXIST) => Err(Errno::EXIST),
@@ -308,6 +308,11 @@ impl GuestMemory {
                 result => result,
             }
         })
+    }
+
+    #[cfg(test)]
+    pub fn get_staging_range(&self, addresses: &Addresses) -> Addresses {
+        self.translate_to_staging(addresses)
     }
 
     pub(super) fn translate_to_staging(&self, addresses: &Addresses) -> Addresses {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use coldpool_linux::pagemap::Pagemap;
 use coldpool_linux::sync::Mutex;
 use coldpool_linux::thread::ThreadCpuClock;
-use coldpool_linux::userfaultfd::{FaultScope, Userfaultfd};
+use coldpool_linux::userfaultfd::{Event, FaultScope, Userfaultfd};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, pread};
 
@@ -58,13 +58,21 @@ pub struct KernelHandles {
     pub(super) watched_move: Mutex<Option<WatchedMove>>,
     /// Whether a move has ever had to be interrupted.
     pub(super) has_seen_livelock: AtomicBool,
+    /// The events that the next read returns in addition to the kernel's.
+    #[cfg(test)]
+    pub injected_events: Mutex<Vec<Event>>,
+    #[cfg(test)]
+    pub woken_ranges: Mutex<Vec<Addresses>>,
 }
 
 impl KernelHandles {
     /// Opens the handles of `shard_count` shards. They share all descriptors but `guest_faults`.
     pub fn open_all(scope: FaultScope, shard_count: usize) -> Result<Vec<Arc<Self>>, Error> {
         let userfaultfds = (0..shard_count).map(|_| Userfaultfd::open_with_unmap_events(scope));
-        let userfaultfds = userfaultfds.collect::<Result<Vec<_>, _>>()?;
+        Self::from_userfaultfds(userfaultfds.collect::<Result<_, _>>()?)
+    }
+
+    pub fn from_userfaultfds(userfaultfds: Vec<Userfaultfd>) -> Result<Vec<Arc<Self>>, Error> {
         let staging_faults = Arc::new(Userfaultfd::open_without_events()?);
         let pagemap = Arc::new(Pagemap::open().context("open /proc/self/pagemap")?);
         let split_failure_counter = SplitFailureCounter::open().ok().map(Arc::new);
@@ -80,9 +88,30 @@ impl KernelHandles {
                 split_failure_counter: split_failure_counter.clone(),
                 watched_move: Mutex::new(None),
                 has_seen_livelock: AtomicBool::new(false),
+                #[cfg(test)]
+                injected_events: Mutex::default(),
+                #[cfg(test)]
+                woken_ranges: Mutex::default(),
             }))
         };
         userfaultfds.into_iter().map(create_handles).collect()
+    }
+
+    /// Appends the pending events to `events`. That releases the callers of discards, so the shard's lock must stay held
+    /// until they are applied.
+    pub fn read_events(&self, events: &mut Vec<Event>) {
+        if let Err(errno) = self.guest_faults.read_events(events) {
+            abort_process(format_args!("cannot read the userfaultfd: {errno}"));
+        }
+        #[cfg(test)]
+        events.append(&mut self.injected_events.lock());
+    }
+
+    /// Makes the threads that wait for a page of `addresses` repeat their access.
+    pub fn wake_faults(&self, addresses: Addresses) {
+        #[cfg(test)]
+        self.woken_ranges.lock().push(addresses.clone());
+        let _ = self.guest_faults.wake(addresses);
     }
 
     pub fn record_discard(&self) {

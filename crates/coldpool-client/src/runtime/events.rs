@@ -18,13 +18,6 @@ use crate::store::loader::Loader;
 
 const POLL_INTERVAL: Duration = Duration::from_micros(50);
 
-/// Appends the pending events to `events`. The state's lock must stay held until [`apply_events`].
-pub fn read_pending_events(handles: &KernelHandles, events: &mut Vec<Event>) {
-    if let Err(errno) = handles.guest_faults.read_events(events) {
-        abort_process(format_args!("cannot read the userfaultfd: {errno}"));
-    }
-}
-
 /// Empties `events`, which were read from shard `index` at `event_time`. Their faults are then pending.
 pub fn apply_events(
     shared: &Shared,
@@ -72,10 +65,7 @@ pub fn read_events_during<T>(
     keeper.submit_task(move || {
         let (handles, has_returned, events) = &*keeper_state;
         while !has_returned.load(Ordering::Acquire) {
-            handles
-                .iter()
-                .zip(&mut *events.lock())
-                .for_each(|(handles, events)| read_pending_events(handles, events));
+            handles.iter().zip(&mut *events.lock()).for_each(|(handles, events)| handles.read_events(events));
             thread::sleep(POLL_INTERVAL);
         }
     });

@@ -11,10 +11,8 @@ use coldpool_linux::direct_io::DescriptorDirectory;
 use coldpool_linux::memory_map::MappingProperties;
 use coldpool_linux::process::generate_random;
 use coldpool_linux::signals::block_signals;
-use coldpool_linux::sync::{ArcMutexGuard, Condvar, Mutex, MutexGuard};
 use coldpool_linux::thread::Yielder;
 use coldpool_linux::thread_states::ThreadDirectory;
-use coldpool_linux::userfaultfd::FaultScope;
 use coldpool_linux::waker::Waker;
 use coldpool_protocol::{BASIC_SEGMENT_LIMIT, EvictionMode};
 use smallvec::SmallVec;
@@ -32,6 +30,7 @@ use crate::shard::{ChunkFilter, Region, Shard, ShardSet, StripedRegion, can_bypa
 use crate::store::Store;
 use crate::store::descriptor_limit::raise_descriptor_limit;
 use crate::store::segment_table::ChecksumKey;
+use crate::sync::{ArcMutexGuard, Condvar, Mutex, MutexGuard, spin_on_lock};
 
 /// How long the first scans wait for the type of a new mount, if only its file system can tell.
 const FILE_SYSTEM_TIMEOUT: Duration = Duration::from_millis(500);
@@ -83,18 +82,15 @@ pub struct Shared {
 }
 
 impl Shared {
-    pub fn new(
-        fault_scope: FaultScope,
-        failure_action: FailureAction,
-        shard_count: usize,
-    ) -> Result<Self, Error> {
+    /// The client has one shard for each of `handles`.
+    pub fn new(handles: Vec<Arc<KernelHandles>>, failure_action: FailureAction) -> Result<Self, Error> {
         raise_descriptor_limit(BASIC_SEGMENT_LIMIT);
         let checksum_key = ChecksumKey(generate_random().context("generate a checksum key")?);
         let descriptors =
             DescriptorDirectory::open(FILE_SYSTEM_TIMEOUT).context("open /proc/thread-self/fd")?;
         let shard_descriptors =
             descriptors.open_with_shared_cache(Duration::ZERO).context("open /proc/thread-self/fd")?;
-        let handles = KernelHandles::open_all(fault_scope, shard_count)?;
+        let shard_count = handles.len();
         let usage = Arc::new(MemoryUsage::default());
         let store = Arc::new(Store::new(Arc::clone(&usage)));
         let shard_descriptors = Arc::new(Mutex::new(shard_descriptors));
@@ -254,7 +250,7 @@ impl Shared {
         }
         let ready_ranges = shard.faults.take_ready_ranges();
         drop(shard);
-        ready_ranges.into_iter().for_each(|addresses| _ = self.handles[index].guest_faults.wake(addresses));
+        ready_ranges.into_iter().for_each(|addresses| self.handles[index].wake_faults(addresses));
         let mut state = self.lock_with_spinning();
         state.shards.get_shard_mut(index);
         (state, result)
@@ -295,21 +291,6 @@ impl Shared {
         }) {
             cursor = chunk.end;
         }
-    }
-}
-
-/// Repeats `try_lock` for up to `duration`.
-fn spin_on_lock<T>(duration: Duration, try_lock: impl Fn() -> Option<T>) -> Option<T> {
-    let mut deadline = None;
-    loop {
-        if let Some(guard) = try_lock() {
-            return Some(guard);
-        }
-        let now = Instant::now();
-        if now >= *deadline.get_or_insert(now + duration) {
-            return None;
-        }
-        (0..16).for_each(|_| std::hint::spin_loop());
     }
 }
 
@@ -384,7 +365,7 @@ impl<'a> StateGuard<'a> {
             shared.fault_poller.wake_worker();
         }
         for (index, addresses) in ready_ranges {
-            let _ = shared.handles[index].guest_faults.wake(addresses);
+            shared.handles[index].wake_faults(addresses);
         }
         if wake_ups.spill_thread {
             shared.spill_condition.notify_one();

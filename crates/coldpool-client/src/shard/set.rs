@@ -7,12 +7,11 @@ use std::cell::OnceCell;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
-use coldpool_linux::sync::{ArcMutexGuard, Mutex};
-
 use super::fault_queue::FaultSummary;
 use super::layout::StripeLayout;
 use super::state::Shard;
 use crate::addresses::Addresses;
+use crate::sync::{ArcMutexGuard, Mutex};
 
 pub type ShardGuard = ArcMutexGuard<Shard>;
 

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use coldpool_linux::direct_io::DescriptorDirectory;
-use coldpool_linux::sync::Mutex;
 use coldpool_protocol::ClientStatistics;
 
 use super::discards::Discards;
@@ -18,6 +17,7 @@ use crate::error::FailureAction;
 use crate::heuristics::speculation::ChunkHistory;
 use crate::standard_error::DeferredLines;
 use crate::store::Store;
+use crate::sync::Mutex;
 
 /// A change that concerns more than the shard. It never calls the core, which precedes it in the lock order.
 pub enum ShardEvent {

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use coldpool_linux::sync::Mutex;
-
 use super::loader::{PlannedPage, Source};
 use super::segment_table::SegmentTable;
 use super::spill_file::SpillFile;
 use crate::allowance::{Gauge, MemoryUsage};
 use crate::page_state::{Access, FaultAction, PageState, StoredCopy};
+use crate::sync::Mutex;
 
 /// Shards share it. Its locks come last in the lock order, and are held across no system call that can block.
 pub struct Store {

@@ -8,7 +8,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
 use coldpool_linux::memfd::{SealError, SealedFile};
-use coldpool_linux::sync::{Mutex, MutexGuard};
 use coldpool_protocol::{BASIC_SEGMENT_LIMIT, MAX_HELD_SEGMENTS};
 use coldpool_segment::{
     Base, BaseError, BaseId, DomainId, Header, PAGE_SIZE, Page, PageComparator, PageIndex, PageReader,
@@ -18,6 +17,7 @@ use coldpool_segment::{
 use crate::allowance::{Gauge, MemoryUsage};
 use crate::page_state::{MAX_SEGMENT_SLOTS, PageState, SegmentSlot};
 use crate::store::descriptor_limit::{raise_descriptor_limit, renumber_descriptor};
+use crate::sync::{Mutex, MutexGuard};
 
 #[derive(Debug, thiserror::Error)]
 pub enum SegmentError {

@@ -409,6 +409,7 @@ fn scattered_faults_allocate_nothing_once_the_queues_have_grown() {
         }
     }
     let mut loader = Loader::for_faults(shared.checksum_key).unwrap();
+    shared.handles[0].woken_ranges.lock().reserve(pages.len());
     // Of two overlapping faults, one is woken after the unlock and the other by its copy.
     let mut resolve_faults = |addresses: &[usize]| {
         let events = addresses.iter().map(|&address| Event::Fault { address, is_write: false, thread_id: 0 });

@@ -2,8 +2,6 @@
 
 use std::time::Instant;
 
-use coldpool_linux::thread::request_low_latency;
-
 use super::fault::FaultBuffers;
 use super::lifecycle::{IDLE_TIMEOUT, release_worker};
 use crate::runtime::faults::begin_next_disk_fault;
@@ -13,7 +11,6 @@ use crate::shard::FaultTask;
 use crate::store::loader::Loader;
 
 pub fn run_worker(shared: &Shared, loader: Loader) {
-    request_low_latency();
     let (mut buffers, mut finished_task) = (FaultBuffers::new(loader), None);
     for turn_index in 0.. {
         let mut state = shared.lock();

@@ -16,7 +16,7 @@ use super::lifecycle::{IDLE_TIMEOUT, SupervisorRequest, release_worker};
 use crate::addresses::Addresses;
 use crate::addresses::MAX_SHARD_COUNT;
 use crate::memory::ZeroedChunk;
-use crate::runtime::events::{apply_events, expire_speculation, read_pending_events};
+use crate::runtime::events::{apply_events, expire_speculation};
 use crate::runtime::faults::begin_next_fault;
 use crate::runtime::shared::Shared;
 use crate::runtime::worker_counts::WorkerKind;
@@ -185,7 +185,7 @@ impl FaultWorker {
 /// Reads all events of shard `index`, since the epoll set reports only new ones. Returns the time of the read.
 fn read_events(shared: &Shared, index: usize, shard: &mut Shard, events: &mut Vec<Event>) -> Instant {
     loop {
-        read_pending_events(&shared.handles[index], events);
+        shared.handles[index].read_events(events);
         let (now, is_drained) = (Instant::now(), events.len() < MAX_EVENTS_PER_READ);
         apply_events(shared, index, shard, events, now);
         if is_drained {

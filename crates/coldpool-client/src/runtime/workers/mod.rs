@@ -6,6 +6,10 @@ mod lifecycle;
 mod readahead;
 mod spawning;
 
+#[cfg(test)]
+pub use self::disk::run_worker as run_disk_worker;
+#[cfg(test)]
+pub use self::fault::FaultWorker;
 pub use self::lifecycle::SupervisorRequest;
 #[cfg(test)]
 pub use self::readahead::finish_step;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use coldpool_linux::mapping::is_near_address_limit;
-use coldpool_linux::thread::ObservedThread;
+use coldpool_linux::thread::{ObservedThread, request_low_latency};
 
 use super::fault::FaultWorker;
 use super::lifecycle::SupervisorRequest;
@@ -29,7 +29,10 @@ pub fn spawn_worker(
         WorkerKind::Fault => FaultWorker::new(worker_shared, supervisor)
             .and_then(|worker| ObservedThread::spawn("coldpool-fault", || worker.run())),
         WorkerKind::Disk => Loader::for_faults(shared.checksum_key).and_then(|loader| {
-            ObservedThread::spawn("coldpool-disk", move || disk::run_worker(&worker_shared, loader))
+            ObservedThread::spawn("coldpool-disk", move || {
+                request_low_latency();
+                disk::run_worker(&worker_shared, loader)
+            })
         }),
         WorkerKind::Readahead => Loader::for_background(shared.checksum_key, STEP_PAGES).and_then(|loader| {
             ObservedThread::spawn("coldpool-ahead", move || readahead::run_worker(&worker_shared, loader))

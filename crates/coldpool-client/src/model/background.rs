@@ -1,0 +1,166 @@
+//! The work of the client's other threads on single pages, in the same holds of the locks as theirs.
+
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use coldpool_linux::mapping::advise;
+use coldpool_linux::memfd::{SealedFile, create_memfd};
+use coldpool_linux::thread::Yielder;
+use coldpool_segment::{PAGE_SIZE, Page, PageIndex, SegmentId};
+use rustix::mm::Advice;
+
+use super::scheduling::{allow_switch, wait_until};
+use super::vm::{Vm, draw_index};
+use crate::addresses::{Addresses, get_page_range};
+use crate::page_state::{Access, SegmentLocation, Ticket};
+use crate::runtime::restorer::{Candidates, evict_clean_pages, restore_pages, restore_range_until};
+use crate::runtime::spill_thread::finish_batch;
+use crate::shard::{GraceBoundary, ValidatedPage};
+use crate::store::loader::Loader;
+use crate::store::segment_table::ValidatedSegment;
+use crate::store::spill_file::SpillWriter;
+
+#[path = "../../../coldpool-segment/tests/format/support.rs"]
+#[expect(dead_code, reason = "the tests of the format use the rest")]
+mod segment;
+
+/// Delivers a segment of one page. Its slot stays occupied until [`release_segments`].
+fn add_segment(vm: &Vm, page: &Page) -> SegmentLocation {
+    let mut file = create_memfd("segment").unwrap();
+    let id = SegmentId(file.metadata().unwrap().ino());
+    file.write_all(&segment::encode_segment((id, segment::DOMAIN_ID), segment::Tier::Lz4, &[], &[*page]))
+        .unwrap();
+    let descriptor = SealedFile::seal(file).unwrap().into();
+    vm.store
+        .segments
+        .insert_segment(ValidatedSegment::validate(descriptor, segment::DOMAIN_ID, |_| None).unwrap());
+    SegmentLocation { slot: vm.store.segments.find_segment(id).unwrap().0, page: PageIndex(0) }
+}
+
+/// A staged page that has been copied into a request.
+pub struct Publication {
+    address: usize,
+    ticket: Ticket,
+    content: Page,
+}
+
+pub fn stage_page(vm: &Vm, address: usize) {
+    let page = get_page_range(address);
+    vm.lock().shards[&page].stage_range(&page);
+}
+
+pub fn unstage_page(vm: &Vm, address: usize) {
+    let page = get_page_range(address);
+    vm.lock().shards[&page].unstage_range(&page).unwrap();
+}
+
+pub fn begin_publication(vm: &Vm, address: usize) -> Option<Publication> {
+    static TICKET_COUNT: AtomicU64 = AtomicU64::new(0);
+    stage_page(vm, address);
+    let (ticket, shard) =
+        (Ticket(TICKET_COUNT.fetch_add(1, Ordering::Relaxed)), &mut vm.lock().shards[address]);
+    shard.prepare_publication(&get_page_range(address))?;
+    Some(Publication { address, ticket, content: *shard.publish_page(address, ticket)? })
+}
+
+/// Validates the answer in one hold, and commits it in another, after `run_between`.
+pub fn finish_publication(vm: &Vm, publication: Publication, run_between: impl FnOnce()) {
+    let Publication { address, ticket, content } = publication;
+    let proof = ValidatedPage {
+        location: add_segment(vm, &content),
+        checksum: vm.checksum_key.compute_checksum(&content),
+    };
+    let is_valid = vm.lock().shards[address].get_published_page(address, ticket) == Some(&content);
+    run_between();
+    let shard = &mut vm.lock().shards[address];
+    shard.end_publication(address, ticket, is_valid.then_some(proof));
+    shard.free_unused_staging(&get_page_range(address));
+}
+
+/// Copies the stored content of a page into a new segment, and switches its reference after `run_between`.
+pub fn relocate_page(vm: &Vm, address: usize, run_between: impl FnOnce()) {
+    let state = vm.lock();
+    let Some(page_state) = state.shards[address].get_table().get_state(address) else { return };
+    let (Some(from), Some(page)) =
+        (page_state.get_segment_location(), vm.store.plan_load(address, page_state, Access::Write))
+    else {
+        return;
+    };
+    drop(state);
+    if page_state.is_charged() {
+        return;
+    }
+    let mut loader = Loader::for_faults(vm.checksum_key).unwrap();
+    loader.load_pages(&mut [page]);
+    let to = add_segment(vm, &loader.get_pages()[0]);
+    run_between();
+    vm.lock().shards[address].relocate_page(address, from, to);
+}
+
+/// Frees slots for other segments. No publication or relocation may be between its delivery and its end.
+pub fn release_segments(vm: &Vm) {
+    vm.store.segments.close_unreferenced(&[]);
+}
+
+fn get_chunk(vm: &Vm, address: usize) -> Addresses {
+    vm.lock().shards[address].get_table().get_region(address).unwrap().get_chunk_range(address)
+}
+
+/// One write in four fails.
+pub fn spill_page(vm: &Vm, address: usize, writer: &mut SpillWriter) {
+    stage_page(vm, address);
+    writer.begin_batch().unwrap();
+    let chunk = get_chunk(vm, address);
+    let Some(batch) = vm.lock().shards[&chunk].select_spill_batch(&chunk, 2) else { return };
+    let is_written = vm.lock().shards[&chunk].copy_spill_batch(&batch, writer) && draw_index(4) > 0;
+    if is_written {
+        writer.write_batch(&vm.store.access_spill_file(|file| file.get_file()).unwrap()).unwrap();
+    }
+    finish_batch(&mut vm.lock(), &batch, writer, is_written);
+}
+
+pub fn evict_clean_page(vm: &Vm, address: usize, loader: &mut Loader) {
+    evict_clean_pages(vm, Some(loader), &get_page_range(address), Candidates::All);
+}
+
+pub fn prefetch_page(vm: &Vm, address: usize, loader: &mut Loader) {
+    let mut state = vm.lock();
+    let reservation = state.try_reserve_with_margin(PAGE_SIZE).unwrap();
+    let pages =
+        state.shards[address].get_table().list_pages(&get_page_range(address), |state| !state.is_charged());
+    let plan = state.shards[address].plan_speculation(
+        pages,
+        [Access::Read, Access::Write][draw_index(2)],
+        reservation,
+    );
+    drop(state);
+    restore_pages(vm, loader, &mut Yielder::default(), plan, |_, _| ());
+}
+
+pub fn restore_page(vm: &Vm, address: usize) {
+    restore_range_until(vm, &get_page_range(address), Instant::now()).unwrap();
+}
+
+pub fn unmap_zero_pages(vm: &Vm, address: usize) {
+    vm.lock().shards[address].expire_zero_pages(Instant::now() + Duration::from_secs(3600));
+}
+
+/// Lets the pages that were written after their discard leave RAM again.
+pub fn run_grace_period(vm: &Vm, address: usize) {
+    let chunk = get_chunk(vm, address);
+    vm.lock().shards[&chunk].mark_grace_period(&chunk, GraceBoundary::Begin);
+    wait_until("the end of a discard", || (!vm.guest.is_discarding()).then_some(()));
+    vm.lock().shards[&chunk].mark_grace_period(&chunk, GraceBoundary::End);
+}
+
+/// Makes the kernel drop the page, in the region or in the staging area, if it is lazily freed.
+pub fn reclaim_page(vm: &Vm, address: usize) {
+    let page = get_page_range(address);
+    let staged_page =
+        vm.lock().shards[address].get_table().get_region(address).unwrap().memory.get_staging_range(&page);
+    allow_switch();
+    // SAFETY: the advice drops only content that its owner has given up.
+    [page, staged_page].into_iter().for_each(|range| unsafe { advise(range, Advice::LinuxPageOut) }.unwrap());
+}
