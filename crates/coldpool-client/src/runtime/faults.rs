@@ -160,15 +160,14 @@ fn begin_task(client: &mut ClientState, fault: Fault, state: PageState) -> Optio
 /// Shows readahead a fault on an absent page, for which the pages of `mapped` need none.
 fn record_absent_fault(client: &mut ClientState, mapped: &Addresses, fault: &Fault) {
     let ClientState { core, shards, speculation, .. } = client;
-    let shard = &mut shards[fault.address];
-    let region = shard.get_table().get_region(mapped.start).expect("the page is registered");
+    let region = shards[fault.address].get_table().get_region(mapped.start).expect("the page is registered");
     let counts = core.account.get_page_counts();
     let view = RegionView {
-        addresses: region.get_addresses(),
+        addresses: shards.find_registered_range(mapped.start).expect("the page is registered"),
         stored_bytes: (counts.evicted + counts.kept) * PAGE_SIZE,
         is_preserved_hole: region.get_state(mapped.start) == PageState::Unpopulated
             && !region.may_prefill(mapped.start),
-        is_resident: |addresses| region.is_charged(&addresses),
+        is_resident: |addresses| shards.is_charged(addresses),
     };
     speculation.readahead.record_fault(mapped, fault.access, &view);
     if fault.access == Access::Read && speculation.readahead.is_sequential_at(mapped.start) {
@@ -177,7 +176,7 @@ fn record_absent_fault(client: &mut ClientState, mapped: &Addresses, fault: &Fau
     if speculation.readahead.has_parallel_readers() {
         let end_time = core.get_time() + PARALLEL_READ_TIMEOUT;
         core.record_parallel_reads(end_time);
-        shard.keep_zero_pages_until(end_time);
+        shards[fault.address].keep_zero_pages_until(end_time);
     }
 }
 

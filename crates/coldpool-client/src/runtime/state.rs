@@ -63,13 +63,17 @@ pub struct ClientState {
 impl ClientState {
     /// Passes the shards' events on, and the core's actions back. It ends every hold of the lock.
     pub fn route_events(&mut self) -> WakeUps {
-        let mut has_lost_page = false;
+        let (mut has_lost_page, mut zero_bytes) = (false, 0);
         for event in self.shards.iterate_locked_shards().flat_map(|(_, shard)| shard.drain_events()) {
             match event {
                 ShardEvent::PagesKept(run) => self.core.record_returned_pages(&run),
                 ShardEvent::RegionsChanged => self.speculation.cancel_queued_tasks(),
                 ShardEvent::PageLost => has_lost_page = true,
+                ShardEvent::ZeroPagesMapped(bytes) => zero_bytes += bytes,
             }
+        }
+        if zero_bytes > 0 {
+            self.shards.limit_zero_pages(zero_bytes);
         }
         let actions = self.core.take_actions(&mut self.shards);
         for fault in actions.resumed_faults.iter().rev() {

@@ -135,7 +135,7 @@ impl Shard {
         let is_unchanged = |shard: &Self| shard.table.get_state(fault.address) == Some(claim.state);
         match work {
             FaultWork::Restore(mut plan) => {
-                plan.wakes_under_lock = self.faults.get_summary().count_outstanding() == [0, 0];
+                plan.options.wakes_under_lock = self.faults.get_summary().count_outstanding() == [0, 0];
                 let was_unchanged = is_unchanged(self);
                 if let Some((_, error)) = self.finish_restore(plan, contents).pop() {
                     self.end_failed_fault(fault, &error);

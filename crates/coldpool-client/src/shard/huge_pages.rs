@@ -101,7 +101,7 @@ impl Shard {
     }
 
     /// See [`super::discards::Discards::begin_bypass`]. `_reservation` covers `chunks`.
-    pub fn begin_bypass(&mut self, chunks: &Addresses, _reservation: Reservation) {
+    pub fn begin_bypass(&mut self, chunks: &Addresses, _reservation: &Reservation) {
         self.discards.begin_bypass(&mut self.table, chunks);
     }
 

@@ -2,7 +2,7 @@
 
 use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned};
 
-/// More stripes would spread a hot range over more shards, but each costs two mappings, and ends a readahead stream.
+/// More stripes would spread a hot range over more shards, but each costs two mappings.
 const STRIPES_PER_SHARD: usize = 8;
 
 /// Aligned stripes of the address space go to the shards in turn. No chunk crosses a stripe.

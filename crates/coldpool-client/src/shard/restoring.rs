@@ -13,16 +13,34 @@ use crate::allowance::Reservation;
 use crate::page_state::{Access, PageState, Transition};
 use crate::store::loader::{PlannedPage, Source};
 
-/// Pages in ascending order, with the allowance for them. Dropping it cancels the restore.
-#[must_use]
-pub struct RestorePlan {
-    pub pages: SmallVec<[PlannedPage; 1]>,
+#[derive(Clone, Copy)]
+pub(super) struct InstallOptions {
     access: Access,
     /// `None` if a thread has asked for the pages.
     speculation_epoch: Option<u64>,
     /// The copy itself wakes the waiters, which saves a system call. The woken thread can preempt the holder of the lock.
-    pub(super) wakes_under_lock: bool,
+    pub wakes_under_lock: bool,
+}
+
+/// Pages in ascending order, with the allowance for them. Dropping it cancels the restore.
+#[must_use]
+pub struct RestorePlan {
+    pub pages: SmallVec<[PlannedPage; 1]>,
+    pub(super) options: InstallOptions,
     _reservation: Reservation,
+}
+
+impl RestorePlan {
+    pub(super) fn new(
+        pages: impl Iterator<Item = PlannedPage>,
+        access: Access,
+        mut reservation: Reservation,
+    ) -> Self {
+        let pages: SmallVec<[_; 1]> = pages.collect();
+        reservation.shrink_to(pages.iter().filter(|page| !page.state.is_charged()).count() * PAGE_SIZE);
+        let options = InstallOptions { access, speculation_epoch: None, wakes_under_lock: false };
+        Self { pages, options, _reservation: reservation }
+    }
 }
 
 impl Shard {
@@ -32,18 +50,17 @@ impl Shard {
         &self,
         addresses: impl IntoIterator<Item = usize>,
         access: Access,
-        mut reservation: Reservation,
+        reservation: Reservation,
     ) -> RestorePlan {
-        let plan_page = |address| self.store.plan_load(address, self.table.get_state(address)?, access);
-        let pages: SmallVec<[_; 1]> = addresses.into_iter().filter_map(plan_page).collect();
-        reservation.shrink_to(pages.iter().filter(|page| !page.state.is_charged()).count() * PAGE_SIZE);
-        RestorePlan {
-            pages,
+        RestorePlan::new(
+            addresses.into_iter().filter_map(|address| self.plan_page(address, access)),
             access,
-            speculation_epoch: None,
-            wakes_under_lock: false,
-            _reservation: reservation,
-        }
+            reservation,
+        )
+    }
+
+    pub(super) fn plan_page(&self, address: usize, access: Access) -> Option<PlannedPage> {
+        self.store.plan_load(address, self.table.get_state(address)?, access)
     }
 
     /// Like [`Self::plan_restore`], for pages that no thread has asked for.
@@ -54,10 +71,9 @@ impl Shard {
         reservation: Reservation,
     ) -> RestorePlan {
         let addresses = addresses.into_iter().filter(|address| self.may_speculate(*address));
-        RestorePlan {
-            speculation_epoch: Some(self.speculation_epoch),
-            ..self.plan_restore(addresses, access, reservation)
-        }
+        let mut plan = self.plan_restore(addresses, access, reservation);
+        plan.options.speculation_epoch = Some(self.speculation_epoch);
+        plan
     }
 
     /// The speculative plans that are being loaded will map no page.
@@ -74,18 +90,31 @@ impl Shard {
 
     /// Maps the loaded `contents` of the pages whose state is still the planned one, and wakes their waiters.
     /// Returns those of them that failed.
-    pub fn finish_restore(&mut self, plan: RestorePlan, contents: &mut [Page]) -> Vec<(usize, RestoreError)> {
-        let (mut failures, mut loaded_pages) =
-            (Vec::new(), SmallVec::<[_; 1]>::with_capacity(plan.pages.len()));
+    pub fn finish_restore(
+        &mut self,
+        mut plan: RestorePlan,
+        contents: &mut [Page],
+    ) -> Vec<(usize, RestoreError)> {
+        self.install_planned_pages(&mut plan.pages, plan.options, contents)
+    }
+
+    /// The reservation for `pages` must last until the return, when they are charged.
+    pub(super) fn install_planned_pages(
+        &mut self,
+        pages: &mut [PlannedPage],
+        options: InstallOptions,
+        contents: &mut [Page],
+    ) -> Vec<(usize, RestoreError)> {
+        let (mut failures, mut loaded_pages) = (Vec::new(), SmallVec::<[_; 1]>::with_capacity(pages.len()));
         // A discard leaves an `Unpopulated` page in that state.
         let is_current = |page: &PlannedPage| {
             self.is_current(page)
-                && plan
+                && options
                     .speculation_epoch
                     .is_none_or(|epoch| epoch == self.speculation_epoch && self.may_speculate(page.address))
         };
-        for (index, page) in plan.pages.into_iter().enumerate().filter(|(_, page)| is_current(page)) {
-            match page.error {
+        for (index, page) in pages.iter_mut().enumerate().filter(|(_, page)| is_current(page)) {
+            match page.error.take() {
                 Some(error) => failures.push((page.address, error.into())),
                 None => loaded_pages.push((index, page.address, matches!(page.source, Source::SharedZeros))),
             }
@@ -97,12 +126,7 @@ impl Shard {
                 let result = if is_shared_zeros {
                     self.install_zero_pages(address, run.len())
                 } else {
-                    self.install_contents(
-                        address,
-                        &mut contents[index..][..run.len()],
-                        plan.access,
-                        plan.wakes_under_lock,
-                    )
+                    self.install_contents(address, &mut contents[index..][..run.len()], options)
                 };
                 let byte_count = result.unwrap_or_else(|error| {
                     failures.push((address, error.into()));
@@ -118,8 +142,7 @@ impl Shard {
         &mut self,
         address: usize,
         contents: &mut [Page],
-        access: Access,
-        wakes_under_lock: bool,
+        InstallOptions { access, wakes_under_lock, .. }: InstallOptions,
     ) -> Result<usize, InstallError> {
         let memory = &self.table.expect_region_mut(address).memory;
         let byte_count = if wakes_under_lock {

@@ -28,7 +28,15 @@ impl ShardSet {
         self.registered_ranges.partition_point(|range| range.end <= address)
     }
 
-    fn iterate_stripes(&self, addresses: &Addresses) -> impl Iterator<Item = Addresses> + use<> {
+    /// The one that contains `address`.
+    pub fn find_registered_range(&self, address: usize) -> Option<Addresses> {
+        self.registered_ranges
+            .get(self.find_range_index(address))
+            .filter(|range| range.contains(&address))
+            .cloned()
+    }
+
+    pub fn iterate_stripes(&self, addresses: &Addresses) -> impl Iterator<Item = Addresses> + use<> {
         self.get_layout().split_range(addresses)
     }
 
@@ -119,9 +127,7 @@ impl ShardSet {
 
     /// Returns `None` unless `addresses` is exactly one registered range.
     pub fn get_region_properties(&self, addresses: &Addresses) -> Option<MappingProperties> {
-        self.registered_ranges
-            .get(self.find_range_index(addresses.start))
-            .filter(|range| *range == addresses)?;
+        self.find_registered_range(addresses.start).filter(|range| range == addresses)?;
         Some(self[addresses.start].get_table().get_region(addresses.start)?.memory.properties)
     }
 
@@ -132,11 +138,7 @@ impl ShardSet {
 
     /// Keeps eviction away from the range that contains `address`. Returns it, for [`Self::unprotect_regions`].
     pub fn protect_region(&mut self, address: usize) -> Addresses {
-        let range = self
-            .registered_ranges
-            .get(self.find_range_index(address))
-            .filter(|range| range.contains(&address));
-        let addresses = range.cloned().unwrap_or(0..0);
+        let addresses = self.find_registered_range(address).unwrap_or(0..0);
         self.iterate_stripes(&addresses).for_each(|stripe| self[&stripe].protect_region(stripe.start));
         addresses
     }

@@ -1,6 +1,6 @@
 //! The searches and restores that may concern any shard.
 
-use coldpool_segment::Page;
+use coldpool_segment::{PAGE_SIZE, Page};
 
 use super::chunk_index::ChunkFilter;
 use super::chunk_set::ChunkSet;
@@ -9,9 +9,11 @@ use super::restoring::RestorePlan;
 use super::set::ShardSet;
 use super::state::Shard;
 use super::victim_clock::ColdChunk;
-use crate::addresses::Addresses;
+use super::zero_page_queue::{MAX_MAPPED_BYTES, MIN_MAPPED_BYTES};
+use crate::addresses::{Addresses, intersect};
 use crate::allowance::Reservation;
 use crate::page_state::{Access, SegmentSlot};
+use crate::store::loader::PlannedPage;
 
 impl ShardSet {
     /// Returns the lowest chunk that overlaps `addresses` and matches `filter`.
@@ -45,14 +47,63 @@ impl ShardSet {
         self.iterate_shards().filter_map(find_first).min_by_key(|chunk| chunk.start)
     }
 
-    /// See [`Shard::plan_restore`]. `pages` lie in one stripe.
-    pub fn plan_restore(&self, pages: Vec<usize>, access: Access, reservation: Reservation) -> RestorePlan {
-        self[pages.first().copied().unwrap_or(0)].plan_restore(pages, access, reservation)
+    /// Whether every page of `addresses`, which lie in one registered range, is charged. It begins at the end, so that
+    /// for a scattered fault it locks no other shard than that of the fault.
+    pub fn is_charged(&self, mut addresses: Addresses) -> bool {
+        while !addresses.is_empty() {
+            let last_page = addresses.end - PAGE_SIZE;
+            let region = self[last_page].get_table().get_region(last_page).expect("the page is registered");
+            let part = intersect(&addresses, &region.get_addresses());
+            if !region.is_charged(&part) {
+                return false;
+            }
+            addresses.end = part.start;
+        }
+        true
     }
 
-    /// See [`Shard::finish_restore`].
-    pub fn finish_restore(&mut self, plan: RestorePlan, contents: &mut [Page]) -> Vec<(usize, RestoreError)> {
-        self[plan.pages.first().map_or(0, |page| page.address)].finish_restore(plan, contents)
+    /// Like [`Shard::plan_restore`], for pages of any shards.
+    pub fn plan_restore(
+        &self,
+        addresses: Vec<usize>,
+        access: Access,
+        reservation: Reservation,
+    ) -> RestorePlan {
+        RestorePlan::new(
+            addresses.into_iter().filter_map(|address| self[address].plan_page(address, access)),
+            access,
+            reservation,
+        )
+    }
+
+    /// Like [`Shard::finish_restore`], for pages of any shards.
+    pub fn finish_restore(
+        &mut self,
+        mut plan: RestorePlan,
+        mut contents: &mut [Page],
+    ) -> Vec<(usize, RestoreError)> {
+        let (layout, mut failures) = (self.get_layout(), Vec::new());
+        let get_shard_index = |page: &PlannedPage| layout.get_shard_index(page.address);
+        for pages in
+            plan.pages.chunk_by_mut(|first, second| get_shard_index(first) == get_shard_index(second))
+        {
+            let contents = contents.split_off_mut(..pages.len()).expect("each page has been loaded");
+            failures.extend(self[pages[0].address].install_planned_pages(pages, plan.options, contents));
+        }
+        failures
+    }
+
+    /// Unmaps the oldest zero pages of any shard, if `added_bytes` of them have passed the limit on their number.
+    pub fn limit_zero_pages(&mut self, added_bytes: usize) {
+        let sum_bytes =
+            |shards: &Self| shards.iterate_shards().map(|shard| shard.zero_pages.get_bytes()).sum::<usize>();
+        // An excess that a new region brought along is left to the expiry.
+        let limit_bytes = MAX_MAPPED_BYTES.max(sum_bytes(self).saturating_sub(added_bytes));
+        while sum_bytes(self) > limit_bytes
+            && (self.iterate_shards_mut().filter(|shard| shard.zero_pages.get_bytes() > MIN_MAPPED_BYTES))
+                .min_by_key(|shard| shard.get_zero_page_deadline())
+                .is_some_and(Shard::free_pages_without_storage)
+        {}
     }
 
     /// See [`Shard::free_pages_without_storage`].

@@ -23,6 +23,8 @@ use crate::sync::Mutex;
 pub enum ShardEvent {
     /// These pages have come back with their stored copies.
     PagesKept(Addresses),
+    /// So many bytes have got the shared zero page, for which older mappings may have to end.
+    ZeroPagesMapped(usize),
     /// A region was split, merged or removed. Other regions may divide the same addresses differently.
     RegionsChanged,
     /// The first page is lost, of which the service must be told.

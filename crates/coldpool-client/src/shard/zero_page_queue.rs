@@ -8,7 +8,7 @@ use coldpool_segment::PAGE_SIZE;
 use crate::addresses::{Addresses, STEP_SIZE, split_aligned};
 
 /// Several readahead windows, so that a page is rarely unmapped before it is read.
-const MAX_MAPPED_BYTES: usize = 32 << 20;
+pub const MAX_MAPPED_BYTES: usize = 32 << 20;
 /// One instruction can need many pages at once, so faults never unmap the newest ones.
 pub const MIN_MAPPED_BYTES: usize = 32 * PAGE_SIZE;
 /// Until a mapping ends, the statistics miss a write to it.
@@ -32,11 +32,6 @@ impl ZeroPageQueue {
 
     pub fn get_bytes(&self) -> usize {
         self.bytes
-    }
-
-    /// An excess that a new region brought along is left to the expiry.
-    pub fn get_limit(&self) -> usize {
-        MAX_MAPPED_BYTES.max(self.bytes)
     }
 
     /// When the oldest mapping ends.

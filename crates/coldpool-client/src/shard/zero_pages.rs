@@ -9,7 +9,7 @@ use std::time::Instant;
 use coldpool_segment::PAGE_SIZE;
 
 use super::errors::InstallError;
-use super::state::Shard;
+use super::state::{Shard, ShardEvent};
 use super::zero_page_queue::MIN_MAPPED_BYTES;
 use crate::addresses::{Addresses, STEP_SIZE};
 use crate::page_state::{PageState, Transition};
@@ -45,12 +45,6 @@ impl Shard {
     /// The memory with which a guest that reads untouched pages needs no other page to leave RAM.
     pub fn get_zero_page_headroom(&self) -> usize {
         if self.table.get_counts().zero_mapped > 0 { 2 * MIN_MAPPED_BYTES } else { 0 }
-    }
-
-    /// Unmaps the oldest zero pages, if `bytes` more would pass the limit on their number.
-    fn limit_zero_pages(&mut self, bytes: usize) {
-        let limit_bytes = self.zero_pages.get_limit();
-        while self.zero_pages.get_bytes() + bytes > limit_bytes && self.free_pages_without_storage() {}
     }
 
     /// Takes one step towards uncharging the pages that need neither the service nor a disk. Returns false if
@@ -95,7 +89,7 @@ impl Shard {
         let memory = &self.table.expect_region_mut(address).memory;
         let byte_count = memory.install_zero_pages(&(address..address + page_count * PAGE_SIZE))?;
         if !self.zero_pages.is_paused() {
-            self.limit_zero_pages(byte_count);
+            self.events.push(ShardEvent::ZeroPagesMapped(byte_count));
         }
         self.record_zero_pages(&(address..address + byte_count));
         Ok(byte_count)

@@ -178,8 +178,7 @@ impl<'a> RangeRestore<'a> {
 
     fn run_pass(&mut self, addresses: &Addresses, grant_deadline: Instant) -> Result<(), Error> {
         self.wait_for_memory(self.estimate_growth(), grant_deadline)?;
-        let layout = self.shared.lock().shards.get_layout();
-        layout.split_range(addresses).try_for_each(|stripe| self.restore_spilled_pages(&stripe))?;
+        self.restore_spilled_pages(addresses)?;
         split_aligned(addresses, STEP_SIZE).try_for_each(|step| self.restore_step(&step))
     }
 
@@ -254,7 +253,7 @@ impl<'a> RangeRestore<'a> {
         })
     }
 
-    /// Restores the stored ones of at most [`STEP_PAGES`] ascending `addresses` of one stripe. Returns whether one was
+    /// Restores the stored ones of at most [`STEP_PAGES`] ascending `addresses`. Returns whether one was
     /// relocated during its load, and is therefore still evicted.
     fn restore_group(&mut self, addresses: impl Iterator<Item = usize> + Clone) -> Result<bool, Error> {
         let headroom_deadline = Instant::now() + HEADROOM_TIMEOUT;

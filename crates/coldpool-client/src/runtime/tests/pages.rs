@@ -37,7 +37,7 @@ fn discard_that_is_reported_during_a_bypass_lets_no_page_appear_uncharged() {
     let (shared, mapping) = create_shared(1);
     let mut state = shared.lock();
     let chunk = mapping.get_addresses();
-    state.shards[&chunk].begin_bypass(&chunk, Reservation::default());
+    state.shards[&chunk].begin_bypass(&chunk, &Reservation::default());
     state.shards[&chunk].discard_range(&chunk);
     state.shards[chunk.start].confirm_discards(chunk.start);
     assert_eq!(state.core.account.get_footprint().charged_bytes, 0);

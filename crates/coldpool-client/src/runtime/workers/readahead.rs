@@ -44,7 +44,7 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
                 }
             }
             if state.count_speculative_tasks() == 0 {
-                state.shards.iterate_shards_mut().for_each(|shard| shard.end_bypass());
+                end_bypasses(&mut state);
                 return release_worker(shared, state, WorkerKind::Readahead);
             }
         }
@@ -78,11 +78,14 @@ fn begin_task(state: &mut ClientState) -> Option<Task> {
         return Some(Task::Done(step));
     };
     let StepKind::Restore(access) = step.kind else {
-        state.shards[&step.addresses].begin_bypass(&step.addresses, reservation);
+        state
+            .shards
+            .iterate_stripes(&step.addresses)
+            .for_each(|stripe| state.shards[&stripe].begin_bypass(&stripe, &reservation));
         return Some(Task::Done(step));
     };
     // A worker that stays busy must not leave earlier chunks charged.
-    state.shards[&step.addresses].end_bypass();
+    end_bypasses(state);
     let is_speculable = |state: PageState| !state.is_charged() && !matches!(state, PageState::Spilled(_));
     let pages = state.shards[&step.addresses].get_table().list_pages(&step.addresses, is_speculable);
     let has_absent_pages = !pages.is_empty();
@@ -92,6 +95,10 @@ fn begin_task(state: &mut ClientState) -> Option<Task> {
         state.speculation.readahead.suspend_stream(&step);
     }
     Some(Task::Restore(step, plan))
+}
+
+fn end_bypasses(state: &mut ClientState) {
+    state.shards.iterate_shards_mut().for_each(|shard| shard.end_bypass());
 }
 
 /// Claims a window and plans its pages. They keep their stored copies, so a wrong guess is cheap to undo.
@@ -108,7 +115,7 @@ fn begin_prefetch(state: &mut ClientState) -> Option<Task> {
             .list_pages(&window, |state| matches!(state, PageState::Evicted { .. }));
     }
     let plan = state.shards[&window].plan_speculation(pages, Access::Read, reservation.unwrap_or_default());
-    state.shards[&window].end_bypass();
+    end_bypasses(state);
     Some(Task::Prefetch(window, plan))
 }
 
@@ -125,9 +132,9 @@ fn record_pass(state: &mut ClientState, part: &Addresses) -> bool {
 /// Ends `step`, and the wait of the faults on the pages that it has left absent.
 pub fn finish_step(state: &mut ClientState, step: &Step) {
     state.speculation.readahead.finish_step(step);
-    state.shards[step.addresses.start]
-        .faults
-        .wake_deferred_faults(|address, _| step.addresses.contains(&address));
+    for stripe in state.shards.iterate_stripes(&step.addresses) {
+        state.shards[&stripe].faults.wake_deferred_faults(|address, _| stripe.contains(&address));
+    }
 }
 
 /// A page that fails is left for its fault to report.
