@@ -14,7 +14,7 @@ use rustix::mm::Advice;
 use super::scheduling::{allow_switch, wait_until};
 use super::vm::{Vm, draw_index};
 use crate::addresses::{Addresses, get_page_range};
-use crate::page_state::{Access, SegmentLocation, Ticket};
+use crate::page_state::{Access, PageState, SegmentLocation, Ticket};
 use crate::runtime::restorer::{Candidates, evict_clean_pages, restore_pages, restore_range_until};
 use crate::runtime::spill_thread::finish_batch;
 use crate::shard::{GraceBoundary, ValidatedPage};
@@ -41,9 +41,13 @@ fn add_segment(vm: &Vm, page: &Page) -> SegmentLocation {
 
 /// A staged page that has been copied into a request.
 pub struct Publication {
-    address: usize,
     ticket: Ticket,
     content: Page,
+}
+
+/// Pauses for about as long as a few accesses take.
+pub fn wait_for_guest() {
+    (0..draw_index(200)).for_each(|_| allow_switch());
 }
 
 pub fn stage_page(vm: &Vm, address: usize) {
@@ -62,12 +66,12 @@ pub fn begin_publication(vm: &Vm, address: usize) -> Option<Publication> {
     let (ticket, shard) =
         (Ticket(TICKET_COUNT.fetch_add(1, Ordering::Relaxed)), &mut vm.lock().shards[address]);
     shard.prepare_publication(&get_page_range(address))?;
-    Some(Publication { address, ticket, content: *shard.publish_page(address, ticket)? })
+    Some(Publication { ticket, content: *shard.publish_page(address, ticket)? })
 }
 
 /// Validates the answer in one hold, and commits it in another, after `run_between`.
-pub fn finish_publication(vm: &Vm, publication: Publication, run_between: impl FnOnce()) {
-    let Publication { address, ticket, content } = publication;
+pub fn publish_page(vm: &Vm, address: usize, run_between: impl FnOnce()) {
+    let Some(Publication { ticket, content }) = begin_publication(vm, address) else { return };
     let proof = ValidatedPage {
         location: add_segment(vm, &content),
         checksum: vm.checksum_key.compute_checksum(&content),
@@ -108,8 +112,8 @@ fn get_chunk(vm: &Vm, address: usize) -> Addresses {
     vm.lock().shards[address].get_table().get_region(address).unwrap().get_chunk_range(address)
 }
 
-/// One write in four fails.
-pub fn spill_page(vm: &Vm, address: usize, writer: &mut SpillWriter) {
+/// Calls `run_during_write` without a lock. One write in four fails.
+pub fn spill_page(vm: &Vm, address: usize, writer: &mut SpillWriter, run_during_write: impl FnOnce()) {
     stage_page(vm, address);
     writer.begin_batch().unwrap();
     let chunk = get_chunk(vm, address);
@@ -118,6 +122,7 @@ pub fn spill_page(vm: &Vm, address: usize, writer: &mut SpillWriter) {
     if is_written {
         writer.write_batch(&vm.store.access_spill_file(|file| file.get_file()).unwrap()).unwrap();
     }
+    run_during_write();
     finish_batch(&mut vm.lock(), &batch, writer, is_written);
 }
 
@@ -137,6 +142,20 @@ pub fn prefetch_page(vm: &Vm, address: usize, loader: &mut Loader) {
     );
     drop(state);
     restore_pages(vm, loader, &mut Yielder::default(), plan, |_, _| ());
+}
+
+/// Loads a stored page, and installs it after `run_between`.
+pub fn load_page(vm: &Vm, address: usize, loader: &mut Loader, run_between: impl FnOnce()) {
+    let mut state = vm.lock();
+    if !state.shards[address].get_table().get_state(address).is_some_and(PageState::is_stored) {
+        return;
+    }
+    let reservation = state.try_reserve_with_margin(PAGE_SIZE).unwrap();
+    let mut plan = state.shards[address].plan_restore([address], Access::Write, reservation);
+    drop(state);
+    loader.load_pages(&mut plan.pages);
+    run_between();
+    assert!(vm.lock().shards[address].finish_restore(plan, loader.get_pages()).is_empty(), "a load failed");
 }
 
 pub fn restore_page(vm: &Vm, address: usize) {

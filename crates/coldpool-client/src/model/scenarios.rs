@@ -43,22 +43,16 @@ fn run_guest_thread(vm: &Vm, operation_count: usize) {
 /// Like the control thread, it alone adds and removes segments, and has two batches in flight at times.
 fn run_control_thread(vm: &Vm, is_finished: impl Fn() -> bool) {
     let mut loader = Loader::for_background(vm.checksum_key, 1).unwrap();
-    let publish_page = |address, run_between: &dyn Fn()| {
-        begin_publication(vm, address)
-            .into_iter()
-            .for_each(|publication| finish_publication(vm, publication, run_between));
-    };
     while !is_finished() {
         let address = vm.draw_address();
-        let wait_for_guest = || (0..draw_index(200)).for_each(|_| allow_switch());
         let publish_again = || {
             wait_for_guest();
-            publish_page(address, &|| {});
+            publish_page(vm, address, || {});
         };
         match draw_index(12) {
-            0 | 1 => publish_page(address, &|| {}),
-            2 => publish_page(address, &publish_again),
-            3 => publish_page(address, &|| {
+            0 | 1 => publish_page(vm, address, || {}),
+            2 => publish_page(vm, address, publish_again),
+            3 => publish_page(vm, address, || {
                 wait_for_guest();
                 // The later batch is never answered.
                 begin_publication(vm, address);
@@ -80,11 +74,23 @@ fn run_other_thread(vm: &Vm, is_finished: impl Fn() -> bool) {
         (Loader::for_background(vm.checksum_key, 1).unwrap(), SpillWriter::new().unwrap());
     while !is_finished() {
         let address = vm.draw_address();
-        match draw_index(8) {
-            0 | 1 => spill_page(vm, address, &mut writer),
-            2 | 3 => prefetch_page(vm, address, &mut loader),
-            4 => restore_page(vm, address),
-            5 => reclaim_page(vm, address),
+        let stage_again = || {
+            wait_for_guest();
+            stage_page(vm, address);
+        };
+        match draw_index(9) {
+            0 => spill_page(vm, address, &mut writer, || {}),
+            1 => spill_page(vm, address, &mut writer, stage_again),
+            2 | 3 => {
+                spill_page(vm, address, &mut writer, || {});
+                load_page(vm, address, &mut loader, || {
+                    wait_for_guest();
+                    spill_page(vm, address, &mut writer, || {});
+                });
+            }
+            4 | 5 => prefetch_page(vm, address, &mut loader),
+            6 => restore_page(vm, address),
+            7 => reclaim_page(vm, address),
             _ => vm.check_page_table(),
         }
     }
@@ -131,26 +137,45 @@ fn guest_reads_its_last_write_beside_discards_and_every_background_step() {
 #[test]
 fn faults_on_two_shards_use_each_grant_and_never_exceed_the_allowance() {
     const PAGE_COUNT: usize = 6;
+    const CHECK_COUNT: usize = 300;
     check_model(150, || {
         let vm = Vm::new(PAGE_COUNT);
         let used_bytes = vm.lock().core.account.get_footprint().get_used_bytes();
-        vm.lock().core.account.add_grant(used_bytes);
+        vm.lock().core.account.add_grant(used_bytes + PAGE_SIZE);
         let run_service = |vm: &Vm| {
             for granted_count in 1..=PAGE_COUNT {
-                vm.lock().core.account.add_grant(PAGE_SIZE);
                 wait_until("the use of a grant", || (vm.count_mapped_pages() >= granted_count).then_some(()));
                 // A page that moves between two charged states must not count as free meanwhile.
                 let address = vm.draw_address();
                 stage_page(vm, address);
                 unstage_page(vm, address);
-                (0..draw_index(200)).for_each(|_| allow_switch());
+                wait_for_guest();
                 assert_eq!(vm.count_mapped_pages(), granted_count, "the guest exceeds its allowance");
+                vm.lock().core.account.add_grant(PAGE_SIZE);
+            }
+        };
+        let check_footprint = |vm: &Vm| {
+            for _ in 0..CHECK_COUNT {
+                let state = vm.lock();
+                let mapped_count = vm.count_mapped_pages();
+                let charged_bytes = state.core.account.get_footprint().charged_bytes;
+                assert!(charged_bytes >= mapped_count * PAGE_SIZE, "the footprint omits a mapped page");
+                drop(state);
+                shuttle::thread::yield_now();
             }
         };
         vm.run_threads(|| {
+            // A stored page is installed under the lock of its shard alone, while the core admits other faults.
+            for index in 1..PAGE_COUNT {
+                vm.guest.access_page(index, true, false);
+                publish_page(&vm, vm.get_address(index), || {});
+            }
             let spawn_guest_thread =
                 |index| vm.spawn_thread(move |vm| vm.guest.access_page(index, true, draw_index(2) == 0));
-            (0..PAGE_COUNT).map(spawn_guest_thread).chain([vm.spawn_thread(run_service)]).collect()
+            (0..PAGE_COUNT)
+                .map(spawn_guest_thread)
+                .chain([vm.spawn_thread(run_service), vm.spawn_thread(check_footprint)])
+                .collect()
         });
     });
 }

@@ -31,6 +31,7 @@ mod remapping;
 mod rollout;
 mod segments;
 mod service_lifecycle;
+mod shards;
 mod startup;
 mod status_after_migration;
 mod task_limits;
