@@ -8,12 +8,15 @@ use crate::{PAGE_SIZE, Page, Record, RecordKind};
 /// A page that LZ4 leaves this large is tried with zstd, whose entropy coder halves hexadecimal text, for example.
 const MAX_LZ4_BYTES: usize = PAGE_SIZE / 8 * 7;
 
-/// `journal/page-records.md` has the size and the time of each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// How eviction encodes pages, from the fastest to the smallest. `journal/page-records.md` has the size and time of each.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum FastCodec {
     Lz4,
     /// For pages that have no room for the larger records of LZ4.
     Zstd,
+    /// For a host that is running out of room for segments: the dense codec, with references within a few hundred
+    /// pages. The caller drives a [`crate::DenseEncoder`] for it, and a [`FastEncoder`] uses zstd.
+    Dense,
 }
 
 pub struct FastEncoder {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_segment::{
-    Appender, Base, BaseLocation, BaseMatcher, BlockEncoder, DomainId, EncodingSet, FastCodec, FastEncoder,
-    Fingerprint, GROUP_PAGES, Page, Record, SegmentFormat, SegmentId, SegmentWriter,
+    Appender, Base, BaseLocation, BaseMatcher, BlockEncoder, DenseEncoder, DomainId, EncodingSet, FastCodec,
+    FastEncoder, Fingerprint, GROUP_PAGES, Page, Record, SegmentFormat, SegmentId, SegmentWriter,
 };
 
 use super::segment_file::SegmentFile;
@@ -39,6 +39,8 @@ pub fn select_other_pages<T: Copy>(items: &[T], base_pages: &[Option<BaseLocatio
 
 enum Encoder {
     Records(FastEncoder),
+    /// With the buffer for a payload.
+    DenseRecords(Box<DenseEncoder>, Vec<u8>),
     Blocks(BlockEncoder),
 }
 
@@ -51,6 +53,9 @@ pub struct RequestEncoder {
 impl RequestEncoder {
     pub fn new(encodings: EncodingSet, codec: FastCodec, bases: &[Arc<Base>]) -> Self {
         let encoder = match SegmentFormat::select(encodings) {
+            SegmentFormat::Records if codec == FastCodec::Dense => {
+                Encoder::DenseRecords(Box::new(DenseEncoder::new(bases, BUFFER_PAGES)), Vec::new())
+            }
             SegmentFormat::Records => Encoder::Records(FastEncoder::new(codec)),
             SegmentFormat::Blocks => Encoder::Blocks(BlockEncoder::default()),
         };
@@ -74,15 +79,24 @@ impl RequestEncoder {
                 let page =
                     base_page.is_none().then(|| other_pages.split_off_first().expect("the page was read"));
                 *fingerprint = page.map_or(*fingerprint, Fingerprint::compute);
-                if let Encoder::Records(encoder) = &mut self.encoder {
-                    let record =
-                        page.map(|page| encoder.encode_page(page)).or(base_page.map(Record::from_base_page));
-                    appender.append_record(
-                        writer,
-                        &record.expect("there is a page or a base page"),
-                        *fingerprint,
-                    )?;
-                }
+                let record = match (&mut self.encoder, page) {
+                    (Encoder::Blocks(_), _) => continue,
+                    (_, None) => Record::from_base_page(base_page.expect("there is a page or a base page")),
+                    (Encoder::Records(encoder), Some(page)) => encoder.encode_page(page),
+                    (Encoder::DenseRecords(encoder, payload), Some(page)) => {
+                        payload.clear();
+                        // The client may have changed its request since, so only the encoder's own copies can be references.
+                        let record = encoder.encode_page(
+                            appender.get_next_index(),
+                            page,
+                            0,
+                            &mut |_, _| false,
+                            payload,
+                        );
+                        Record::from_dense_payload(page, record.references, payload)
+                    }
+                };
+                appender.append_record(writer, &record, *fingerprint)?;
             }
             if let Encoder::Blocks(encoder) = &mut self.encoder {
                 let block =

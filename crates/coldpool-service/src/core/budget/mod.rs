@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use coldpool_protocol::{EvictionMode, Refusal, ServiceMessage};
-use coldpool_segment::DomainId;
+use coldpool_segment::{DomainId, FastCodec};
 
 pub use self::account::Usage;
 use self::account::{Account, Level, MIN_TRANSFER_BYTES, Reclaim, ReclaimKind, Session};
@@ -686,6 +686,25 @@ impl Budget {
                 && planner.pool.get_segment_bytes() < self.get_segment_headroom(domain, &planner)
         };
         !self.is_short_of_memory() && self.iterate_planners(domain).all(can_afford)
+    }
+
+    /// The fastest codec whose records `domain` has room for. Segments cannot be spilled, so the codec becomes denser
+    /// as they approach their limit, and sooner if the guests would not fit into it with LZ4.
+    pub fn select_codec(&self, domain: DomainId) -> FastCodec {
+        let select = |planner: AllowancePlanner<'_>| {
+            let segment_bytes = planner.pool.get_segment_bytes();
+            let limit_bytes = segment_bytes + self.get_segment_headroom(domain, &planner);
+            let would_fit = planner.pool.get_total(Total::Guests) / 5 * 2 <= limit_bytes;
+            let [lz4_eighths, zstd_eighths] = if would_fit { [5, 7] } else { [1, 3] };
+            let has_room =
+                planner.get_available_bytes() >= planner.get_capacity() / 16 && !self.is_short_of_memory();
+            match segment_bytes / (limit_bytes / 8).max(1) {
+                eighths if eighths < lz4_eighths && has_room => FastCodec::Lz4,
+                eighths if eighths < zstd_eighths => FastCodec::Zstd,
+                _ => FastCodec::Dense,
+            }
+        };
+        self.iterate_planners(domain).map(select).max().unwrap_or(FastCodec::Lz4)
     }
 
     pub fn get_unknown_client_bytes(&self) -> usize {

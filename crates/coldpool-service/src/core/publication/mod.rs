@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use coldpool_protocol::{Capabilities, PageReference, Refusal, RefusalReason, ServiceMessage};
 use coldpool_segment::{
-    EncodingSet, FastCodec, Fingerprint, GROUP_PAGES, MAX_SEGMENT_PAGES, PAGE_SIZE, get_max_segment_size,
+    EncodingSet, Fingerprint, GROUP_PAGES, MAX_SEGMENT_PAGES, PAGE_SIZE, get_max_segment_size,
 };
 
 use self::credits::{Credits, get_available_segment_bytes};
@@ -77,11 +77,6 @@ impl OpenSegment {
     fn is_accepting(&self, now: Time) -> bool {
         now < self.closing_time && self.jobs.len() < self.max_job_count && !self.is_sealing
     }
-}
-
-/// LZ4 takes a third of the time of zstd and a third more memory, which a nearly full host does not have.
-fn select_codec(scope: Scope, context: &Context) -> FastCodec {
-    if context.budget.can_afford_larger_records(scope.domain) { FastCodec::Lz4 } else { FastCodec::Zstd }
 }
 
 #[derive(Default)]
@@ -188,7 +183,7 @@ impl Publication {
                 segment,
                 identity,
                 encodings,
-                codec: select_codec(scope, context),
+                codec: context.budget.select_codec(scope.domain),
                 bases,
                 first_block_index,
                 pages: pages.into_iter().map(|index| (index, request.fingerprints[index])).collect(),
