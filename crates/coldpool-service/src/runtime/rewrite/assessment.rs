@@ -6,15 +6,14 @@ use super::Job;
 use super::layout::{LivePage, Method, SourcePage, add_owner, get_single_owner};
 use crate::core::RewriteSource;
 
-/// A dense source is encoded again once the dead records that a copy would keep exceed this share of the live ones.
-const MAX_RETAINED_PERCENT: usize = 8;
-
 pub struct Assessment {
     pub method: Method,
     pub retention: Retention,
     /// What a copy takes, without the tables.
     pub copied_bytes: usize,
     pub copied_count: usize,
+    /// The stored size of each page index.
+    pub sizes: Vec<u16>,
 }
 
 /// Returns the referenced pages that have no target yet, and sets the source's `dead_bytes`.
@@ -40,6 +39,14 @@ pub fn assess_source(job: &Job, source: &mut RewriteSource, index: usize) -> (As
     let live_bytes: usize = pages.iter().map(|page| usize::from(sizes[page.location.page.to_usize()])).sum();
 
     let (is_dense, format) = (job.rewrite.profile == CompressionProfile::Dense, header.get_format());
+    // The dead pages of a copied block have no fingerprint, and another copy would keep them too.
+    let is_stored = |index: &usize| match format {
+        SegmentFormat::Blocks => view.segment.as_ref()[*index] != Fingerprint::UNUSED,
+        SegmentFormat::Records => sizes[*index] > 0,
+    };
+    let (stored_bytes, stored_count) = (0..sizes.len())
+        .filter(is_stored)
+        .fold((0, 0), |(bytes, count), index| (bytes + usize::from(sizes[index]), count + 1_usize));
     let has_base = |id| job.bases.for_encoding.iter().any(|base| base.get_id() == id);
     let can_copy = format == job.get_format()
         && job.rewrite.encodings.contains_all(header.get_encodings())
@@ -52,7 +59,8 @@ pub fn assess_source(job: &Job, source: &mut RewriteSource, index: usize) -> (As
         }
         SegmentFormat::Records if !header.has_references() => (Method::CopyRecords, Retention::default()),
         SegmentFormat::Records => match Retention::plan(&view, header, &sizes, |index| is_live[index]) {
-            retention if is_dense && retention.retained_bytes * 100 > live_bytes * MAX_RETAINED_PERCENT => {
+            // A copy would keep more than half of the garbage.
+            retention if is_dense && 2 * retention.retained_bytes > stored_bytes - live_bytes => {
                 (Method::Encode, Retention::default())
             }
             retention => (Method::CopyTogether, retention),
@@ -60,17 +68,10 @@ pub fn assess_source(job: &Job, source: &mut RewriteSource, index: usize) -> (As
     };
     let (copied_bytes, copied_count) =
         (live_bytes + retention.retained_bytes, pages.len() + retention.retained_count);
-    // The dead pages of a copied block have no fingerprint, and another copy would keep them too.
-    let is_stored = |index: &usize| match format {
-        SegmentFormat::Blocks => view.segment.as_ref()[*index] != Fingerprint::UNUSED,
-        SegmentFormat::Records => sizes[*index] > 0,
-    };
-    let (stored_bytes, stored_count) = (0..sizes.len())
-        .filter(is_stored)
-        .fold((0, 0), |(bytes, count), index| (bytes + usize::from(sizes[index]), count + 1_usize));
     let table_bytes = header.get_size() - header.get_entry_offset(0);
-    let dead_bytes = stored_bytes.saturating_sub(copied_bytes)
+    // Retained records are garbage wherever a later round can free them, which takes the dense encoder.
+    let dead_bytes = stored_bytes.saturating_sub(if is_dense { live_bytes } else { copied_bytes })
         + table_bytes * stored_count.saturating_sub(copied_count) / stored_count.max(1);
     source.dead_bytes = if pages.is_empty() { header.get_size() } else { dead_bytes.min(header.get_size()) };
-    (Assessment { method, retention, copied_bytes, copied_count }, pages)
+    (Assessment { method, retention, copied_bytes, copied_count, sizes }, pages)
 }

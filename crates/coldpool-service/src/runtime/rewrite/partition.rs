@@ -233,6 +233,15 @@ impl Partition {
                 codecs.fast_encoder.encode_page(page)
             }
         };
+        // zstd beats the dense codec on some pages, so a page that needs no reference keeps its record if that is smaller.
+        let view = job.get_source(location.source_index);
+        let old_size = plan.assessments[location.source_index as usize].sizes[location.page.to_usize()];
+        let is_larger = view.segment.header.get_format() == SegmentFormat::Records
+            && usize::from(old_size) < record.get_size();
+        let old_record = is_larger
+            .then(|| codecs.reference_reader.read_record(&view, &view.segment.header, location.page))
+            .transpose()?;
+        let record = old_record.filter(|record| record.references.is_empty()).unwrap_or(record);
         let mut output = plan.bind_output(self.placement.get_segment(number));
         let index = output.append_record(&record, fingerprint)?;
         self.targets.push((location, output.get_location(index)));
