@@ -144,7 +144,7 @@ pub fn prefetch_page(vm: &Vm, address: usize, loader: &mut Loader) {
     restore_pages(vm, loader, &mut Yielder::default(), plan, |_, _| ());
 }
 
-/// Loads a stored page, and installs it after `run_between`.
+/// Plans the load of a stored page, and installs it after `run_between`. The load comes before or after that.
 pub fn load_page(vm: &Vm, address: usize, loader: &mut Loader, run_between: impl FnOnce()) {
     let mut state = vm.lock();
     if !state.shards[address].get_table().get_state(address).is_some_and(PageState::is_stored) {
@@ -153,8 +153,13 @@ pub fn load_page(vm: &Vm, address: usize, loader: &mut Loader, run_between: impl
     let reservation = state.try_reserve_with_margin(PAGE_SIZE).unwrap();
     let mut plan = state.shards[address].plan_restore([address], Access::Write, reservation);
     drop(state);
-    loader.load_pages(&mut plan.pages);
-    run_between();
+    if draw_index(2) == 0 {
+        loader.load_pages(&mut plan.pages);
+        run_between();
+    } else {
+        run_between();
+        loader.load_pages(&mut plan.pages);
+    }
     assert!(vm.lock().shards[address].finish_restore(plan, loader.get_pages()).is_empty(), "a load failed");
 }
 
