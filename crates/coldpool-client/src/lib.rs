@@ -11,7 +11,7 @@
 //! | `shard` | The state of each page, the outstanding faults, and the changes to the address space |
 //! | `store` | Segments and spill slots, and the loading of a page from them |
 //! | `memory` | The system calls on guest RAM |
-//! | `heuristics` | Readahead, prefetching and idle tracking. No I/O and no clock |
+//! | `heuristics` | Readahead and prefetching. No I/O and no clock |
 //! | `allowance` | The limit, the usage and the reservations. No I/O and no clock |
 
 mod addresses;

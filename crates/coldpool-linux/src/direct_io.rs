@@ -120,6 +120,19 @@ impl DescriptorDirectory {
         rustix::fs::fstat(&self.directory).map_or(0, |status| status.st_size.try_into().unwrap_or(0))
     }
 
+    /// Counts the descriptors of KVM's vCPUs.
+    pub fn count_kvm_vcpus(&mut self) -> io::Result<usize> {
+        rustix::fs::seek(&self.directory, SeekFrom::Start(0))?;
+        let mut buffer = [MaybeUninit::uninit(); 4096];
+        let (mut entries, mut vcpu_count) = (RawDir::new(&self.directory, &mut buffer), 0);
+        while let Some(entry) = entries.next() {
+            let target = rustix::fs::readlinkat(&self.directory, entry?.file_name(), Vec::new());
+            vcpu_count +=
+                usize::from(target.is_ok_and(|path| path.as_bytes().starts_with(b"anon_inode:kvm-vcpu:")));
+        }
+        Ok(vcpu_count)
+    }
+
     /// Whether a transfer that began before `scan` may still hold plain references. It may have to scan.
     pub fn may_have_references(&mut self, scan: ScanNumber) -> bool {
         if !scan.is_clean() && !HAS_HAD_UNPINNED_IO.load(Ordering::SeqCst) {

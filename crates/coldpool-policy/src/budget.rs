@@ -101,9 +101,9 @@ impl StallBudget {
             / (FAULT_COST_WINDOW + f64::from(meter.fault_count));
     }
 
-    /// The estimated stall so far that no [`StallMeter`] has seen.
-    pub fn get_huge_page_stall(&self) -> Duration {
-        self.huge_page_stall
+    /// The estimated stall that no [`StallMeter`] has seen, since the last call.
+    pub fn take_huge_page_stall(&mut self) -> Duration {
+        std::mem::take(&mut self.huge_page_stall)
     }
 
     /// How long a page must stay out of RAM to justify one fault.

@@ -25,7 +25,7 @@ pub use self::budget::{DEFAULT_IDLE_THRESHOLD, Objective, StallBudget};
 pub use self::chunk::{Action, ChunkView, Mapping};
 pub use self::page_set::PageSet;
 pub use self::stall::StallMeter;
-pub use self::stripe::{BYTES_PER_CHUNK, Hand, Stripe};
+pub use self::stripe::{BYTES_PER_CHUNK, Hand, Stripe, Visit};
 
 /// The pages of a chunk, which is the size of a huge page.
 pub const CHUNK_PAGES: usize = 512;

@@ -40,6 +40,17 @@ impl StallMeter {
         self.other_duration += EPT_REFAULT_COST.mul_f64(page_count as f64);
     }
 
+    /// Records that faults have waited for something else than their own page.
+    pub fn record_wait(&mut self, duration: Duration) {
+        self.other_duration += duration;
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.fault_count = self.fault_count.saturating_add(other.fault_count);
+        self.fault_duration += other.fault_duration;
+        self.other_duration += other.other_duration;
+    }
+
     pub fn get_total(&self) -> Duration {
         self.fault_duration + self.other_duration
     }

@@ -20,6 +20,16 @@ pub const BYTES_PER_CHUNK: usize = size_of::<Chunk>() + 3 * 4 * size_of::<u64>()
 /// Incompressible pages are published again after 4 thresholds, then 8, and so on up to 256.
 const INCOMPRESSIBLE_EXPONENTS: Range<u8> = 2..9;
 
+/// Of the visits of several stripes, the least comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Visit {
+    /// When the budget's pace permits it.
+    pub time: Duration,
+    pub due_time: Duration,
+    /// The index of the chunk.
+    pub index: usize,
+}
+
 /// Pages and chunks are indexed from the start of the stripe, which is aligned to a chunk. `H` holds two bytes per
 /// page. The stripe writes only those of pages that have been in RAM, so the memory can be mapped lazily.
 pub struct Stripe<H> {
@@ -60,18 +70,28 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         self.periods.threshold
     }
 
-    /// Changes the unit of every time, so [`Self::reset_chunk`] must follow for each chunk with pages in RAM.
+    /// Changes the unit of every time, so [`Self::reset_chunk`] must follow for each chunk.
     pub fn set_idle_threshold(&mut self, idle_threshold: Duration) {
         self.periods = Periods::new(idle_threshold, Duration::ZERO);
     }
 
-    /// Forgets the probe and the history of a chunk with pages in RAM, as if they had been mapped `now`.
-    pub fn reset_chunk(&mut self, index: usize, now: Duration) {
+    /// Forgets the probe and the history of a chunk, as if its pages in RAM had been mapped `now`.
+    pub fn reset_chunk(&mut self, index: usize, has_pages_in_ram: bool, now: Duration) {
         self.update_totals(index, 0.0, 0);
         self.chunks[index] = Chunk::default();
         self.schedule_visit(index, None);
-        self.histories[index * CHUNK_PAGES..][..CHUNK_PAGES].fill(0);
-        self.record_mapped_pages(index * CHUNK_PAGES..(index + 1) * CHUNK_PAGES, now);
+        if has_pages_in_ram {
+            self.histories[index * CHUNK_PAGES..][..CHUNK_PAGES].fill(0);
+            self.record_mapped_pages(index * CHUNK_PAGES..(index + 1) * CHUNK_PAGES, now);
+        }
+    }
+
+    /// Records that the caller has staged the pages of an action, which can take longer than a touch does.
+    pub fn record_staging_end(&mut self, index: usize, now: Duration) {
+        if matches!(self.chunks[index].phase, Phase::Probing(_)) {
+            self.chunks[index].stage_time = now;
+            self.probes.set_deadline(index, Some(now + self.periods.threshold));
+        }
     }
 
     /// Records a fault on the staged page at `page_index`, and returns the pages to move back.
@@ -144,14 +164,12 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
 
     /// Returns the chunk that [`Self::visit_chunk`] should get next, and when. A fault can bring that time forward,
     /// but a delay of a fraction of the threshold does no harm.
-    pub fn find_next_visit(&self, budget: &StallBudget, now: Duration) -> Option<(usize, Duration)> {
-        let probe_end = self.probes.find_earliest();
-        if probe_end.is_some_and(|(_, time)| time <= now) {
-            return probe_end;
-        }
-        let probe_start =
-            self.waiting.find_earliest().map(|(index, time)| (index, time.max(budget.get_staging_time())));
-        probe_end.into_iter().chain(probe_start).min_by_key(|(_, time)| *time)
+    pub fn find_next_visit(&self, budget: &StallBudget, now: Duration) -> Option<Visit> {
+        let probe_end =
+            self.probes.find_earliest().map(|(index, time)| Visit { time, due_time: time, index });
+        let staging_time = budget.get_staging_time().max(now);
+        let create_visit = |(index, due_time)| Visit { time: staging_time.max(due_time), due_time, index };
+        probe_end.into_iter().chain(self.waiting.find_earliest().map(create_visit)).min()
     }
 
     /// Touches per second of the huge pages that are split.
@@ -230,7 +248,7 @@ mod tests {
         let (staged, resident) = ((0..staged_count).collect(), (staged_count..CHUNK_PAGES).collect());
         let (view, mut budget) = (ChunkView { resident, staged, mapping: Mapping::Base }, create_budget());
         loop {
-            *now = stripe.find_next_visit(&budget, *now).unwrap().1.max(*now);
+            *now = stripe.find_next_visit(&budget, *now).unwrap().time.max(*now);
             if let Some(action) = stripe.visit_chunk(0, &view, &mut budget, *now) {
                 return action;
             }
@@ -249,7 +267,7 @@ mod tests {
             stripe.finish_eviction(0, 100, now);
         }
         (0..=50).rev().for_each(|page_index| _ = stripe.record_touch(page_index, now));
-        assert_eq!(stripe.find_next_visit(&create_budget(), now), Some((0, now)));
+        assert_eq!(stripe.find_next_visit(&create_budget(), now).unwrap().time, now);
     }
 
     #[test]
@@ -257,6 +275,7 @@ mod tests {
         let (mut stripe, budget) = (Stripe::new(vec![0; 1 << 27], THRESHOLD), create_budget());
         assert_eq!(stripe.find_next_visit(&budget, Duration::ZERO), None);
         stripe.record_mapped_pages((1 << 27) - 1..1 << 27, Duration::ZERO);
-        assert_eq!(stripe.find_next_visit(&budget, Duration::ZERO), Some(((1 << 18) - 1, THRESHOLD / 4)));
+        let visit = stripe.find_next_visit(&budget, Duration::ZERO).unwrap();
+        assert_eq!((visit.index, visit.time), ((1 << 18) - 1, THRESHOLD / 4));
     }
 }

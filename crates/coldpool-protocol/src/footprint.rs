@@ -21,9 +21,9 @@ pub const MIN_SEGMENT_RESERVATION: usize = 512 << 10;
 /// Threads, decoders, the spill buffer and the kernel's objects for them.
 const FIXED_OVERHEAD: usize = 1 << 20;
 /// A page's share of the metadata of its chunk.
-pub const CHUNK_BYTES_PER_PAGE: usize = 2;
-/// That share, the page table entry, and the kernel's page tables of region and staging area.
-const PAGE_OVERHEAD: usize = CHUNK_BYTES_PER_PAGE + 24;
+pub const CHUNK_BYTES_PER_PAGE: usize = 1;
+/// That share, the page table entry, the page's history, and the kernel's page tables of region and staging area.
+const PAGE_OVERHEAD: usize = CHUNK_BYTES_PER_PAGE + 26;
 /// Guest memory that even the lowest allowance keeps resident.
 pub const RESIDENT_FLOOR: usize = 4 << 20;
 /// Holds two of the largest requests of a Linux guest.

@@ -2,7 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use super::idle_policy::ChunkProbe;
 use super::prefetch::{FaultCluster, Prefetcher};
 use super::readahead::{PassHistory, Readahead};
 use crate::addresses::Addresses;
@@ -17,16 +16,11 @@ const MAX_VMM_PASS_COUNT: usize = 16;
 pub struct ChunkHistory {
     pub passes: PassHistory,
     pub cluster: FaultCluster,
-    pub probe: ChunkProbe,
 }
 
 impl ChunkHistory {
     pub fn new(now: Instant) -> Self {
-        Self {
-            passes: PassHistory::default(),
-            cluster: FaultCluster::new(now),
-            probe: ChunkProbe::new_unscheduled(now),
-        }
+        Self { passes: PassHistory::default(), cluster: FaultCluster::new(now) }
     }
 }
 

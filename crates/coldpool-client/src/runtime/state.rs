@@ -41,6 +41,8 @@ impl SpillThreadState {
 pub struct ControlCounters {
     pub observed_cold_bytes: usize,
     pub rejected_delivery_count: u64,
+    /// What the policy estimates for splits, collapses and TLB misses.
+    pub huge_page_stall: Duration,
 }
 
 /// The threads to wake once the lock is free.
@@ -170,13 +172,12 @@ impl ClientState {
         }
     }
 
-    /// The time for which the guest has waited for stored pages, for readahead and for memory.
+    /// An estimate of the time that pooling has cost the guest.
     pub fn get_stall_duration(&self) -> Duration {
-        let get_duration = |shard: &Shard| {
-            Duration::from_micros(shard.get_counters().refault_latency.total_microseconds)
-                + shard.faults.get_deferred_duration()
-        };
+        let get_duration =
+            |shard: &Shard| shard.stall.get_total_duration() + shard.faults.get_deferred_duration();
         self.shards.iterate_shards().map(get_duration).sum::<Duration>()
+            + self.counters.huge_page_stall
             + self.core.waiters.get_total_duration(self.core.get_time())
     }
 

@@ -8,9 +8,10 @@ use coldpool_segment::Page;
 
 use super::errors::{InstallError, KernelBusy, RestoreError};
 use super::fault_queue::Claim;
+use super::region_policy::read_policy_clock;
 use super::restoring::RestorePlan;
 use super::state::Shard;
-use crate::addresses::{Addresses, get_page_range};
+use crate::addresses::{Addresses, get_page_range, intersect};
 use crate::allowance::Reservation;
 use crate::fault::Fault;
 use crate::memory::ZeroedChunk;
@@ -86,11 +87,10 @@ impl Shard {
         }
         self.victims.protect_page(address);
         match state.plan_fault() {
-            FaultAction::Unstage => {
-                if let Err(error) = self.return_touched_page(address, fault.event_time) {
-                    self.end_failed_fault(fault, &error.into());
-                }
-            }
+            FaultAction::Unstage => match self.return_touched_page(address) {
+                Ok(()) => self.stall.record_fault(&fault),
+                Err(error) => self.end_failed_fault(fault, &error.into()),
+            },
             FaultAction::Poison => {
                 let result = self.poison_page(address);
                 self.wake_unless_busy(fault, result);
@@ -142,6 +142,7 @@ impl Shard {
                 } else if !was_unchanged || is_unchanged(self) {
                     self.faults.mark_ready(claim.addresses);
                 } else if claim.state.is_stored() {
+                    self.stall.record_fault(&fault);
                     self.counters.refault_count += 1;
                     self.counters.refault_latency.record(fault.event_time.elapsed());
                 }
@@ -158,24 +159,19 @@ impl Shard {
         }
     }
 
-    /// Moves back the page at `address`, and the neighbours that its chunk's probe gives up with it.
-    fn return_touched_page(&mut self, address: usize, event_time: Instant) -> Result<(), InstallError> {
+    /// Moves back the page at `address`, and the neighbours that the policy gives up with it.
+    fn return_touched_page(&mut self, address: usize) -> Result<(), InstallError> {
         self.counters.probe_fault_count += 1;
         let region = self.table.expect_region_mut(address);
         if matches!(region.get_state(address), PageState::Publishing(_)) {
             return Ok(self.unstage_run(&get_page_range(address)).map(drop)?);
         }
-        let chunk = region.get_chunk_range(address);
-        let addresses =
-            region.get_chunk_mut(address).history.probe.record_touch(&chunk, address, Instant::now());
-        let result = self.unstage_range(&addresses);
-        self.table
-            .expect_region_mut(address)
-            .get_chunk_mut(address)
-            .history
-            .probe
-            .record_handling(event_time.elapsed());
-        Ok(result?)
+        let chunk = region.get_chunk_mut(address);
+        chunk.is_hot_huge_page |= chunk.is_staged_huge;
+        let page_index = region.policy.get_page_index(address);
+        let pages = region.policy.record_touch(page_index, read_policy_clock());
+        let addresses = intersect(&region.policy.get_addresses(pages), &region.get_addresses());
+        Ok(self.unstage_range(&addresses)?)
     }
 
     /// Wakes the waiters of a page that was not mapped, now or after a delay.

@@ -11,7 +11,6 @@ use super::staging::can_move_huge_pages;
 use super::state::Shard;
 use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, iterate_pages};
 use crate::allowance::Reservation;
-use crate::heuristics::idle_policy::MIN_EDGE_PAGES_TO_SPLIT;
 use crate::memory::ZeroedChunk;
 use crate::page_state::{PageState, Transition};
 
@@ -38,15 +37,13 @@ impl Shard {
                 .is_ok_and(|byte_count| address < chunk.start + byte_count)
     }
 
-    /// Lists the absent pages of a hot `chunk` that should be a huge page again: one with fewer of them than would
-    /// justify a split. Returns `None` if it should not.
+    /// Lists the absent pages of a `chunk` that can become a huge page again. Returns `None` if it cannot.
     pub fn list_pages_for_collapse(&self, chunk: &Addresses) -> Option<Vec<usize>> {
         let region = self.table.get_region(chunk.start)?;
         let counts = region.get_chunk(chunk.start).counts;
-        let is_eligible = region.memory.uses_huge_pages()
-            && chunk.len() == CHUNK_SIZE
+        let is_eligible = region.get_chunk_range(chunk.start) == *chunk
+            && region.can_collapse(chunk)
             && counts.staged + counts.discarding + counts.spilled == 0
-            && CHUNK_PAGES - (counts.charged - counts.zero_mapped) < MIN_EDGE_PAGES_TO_SPLIT
             && !region.memory.is_huge(chunk.start);
         is_eligible.then(|| self.table.list_pages(chunk, |state| !state.is_charged()))
     }

@@ -7,7 +7,7 @@ use coldpool_segment::PAGE_SIZE;
 use super::chunk_index::{ChunkFilter, ChunkIndex};
 use super::chunk_set::ChunkSet;
 use super::region::{Chunk, Region};
-use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, intersect, iterate_pages, split_aligned};
+use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, intersect, split_aligned};
 use crate::allowance::{Gauge, MemoryUsage, PageCounts};
 use crate::error::Error;
 use crate::page_state::{PageState, SegmentSlot, Transition};
@@ -39,6 +39,10 @@ impl PageTable {
 
     pub fn get_counts(&self) -> &PageCounts {
         &self.counts
+    }
+
+    pub(super) fn iterate_regions(&self) -> impl Iterator<Item = &Region> {
+        self.regions.iter()
     }
 
     pub fn get_region_ranges(&self) -> Vec<Addresses> {
@@ -175,10 +179,8 @@ impl PageTable {
         let (chunk_range, chunk) = (region.get_chunk_range(run.start), region.get_chunk_mut(run.start));
         let old_counts = chunk.counts;
         update_counts(&mut chunk.counts);
-        if old_state.is_stored() && matches!(new_state, PageState::Resident | PageState::Kept(_)) {
-            iterate_pages(run).for_each(|address| chunk.history.probe.record_refault(address));
-        }
         let new_counts = chunk.counts;
+        region.policy.record_transition(run, (old_state, new_state), new_counts.staged);
         self.index.update_counts(&chunk_range, &old_counts, &new_counts);
         update_counts(&mut self.counts);
         if new_counts.split_zero > 0 {
@@ -237,6 +239,8 @@ impl PageTable {
             self.set_split_zero_count(boundary, 0);
         }
         self.regions[indexes.clone()].iter().for_each(|part| merged.absorb_part(part));
+        merged.policy.set_idle_threshold(self.regions[indexes.start].policy.get_idle_threshold());
+        merged.reset_policy();
         self.regions.splice(indexes, [merged]).collect()
     }
 

@@ -4,13 +4,14 @@ use std::time::Instant;
 
 use coldpool_linux::direct_io::ScanNumber;
 use coldpool_linux::mapping::MappedArray;
+use coldpool_policy::{BYTES_PER_CHUNK, DEFAULT_IDLE_THRESHOLD};
 use coldpool_protocol::footprint::CHUNK_BYTES_PER_PAGE;
 use coldpool_segment::PAGE_SIZE;
 
+use super::region_policy::{RegionPolicy, read_policy_clock};
 use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, intersect, iterate_pages, split_aligned};
 use crate::allowance::PageCounts;
 use crate::error::{Context, Error};
-use crate::heuristics::idle_policy::ChunkProbe;
 use crate::heuristics::speculation::ChunkHistory;
 use crate::memory::GuestMemory;
 use crate::page_state::PageState;
@@ -20,6 +21,8 @@ pub struct Chunk {
     pub counts: PageCounts,
     /// The chunk was staged as one huge page, and must return as one or be split.
     pub is_staged_huge: bool,
+    /// The guest has touched the chunk while it was staged as one huge page.
+    pub is_hot_huge_page: bool,
     /// A discard may have covered the chunk, so the program may rely on its holes.
     pub has_seen_discard: bool,
     /// The chunk had pages before its registration.
@@ -31,7 +34,7 @@ pub struct Chunk {
     pub history: ChunkHistory,
 }
 
-const _: () = assert!(size_of::<Chunk>() <= CHUNK_PAGES * CHUNK_BYTES_PER_PAGE);
+const _: () = assert!(size_of::<Chunk>() + BYTES_PER_CHUNK <= CHUNK_PAGES * CHUNK_BYTES_PER_PAGE);
 
 impl Chunk {
     /// Whether `MADV_FREE` may have marked a page: one that was mapped after its event, or before the registration.
@@ -44,6 +47,7 @@ pub struct Region {
     pub memory: GuestMemory,
     /// Number of restores in progress, during which eviction and probing leave the region alone.
     pub restore_count: usize,
+    pub(super) policy: RegionPolicy,
     entries: MappedArray<u64>,
     chunks: Vec<Chunk>,
 }
@@ -57,13 +61,21 @@ impl Region {
         let create_chunk = |_| Chunk {
             counts: PageCounts::default(),
             is_staged_huge: false,
+            is_hot_huge_page: false,
             has_seen_discard: false,
             was_populated: false,
             keep_time: now,
             required_scan: ScanNumber::default(),
             history: ChunkHistory::new(now),
         };
-        Ok(Self { memory, restore_count: 0, entries, chunks: (0..chunk_count).map(create_chunk).collect() })
+        let policy = RegionPolicy::new(&addresses, DEFAULT_IDLE_THRESHOLD)?;
+        Ok(Self {
+            memory,
+            restore_count: 0,
+            policy,
+            entries,
+            chunks: (0..chunk_count).map(create_chunk).collect(),
+        })
     }
 
     pub fn get_addresses(&self) -> Addresses {
@@ -135,21 +147,26 @@ impl Region {
     pub(super) fn split_off(&mut self, address: usize) -> Result<Self, Error> {
         let (head, tail) = self.entries.split_at(self.get_entry_index(address));
         let (head_entries, entries) = (copy_entries(head)?, copy_entries(tail)?);
-        let mut chunks = self.chunks.split_off(self.get_chunk_index(address));
+        let (addresses, threshold) = (self.get_addresses(), self.policy.get_idle_threshold());
+        let head_policy = RegionPolicy::new(&(addresses.start..address), threshold)?;
+        let policy = RegionPolicy::new(&(address..addresses.end), threshold)?;
+        let chunks = self.chunks.split_off(self.get_chunk_index(address));
         if !address.is_multiple_of(CHUNK_SIZE) {
-            chunks[0].history.probe = ChunkProbe::new(Instant::now());
             self.chunks.push(chunks[0].clone());
         }
         self.chunks.shrink_to_fit();
-        self.entries = head_entries;
+        (self.entries, self.policy) = (head_entries, head_policy);
         let mut tail = Self {
             memory: self.memory.split_off(address),
             restore_count: self.restore_count,
+            policy,
             entries,
             chunks,
         };
         self.recount_chunk(address - PAGE_SIZE);
         tail.recount_chunk(address);
+        self.reset_policy();
+        tail.reset_policy();
         Ok(tail)
     }
 
@@ -165,8 +182,24 @@ impl Region {
             let chunk = &mut self.chunks[first_chunk_index];
             chunk.has_seen_discard |= previous_chunk.has_seen_discard;
             chunk.was_populated |= previous_chunk.was_populated;
-            chunk.history.probe = ChunkProbe::new(Instant::now());
             self.recount_chunk(start);
+        }
+    }
+
+    /// Shows a new policy the chunks that have pages in RAM.
+    pub(super) fn reset_policy(&mut self) {
+        for chunk in split_aligned(&self.get_addresses(), CHUNK_SIZE) {
+            self.reset_policy_chunk(chunk.start);
+        }
+    }
+
+    /// Makes the policy forget the probe and the history of the chunk at `address`.
+    pub(super) fn reset_policy_chunk(&mut self, address: usize) {
+        let (counts, index) = (self.get_chunk(address).counts, self.policy.get_chunk_index(address));
+        let now = read_policy_clock();
+        self.policy.reset_chunk(index, counts.charged > 0, now);
+        if counts.staged > 0 {
+            self.policy.add_victim(index, now);
         }
     }
 

@@ -8,7 +8,7 @@ use super::errors::RestoreError;
 use super::restoring::RestorePlan;
 use super::set::ShardSet;
 use super::state::Shard;
-use super::victim_clock::ColdChunk;
+use super::victims::ColdChunk;
 use super::zero_page_queue::{MAX_MAPPED_BYTES, MIN_MAPPED_BYTES};
 use crate::addresses::{Addresses, intersect};
 use crate::allowance::Reservation;
@@ -130,7 +130,7 @@ impl ShardSet {
     }
 
     /// See [`Shard::find_coldest_chunk`].
-    pub fn find_coldest_chunk(&mut self) -> Option<ColdChunk> {
-        self.iterate_shards_mut().filter_map(Shard::find_coldest_chunk).min_by_key(|chunk| chunk.stage_time)
+    pub fn find_coldest_chunk(&self) -> Option<ColdChunk> {
+        self.iterate_shards().filter_map(Shard::find_coldest_chunk).min_by_key(|chunk| chunk.idle_time)
     }
 }

@@ -118,12 +118,15 @@ impl Shard {
         if is_huge && !can_move_huge_pages() {
             // The split replaced its pages of zeros with the shared zero page, which a collapse refuses.
             region.memory.dirty_staged_pages(&chunk);
-            region.get_chunk_mut(chunk.start).history.probe.request_collapse();
         }
         let mut remaining = if is_huge { chunk.clone() } else { addresses.clone() };
         let mut has_moved_pages = false;
         while let Some(run) = self.table.find_run(&remaining, PageState::is_probed) {
             remaining.start = self.unstage_run(&run)?;
+            if run.len() > PAGE_SIZE && !is_huge {
+                self.stall.record_move();
+                self.stall.record_mapped_pages((remaining.start - run.start) / PAGE_SIZE);
+            }
             has_moved_pages = true;
         }
         if has_moved_pages

@@ -9,6 +9,7 @@ use coldpool_protocol::ClientStatistics;
 use super::discards::Discards;
 use super::fault_queue::FaultQueue;
 use super::page_table::PageTable;
+use super::stall::StallRecorder;
 use super::victim_clock::VictimClock;
 use super::zero_page_queue::ZeroPageQueue;
 use crate::addresses::Addresses;
@@ -34,6 +35,7 @@ pub enum ShardEvent {
 pub struct Shard {
     pub faults: FaultQueue,
     pub messages: DeferredLines,
+    pub stall: StallRecorder,
     pub(super) table: PageTable,
     pub(super) discards: Discards,
     pub(super) zero_pages: ZeroPageQueue,
@@ -64,6 +66,7 @@ impl Shard {
         Self {
             faults: FaultQueue::default(),
             messages: DeferredLines::default(),
+            stall: StallRecorder::default(),
             table: PageTable::new(Arc::clone(&store), Arc::clone(&usage)),
             discards: Discards::new(usage),
             zero_pages: ZeroPageQueue::default(),

@@ -1,24 +1,13 @@
 //! The position of the search for pages that can leave RAM, and the pages that it must pass over.
 
-use std::cmp::Reverse;
-use std::time::Instant;
-
 use super::chunk_index::ChunkFilter;
 use super::page_table::PageTable;
 use crate::addresses::Addresses;
 use crate::fault::PROTECTED_FAULT_COUNT;
 
-pub struct ColdChunk {
-    pub addresses: Addresses,
-    pub staged_count: usize,
-    pub stage_time: Instant,
-}
-
 #[derive(Default)]
 pub struct VictimClock {
     hand: usize,
-    /// Chunks with staged pages, and when they were staged; the oldest is last. Later ones wait for the next list.
-    candidates: Vec<(Instant, usize)>,
     /// The clock never stages these.
     recent_faults: [usize; PROTECTED_FAULT_COUNT],
     fault_count: usize,
@@ -45,38 +34,5 @@ impl VictimClock {
         let (addresses, _) = table.find_chunks_from(ChunkFilter::Unstaged, self.hand).next()?;
         self.hand = addresses.end;
         Some(addresses)
-    }
-
-    /// Returns the chunk whose pages have been staged for the longest time. It remains the
-    /// result until it has no staged page, or until [`Self::skip_coldest_chunk`].
-    pub fn find_coldest_chunk(&mut self, table: &PageTable) -> Option<ColdChunk> {
-        self.find_listed_chunk(table).or_else(|| {
-            let staged_chunks = table.find_chunks(ChunkFilter::Staged, 0..usize::MAX);
-            let mut candidates: Vec<_> = staged_chunks
-                .map(|(addresses, chunk)| (chunk.history.probe.get_stage_time(), addresses.start))
-                .collect();
-            candidates.sort_unstable_by_key(|candidate| Reverse(*candidate));
-            self.candidates = candidates;
-            self.find_listed_chunk(table)
-        })
-    }
-
-    pub fn skip_coldest_chunk(&mut self) {
-        self.candidates.pop();
-    }
-
-    fn find_listed_chunk(&mut self, table: &PageTable) -> Option<ColdChunk> {
-        while let Some(&(stage_time, address)) = self.candidates.last() {
-            if let Some(region) = table.get_region(address)
-                && let chunk = region.get_chunk(address)
-                && chunk.counts.staged > 0
-                && chunk.history.probe.get_stage_time() == stage_time
-            {
-                let (addresses, staged_count) = (region.get_chunk_range(address), chunk.counts.staged);
-                return Some(ColdChunk { addresses, staged_count, stage_time });
-            }
-            self.skip_coldest_chunk();
-        }
-        None
     }
 }

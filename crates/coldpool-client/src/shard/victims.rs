@@ -3,17 +3,25 @@
 //! Only staging shows whether the guest uses a page. A clock therefore stages chunks ahead of need, the guest
 //! takes back what it touches, and the victims are the pages that have stayed staged for the longest time.
 
-use std::time::Instant;
+use std::time::Duration;
 
 use coldpool_segment::PAGE_SIZE;
 
 use super::chunk_index::ChunkFilter;
+use super::region_policy::read_policy_clock;
 use super::state::Shard;
-use super::victim_clock::ColdChunk;
+use crate::addresses::Addresses;
 use crate::page_state::PageState;
 
 /// The clock keeps one of this many pages staged. More would give hot pages longer to return, at more faults.
 const CANDIDATE_DIVISOR: usize = 4;
+
+pub struct ColdChunk {
+    pub addresses: Addresses,
+    pub staged_count: usize,
+    /// From when its staged pages count as idle, on the policy's clock.
+    pub idle_time: Duration,
+}
 
 impl Shard {
     /// The number of steps in which [`Self::stage_next_chunk`] visits every chunk that has pages in RAM.
@@ -40,21 +48,35 @@ impl Shard {
             self.stage_range(&candidates);
             remaining.start = candidates.end + PAGE_SIZE;
         }
-        let chunk = self.table.expect_region_mut(addresses.start).get_chunk_mut(addresses.start);
+        let region = self.table.expect_region_mut(addresses.start);
+        let (index, view) =
+            (region.policy.get_chunk_index(addresses.start), region.describe_chunk(&addresses));
+        region.policy.record_forced_probe(index, &view, read_policy_clock());
         // One touch returns a whole huge page, so only a split finds the cold pages of a hot one.
-        if chunk.history.probe.begin_pressure_probe(Instant::now(), chunk.counts.staged) {
+        if region.get_chunk(addresses.start).is_hot_huge_page {
             self.split_staged_chunk(addresses.start);
         }
         true
     }
 
     /// Returns the chunk whose pages have been staged for the longest time. It remains the
-    /// result until it has no staged page, or until [`Self::skip_coldest_chunk`].
-    pub fn find_coldest_chunk(&mut self) -> Option<ColdChunk> {
-        self.victims.find_coldest_chunk(&self.table)
+    /// result until it has no staged page, or until [`Self::skip_chunk`].
+    pub fn find_coldest_chunk(&self) -> Option<ColdChunk> {
+        let victims =
+            self.table.iterate_regions().filter_map(|region| Some((region, region.policy.find_victim()?)));
+        let (region, (index, idle_time)) = victims.min_by_key(|(_, (_, time))| *time)?;
+        let addresses = region.get_policy_chunk(index);
+        Some(ColdChunk {
+            staged_count: region.get_chunk(addresses.start).counts.staged,
+            addresses,
+            idle_time,
+        })
     }
 
-    pub fn skip_coldest_chunk(&mut self) {
-        self.victims.skip_coldest_chunk();
+    /// Makes the chunk at `address` the last victim.
+    pub fn skip_chunk(&mut self, address: usize) {
+        let policy = &mut self.table.expect_region_mut(address).policy;
+        let index = policy.get_chunk_index(address);
+        policy.postpone_victim(index, read_policy_clock());
     }
 }

@@ -172,9 +172,8 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         (chunk.phase, chunk.stage_time, chunk.sequence) = (Phase::Probing(kind), now, 0..0);
         self.waiting.set_deadline(index, None);
         self.probes.set_deadline(index, Some(now + self.periods.threshold));
-        let min_age =
-            if kind == ProbeKind::Whole { self.clock.get_whole_probe_age() } else { Duration::ZERO };
-        self.victims.set_deadline(index, Some(now + min_age));
+        // The victim must not seem older than its new pages.
+        self.postpone_victim(index, now);
     }
 
     fn finish_probe(

@@ -60,10 +60,27 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         self.victims.find_earliest()
     }
 
-    /// Records that a chunk has staged pages, which the policy may not have asked for.
+    /// Records that a chunk has staged pages, whether or not the policy has asked for them.
     pub fn add_victim(&mut self, index: usize, now: Duration) {
         if self.victims.get_deadline(index).is_none() {
+            let is_whole = self.chunks[index].phase == Phase::Probing(ProbeKind::Whole);
+            let min_age = if is_whole { self.clock.get_whole_probe_age() } else { Duration::ZERO };
+            self.victims.set_deadline(index, Some(now + min_age));
+        }
+    }
+
+    /// Puts a victim behind the others.
+    pub fn postpone_victim(&mut self, index: usize, now: Duration) {
+        if self.victims.get_deadline(index).is_some() {
             self.victims.set_deadline(index, Some(now));
+        }
+    }
+
+    /// Records that the caller has staged the pages of `view` by its own choice, as it must to find unpinned ones.
+    pub fn record_forced_probe(&mut self, index: usize, view: &ChunkView, now: Duration) {
+        if !view.staged.is_empty() {
+            self.begin_probe(index, ProbeKind::Shortage, view, now);
+            self.stamp_pages(index, &view.staged, now);
         }
     }
 

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use coldpool_policy::{
-    Action, CHUNK_PAGES, ChunkView, Mapping, Objective, PageSet, StallBudget, StallMeter, Stripe,
+    Action, CHUNK_PAGES, ChunkView, Mapping, Objective, PageSet, StallBudget, StallMeter, Stripe, Visit,
 };
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -213,7 +213,7 @@ impl SimulatedVm {
     fn visit_due_chunks(&mut self, step_start: Duration) {
         self.budget.advance(self.now, std::mem::take(&mut self.meter), self.stripe.get_split_touch_rate());
         self.poll_time = self.now + self.settings.objective.idle_threshold / POLLS_PER_THRESHOLD;
-        while let Some((index, time)) = self.stripe.find_next_visit(&self.budget, self.now) {
+        while let Some(Visit { index, time, .. }) = self.stripe.find_next_visit(&self.budget, self.now) {
             if time > self.now {
                 return self.poll_time = self.poll_time.min(time);
             }
@@ -261,6 +261,9 @@ impl SimulatedVm {
     fn stage_pages(&mut self, index: usize, pages: PageSet, step_start: Duration) {
         self.record_moves(&pages);
         self.staged_count += pages.len();
+        if !pages.is_empty() {
+            self.stripe.add_victim(index, self.now);
+        }
         for offset in pages.iter() {
             assert!(self.chunks[index].resident.contains(offset), "the policy stages only resident pages");
             self.chunks[index].resident.remove(offset);

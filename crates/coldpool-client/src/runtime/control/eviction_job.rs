@@ -169,13 +169,7 @@ impl EvictionJob {
     /// Keeps the idle tracker from finding the incompressible parts cold again soon.
     pub fn mark_incompressible_parts(&self, state: &mut ClientState) {
         for part in &self.incompressible_parts {
-            let staged_count = state.shards[part.start]
-                .get_table()
-                .get_chunk(part.start)
-                .map_or(0, |chunk| chunk.counts.staged);
-            if let Some(history) = state.shards[part.start].get_history_mut(part.start) {
-                history.probe.mark_incompressible(Instant::now(), staged_count);
-            }
+            state.shards[part.start].finish_eviction(part.start, true);
         }
     }
 

@@ -310,13 +310,12 @@ impl ControlThread {
         if self.idle_tracker.as_ref().map(IdleTracker::get_threshold) != threshold {
             let is_idle_job = |job: &EvictionJob| matches!(job.origin, JobOrigin::IdleTracker);
             self.publisher.end_jobs(&self.shared, "the idle threshold changed", is_idle_job);
-            if let Some(tracker) = self.idle_tracker.take() {
+            if let Some(mut tracker) = self.idle_tracker.take() {
                 tracker.reset_probes(&self.shared);
             }
             self.idle_tracker = threshold.map(|threshold| IdleTracker::start(&self.shared, threshold));
         }
         let Some(tracker) = &mut self.idle_tracker else { return };
-        tracker.advance_measurements(&self.shared);
         if tracker.get_next_tick() <= Instant::now() {
             let state = self.shared.lock();
             let (charged_count, evictable_count) =
@@ -335,6 +334,8 @@ impl ControlThread {
             if !cold_chunks.is_empty() {
                 self.publisher.add_job(EvictionJob::new(JobOrigin::IdleTracker, cold_chunks));
             }
+        } else {
+            tracker.continue_visits(&self.shared);
         }
     }
 

@@ -13,6 +13,7 @@ use crate::addresses::Addresses;
 use crate::allowance::ReclaimKind;
 use crate::runtime::shared::Shared;
 use crate::runtime::state::ClientState;
+use crate::shard::read_policy_clock;
 
 /// Unused budget comes first, and a service that has some grants it sooner than this.
 const GRANT_DELAY: Duration = Duration::from_millis(50);
@@ -131,15 +132,15 @@ impl PressureReclaim {
 fn select_victims(state: &mut ClientState, bytes: usize) -> (Vec<Addresses>, Option<Instant>) {
     // Later batches choose again, since the guest takes pages back meanwhile.
     let mut remaining_bytes = bytes.min(2 * state.core.account.get_footprint().get_request_limit());
-    let (mut chunks, now) = (Vec::new(), Instant::now());
+    let (mut chunks, now) = (Vec::new(), read_policy_clock());
     while remaining_bytes > 0
         && let Some(chunk) =
             state.shards.find_coldest_chunk().filter(|chunk| !chunks.contains(&chunk.addresses))
     {
-        if now < chunk.stage_time + MIN_VICTIM_AGE {
-            return (chunks, Some(chunk.stage_time + MIN_VICTIM_AGE));
+        if let Some(delay) = (chunk.idle_time + MIN_VICTIM_AGE).checked_sub(now) {
+            return (chunks, Some(Instant::now() + delay.min(MIN_VICTIM_AGE)));
         }
-        state.shards[&chunk.addresses].skip_coldest_chunk();
+        state.shards[&chunk.addresses].skip_chunk(chunk.addresses.start);
         remaining_bytes = remaining_bytes.saturating_sub(chunk.staged_count * PAGE_SIZE);
         chunks.push(chunk.addresses);
     }

@@ -133,12 +133,16 @@ impl FaultWorker {
         let mut hold_count = 0;
         loop {
             hold_count += 1;
+            let lock_time = Instant::now();
             let (mut state, (read_time, finished_count, split_chunk)) =
                 shared.lock_after_shard_step(index, |shard| {
                     // Reading before the previous task wakes its thread counts the faults that really overlap.
                     // A backlog comes first, so that one read takes many events.
                     let read_time = (!shard.faults.has_pending_faults())
                         .then(|| read_events(shared, index, shard, &mut self.events));
+                    if let Some(time) = read_time.filter(|_| shard.faults.has_pending_faults()) {
+                        shard.stall.record_wait(time - lock_time);
+                    }
                     let finished_count = usize::from(finished_task.is_some());
                     (
                         read_time,

@@ -106,10 +106,7 @@ fn begin_prefetch(state: &mut ClientState) -> Option<Task> {
     let worker_limit = state.get_prefetch_worker_limit();
     let window = state.speculation.prefetcher.claim_window(worker_limit)?;
     let (reservation, mut pages) = (state.try_reserve_with_margin(window.len()), Vec::new());
-    if let Some(history) =
-        state.shards[window.start].get_history_mut(window.start).filter(|_| reservation.is_some())
-    {
-        history.probe.record_prefetch(Instant::now());
+    if reservation.is_some() {
         pages = state.shards[&window]
             .get_table()
             .list_pages(&window, |state| matches!(state, PageState::Evicted { .. }));
