@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crate::CHUNK_PAGES;
 use crate::page_set::PageSet;
+use crate::run_sample::RunSample;
 use crate::touch_meter::TouchMeter;
 
 /// Consecutive touches after which the guest seems to read the staged pages in order.
@@ -49,6 +50,8 @@ pub enum ProbeKind {
     Whole,
     /// The pages whose backoff has ended.
     Pages,
+    /// A [`RunSample`] of those pages. It lasts half a threshold, and the others follow.
+    Runs,
     /// A few pages of a chunk whose pages have all proved to be in use.
     Sample,
     /// The pages that a shortage would evict next.
@@ -76,6 +79,8 @@ pub struct Chunk {
     pub whole_probe_time: Duration,
     /// The probe lasts as long as an early return can take, instead of one threshold.
     pub needs_long_probe: bool,
+    /// Set from a probe of [`ProbeKind::Runs`] until the probe that follows it.
+    pub run_sample: Option<RunSample>,
     /// When the latest sample was staged.
     pub sample_time: Option<Duration>,
     /// Consecutive evictions whose pages did not compress.

@@ -58,7 +58,7 @@ impl Periods {
         let [first, second, third] =
             BACKOFF_FACTORS.map(|factor| count_ticks(break_even_time.max(threshold).mul_f64(factor)));
         let early_return = break_even_time.max(MIN_EARLY_RETURN_THRESHOLDS * threshold);
-        let backoff_ticks = [TICKS_PER_THRESHOLD / 2, first, second, third];
+        let backoff_ticks = [TICKS_PER_THRESHOLD / 4, first, second, third];
         Self { threshold, early_return, early_return_ticks: count_ticks(early_return), backoff_ticks }
     }
 

@@ -17,6 +17,7 @@ mod chunk;
 mod deadline_tree;
 mod history;
 mod page_set;
+mod run_sample;
 mod stall;
 mod stripe;
 mod touch_meter;

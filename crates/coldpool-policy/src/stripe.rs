@@ -88,9 +88,9 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
 
     /// Records that the caller has staged the pages of an action, which can take longer than a touch does.
     pub fn record_staging_end(&mut self, index: usize, now: Duration) {
-        if matches!(self.chunks[index].phase, Phase::Probing(_)) {
-            self.chunks[index].stage_time = now;
-            self.probes.set_deadline(index, Some(now + self.periods.threshold));
+        if let Some(end_time) = self.probes.get_deadline(index) {
+            let stage_time = std::mem::replace(&mut self.chunks[index].stage_time, now);
+            self.probes.set_deadline(index, Some(end_time + now.saturating_sub(stage_time)));
         }
     }
 
@@ -243,9 +243,9 @@ mod tests {
         )
     }
 
-    /// Visits the only chunk, whose first `staged_count` pages are staged, until there is an action.
+    /// Visits the only chunk, which has `staged_count` staged pages and as many resident ones, until there is an action.
     fn await_action(stripe: &mut Stripe<Vec<u16>>, staged_count: usize, now: &mut Duration) -> Action {
-        let (staged, resident) = ((0..staged_count).collect(), (staged_count..CHUNK_PAGES).collect());
+        let (staged, resident) = ((0..staged_count).collect(), (staged_count..2 * staged_count).collect());
         let (view, mut budget) = (ChunkView { resident, staged, mapping: Mapping::Base }, create_budget());
         loop {
             *now = stripe.find_next_visit(&budget, *now).unwrap().time.max(*now);

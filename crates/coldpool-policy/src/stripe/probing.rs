@@ -8,6 +8,7 @@ use crate::CHUNK_PAGES;
 use crate::budget::StallBudget;
 use crate::chunk::{Action, ChunkView, Mapping, Phase, ProbeKind};
 use crate::page_set::PageSet;
+use crate::run_sample::RunSample;
 use crate::stall::{COLLAPSE_COST, SPLIT_COST, TLB_MISS_SECONDS, estimate_whole_probe_seconds};
 use crate::touch_meter::TouchMeter;
 
@@ -82,8 +83,9 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             return None;
         }
         // Without tokens, only a split chunk is measured, since that can end its TLB misses.
-        let may_probe_whole =
-            view.staged.is_empty() && (budget.has_tokens() || view.mapping == Mapping::Split);
+        let may_probe_whole = view.staged.is_empty()
+            && chunk.run_sample.is_none()
+            && (budget.has_tokens() || view.mapping == Mapping::Split);
         let is_measuring =
             (chunk.meter.is_measuring() || chunk.is_rate_outdated) && view.mapping != Mapping::Base;
         if may_probe_whole && (is_measuring || now >= chunk.whole_probe_time) {
@@ -91,6 +93,13 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         }
         // Staged pages are left from an eviction that failed, unless they are incompressible.
         let has_leftovers = !view.staged.is_empty() && chunk.phase == Phase::Waiting;
+        let run_sample = chunk.run_sample.take();
+        if let Some(sample) = run_sample {
+            let (pages, tick) = (sample.infer_hot_pages(&view.resident), self.periods.get_tick(now));
+            self.update_histories(index, pages.iter(), |history| {
+                history.with_level(history.get_level() + 1).with_tick(tick)
+            });
+        }
         let unproved_count = view.resident.len() - self.count_proved_pages(index, view);
         let expected_count = (1.0 - TOUCH_PROBABILITIES[0]) * unproved_count as f64;
         if let Some(action) = self.plan_collapse(index, view, expected_count, budget, now) {
@@ -121,6 +130,19 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             let whole_probe_time = may_probe_whole.then_some(self.chunks[index].whole_probe_time);
             self.waiting.set_deadline(index, Some(whole_probe_time.map_or(time, |other| other.min(time))));
             return None;
+        }
+        if !is_sample
+            && run_sample.is_none()
+            && !has_leftovers
+            && let Some(sample) =
+                RunSample::select(&pages, |block| hash_visit(index * CHUNK_PAGES + block, now))
+        {
+            let pages = sample.get_pages();
+            budget.pace_probe(now, pages.iter().map(get_probability).sum(), pages.len());
+            self.begin_probe(index, ProbeKind::Runs, view, now);
+            self.chunks[index].run_sample = Some(sample);
+            self.stamp_pages(index, &pages, now);
+            return Some(Action::StagePages(pages));
         }
         budget.pace_probe(now, touch_count, pages.iterate_runs().count());
         if is_sample {
@@ -170,8 +192,12 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         let chunk = &mut self.chunks[index];
         chunk.needs_long_probe = is_in_use;
         (chunk.phase, chunk.stage_time, chunk.sequence) = (Phase::Probing(kind), now, 0..0);
+        chunk.run_sample = None;
         self.waiting.set_deadline(index, None);
-        self.probes.set_deadline(index, Some(now + self.periods.threshold));
+        self.probes.set_deadline(
+            index,
+            Some(now + self.periods.threshold / if kind == ProbeKind::Runs { 2 } else { 1 }),
+        );
         // The victim must not seem older than its new pages.
         self.postpone_victim(index, now);
     }
@@ -201,7 +227,9 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         }
         self.schedule_visit(index, Some(now));
         let chunk = &mut self.chunks[index];
-        if kind == ProbeKind::Whole {
+        if kind == ProbeKind::Runs {
+            return None;
+        } else if kind == ProbeKind::Whole {
             chunk.meter = TouchMeter::default();
             // A stamp at the beginning would have restarted the backoffs of a chunk that is touched.
             let stage_time = chunk.stage_time;
@@ -279,8 +307,10 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
 }
 
 fn hash_visit(index: usize, now: Duration) -> u16 {
+    const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
     let key = (index as u64) << 32 ^ now.as_secs() ^ u64::from(now.subsec_micros()) << 12;
-    (key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16
+    let product = key.wrapping_mul(MULTIPLIER);
+    ((product ^ product >> 32).wrapping_mul(MULTIPLIER) >> 48) as u16
 }
 
 /// A factor between 0.5 and 1.5, which keeps the chunks from staying in step with each other or with a periodic job.

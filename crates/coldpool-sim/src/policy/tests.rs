@@ -103,6 +103,16 @@ fn cold_pages_between_hot_ones_are_evicted_within_five_thresholds() {
 }
 
 #[test]
+fn a_hot_run_costs_far_less_than_a_fault_per_page() {
+    for has_huge_pages in [false, true] {
+        let mut vm = create_vm(1.0, has_huge_pages);
+        run_thresholds(&mut vm, &create_step(0.1, |page| page % 853 < 341), 3);
+        assert!(vm.evicted_count * 100 >= PAGE_COUNT * 57, "{}", vm.evicted_count);
+        assert!(vm.counters.probe_fault_count < 0.4 * PAGE_COUNT as f64 / 2.0, "{:?}", vm.counters);
+    }
+}
+
+#[test]
 fn a_working_set_that_moves_is_followed() {
     for has_huge_pages in [false, true] {
         let mut vm = create_vm(1.0, has_huge_pages);
