@@ -117,6 +117,7 @@ pub fn simulate_shortage(
         let accesses: Vec<_> = (0..STEP_ACCESS_COUNT).map(draw_access).collect();
         lru_miss_count += accesses.iter().filter(|(page, _)| lru.record_access(*page)).count() as f64;
         vm.run_step(&Step { duration: STEP_DURATION, accesses, page_rates: None });
+        assert!(page_count - vm.evicted_count <= capacity, "the policy has found no victim");
     }
     let get_share = |count: f64| count / (access_count / 2) as f64;
     FaultShares {

@@ -173,6 +173,7 @@ impl SimulatedVm {
             }
         }
         let step_start = self.now;
+        self.enforce_limit(step_start);
         loop {
             let fault_time =
                 self.faults.peek().map(|Reverse((time, _))| (*time).max(self.stall_end).min(self.step_end));
