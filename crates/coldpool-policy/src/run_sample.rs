@@ -1,6 +1,6 @@
 //! Finds the hot runs among pages that are due, for one fault in 32 pages.
 //!
-//! One page of each block that is entirely due is staged ahead of the others. Where the guest touches those of several
+//! One page of each block that is due is staged ahead of the others. Where the guest touches those of several
 //! blocks in a row, the pages between them count as touched too.
 
 use std::ops::Range;
@@ -9,8 +9,10 @@ use crate::CHUNK_PAGES;
 use crate::page_set::PageSet;
 
 const BLOCK_PAGES: usize = 32;
+/// Earlier samples have backoffs of their own, so a few pages of a block may not be due.
+const MIN_DUE_PAGES: usize = 28;
 /// Fewer consecutive touches are too often chance.
-const MIN_BLOCK_COUNT: usize = 4;
+const MIN_BLOCK_COUNT: usize = 3;
 
 /// The sampled page of each block, from the start of the block.
 #[derive(Clone, Copy)]
@@ -21,11 +23,15 @@ impl RunSample {
     /// since hot pages can lie at a fixed stride.
     pub fn select(due_pages: &PageSet, draw_number: impl Fn(usize) -> u16) -> Option<Self> {
         let mut sample = Self([None; _]);
-        for run in due_pages.iterate_runs() {
-            let blocks = run.start.div_ceil(BLOCK_PAGES)..run.end / BLOCK_PAGES;
-            for block in blocks.clone().filter(|_| blocks.len() >= MIN_BLOCK_COUNT) {
-                sample.0[block] = u8::try_from(usize::from(draw_number(block)) % BLOCK_PAGES).ok();
-            }
+        for (block, slot) in sample.0.iter_mut().enumerate() {
+            let offsets = (0..BLOCK_PAGES).filter(|offset| due_pages.contains(block * BLOCK_PAGES + offset));
+            let due_count = Some(offsets.clone().count()).filter(|count| *count >= MIN_DUE_PAGES);
+            let offset =
+                due_count.and_then(|count| offsets.clone().nth(usize::from(draw_number(block)) % count));
+            *slot = offset.and_then(|offset| offset.try_into().ok());
+        }
+        for run in sample.0.split_mut(Option::is_none).filter(|run| run.len() < MIN_BLOCK_COUNT) {
+            run.fill(None);
         }
         sample.0.iter().any(Option::is_some).then_some(sample)
     }

@@ -17,6 +17,8 @@ use crate::page_set::PageSet;
 
 /// The memory of a [`Stripe`] per chunk, without the histories. Each of its three trees has up to four nodes per chunk.
 pub const BYTES_PER_CHUNK: usize = size_of::<Chunk>() + 3 * 4 * size_of::<u64>();
+/// A touch within a threshold says more than an early return, which adds one level.
+const TOUCH_LEVEL_STEP: u16 = 2;
 /// Incompressible pages are published again after 4 thresholds, then 8, and so on up to 256.
 const INCOMPRESSIBLE_EXPONENTS: Range<u8> = 2..9;
 
@@ -100,7 +102,8 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         let (chunk, first_page) = (&mut self.chunks[index], page_index - offset);
         let delay = now.saturating_sub(chunk.stage_time);
         // In a shortage the levels count revolutions, and the hand has lowered this page's to 0.
-        let level_step = if chunk.phase == Phase::Probing(ProbeKind::Shortage) { MAX_LEVEL } else { 1 };
+        let level_step =
+            if chunk.phase == Phase::Probing(ProbeKind::Shortage) { MAX_LEVEL } else { TOUCH_LEVEL_STEP };
         match &mut chunk.phase {
             Phase::Probing(ProbeKind::Whole) => {
                 chunk.meter.record_touch(delay);

@@ -89,7 +89,7 @@ fn scattered_cold_pages_leave_ram() -> Result<()> {
 #[test]
 fn hot_huge_pages_are_collapsed_after_their_probes() -> Result<()> {
     check_tracking(8 << 20, true, PageLayout::ALL_HOT, |guest, _, initial_sample| {
-        // A fine probe gives up on a huge page after this many faults.
+        // Measurements alone cause far fewer faults.
         wait_for_sample(guest, |sample| sample.statistics.probe_fault_count > 256)?;
         let sample =
             wait_for_sample(guest, |sample| sample.huge_page_bytes >= initial_sample.huge_page_bytes)?;
@@ -103,7 +103,6 @@ fn under_a_long_threshold_a_rarely_read_huge_page_is_measured_and_then_split() -
     let mut guest = start_guest(8 << 20, true)?;
     let huge_page_bytes = guest.take_sample()?.huge_page_bytes;
     guest.read_hot_pages(ONE_HOT_PAGE_PER_CHUNK, ReadPace::OncePer(Duration::from_millis(20)))?;
-    // Shorter thresholds skip the measurement.
     guest.set_threshold(Some(Duration::from_secs(24)))?;
     wait_for_sample(&mut guest, |sample| sample.huge_page_bytes < huge_page_bytes.max(1))?;
     guest.finish().map(drop)

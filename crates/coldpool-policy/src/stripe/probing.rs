@@ -7,6 +7,7 @@ use super::Stripe;
 use crate::CHUNK_PAGES;
 use crate::budget::StallBudget;
 use crate::chunk::{Action, ChunkView, Mapping, Phase, ProbeKind};
+use crate::history::MAX_LEVEL;
 use crate::page_set::PageSet;
 use crate::run_sample::RunSample;
 use crate::stall::{COLLAPSE_COST, SPLIT_COST, TLB_MISS_SECONDS, estimate_whole_probe_seconds};
@@ -96,9 +97,11 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         let run_sample = chunk.run_sample.take();
         if let Some(sample) = run_sample {
             let (pages, tick) = (sample.infer_hot_pages(&view.resident), self.periods.get_tick(now));
-            self.update_histories(index, pages.iter(), |history| {
-                history.with_level(history.get_level() + 1).with_tick(tick)
-            });
+            self.update_histories(
+                index,
+                pages.iter().filter(|offset| view.resident.contains(*offset)),
+                |history| history.with_level(MAX_LEVEL).with_tick(tick),
+            );
         }
         let unproved_count = view.resident.len() - self.count_proved_pages(index, view);
         let expected_count = (1.0 - TOUCH_PROBABILITIES[0]) * unproved_count as f64;
