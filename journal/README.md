@@ -46,7 +46,8 @@ Each entry records one design decision: the problem, every option with its numbe
 
 | Entry | Outcome |
 |---|---|
-| [Finding cold pages](idle-detection.md) | Staging is the probe for idleness, within a budget of faults |
+| [One reclaim policy](reclaim-policy.md) | Per-page history and one stall objective, with the gain of each rule |
+| [Finding cold pages](idle-detection.md) | Staging is the probe for idleness. The tracker of 0.3.0, which the reclaim policy replaced |
 | [Memory pressure](memory-pressure.md) | A VM at its allowance compresses before it spills |
 | [Segments in the VM's own allowance](owned-segments.md) | An isolated VM's segments count against its allowance, and it can free each one alone |
 | [Spill space that cannot be used](unusable-spill-space.md) | Spill space covers memory only while it is usable |

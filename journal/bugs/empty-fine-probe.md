@@ -16,4 +16,4 @@ Such a probe leaves the estimates alone. There is no cost.
 
 ## Tests
 
-`idle_policy::budget::tests::probe_without_pages_leaves_the_estimates_unchanged`
+None any more: [the reclaim policy](../reclaim-policy.md) has no such estimates.

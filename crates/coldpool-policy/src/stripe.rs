@@ -77,7 +77,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         self.periods = Periods::new(idle_threshold, Duration::ZERO);
     }
 
-    /// Forgets the probe and the history of a chunk, as if its pages in RAM had been mapped `now`.
+    /// Forgets the probe and the history of a chunk, as if its pages in RAM had been mapped `now`. Its first probe is due.
     pub fn reset_chunk(&mut self, index: usize, has_pages_in_ram: bool, now: Duration) {
         self.update_totals(index, 0.0, 0);
         self.chunks[index] = Chunk::default();
@@ -85,6 +85,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         if has_pages_in_ram {
             self.histories[index * CHUNK_PAGES..][..CHUNK_PAGES].fill(0);
             self.record_mapped_pages(index * CHUNK_PAGES..(index + 1) * CHUNK_PAGES, now);
+            self.schedule_visit(index, Some(now));
         }
     }
 
