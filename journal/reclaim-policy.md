@@ -29,7 +29,7 @@ Seeds 1 to 3 served for tuning, and all tables here use seeds from 101. Cells ar
 The "bound" knows every page's rate and pays only for refaults. It is 1.07 at the peak, so the oracle itself is barely affordable: a saving is nearly
 proportional to the faults that the objective buys. That explains why the cost of a fault matters more than any rule.
 
-The tables of this section are from `@ABL@`, where `NO_<RULE>=1` in the environment turns a rule off, with `day --seeds 101,102,103 --sample-chunks 32`. They predate the sample of runs.
+The tables of this section are from `7e842b3`, where `NO_<RULE>=1` in the environment turns a rule off, with `day --seeds 101,102,103 --sample-chunks 32`. They predate the sample of runs.
 
 | Variant | At the peak | Mean | Stall, %: probes, refaults, TLB | Worst 30 T, of the objective | Bound |
 |---|--:|--:|---|--:|--:|
@@ -67,7 +67,10 @@ The sample of runs came last, because an end-to-end test allows a hot run half a
 `tools/running-guests/run.py --record-accesses` backs a guest with a shared memfd, and unmaps it every 5 s. This kernel has neither `page_idle` nor soft-dirty bits.
 Fault-around would mark 16 pages per read, and a registration for write protection turns it off. Two Debian guests with Redis, PostgreSQL and nginx ran for 55 minutes under TCG; the last 25 count.
 
-@TRACES@
+| Requests/s | Cold for the oracle | At the peak | Mean | Stall, %: probes, refaults, TLB | Working set, of the oracle's |
+|--:|--:|--:|--:|---|--:|
+| 5 | 70% | 1.10 | 1.04 | 0.26, 1.16, 0.15 | 0.85 |
+| 40 | 61% | 1.02 | 0.99 | 0.36, 1.12, 0.20 | 0.98 |
 
 A trace has no rates, so a page that is accessed in every step is assumed to get 2 accesses per second. The TLB's share is a guess.
 
@@ -90,5 +93,3 @@ Figures are the peak and the mean on the tuning seeds, at the time of the trial.
 - **"A long probe can fix its length when it begins."** The break-even time reaches 39 T during a move of the working set, and falls again within 8 T. Following the move took 36 T instead of 12.
 - **"The shortage tests pass."** The simulated VM applied its limit only after a fault, and had none for 30 s. The tests were shorter, and could not fail. A run that beat the optimum exposed it.
 - **"Microseconds are enough for deadlines."** A deadline that was rounded down stayed due without its chunk being due, and the simulator spun.
-
-@REST@

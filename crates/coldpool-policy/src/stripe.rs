@@ -247,9 +247,9 @@ mod tests {
         )
     }
 
-    /// Visits the only chunk, which has `staged_count` staged pages and as many resident ones, until there is an action.
+    /// Visits the only chunk, which has `staged_count` staged pages and 50 resident ones, until there is an action.
     fn await_action(stripe: &mut Stripe<Vec<u16>>, staged_count: usize, now: &mut Duration) -> Action {
-        let (staged, resident) = ((0..staged_count).collect(), (staged_count..2 * staged_count).collect());
+        let (staged, resident) = ((0..staged_count).collect(), (staged_count..staged_count + 50).collect());
         let (view, mut budget) = (ChunkView { resident, staged, mapping: Mapping::Base }, create_budget());
         loop {
             *now = stripe.find_next_visit(&budget, *now).unwrap().time.max(*now);
