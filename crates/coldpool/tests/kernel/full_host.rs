@@ -101,10 +101,10 @@ fn publication_stops_before_segments_and_minimums_fill_the_budget() -> Result<()
         host.service.wait_for_status(TIMEOUT, |status| status.committed_bytes <= status.budget_bytes)?;
     assert!(status.usage.object_bytes > 48 * MIB, "{status:?}");
 
-    // Compaction still frees garbage, and publication resumes.
+    // Compaction still frees garbage, and publication resumes. The remaining pages lose references, and grow a little.
     let end = starts.next().expect("the VM has untouched pages");
     for start in (0..end).step_by(32) {
-        vm.execute::<()>(&Command::Discard { pages: start..start + 12 })?;
+        vm.execute::<()>(&Command::Discard { pages: start..start + 14 })?;
     }
     host.service
         .wait_for_status(TIMEOUT, |later| later.usage.object_bytes < status.usage.object_bytes / 4 * 3)?;
