@@ -18,6 +18,9 @@ Each entry records one design decision: the problem, every option with its numbe
 |---|---|
 | [Where the time goes](where-the-time-goes.md) | The main job at full size, phase by phase and beside its limits, after each big change |
 | [The baseline](baseline.md) | The first working version and release 0.2, on every benchmark |
+| [The benchmark of a day](day-benchmark.md) | Seeded days on real processes, beside an oracle; at the peak, release 0.3.0 saves 0.31 of what the oracle does |
+| [The benchmark of a repeated request](wake-up-benchmark.md) | Release 0.3.0 brings back up to 7.5 times what a request touches |
+| [The benchmark of many VMs](many-vms-benchmark.md) | Release 0.3.0 adds 8 tasks to an idle VM, and 20 to a starting one |
 | [Running guests](running-guests.md) | What real guests save over time, and how they wake up |
 | [Storm throughput](storm-throughput.md) | Where a storm's CPU time goes; request buffers are reused |
 | [Eviction of one VM](single-vm-eviction.md) | Why one VM's eviction left the cores idle |

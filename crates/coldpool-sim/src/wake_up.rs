@@ -10,7 +10,7 @@ use coldpool_workload::RequestModel;
 
 use crate::bench::MIB;
 use crate::bench::report::{Record, Report, record};
-use crate::guest_host::usage::measure_usage;
+use crate::guest_host::usage::{measure_steal, measure_usage};
 use crate::guest_host::vm::{VmCommand, VmSpec};
 use crate::guest_host::{
     HostArguments, Interface, PageSource, Pool, REPLY_TIMEOUT, Vms, compute_size_bytes, parse_page_count,
@@ -83,8 +83,11 @@ pub fn execute(arguments: &Arguments) -> Result<()> {
                 "--touched-share {touched_share} of {page_count} pages is less than one run of {run_pages}"
             );
             for &interface in &arguments.interfaces {
-                let wake_ups = measure_wake_ups(arguments, interface, page_count, model)?;
-                records.push(summarize_wake_ups(interface, page_count, model, &wake_ups));
+                eprintln!("waking {page_count} pages in runs of {run_pages} through {interface:?}");
+                let (wake_ups, steal_percent) =
+                    measure_steal(|| measure_wake_ups(arguments, interface, page_count, model))?;
+                let record = summarize_wake_ups(interface, page_count, model, &wake_ups);
+                records.push([record, record! { "Steal, %" => steal_percent }].concat());
             }
         }
     }

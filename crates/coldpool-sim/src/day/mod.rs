@@ -20,6 +20,7 @@ use self::recording::record_day;
 use self::report::Comparison;
 use crate::bench::report::Report;
 use crate::guest_host::replay::Schedule;
+use crate::guest_host::usage::measure_steal;
 use crate::guest_host::vm::VmSpec;
 use crate::guest_host::{
     HostArguments, Interface, PageSource, VmSizes, compute_size_bytes, parse_share, parse_vm_sizes,
@@ -185,9 +186,11 @@ pub fn execute(arguments: &Arguments) -> Result<()> {
     // A wrong file should fail the run before it has taken its time.
     Control::load(&scenario, control_path)?;
     eprintln!("replaying the day in the pool");
-    let pooled = record_day(&scenario, Some(&arguments.host.start_pool(arguments.interface, service_spec)?))?;
+    let (pooled, steal_percent) = measure_steal(|| {
+        record_day(&scenario, Some(&arguments.host.start_pool(arguments.interface, service_spec)?))
+    })?;
     fs::write(arguments.host.output_dir.join("day-samples.json"), serde_json::to_vec(&pooled)?)?;
     let control = Control::load_or_record(&scenario, control_path)?;
-    let section = Comparison::new(&control, &pooled, budget_bytes).build_section();
+    let section = Comparison::new(&control, &pooled, budget_bytes).build_section(steal_percent);
     Report::new("day", section)?.publish(&arguments.host.output_dir)
 }

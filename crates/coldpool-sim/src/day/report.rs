@@ -65,12 +65,12 @@ impl<'a> Comparison<'a> {
         }
     }
 
-    pub fn build_section(&self) -> Section {
+    pub fn build_section(&self, steal_percent: f64) -> Section {
         let groups = self.list_groups();
         let tables = vec![
             groups.iter().map(|group| self.summarize_saving(group)).collect(),
             groups.iter().map(|group| self.summarize_stall(group)).collect(),
-            vec![self.summarize_host(&groups[0])],
+            vec![[self.summarize_host(&groups[0]), record! { "Steal, %" => steal_percent }].concat()],
             (0..self.guests.len()).map(|index| self.summarize_vm(index)).collect(),
         ];
         Section {

@@ -5,11 +5,13 @@ use std::collections::HashMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use coldpool_sim::host_memory::visit_processes;
-use procfs::ProcResult;
 use procfs::process::Process;
+use procfs::{CurrentSI, KernelStats, ProcResult};
+use rustix::thread::sched_getaffinity;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -93,6 +95,20 @@ fn list_unnamed_files(process: &Process) -> ProcResult<HashMap<FileId, u64>> {
     let files = descriptors.flat_map(|entry| fs::metadata(entry.path()));
     let unnamed_files = files.filter(|metadata| metadata.is_file() && metadata.nlink() == 0);
     Ok(unnamed_files.map(|metadata| ((metadata.dev(), metadata.ino()), metadata.blocks() * 512)).collect())
+}
+
+/// Runs `operation`, and also returns the percentage of this process's cores that the hypervisor took meanwhile.
+pub fn measure_steal<T>(operation: impl FnOnce() -> Result<T>) -> Result<(T, f64)> {
+    let cpus = sched_getaffinity(None)?;
+    let read_steal_seconds = || {
+        let times =
+            KernelStats::current()?.cpu_time.into_iter().enumerate().filter(|(cpu, _)| cpus.is_set(*cpu));
+        anyhow::Ok(times.filter_map(|(_, time)| time.steal_duration()).sum::<Duration>().as_secs_f64())
+    };
+    let (start, initial_seconds) = (Instant::now(), read_steal_seconds()?);
+    let result = operation()?;
+    let core_seconds = start.elapsed().as_secs_f64() * f64::from(cpus.count());
+    Ok((result, 100.0 * (read_steal_seconds()? - initial_seconds) / core_seconds))
 }
 
 #[cfg(test)]
