@@ -27,7 +27,7 @@ pub enum OperatorRequest {
         pid: u32,
         command: VmCommand,
     },
-    /// Like `CommandVm`, for a change of the VM's settings. It fails for a client of release 0.1.0.
+    /// Like `CommandVm`, for a change of the VM's settings.
     SetVmPolicy {
         pid: u32,
         policy: VmPolicy,

@@ -97,7 +97,7 @@ pub struct DomainStatus {
     /// The largest VM that this domain would admit now.
     #[serde(default)]
     pub admissible_bytes: usize,
-    /// RAM that its VMs can still take before any VM spills. Release 0.2.0 does not report it.
+    /// RAM that its VMs can still take before any VM spills.
     pub available_bytes: Option<usize>,
     pub segment_count: usize,
     #[serde(flatten)]
@@ -114,7 +114,7 @@ pub struct VmStatus {
     /// No other VM shares its segments.
     #[serde(default)]
     pub is_isolated: bool,
-    /// The settings in force; unknown for a client of release 0.1.0.
+    /// The settings in force.
     #[serde(flatten)]
     pub policy: VmPolicy,
     pub is_drained: bool,
@@ -123,11 +123,11 @@ pub struct VmStatus {
     /// The commands that were sent on the present connection.
     #[serde(default)]
     pub command_count: u64,
-    /// Distinguishes the connections of one instance of the service. Release 0.2.0 does not report it.
+    /// Distinguishes the connections of one instance of the service.
     pub connection_id: Option<u64>,
     /// How often a command of the present connection was incomplete, and the latest cause. Later commands keep both.
     pub command_failures: Option<(u64, String)>,
-    /// The allowance at which the VM can never need to spill. Zero until it has reported, and from release 0.2.0.
+    /// The allowance at which the VM can never need to spill. Zero until it has reported.
     #[serde(default)]
     pub demand_bytes: usize,
     pub segment_count: usize,

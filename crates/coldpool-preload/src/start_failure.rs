@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::socket::PacketSocket;
 use coldpool_protocol::{
-    Capabilities, Channel, ClientMessage, MAX_REASON_LENGTH, ProtocolError, Report, ReportExtension,
+    Announcement, Capabilities, Channel, ClientMessage, MAX_REASON_LENGTH, ProtocolError, Report,
     ServiceMessage,
 };
 use coldpool_segment::EncodingSet;
@@ -59,15 +59,13 @@ impl StartFailure {
         self.reporter = self.reporter.take().or_else(Reporter::connect);
         let Some(reporter) = &mut self.reporter else { return };
         if reporter.reported_bytes.replace(unpooled_bytes) != Some(unpooled_bytes) {
-            let report = Report {
+            let message = ClientMessage::Report(Box::new(Report {
                 unpooled_bytes,
                 unpooled_reason: self.reason.clone(),
                 finished_command_count: reporter.command_count,
+                command_error: if reporter.command_count > 0 { self.reason.clone() } else { String::new() },
                 ..Report::default()
-            };
-            let command_error = if reporter.command_count > 0 { self.reason.clone() } else { String::new() };
-            let extension = ReportExtension { command_error, ..ReportExtension::default() };
-            let message = ClientMessage::ExtendedReport(Box::new(report), Box::new(extension));
+            }));
             reporter.channel.enqueue(&message, Vec::new());
         }
         // The next receive reports the end of the connection.
@@ -80,9 +78,10 @@ impl Reporter {
         let options = get_launch_options()?;
         let hello = ClientMessage::Hello {
             vm_name: options.vm_name.as_ref().ok()?.parse().ok()?,
-            encodings: Capabilities::ALL
-                .union(Capabilities::HAS_UNPOOLED_MEMORY)
-                .announce_with(EncodingSet::REQUIRED),
+            announcement: Announcement {
+                encodings: EncodingSet::REQUIRED,
+                capabilities: Capabilities::BASELINE.union(Capabilities::HAS_UNPOOLED_MEMORY),
+            },
             previous_state: None,
         };
         let mut channel = Channel::new(PacketSocket::connect(&options.socket_path).ok()?.into_private());

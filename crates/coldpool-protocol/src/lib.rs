@@ -13,7 +13,7 @@ mod name;
 pub mod paths;
 mod statistics;
 
-pub use capabilities::Capabilities;
+pub use capabilities::{Announcement, Capabilities};
 pub use channel::{
     Channel, MAX_MESSAGE_SIZE, PROTOCOL_VERSION, ProtocolError, Received, decode_message, decode_packet,
     encode_message,

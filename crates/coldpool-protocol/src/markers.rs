@@ -20,7 +20,7 @@ pub fn get_marker_thread_name(socket_path: &Path) -> String {
     format!("{MARKER_THREAD_PREFIX}{:09x}", hash_path(&resolve_socket_path(socket_path)) >> 28)
 }
 
-/// The name of a second thread, which clients up to release 0.2.0 lack. It is the same for all domains of a runtime
+/// The name of a second thread. It is the same for all domains of a runtime
 /// directory, and ends with the size of the bases and shared segments that the client holds.
 pub struct HostMarker {
     prefix: String,

@@ -6,10 +6,10 @@
 
 use std::fmt;
 
-use coldpool_segment::{DomainId, EncodingSet, Fingerprint, PageIndex, SegmentId};
+use coldpool_segment::{DomainId, Fingerprint, PageIndex, SegmentId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Capabilities, ClientStatistics, ExtendedStatistics, VmName};
+use crate::{Announcement, Capabilities, ClientStatistics, ExtendedStatistics, VmName};
 
 /// Limit on the pages of one publication.
 pub const MAX_BATCH_PAGES: usize = 4096;
@@ -32,16 +32,19 @@ pub struct ClientId(pub u128);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RoundId(pub u64);
 
+/// The content of a message that no supported release sends. It has no value, and keeps the later variants' positions.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Retired {}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ClientMessage {
-    /// First message of a connection. Answered by `HandshakeResponse`, `LegacyHandshakeResponse` or `Refused`.
+    /// First message of a connection. Answered by `HandshakeResponse` or `Refused`.
     Hello {
         vm_name: VmName,
-        /// Includes the client's [`Capabilities`].
-        encodings: EncodingSet,
+        announcement: Announcement,
         previous_state: Option<PreviousState>,
     },
-    Report(Box<Report>),
+    Retired(Retired),
     /// Asks for memory for a new region; `needs` includes it. Answered by `Admitted` or `AdmissionRefused`.
     Admit {
         needs: MemoryNeeds,
@@ -80,8 +83,7 @@ pub enum ClientMessage {
     SuspectSegment {
         segment: SegmentId,
     },
-    /// Replaces `Report` with [`Capabilities::EXTENDED_CONTROL`].
-    ExtendedReport(Box<Report>, Box<ReportExtension>),
+    Report(Box<Report>),
     /// Asks for a first spill file, or for one that replaces a failed one. Answered by `SpillFile`.
     RequestSpillFile,
     /// Follows a `HandshakeResponse` if the client has ever been sent a `Base`. Carries all that it holds.
@@ -104,16 +106,7 @@ pub struct UnpooledRequest {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ServiceMessage {
-    /// The handshake response without capabilities. Carries the locked ledger record, then a spill file if
-    /// `spill_floor_bytes` is set.
-    LegacyHandshakeResponse {
-        client_id: ClientId,
-        domain_id: DomainId,
-        /// Disk space that reservations must leave free.
-        spill_floor_bytes: Option<usize>,
-        /// The spill file is sparse and reserves nothing.
-        is_spill_thin: bool,
-    },
+    Retired(Retired),
     /// Refuses the connection or the current publication.
     Refused(Refusal),
     SetEvictionMode(EvictionMode),
@@ -163,15 +156,15 @@ pub enum ServiceMessage {
     },
     /// An operator's command. Answered by a `Report` once it is finished.
     Command(VmCommand),
-    /// Replaces `LegacyHandshakeResponse` with [`Capabilities::EXTENDED_CONTROL`]. Carries the locked ledger record.
+    /// Answers `Hello`. Carries the locked ledger record.
     HandshakeResponse {
         client_id: ClientId,
         /// The identity in the headers of the client's segments.
         domain_id: DomainId,
         /// Those that both sides have.
         capabilities: Capabilities,
-        /// No other client shares its segments. It never changes from true to false, and such a client must
-        /// publish and send no segment on a connection that began with `LegacyHandshakeResponse`.
+        /// No other client shares its segments, which count against its own allowance. A client that was isolated
+        /// closes a connection on which this is false.
         is_isolated: bool,
         /// `None` if the service has no spill directory.
         spill_policy: Option<SpillPolicy>,
@@ -229,23 +222,6 @@ pub struct VmPolicy {
     pub min_resident_bytes: Option<usize>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ReportExtension {
-    /// A fault waits for a grant, and cannot spill.
-    pub is_blocked: bool,
-    /// The spill file has failed or hangs.
-    pub is_spill_failed: bool,
-    /// With [`Capabilities::OWNED_SEGMENTS`], the part of `used_bytes` that is segments.
-    pub owned_segment_bytes: usize,
-    /// The settings in force.
-    pub policy: VmPolicy,
-    /// Why the client evicts nothing now; empty if it can.
-    pub eviction_blocker: String,
-    /// Why the last finished command was incomplete; empty if it was complete.
-    pub command_error: String,
-    pub statistics: ExtendedStatistics,
-}
-
 /// A page of the segment at `segment_index` in the message's `segments`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PageReference {
@@ -298,6 +274,19 @@ pub struct Report {
     /// Eviction is suspended by [`VmCommand::Restore`].
     pub is_drained: bool,
     pub statistics: ClientStatistics,
+    /// A fault waits for a grant, and cannot spill.
+    pub is_blocked: bool,
+    /// The spill file has failed or hangs.
+    pub is_spill_failed: bool,
+    /// For an isolated client, the part of `used_bytes` that is segments.
+    pub owned_segment_bytes: usize,
+    /// The settings in force.
+    pub policy: VmPolicy,
+    /// Why the client evicts nothing now; empty if it can.
+    pub eviction_blocker: String,
+    /// Why the last finished command was incomplete; empty if it was complete.
+    pub command_error: String,
+    pub extended_statistics: ExtendedStatistics,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -30,7 +30,7 @@ pub struct ClientStatistics {
     pub refault_latency: LatencyHistogram,
 }
 
-/// The figures that `Report` has no fields for.
+/// The figures at the end of a `Report`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ExtendedStatistics {

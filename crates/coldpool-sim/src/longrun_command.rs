@@ -66,9 +66,6 @@ enum Scenario {
         parent_cgroup: PathBuf,
         #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u16).range(2..=1600))]
         iops: u16,
-        /// Declare a domain for the VM, as release 0.1.0 requires
-        #[arg(long = "domain-per-vm")]
-        has_domain_per_vm: bool,
     },
     /// Descriptors while the VMs evict their pages in steps
     Trickle {
@@ -144,15 +141,12 @@ pub fn execute(arguments: &Arguments) -> Result<()> {
                 dumps.as_deref().map(|directory| load_slice_specs(directory, scale)).transpose()?;
             print_json(&longrun::measure_spike(launcher, scale, vm_specs, spec)?)
         }
-        Scenario::SlowDisk { spill_dir, parent_cgroup, iops, has_domain_per_vm } => {
-            print_json(&longrun::measure_slow_disk(
-                launcher,
-                &spill_dir.canonicalize()?,
-                parent_cgroup,
-                (*iops).into(),
-                *has_domain_per_vm,
-            )?)
-        }
+        Scenario::SlowDisk { spill_dir, parent_cgroup, iops } => print_json(&longrun::measure_slow_disk(
+            launcher,
+            &spill_dir.canonicalize()?,
+            parent_cgroup,
+            (*iops).into(),
+        )?),
         Scenario::Trickle { step_pages, descriptor_limit } => {
             print_json(&longrun::measure_trickle(launcher, scale, step_pages.get(), *descriptor_limit)?)
         }

@@ -354,33 +354,3 @@ fn added_base_takes_its_memory_from_allowances_and_recompression_uses_it() -> Re
     assert!(is_stored_as_references(&vm)?);
     vm.verify_all().map(drop)
 }
-
-#[test]
-#[ignore = "needs an earlier release; run tools/check-release"]
-fn release_0_1_0_charges_a_pinned_base_once_and_its_client_gets_none() -> Result<()> {
-    let older = Launcher::find_release("0_1_0")?;
-    let image = Image::build(1)?;
-    let mut service = start_service(&build_config("512MiB", &[&image.base_path], ""))?;
-    let mut older_vm = image.start_evicted_vm(&older, service.get_socket_path("default"))?;
-    service.compact(TIMEOUT)?;
-    assert_eq!(list_bases(older_vm.get_pid())?, BTreeSet::new());
-    older_vm.verify_all()?;
-    drop(older_vm);
-
-    let mut vms = vec![image.start_vm(&service)?, image.start_vm(&service)?, image.start_vm(&service)?];
-    service.wait_for_status(TIMEOUT, |status| status.domains[0].vms.len() == 3)?;
-    (service.launcher, service.spec) = (older, ServiceSpec::new(512 << 20, &["default"]));
-    service.restart()?;
-    let is_one_base =
-        |status: &HostStatus| (IMAGE_BYTES..IMAGE_BYTES / 10 * 11).contains(&status.usage.object_bytes);
-    while let Some(mut vm) = vms.pop() {
-        let count_records = |status: &HostStatus| {
-            let domains = status.domains.iter().filter(|domain| domain.name.as_str() == "public-bases");
-            domains.map(|domain| domain.vms.len()).sum::<usize>()
-        };
-        let status = service.wait_for_status(TIMEOUT, |status| count_records(status) == vms.len() + 1)?;
-        assert!(is_one_base(&status), "{status:?}");
-        vm.verify_all()?;
-    }
-    service.wait_for_status(TIMEOUT, |status| status.usage.object_bytes == 0).map(drop)
-}

@@ -1,7 +1,6 @@
 //! Running VMs outlive an upgrade and a rollback of the service. The tests need builds of the earlier releases.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -12,27 +11,22 @@ use coldpool_sim::{
     Command, ContentMix, ContentSource, Launcher, PageClass, ServiceProcess, ServiceSpec, SyntheticContent,
     VmHandle, VmSpec,
 };
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
 
 const PROGRAM_PATH: &str = env!("CARGO_BIN_EXE_coldpool");
 const TIMEOUT: Duration = Duration::from_secs(60);
 const VM_BYTES: usize = 8 << 20;
 
-/// The launchers of release 0.1.0 and of this build.
+/// The launchers of release 0.3.0 and of this build.
 fn create_launchers() -> Result<[Launcher; 2]> {
-    Ok([Launcher::find_release("0_1_0")?, Launcher::new(PROGRAM_PATH)])
+    Ok([Launcher::find_release("0_3_0")?, Launcher::new(PROGRAM_PATH)])
 }
 
-/// Each build's packaged domain: release 0.1.0 shares all pages in it, and this build isolates every VM.
-fn list_default_domains(launcher: &Launcher) -> Vec<String> {
-    if launcher.program == Path::new(PROGRAM_PATH) { Vec::new() } else { vec!["default".to_owned()] }
-}
-
-fn start_default_service(launcher: &Launcher, spill_directory: &tempfile::TempDir) -> Result<ServiceProcess> {
-    let spec = ServiceSpec::new(1 << 30, &list_default_domains(launcher));
-    ServiceProcess::start(
-        launcher,
-        ServiceSpec { spill_directory: Some(spill_directory.path().into()), ..spec },
-    )
+/// Without `domains`, the service has one that isolates its VMs.
+fn start_service(launcher: &Launcher, domains: &[&str], spill_directory: &TempDir) -> Result<ServiceProcess> {
+    let spill_directory = Some(spill_directory.path().into());
+    ServiceProcess::start(launcher, ServiceSpec { spill_directory, ..ServiceSpec::new(1 << 30, domains) })
 }
 
 /// All VMs have the same content.
@@ -46,7 +40,7 @@ fn start_evicted_vm(launcher: &Launcher, service: &ServiceProcess) -> Result<VmH
 }
 
 fn replace_service(service: &mut ServiceProcess, launcher: &Launcher, vm_count: usize) -> Result<()> {
-    (service.launcher, service.spec.domains) = (launcher.clone(), list_default_domains(launcher));
+    service.launcher = launcher.clone();
     service.restart()?;
     service.wait_for_recovery(vm_count, TIMEOUT).map(drop)
 }
@@ -63,7 +57,7 @@ fn assert_compresses(vm: &mut VmHandle) -> Result<()> {
 fn vms_of_the_release_keep_compressing_and_sharing_through_an_upgrade_and_a_rollback() -> Result<()> {
     let ([older, newer], directory) =
         (create_launchers()?, tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?);
-    let mut service = start_default_service(&older, &directory)?;
+    let mut service = start_service(&older, &["default"], &directory)?;
     let mut vms = [
         start_evicted_vm(&older, &service)?,
         start_evicted_vm(&older, &service)?,
@@ -80,10 +74,10 @@ fn vms_of_the_release_keep_compressing_and_sharing_through_an_upgrade_and_a_roll
 
 #[test]
 #[ignore = "needs an earlier release; run tools/check-release"]
-fn rollback_merges_no_isolated_vms_and_they_compress_again_after_the_next_upgrade() -> Result<()> {
+fn rollback_charges_every_isolated_vm_and_merges_none() -> Result<()> {
     let ([older, newer], directory) =
         (create_launchers()?, tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?);
-    let mut service = start_default_service(&newer, &directory)?;
+    let mut service = start_service(&newer, &[], &directory)?;
     let mut vms = [&newer, &newer, &older, &older]
         .map(|launcher| start_evicted_vm(launcher, &service))
         .into_iter()
@@ -93,23 +87,21 @@ fn rollback_merges_no_isolated_vms_and_they_compress_again_after_the_next_upgrad
         let distinct: BTreeSet<_> = segments.iter().flatten().collect();
         assert!(segments.iter().all(|inodes| !inodes.is_empty()), "{segments:?}");
         assert_eq!(distinct.len(), segments.iter().map(BTreeSet::len).sum::<usize>(), "{segments:?}");
-        anyhow::Ok(segments)
+        anyhow::Ok(())
     };
     assert_separation(&vms)?;
 
-    replace_service(&mut service, &older, vms.len())?;
+    // The older service knows a paused VM only from this build's ledger.
+    let paused_pid = Pid::from_raw(vms[0].get_pid().cast_signed()).context("the VM has a pid")?;
+    kill_process(paused_pid, Signal::STOP)?;
+    let result = replace_service(&mut service, &older, vms.len() - 1).and_then(|()| service.get_status());
+    kill_process(paused_pid, Signal::CONT)?;
+    let charges: Vec<_> = result?.domains[0].vms.iter().map(|vm| vm.usage.allowance_bytes).collect();
+    assert!(charges.len() == vms.len() && charges.iter().all(|bytes| *bytes >= VM_BYTES), "{charges:?}");
+    service.wait_for_recovery(vms.len(), TIMEOUT)?;
     service.compact(TIMEOUT)?;
-    for vm in &mut vms {
-        vm.execute::<usize>(&Command::Verify { pages: 0..512 })?;
-        assert_eq!(vm.evict_all(Duration::from_secs(1)).unwrap_or(0), 0);
-    }
-    let segments = assert_separation(&vms)?;
-    let service_segments = list_segment_inodes(service.get_pid().context("the service runs")?)?;
-    assert!(
-        segments[..2].iter().all(|inodes| inodes.is_disjoint(&service_segments)),
-        "a client offered its segments"
-    );
-    assert_eq!(service.get_status()?.compaction.published_bytes, 0);
+    vms.iter_mut().try_for_each(assert_compresses)?;
+    assert_separation(&vms)?;
 
     replace_service(&mut service, &newer, vms.len())?;
     service.compact(TIMEOUT)?;
@@ -123,7 +115,7 @@ fn rollback_merges_no_isolated_vms_and_they_compress_again_after_the_next_upgrad
 #[ignore = "needs an earlier release; run tools/check-release"]
 fn vms_of_a_domain_without_isolate_vms_keep_their_pages_and_later_ones_are_isolated() -> Result<()> {
     const CONFIG: &str = "budget = '1G'\n[[domain]]\nname = 'default'\nquota = '50%'";
-    let (older, newer) = (Launcher::find_release("0_3_0")?, Launcher::new(PROGRAM_PATH));
+    let [older, newer] = create_launchers()?;
     let have_common_segment = |first: &VmHandle, second: &VmHandle| {
         anyhow::Ok(
             !list_segment_inodes(first.get_pid())?.is_disjoint(&list_segment_inodes(second.get_pid())?),
@@ -208,10 +200,10 @@ fn clients_of_both_segment_formats_evict_in_one_domain_through_an_upgrade_and_a_
 
 /// Guests of twice the budget, one with this build's client, run through an upgrade, a rollback and another upgrade.
 /// The host's monitor checks the budget, and that isolated VMs share no segment.
-fn check_full_host(version: &str, isolates_vms: bool) -> Result<()> {
+fn check_full_host(isolates_vms: bool) -> Result<()> {
     const VM_COUNT: usize = 4;
     const GUEST_BYTES: usize = 96 << 20;
-    let (older, newer) = (Launcher::find_release(version)?, Launcher::new(PROGRAM_PATH));
+    let [older, newer] = create_launchers()?;
     let disk_directory = env!("CARGO_TARGET_TMPDIR").into();
     let environment = Environment { launcher: older.clone(), disk_directory, isolates_vms };
     let mut host = Host::start(&environment, VM_COUNT * GUEST_BYTES / 2, true)?;
@@ -245,18 +237,12 @@ fn check_full_host(version: &str, isolates_vms: bool) -> Result<()> {
 
 #[test]
 #[ignore = "needs an earlier release; run tools/check-release"]
-fn full_host_of_release_0_1_0_keeps_its_pages_and_its_budget() -> Result<()> {
-    check_full_host("0_1_0", false)
+fn full_sharing_host_keeps_its_pages_and_its_budget() -> Result<()> {
+    check_full_host(false)
 }
 
 #[test]
 #[ignore = "needs an earlier release; run tools/check-release"]
-fn full_sharing_host_of_release_0_2_0_keeps_its_pages_and_its_budget() -> Result<()> {
-    check_full_host("0_2_0", false)
-}
-
-#[test]
-#[ignore = "needs an earlier release; run tools/check-release"]
-fn full_isolating_host_of_release_0_2_0_keeps_its_pages_and_its_budget_and_merges_no_vms() -> Result<()> {
-    check_full_host("0_2_0", true)
+fn full_isolating_host_keeps_its_pages_and_its_budget_and_merges_no_vms() -> Result<()> {
+    check_full_host(true)
 }

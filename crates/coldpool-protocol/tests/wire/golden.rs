@@ -6,7 +6,7 @@
 use std::fmt::{Debug, Write};
 
 use coldpool_protocol::*;
-use coldpool_segment::{DomainId, EncodingSet, PageIndex, SegmentId};
+use coldpool_segment::{DomainId, PageIndex, SegmentId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -17,6 +17,7 @@ const DOMAIN_ID: DomainId = DomainId(0x1112_1314_1516_1718_191a_1b1c_1d1e_1f20);
 const SEGMENT: SegmentId = SegmentId(70_001);
 const ROUND: RoundId = RoundId(300);
 const REFERENCE: PageReference = PageReference { segment_index: 1, page: PageIndex(1000) };
+const POLICY: VmPolicy = VmPolicy { idle_threshold_ms: Some(120_000), min_resident_bytes: None };
 const NEEDS: MemoryNeeds = MemoryNeeds {
     minimum_bytes: 1 << 20,
     used_bytes: 2 << 20,
@@ -53,11 +54,19 @@ pub fn list_client_messages() -> Vec<ClientMessage> {
         finished_command_count: 17,
         is_drained: false,
         statistics,
+        is_blocked: true,
+        is_spill_failed: false,
+        owned_segment_bytes: 18,
+        policy: POLICY,
+        eviction_blocker: "blocker".into(),
+        command_error: "error".into(),
+        extended_statistics: ExtendedStatistics { stall_microseconds: 19 },
     };
+    let announcement =
+        Announcement { encodings: coldpool_segment::EncodingSet(15), capabilities: Capabilities::BASELINE };
     vec![
-        Hello { vm_name: "vm".parse().unwrap(), encodings: EncodingSet(3), previous_state: None },
-        Hello { vm_name: "vm-é".parse().unwrap(), encodings: EncodingSet(7), previous_state: Some(state) },
-        Report(Box::new(report)),
+        Hello { vm_name: "vm".parse().unwrap(), announcement: 3.into(), previous_state: None },
+        Hello { vm_name: "vm-é".parse().unwrap(), announcement: 7.into(), previous_state: Some(state) },
         Admit { needs: NEEDS },
         RequestCredit { page_count: 4096 },
         Publish {
@@ -72,18 +81,16 @@ pub fn list_client_messages() -> Vec<ClientMessage> {
         RelocationFinished { round: ROUND },
         SuspectSegment { segment: SEGMENT },
         AdmitUnpooled { needs: NEEDS, request: UnpooledRequest { bytes: 6 << 30, is_temporary: true } },
+        Hello { vm_name: "vm".parse().unwrap(), announcement, previous_state: None },
+        Report(Box::new(report)),
+        RequestSpillFile,
+        Bases,
     ]
 }
 
 pub fn list_service_messages() -> Vec<ServiceMessage> {
     use ServiceMessage::*;
     let mut messages = vec![
-        LegacyHandshakeResponse {
-            client_id: CLIENT_ID,
-            domain_id: DOMAIN_ID,
-            spill_floor_bytes: Some(1 << 30),
-            is_spill_thin: false,
-        },
         Grant { bytes: 1 << 20 },
         Reclaim { bytes: 2 << 20, may_spill: true },
         Admitted,
@@ -103,7 +110,46 @@ pub fn list_service_messages() -> Vec<ServiceMessage> {
     messages.extend(RefusalReason::ALL.map(|reason| Refused(reason.with_detail(reason))));
     messages.extend([EvictionMode::On, EvictionMode::Observe, EvictionMode::Off].map(SetEvictionMode));
     messages.extend([VmCommand::Evict, VmCommand::Restore, VmCommand::Resume].map(Command));
+    let spill_policy = SpillPolicy { free_floor_bytes: 1 << 30, is_thin: true };
+    messages.extend([
+        HandshakeResponse {
+            client_id: CLIENT_ID,
+            domain_id: DOMAIN_ID,
+            capabilities: Capabilities::BASELINE,
+            is_isolated: true,
+            spill_policy: Some(spill_policy),
+        },
+        SpillFile(Ok(spill_policy)),
+        ReclaimUncovered { bytes: 3 << 20 },
+        SetPolicy(POLICY),
+        ReclaimByCompression { bytes: 4 << 20 },
+        Base { id: SEGMENT, is_retired: true },
+        AdmissionPending,
+        ReclaimRestored { bytes: 5 << 20 },
+        Incompressible { is_room_reserved: true },
+    ]);
     messages
+}
+
+/// Whether the line has the report or the handshake response of release 0.1.0.
+fn is_retired(line: &str) -> bool {
+    line.starts_with("client 010001") || line.starts_with("service 010000")
+}
+
+#[test]
+fn retired_messages_are_malformed() {
+    let lines: Vec<_> =
+        FIXTURE.lines().filter(|line| is_retired(line)).filter_map(|line| line.split_once(' ')).collect();
+    assert_eq!(lines.len(), 2);
+    for (sender, digits) in lines {
+        let parse_byte = |index| u8::from_str_radix(&digits[index..index + 2], 16).unwrap();
+        let packet: Vec<_> = (0..digits.len()).step_by(2).map(parse_byte).collect();
+        let error = match sender {
+            "client" => decode_message::<ClientMessage>(&packet).err(),
+            _ => decode_message::<ServiceMessage>(&packet).err(),
+        };
+        assert!(matches!(error, Some(ProtocolError::Malformed(_))), "{sender}: {error:?}");
+    }
 }
 
 /// Checks that the fixture's lines for `sender` are the packets of `messages`, in order.
@@ -117,7 +163,8 @@ fn check_fixture<T: Debug + DeserializeOwned + PartialEq + Serialize>(sender: &s
         })
     };
     let actual: Vec<_> = messages.iter().map(format_line).collect();
-    let expected: Vec<_> = FIXTURE.lines().filter(|line| line.starts_with(sender)).collect();
+    let expected: Vec<_> =
+        FIXTURE.lines().filter(|line| line.starts_with(sender) && !is_retired(line)).collect();
     assert!(actual == expected, "this build encodes the samples as:\n{}", actual.join("\n"));
 }
 

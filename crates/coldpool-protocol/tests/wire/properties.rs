@@ -95,7 +95,7 @@ fn largest_valid_messages_fit_one_packet() {
     let bitmap = vec![u8::MAX; MAX_SEGMENT_PAGES / 8];
     let moves = vec![(page, reference); MAX_RELOCATION_MOVES];
     let packets = [
-        encode_message(&ClientMessage::Hello { vm_name, encodings: EncodingSet(u32::MAX), previous_state }),
+        encode_message(&ClientMessage::Hello { vm_name, announcement: u32::MAX.into(), previous_state }),
         encode_message(&ClientMessage::LivePages { round: RoundId(u64::MAX), segment, bitmap }),
         encode_message(&ServiceMessage::Published {
             segments: segments.clone(),

@@ -24,9 +24,8 @@ use super::{Action, Attachment, BaseDigest, BaseInfo, ClientKey, Outbox, Output,
 pub const MAX_BASE_COPIES: usize = 2 * MAX_BASES;
 /// Any client can suspect a copy, and a verification reads all of it.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(60);
-/// The domain of every base record. Release 0.1.0 charges a file once per domain, so this makes it once per host.
+/// The domain of every base record.
 const RECORD_DOMAIN: DomainId = DomainId(0);
-/// Release 0.1.0 lists a base record as a VM, which must not have the name of the real one.
 const RECORD_NAME: &str = "public-bases";
 
 /// Maps a client's identifier to that of the ledger record that lists its bases, and back.

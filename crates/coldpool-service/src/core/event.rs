@@ -253,6 +253,8 @@ pub struct ProcessMemory {
     /// The most that the process can truthfully claim.
     pub claim_limit_bytes: usize,
     pub resident_bytes: usize,
+    /// Its private writable mappings.
+    pub data_bytes: usize,
     /// The process exists, but a pid namespace or `hidepid` hides it.
     pub is_hidden: bool,
 }

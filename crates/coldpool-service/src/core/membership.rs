@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use coldpool_protocol::{
-    Capabilities, ClientId, EvictionMode, HeldSegment, MAX_HELD_SEGMENTS, MemoryNeeds, PreviousState,
-    Refusal, RefusalReason, ServiceMessage, SpillPolicy, VmName,
+    Announcement, Capabilities, ClientId, EvictionMode, HeldSegment, MAX_HELD_SEGMENTS, MemoryNeeds,
+    PreviousState, Refusal, RefusalReason, ServiceMessage, SpillPolicy, VmName,
 };
 use coldpool_segment::{DomainId, EncodingSet, MAX_SEGMENT_PAGES, PAGE_SIZE, get_max_segment_size};
 
@@ -36,7 +36,7 @@ const STALL_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The fields of `Hello`, and what the kernel says about its sender.
 pub struct Hello {
     pub vm_name: VmName,
-    pub announcement: EncodingSet,
+    pub announcement: Announcement,
     pub previous_state: Option<PreviousState>,
     pub memory: ProcessMemory,
 }
@@ -65,12 +65,6 @@ pub struct Membership {
     polls: Deadlines<Poll>,
     /// When each client that awaits an admission result is next told that the service is working on it.
     progress_times: Deadlines<ClientKey>,
-}
-
-/// Whether the client waits for its admission result for as long as it receives `AdmissionPending`. Others give up after 15 s.
-fn accepts_admission_progress(client: ClientKey, context: &Context) -> bool {
-    let session = context.registry.get_session(client);
-    session.is_some_and(|session| session.capabilities.contains(Capabilities::ADMISSION_PROGRESS))
 }
 
 impl Membership {
@@ -217,7 +211,7 @@ impl Membership {
         };
         let Hello { vm_name, announcement, previous_state, memory } = hello;
         check_protocol(
-            announcement.contains_all(EncodingSet::REQUIRED),
+            announcement.encodings.contains_all(EncodingSet::REQUIRED),
             "a client must announce the raw and zstd encodings",
         )?;
         if previous_state.is_none() {
@@ -232,7 +226,18 @@ impl Membership {
             segments: Vec::new(),
         });
         check_protocol(state.segments.len() <= MAX_HELD_SEGMENTS, "previous_state has too many segments")?;
-        let known_key = context.registry.find_client(state.client_id);
+        let is_outdated = !announcement.capabilities.contains(Capabilities::BASELINE);
+        // An outdated client that has never joined learns no identifier, and returns every few seconds.
+        let find_refused_client = || {
+            let clients = context.registry.list_process_clients(pid).into_iter();
+            let key = clients.rev().find(|key| context.registry.get_client(*key).is_outdated)?;
+            (is_outdated && !is_reconnection && context.registry.get_client(key).scope.domain == domain)
+                .then_some(key)
+        };
+        let known_key = context.registry.find_client(state.client_id).or_else(find_refused_client);
+        if let Some(key) = known_key.filter(|_| !is_reconnection) {
+            return Err(self.refuse_outdated_client(key, memory.data_bytes, false, context));
+        }
         let known_count = known_key.map(|key| context.store.count_holdings(key));
         if known_count.is_none_or(|count| count < state.segments.len())
             && !self.is_claim_accepted(pid, memory)
@@ -249,9 +254,9 @@ impl Membership {
                 context.registry.check_process_clients(pid)?;
                 // Only its connection ends the estimate for a VM that started while the service was down.
                 let is_running = is_reconnection
+                    || is_outdated
                     || self.estimates.contains_key(&pid)
-                    || Capabilities::from_announcement(announcement)
-                        .contains(Capabilities::HAS_UNPOOLED_MEMORY);
+                    || announcement.capabilities.contains(Capabilities::HAS_UNPOOLED_MEMORY);
                 // In the other modes a refused VM would run anyway, and could not report its memory.
                 if !is_running && context.get_eviction_mode() == EvictionMode::On {
                     context.budget.check_new_client()?;
@@ -273,6 +278,7 @@ impl Membership {
         };
         context.registry.begin_session(key, connection, vm_name, state.domain_id, announcement);
         self.polls.remove(Poll::Client(key));
+        let is_verified = is_reconnection && self.is_claim_accepted(pid, memory);
         self.limit_previous_state(key, domain, &mut state, memory, context);
         if is_reconnection {
             self.earlier_processes
@@ -286,15 +292,17 @@ impl Membership {
             registry.get_client(key),
             registry.get_session(key).map_or(Capabilities::NONE, |session| session.capabilities),
         );
-        let (client_id, domain_id, is_extended) =
-            (client.id, client.scope.identity, capabilities != Capabilities::NONE);
+        let (client_id, domain_id) = (client.id, client.scope.identity);
         budget.raise_claim_limit(key, memory.claim_limit_bytes);
-        budget.set_exit_helper(
-            key,
-            Capabilities::from_announcement(announcement).contains(Capabilities::HAS_EXIT_HELPER),
-        );
-        budget.begin_session(key, state.allowance_bytes, is_extended, client.scope.is_owned);
+        budget.set_exit_helper(key, announcement.capabilities.contains(Capabilities::HAS_EXIT_HELPER));
+        budget.begin_session(key, state.allowance_bytes, client.scope.is_owned);
         store.set_holdings(key, client.scope, &state.segments, *now, budget);
+        if is_outdated {
+            // A client maps each of its regions a second time, for staging.
+            let region_bytes =
+                if state.allowance_bytes > 0 { memory.data_bytes / 2 } else { memory.data_bytes };
+            return Err(self.refuse_outdated_client(key, region_bytes, is_verified, context));
+        }
         if !client.scope.is_private() {
             store.queue_fetch(
                 key,
@@ -303,27 +311,33 @@ impl Membership {
                 *now,
             );
         }
-        let response = if is_extended {
-            ServiceMessage::HandshakeResponse {
-                client_id,
-                domain_id,
-                capabilities,
-                is_isolated: client.is_isolated,
-                spill_policy,
-            }
-        } else {
-            ServiceMessage::LegacyHandshakeResponse {
-                client_id,
-                domain_id,
-                spill_floor_bytes: None,
-                is_spill_thin: false,
-            }
+        let is_isolated = client.is_isolated;
+        let response = ServiceMessage::HandshakeResponse {
+            client_id,
+            domain_id,
+            capabilities,
+            is_isolated,
+            spill_policy,
         };
         outbox.changed_records.insert(key);
         outbox.outputs.push(Output::Message(key, response, vec![Attachment::LockedRecord(client_id)]));
         context.outbox.send(key, ServiceMessage::SetEvictionMode(context.get_eviction_mode()));
         context.log_client_event(key, "a VM connected");
         Ok(())
+    }
+
+    /// Its VM goes on running, so it stays charged for a guest of `region_bytes` until it exits.
+    fn refuse_outdated_client(
+        &mut self,
+        client: ClientKey,
+        region_bytes: usize,
+        is_verified: bool,
+        context: &mut Context,
+    ) -> Refusal {
+        context.budget.charge_outdated_client(client, region_bytes, is_verified);
+        self.polls.set_earliest(Poll::UnpooledMemory(client), context.now);
+        RefusalReason::Protocol
+            .with_detail("its client is older than release 0.3.0; restart or migrate the VM")
     }
 
     /// Whether process `pid` can have a client of an earlier service that has yet to reconnect.
@@ -406,19 +420,15 @@ impl Membership {
     }
 
     pub fn request_admission(&mut self, client: ClientKey, needs: MemoryNeeds, context: &mut Context) {
-        let accepts_progress = accepts_admission_progress(client, context);
-        if accepts_progress {
-            self.progress_times.set_earliest(client, context.now + POLL_INTERVAL);
-        }
+        self.progress_times.set_earliest(client, context.now + POLL_INTERVAL);
         let siblings = context.registry.list_process_clients(context.registry.get_client(client).pid);
-        let deadline =
-            if accepts_progress && context.budget.refuses_admission_for_stall(client, needs, &siblings) {
-                context.now + STALL_WAIT_TIMEOUT
-            } else if context.budget.has_disconnected_clients() {
-                context.now + EXIT_TIMEOUT
-            } else {
-                self.exit_deadline
-            };
+        let deadline = if context.budget.refuses_admission_for_stall(client, needs, &siblings) {
+            context.now + STALL_WAIT_TIMEOUT
+        } else if context.budget.has_disconnected_clients() {
+            context.now + EXIT_TIMEOUT
+        } else {
+            self.exit_deadline
+        };
         self.deferred_admissions.remove(&client);
         self.decide_admission(client, needs, deadline, context);
     }
@@ -440,9 +450,7 @@ impl Membership {
             self.deferred_admissions.insert(client, (needs, deadline));
         } else {
             context.budget.request_admission(client, needs, &siblings, context.now, &mut context.outbox);
-            if accepts_admission_progress(client, context) {
-                context.budget.allow_admission_extensions(client);
-            }
+            context.budget.allow_admission_extensions(client);
         }
     }
 
@@ -463,7 +471,7 @@ impl Membership {
         budget.raise_claim_limit(key, memory.claim_limit_bytes);
         let get_charged_bytes = |sibling| {
             let report = registry.get_client(sibling).report.as_ref();
-            let pooled_bytes = report.map_or(0, |(report, _)| report.statistics.resident_bytes);
+            let pooled_bytes = report.map_or(0, |report| report.statistics.resident_bytes);
             pooled_bytes.min(budget.get_claim_limit_bytes(sibling))
                 + if sibling == key { 0 } else { budget.get_unpooled_bytes(sibling) }
         };

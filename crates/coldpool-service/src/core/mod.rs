@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use coldpool_protocol::{
     Capabilities, ClientId, ClientMessage, EvictionMode, MAX_HELD_SEGMENTS, MAX_REASON_LENGTH, Refusal,
-    RefusalReason, Report, ReportExtension, ServiceMessage, SpillPolicy, VmCommand, is_control_character,
+    RefusalReason, Report, ServiceMessage, SpillPolicy, VmCommand, is_control_character,
 };
 use coldpool_segment::{DomainId, SegmentId};
 
@@ -312,19 +312,10 @@ impl Core {
     /// Sends a `Command` or `SetPolicy` to the connected clients of process `pid`.
     pub fn command_vm(&mut self, pid: u32, message: &ServiceMessage) -> Result<Vec<Action>, String> {
         let registry = &self.context.registry;
-        let sessions = registry
-            .list_process_clients(pid)
-            .into_iter()
-            .filter_map(|key| Some((key, registry.get_session(key)?)));
-        let (keys, capabilities): (Vec<_>, Vec<_>) =
-            sessions.map(|(key, session)| (key, session.capabilities)).unzip();
+        let mut keys = registry.list_process_clients(pid);
+        keys.retain(|key| registry.get_session(*key).is_some());
         if keys.is_empty() {
             return Err(format!("no connected VM has pid {pid}"));
-        }
-        if matches!(message, ServiceMessage::SetPolicy(_)) && capabilities.contains(&Capabilities::NONE) {
-            return Err(format!(
-                "the VM with pid {pid} runs the client of release 0.1.0, whose settings cannot change"
-            ));
         }
         for key in keys {
             if let ServiceMessage::Command(command) = message {
@@ -498,35 +489,12 @@ impl Core {
             _ => return self.handle_first_message(connection, message, inspection),
         };
         context.registry.set_responsive(client, true);
-        let is_extended = context
-            .registry
-            .get_session(client)
-            .is_some_and(|session| session.capabilities != Capabilities::NONE);
-        let is_extension = matches!(
-            message,
-            ClientMessage::ExtendedReport(..)
-                | ClientMessage::RequestSpillFile
-                | ClientMessage::Bases
-                | ClientMessage::AdmitUnpooled { .. }
-        );
-        check_protocol(
-            is_extended || !is_extension,
-            "the message needs a capability that was not negotiated",
-        )?;
         if let Inspection::Process(memory) = inspection {
             context.budget.raise_claim_limit(client, memory.claim_limit_bytes);
         }
         match message {
             ClientMessage::Hello { .. } => check_protocol(false, "Hello is valid only as the first message")?,
-            ClientMessage::Report(report) => {
-                let mut extension = ReportExtension::default();
-                extension.statistics.stall_microseconds =
-                    report.statistics.refault_latency.total_microseconds;
-                self.handle_report(client, *report, extension)?;
-            }
-            ClientMessage::ExtendedReport(report, extension) => {
-                self.handle_report(client, *report, *extension)?
-            }
+            ClientMessage::Report(report) => self.handle_report(client, *report)?,
             ClientMessage::Admit { needs } => {
                 context.budget.set_unpooled_request(client, None);
                 self.membership.request_admission(client, needs, context)
@@ -603,16 +571,14 @@ impl Core {
         message: ClientMessage,
         inspection: Inspection,
     ) -> Result<(), Refusal> {
-        let (ClientMessage::Hello { vm_name, encodings, previous_state }, Inspection::Process(memory)) =
+        let (ClientMessage::Hello { vm_name, announcement, previous_state }, Inspection::Process(memory)) =
             (message, inspection)
         else {
             return check_protocol(false, "the first message must be Hello");
         };
         self.hello_deadlines.remove(connection);
-        let hello = Hello { vm_name, announcement: encodings, previous_state, memory };
-        let is_extended = Capabilities::from_announcement(encodings).contains(Capabilities::EXTENDED_CONTROL);
-        // With a spill file, the client of release 0.1.0 gives up its allowance even if it cannot spill.
-        let spill_policy = self.spill_disk.get_policy(&self.context).filter(|_| is_extended);
+        let hello = Hello { vm_name, announcement, previous_state, memory };
+        let spill_policy = self.spill_disk.get_policy(&self.context);
         if let (Some(state), Some(socket)) =
             (&hello.previous_state, self.context.registry.get_connection(connection))
             && let Some(client) = find_returning_client(state, socket.domain, &self.context)?
@@ -620,26 +586,13 @@ impl Core {
         {
             self.disconnect(session.connection, None);
         }
-        if is_extended {
-            self.spill_disk
-                .add_connection(connection, spill_policy.is_none() || hello.previous_state.is_some());
-            // Release 0.2.0 lacks this capability.
-            if !Capabilities::from_announcement(encodings).contains(Capabilities::ADMISSION_PROGRESS) {
-                self.spill_disk.mark_disk_fixed(connection);
-            }
-        }
+        self.spill_disk.add_connection(connection, spill_policy.is_none() || hello.previous_state.is_some());
         self.membership.accept_hello(connection, hello, spill_policy, &mut self.context)
     }
 
     fn deliver_spill_file(&mut self, connection: ConnectionKey, result: Result<SpillPolicy, String>) {
         let phase = self.context.registry.get_connection(connection).map(|connection| connection.phase);
-        if let Some(Phase::Established(client)) = phase
-            && self
-                .context
-                .registry
-                .get_session(client)
-                .is_some_and(|session| session.capabilities != Capabilities::NONE)
-        {
+        if let Some(Phase::Established(client)) = phase {
             let attachments = result.iter().map(|_| Attachment::SpillFile).collect();
             let result = result.inspect_err(|_| self.spill_disk.remember_connection(connection));
             let message =
@@ -648,20 +601,13 @@ impl Core {
         }
     }
 
-    fn handle_report(
-        &mut self,
-        client: ClientKey,
-        mut report: Report,
-        mut extension: ReportExtension,
-    ) -> Result<(), Refusal> {
+    fn handle_report(&mut self, client: ClientKey, mut report: Report) -> Result<(), Refusal> {
         let context = &mut self.context;
         check_protocol(
             report.dropped_references.len() <= MAX_HELD_SEGMENTS,
             "dropped_references is too long",
         )?;
-        for text in
-            [&mut report.unpooled_reason, &mut extension.eviction_blocker, &mut extension.command_error]
-        {
+        for text in [&mut report.unpooled_reason, &mut report.eviction_blocker, &mut report.command_error] {
             check_protocol(text.len() <= MAX_REASON_LENGTH, "a text of the report is too long")?;
             *text = text.replace(is_control_character, " ");
         }
@@ -684,19 +630,19 @@ impl Core {
             shared_segment_bytes: shared_segments
                 .map(|(_, segment)| segment.size / segment.holders.len())
                 .sum(),
-            stall_microseconds: extension.statistics.stall_microseconds.try_into().unwrap_or(usize::MAX),
+            stall_microseconds: report
+                .extended_statistics
+                .stall_microseconds
+                .try_into()
+                .unwrap_or(usize::MAX),
             region_bytes: report.statistics.region_bytes,
             has_evicted_pages: report.statistics.evicted_bytes > 0,
             spilled_bytes: report.statistics.spilled_bytes,
             spill_reserved_bytes: report.statistics.spill_reserved_bytes,
-            is_blocked: extension.is_blocked,
-            is_spill_failed: extension.is_spill_failed,
-            has_resident_minimum: extension.policy.min_resident_bytes > Some(0),
-            is_restored: report.is_drained
-                && context
-                    .registry
-                    .get_session(client)
-                    .is_some_and(|session| session.capabilities.contains(Capabilities::RESTORED_RECLAIM)),
+            is_blocked: report.is_blocked,
+            is_spill_failed: report.is_spill_failed,
+            has_resident_minimum: report.policy.min_resident_bytes > Some(0),
+            is_restored: report.is_drained,
             ..Usage::default().with_needs(report.needs)
         };
         context.budget.apply_report(
@@ -720,13 +666,13 @@ impl Core {
             self.spill_disk.update_capacity(context);
         }
         let previous_report = context.registry.get_client(client).report.as_ref();
-        if previous_report.is_none_or(|(previous, _)| previous.unpooled_bytes != report.unpooled_bytes) {
+        if previous_report.is_none_or(|previous| previous.unpooled_bytes != report.unpooled_bytes) {
             self.membership.update_unpooled_memory(client, report.unpooled_bytes, context);
         }
         if context.budget.needs_measurement(client) {
             context.outbox.push_action(Action::MeasureProcess { client, pid });
         }
-        context.registry.set_report(client, report, extension);
+        context.registry.set_report(client, report);
         Ok(())
     }
 
@@ -734,7 +680,10 @@ impl Core {
     fn take_actions(&mut self) -> Vec<Action> {
         let (context, mut actions) = (&mut self.context, Vec::new());
         for key in std::mem::take(&mut context.outbox.changed_records) {
-            if let Some(client) = context.registry.get_clients().get(&key) {
+            // An outdated client would hold no lock on a new record, and so pass for one that has exited.
+            if let Some(client) =
+                context.registry.get_clients().get(&key).filter(|client| !client.is_outdated)
+            {
                 let connection = client.session.as_ref().map(|session| session.connection);
                 actions.push(Action::WriteRecord {
                     id: client.id,

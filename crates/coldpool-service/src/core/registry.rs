@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 pub use coldpool_protocol::derive_identity;
 use coldpool_protocol::{
-    Capabilities, ClientId, ClientStatistics, DomainName, ExtendedStatistics, Refusal, RefusalReason, Report,
-    ReportExtension, ServiceMessage, VmName,
+    Announcement, Capabilities, ClientId, ClientStatistics, DomainName, ExtendedStatistics, Refusal,
+    RefusalReason, Report, ServiceMessage, VmName,
 };
 use coldpool_segment::{DomainId, EncodingSet};
 
@@ -88,10 +88,12 @@ pub struct Client {
     pub scope: Scope,
     /// Its scope's identity is the one derived from `id`.
     pub is_isolated: bool,
+    /// It is older than release 0.3.0, so it is charged but not served, and its ledger record stays as it is.
+    pub is_outdated: bool,
     pub name: VmName,
     pub pid: u32,
     /// The latest report to this service.
-    pub report: Option<(Report, ReportExtension)>,
+    pub report: Option<Report>,
     pub refusals: BTreeMap<RefusalReason, u64>,
     /// Why the service ended the last connection.
     pub disconnection: Option<Refusal>,
@@ -343,6 +345,7 @@ impl Registry {
             id,
             scope,
             is_isolated,
+            is_outdated: false,
             name,
             pid,
             report: None,
@@ -370,10 +373,10 @@ impl Registry {
         self.unreported_clients.remove(&key);
         self.process_clients.remove(&(client.pid, key));
         self.unresponsive_clients.remove(&(client.scope.key, key));
-        if let Some((report, extension)) = client.report {
+        if let Some(report) = client.report {
             let removed = &mut self.get_domain_mut(client.scope.domain).removed_client_statistics;
             removed.0.merge(&report.statistics.to_counters());
-            removed.1.merge(&extension.statistics.to_counters());
+            removed.1.merge(&report.extended_statistics.to_counters());
         }
     }
 
@@ -384,26 +387,25 @@ impl Registry {
         connection: ConnectionKey,
         name: VmName,
         identity: DomainId,
-        announcement: EncodingSet,
+        announcement: Announcement,
     ) {
         let Some(Connection { phase, peer: Peer { pid, .. }, .. }) = self.connections.get_mut(&connection)
         else {
             return;
         };
         *phase = Phase::Established(key);
-        let capabilities = Some(Capabilities::from_announcement(announcement).intersect(Capabilities::ALL))
-            .filter(|capabilities| capabilities.contains(Capabilities::EXTENDED_CONTROL))
-            .unwrap_or_default();
+        let capabilities = announcement.capabilities.intersect(Capabilities::ALL);
         let client = self.clients.get_mut(&key).expect("the client exists");
         self.process_clients.remove(&(client.pid, key));
         self.process_clients.insert((*pid, key));
         (client.name, client.pid, client.scope.identity) = (name, *pid, identity);
         client.is_isolated = client.scope.is_private() && identity == derive_identity(client.id);
-        client.scope.is_owned = client.is_isolated && capabilities.contains(Capabilities::OWNED_SEGMENTS);
-        client.report.iter_mut().for_each(|(report, _)| report.finished_command_count = 0);
+        client.is_outdated = !capabilities.contains(Capabilities::BASELINE);
+        client.scope.is_owned = client.is_isolated && !client.is_outdated;
+        client.report.iter_mut().for_each(|report| report.finished_command_count = 0);
         client.session = Some(Session {
             connection,
-            encodings: announcement.intersect(EncodingSet::SUPPORTED),
+            encodings: announcement.encodings.intersect(EncodingSet::SUPPORTED),
             capabilities,
             sent_command_count: 0,
             command_failures: Default::default(),
@@ -417,35 +419,34 @@ impl Registry {
         let Client { session: Some(session), report: previous, .. } = self.get_client(key) else {
             return false;
         };
-        let previous_count = previous.as_ref().map_or(0, |(report, _)| report.finished_command_count);
+        let previous_count = previous.as_ref().map_or(0, |report| report.finished_command_count);
         previous_count < session.sent_command_count
             && session.sent_command_count <= report.finished_command_count
     }
 
-    pub fn set_report(&mut self, key: ClientKey, report: Report, extension: ReportExtension) {
+    pub fn set_report(&mut self, key: ClientKey, report: Report) {
         if self.unreported_clients.remove(&key) {
             let counters = &mut self.get_domain_mut(self.get_client(key).scope.domain).initial_counters;
             counters.0.merge(&report.statistics.to_counters());
-            counters.1.merge(&extension.statistics.to_counters());
+            counters.1.merge(&report.extended_statistics.to_counters());
         }
         let client = self.get_client_mut(key);
-        let previous_count = client.report.as_ref().map_or(0, |(report, _)| report.finished_command_count);
+        let previous_count = client.report.as_ref().map_or(0, |report| report.finished_command_count);
         let error = match report.finished_command_count.saturating_sub(previous_count) {
             0 => "",
             // A client omits reports while the service does not read them.
-            2.. if extension.command_error.is_empty() => "the VM has not reported its result",
-            _ => &extension.command_error,
+            2.. if report.command_error.is_empty() => "the VM has not reported its result",
+            _ => &report.command_error,
         };
-        let session = client.session.as_mut().filter(|session| session.capabilities != Capabilities::NONE);
-        if let Some(session) = session.filter(|_| !error.is_empty()) {
+        if let Some(session) = client.session.as_mut().filter(|_| !error.is_empty()) {
             session.command_failures = (session.command_failures.0 + 1, error.to_owned());
         }
-        client.report = Some((report, extension));
+        client.report = Some(report);
     }
 
     /// Notes what the status shows of a message that the client is sent.
     pub fn record_message(&mut self, key: ClientKey, message: &ServiceMessage) {
-        let Client { session: Some(session), refusals, report, .. } = self.get_client_mut(key) else {
+        let Client { session: Some(session), refusals, .. } = self.get_client_mut(key) else {
             return;
         };
         if let ServiceMessage::Refused(refusal) | ServiceMessage::AdmissionRefused(refusal) = message {
@@ -455,9 +456,7 @@ impl Registry {
             ServiceMessage::Refused(refusal) => session.publication_refusal = Some(refusal.clone()),
             ServiceMessage::Published { .. } => session.publication_refusal = None,
             ServiceMessage::Command(_) | ServiceMessage::SetPolicy(_) => {
-                // The client of release 0.1.0 also counts a command of an earlier connection.
-                let finished_count = report.as_ref().map_or(0, |(report, _)| report.finished_command_count);
-                session.sent_command_count = session.sent_command_count.max(finished_count).saturating_add(1);
+                session.sent_command_count += 1;
                 session.publication_refusal = None;
             }
             _ => {}

@@ -34,8 +34,6 @@ pub struct SpillDisk {
     refused_connections: BTreeSet<ConnectionKey>,
     /// Those that take spill files.
     connections: BTreeSet<ConnectionKey>,
-    /// Those whose client stays on its disk until that fails, with the device and the floor of that disk once known.
-    fixed_disks: BTreeMap<ConnectionKey, Option<(u64, usize)>>,
     /// The directory and the policy of the latest successful check.
     settings: Option<(PathBuf, SpillPolicy)>,
     /// The device of that check.
@@ -79,8 +77,6 @@ impl SpillDisk {
 
     /// An answer follows within the timeout.
     pub fn request_file(&mut self, connection: ConnectionKey, context: &mut Context) {
-        // A client asks only if it has no usable file, and then takes the next one.
-        self.fixed_disks.entry(connection).and_modify(|disk| *disk = None);
         match &self.status {
             _ if self.checks.contains_key(&Some(connection)) => {}
             Some(Ok(_)) => self.begin_check(Some(connection), true, context),
@@ -101,24 +97,6 @@ impl SpillDisk {
         self.refused_connections.extend(is_outdated.then_some(connection));
     }
 
-    /// The connection's client does not move to a new disk, but applies every floor that it is sent to its own.
-    pub fn mark_disk_fixed(&mut self, connection: ConnectionKey) {
-        self.fixed_disks.insert(connection, None);
-    }
-
-    /// The floor of a larger disk could exceed all free space of the one on which the client stays.
-    fn select_policy(&mut self, connection: ConnectionKey, status: SpillDiskStatus) -> SpillPolicy {
-        let SpillDiskStatus { device, mut policy, .. } = status;
-        match self.fixed_disks.get_mut(&connection) {
-            Some(Some((own_device, floor_bytes))) if *own_device != device => {
-                policy.free_floor_bytes = policy.free_floor_bytes.min(*floor_bytes)
-            }
-            Some(disk) => *disk = Some((device, policy.free_floor_bytes)),
-            None => {}
-        }
-        policy
-    }
-
     pub fn defer_request(&mut self, connection: ConnectionKey) {
         self.deferred_connections.insert(connection);
     }
@@ -132,7 +110,6 @@ impl SpillDisk {
     pub fn forget_connection(&mut self, connection: ConnectionKey) {
         self.deferred_connections.remove(&connection);
         self.connections.remove(&connection);
-        self.fixed_disks.remove(&connection);
         self.refused_connections.remove(&connection);
     }
 
@@ -154,7 +131,7 @@ impl SpillDisk {
         match connection {
             Some(key) if is_awaited => {
                 self.deadlines.remove(connection);
-                let answer = result.clone().map(|status| self.select_policy(key, status));
+                let answer = result.clone().map(|status| status.policy);
                 self.answers.push((key, answer));
             }
             Some(_) => {}

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::ops::Bound;
 
 use coldpool_operator::{CompactionStatus, DomainStatus, HostStatus, Usage, VmStatus};
-use coldpool_protocol::{EvictionMode, Refusal, Report, ReportExtension};
+use coldpool_protocol::{EvictionMode, Refusal, Report};
 use coldpool_segment::{BaseId, DomainId};
 
 use super::budget::Resource;
@@ -179,11 +179,11 @@ impl Core {
                 .filter(|segment| segment.content.is_some_and(|content| content.is_recompressed == is_dense));
             segments.map(|segment| segment.size / segment.holders.len()).sum()
         };
-        let (report, extension) = client.report.clone().unwrap_or_default();
+        let report = client.report.clone().unwrap_or_default();
         let owned_bytes = match (client.scope.is_owned, &client.report) {
             (false, _) => 0,
             (true, None) => object_bytes,
-            (true, Some(_)) => extension.owned_segment_bytes,
+            (true, Some(_)) => report.owned_segment_bytes,
         };
         let unpooled_bytes = budget.get_unpooled_bytes(key);
         let keep_text = |text: &String| Some(text.clone()).filter(|text| !text.is_empty());
@@ -193,7 +193,7 @@ impl Core {
             pid: client.pid,
             is_connected: session.is_some(),
             is_isolated: client.is_isolated,
-            policy: extension.policy,
+            policy: report.policy,
             is_drained: report.is_drained,
             is_command_pending: session
                 .is_some_and(|session| session.sent_command_count > report.finished_command_count),
@@ -205,10 +205,10 @@ impl Core {
             unpooled_reason: keep_text(&report.unpooled_reason),
             eviction_refusal: session
                 .and_then(|session| Some(session.publication_refusal.as_ref()?.to_string())),
-            eviction_blocker: self.explain_eviction_blocker(key, client, &report, &extension),
-            memory_wait_reason: keep_text(&extension.eviction_blocker)
-                .filter(|_| extension.is_blocked && session.is_some()),
-            command_error: keep_text(&extension.command_error),
+            eviction_blocker: self.explain_eviction_blocker(key, client, &report),
+            memory_wait_reason: keep_text(&report.eviction_blocker)
+                .filter(|_| report.is_blocked && session.is_some()),
+            command_error: keep_text(&report.command_error),
             usage: Usage {
                 client_count: session.is_some().into(),
                 unreported_client_count: client.report.is_none().into(),
@@ -227,20 +227,14 @@ impl Core {
                 refused_request_count: client.refusals.values().sum(),
                 refusals: client.refusals.clone(),
                 statistics: report.statistics,
-                extended_statistics: extension.statistics,
+                extended_statistics: report.extended_statistics,
                 initial_counters: Default::default(),
             },
         }
     }
 
     /// The first cause that the operator would have to remove.
-    fn explain_eviction_blocker(
-        &self,
-        key: ClientKey,
-        client: &Client,
-        report: &Report,
-        extension: &ReportExtension,
-    ) -> Option<String> {
+    fn explain_eviction_blocker(&self, key: ClientKey, client: &Client, report: &Report) -> Option<String> {
         let mode = self.context.get_eviction_mode();
         if let Err(refusal) = self.context.registry.check_membership(key) {
             return Some(refusal.to_string());
@@ -259,8 +253,8 @@ impl Core {
             Some("a restore command has suspended its eviction".to_owned())
         } else {
             let refusal = session.publication_refusal.as_ref().map(Refusal::to_string);
-            let reason = Some(extension.eviction_blocker.clone()).filter(|text| !text.is_empty());
-            refusal.or(reason.filter(|_| !extension.is_blocked))
+            let reason = Some(report.eviction_blocker.clone()).filter(|text| !text.is_empty());
+            refusal.or(reason.filter(|_| !report.is_blocked))
         }
     }
 }

@@ -175,6 +175,7 @@ pub fn measure_process(pid: u32) -> ProcessMemory {
             .map_or(MAX_BYTES, |bytes| (bytes + bytes / 64 + (32 << 20)).min(MAX_BYTES)),
         resident_bytes: get_bytes(|status| Some(status.vmrss? + status.hugetlbpages.unwrap_or(0)))
             .unwrap_or(0),
+        data_bytes: get_bytes(|status| status.vmdata).unwrap_or(0),
         is_hidden: Pid::from_raw(pid.cast_signed())
             .is_none_or(|id| status.is_none() && test_kill_process(id) != Err(Errno::SRCH)),
     }

@@ -140,7 +140,7 @@ impl Host {
         let (key, mut outbox) = (ClientKey(self.vms.len() as u64), Outbox::default());
         self.budget.open_account(key, DOMAIN, 0, 0);
         self.budget.raise_claim_limit(key, 1 << 40);
-        self.budget.begin_session(key, 0, true, !vm.shares_segments);
+        self.budget.begin_session(key, 0, !vm.shares_segments);
         let Usage { minimum_bytes, used_bytes, demand_bytes, is_under_pressure, .. } = vm.get_usage();
         let needs =
             coldpool_protocol::MemoryNeeds { minimum_bytes, used_bytes, demand_bytes, is_under_pressure };

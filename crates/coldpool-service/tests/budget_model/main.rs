@@ -2,8 +2,8 @@
 //! `AllowanceController`, both as they ship. Only the sockets, the ledger, the disk and the guest are modelled.
 //!
 //! A paused process is one that takes no step while the service's timeouts expire. A connection that ends loses
-//! whatever its peer has not read. The first VM is isolated and owns its segments. The second shares them, and has
-//! no capabilities. `tools/check-planted-bugs` shows that bugs in either half fail this test.
+//! whatever its peer has not read. The first VM is isolated and owns its segments. The second shares them.
+//! `tools/check-planted-bugs` shows that bugs in either half fail this test.
 
 mod fairness;
 mod progress;
@@ -214,7 +214,7 @@ impl BudgetModel {
             None => {}
             Some(Request::Hello { allowance_bytes }) => {
                 budget.raise_claim_limit(key, 1 << 40);
-                budget.begin_session(key, allowance_bytes, index == 0, index == 0);
+                budget.begin_session(key, allowance_bytes, index == 0);
                 outbox.changed_records.insert(key);
             }
             Some(Request::Report { usage, returned_bytes, answers_reclaim }) => {
@@ -625,7 +625,7 @@ fn reservations_do_not_accumulate_beside_an_unknown_client() {
         (start_budget(BUDGET_BYTES, [(8 * MIB, 0), (0, 0)], 0), ClientKey(0), Outbox::default());
     let _estimate = budget.charge(DOMAIN, Resource::UnknownClients, BUDGET_BYTES);
     budget.raise_claim_limit(client, 1 << 40);
-    budget.begin_session(client, 8 * MIB, true, true);
+    budget.begin_session(client, 8 * MIB, true);
     for _ in 0..4 {
         let usage = Usage {
             used_bytes: budget.get_allowance_bytes(client),

@@ -42,7 +42,7 @@ impl BudgetModel {
     }
 }
 
-/// Clients that return whatever is reclaimed, unless they are blocked.
+/// Clients that compress nothing, and spill whatever is reclaimed unless they are blocked.
 struct Clients {
     budget: Budget,
     usages: Vec<Usage>,
@@ -57,7 +57,7 @@ impl Clients {
         for (key, bytes) in (0..).map(ClientKey).zip(sizes_mib.map(|mib| mib * MIB)) {
             budget.open_account(key, DOMAIN, bytes, 0);
             budget.raise_claim_limit(key, 1 << 40);
-            budget.begin_session(key, bytes, false, false);
+            budget.begin_session(key, bytes, false);
             budget.set_process_resident_bytes(key, bytes);
             usages.push(Usage {
                 minimum_bytes: 8 * MIB,
@@ -103,6 +103,7 @@ impl Clients {
                         self.usages[index].is_blocked = false;
                         self.send_report(index, None);
                     }
+                    ServiceMessage::ReclaimByCompression { .. } => self.send_report(index, Some(0)),
                     ServiceMessage::Reclaim { bytes, .. } => {
                         self.send_report(index, Some(if self.usages[index].is_blocked { 0 } else { bytes }))
                     }
@@ -152,7 +153,7 @@ fn vm_whose_spill_file_cannot_grow_goes_on_compressing_within_its_allowance() {
     for has_resident_minimum in [false, true] {
         let (mut budget, client) = (start_budget(206 * MIB, [(200 * MIB, 0), (0, 0)], 0), ClientKey(0));
         budget.raise_claim_limit(client, 1 << 40);
-        budget.begin_session(client, 200 * MIB, true, true);
+        budget.begin_session(client, 200 * MIB, true);
         let usage = Usage {
             minimum_bytes: 200 * MIB,
             demand_bytes: 420 * MIB,
@@ -175,7 +176,7 @@ fn get_growth_limit(update: impl Fn(ClientKey, Usage) -> Usage) -> usize {
         let usage = Usage { region_bytes: 48 * MIB, owned_segment_bytes: 6 * MIB, ..Usage::default() };
         let usage = update(client, usage.with_needs(footprint.get_needs(usize::MAX / 2)));
         budget.raise_claim_limit(client, 1 << 40);
-        budget.begin_session(client, 16 * MIB, true, true);
+        budget.begin_session(client, 16 * MIB, true);
         budget.apply_report(client, usage, 0, false, Duration::ZERO, &mut Outbox::default()).unwrap();
     }
     budget.reserve_growth(DOMAIN, Some(clients[1]), 64 * MIB).get_limit_bytes()
@@ -199,7 +200,7 @@ fn admit_beside_slow_client(step_bytes: usize) -> (bool, Duration) {
     let mut outbox = Outbox::default();
     for (client, bytes) in [(slow_client, 160 * MIB), (new_client, 0)] {
         budget.raise_claim_limit(client, 1 << 40);
-        budget.begin_session(client, bytes, false, false);
+        budget.begin_session(client, bytes, false);
     }
     let send_report = |budget: &mut Budget, returned_bytes, now| {
         let used_bytes = budget.get_allowance_bytes(slow_client) - returned_bytes;
@@ -243,7 +244,7 @@ fn start_full_owner(budget: &mut Budget) {
     let usage = Usage { region_bytes: 256 * MIB, owned_segment_bytes: 50 * MIB, ..Usage::default() };
     let usage = usage.with_needs(footprint.get_needs(usize::MAX / 2));
     budget.raise_claim_limit(ClientKey(1), 1 << 40);
-    budget.begin_session(ClientKey(1), 64 * MIB, true, true);
+    budget.begin_session(ClientKey(1), 64 * MIB, true);
     budget.apply_report(ClientKey(1), usage, 0, false, Duration::ZERO, &mut Outbox::default()).unwrap();
 }
 
@@ -264,7 +265,7 @@ fn memory_that_a_restored_vm_has_given_up_is_no_room_for_segments() {
     let (mut budget, client) = (start_budget(124 * MIB, [(64 * MIB, 0); 2], 0), ClientKey(0));
     start_full_owner(&mut budget);
     budget.raise_claim_limit(client, 1 << 40);
-    budget.begin_session(client, 64 * MIB, true, true);
+    budget.begin_session(client, 64 * MIB, true);
     let send_report = |budget: &mut Budget, spilled_bytes: usize, is_restored| {
         let bytes = 64 * MIB - spilled_bytes;
         let usage = Usage {
@@ -306,7 +307,7 @@ fn vm_whose_restore_is_incomplete_pays_a_small_deficit_before_a_larger_restored_
             ..Usage::default()
         };
         budget.raise_claim_limit(client, 1 << 40);
-        budget.begin_session(client, bytes, true, true);
+        budget.begin_session(client, bytes, true);
         budget.apply_report(client, usage, 0, false, Duration::ZERO, &mut outbox).unwrap();
     }
     budget.rebalance(Duration::ZERO, 100, &mut outbox);

@@ -23,7 +23,7 @@ impl Host {
         let mut host = Self { budget: start_budget(1024 * MIB, [(64 * MIB, 0); 2], 0), other_minimum_bytes };
         for client in [RESTORED_CLIENT, OTHER_CLIENT] {
             host.budget.raise_claim_limit(client, 1 << 40);
-            host.budget.begin_session(client, 64 * MIB, false, false);
+            host.budget.begin_session(client, 64 * MIB, false);
             host.send_report(client, 0, false, Duration::ZERO);
         }
         if is_quota {
@@ -80,7 +80,15 @@ fn restored_client_does_not_pay_while_another_one_pays_in_small_steps() {
 fn restored_client_pays_after_a_timeout_if_another_one_keeps_declining() {
     for is_quota in [false, true] {
         let mut host = Host::start(8 * MIB, 16 * MIB, is_quota);
-        assert_eq!(host.find_spill_time(|host, now| host.send_report(OTHER_CLIENT, 0, true, now)), Some(10));
+        let decline_reclaims = |host: &mut Host, now| {
+            // First the compression, and then the spilling.
+            host.send_report(OTHER_CLIENT, 0, true, now);
+            if now == Duration::ZERO {
+                host.budget.rebalance(now, 100, &mut Outbox::default());
+                host.send_report(OTHER_CLIENT, 0, true, now);
+            }
+        };
+        assert_eq!(host.find_spill_time(decline_reclaims), Some(10));
     }
 }
 
@@ -118,10 +126,13 @@ fn restore_of_a_client_with_spill_slots_makes_another_one_spill_for_its_whole_de
     host.budget.close_account(RESTORED_CLIENT);
     host.budget.open_account(client, DOMAIN, 64 * MIB, 0);
     host.budget.raise_claim_limit(client, 1 << 40);
-    host.budget.begin_session(client, 64 * MIB, true, true);
+    host.budget.begin_session(client, 64 * MIB, true);
     host.budget.apply_report(client, usage, 0, false, Duration::ZERO, outbox).unwrap();
     host.budget.set_restore_request(client, true);
     host.budget.confirm_minimum(client, &[]);
+    // The other client declines to compress.
+    host.budget.rebalance(Duration::ZERO, 100, &mut Outbox::default());
+    host.send_report(OTHER_CLIENT, 0, true, Duration::ZERO);
     host.budget.rebalance(Duration::ZERO, 100, outbox);
     let missing_bytes = demand_bytes - 64 * MIB;
     assert!(matches!(

@@ -22,7 +22,7 @@ fn start_host() -> Budget {
     let mut budget = start_budget(4112 * MIB, [(4096 * MIB, 0), (0, 0)], 0);
     for (client, bytes) in [(ClientKey(0), 4096 * MIB), (ClientKey(1), 0)] {
         budget.raise_claim_limit(client, 1 << 40);
-        budget.begin_session(client, bytes, true, true);
+        budget.begin_session(client, bytes, true);
     }
     budget
         .apply_report(ClientKey(0), create_usage(), 0, false, Duration::ZERO, &mut Outbox::default())

@@ -24,7 +24,7 @@ const DISK: SpillDiskStatus = SpillDiskStatus {
     device: 1,
 };
 const MEMORY: ProcessMemory =
-    ProcessMemory { claim_limit_bytes: 4 * REGION_BYTES, resident_bytes: 0, is_hidden: false };
+    ProcessMemory { claim_limit_bytes: 4 * REGION_BYTES, resident_bytes: 0, data_bytes: 0, is_hidden: false };
 
 enum Task {
     /// It is dropped if the service has been restarted since.
@@ -132,7 +132,7 @@ impl Host {
         zerocopy::transmute!(self.random.random::<u64>() | 1)
     }
 
-    /// Seven VMs in ten are isolated, and one in five has the client of release 0.1.0.
+    /// Seven VMs in ten are isolated, and one in five has the client of release 0.3.0.
     pub fn start_vm(&mut self, index: usize) {
         let domain_index = self.random.random_range(0..10_usize).saturating_sub(6);
         self.vms[index] = Vm {
@@ -142,7 +142,11 @@ impl Host {
                 domain_index
             },
             domain_index,
-            capabilities: if self.random.random_ratio(1, 5) { Capabilities::NONE } else { Capabilities::ALL },
+            capabilities: if self.random.random_ratio(1, 5) {
+                Capabilities::BASELINE
+            } else {
+                Capabilities::ALL
+            },
             is_running: true,
             pages: (0..PAGE_COUNT)
                 .map(|_| Page { content: self.generate_content(), location: None })
@@ -425,8 +429,7 @@ impl Host {
                 };
                 let files = attachments.into_iter().filter_map(get_file).collect();
                 // The record's lock travels with the message, so it is held from now on.
-                if let ServiceMessage::LegacyHandshakeResponse { client_id, domain_id, .. }
-                | ServiceMessage::HandshakeResponse { client_id, domain_id, .. } = message
+                if let ServiceMessage::HandshakeResponse { client_id, domain_id, .. } = message
                     && let Some(vm) = Some(&mut self.vms[service.connections[&connection]])
                         .filter(|vm| vm.connection == Some(connection))
                 {

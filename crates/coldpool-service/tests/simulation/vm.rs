@@ -65,8 +65,9 @@ impl Vm {
             allowance_bytes: self.allowance.get_bytes(),
             segments: self.files.values().map(|file| HeldSegment { id: file.id, size: file.size }).collect(),
         });
-        let encodings = self.capabilities.announce_with(EncodingSet::SUPPORTED);
-        ClientMessage::Hello { vm_name: "vm".parse().unwrap(), encodings, previous_state }
+        let announcement =
+            Announcement { encodings: EncodingSet::SUPPORTED, capabilities: self.capabilities };
+        ClientMessage::Hello { vm_name: "vm".parse().unwrap(), announcement, previous_state }
     }
 
     pub fn close_connection(&mut self) {
@@ -224,9 +225,6 @@ impl Vm {
             (segments[usize::from(reference.segment_index)], reference.page)
         };
         match message {
-            ServiceMessage::LegacyHandshakeResponse { client_id, domain_id, .. } => {
-                self.establish_connection(client_id, domain_id, false)
-            }
             ServiceMessage::HandshakeResponse { client_id, domain_id, is_isolated, .. } => {
                 self.establish_connection(client_id, domain_id, is_isolated)
             }

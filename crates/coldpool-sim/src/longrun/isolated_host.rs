@@ -22,11 +22,6 @@ pub fn create_service_spec(budget_bytes: usize, spill_directory: Option<&Path>) 
     }
 }
 
-/// Release 0.1.0 isolates VMs only by a domain for each.
-pub fn list_vm_domains(scale: Scale, has_domain_per_vm: bool) -> Vec<String> {
-    (0..if has_domain_per_vm { scale.vm_count } else { 0 }).map(|index| format!("vm-{index}")).collect()
-}
-
 /// Synthetic VMs without zero pages, so that each page needs a segment.
 pub fn create_vm_specs(scale: Scale) -> Vec<VmSpec> {
     let create_spec = |seed: usize| {

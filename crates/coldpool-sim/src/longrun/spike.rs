@@ -11,7 +11,7 @@ use serde::Serialize;
 use super::MIB;
 use super::host::{OPERATION_TIMEOUT, Scale};
 use super::isolated_host::{
-    DEFAULT_IDLE_THRESHOLD, IsolatedHost, create_service_spec, create_vm_specs, divide_bytes, list_vm_domains,
+    DEFAULT_IDLE_THRESHOLD, IsolatedHost, create_service_spec, create_vm_specs, divide_bytes,
 };
 use crate::cgroup::Cgroup;
 use crate::{
@@ -40,9 +40,6 @@ pub struct SpikeSpec {
     /// A public base; may be repeated
     #[arg(long = "base", value_name = "FILE")]
     pub base_paths: Vec<PathBuf>,
-    /// Declare a domain for each VM, as release 0.1.0 requires
-    #[arg(long = "domain-per-vm")]
-    pub has_domain_per_vm: bool,
 }
 
 #[derive(Debug, Serialize)]
@@ -82,7 +79,6 @@ pub fn measure_spike(
 ) -> Result<SpikeReport> {
     let budget_bytes = divide_bytes(scale.vm_count * scale.vm_bytes, spec.overcommit);
     let mut service_spec = create_service_spec(budget_bytes, Some(&spec.spill_dir.canonicalize()?));
-    service_spec.domains = list_vm_domains(scale, spec.has_domain_per_vm);
     for path in &spec.base_paths {
         service_spec.budget_bytes += usize::try_from(path.metadata()?.len())?;
         service_spec.extra_arguments.push(format!("--base={}", path.display()));
@@ -141,15 +137,13 @@ pub fn measure_slow_disk(
     spill_directory: &Path,
     parent_cgroup: &Path,
     iops: usize,
-    has_domain_per_vm: bool,
 ) -> Result<SlowDiskReport> {
     const EIGHTH_PAGES: usize = 16384;
     const DISK_SECONDS: usize = 10;
     let get_pages = |eighths: Range<usize>| eighths.start * EIGHTH_PAGES..eighths.end * EIGHTH_PAGES;
     let scale = Scale { vm_count: 1, vm_bytes: 8 * EIGHTH_PAGES * PAGE_SIZE };
     let cgroup = Cgroup::create(parent_cgroup)?;
-    let mut service_spec = create_service_spec(scale.vm_bytes / 2, Some(spill_directory));
-    service_spec.domains = list_vm_domains(scale, has_domain_per_vm);
+    let service_spec = create_service_spec(scale.vm_bytes / 2, Some(spill_directory));
     let mut host = IsolatedHost::start(launcher, service_spec, create_vm_specs(scale))?;
     let vm = &mut host.fleet[0];
     vm.execute::<crate::FillReport>(&Command::Fill { pages: get_pages(0..2) })?;

@@ -107,7 +107,7 @@ fn command_of_an_earlier_connection_is_not_counted_on_the_next() -> Result<()> {
     service
         .peer
         .receive_until(|message, _| matches!(message, ClientMessage::RequestCredit { .. }).then_some(()))?;
-    let mut service = service.reconnect_without_capabilities()?;
+    let mut service = service.reconnect()?;
     service.serve_request()?;
 
     // This command ends the earlier one, if that has not finished yet.

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use coldpool_protocol::{
-    Capabilities, ClientId, ClientMessage, HeldSegment, PreviousState, Refusal, RefusalReason, Report,
-    ServiceMessage,
+    ClientId, ClientMessage, HeldSegment, PreviousState, Refusal, RefusalReason, Report, ServiceMessage,
 };
 use coldpool_segment::{DomainId, EncodingSet, SegmentId};
 use coldpool_testbed::{PageClass, SyntheticContent};
@@ -19,7 +18,7 @@ fn start_host() -> Result<ConfiguredHost> {
 
 /// Connects a client that owns its segments.
 fn admit_owner(host: &ConfiguredHost, allowance_bytes: usize) -> Result<MockClient> {
-    let hello = create_hello(Capabilities::ALL.announce_with(EncodingSet::SUPPORTED), None);
+    let hello = create_hello(EncodingSet::SUPPORTED, None);
     let mut client = MockClient::connect_with(&host.service.get_socket_path(DOMAIN), &hello)?;
     client.request_admission(create_needs(allowance_bytes))?;
     Ok(client)

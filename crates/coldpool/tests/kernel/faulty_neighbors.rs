@@ -4,7 +4,7 @@ use std::fs::File;
 use std::os::fd::AsRawFd;
 
 use anyhow::{anyhow, ensure};
-use coldpool_protocol::{Capabilities, ClientMessage, RefusalReason, ServiceMessage};
+use coldpool_protocol::{ClientMessage, RefusalReason, ServiceMessage};
 use coldpool_segment::EncodingSet;
 use coldpool_testbed::{PageClass, ServiceProcess, ServiceSpec, VmHandle, expect_failure};
 use rustix::fs::FallocateFlags;
@@ -46,7 +46,7 @@ fn known_issue_client_that_fills_the_spill_disk_ends_overcommit_in_other_domains
     let mut earlier_vm = attach_vm()?;
     ensure!(service.get_status()?.admissible_bytes > 80 * MIB, "the host has no capacity for a second VM");
 
-    let hello = create_hello(Capabilities::EXTENDED_CONTROL.announce_with(EncodingSet::SUPPORTED), None);
+    let hello = create_hello(EncodingSet::SUPPORTED, None);
     let mut client = MockClient::connect_with(&service.get_socket_path(DOMAIN), &hello)?;
     client.peer.send_message(&ClientMessage::RequestSpillFile)?;
     let file = client.peer.receive_until(|message, mut files| {

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::Read;
 use std::time::Duration;
 
-use coldpool_protocol::{Capabilities, ClientMessage, ServiceMessage};
+use coldpool_protocol::{ClientMessage, ServiceMessage};
 use coldpool_segment::EncodingSet;
 use coldpool_testbed::{Command, PageClass, VmHandle, wait_until};
 
@@ -80,7 +80,7 @@ fn idle_incompressible_pages_with_a_match_leave_ram_beyond_the_share_of_their_do
 fn request_is_judged_by_its_own_pages_in_a_segment_that_it_shares() -> Result<()> {
     const PAGE_COUNT: usize = 64;
     let host = start_sharing_host()?;
-    let hello = create_hello(Capabilities::ALL.announce_with(EncodingSet::SUPPORTED), None);
+    let hello = create_hello(EncodingSet::SUPPORTED, None);
     let connect_client = || MockClient::connect_with(&host.service.get_socket_path(DOMAIN), &hello);
     let mut clients = [connect_client()?, connect_client()?];
     // The requests share a segment if the second arrives within 60 ms.

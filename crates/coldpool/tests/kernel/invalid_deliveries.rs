@@ -232,7 +232,7 @@ fn refusal_and_disconnection_return_the_staged_pages() {
             service.receive_request()?;
             service.peer.get_socket().send_packet(b"\x01\x00\xff malformed", &[])?;
             while service.peer.receive_message()?.is_some() {}
-            let mut service = service.reconnect_without_capabilities()?;
+            let mut service = service.reconnect()?;
             assert_eq!(count_populated_pages(vm.get_region())?, PAGE_COUNT);
             service.receive_request()?;
             service.peer.send_message(&refusal)

@@ -34,6 +34,7 @@ mod memory_errors;
 mod memory_placement;
 mod memory_pressure;
 mod observe_mode;
+mod outdated_clients;
 mod overlapping_batches;
 mod owned_segments;
 mod parallel_faults;

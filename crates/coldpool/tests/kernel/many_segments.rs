@@ -1,7 +1,8 @@
 //! A VM that has evicted tens of GiB holds more segments than a small one may.
 
 use coldpool_protocol::{
-    BASIC_SEGMENT_LIMIT, Capabilities, ClientMessage, ClientStatistics, Refusal, RefusalReason, Report,
+    Announcement, BASIC_SEGMENT_LIMIT, Capabilities, ClientMessage, ClientStatistics, Refusal, RefusalReason,
+    Report,
 };
 use coldpool_segment::EncodingSet;
 use coldpool_testbed::{PageClass, SyntheticContent};
@@ -28,7 +29,7 @@ fn client_restores_pages_from_hundreds_of_segments() {
 /// part in no merge.
 fn count_delivered_segments(capabilities: Capabilities, evicted_bytes: usize) -> Result<usize> {
     let host = ConfiguredHost::start(HostConfig::new(256))?;
-    let hello = create_hello(capabilities.announce_with(EncodingSet::SUPPORTED), None);
+    let hello = create_hello_with(Announcement { encodings: EncodingSet::SUPPORTED, capabilities }, None);
     let mut client = MockClient::connect_with(&host.service.get_socket_path(DOMAIN), &hello)?;
     let needs = create_needs(64 * MIB);
     client.request_admission(needs)?;
@@ -44,14 +45,14 @@ fn count_delivered_segments(capabilities: Capabilities, evicted_bytes: usize) ->
         }
         let statistics = ClientStatistics { evicted_bytes, ..ClientStatistics::default() };
         let report = Report { needs, statistics, ..Report::default() };
-        client.peer.send_message(&ClientMessage::ExtendedReport(Box::new(report), Box::default()))?;
+        client.peer.send_message(&ClientMessage::Report(Box::new(report)))?;
     }
     Ok(deliveries.len())
 }
 
 #[test]
 fn only_a_client_with_wide_slots_and_many_evicted_pages_gets_more_than_the_basic_limit() -> Result<()> {
-    let basic_capabilities = Capabilities::EXTENDED_CONTROL.union(Capabilities::OWNED_SEGMENTS);
+    let basic_capabilities = Capabilities::BASELINE;
     assert_eq!(count_delivered_segments(Capabilities::ALL, 128 << 30)?, SEGMENT_COUNT);
     assert!(count_delivered_segments(Capabilities::ALL, 32 << 30)? < BASIC_SEGMENT_LIMIT);
     assert!(count_delivered_segments(basic_capabilities, 128 << 30)? < BASIC_SEGMENT_LIMIT);

@@ -28,13 +28,15 @@ fn reclaim_by_compression_frees_memory_and_never_spills() {
         reclaim_unused_allowance(&mut service)?;
         service.peer.send_message(&ServiceMessage::ReclaimByCompression { bytes: 8 * MIB })?;
         // The answer can arrive between a credit and its request.
+        let mut returned_bytes = 0;
         let report = loop {
             match service.peer.receive_until(|message, descriptors| Some((message, descriptors)))? {
                 (ClientMessage::Report(report), _) if report.answers_reclaim => break report,
-                (message, descriptors) => service.serve_message(message, descriptors)?,
+                (ClientMessage::Report(report), _) => returned_bytes += report.returned_bytes,
+                (message, descriptors) => drop(service.serve_message(message, descriptors)?),
             };
         };
-        assert_eq!((report.returned_bytes, report.statistics.spilled_bytes), (8 * MIB, 0));
+        assert_eq!((returned_bytes + report.returned_bytes, report.statistics.spilled_bytes), (8 * MIB, 0));
 
         service.peer.send_message(&ServiceMessage::SetEvictionMode(EvictionMode::Off))?;
         reclaim_unused_allowance(&mut service)?;

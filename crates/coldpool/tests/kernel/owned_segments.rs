@@ -112,21 +112,11 @@ fn service_without_isolation_gets_no_page_and_no_segment() {
     run_isolated(|| {
         let (mut service, vm, _) = start_isolated_vm()?;
         let id = service.evict_into_segment(&vm, 0..64)?;
-        let mut service = service.reconnect_without_capabilities()?;
-        service.peer.send_message(&ServiceMessage::FetchSegments { segments: vec![id] })?;
-        let descriptors = service.peer.receive_until(|message, descriptors| {
-            matches!(message, ClientMessage::Segments).then_some(descriptors)
-        })?;
-        assert!(descriptors.is_empty());
-        assert_eq!(vm.evict_pages(64..128)?, 0);
-        vm.client.set_unpooled_memory(1, "")?;
-        service.peer.receive_until(|message, _| match message {
-            ClientMessage::Report(report) => {
-                (report.unpooled_bytes == 1).then(|| assert!(report.unpooled_reason.contains("isolated")))
-            }
-            ClientMessage::RequestCredit { .. } | ClientMessage::Publish { .. } => panic!("{message:?}"),
-            _ => None,
-        })?;
+        let mut service = service.reconnect()?;
+        // The client may have closed the connection already.
+        let _ = service.peer.send_message(&ServiceMessage::FetchSegments { segments: vec![id] });
+        assert!(service.peer.receive_message()?.is_none());
+        assert!(!vm.client.is_connected());
         vm.verify_all()
     });
 }

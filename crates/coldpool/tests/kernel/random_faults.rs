@@ -64,7 +64,6 @@ struct RandomClient {
     allowance_bytes: usize,
     segments: BTreeMap<SegmentId, OwnedFd>,
     bases: BTreeMap<SegmentId, OwnedFd>,
-    is_extended: bool,
     is_publishing: bool,
     round: u64,
     delivery_count: usize,
@@ -98,17 +97,17 @@ impl RandomClient {
         });
         let capabilities = random.draw_item(&[
             Capabilities::NONE,
-            Capabilities::EXTENDED_CONTROL,
+            Capabilities::BASELINE,
+            Capabilities::BASELINE,
+            Capabilities::ALL,
             Capabilities::ALL,
             Capabilities::ALL,
         ]);
         let encodings =
             random.draw_item(&[EncodingSet::REQUIRED, EncodingSet::SUPPORTED, EncodingSet::SUPPORTED]);
-        self.send_message(create_hello(capabilities.announce_with(encodings), previous_state), &[]);
-        (self.is_extended, self.is_publishing) = (capabilities != Capabilities::NONE, false);
-        if self.is_extended {
-            self.send_message(ClientMessage::Bases, &duplicate_files(self.bases.values()));
-        }
+        self.send_message(create_hello_with(Announcement { encodings, capabilities }, previous_state), &[]);
+        self.is_publishing = false;
+        self.send_message(ClientMessage::Bases, &duplicate_files(self.bases.values()));
         self.send_report(0, false, random);
     }
 
@@ -138,9 +137,6 @@ impl RandomClient {
                 refault_count: count as u64,
                 ..Default::default()
             },
-            ..Report::default()
-        });
-        let extension = Box::new(ReportExtension {
             is_blocked: random.draw_chance(4),
             is_spill_failed: random.draw_chance(4),
             owned_segment_bytes: random.draw_size(),
@@ -150,15 +146,7 @@ impl RandomClient {
             },
             ..Default::default()
         });
-        let is_extended = self.is_extended != random.draw_chance(100);
-        self.send_message(
-            if is_extended {
-                ClientMessage::ExtendedReport(report, extension)
-            } else {
-                ClientMessage::Report(report)
-            },
-            &[],
-        );
+        self.send_message(ClientMessage::Report(report), &[]);
     }
 
     fn send_request(&mut self, max_page_count: usize, pages: &[u8], random: &mut Random) -> Result<()> {
@@ -201,8 +189,7 @@ impl RandomClient {
         random: &mut Random,
     ) -> Result<()> {
         match message {
-            ServiceMessage::HandshakeResponse { client_id, domain_id, .. }
-            | ServiceMessage::LegacyHandshakeResponse { client_id, domain_id, .. } => {
+            ServiceMessage::HandshakeResponse { client_id, domain_id, .. } => {
                 (self.identity, self.records[0]) = (Some((client_id, domain_id)), files.pop());
             }
             ServiceMessage::Base { id, .. } => {
@@ -272,20 +259,20 @@ impl RandomClient {
             0..8 => ClientMessage::RequestCredit { page_count: random.draw_size() },
             8..12 => return self.send_report(0, random.draw_chance(4), random),
             12 => return self.release_segment(segment, random),
-            14 if self.is_extended => ClientMessage::AdmitUnpooled {
+            14 => ClientMessage::AdmitUnpooled {
                 needs: random.draw_needs(),
                 request: coldpool_protocol::UnpooledRequest {
                     bytes: random.draw_size(),
                     is_temporary: random.draw_chance(2),
                 },
             },
-            13 | 14 => ClientMessage::Admit { needs: random.draw_needs() },
+            13 => ClientMessage::Admit { needs: random.draw_needs() },
             15 => ClientMessage::SuspectSegment { segment },
             16 => ClientMessage::LivePages { round, segment, bitmap: vec![0xff; 9] },
             17 => ClientMessage::RelocationFinished { round },
             18 => ClientMessage::ReturnCredit,
-            19 if self.is_extended => ClientMessage::RequestSpillFile,
-            20 if self.is_extended => {
+            19 => ClientMessage::RequestSpillFile,
+            20 => {
                 return self.send_message(
                     ClientMessage::Bases,
                     &duplicate_files(self.bases.values().chain(self.segments.values())),

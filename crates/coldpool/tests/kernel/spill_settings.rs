@@ -1,7 +1,7 @@
 //! The service and its running VMs agree on the spill settings after a reload or a restart.
 
 use coldpool_operator::OperatorRequest;
-use coldpool_protocol::{Capabilities, ClientId, ClientMessage, PreviousState, ServiceMessage, SpillPolicy};
+use coldpool_protocol::{ClientId, ClientMessage, PreviousState, ServiceMessage, SpillPolicy};
 use coldpool_segment::{DomainId, EncodingSet};
 use coldpool_testbed::{Command, PageClass, ServiceProcess, ServiceSpec, VmHandle, wait_until};
 
@@ -27,10 +27,7 @@ fn reconnect_peer(service: &ServiceProcess, id: u128) -> Result<(Peer<ServiceMes
         allowance_bytes: 0,
         segments: Vec::new(),
     };
-    peer.send_message(&create_hello(
-        Capabilities::EXTENDED_CONTROL.announce_with(EncodingSet::SUPPORTED),
-        Some(state),
-    ))?;
+    peer.send_message(&create_hello(EncodingSet::SUPPORTED, Some(state)))?;
     let policy = peer.receive_until(|message, _| match message {
         ServiceMessage::HandshakeResponse { spill_policy, .. } => spill_policy,
         _ => None,
@@ -56,40 +53,6 @@ fn running_vm_gets_a_new_floor_and_a_new_directory() -> Result<()> {
         wait_for_file(&peer, disk, 200)?;
     }
     Ok(())
-}
-
-/// The peer has the capabilities of release 0.2.0, whose client stays on its disk until that fails.
-#[test]
-fn older_client_gets_the_higher_floor_of_a_new_disk_only_when_it_asks_for_a_file() -> Result<()> {
-    let disks = [LoopDisk::create("ext4")?, LoopDisk::create("ext4")?];
-    let mut service = start_service_on(&disks[0], 100)?;
-    let (mut peer, _) = reconnect_peer(&service, 1)?;
-    wait_for_file(&peer, &disks[0], 100)?;
-    service.reload_config(&format_config(&disks[1], 200))?;
-    wait_for_file(&peer, &disks[1], 100)?;
-    peer.send_message(&ClientMessage::RequestSpillFile)?;
-    wait_for_file(&peer, &disks[1], 200)
-}
-
-#[test]
-fn known_issue_restart_gives_an_older_client_the_floor_of_another_disk() -> Result<()> {
-    let disks = [LoopDisk::create("ext4")?, LoopDisk::create("ext4")?];
-    let mut service = start_service_on(&disks[0], 100)?;
-    let (peer, _) = reconnect_peer(&service, 1)?;
-    wait_for_file(&peer, &disks[0], 100)?;
-    service.spec = ServiceSpec::from_config(&format_config(&disks[1], 200));
-    service.restart()?;
-    let (peer, _) = reconnect_peer(&service, 1)?;
-    let floor_bytes = peer.receive_until(|message, _| match message {
-        ServiceMessage::SpillFile(Ok(policy)) => Some(policy.free_floor_bytes),
-        _ => None,
-    })?;
-    let result = if floor_bytes == 200 * MIB {
-        Err(anyhow::anyhow!("the floor is that of the new disk"))
-    } else {
-        Ok(())
-    };
-    coldpool_testbed::expect_failure("the floor is that of the new disk", result)
 }
 
 #[test]

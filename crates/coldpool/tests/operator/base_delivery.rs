@@ -158,7 +158,6 @@ fn restarted_service_shares_no_segment_before_its_base_is_verified() -> Result<(
     vm.verify_all().map(drop)
 }
 
-/// Release 0.1.0 would take it for a second VM of that name.
 #[test]
 fn base_record_does_not_have_the_name_of_its_vm() -> Result<()> {
     let (service, _directory) = start_service_with_base(VM_BYTES)?;

@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 
 use crate::support::{PROGRAM, get_packaging_path, get_repository_path, run_coldpool, run_command};
 
@@ -43,18 +43,6 @@ fn extract_package(directory: &Path) -> Result<PathBuf> {
     run_command(Command::new("dpkg-deb").args(["--raw-extract", package_path.trim()]).arg(&root))
         .assert_success();
     Ok(root)
-}
-
-/// dpkg leaves a configuration file in place when it installs a version that lacks it.
-#[test]
-fn setting_that_keeps_spill_dir_writable_outlasts_a_rollback() -> Result<()> {
-    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
-    let root = extract_package(directory.path())?;
-    let paths = fs::read_to_string(root.join("DEBIAN/conffiles"))?;
-    let drop_in = paths.lines().find(|path| path.starts_with("/etc/systemd/system/coldpool.service.d/"));
-    let text = fs::read_to_string(root.join(&drop_in.context("the package has no drop-in")?[1..]))?;
-    assert!(text.contains("[Service]\nProtectSystem=full\n"), "{text}");
-    Ok(())
 }
 
 #[test]

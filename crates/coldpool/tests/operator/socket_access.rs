@@ -1,14 +1,12 @@
-//! Who can reach a domain's socket, and what a client of release 0.1.0 gets from it.
+//! Who can reach a domain's socket.
 
 use std::io::ErrorKind;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 use std::{fs, thread};
 
-use anyhow::{Context, Result, bail};
+use anyhow::Result;
 use coldpool_linux::socket::PacketSocket;
-use coldpool_protocol::{Channel, ClientMessage, MAX_MESSAGE_SIZE, PreviousState, Received, ServiceMessage};
-use coldpool_segment::EncodingSet;
 use coldpool_sim::{Launcher, ServiceProcess, VmHandle, VmSpec, wait_until};
 use rustix::thread::{Gid, Uid, set_thread_gid, set_thread_groups, set_thread_uid};
 
@@ -51,34 +49,6 @@ fn user_who_may_not_join_cannot_reach_the_socket() -> Result<()> {
         service.reload_config(&build_config(budget_mib, key))?;
         service.wait_for_status(TIMEOUT, |status| status.budget_bytes == budget_mib * MIB)?;
         assert_eq!(credentials.map(|ids| can_connect(&service, ids)), expected);
-    }
-    Ok(())
-}
-
-/// That client reports its full size as its minimum only while it has no spill file.
-#[test]
-fn client_of_release_0_1_0_gets_no_spill_file() -> Result<()> {
-    let (mut service, _spill_directory) = start_packaged_service(&[])?;
-    let (mut previous_state, mut ledger_records) = (None, Vec::new());
-    for _ in 0..2 {
-        let mut channel = Channel::new(PacketSocket::connect(&service.get_socket_path("default"))?);
-        let (vm_name, encodings, mut response) = ("vm".parse()?, EncodingSet::REQUIRED, None);
-        channel.enqueue(&ClientMessage::Hello { vm_name, encodings, previous_state }, Vec::new());
-        channel.flush()?;
-        wait_until(TIMEOUT, "the handshake", || {
-            response = channel.receive(&mut vec![0; MAX_MESSAGE_SIZE])?;
-            Ok(response.is_some())
-        })?;
-        let Received { message, descriptors, .. } = response.context("no response")?;
-        let ServiceMessage::LegacyHandshakeResponse { client_id, domain_id, spill_floor_bytes, .. } = message
-        else {
-            bail!("the response is {message:?}");
-        };
-        assert_eq!((spill_floor_bytes, descriptors.len()), (None, 1));
-        ledger_records.extend(descriptors);
-        previous_state =
-            Some(PreviousState { client_id, domain_id, allowance_bytes: 0, segments: Vec::new() });
-        service.restart()?;
     }
     Ok(())
 }

@@ -18,6 +18,7 @@ mod nested_virtualization;
 mod other_callers;
 mod other_userfaultfd;
 mod outages;
+mod outdated_clients;
 mod pinning;
 mod plain_memory;
 mod pool;

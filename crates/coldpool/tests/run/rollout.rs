@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use anyhow::{Context, Result, ensure};
-use coldpool_operator::{HostStatus, OperatorRequest};
+use coldpool_operator::{HostStatus, OperatorRequest, VmStatus};
 use coldpool_protocol::EvictionMode;
 use coldpool_segment::PAGE_SIZE;
 use coldpool_sim::{MemoryUsage, ServiceSpec, measure_memory};
 
 use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};
-use crate::qemu::{Guest, GuestSpec, SMALL_GUEST_QUERY};
+use crate::qemu::{Guest, GuestSpec, SMALL_GUEST_QUERY, measure_resident_bytes};
 use crate::segments::count_pages;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(900);
@@ -186,6 +186,56 @@ fn three_small_guests_survive_two_replacements_of_the_service() -> Result<()> {
         .map(|seed| (GuestSpec::new_small(&format!("guest-{seed}"), seed, ""), vec![SMALL_GUEST_QUERY]));
     let mut rollout = Rollout::boot(&older_program, "1s", specs.collect())?;
     rollout.check_rollout("/dev/vda", [newer_program, older_program], Duration::from_secs(2))
+}
+
+/// The guests hold more incompressible data than the budget. The last one starts after the upgrade, with the newer client.
+#[test]
+#[ignore = "needs two builds; run tools/check-guests"]
+fn three_small_guests_on_a_full_host_survive_an_upgrade_and_a_rollback() -> Result<()> {
+    const BUDGET_BYTES: usize = 384 * MIB;
+    const QUERY: &str = "md5sum </dev/shm/data";
+    let [older_program, newer_program] = get_programs();
+    let spill_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+    let spec = ServiceSpec::new(BUDGET_BYTES, &["test"]);
+    let mut pool = Pool::start_with(
+        &older_program,
+        ServiceSpec { spill_directory: Some(spill_directory.path().into()), ..spec },
+    )?;
+    let start_guest = |pool: &Pool, seed| {
+        let mut guest = Guest::boot(pool, &GuestSpec::new_small(&format!("guest-{seed}"), seed, ""))?;
+        let answer =
+            guest.run_command(&format!("head -c {} /dev/urandom >/dev/shm/data && {QUERY}", 128 * MIB))?;
+        anyhow::Ok((guest, answer))
+    };
+    let mut guests = vec![start_guest(&pool, 1)?, start_guest(&pool, 2)?];
+    let check_guests = |guests: &mut Vec<(Guest, String)>| {
+        for (guest, expected_answer) in guests.iter_mut() {
+            ensure!(guest.run_command(QUERY)? == *expected_answer, "the data of {} has changed", guest.name);
+        }
+        let resident_bytes =
+            guests.iter().map(|(guest, _)| measure_resident_bytes(guest.pid)).sum::<Result<usize>>()?;
+        ensure!(resident_bytes <= BUDGET_BYTES, "{resident_bytes} bytes of guest RAM are resident");
+        Ok(())
+    };
+    for program in [&newer_program, &older_program, &newer_program] {
+        pool.service.kill();
+        check_guests(&mut guests)?;
+        pool.service.launcher.program = program.clone();
+        pool.service.restart()?;
+        pool.service.wait_for_recovery(guests.len(), TIMEOUT)?;
+        if guests.len() < 3 {
+            pool.launcher.program = newer_program.clone();
+            guests.push(start_guest(&pool, 3)?);
+        }
+        check_guests(&mut guests)?;
+        let status = pool.service.get_status()?;
+        println!("{}: {} MiB spilled", program.display(), status.usage.statistics.spilled_bytes / MIB);
+        assert!(status.usage.statistics.spilled_bytes > 0, "the host is not full");
+        let is_charged =
+            |vm: &VmStatus| vm.usage.allowance_bytes >= vm.usage.statistics.resident_bytes.max(1);
+        assert!(status.domains[0].vms.iter().all(|vm| vm.is_connected && is_charged(vm)), "{status:?}");
+    }
+    Ok(())
 }
 
 #[test]

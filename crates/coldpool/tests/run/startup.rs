@@ -126,7 +126,7 @@ fn a_vm_waits_for_more_than_2_s_for_a_service_that_announces_its_verdict() -> Re
     let response = ServiceMessage::HandshakeResponse {
         client_id: ClientId(1),
         domain_id: DomainId(1),
-        capabilities: Capabilities::EXTENDED_CONTROL.union(Capabilities::ADMISSION_PROGRESS),
+        capabilities: Capabilities::BASELINE,
         is_isolated: false,
         spill_policy: None,
     };

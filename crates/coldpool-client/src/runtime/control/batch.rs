@@ -27,8 +27,6 @@ const COMMIT_STEP_SIZE: usize = 256 * PAGE_SIZE;
 pub enum PrepareError {
     #[error(transparent)]
     DirectIo(#[from] DirectIoError),
-    #[error("the VM is isolated, and this version of the service cannot keep it so")]
-    NoIsolation,
     #[error(transparent)]
     Descriptors(#[from] DescriptorShortage),
     #[error("cannot build a request: {0}")]

@@ -12,8 +12,6 @@ pub struct Connection {
     pub is_established: bool,
     /// Those that both sides have.
     pub capabilities: Capabilities,
-    /// See [`super::session::Session::lacks_isolation`].
-    pub lacks_isolation: bool,
     /// The service has a spill directory, and no request for a file is outstanding.
     pub may_request_spill_file: bool,
     pub is_awaiting_spill_file: bool,
@@ -39,7 +37,6 @@ impl Connection {
             channel,
             is_established: false,
             capabilities: Capabilities::NONE,
-            lacks_isolation: false,
             may_request_spill_file: false,
             is_awaiting_spill_file: false,
             is_awaiting_verdict: false,

@@ -8,8 +8,8 @@ use coldpool_linux::private_descriptors::make_private;
 use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
 use coldpool_linux::thread::{Yielder, spawn_critical_thread};
 use coldpool_protocol::{
-    Capabilities, ClientMessage, MAX_HELD_SEGMENTS, PageReference, ProtocolError, Received, Refusal,
-    ServiceMessage, SpillPolicy, VmCommand,
+    ClientMessage, MAX_HELD_SEGMENTS, PageReference, ProtocolError, Received, Refusal, ServiceMessage,
+    VmCommand,
 };
 use coldpool_segment::{PAGE_SIZE, ReadError, SegmentId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -59,9 +59,7 @@ impl ControlThread {
             return self.handle_first_message(message, descriptors);
         };
         match message {
-            ServiceMessage::LegacyHandshakeResponse { .. } | ServiceMessage::HandshakeResponse { .. } => {
-                self.close_connection()
-            }
+            ServiceMessage::HandshakeResponse { .. } => self.close_connection(),
             ServiceMessage::Refused(refusal) => self.publisher.handle_refusal(&shared, refusal),
             ServiceMessage::SetEvictionMode(mode) => *shared.eviction_mode.lock() = mode,
             ServiceMessage::SetPolicy(policy) => {
@@ -135,10 +133,7 @@ impl ControlThread {
                 self.handle_published(segments, references, buffer);
                 self.release_segments(&[]);
             }
-            ServiceMessage::FetchSegments { mut segments } => {
-                if connection.lacks_isolation {
-                    segments.clear();
-                }
+            ServiceMessage::FetchSegments { segments } => {
                 let held_segments = batch::resolve_segments(&shared, &segments).into_iter().flatten();
                 let files =
                     held_segments.filter_map(|(_, segment)| segment.get_file().get_file().try_clone().ok());
@@ -245,16 +240,6 @@ impl ControlThread {
                 is_isolated,
                 spill_policy,
             } => (client_id, domain_id, capabilities, is_isolated, spill_policy),
-            ServiceMessage::LegacyHandshakeResponse {
-                client_id,
-                domain_id,
-                spill_floor_bytes,
-                is_spill_thin: is_thin,
-            } => {
-                let spill_policy =
-                    spill_floor_bytes.map(|free_floor_bytes| SpillPolicy { free_floor_bytes, is_thin });
-                (client_id, domain_id, Capabilities::NONE, false, spill_policy)
-            }
             ServiceMessage::Refused(refusal) => {
                 self.session.record_refusal(&refusal);
                 return self.close_connection();
@@ -270,26 +255,21 @@ impl ControlThread {
         if !membership.is_some_and(|membership| self.session.establish_connection(membership, capabilities)) {
             return self.close_connection();
         }
-        // Without capabilities, the spill file comes with the handshake.
-        match (spill_policy, descriptors.next(), self.session.get_established_connection()) {
-            (Some(policy), Some(file), _) => self.spill_supply.accept_file(&self.shared, file.into(), policy),
-            (Some(policy), None, Some(connection)) => {
-                connection.may_request_spill_file = capabilities.contains(Capabilities::EXTENDED_CONTROL);
-                self.shared.lock().core.disk.set_policy(policy);
-            }
-            _ => {}
+        if let Some((policy, connection)) = spill_policy.zip(self.session.get_established_connection()) {
+            connection.may_request_spill_file = true;
+            self.shared.lock().core.disk.set_policy(policy);
         }
-        if is_isolated && capabilities.contains(Capabilities::OWNED_SEGMENTS) {
+        if is_isolated {
             self.shared.store.segments.take_ownership();
         }
         self.shared.set_connected(true);
-        self.publisher.check_staging(&self.shared, self.session.lacks_isolation());
+        self.publisher.check_staging(&self.shared);
         self.send_report();
         self.session.answer_waiters(|| Ok(()));
     }
 
     fn accept_segment(&mut self, descriptor: OwnedFd) {
-        let Some(domain_id) = self.session.get_domain_id().filter(|_| !self.session.lacks_isolation()) else {
+        let Some(domain_id) = self.session.get_domain_id() else {
             return;
         };
         // One delivery can bring many segments. The bound is looser than for staging, so that compaction can

@@ -323,7 +323,7 @@ impl ControlThread {
             drop(state);
             // The check visits every descriptor, which is most of a tick once all pages are evicted.
             let needs_check = self.publisher.eviction_blocker.is_some() || charged_count > 0;
-            if needs_check && !self.publisher.check_staging(&self.shared, self.session.lacks_isolation())
+            if needs_check && !self.publisher.check_staging(&self.shared)
                 || charged_count > 0 && evictable_count == 0 && mode != EvictionMode::Observe
             {
                 return tracker.skip_tick(&self.shared);
@@ -363,7 +363,6 @@ impl ControlThread {
 
     fn advance_pressure_reclaim(&mut self) {
         let may_publish = self.shared.is_connected()
-            && !self.session.lacks_isolation()
             && !self.settings.is_drained
             && *self.shared.eviction_mode.lock() == EvictionMode::On;
         self.pressure_reclaim.advance(&self.shared, &mut self.publisher, may_publish);

@@ -85,7 +85,7 @@ impl PressureReclaim {
             start_time += GRANT_DELAY;
         }
         let start_time = self.retry_time.map_or(start_time, |time| time.max(start_time));
-        if !may_publish || start_time <= now && !publisher.check_staging(shared, false) {
+        if !may_publish || start_time <= now && !publisher.check_staging(shared) {
             shared.run_step(&mut Yielder::default(), |state| state.core.abandon_compression());
         } else if now < start_time {
             self.next_deadline = Some(start_time);

@@ -116,11 +116,8 @@ impl Publisher {
     }
 
     /// Returns whether pages may be staged. If not, `eviction_blocker` says why.
-    pub fn check_staging(&mut self, shared: &Shared, lacks_isolation: bool) -> bool {
-        let check = || {
-            if lacks_isolation {
-                return Err(PrepareError::NoIsolation);
-            }
+    pub fn check_staging(&mut self, shared: &Shared) -> bool {
+        let check = || -> Result<(), PrepareError> {
             shared.check_direct_io()?;
             let segment_count = shared.store.segments.count_segments();
             Ok(check_free_descriptors(&shared.descriptors.lock(), segment_count)?)
@@ -183,9 +180,6 @@ impl Publisher {
             self.abort_batch(shared);
         }
         if let Some(connection) = &mut connection {
-            if connection.lacks_isolation {
-                self.end_jobs(shared, &PrepareError::NoIsolation.to_string(), |_| true);
-            }
             self.spend_credit_if_covered(shared, connection);
         }
         if matches!((&self.exchange, &connection), (Exchange::Idle, Some(_))) {
@@ -372,7 +366,7 @@ impl Publisher {
         request: &mut SharedBuffer,
         credit_pages: usize,
     ) -> Result<Option<PreparedBatch>, CreditError> {
-        if !self.check_staging(shared, false) {
+        if !self.check_staging(shared) {
             return Err(CreditError::Blocked);
         }
         let Some(job) = self.jobs.front_mut() else { return Ok(None) };

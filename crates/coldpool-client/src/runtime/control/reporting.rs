@@ -4,9 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::thread::Yielder;
-use coldpool_protocol::{
-    Capabilities, ClientMessage, ExtendedStatistics, MAX_REASON_LENGTH, Report, ReportExtension,
-};
+use coldpool_protocol::{ClientMessage, ExtendedStatistics, MAX_REASON_LENGTH, Report};
 use coldpool_segment::SegmentId;
 
 use super::ControlThread;
@@ -108,14 +106,7 @@ impl ControlThread {
         if connection.channel.get_queue_length() > 0 {
             return state.core.account.mark_changed();
         }
-        let is_extended = connection.capabilities.contains(Capabilities::EXTENDED_CONTROL);
-        // Release 0.1.0 judges a reclaim by the bytes of its answer, so earlier reports carry none.
-        let (returned_bytes, answers_reclaim) =
-            if is_extended || state.core.account.allowance.get_reclaim_kind().is_none() {
-                state.core.account.allowance.take_report()
-            } else {
-                (0, false)
-            };
+        let (returned_bytes, answers_reclaim) = state.core.account.allowance.take_report();
         let eviction_blocker = self.publisher.eviction_blocker.clone();
         // An admission would grant the borrowed allowance. Otherwise the service must charge it, as it does unpooled memory.
         let awaits_admission = self.late_admission.is_undecided();
@@ -130,42 +121,36 @@ impl ControlThread {
         // Borrowed allowance is for metadata that may never be touched, so no other VM spills to repay it.
         let mut needs = state.core.get_needs();
         needs.used_bytes = needs.used_bytes.saturating_sub(state.core.account.allowance.get_borrowed_bytes());
+        let block_reason = describe_block(&state);
+        let counts = state.core.account.get_page_counts();
+        let is_incompressible = self.publisher.has_incompressible_pages && counts.staged > counts.evicted;
+        let unpooled_reason = limit_text(eviction_blocker.clone().or(Some(unpooled_reason.to_owned())));
+        let eviction_blocker = eviction_blocker
+            .or(is_incompressible.then(|| "its idle pages do not compress, and stay in RAM".to_owned()));
         let report = Box::new(Report {
             needs,
             returned_bytes,
             answers_reclaim,
             dropped_references: segments.take_dropped_counts(),
             unpooled_bytes: self.reporter.unpooled_bytes + borrowed_bytes,
-            unpooled_reason: limit_text(eviction_blocker.clone().or(Some(unpooled_reason.to_owned()))),
+            unpooled_reason,
             finished_command_count: connection.finished_command_count,
             is_drained: self.settings.is_drained,
             statistics: state.get_statistics(),
+            is_blocked: block_reason.is_some(),
+            is_spill_failed: state.core.account.allowance.get_spill_status() == SpillStatus::Failed,
+            owned_segment_bytes: state.core.account.get_footprint().owned_segment_bytes.unwrap_or(0),
+            policy: self.settings.get_policy(),
+            eviction_blocker: limit_text(
+                block_reason.or(eviction_blocker).or_else(|| self.settings.describe_inactivity(&state)),
+            ),
+            command_error: limit_text(connection.command_error.clone()),
+            extended_statistics: ExtendedStatistics {
+                stall_microseconds: state.get_stall_duration().as_micros().try_into().unwrap_or(u64::MAX),
+            },
         });
-        let message = if is_extended {
-            let block_reason = describe_block(&state);
-            let counts = state.core.account.get_page_counts();
-            let is_incompressible = self.publisher.has_incompressible_pages && counts.staged > counts.evicted;
-            let eviction_blocker = eviction_blocker
-                .or(is_incompressible.then(|| "its idle pages do not compress, and stay in RAM".to_owned()));
-            let extension = ReportExtension {
-                is_blocked: block_reason.is_some(),
-                is_spill_failed: state.core.account.allowance.get_spill_status() == SpillStatus::Failed,
-                owned_segment_bytes: state.core.account.get_footprint().owned_segment_bytes.unwrap_or(0),
-                policy: self.settings.get_policy(),
-                eviction_blocker: limit_text(
-                    block_reason.or(eviction_blocker).or_else(|| self.settings.describe_inactivity(&state)),
-                ),
-                command_error: limit_text(connection.command_error.clone()),
-                statistics: ExtendedStatistics {
-                    stall_microseconds: state.get_stall_duration().as_micros().try_into().unwrap_or(u64::MAX),
-                },
-            };
-            ClientMessage::ExtendedReport(report, Box::new(extension))
-        } else {
-            ClientMessage::Report(report)
-        };
         drop(state);
-        connection.send(&message);
+        connection.send(&ClientMessage::Report(report));
     }
 
     /// Closes the segments without references, except `kept_ids`, unless references may be on their way.

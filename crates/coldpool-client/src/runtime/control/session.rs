@@ -5,7 +5,7 @@ use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
 use coldpool_protocol::{
-    Capabilities, Channel, ClientId, ClientMessage, HeldSegment, PreviousState, Refusal, VmName,
+    Announcement, Capabilities, Channel, ClientId, ClientMessage, HeldSegment, PreviousState, Refusal, VmName,
 };
 use coldpool_segment::{DomainId, EncodingSet, SegmentId};
 
@@ -15,13 +15,8 @@ use crate::runtime::endpoint::Endpoint;
 use crate::runtime::shared::Shared;
 use crate::store::base_table::BaseTable;
 
-const CAPABILITIES: Capabilities = Capabilities::EXTENDED_CONTROL
-    .union(Capabilities::WIDE_SEGMENT_SLOTS)
-    .union(Capabilities::OWNED_SEGMENTS)
-    .union(Capabilities::ADMISSION_PROGRESS)
-    .union(Capabilities::RESTORED_RECLAIM)
-    .union(Capabilities::INCOMPRESSIBLE_NOTICE)
-    .union(Capabilities::UNPOOLED_ADMISSION);
+const CAPABILITIES: Capabilities =
+    Capabilities::BASELINE.union(Capabilities::WIDE_SEGMENT_SLOTS).union(Capabilities::UNPOOLED_ADMISSION);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
 /// A refusal is unlikely to end soon, and the service logs each one.
 const REFUSED_RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
@@ -75,12 +70,6 @@ impl Session {
 
     pub fn get_established_connection(&mut self) -> Option<&mut Connection> {
         self.connection.as_mut().filter(|connection| connection.is_established)
-    }
-
-    /// Whether the VM is isolated and the service is not aware of it, as after a rollback. That service would
-    /// share the VM's pages with the other tenants of its socket.
-    pub fn lacks_isolation(&self) -> bool {
-        self.connection.as_ref().is_some_and(|connection| connection.lacks_isolation)
     }
 
     /// The segments of the delivery in progress, if there is one.
@@ -169,25 +158,29 @@ impl Session {
         let flags =
             if self.has_unpooled_memory { Capabilities::HAS_UNPOOLED_MEMORY } else { Capabilities::NONE };
         let flags = if self.has_exit_helper { flags.union(Capabilities::HAS_EXIT_HELPER) } else { flags };
-        let (vm_name, encodings) =
-            (self.vm_name.clone(), CAPABILITIES.union(flags).announce_with(EncodingSet::SUPPORTED));
-        connection.send(&ClientMessage::Hello { vm_name, encodings, previous_state });
+        let announcement =
+            Announcement { encodings: EncodingSet::SUPPORTED, capabilities: CAPABILITIES.union(flags) };
+        connection.send(&ClientMessage::Hello {
+            vm_name: self.vm_name.clone(),
+            announcement,
+            previous_state,
+        });
         self.connection = Some(connection);
     }
 
-    /// Returns false if `membership` is of another domain than the segments that the client may hold.
-    pub fn establish_connection(&mut self, mut membership: Membership, capabilities: Capabilities) -> bool {
-        let is_same_domain = self.get_domain_id().is_none_or(|domain_id| domain_id == membership.domain_id);
-        let Some(connection) = self.connection.as_mut().filter(|_| is_same_domain) else { return false };
-        let was_isolated = self.membership.as_ref().is_some_and(|membership| membership.is_isolated);
+    /// Returns false if the service is older than release 0.3.0, would share the pages of an isolated VM, or names
+    /// another domain than the segments that the client may hold.
+    pub fn establish_connection(&mut self, membership: Membership, capabilities: Capabilities) -> bool {
+        let is_acceptable = capabilities.contains(Capabilities::BASELINE)
+            && self.membership.as_ref().is_none_or(|previous| {
+                previous.domain_id == membership.domain_id
+                    && (membership.is_isolated || !previous.is_isolated)
+            });
+        let Some(connection) = self.connection.as_mut().filter(|_| is_acceptable) else { return false };
         (connection.is_established, connection.capabilities) = (true, capabilities.intersect(CAPABILITIES));
-        connection.lacks_isolation = was_isolated && !membership.is_isolated;
-        if capabilities.contains(Capabilities::EXTENDED_CONTROL)
-            && let Some(descriptors) = self.bases.duplicate_descriptors()
-        {
+        if let Some(descriptors) = self.bases.duplicate_descriptors() {
             connection.send_with_descriptors(&ClientMessage::Bases, descriptors);
         }
-        membership.is_isolated |= was_isolated;
         self.membership = Some(membership);
         true
     }

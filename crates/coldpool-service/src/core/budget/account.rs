@@ -109,8 +109,6 @@ pub struct Reclaim {
 /// State that ends with the connection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Session {
-    /// The client compresses on request, and brings spilled pages back by itself.
-    pub is_extended: bool,
     pub owns_segments: bool,
     /// `None` until the first report or admission.
     pub usage: Option<Usage>,
@@ -285,8 +283,7 @@ impl Account {
         let select = |condition: bool, bytes: usize| if condition { bytes } else { 0 };
         let extra_bytes = [
             select(is_growing && has_spilled || usage.is_blocked, growth_bytes / 8),
-            select(is_growing, growth_bytes / 8)
-                .max(select(has_spilled && session.is_extended, return_bytes)),
+            select(is_growing, growth_bytes / 8).max(select(has_spilled, return_bytes)),
             select(is_growing && !is_overdue, growth_bytes),
             select(!is_overdue, usage.demand_bytes),
         ];

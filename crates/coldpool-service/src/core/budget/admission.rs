@@ -116,8 +116,7 @@ impl Budget {
             };
             let kept_bytes = get_others(planner, kept_total).max(get_others(planner, Total::Unreclaimable))
                 - stalled_bytes;
-            let legacy_bytes = if is_growth { self.get_legacy_share_bytes(planner) } else { 0 };
-            !is_join && kept_bytes + legacy_bytes + needed_bytes + connection_bytes > get_capacity(planner)
+            !is_join && kept_bytes + needed_bytes + connection_bytes > get_capacity(planner)
         };
         // The estimate of an unknown client is at least twice its size.
         let is_overcommitted = |planner: &AllowancePlanner<'_>, max_guest_bytes| {
@@ -291,7 +290,7 @@ impl Budget {
                 let exempt_bytes =
                     if is_first_segment { planner.pool.get_total(Total::Protected) } else { 0 };
                 self.get_segment_headroom(*domain, &planner.add_balance(exempt_bytes))
-                    <= self.get_legacy_share_bytes(&planner) + get_unreported_segment_bytes(&planner)
+                    <= get_unreported_segment_bytes(&planner)
             }
             // The client keeps its pages in RAM in any case, and compressed ones take less.
             true => may_have_leaked && planner.get_fundable_bytes(planner.pool.get_total(Total::Floor)) == 0,
@@ -603,7 +602,7 @@ mod tests {
         let [publisher, receiver] = [ClientKey(1), ClientKey(2)].map(|client| {
             budget.open_account(client, domain, 150 * MIB, 0);
             budget.raise_claim_limit(client, MAX_BYTES);
-            budget.begin_session(client, 150 * MIB, true, true);
+            budget.begin_session(client, 150 * MIB, true);
             let usage = Usage { region_bytes: 192 * MIB, ..Usage::default() }.with_needs(needs);
             budget.apply_report(client, usage, 0, false, Time::ZERO, &mut outbox).unwrap();
             client

@@ -11,7 +11,6 @@ mod admission;
 mod blocked_clients;
 mod descriptors;
 mod fairness;
-mod legacy_clients;
 mod planner;
 mod pool;
 mod reservations;
@@ -265,18 +264,12 @@ impl Budget {
     }
 
     /// The client's own `allowance_bytes` replaces the service's, which may include grants that never arrived.
-    pub fn begin_session(
-        &mut self,
-        client: ClientKey,
-        allowance_bytes: usize,
-        is_extended: bool,
-        owns_segments: bool,
-    ) {
+    pub fn begin_session(&mut self, client: ClientKey, allowance_bytes: usize, owns_segments: bool) {
         self.update_account(client, |account| {
             account.admitted_region_bytes.take_if(|_| allowance_bytes > account.allowance_bytes);
             account.allowance_bytes =
                 allowance_bytes.min(account.claim_limit_bytes.max(account.allowance_bytes));
-            account.session = Some(Session { is_extended, owns_segments, ..Session::default() });
+            account.session = Some(Session { owns_segments, ..Session::default() });
         });
     }
 
@@ -522,7 +515,7 @@ impl Budget {
     }
 
     fn get_host_planner(&self) -> AllowancePlanner<'_> {
-        self.keep_segment_reserve(AllowancePlanner {
+        AllowancePlanner {
             pool: &self.host,
             balance: self.limits.budget_bytes.cast_signed() - self.get_required_bytes().cast_signed(),
             borrowed_bytes: self.get_reserve_use().saturating_sub(self.limits.reserve_bytes),
@@ -531,13 +524,12 @@ impl Budget {
             can_spill: self.limits.can_spill,
             spare_disk_bytes: self.get_spare_disk_bytes(),
             working_claim_bytes: self.working_claim_bytes,
-            segment_reserve_bytes: 0,
-        })
+        }
     }
 
     fn get_quota_planner(&self, domain: DomainId) -> Option<AllowancePlanner<'_>> {
         let Domain { quota_bytes, pool } = &self.domains[&domain];
-        Some(self.keep_segment_reserve(AllowancePlanner {
+        Some(AllowancePlanner {
             pool,
             balance: (*quota_bytes)?.min(self.limits.budget_bytes).cast_signed()
                 - (pool.get_unborrowed_bytes() + pool.get_service_bytes()).cast_signed(),
@@ -552,8 +544,7 @@ impl Budget {
             can_spill: self.limits.can_spill,
             spare_disk_bytes: self.get_spare_disk_bytes(),
             working_claim_bytes: 0,
-            segment_reserve_bytes: 0,
-        }))
+        })
     }
 
     /// Whether VMs may be made to compress and spill for anything but another VM.
@@ -651,15 +642,12 @@ impl Budget {
 
     /// Memory that `client` may add in segments that no allowance covers.
     pub fn get_available_segment_bytes(&self, client: ClientKey) -> usize {
-        let (domain, account) = (self.accounts[&client].0, &self.accounts[&client].1);
+        let domain = self.accounts[&client].0;
         let get_available_bytes = |planner: AllowancePlanner<'_>| {
             // Once unpooled memory alone breaks the limit, compression can only lower the real use.
             let is_broken = planner.balance + planner.pool.get_charge(Resource::Segments).cast_signed() < 0;
             let ignored_bytes = if is_broken { planner.pool.get_total(Total::Unpooled) } else { 0 };
-            let may_use_reserve = account.get_legacy_region_bytes() > 0
-                && self.get_segment_headroom(domain, &planner.add_balance(planner.segment_reserve_bytes)) > 0;
-            let reserve_bytes = if may_use_reserve { planner.segment_reserve_bytes } else { 0 };
-            (ignored_bytes + reserve_bytes).saturating_add_signed(planner.balance)
+            ignored_bytes.saturating_add_signed(planner.balance)
         };
         get_available_bytes(self.get_host_planner())
             .min(self.get_quota_planner(domain).map_or(usize::MAX, get_available_bytes))

@@ -30,8 +30,6 @@ pub struct AllowancePlanner<'a> {
     pub spare_disk_bytes: usize,
     /// Memory for compaction that precedes the headroom beyond the expected use.
     pub working_claim_bytes: usize,
-    /// Free memory outside `balance`, for the segments of clients that cannot pay for them.
-    pub segment_reserve_bytes: usize,
 }
 
 pub fn get_shortfall(needed_bytes: usize, free_bytes: isize) -> usize {
@@ -77,7 +75,7 @@ impl AllowancePlanner<'_> {
 
     /// What is committed beyond the limit.
     pub fn get_excess_bytes(&self) -> usize {
-        get_shortfall(0, self.balance + self.segment_reserve_bytes.cast_signed())
+        get_shortfall(0, self.balance)
     }
 
     pub fn get_deficit(&self, level: Level) -> usize {
@@ -277,7 +275,6 @@ mod tests {
                 can_spill: true,
                 spare_disk_bytes: usize::MAX,
                 working_claim_bytes: 0,
-                segment_reserve_bytes: 0,
             };
             if let Some((client, bytes)) = planner.plan_grant() {
                 accounts[usize::from(client.0 == 1)].allowance_bytes += bytes;

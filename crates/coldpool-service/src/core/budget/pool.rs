@@ -34,9 +34,6 @@ pub enum Total {
     Used,
     /// What the clients without spill space keep beyond `Used`.
     Idle,
-    /// The demand of the clients of release 0.1.0 without a spill file, and the size of their next segments.
-    LegacyDemand,
-    NextSegments,
     /// Disk space that the clients may be reserving for new regions.
     Reserving,
     /// What the clients keep unless one is made to spill.
@@ -157,11 +154,6 @@ impl ClientSummary {
         let is_adding_region = region_bytes > usage.region_bytes + RESIDENT_FLOOR;
         let missing_bytes = coverage_bytes.saturating_sub(usage.spill_reserved_bytes + minimum_bytes);
         set_total(Total::Reserving, if is_adding_region { missing_bytes } else { 0 });
-        set_total(
-            Total::LegacyDemand,
-            if account.get_legacy_region_bytes() > 0 { account.get_minimum_bytes() } else { 0 },
-        );
-        set_total(Total::NextSegments, account.get_legacy_segment_bytes());
         let is_overdue = session.reclaim.is_some_and(|reclaim| reclaim.is_overdue);
         // A client without a spill file keeps its whole size, but can take the rest of that itself.
         let kept_bytes =
@@ -226,10 +218,7 @@ impl ClientSummary {
                 if usage.is_spill_failed {
                     let bytes = held_bytes.saturating_sub(usage.used_bytes + MIN_TRANSFER_BYTES);
                     set_rank(ReclaimKind::Uncovered, (bytes > 0).then_some(Rank::new(None, bytes)));
-                } else if session.is_extended
-                    && usage.spilled_bytes == 0
-                    && (is_above_share || !account.is_active())
-                {
+                } else if usage.spilled_bytes == 0 && (is_above_share || !account.is_active()) {
                     let priority = account.get_compression_priority();
                     set_rank(ReclaimKind::Compression, victim_rank.map(|rank| Rank { priority, ..rank }));
                 }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use coldpool_protocol::footprint::Footprint;
 use coldpool_protocol::{EvictionMode, UnpooledRequest};
 
 use super::planner::AllowancePlanner;
@@ -100,6 +101,31 @@ impl Budget {
         let (domain, account) = &self.accounts[&client];
         account.unpooled.pending_bytes > 0
             && self.iterate_planners(*domain).any(|planner| planner.get_verified_deficit() > 0)
+    }
+
+    /// Charges a client that the service refuses for its age as a guest of `region_bytes`, unless its ledger record has
+    /// that size. The part beyond its allowance counts as unpooled memory, which other VMs fund whole if `is_verified`.
+    pub fn charge_outdated_client(&mut self, client: ClientKey, region_bytes: usize, is_verified: bool) {
+        let account = &self.accounts[&client].1;
+        let (region_bytes, is_verified) = match account.last_region_bytes {
+            0 => (region_bytes, is_verified),
+            recorded_bytes => (recorded_bytes, true),
+        };
+        let demand_bytes =
+            Footprint::new(region_bytes, false).get_demand_bytes().min(account.claim_limit_bytes);
+        let (previous, missing_bytes) =
+            (account.unpooled, demand_bytes.saturating_sub(account.allowance_bytes));
+        if missing_bytes <= previous.reported_bytes {
+            return;
+        }
+        if is_verified {
+            self.recover_unpooled_memory(client, missing_bytes);
+        } else {
+            self.update_account(client, |account| {
+                (account.unpooled.reported_bytes, account.unpooled.recent_bytes) =
+                    (missing_bytes, missing_bytes)
+            });
+        }
     }
 
     /// The most that other VMs still give up for the client's unpooled memory: what its domain has left of its quota

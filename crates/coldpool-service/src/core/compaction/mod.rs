@@ -292,7 +292,7 @@ impl Compaction {
         };
         let has_rejections = |holder: &ClientKey| {
             let report = context.registry.get_client(*holder).report.as_ref();
-            report.is_some_and(|(report, _)| report.statistics.rejected_delivery_count > 0)
+            report.is_some_and(|report| report.statistics.rejected_delivery_count > 0)
         };
         history.has_rejected_moves |= outcome == Outcome::Relocated
             && history.failure_count > 1

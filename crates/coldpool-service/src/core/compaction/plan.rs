@@ -44,7 +44,7 @@ pub fn get_max_segment_bytes(scope: Scope, context: &Context) -> usize {
     let needed_bytes =
         if is_near_limit { context.store.get_held_bytes(owner) / LARGE_SEGMENT_COUNT } else { 0 };
     let max_bytes = max_bytes.max(needed_bytes.min(context.budget.get_available_working_bytes() / 4));
-    max_bytes.min(get_segment_limit(report.map_or(0, |(report, _)| report.statistics.region_bytes)))
+    max_bytes.min(get_segment_limit(report.map_or(0, |report| report.statistics.region_bytes)))
 }
 
 /// The rest of the working memory is left to the publications of isolated VMs.

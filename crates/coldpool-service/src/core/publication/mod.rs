@@ -12,7 +12,7 @@ mod placement;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use coldpool_protocol::{Capabilities, PageReference, Refusal, RefusalReason, ServiceMessage};
+use coldpool_protocol::{PageReference, Refusal, RefusalReason, ServiceMessage};
 use coldpool_segment::{
     EncodingSet, Fingerprint, GROUP_PAGES, MAX_SEGMENT_PAGES, PAGE_SIZE, get_max_segment_size,
 };
@@ -397,10 +397,7 @@ impl Publication {
         match result.and_then(|()| context.deliver_segments(client, &job.segments)) {
             Ok(segments) => {
                 self.credits.record_delivery(client, scope, context);
-                let accepts_notice = context.registry.get_session(client).is_some_and(|session| {
-                    session.capabilities.contains(Capabilities::INCOMPRESSIBLE_NOTICE)
-                });
-                if job.is_incompressible && accepts_notice {
+                if job.is_incompressible {
                     let is_room_reserved = context.budget.is_segment_room_reserved(scope.domain);
                     if is_room_reserved || !context.budget.may_store_incompressible_pages(scope.domain) {
                         context.outbox.send(client, ServiceMessage::Incompressible { is_room_reserved });

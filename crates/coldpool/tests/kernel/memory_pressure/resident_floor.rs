@@ -269,8 +269,7 @@ fn isolated_vm_frees_segments_that_are_too_large_after_an_unplug() {
         vm.client.discard_region(dimm.get_addresses())?;
         service.peer.send_message(&ServiceMessage::Reclaim { bytes: 2048 * MIB, may_spill: true })?;
         service.peer.receive_until(|message, _| {
-            matches!(message, ClientMessage::ExtendedReport(report, _) if report.answers_reclaim)
-                .then_some(())
+            matches!(message, ClientMessage::Report(report) if report.answers_reclaim).then_some(())
         })?;
         drop(service);
         // In this order, every segment keeps live pages until the end.

@@ -7,7 +7,8 @@ use anyhow::{Result, bail};
 use coldpool_linux::memfd::SealedFile;
 use coldpool_linux::socket::PacketSocket;
 use coldpool_protocol::{
-    ClientId, ClientMessage, MemoryNeeds, PageReference, PreviousState, Refusal, ServiceMessage,
+    Announcement, Capabilities, ClientId, ClientMessage, MemoryNeeds, PageReference, PreviousState, Refusal,
+    ServiceMessage,
 };
 use coldpool_segment::{DomainId, EncodingSet, Fingerprint, Header, PAGE_SIZE, SegmentId, read_header};
 
@@ -32,7 +33,11 @@ pub fn connect_peer(socket_path: &Path) -> Result<Peer<ServiceMessage>> {
 }
 
 pub fn create_hello(encodings: EncodingSet, previous_state: Option<PreviousState>) -> ClientMessage {
-    ClientMessage::Hello { vm_name: "mock".parse().unwrap(), encodings, previous_state }
+    create_hello_with(Announcement { encodings, capabilities: Capabilities::BASELINE }, previous_state)
+}
+
+pub fn create_hello_with(announcement: Announcement, previous_state: Option<PreviousState>) -> ClientMessage {
+    ClientMessage::Hello { vm_name: "mock".parse().unwrap(), announcement, previous_state }
 }
 
 pub fn create_publish(bytes: &[u8], segment_reservation_bytes: usize) -> ClientMessage {
@@ -63,11 +68,9 @@ impl MockClient {
         // A service that refuses the uid may close the connection before it reads anything.
         let _ = peer.send_message(hello);
         match peer.receive_until(|message, descriptors| Some((message, descriptors)))? {
-            (
-                ServiceMessage::LegacyHandshakeResponse { client_id, domain_id, .. }
-                | ServiceMessage::HandshakeResponse { client_id, domain_id, .. },
-                _ledger_record,
-            ) => Ok(Self { peer, client_id, domain_id, _ledger_record }),
+            (ServiceMessage::HandshakeResponse { client_id, domain_id, .. }, _ledger_record) => {
+                Ok(Self { peer, client_id, domain_id, _ledger_record })
+            }
             (ServiceMessage::Refused(refusal), _) => Err(refusal.into()),
             (message, _) => bail!("the first message is {message:?}"),
         }

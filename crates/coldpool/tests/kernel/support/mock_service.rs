@@ -13,7 +13,7 @@ use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_linux::socket::PacketListener;
 use coldpool_protocol::{
     Capabilities, ClientId, ClientMessage, EvictionMode, MemoryNeeds, PageReference, Report, ServiceMessage,
-    VmCommand,
+    SpillPolicy, VmCommand,
 };
 use coldpool_segment::{DomainId, PAGE_SIZE, Page, PageIndex, SegmentId};
 use rustix::event::{PollFd, PollFlags, poll};
@@ -26,6 +26,7 @@ use super::{
 
 /// After this long without an answer, the client requests the same pages again.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+const SPILL_POLICY: SpillPolicy = SpillPolicy { free_floor_bytes: 0, is_thin: false };
 
 /// A valid segment until a test changes a field.
 pub struct SegmentDraft {
@@ -102,19 +103,23 @@ fn accept_client(
     wait_for_socket(listener, PollFlags::IN)?;
     let mut peer = Peer::new(listener.accept()?);
     peer.receive_until(|message, _| matches!(message, ClientMessage::Hello { .. }).then_some(()))?;
-    let files = [create_memfd("record")?].into_iter().chain(spill_file);
-    peer.send_with_descriptors(response, files.map(Into::into).collect())?;
-    peer.send_message(&ServiceMessage::SetEvictionMode(EvictionMode::On))?;
+    peer.send_with_descriptors(response, vec![create_memfd("record")?.into()])?;
+    if let Some(file) = spill_file {
+        peer.receive_until(|message, _| matches!(message, ClientMessage::RequestSpillFile).then_some(()))?;
+        peer.send_with_descriptors(&ServiceMessage::SpillFile(Ok(SPILL_POLICY)), vec![file.into()])?;
+    }
+    // A client that rejects the response closes the connection.
+    let _ = peer.send_message(&ServiceMessage::SetEvictionMode(EvictionMode::On));
     Ok(peer)
 }
 
-fn create_legacy_response(has_spill_file: bool) -> ServiceMessage {
-    let spill_floor_bytes = has_spill_file.then_some(0);
-    ServiceMessage::LegacyHandshakeResponse {
+fn create_response(is_isolated: bool, has_spill_file: bool) -> ServiceMessage {
+    ServiceMessage::HandshakeResponse {
         client_id: ClientId(1),
         domain_id: DOMAIN_ID,
-        spill_floor_bytes,
-        is_spill_thin: false,
+        capabilities: if is_isolated { Capabilities::ALL } else { Capabilities::BASELINE },
+        is_isolated,
+        spill_policy: has_spill_file.then_some(SPILL_POLICY),
     }
 }
 
@@ -146,20 +151,14 @@ impl MockService {
         admit_region: impl FnOnce(&mut Self) -> Result<()>,
     ) -> Result<(Self, LocalVm)> {
         let (mut service, registration) =
-            Self::start_handshake(guest, &create_legacy_response(spill_file.is_some()), spill_file)?;
+            Self::start_handshake(guest, &create_response(false, spill_file.is_some()), spill_file)?;
         admit_region(&mut service)?;
         Ok((service, registration.join().unwrap()?))
     }
 
     /// Starts a filled VM that owns its segments. The returned thread waits for its admission.
     pub fn start_isolated(page_count: usize) -> Result<(Self, JoinHandle<Result<LocalVm>>)> {
-        let response = ServiceMessage::HandshakeResponse {
-            client_id: ClientId(1),
-            domain_id: DOMAIN_ID,
-            capabilities: Capabilities::ALL,
-            is_isolated: true,
-            spill_policy: None,
-        };
+        let response = create_response(true, false);
         Self::start_handshake(create_filled_guest(&create_vm_spec(1, page_count))?, &response, None)
     }
 
@@ -176,10 +175,10 @@ impl MockService {
         Ok((Self { peer, listener, _directory: directory }, registration))
     }
 
-    /// Closes the connection, and answers the next one as release 0.1.0 does.
-    pub fn reconnect_without_capabilities(self) -> Result<Self> {
+    /// Closes the connection, and answers the next one as a domain that shares pages.
+    pub fn reconnect(self) -> Result<Self> {
         drop(self.peer);
-        Ok(Self { peer: accept_client(&self.listener, &create_legacy_response(false), None)?, ..self })
+        Ok(Self { peer: accept_client(&self.listener, &create_response(false, false), None)?, ..self })
     }
 
     pub fn receive_admission_request(&self) -> Result<MemoryNeeds> {
@@ -205,16 +204,18 @@ impl MockService {
         })
     }
 
-    /// Returns the report that answers the reclaim.
+    /// Returns the report that answers the reclaim, with the `returned_bytes` of the earlier ones added.
     pub fn reclaim_allowance(&mut self, bytes: usize, may_spill: bool) -> Result<Report> {
         self.peer.send_message(&ServiceMessage::Reclaim { bytes, may_spill })?;
         self.receive_reclaim_answer()
     }
 
     pub fn receive_reclaim_answer(&self) -> Result<Report> {
-        self.peer.receive_until(|message, _| match message {
-            ClientMessage::Report(report) if report.answers_reclaim => Some(*report),
-            _ => None,
+        let mut returned_bytes = 0;
+        self.peer.receive_until(|message, _| {
+            let ClientMessage::Report(report) = message else { return None };
+            returned_bytes += report.returned_bytes;
+            report.answers_reclaim.then_some(Report { returned_bytes, ..*report })
         })
     }
 
