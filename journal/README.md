@@ -76,6 +76,7 @@ Each entry records one design decision: the problem, every option with its numbe
 | [Keeping the budget while the service is dead](budget-escrow.md) | Headroom is handed out as allowances, so the budget holds with the service dead |
 | [One faulty client](faulty-clients.md) | A client that stalls, floods or lies cannot stop another domain |
 | [One protocol from release 0.3.0 on](protocol-baseline.md) | Older clients are refused, and stay charged at their full size |
+| [Who gives up memory on a full host](fairness.md) | A VM within its equal share gives up nothing for one beyond it |
 | [The index at a terabyte](index-table.md) | The fingerprint index has its own table of 32-bit locations |
 | [When and what to compact](compaction-policy.md) | Segments are rewritten by their share of garbage |
 | [The speed of compaction](compaction-speed.md) | What limits a round on an idle host |
