@@ -213,8 +213,11 @@ impl Service {
         let files = rewrite.sources.iter().map(|source| get_file(source.key)).collect();
         let (round, first_key, is_cancelled) =
             (rewrite.round, rewrite.first_key, Arc::new(AtomicBool::new(false)));
-        let (workers, mailbox, (sender, receiver)) =
-            (self.segments.encoders.clone(), self.handle.0.clone(), mpsc::channel());
+        let (workers, mailbox, (sender, receiver)) = (
+            self.segments.encoders.select_priority(rewrite.is_background),
+            self.handle.0.clone(),
+            mpsc::channel(),
+        );
         let cancellation = is_cancelled.clone();
         let bases = RewriteBases {
             for_reading: self.bases.list_all_mappings(),

@@ -57,10 +57,18 @@ impl BlockingThread {
 #[derive(Default)]
 struct Queue {
     tasks: VecDeque<Task>,
+    /// They run only when `tasks` is empty.
+    background_tasks: VecDeque<Task>,
     thread_count: usize,
     idle_count: usize,
     max_thread_count: usize,
     is_urgent: bool,
+}
+
+impl Queue {
+    fn count_tasks(&self) -> usize {
+        self.tasks.len() + self.background_tasks.len()
+    }
 }
 
 /// A pool of threads that exit when idle.
@@ -68,20 +76,26 @@ struct Queue {
 pub struct Workers {
     thread_name: &'static str,
     queue: Arc<(Mutex<Queue>, Condvar)>,
+    is_background: bool,
 }
 
 impl Workers {
     pub fn new(thread_name: &'static str) -> Self {
-        let workers = Self { thread_name, queue: Arc::default() };
+        let workers = Self { thread_name, queue: Arc::default(), is_background: false };
         workers.set_max_thread_count(1);
         workers
+    }
+
+    /// Returns a handle of the same pool. With `is_background`, its tasks run only when no other is queued.
+    pub fn select_priority(&self, is_background: bool) -> Self {
+        Self { is_background, ..self.clone() }
     }
 
     pub fn set_max_thread_count(&self, count: usize) {
         self.queue.0.lock().max_thread_count = count;
     }
 
-    /// While `is_urgent`, tasks run at a higher priority than guests.
+    /// While `is_urgent`, tasks other than background ones run at a higher priority than guests.
     pub fn set_urgent(&self, is_urgent: bool) {
         self.queue.0.lock().is_urgent = is_urgent;
     }
@@ -92,9 +106,11 @@ impl Workers {
 
     /// Runs `task` on a worker, with a buffer of [`BUFFER_PAGES`].
     pub fn submit(&self, task: impl FnOnce(&mut [Page]) + Send + 'static) {
-        self.queue.0.lock().tasks.push_back(Box::new(task));
+        let (task, mut queue) = (Box::new(task), self.queue.0.lock());
+        if self.is_background { &mut queue.background_tasks } else { &mut queue.tasks }.push_back(task);
+        self.spawn_thread(&mut queue);
+        drop(queue);
         self.queue.1.notify_one();
-        self.spawn_if_needed();
     }
 
     /// Applies `function` to each of `items` on up to `max_task_count` workers, and waits for the results. After an
@@ -133,8 +149,11 @@ impl Workers {
 
     /// Also called periodically, in case an earlier attempt failed.
     pub fn spawn_if_needed(&self) {
-        let mut queue = self.queue.0.lock();
-        if queue.tasks.len() > queue.idle_count && queue.thread_count < queue.max_thread_count {
+        self.spawn_thread(&mut self.queue.0.lock());
+    }
+
+    fn spawn_thread(&self, queue: &mut Queue) {
+        if queue.count_tasks() > queue.idle_count && queue.thread_count < queue.max_thread_count {
             let shared_queue = self.queue.clone();
             let spawn =
                 |buffer| spawn_critical_thread(self.thread_name, move || run_worker(&shared_queue, buffer));
@@ -149,8 +168,8 @@ fn run_worker((queue, condition): &(Mutex<Queue>, Condvar), mut buffer: MappedAr
 
     let mut queue = queue.lock();
     while queue.thread_count <= queue.max_thread_count {
-        if let Some(task) = queue.tasks.pop_front() {
-            let is_urgent = queue.is_urgent;
+        let is_urgent = queue.is_urgent && !queue.tasks.is_empty();
+        if let Some(task) = queue.tasks.pop_front().or_else(|| queue.background_tasks.pop_front()) {
             parking_lot::MutexGuard::unlocked(&mut queue, || {
                 // A boost resets the time slice, and guests that wake must still preempt the worker.
                 let boost = is_urgent.then(PriorityBoost::begin).inspect(|_| request_long_slice());
@@ -165,7 +184,7 @@ fn run_worker((queue, condition): &(Mutex<Queue>, Condvar), mut buffer: MappedAr
         queue.idle_count += 1;
         let is_timeout = condition.wait_for(&mut queue, IDLE_TIMEOUT).timed_out();
         queue.idle_count -= 1;
-        if is_timeout && queue.tasks.is_empty() {
+        if is_timeout && queue.count_tasks() == 0 {
             break;
         }
     }

@@ -106,10 +106,14 @@ impl AllowancePlanner<'_> {
 
     /// The most that compaction may claim. A host that is not overcommitted takes no headroom from its VMs.
     pub fn get_max_working_claim(&self) -> usize {
-        if self.get_watermark_bytes() > 0 { self.get_surplus(Level::Expected).unwrap_or(0) / 2 } else { 0 }
+        if self.get_watermark_bytes() > 0 {
+            self.get_surplus(Level::Expected).unwrap_or(0) / 4 * 3
+        } else {
+            0
+        }
     }
 
-    fn get_working_claim(&self) -> usize {
+    pub fn get_working_claim(&self) -> usize {
         self.working_claim_bytes.min(self.get_max_working_claim())
     }
 
@@ -121,7 +125,7 @@ impl AllowancePlanner<'_> {
         let urgent_level = if self.can_spill { Level::Imminent } else { Level::Minimum };
         let withheld_bytes = match level {
             Level::Demand => {
-                self.get_withheld_bytes().max(self.get_working_claim().saturating_sub(self.borrowed_bytes))
+                self.get_withheld_bytes() + self.get_working_claim().saturating_sub(self.borrowed_bytes)
             }
             _ if level > urgent_level => self.get_withheld_bytes(),
             Level::Minimum | Level::Share => 0,
@@ -163,7 +167,8 @@ impl AllowancePlanner<'_> {
                 (ReclaimKind::Unused, Some(Level::Demand)) => offset,
                 (ReclaimKind::Unused, Some(Level::Expected)) => {
                     let expected_bytes = self.get_deficit(Level::Expected)
-                        + self.get_withheld_bytes().max(self.get_working_claim());
+                        + self.get_withheld_bytes()
+                        + self.get_working_claim();
                     let bytes =
                         get_shortfall(expected_bytes + self.get_imbalance(offset, victim_count), free_bytes);
                     // The victims are cut to one level, and by enough to be left alone for a while.

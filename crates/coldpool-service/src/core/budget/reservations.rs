@@ -163,8 +163,16 @@ impl Budget {
         self.domains[&domain].quota_bytes.is_some_and(|bytes| retained_bytes > bytes / MAX_EXCESS_DIVISOR)
     }
 
-    /// Memory that may be charged as `Working`: the unused reserve, and half of the free budget.
+    /// Memory that may be charged as `Working`: the unused reserve, and half of the free budget or all that is claimed.
     pub fn get_available_working_bytes(&self) -> usize {
+        let host = self.get_host_planner();
+        let free_bytes = host.balance.max(0).cast_unsigned();
+        let claimed_bytes = host.get_working_claim().saturating_sub(host.borrowed_bytes);
+        self.get_free_reserve_bytes()
+            + claimed_bytes.min(free_bytes.saturating_sub(host.get_watermark_bytes())).max(free_bytes / 2)
+    }
+
+    pub fn get_free_reserve_bytes(&self) -> usize {
         let host = self.get_host_planner();
         let explained_bytes = host.unknown_bytes + self.host.get_total(Total::Unpooled);
         // A small deficit can be a retained excess from before a restart. Withholding the reserve cannot end a larger one,
@@ -173,7 +181,7 @@ impl Budget {
             .filter(|bytes| *bytes <= self.limits.reserve_bytes);
         let occupied_bytes =
             self.get_reserve_use() + excess_bytes.unwrap_or(0).max(self.get_retained_excess_bytes());
-        self.limits.reserve_bytes.saturating_sub(occupied_bytes) + host.balance.max(0).cast_unsigned() / 2
+        self.limits.reserve_bytes.saturating_sub(occupied_bytes)
     }
 
     /// Has reclaims of headroom keep `bytes` free for compaction, including what it has borrowed.
@@ -181,16 +189,18 @@ impl Budget {
         self.working_claim_bytes = bytes;
     }
 
-    /// The claim that makes `needed_bytes` of working memory available, as far as the clients have that headroom.
+    /// A claim that makes `needed_bytes` available and doubles what is borrowed, as far as the clients have that headroom.
     pub fn compute_working_claim(&self, needed_bytes: usize) -> usize {
         let host = self.get_host_planner();
-        (host.borrowed_bytes + 2 * needed_bytes).min(host.get_max_working_claim())
+        (2 * host.borrowed_bytes + needed_bytes).min(host.get_max_working_claim())
     }
 
-    /// Whether a VM is waiting for memory that compaction has borrowed.
-    pub fn is_borrowed_memory_needed(&self) -> bool {
+    /// The memory that compaction has borrowed and for which a VM is waiting.
+    pub fn get_recalled_bytes(&self) -> usize {
         let host = self.get_host_planner();
-        host.borrowed_bytes > 0 && host.get_deficit(Level::Imminent).cast_signed() > host.balance.max(0)
+        host.get_deficit(Level::Imminent)
+            .saturating_sub(host.balance.max(0).cast_unsigned())
+            .min(host.borrowed_bytes)
     }
 
     /// What `domain` may add in segments, which cannot be spilled, under the limit of `planner`.

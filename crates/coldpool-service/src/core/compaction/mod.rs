@@ -6,6 +6,7 @@
 
 mod duplicates;
 mod memory;
+mod pace;
 mod plan;
 mod queue;
 mod relocation;
@@ -23,6 +24,7 @@ use coldpool_segment::{CompressionProfile, DomainId, SegmentId};
 
 pub use self::duplicates::DuplicateSearch;
 use self::memory::get_fixed_bytes;
+use self::pace::SettlingPace;
 use self::plan::{Plan, estimate_round_bytes, get_available_round_bytes, get_max_segment_bytes, plan_round};
 use self::queue::ScopeQueue;
 use self::relocation::Relocation;
@@ -39,34 +41,22 @@ use super::{
 /// A scope is examined this long after it has changed. Pages that are copied during a burst of refaults die at
 /// once, so it exceeds the interval of a client's reports.
 const EXAMINATION_DELAY: Duration = Duration::from_millis(300);
-/// Fast records take half as much again as dense ones and cannot be spilled, so a full host settles them sooner.
-const URGENT_SETTLE_AGE: Duration = Duration::from_secs(5);
 /// The same for an isolated VM near its descriptor limit.
 const MERGE_DELAY: Duration = Duration::from_millis(10);
 /// A query costs each holder a scan of its page table, so a fruitless one delays the next by this much per holder.
 const QUERY_INTERVAL_PER_HOLDER: Duration = Duration::from_millis(10);
-/// In each lane.
+/// In each lane, except for the settling of a private scope, whose rounds have one task each.
 const MAX_ROUNDS_PER_SCOPE: usize = 4;
+/// An owner validates the moves of this many settling rounds at a time, so that each gets its answer before its timeout.
+const MAX_RELOCATIONS_PER_OWNER: usize = 2;
 /// A request skips a segment once this many rounds in a row have left a holder without its moves.
 const MAX_PARTIAL_ROUNDS: u32 = 8;
 /// The same for rounds whose rewrite has failed. Each reserves more memory than the one before.
 const MAX_FAILED_REWRITES: u32 = 3;
-/// How long reclaims of headroom take to raise the working memory.
-const RECLAIM_DELAY: Duration = Duration::from_millis(100);
-/// The VMs get their headroom back once no scope has been settled for this long.
-const WORKING_CLAIM_DURATION: Duration = Duration::from_secs(2);
 /// A scope that has waited this long for the memory to settle precedes the collection of garbage.
 const MAX_SETTLING_WAIT: Duration = Duration::from_secs(1);
 
 type Histories = BTreeMap<SegmentKey, History>;
-
-/// Headroom that the budget keeps from the VMs, so that settling has the memory to use all of its workers.
-#[derive(Clone, Copy)]
-struct WorkingClaim {
-    bytes: usize,
-    increase_time: Time,
-    expiry_time: Time,
-}
 
 #[derive(Default)]
 pub struct Compaction {
@@ -77,7 +67,7 @@ pub struct Compaction {
     examination_times: Deadlines<ScopeKey>,
     /// One for each [`Lane`].
     queues: [ScopeQueue; 2],
-    working_claim: Option<WorkingClaim>,
+    pace: SettlingPace,
     /// The operator has asked for compaction, and the segments are not marked yet.
     is_requested: bool,
     last_round_id: u64,
@@ -102,7 +92,7 @@ impl Compaction {
             .chain(self.searches.values().filter_map(Search::get_deadline))
             .chain(self.examination_times.get_earliest())
             .chain(self.queues.iter().filter_map(ScopeQueue::get_retry_time))
-            .chain(self.working_claim.map(|claim| claim.expiry_time))
+            .chain(self.pace.get_deadline())
             .min()
     }
 
@@ -222,12 +212,20 @@ impl Compaction {
                 context.registry.get_clients().values().map(|client| client.scope.key).collect();
             scopes.into_iter().for_each(|scope| self.request_scope(scope, context));
         }
-        let is_memory_needed = context.budget.is_borrowed_memory_needed();
+        self.return_borrowed_memory(context);
         for id in self.rounds.keys().copied().collect::<Vec<_>>() {
-            let round = self.rounds.get_mut(&id).expect("the key was just listed");
-            if is_memory_needed {
-                round.cancel_slow_rewrite(context);
+            if self.rounds[&id].is_awaiting_owner() {
+                let scope = self.rounds[&id].get_plan().scope.key;
+                let is_relocating = |round: &&Round| {
+                    round.get_plan().scope.key == scope
+                        && round.get_plan().lane == Lane::Settling
+                        && round.is_using_owner()
+                };
+                if self.rounds.values().filter(is_relocating).count() >= MAX_RELOCATIONS_PER_OWNER {
+                    continue;
+                }
             }
+            let round = self.rounds.get_mut(&id).expect("the key was just listed");
             let (has_ended, plan) = (round.advance(context), round.get_plan());
             let (scope, method) = (plan.scope.key, (plan.lane, plan.get_profile()));
             round
@@ -258,12 +256,24 @@ impl Compaction {
             self.enqueue_scope(scope);
         }
         self.queues.iter_mut().for_each(|queue| queue.expire_retry(context.now));
-        self.working_claim.take_if(|claim| claim.expiry_time <= context.now);
         let has_more_scopes = [Lane::Collection, Lane::Settling].map(|lane| {
             (0..MAX_STEPS_PER_TURN / 8).all(|_| may_start && self.examine_next_scope(lane, context))
         });
-        context.budget.set_working_claim(self.working_claim.map_or(0, |claim| claim.bytes));
+        self.pace.advance(context);
         has_more_scopes.contains(&true)
+    }
+
+    /// Cancels the newest slow rewrites, as far as a VM waits for the memory that they have borrowed.
+    fn return_borrowed_memory(&mut self, context: &mut Context) {
+        if self.rounds.is_empty() {
+            return;
+        }
+        let mut needed_bytes = context.budget.get_recalled_bytes();
+        for round in self.rounds.values_mut().rev() {
+            if needed_bytes > 0 && round.cancel_slow_rewrite(context) {
+                needed_bytes = needed_bytes.saturating_sub(round.get_plan().memory_bytes);
+            }
+        }
     }
 
     fn apply_outcome(
@@ -313,13 +323,6 @@ impl Compaction {
         self.counters.skipped_bytes += if outcome.is_unfinished() && is_held { served_bytes } else { 0 };
     }
 
-    /// The workers that settling may use, counting those of all of its rounds.
-    fn get_settling_task_limit(&self, context: &Context) -> usize {
-        let worker_count = context.config.get_worker_count();
-        // A round's tasks end at different times, and it has stages with only one.
-        if self.counters.requested_bytes > 0 { 2 * worker_count } else { worker_count.div_ceil(4) }
-    }
-
     /// Returns the workers that a new round in `lane` may use, or zero if none may start now.
     fn count_free_tasks(&self, lane: Lane, context: &Context) -> usize {
         let worker_count = context.config.get_worker_count();
@@ -337,7 +340,10 @@ impl Compaction {
                 let rounds = self.rounds.values().filter(|round| round.get_plan().lane == lane);
                 let task_count = rounds.map(Round::count_tasks).sum::<usize>()
                     + self.searches.values().filter(|search| search.is_using_worker()).count();
-                self.get_settling_task_limit(context).saturating_sub(task_count).min(worker_count)
+                self.pace
+                    .get_task_limit(self.counters.requested_bytes > 0, context)
+                    .saturating_sub(task_count)
+                    .min(worker_count)
             }
         }
     }
@@ -379,7 +385,10 @@ impl Compaction {
             && self.counters.requested_bytes > 0
             && count_rounds(Lane::Collection) + count_rounds(Lane::Settling) > 0;
         // Half of the rounds are kept for other scopes.
-        let max_round_count = MAX_ROUNDS_PER_SCOPE.min(context.config.get_worker_count() + 1);
+        let max_round_count = match context.config.get_worker_count() + 1 {
+            count if lane == Lane::Settling && scope.is_private() => count,
+            count => count.min(MAX_ROUNDS_PER_SCOPE),
+        };
         let is_searching = lane == Lane::Settling
             && self.searches.values().any(|search| search.get_scope().key == scope.key);
         if is_waiting_for_outputs || is_searching || count_rounds(lane) >= max_round_count {
@@ -399,7 +408,7 @@ impl Compaction {
             && context.budget.get_domain_client_count(domain) < context.registry.get_clients().len()
     }
 
-    fn build_criteria(&self, scope: Scope, lane: Lane, context: &Context) -> Criteria {
+    fn build_criteria(&mut self, scope: Scope, lane: Lane, context: &Context) -> Criteria {
         let max_segment_bytes = get_max_segment_bytes(scope, context).min(context.config.max_file_bytes);
         let may_settle = self.iterate_scopes(Lane::Settling).next().is_some()
             || context.budget.get_available_working_bytes()
@@ -407,12 +416,11 @@ impl Compaction {
         Criteria {
             lane,
             max_segment_bytes,
-            settle_age: may_settle.then(|| match context.budget.can_afford_larger_records(scope.domain) {
-                true => context.config.settle_after,
-                false => context.config.settle_after.min(URGENT_SETTLE_AGE),
-            }),
+            may_settle,
+            is_short_of_memory: self.pace.check_shortage(scope.domain, context),
             is_settling_idle: self.queues[Lane::Settling as usize].is_empty()
                 && self.count_free_tasks(Lane::Settling, context) > 0,
+            is_first_in_lane: self.iterate_plans(lane).next().is_none(),
             is_alone: self.rounds.is_empty() && self.searches.is_empty(),
         }
     }
@@ -445,11 +453,11 @@ impl Compaction {
         }
         let Some(&first) = selection.sources.first() else { return true };
         let is_at_excess_limit = context.budget.is_at_excess_limit(scope.domain);
-        if lane == Lane::Settling
-            && !is_at_excess_limit
-            && self.claim_memory(estimate_round_bytes(&selection.sources, task_count, context), context)
-        {
-            return false;
+        if lane == Lane::Settling && !is_at_excess_limit {
+            let needed_bytes = estimate_round_bytes(&selection.sources, task_count, context);
+            if self.pace.claim_memory(needed_bytes, get_available_round_bytes(criteria, context), context) {
+                return false;
+            }
         }
         let plan =
             plan_round(scope, selection, criteria, task_count, context).filter(|_| !is_at_excess_limit);
@@ -469,7 +477,7 @@ impl Compaction {
             if first.reason == Reason::Descriptor && context.store.has_client_at_publication_limit(scope.key)
             {
                 let rounds = self.rounds.values_mut().filter(|round| round.get_plan().lane == Lane::Settling);
-                rounds.for_each(|round| round.cancel_slow_rewrite(context));
+                rounds.for_each(|round| _ = round.cancel_slow_rewrite(context));
             }
             return false;
         }
@@ -488,9 +496,12 @@ impl Compaction {
         if self.iterate_scopes(Lane::Settling).any(|other| other.key == scope.key) {
             return Some(true);
         }
-        let (needed_bytes, available_bytes) = (plan.get_memory_bytes(), get_available_round_bytes(context));
+        let (needed_bytes, available_bytes) =
+            (plan.get_memory_bytes(), get_available_round_bytes(criteria, context));
         // Each search reads all fingerprints, so a partial one is worth the wait for the active rounds.
-        if self.claim_memory(needed_bytes, context) || needed_bytes > available_bytes && !criteria.is_alone {
+        if self.pace.claim_memory(needed_bytes, available_bytes, context)
+            || needed_bytes > available_bytes && !criteria.is_alone
+        {
             return Some(false);
         }
         let source_keys: Vec<_> = plan.iterate_source_keys().collect();
@@ -504,21 +515,6 @@ impl Compaction {
             self.searches.insert(id, Search::begin(id, plan, available_bytes, context));
             true
         })
-    }
-
-    /// Has the budget free `needed_bytes` for a round. Returns whether that is still under way.
-    fn claim_memory(&mut self, needed_bytes: usize, context: &Context) -> bool {
-        let now = context.now;
-        let expiry_time = now + WORKING_CLAIM_DURATION;
-        self.working_claim.iter_mut().for_each(|claim| claim.expiry_time = expiry_time);
-        if needed_bytes <= get_available_round_bytes(context) {
-            return false;
-        }
-        let bytes = context.budget.compute_working_claim(needed_bytes);
-        if bytes > self.working_claim.map_or(0, |claim| claim.bytes + claim.bytes / 8) {
-            self.working_claim = Some(WorkingClaim { bytes, increase_time: now, expiry_time });
-        }
-        self.working_claim.is_some_and(|claim| now < claim.increase_time + RECLAIM_DELAY)
     }
 
     fn skip_requests(&mut self, keys: impl IntoIterator<Item = SegmentKey>, histories: &mut Histories) {

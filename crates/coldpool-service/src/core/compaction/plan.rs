@@ -1,9 +1,9 @@
 //! Fits the sources that were selected for a round into the free memory.
 
 use coldpool_protocol::footprint::get_segment_limit;
-use coldpool_segment::{CompressionProfile, get_max_segment_size};
+use coldpool_segment::{CompressionProfile, MAX_SEGMENT_PAGES, get_max_segment_size};
 
-use super::memory::{get_fixed_bytes, get_source_bytes};
+use super::memory::{get_fixed_bytes, get_history_bytes, get_source_bytes};
 use super::score::Tolerance;
 use super::selection::{Candidate, Criteria, Lane, Reason, Selection};
 use crate::core::Context;
@@ -48,24 +48,47 @@ pub fn get_max_segment_bytes(scope: Scope, context: &Context) -> usize {
 }
 
 /// The rest of the working memory is left to the publications of isolated VMs.
-pub fn get_available_round_bytes(context: &Context) -> usize {
-    let reserve_bytes = context.config.get_compaction_reserve_bytes();
-    context.budget.get_available_working_bytes().saturating_sub(reserve_bytes / 16)
+pub fn get_available_round_bytes(criteria: Criteria, context: &Context) -> usize {
+    // In a shortage, a VM would soon need what a slow round has borrowed, and cancel it.
+    let available_bytes = match criteria.lane == Lane::Settling && context.budget.is_short_of_memory() {
+        true => context.budget.get_free_reserve_bytes(),
+        false => context.budget.get_available_working_bytes(),
+    };
+    available_bytes.saturating_sub(context.config.get_compaction_reserve_bytes() / 16)
 }
 
-fn get_needed_bytes(planning_bytes: usize, source_bytes: usize) -> usize {
-    planning_bytes + source_bytes + source_bytes / 2 + get_fixed_bytes(CompressionProfile::Fast, 0)
+fn count_pages(candidates: &[Candidate]) -> usize {
+    candidates.iter().map(|candidate| candidate.page_count).sum()
+}
+
+/// A page refers only to pages of its task, so a rewrite gives each at least the pages of a full segment.
+fn count_tasks(candidates: &[Candidate], max_task_count: usize) -> usize {
+    (count_pages(candidates) / MAX_SEGMENT_PAGES).clamp(1, max_task_count)
+}
+
+/// The memory for the outputs of `candidates`, which have `source_bytes`, and for the best use of the encoders.
+fn get_output_bytes(candidates: &[Candidate], source_bytes: usize, task_count: usize) -> usize {
+    let is_encoded =
+        |candidate: &Candidate| candidate.is_fast && candidate.profile == CompressionProfile::Dense;
+    let history_bytes = match candidates.iter().any(is_encoded) {
+        true => source_bytes / 8 + task_count * get_history_bytes(count_pages(candidates) / task_count),
+        false => 0,
+    };
+    source_bytes + history_bytes.max(source_bytes / 2) + get_fixed_bytes(CompressionProfile::Fast, 0)
 }
 
 /// The memory with which one round takes all of `candidates`.
-pub fn estimate_round_bytes(candidates: &[Candidate], task_count: usize, context: &Context) -> usize {
+pub fn estimate_round_bytes(candidates: &[Candidate], max_task_count: usize, context: &Context) -> usize {
     let get_bytes =
         |candidate: &Candidate| Some(get_source_bytes(context.store.get_segment(candidate.key)?, candidate));
-    let fixed_bytes = candidates.first().map_or(0, |first| get_fixed_bytes(first.profile, task_count));
-    get_needed_bytes(
-        fixed_bytes + candidates.iter().filter_map(get_bytes).sum::<usize>(),
-        candidates.iter().map(|candidate| candidate.score.size).sum(),
-    )
+    let task_count = count_tasks(candidates, max_task_count);
+    candidates.first().map_or(0, |first| get_fixed_bytes(first.profile, task_count))
+        + candidates.iter().filter_map(get_bytes).sum::<usize>()
+        + get_output_bytes(
+            candidates,
+            candidates.iter().map(|candidate| candidate.score.size).sum(),
+            task_count,
+        )
 }
 
 /// Takes the best sources that fit into the free memory. Waiting for the active rounds, unless `is_alone`, yields one
@@ -73,20 +96,18 @@ pub fn estimate_round_bytes(candidates: &[Candidate], task_count: usize, context
 pub fn plan_round(
     scope: Scope,
     selection: Selection,
-    Criteria { lane, max_segment_bytes, is_alone, .. }: Criteria,
+    criteria: Criteria,
     max_task_count: usize,
     context: &Context,
 ) -> Option<Plan> {
+    let Criteria { lane, max_segment_bytes, is_first_in_lane, is_alone, .. } = criteria;
     let Selection { sources: mut candidates, tolerance, garbage_bytes, .. } = selection;
     let (profile, reserve_bytes) =
         (candidates.first()?.profile, context.config.get_compaction_reserve_bytes());
-    let available_bytes = get_available_round_bytes(context);
+    let available_bytes = get_available_round_bytes(criteria, context);
     let task_bytes = get_fixed_bytes(profile, 1) - get_fixed_bytes(profile, 0);
-    let size: usize = candidates.iter().map(|candidate| candidate.score.size).sum();
-    let task_count = (available_bytes / 8)
-        .min(2 * size)
-        .checked_div(task_bytes)
-        .map_or(max_task_count, |count| count.clamp(1, max_task_count));
+    let affordable_count = (available_bytes / 8).checked_div(task_bytes).unwrap_or(usize::MAX);
+    let task_count = count_tasks(&candidates, affordable_count.clamp(1, max_task_count));
     let max_source_count =
         if scope.is_private() { context.budget.get_spare_descriptor_count() / 2 } else { usize::MAX };
     let (mut planning_bytes, mut copied_bytes, mut source_bytes) =
@@ -111,9 +132,9 @@ pub fn plan_round(
         fits
     };
     let count = candidates.iter().take(max_source_count).take_while(is_within_limit).count();
-    let needed_bytes = get_needed_bytes(planning_bytes, source_bytes);
-    let is_complete = count == candidates.len() && needed_bytes <= available_bytes;
+    let is_complete = count == candidates.len();
     candidates.truncate(count);
+    let needed_bytes = planning_bytes + get_output_bytes(&candidates, source_bytes, task_count);
     // Merging one segment frees no descriptor.
     if let [candidate] = &mut candidates[..]
         && candidate.reason == Reason::Descriptor
@@ -123,6 +144,11 @@ pub fn plan_round(
     let is_requested = candidates.first().is_some_and(|candidate| candidate.reason == Reason::Request);
     let has_memory = available_bytes >= reserve_bytes / 2
         && (!is_requested || planning_bytes + source_bytes / 4 * 5 <= available_bytes);
+    let is_worth_starting = match lane {
+        Lane::Collection => has_memory,
+        // A smaller round or history would leave its pages less dense for good.
+        Lane::Settling => has_memory && is_first_in_lane,
+    };
     let source_garbage_bytes: usize = candidates.iter().map(|candidate| candidate.score.garbage_bytes).sum();
     let tolerance = tolerance.subtract(garbage_bytes - source_garbage_bytes);
     let plan = Plan {
@@ -134,5 +160,6 @@ pub fn plan_round(
         task_count,
         max_segment_bytes,
     };
-    (count > 0 && (is_complete || is_alone || has_memory)).then_some(plan)
+    (count > 0 && (is_complete && needed_bytes <= available_bytes || is_alone || is_worth_starting))
+        .then_some(plan)
 }

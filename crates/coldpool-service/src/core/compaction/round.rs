@@ -45,6 +45,8 @@ enum Phase {
     Querying(BTreeMap<ClientKey, usize>),
     /// The runtime has the sources.
     Rewriting,
+    /// Waiting until the owner has validated the moves of other settling rounds.
+    AwaitingOwner(ClientKey),
     /// Waiting until the outputs fit the owner's allowance.
     ReservingOutput(ClientKey),
     Relocating(Relocation),
@@ -127,7 +129,7 @@ impl Round {
         match &self.phase {
             Phase::Querying(_) | Phase::ReservingOutput(_) => Some(self.deadline),
             Phase::Relocating(relocation) => Some(relocation.get_deadline()),
-            Phase::Rewriting | Phase::Closing => None,
+            Phase::Rewriting | Phase::AwaitingOwner(_) | Phase::Closing => None,
         }
     }
 
@@ -138,6 +140,15 @@ impl Round {
 
     pub fn is_reserving_output(&self) -> bool {
         matches!(self.phase, Phase::ReservingOutput(_))
+    }
+
+    /// [`Self::advance`] ends this wait.
+    pub fn is_awaiting_owner(&self) -> bool {
+        matches!(self.phase, Phase::AwaitingOwner(_))
+    }
+
+    pub fn is_using_owner(&self) -> bool {
+        matches!(self.phase, Phase::ReservingOutput(_) | Phase::Relocating(_))
     }
 
     pub fn take_outcomes(&mut self) -> Vec<(SegmentKey, Outcome)> {
@@ -160,13 +171,13 @@ impl Round {
         self.outcomes.push((key, outcome));
     }
 
-    /// Gives up a dense rewrite, which would keep its memory for long.
-    pub fn cancel_slow_rewrite(&mut self, context: &mut Context) {
-        let is_slow =
-            matches!(self.phase, Phase::Rewriting) && self.plan.get_profile() == CompressionProfile::Dense;
+    /// Gives up a settling rewrite, which would keep its memory for long. Returns whether it has one.
+    pub fn cancel_slow_rewrite(&mut self, context: &mut Context) -> bool {
+        let is_slow = matches!(self.phase, Phase::Rewriting) && self.plan.lane == Lane::Settling;
         if is_slow && !std::mem::replace(&mut self.is_cancelled, true) {
             context.outbox.push_action(Action::CancelRewrite(self.id));
         }
+        is_slow
     }
 
     pub fn record_live_pages(
@@ -211,7 +222,12 @@ impl Round {
 
     /// Returns whether the round has ended. [`Self::release`] must then follow.
     pub fn advance(&mut self, context: &mut Context) -> bool {
-        let is_late = context.now >= self.deadline;
+        if let Phase::AwaitingOwner(owner) = self.phase {
+            self.enter_phase(Phase::ReservingOutput(owner), context.now);
+        }
+        // Without its session, the owner can be granted nothing.
+        let has_lost_owner = matches!(self.phase, Phase::ReservingOutput(owner) if context.registry.get_session(owner).is_none());
+        let is_late = context.now >= self.deadline || has_lost_owner;
         if let Phase::Querying(pending_counts) = &self.phase {
             let is_awaited = |source: &RewriteSource| {
                 context
@@ -350,6 +366,7 @@ impl Round {
             profile,
             encodings,
             bases,
+            is_background: self.plan.lane == Lane::Settling,
             may_deduplicate,
             max_growth_bytes: self.growth.as_ref().map(Growth::get_limit_bytes),
             first_key: self.first_output_key,
@@ -416,13 +433,14 @@ impl Round {
         if let (Err(RewriteError::Failed(error)), false) = (&outputs, self.is_cancelled) {
             context.log(scope.domain, format_args!("a compaction round has ended early: {error}"));
         }
+        let creation_time = self.compute_mean_creation_time(context);
         for (key, info) in (self.first_output_key.0..).map(SegmentKey).zip(outputs.unwrap_or_default()) {
             self.output_bytes += context.store.insert_segment(
                 key,
                 scope,
                 info,
                 Origin::Compaction,
-                context.now,
+                creation_time,
                 &mut context.budget,
             );
             context.store.pin_segment(key);
@@ -445,7 +463,11 @@ impl Round {
                     .collect::<Vec<_>>()
                     .into_iter()
                     .for_each(|key| self.unpin_segment(key, context));
-                self.enter_phase(Phase::ReservingOutput(owner), context.now);
+                let phase = match self.plan.lane {
+                    Lane::Collection => Phase::ReservingOutput(owner),
+                    Lane::Settling => Phase::AwaitingOwner(owner),
+                };
+                self.enter_phase(phase, context.now);
             }
             _ => {
                 self.reservation =
@@ -454,6 +476,15 @@ impl Round {
             }
         }
         self.output_bytes
+    }
+
+    /// The outputs keep the age of their pages, or a VM whose segments are copied often would never be settled.
+    fn compute_mean_creation_time(&self, context: &Context) -> Time {
+        let segments = self.sources.iter().filter_map(|source| context.store.get_segment(source.key));
+        let total_bytes: usize = segments.clone().map(|segment| segment.size).sum();
+        segments
+            .map(|segment| segment.creation_time.mul_f64(segment.size as f64 / total_bytes.max(1) as f64))
+            .sum()
     }
 
     pub fn get_outputs(&self) -> &[SegmentKey] {

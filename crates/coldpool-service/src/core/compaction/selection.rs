@@ -7,15 +7,22 @@ use coldpool_segment::{CompressionProfile, MAX_SEGMENT_PAGES, PAGE_SIZE, Segment
 
 use super::score::{Score, Tolerance};
 use crate::core::registry::Scope;
-use crate::core::store::{Origin, Segment};
+use crate::core::store::{MAX_SEGMENTS_FOR_SHARING, Origin, Segment};
 use crate::core::{Context, SegmentKey, Time};
 
 /// Leaves a holder enough descriptors for the outputs, and bounds its query.
 const MAX_SOURCES: usize = 96;
+/// A VM that holds no more than this is settled in one round, because similar pages are found only within a round.
+const MAX_PRIVATE_SETTLING_SOURCES: usize = MAX_SEGMENTS_FOR_SHARING;
 /// The pages of a scope's VMs are grouped by holder only within a round, so it takes up to 8 GiB of them.
 const MAX_SHARED_ROUND_PAGES: usize = 16 * MAX_SEGMENT_PAGES;
 /// One VM's pages take several short rounds at once instead.
 const MAX_PRIVATE_ROUND_PAGES: usize = 2 * MAX_SEGMENT_PAGES;
+/// Fast records take half as much again as dense ones and cannot be spilled, so a full host settles them at this age.
+const SHORTAGE_SETTLE_AGE: Duration = Duration::from_secs(4);
+/// A small round finds few similar pages, so it does that only once they are this fraction of their scope, or this many.
+const SHORTAGE_ROUND_DIVISOR: usize = 8;
+const SHORTAGE_ROUND_PAGES: usize = MAX_SEGMENT_PAGES / 4;
 /// A higher factor copies less and leaves more segments; see `journal/compaction-policy.md`.
 const MIN_MERGE_GROWTH: usize = 4;
 
@@ -65,6 +72,7 @@ pub struct Candidate {
     /// A guess, unless `is_content_known`.
     pub page_count: usize,
     pub is_content_known: bool,
+    pub is_fast: bool,
     pub has_rejected_moves: bool,
     pub failure_count: u32,
 }
@@ -88,8 +96,11 @@ pub struct Selection {
 pub struct Criteria {
     pub lane: Lane,
     pub max_segment_bytes: usize,
-    /// The age at which a segment is settled, unless there is no memory for that.
-    pub settle_age: Option<Duration>,
+    /// There is memory to settle a segment for its age.
+    pub may_settle: bool,
+    pub is_short_of_memory: bool,
+    /// The lane has no active round.
+    pub is_first_in_lane: bool,
     /// No scope waits for a settling round, so the garbage of a segment that is due can be left to its own.
     pub is_settling_idle: bool,
     /// No round is active, so no memory will return.
@@ -150,7 +161,7 @@ fn count_merge_sources(page_counts: impl Iterator<Item = usize>) -> usize {
 pub fn select_sources(
     scope: Scope,
     histories: &BTreeMap<SegmentKey, History>,
-    Criteria { lane, max_segment_bytes, settle_age, is_settling_idle, is_alone }: Criteria,
+    Criteria { lane, max_segment_bytes, may_settle, is_short_of_memory, is_settling_idle, is_alone, .. }: Criteria,
     context: &Context,
 ) -> Selection {
     let Context { now, store, budget, registry, config, .. } = context;
@@ -165,7 +176,7 @@ pub fn select_sources(
     let (mut available, mut unreachable_keys, mut has_waiting_segments) = (Vec::new(), Vec::new(), false);
     let max_source_bytes =
         (2 * config.get_max_segment_bytes(true)).max(budget.get_available_working_bytes() / 2);
-    let (mut scope_bytes, mut needs_settling) = (0, false);
+    let (mut scope_bytes, mut scope_page_count, mut needs_settling) = (0, 0, false);
     for (key, segment) in store.iterate_segments(scope.key) {
         let history = histories.get(&key).unwrap_or(&default_history);
         let is_reachable = (segment.is_usable() || scope.is_private() && !segment.is_corrupt)
@@ -183,24 +194,31 @@ pub fn select_sources(
         unreachable_keys.extend((is_requested && (!is_reachable || is_oversized && is_alone)).then_some(key));
         let is_reachable = is_reachable && !is_oversized;
         needs_settling |= is_requested;
+        scope_page_count += segment.estimate_page_count();
         has_waiting_segments |= !is_reachable || !is_ready;
         scope_bytes += if is_reachable { segment.size } else { 0 };
         available.extend((is_reachable && is_ready).then_some((key, segment, history)));
     }
 
-    // Once one segment is old enough, those of half its age join it.
-    let is_older = |segment: &Segment, history: &History, divisor| {
+    let is_older = |segment: &Segment, history: &History, age: Duration, divisor| {
         // Settling incompressible pages early would free nothing.
-        let is_raw = segment.content.is_some_and(|content| segment.size >= content.page_count * PAGE_SIZE);
-        let settle_age = settle_age.map(|age| if is_raw { config.settle_after } else { age });
-        segment.is_fast()
-            && !history.has_no_size_gain
-            && settle_age.is_some_and(|age| segment.creation_time + age / divisor <= *now)
+        let is_raw = segment.size >= segment.estimate_page_count() * PAGE_SIZE;
+        let age = if is_raw { config.settle_after / divisor } else { age / divisor };
+        may_settle && segment.is_fast() && !history.has_no_size_gain && segment.creation_time + age <= *now
     };
-    let is_any_due = available.iter().any(|(_, segment, history)| is_older(segment, history, 1));
+    let count_older_pages = |age| -> usize {
+        let segments = available.iter().filter(|(_, segment, history)| is_older(segment, history, age, 1));
+        segments.map(|(_, segment, _)| segment.estimate_page_count()).sum()
+    };
+    let is_urgent = is_short_of_memory
+        && count_older_pages(SHORTAGE_SETTLE_AGE)
+            > SHORTAGE_ROUND_PAGES.min(scope_page_count / SHORTAGE_ROUND_DIVISOR);
+    let settle_age = config.settle_after.min(if is_urgent { SHORTAGE_SETTLE_AGE } else { Duration::MAX });
+    // Once one segment is old enough, those of half its age join it.
+    let is_any_due = available.iter().any(|(_, segment, history)| is_older(segment, history, settle_age, 1));
     let build_candidate = |(key, segment, history): &(SegmentKey, &Segment, &History)| {
         let (is_requested, is_due) =
-            (history.requested_bytes > 0, is_any_due && is_older(segment, history, 2));
+            (history.requested_bytes > 0, is_any_due && is_older(segment, history, settle_age, 2));
         let reason = match lane {
             Lane::Collection => Reason::Garbage,
             Lane::Settling if is_requested => Reason::Request,
@@ -226,6 +244,7 @@ pub fn select_sources(
                 score,
                 page_count,
                 is_content_known: segment.content.is_some(),
+                is_fast: segment.is_fast(),
                 has_rejected_moves: history.has_rejected_moves,
                 failure_count: history.failure_count,
             },
@@ -269,11 +288,15 @@ pub fn select_sources(
     };
     let (method, mut page_count) = (sources.first().map(get_method), 0);
     sources.retain(|candidate| Some(get_method(candidate)) == method);
-    sources.truncate(MAX_SOURCES);
+    let is_private_settling = scope.is_private() && lane == Lane::Settling;
+    sources.truncate(if is_private_settling { MAX_PRIVATE_SETTLING_SOURCES } else { MAX_SOURCES });
+    let selected_page_count: usize = sources.iter().map(|candidate| candidate.page_count).sum();
     let max_page_count = match sources.first().map(|candidate| candidate.reason) {
         _ if !scope.is_private() => MAX_SHARED_ROUND_PAGES,
         // The VM may be about to wait for the descriptors.
         Some(Reason::Descriptor) => MAX_SEGMENT_PAGES,
+        // One task encodes this many. The last round takes the rest, so that none is small.
+        _ if is_private_settling && selected_page_count >= MAX_PRIVATE_ROUND_PAGES => MAX_SEGMENT_PAGES,
         _ => MAX_PRIVATE_ROUND_PAGES,
     };
     sources.retain(|candidate| {

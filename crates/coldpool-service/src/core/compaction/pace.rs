@@ -1,0 +1,79 @@
+//! How soon segments are settled, and how many workers and how much memory that may take.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use coldpool_segment::DomainId;
+
+use crate::core::{Context, Time};
+
+/// How long reclaims of headroom take to raise the working memory.
+const RECLAIM_DELAY: Duration = Duration::from_millis(100);
+/// The VMs get their headroom back once no scope has been settled for this long.
+const WORKING_CLAIM_DURATION: Duration = Duration::from_secs(2);
+/// An eviction frees about twenty times as much per CPU second as settling does, so a shortage that it ends within this
+/// time starts no settling.
+const MIN_SHORTAGE_DURATION: Duration = Duration::from_secs(3);
+
+/// Headroom that the budget keeps from the VMs, so that settling has the memory to use all of its workers.
+#[derive(Clone, Copy)]
+struct WorkingClaim {
+    bytes: usize,
+    increase_time: Time,
+    expiry_time: Time,
+}
+
+#[derive(Default)]
+pub struct SettlingPace {
+    working_claim: Option<WorkingClaim>,
+    /// Since when each domain has been unable to afford fast records.
+    shortage_times: BTreeMap<DomainId, Time>,
+}
+
+impl SettlingPace {
+    pub fn get_deadline(&self) -> Option<Time> {
+        self.working_claim.map(|claim| claim.expiry_time)
+    }
+
+    /// Passes the claim to the budget.
+    pub fn advance(&mut self, context: &mut Context) {
+        self.working_claim.take_if(|claim| claim.expiry_time <= context.now);
+        context.budget.set_working_claim(self.working_claim.map_or(0, |claim| claim.bytes));
+    }
+
+    /// Returns whether `domain` has lacked memory for so long that its segments should be settled early.
+    pub fn check_shortage(&mut self, domain: DomainId, context: &Context) -> bool {
+        if context.budget.can_afford_larger_records(domain) {
+            self.shortage_times.remove(&domain);
+            return false;
+        }
+        *self.shortage_times.entry(domain).or_insert(context.now) + MIN_SHORTAGE_DURATION <= context.now
+    }
+
+    /// The workers that all settling rounds together may use.
+    pub fn get_task_limit(&self, is_requested: bool, context: &Context) -> usize {
+        let worker_count = context.config.get_worker_count();
+        match is_requested {
+            // Some rounds are waiting for their holders' bitmaps.
+            true => worker_count + worker_count.div_ceil(8),
+            false if context.budget.is_short_of_memory() => worker_count.div_ceil(2),
+            false => worker_count.div_ceil(4),
+        }
+    }
+
+    /// Has the budget free `needed_bytes` for a round, if that exceeds `available_bytes`. Returns whether that is still
+    /// under way.
+    pub fn claim_memory(&mut self, needed_bytes: usize, available_bytes: usize, context: &Context) -> bool {
+        let (now, expiry_time) = (context.now, context.now + WORKING_CLAIM_DURATION);
+        self.working_claim.iter_mut().for_each(|claim| claim.expiry_time = expiry_time);
+        if needed_bytes <= available_bytes {
+            return false;
+        }
+        // Doubling reaches the memory for all workers within a few delays.
+        let bytes = context.budget.compute_working_claim(needed_bytes);
+        if bytes > self.working_claim.map_or(0, |claim| claim.bytes + claim.bytes / 8) {
+            self.working_claim = Some(WorkingClaim { bytes, increase_time: now, expiry_time });
+        }
+        self.working_claim.is_some_and(|claim| now < claim.increase_time + RECLAIM_DELAY)
+    }
+}
