@@ -18,7 +18,10 @@ use coldpool_segment::{BaseId, DomainId, MAX_BASES, PAGE_SIZE, SegmentId};
 use super::budget::Budget;
 use super::registry::Registry;
 use super::store::Store;
-use super::{Action, Attachment, BaseDigest, BaseInfo, ClientKey, Outbox, Output, Record, SegmentKey, Time};
+use super::{
+    Action, Attachment, BaseDigest, BaseInfo, ClientKey, Outbox, Output, Record, RequestEncoding, SegmentKey,
+    Time,
+};
 
 /// Limit on the copies that clients can make the service keep open.
 pub const MAX_BASE_COPIES: usize = 2 * MAX_BASES;
@@ -389,7 +392,9 @@ impl Bases {
     /// Keeps the copies with which `action` encodes pages open until [`Self::unpin_copies`].
     pub fn pin_copies(&mut self, action: &Action) {
         let (job, ids) = match action {
-            Action::Encode { segment, bases, .. } => (EncodingJob::Publication(*segment), bases),
+            Action::Encode(RequestEncoding { segment, bases, .. }) => {
+                (EncodingJob::Publication(*segment), bases)
+            }
             Action::Rewrite(rewrite) => (EncodingJob::Round(rewrite.round), &rewrite.bases),
             _ => return,
         };

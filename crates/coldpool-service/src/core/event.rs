@@ -167,17 +167,7 @@ pub enum Action {
         connection: Option<ConnectionKey>,
         should_create: bool,
     },
-    /// Encodes the `pages` of the request in the present event as blocks from `first_block_index` on.
-    Encode {
-        segment: SegmentKey,
-        identity: DomainId,
-        encodings: EncodingSet,
-        codec: FastCodec,
-        bases: Vec<SegmentId>,
-        first_block_index: usize,
-        /// Each page's index in the request, and the fingerprint that the client claims.
-        pages: Vec<(usize, Fingerprint)>,
-    },
+    Encode(RequestEncoding),
     Seal(SegmentKey),
     UpdateIndex(IndexJob),
     CloseSegment(SegmentKey),
@@ -213,6 +203,20 @@ pub enum Action {
         count: u64,
         refusal: Refusal,
     },
+}
+
+/// Encodes the `pages` of the request in the present event as blocks from `first_block_index` on.
+pub struct RequestEncoding {
+    pub segment: SegmentKey,
+    pub identity: DomainId,
+    pub encodings: EncodingSet,
+    pub codec: FastCodec,
+    pub bases: Vec<SegmentId>,
+    pub first_block_index: usize,
+    /// Each page's index in the request, and the fingerprint that the client claims.
+    pub pages: Vec<(usize, Fingerprint)>,
+    /// The segment has no other request, so `Sealed` follows `Encoded` without [`Action::Seal`].
+    pub should_seal: bool,
 }
 
 /// A descriptor that a message carries.

@@ -77,18 +77,11 @@ impl Service {
             Action::CheckSpillDisk { connection, should_create } => {
                 self.check_spill_disk(connection, should_create)
             }
-            Action::Encode { segment, identity, encodings, codec, bases, first_block_index, pages } => {
+            Action::Encode(encoding) => {
                 let request = self.request.take().expect("only a valid request is encoded");
-                self.segments.encode_request(
-                    segment,
-                    identity,
-                    (encodings, codec, self.bases.list_mappings(&bases)),
-                    first_block_index,
-                    request,
-                    &pages,
-                );
+                self.encode_request(encoding, request);
             }
-            Action::Seal(segment) => self.segments.seal_segment(segment),
+            Action::Seal(segment) => self.seal_segment(segment),
             Action::UpdateIndex(job) => {
                 let mailbox = self.handle.0.clone();
                 self.indexers.submit(move |_| mailbox.post_event(Event::IndexUpdated(job.apply_changes())));
@@ -161,9 +154,7 @@ impl Service {
     fn open_attachment(&mut self, key: ConnectionKey, attachment: Attachment) -> io::Result<OwnedFd> {
         match attachment {
             Attachment::LockedRecord(id) => self.ledger.lock_record(id),
-            Attachment::Segment(segment) => {
-                reopen_file(&self.segments.get_file(segment).ok_or(io::ErrorKind::NotFound)?.file)
-            }
+            Attachment::Segment(segment) => self.segments.open_description(segment),
             Attachment::Base(id) => reopen_file(self.bases.get_file(id).ok_or(io::ErrorKind::NotFound)?),
             Attachment::SpillFile => {
                 let connection = self.sockets.get_connection(key).ok_or(io::ErrorKind::NotConnected)?;

@@ -15,6 +15,7 @@ mod inspector;
 mod ledger;
 mod log;
 mod processes;
+mod requests;
 mod rewrite;
 mod segment_file;
 mod segment_writer;
@@ -61,6 +62,7 @@ use self::inspector::Inspector;
 use self::ledger::Ledger;
 use self::log::Log;
 use self::processes::{ClientProcesses, Markers, read_start_time};
+use self::requests::Requests;
 use self::segments::Segments;
 use self::sockets::Sockets;
 pub use self::spill::probe_spill_directory;
@@ -159,6 +161,7 @@ pub struct Service {
     client_processes: ClientProcesses,
     former_members: FormerMembers,
     sockets: Sockets,
+    requests: Requests,
     segments: Segments,
     indexers: Workers,
     bases: BaseFiles,
@@ -189,6 +192,7 @@ impl Service {
             Sockets::new(DELETION_TOKEN, runtime_directory.get_lock(), mailbox.clone())?,
             Segments::new(mailbox.clone())?,
         );
+        let requests = Requests::new()?;
         let operator_listener = runtime_directory.bind_operator_socket()?;
         let sources = [
             (MAILBOX_TOKEN, mailbox.waker.as_fd()),
@@ -263,6 +267,7 @@ impl Service {
             client_processes,
             former_members,
             sockets,
+            requests,
             segments,
             indexers,
             bases,
@@ -343,6 +348,7 @@ impl Service {
             let actions = self.core.advance(self.start_time.elapsed());
             self.segments.encoders.set_urgent(self.core.is_short_of_memory());
             self.execute_actions(actions);
+            self.segments.submit_closes();
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
 use super::former_members::FormerMembers;
-use super::segments::SEALER_THREAD_NAME;
+use super::requests::SEALER_THREAD_NAME;
 use crate::config::{DomainConfig, MAX_BYTES};
 use crate::core::{EarlierProcess, ProcessMemory};
 

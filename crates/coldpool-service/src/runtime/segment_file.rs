@@ -1,6 +1,7 @@
 //! A sealed segment that the service has open.
 
 use std::io;
+use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
@@ -16,6 +17,12 @@ use zerocopy::{FromBytes, FromZeros, IntoBytes};
 use super::processes::is_privileged;
 use crate::core::{SegmentInfo, iterate_pages};
 
+enum FingerprintTable {
+    /// The index compares against these, so fingerprints exist once in RAM.
+    Mapped(SealedMapping),
+    Copied(Vec<Fingerprint>),
+}
+
 pub struct SegmentFile {
     pub file: SealedFile,
     pub header: Header,
@@ -23,13 +30,17 @@ pub struct SegmentFile {
     base_savings: Vec<usize>,
     /// It exceeds the size if the file has huge pages.
     allocated_bytes: usize,
-    /// The index compares against these, so fingerprints exist once in RAM.
-    fingerprints: SealedMapping,
+    fingerprints: FingerprintTable,
 }
 
 impl AsRef<[Fingerprint]> for SegmentFile {
     fn as_ref(&self) -> &[Fingerprint] {
-        <[Fingerprint]>::ref_from_bytes(&self.fingerprints).expect("the header was checked against the size")
+        match &self.fingerprints {
+            FingerprintTable::Mapped(bytes) => {
+                <[Fingerprint]>::ref_from_bytes(bytes).expect("the header was checked against the size")
+            }
+            FingerprintTable::Copied(fingerprints) => fingerprints,
+        }
     }
 }
 
@@ -100,20 +111,35 @@ pub fn reopen_file(file: &SealedFile) -> io::Result<OwnedFd> {
 
 impl SegmentFile {
     pub fn open(file: SealedFile, identity: DomainId) -> io::Result<Self> {
+        Self::open_with(file, identity, |file, range| {
+            // A page with a memory error fails a read, but would look like unused pages through the mapping.
+            let mut offsets = range.clone().step_by(PAGE_SIZE).chain(range.clone().last());
+            offsets.try_for_each(|offset| file.read_bytes(offset, &mut [0]))?;
+            file.map_tail(range.start).map(FingerprintTable::Mapped)
+        })
+    }
+
+    /// Copies the fingerprints, because the end of a mapping interrupts every core that runs a worker.
+    pub fn open_briefly(file: SealedFile, identity: DomainId) -> io::Result<Self> {
+        Self::open_with(file, identity, |file, range| {
+            let mut fingerprints = vec![Fingerprint::UNUSED; range.len() / size_of::<Fingerprint>()];
+            file.read_bytes(range.start, fingerprints.as_mut_bytes())?;
+            Ok(FingerprintTable::Copied(fingerprints))
+        })
+    }
+
+    fn open_with(
+        file: SealedFile,
+        identity: DomainId,
+        load_fingerprints: impl FnOnce(&SealedFile, Range<usize>) -> io::Result<FingerprintTable>,
+    ) -> io::Result<Self> {
         let id = SegmentId(file.get_inode_number());
         let header = read_header(file.get_file(), file.get_size(), id, identity).map_err(io::Error::other)?;
         let allocated_bytes = measure_own_file(&file)?;
-        // A page with a memory error fails a read, but would look like unused pages through the mapping.
-        let (range, mut buffer) = (header.get_fingerprint_range(), [0]);
-        range
-            .clone()
-            .step_by(PAGE_SIZE)
-            .chain(range.last())
-            .try_for_each(|offset| file.read_bytes(offset, &mut buffer))?;
         Ok(Self {
             base_ids: read_base_ids(&file, &header)?,
             base_savings: read_base_savings(&file, &header)?,
-            fingerprints: file.map_tail(header.get_fingerprint_range().start)?,
+            fingerprints: load_fingerprints(&file, header.get_fingerprint_range())?,
             file,
             header,
             allocated_bytes,

@@ -10,8 +10,6 @@ use coldpool_segment::{
     FastEncoder, Fingerprint, GROUP_PAGES, Page, Record, SegmentFormat, SegmentId, SegmentWriter,
 };
 
-use super::segment_file::SegmentFile;
-
 /// Limit on the pages that a worker holds at once.
 pub const BUFFER_PAGES: usize = 64;
 
@@ -24,12 +22,12 @@ pub fn seal_writer(
     writer: SegmentWriter,
     identity: DomainId,
     is_recompressed: bool,
-) -> io::Result<SegmentFile> {
+) -> io::Result<SealedFile> {
     let id = SegmentId(writer.get_sink().metadata()?.ino());
     let (file, header) = writer.finish(id, identity, is_recompressed)?;
     // Frees the rest of the last huge page, if tmpfs uses those.
     file.set_len(header.get_size() as u64)?;
-    SegmentFile::open(SealedFile::seal(file)?, identity)
+    SealedFile::seal(file)
 }
 
 /// Returns those of `items` whose page no base has.

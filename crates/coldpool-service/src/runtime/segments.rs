@@ -1,45 +1,50 @@
-//! The files behind the core's segment keys, from the first page that is encoded until the kernel frees them.
+//! The files behind the core's segment keys, from their sealing until the kernel frees them.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::{self, File};
-use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{fs, io};
 
 use coldpool_linux::memfd::SealedFile;
-use coldpool_linux::thread::Yielder;
-use coldpool_segment::{
-    Appender, Base, DomainId, EncodingSet, FastCodec, Fingerprint, GROUP_PAGES, PAGE_SIZE, Page, SegmentId,
-    SegmentWriter,
-};
+use coldpool_segment::{Base, SegmentId};
 use rustix::fs::inotify;
 
-use super::segment_file::{SegmentFile, SegmentView};
-use super::segment_writer::{BUFFER_PAGES, RequestEncoder, create_writer, seal_writer, select_other_pages};
-use super::workers::{BlockingThread, Mailbox, Workers};
+use super::segment_file::{SegmentFile, SegmentView, reopen_file};
+use super::workers::{Mailbox, Workers};
 use crate::core::{Event, SegmentInfo, SegmentKey};
 
-/// Every service has a thread of this name.
-pub const SEALER_THREAD_NAME: &str = "coldpool-seal";
+/// One task closes files until they have this size, which frees them within a few milliseconds.
+const CLOSING_TASK_BYTES: usize = 16 << 20;
 
-/// A request is split, so that one VM can use several workers. Smaller parts would wait for the segment's inode lock.
-const TASK_PAGES: usize = 512;
+/// What a worker has done for the event loop, for a segment that is delivered once and then closed.
+pub struct Preparation {
+    description: Option<OwnedFd>,
+    watch: Option<i32>,
+}
+
+impl Preparation {
+    /// The event loop repeats a step that fails, and reports its error.
+    pub fn new(file: &SealedFile, inotify: &OwnedFd) -> Self {
+        Self { description: reopen_file(file).ok(), watch: add_watch(inotify, file).ok() }
+    }
+}
+
+fn add_watch(inotify: &OwnedFd, file: &SealedFile) -> io::Result<i32> {
+    Ok(inotify::add_watch(inotify, file.get_proc_path(), inotify::WatchFlags::DELETE_SELF)?)
+}
 
 pub struct Segments {
     files: HashMap<SegmentKey, Arc<SegmentFile>>,
-    /// The segments that publication is writing, with their identities, or the first error of each.
-    writers: HashMap<SegmentKey, io::Result<(Arc<SegmentWriter>, DomainId)>>,
     /// Reports when the last descriptor and mapping of a closed segment are gone, in any process.
-    inotify: OwnedFd,
+    pub inotify: Arc<OwnedFd>,
     watches: HashMap<i32, SegmentKey>,
+    preparations: HashMap<SegmentKey, Preparation>,
+    /// The files for the next call of [`Self::submit_closes`].
+    closing_files: Vec<(SegmentKey, Arc<SegmentFile>)>,
     pub encoders: Workers,
     /// The last close frees a segment's pages, which takes up to a second per GiB.
     pub closers: Workers,
-    /// Sealing waits while the kernel swaps out one of the file's pages.
-    sealer: BlockingThread,
     mailbox: Mailbox,
 }
 
@@ -53,12 +58,12 @@ impl Segments {
     pub fn new(mailbox: Mailbox) -> io::Result<Self> {
         Ok(Self {
             files: HashMap::new(),
-            writers: HashMap::new(),
-            inotify: inotify::init(inotify::CreateFlags::CLOEXEC | inotify::CreateFlags::NONBLOCK)?,
+            inotify: Arc::new(inotify::init(inotify::CreateFlags::CLOEXEC | inotify::CreateFlags::NONBLOCK)?),
+            preparations: HashMap::new(),
+            closing_files: Vec::new(),
             watches: HashMap::new(),
             encoders: Workers::new("coldpool-encode"),
             closers: Workers::new("coldpool-free"),
-            sealer: BlockingThread::spawn(SEALER_THREAD_NAME)?,
             mailbox,
         })
     }
@@ -80,93 +85,58 @@ impl Segments {
         self.files.entry(key).insert_entry(Arc::new(file)).get().describe()
     }
 
-    pub fn encode_request(
-        &mut self,
-        key: SegmentKey,
-        identity: DomainId,
-        (encodings, codec, bases): (EncodingSet, FastCodec, Vec<Arc<Base>>),
-        first_block_index: usize,
-        request: File,
-        pages: &[(usize, Fingerprint)],
-    ) {
-        let writer =
-            self.writers.entry(key).or_insert_with(|| Ok((Arc::new(create_writer(encodings)?), identity)));
-        let build_event =
-            move |stored_bytes| Event::Encoded { segment: key, first_block_index, stored_bytes };
-        let Ok((writer, _)) = writer else {
-            self.closers.submit(|_| drop(request));
-            return self.mailbox.post_event(build_event(0));
-        };
-        let (request, remaining_count) =
-            (Arc::new(request), Arc::new(AtomicUsize::new(pages.len().div_ceil(TASK_PAGES))));
-        let stored_bytes = Arc::new(AtomicUsize::new(0));
-        for (task_index, pages) in pages.chunks(TASK_PAGES).map(<[_]>::to_vec).enumerate() {
-            let (writer, request, remaining_count, mailbox) =
-                (writer.clone(), request.clone(), remaining_count.clone(), self.mailbox.clone());
-            let group_index = first_block_index + task_index * TASK_PAGES / GROUP_PAGES;
-            let (bases, stored_bytes) = (bases.clone(), stored_bytes.clone());
-            self.encoders.submit(move |buffer| {
-                let encoder = RequestEncoder::new(encodings, codec, &bases);
-                let result = encode_pages(
-                    &writer,
-                    encoder,
-                    Appender::new(group_index, &bases),
-                    &request,
-                    &pages,
-                    buffer,
-                );
-                drop((writer, request));
-                match result {
-                    Ok(bytes) => _ = stored_bytes.fetch_add(bytes, Ordering::Relaxed),
-                    Err(error) => {
-                        mailbox.post(move |service| drop(service.segments.writers.insert(key, Err(error))))
-                    }
-                }
-                if remaining_count.fetch_sub(1, Ordering::AcqRel) == 1 {
-                    mailbox.post_event(build_event(stored_bytes.load(Ordering::Relaxed)));
-                }
-            });
-        }
+    pub fn set_preparation(&mut self, key: SegmentKey, preparation: Preparation) {
+        self.preparations.insert(key, preparation);
     }
 
-    pub fn seal_segment(&mut self, key: SegmentKey) {
-        let writer = self.writers.remove(&key).expect("a segment with pages has a writer");
-        let mailbox = self.mailbox.clone();
-        self.sealer.submit(move || {
-            let file = writer
-                .and_then(|(writer, identity)| {
-                    let writer = Arc::into_inner(writer).expect("a task drops its writer before it reports");
-                    seal_writer(writer, identity, false)
-                })
-                .map_err(|error| error.to_string());
-            mailbox.post(move |service| {
-                let result = file.map(|file| service.segments.insert_file(key, file));
-                service.dispatch(Event::Sealed { segment: key, result });
-            });
-        });
+    /// Returns a description of the file for a client.
+    pub fn open_description(&mut self, key: SegmentKey) -> io::Result<OwnedFd> {
+        match self.preparations.get_mut(&key).and_then(|preparation| preparation.description.take()) {
+            Some(description) => Ok(description),
+            None => reopen_file(&self.get_file(key).ok_or(io::ErrorKind::NotFound)?.file),
+        }
     }
 
     /// Returns the segment whose deletion will not be reported, if any, and why.
     pub fn close_segment(&mut self, key: SegmentKey) -> Result<Option<SegmentKey>, io::Error> {
         let Some(file) = self.files.remove(&key) else { return Ok(None) };
-        let result = self.watch_deletion(&file.file, key);
-        let mailbox = self.mailbox.clone();
-        self.closers.submit(move |_| {
-            drop(file);
-            mailbox.post(move |service| {
-                service.report_deletions();
-                service.dispatch(Event::SegmentClosed(key));
-            });
-        });
+        let result = match self.preparations.remove(&key).and_then(|preparation| preparation.watch) {
+            Some(watch) => Ok(self.record_watch(watch, key)),
+            None => self.watch_deletion(&file.file, key),
+        };
+        self.closing_files.push((key, file));
         result
+    }
+
+    /// Hands the files of all calls of [`Self::close_segment`] to the closers, with few wake-ups.
+    pub fn submit_closes(&mut self) {
+        while !self.closing_files.is_empty() {
+            let mut bytes = 0;
+            let take_file = || {
+                let (key, file) = self.closing_files.pop_if(|_| bytes < CLOSING_TASK_BYTES)?;
+                bytes += file.file.get_size();
+                Some((key, file))
+            };
+            let (keys, files): (Vec<_>, Vec<_>) = std::iter::from_fn(take_file).unzip();
+            let mailbox = self.mailbox.clone();
+            self.closers.submit(move |_| {
+                drop(files);
+                mailbox.post(move |service| {
+                    service.report_deletions();
+                    keys.into_iter().for_each(|key| service.dispatch(Event::SegmentClosed(key)));
+                });
+            });
+        }
     }
 
     /// Has the deletion of `file` reported under `key`. Returns the key that this replaces, if any.
     pub fn watch_deletion(&mut self, file: &SealedFile, key: SegmentKey) -> io::Result<Option<SegmentKey>> {
-        let watch =
-            inotify::add_watch(&self.inotify, file.get_proc_path(), inotify::WatchFlags::DELETE_SELF)?;
+        Ok(self.record_watch(add_watch(&self.inotify, file)?, key))
+    }
+
+    fn record_watch(&mut self, watch: i32, key: SegmentKey) -> Option<SegmentKey> {
         // A file that came back under another key and left again is charged only under that one.
-        Ok(self.watches.insert(watch, key).filter(|earlier_key| *earlier_key != key))
+        self.watches.insert(watch, key).filter(|earlier_key| *earlier_key != key)
     }
 
     pub fn take_deleted_segments(&mut self) -> Vec<SegmentKey> {
@@ -200,30 +170,4 @@ impl Segments {
             }
         });
     }
-}
-
-/// Encodes `pages` of `request`, given by ascending index and claimed fingerprint. Its client may be rewriting it, so they are copied.
-/// Returns the size of the records.
-fn encode_pages(
-    writer: &SegmentWriter,
-    mut encoder: RequestEncoder,
-    mut appender: Appender,
-    request: &File,
-    pages: &[(usize, Fingerprint)],
-    buffer: &mut [Page],
-) -> io::Result<usize> {
-    let mut yielder = Yielder::default();
-    for pages in pages.chunks(BUFFER_PAGES) {
-        let (indexes, mut fingerprints): (Vec<_>, Vec<_>) = pages.iter().copied().unzip();
-        let base_pages = encoder.matcher.find_equal_pages(&fingerprints);
-        let mut unread = &mut *buffer;
-        for run in select_other_pages(&indexes, &base_pages).chunk_by(|first, second| first + 1 == *second) {
-            let destination = unread.split_off_mut(..run.len()).expect("the buffer holds BUFFER_PAGES");
-            request.read_exact_at(destination.as_flattened_mut(), (run[0] * PAGE_SIZE) as u64)?;
-        }
-        encoder.append_pages((writer, &mut appender), &base_pages, &mut fingerprints, buffer)?;
-        yielder.yield_if_due();
-    }
-    appender.flush(writer)?;
-    Ok(appender.get_byte_count())
 }

@@ -104,6 +104,12 @@ impl Workers {
         self.queue.0.lock().thread_count
     }
 
+    /// The tasks that could start now, beside those that are queued.
+    pub fn count_free_threads(&self) -> usize {
+        let queue = self.queue.0.lock();
+        (queue.max_thread_count + queue.idle_count).saturating_sub(queue.thread_count + queue.tasks.len())
+    }
+
     /// Runs `task` on a worker, with a buffer of [`BUFFER_PAGES`].
     pub fn submit(&self, task: impl FnOnce(&mut [Page]) + Send + 'static) {
         let (task, mut queue) = (Box::new(task), self.queue.0.lock());

@@ -470,21 +470,29 @@ impl Host {
             Action::CheckSpillDisk { connection, .. } => {
                 (5000, Event::SpillDiskChecked { connection, result: Ok(DISK) })
             }
-            Action::Encode { segment, identity, first_block_index, pages, .. } => {
+            Action::Encode(RequestEncoding {
+                segment,
+                identity,
+                first_block_index,
+                pages,
+                should_seal,
+                ..
+            }) => {
                 service.encode_pages(
                     segment,
                     identity,
                     first_block_index,
                     pages.iter().map(|(index, _)| self.request[*index]),
                 );
-                (
-                    2000,
-                    Event::Encoded {
-                        segment,
-                        first_block_index,
-                        stored_bytes: pages.len() * STORED_PAGE_BYTES,
-                    },
-                )
+                let event = Event::Encoded {
+                    segment,
+                    first_block_index,
+                    stored_bytes: pages.len() * STORED_PAGE_BYTES,
+                };
+                if should_seal {
+                    return self.execute_action(Action::Seal(segment)).or(Some(event));
+                }
+                (2000, event)
             }
             Action::Seal(segment) => {
                 let (identity, pages) = service.open_segments.remove(&segment).unwrap();

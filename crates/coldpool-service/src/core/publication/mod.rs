@@ -24,7 +24,9 @@ use super::budget::{Charge, Resource};
 use super::compaction::Compaction;
 use super::registry::{Scope, ScopeKey};
 use super::store::{IndexState, MAX_INDEX_BYTES_PER_PAGE, Origin};
-use super::{Action, ClientKey, ConnectionKey, Context, Location, SegmentInfo, SegmentKey, Time};
+use super::{
+    Action, ClientKey, ConnectionKey, Context, Location, RequestEncoding, SegmentInfo, SegmentKey, Time,
+};
 
 /// How long an open segment accepts requests.
 const OPEN_DURATION: Duration = Duration::from_millis(60);
@@ -173,13 +175,13 @@ impl Publication {
         job.charges.push(context.budget.charge(scope.domain, Resource::Descriptors, 1));
         segment.jobs.push(job);
         if !pages.is_empty() {
-            segment.encoding_count += 1;
+            (segment.encoding_count, segment.is_sealing) = (segment.encoding_count + 1, scope.is_private());
             let (segment, identity) = (segment.key, scope.identity);
             // The retry after a mismatch depends on nothing but its own request.
             let mut bases =
                 if request.may_deduplicate { context.list_bases(scope.domain) } else { Vec::new() };
             context.bases.limit_new_copies(client, &mut bases);
-            context.outbox.push_action(Action::Encode {
+            context.outbox.push_action(Action::Encode(RequestEncoding {
                 segment,
                 identity,
                 encodings,
@@ -187,7 +189,8 @@ impl Publication {
                 bases,
                 first_block_index,
                 pages: pages.into_iter().map(|index| (index, request.fingerprints[index])).collect(),
-            });
+                should_seal: scope.is_private(),
+            }));
         }
         Ok(())
     }
@@ -334,12 +337,11 @@ impl Publication {
         result: Result<Option<SegmentInfo>, String>,
         context: &mut Context,
     ) {
-        let segment = self
-            .open_segments
-            .values_mut()
-            .find_map(|segments| segments.pop_front_if(|segment| segment.key == key));
+        let segment = self.open_segments.values_mut().find_map(|segments| {
+            segments.iter().position(|segment| segment.key == key).and_then(|index| segments.remove(index))
+        });
         let OpenSegment { scope, jobs, descriptor, encodings, pages, .. } =
-            segment.expect("only the oldest open segment is sealed");
+            segment.expect("a segment is sealed once");
         self.open_segments.retain(|_, segments| !segments.is_empty());
         self.unindexed_segments.extend((!scope.is_private()).then_some((scope.key, key, encodings, pages)));
         context.budget.release([descriptor]);

@@ -148,6 +148,7 @@ impl Output<'_> {
         appender.flush(&writer)?;
         let file =
             seal_writer(writer, self.rewrite.identity, self.rewrite.profile == CompressionProfile::Dense)?;
+        let file = SegmentFile::open(file, self.rewrite.identity)?;
         self.outputs.segments.lock()[position] = Some(file);
         Ok(())
     }
