@@ -375,7 +375,11 @@ impl Host {
             return;
         };
         let inspection = match &message {
-            ClientMessage::Hello { .. } | ClientMessage::Admit { .. } => Inspection::Process(MEMORY),
+            ClientMessage::Hello { .. } | ClientMessage::Admit { .. } => {
+                let region_bytes =
+                    self.vms[service.connections[&connection]].region_bytes.unwrap_or(REGION_BYTES);
+                Inspection::Process(ProcessMemory { claim_limit_bytes: 4 * region_bytes, ..MEMORY })
+            }
             ClientMessage::Publish { fingerprints, .. } => {
                 self.request.clone_from(fingerprints);
                 Inspection::Request

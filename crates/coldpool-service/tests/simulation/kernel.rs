@@ -25,7 +25,7 @@ pub struct File {
     /// A page is nothing but its fingerprint here.
     pub pages: Arc<Vec<Fingerprint>>,
     pub size: usize,
-    is_recompressed: bool,
+    pub is_recompressed: bool,
     is_owned: Cell<bool>,
     /// The trust domain of its first holder.
     pub tenant: Cell<Option<usize>>,

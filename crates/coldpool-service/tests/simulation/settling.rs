@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use coldpool_protocol::Capabilities;
+use coldpool_segment::MAX_SEGMENT_PAGES;
 
 use crate::host::Host;
-use crate::vm::{Page, Vm};
+use crate::vm::{Page, REGION_BYTES, Vm};
 
 const BATCH_INTERVAL: Duration = Duration::from_millis(20);
 /// The host has a budget for this many VMs, which makes the working reserve large enough for several workers.
@@ -15,10 +16,32 @@ const HOST_VM_COUNT: usize = 256;
 pub fn start_host(dense_rewrite_duration: Duration) -> Host {
     let mut host = Host::new(1, HOST_VM_COUNT);
     host.dense_rewrite_duration = dense_rewrite_duration;
-    host.start_vm(0);
-    host.update_vm(0, |vm| *vm = Vm { capabilities: Capabilities::ALL, is_running: true, ..Vm::default() });
-    host.run_for(Duration::from_secs(5));
+    start_empty_vms(&mut host, 1);
     host
+}
+
+fn start_empty_vms(host: &mut Host, count: usize) {
+    for index in 0..count {
+        host.start_vm(index);
+        host.update_vm(index, |vm| {
+            *vm = Vm { tenant: index, capabilities: Capabilities::ALL, is_running: true, ..Vm::default() }
+        });
+    }
+    host.run_for(Duration::from_secs(5));
+}
+
+fn evict_new_pages(host: &mut Host, index: usize, count: usize) {
+    let pages: Vec<_> =
+        (0..count).map(|_| Page { content: host.generate_unique_content(), location: None }).collect();
+    host.vms[index].pages.extend(pages);
+    while host.vms[index].pages.iter().any(|page| page.location.is_none()) {
+        host.update_vm(index, Vm::evict_pages);
+        host.run_for(BATCH_INTERVAL);
+    }
+}
+
+fn count_dense_pages(vm: &Vm) -> usize {
+    vm.pages.iter().filter_map(|page| page.location).filter(|(id, _)| vm.files[id].is_recompressed).count()
 }
 
 /// Evicts each of `count` new pages into a segment of its own.
@@ -60,15 +83,21 @@ fn vm_at_its_limit_of_segments_waits_for_a_merge_and_is_not_refused() {
 }
 
 #[test]
-fn request_settles_one_vm_in_several_rounds_at_once() {
+fn request_settles_one_large_vm_in_several_rounds_at_once() {
     const REWRITE_DURATION: Duration = Duration::from_secs(10);
-    let mut host = start_host(REWRITE_DURATION);
-    evict_single_pages(&mut host, 150);
+    const ROUND_COUNT: usize = 3;
+    let mut host = Host::new(1, 16 * HOST_VM_COUNT);
+    host.dense_rewrite_duration = REWRITE_DURATION;
+    host.start_vm(0);
+    let (capabilities, region_bytes) = (Capabilities::ALL, Some(32 << 30));
+    host.update_vm(0, |vm| *vm = Vm { capabilities, region_bytes, is_running: true, ..Vm::default() });
+    host.run_for(Duration::from_secs(5));
+    evict_new_pages(&mut host, 0, ROUND_COUNT * MAX_SEGMENT_PAGES);
     request_compaction(&mut host);
     host.run_for(REWRITE_DURATION + Duration::from_secs(1));
     let status = host.get_status().compaction;
-    assert_eq!((status.finished_round_count, status.requested_bytes, status.skipped_bytes), (2, 0, 0));
-    assert_eq!(host.vms[0].moved_page_count, 150);
+    assert_eq!((status.finished_round_count, status.requested_bytes), (ROUND_COUNT as u64, 0));
+    assert_eq!(count_dense_pages(&host.vms[0]), ROUND_COUNT * MAX_SEGMENT_PAGES);
 }
 
 #[test]
@@ -83,4 +112,58 @@ fn request_survives_a_round_whose_outputs_exceed_its_memory() {
         assert_eq!((status.requested_bytes, status.skipped_bytes > 0), (0, is_skipped));
         assert_eq!(host.vms[0].moved_page_count == 0, is_skipped);
     }
+}
+
+#[test]
+fn merged_pages_keep_their_age() {
+    let mut host = start_host(Duration::ZERO);
+    evict_single_pages(&mut host, 150);
+    host.run_for(host.config.settle_after / 4 * 3);
+    evict_single_pages(&mut host, 20);
+    assert!(host.vms[0].moved_page_count > 0 && count_dense_pages(&host.vms[0]) == 0);
+
+    host.run_for(host.config.settle_after / 4);
+    assert!(count_dense_pages(&host.vms[0]) >= 96, "{} pages are dense", count_dense_pages(&host.vms[0]));
+}
+
+#[test]
+fn lasting_shortage_settles_segments_early_and_a_brief_one_does_not() {
+    let mut host = Host::new(1, 3);
+    host.config.settle_after = Duration::from_secs(3600);
+    host.kill_service();
+    host.start_service();
+    start_empty_vms(&mut host, 2);
+    evict_new_pages(&mut host, 0, 200);
+    for (duration, dense_page_count) in [(Duration::from_secs(2), 0), (Duration::from_secs(20), 200)] {
+        for (touched_bytes, duration) in [(REGION_BYTES, duration), (0, Duration::from_secs(20))] {
+            host.update_vm(1, |vm| vm.set_touched_bytes(touched_bytes));
+            host.update_vm(1, Vm::send_report);
+            host.run_for(duration);
+            assert_eq!(host.vms[1].footprint.spilled_bytes > 0, touched_bytes > 0);
+        }
+        assert_eq!(count_dense_pages(&host.vms[0]), dense_page_count);
+    }
+}
+
+#[test]
+fn request_takes_unused_headroom_until_every_worker_has_a_round_and_returns_it() {
+    let mut host = Host::new(1, HOST_VM_COUNT);
+    host.config.settle_after = Duration::from_secs(3600);
+    host.kill_service();
+    host.start_service();
+    host.dense_rewrite_duration = Duration::from_secs(10);
+    start_empty_vms(&mut host, 150);
+    (0..16).for_each(|index| evict_new_pages(&mut host, index, 4096));
+    host.run_for(Duration::from_secs(10));
+    let allowance_bytes = host.get_status().usage.allowance_bytes;
+
+    request_compaction(&mut host);
+    host.run_for(Duration::from_secs(2));
+    let round_count = host.get_status().compaction.active_round_count;
+    assert!(round_count >= host.config.encoder_thread_count.get(), "{round_count} rounds are active");
+
+    host.run_for(Duration::from_secs(30));
+    let status = host.get_status();
+    assert_eq!((status.compaction.requested_bytes, status.compaction.skipped_bytes), (0, 0));
+    assert!(status.usage.allowance_bytes >= allowance_bytes / 100 * 99);
 }

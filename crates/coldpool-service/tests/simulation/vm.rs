@@ -29,6 +29,8 @@ pub struct Vm {
     pub tenant: usize,
     pub domain_index: usize,
     pub capabilities: Capabilities,
+    /// Replaces [`REGION_BYTES`].
+    pub region_bytes: Option<usize>,
     pub is_running: bool,
     pub is_paused: bool,
     pub connection: Option<ConnectionKey>,
@@ -149,7 +151,7 @@ impl Vm {
 
     pub fn request_admission(&mut self) {
         if self.is_established && self.footprint.region_bytes == 0 && !self.allowance.has_pending_region() {
-            self.allowance.begin_admission(REGION_BYTES, 0);
+            self.allowance.begin_admission(self.region_bytes.unwrap_or(REGION_BYTES), 0);
             self.send(ClientMessage::Admit { needs: self.allowance.get_needs(&self.footprint) });
         }
     }
@@ -240,8 +242,11 @@ impl Vm {
             ServiceMessage::Admitted => {
                 self.allowance.mark_admitted();
                 self.allowance.set_reserved_spill_bytes(self.allowance.get_spill_target(&self.footprint));
-                self.footprint.region_bytes =
-                    if self.allowance.is_covered(&self.footprint) { REGION_BYTES } else { 0 };
+                self.footprint.region_bytes = if self.allowance.is_covered(&self.footprint) {
+                    self.region_bytes.unwrap_or(REGION_BYTES)
+                } else {
+                    0
+                };
                 self.allowance.end_admission();
                 self.send_report();
             }
