@@ -26,13 +26,12 @@ pub fn generate_random<T: FromBytes + IntoBytes>() -> io::Result<T> {
     Ok(value)
 }
 
-/// Makes `free` return large blocks to the kernel at once, and bounds the per-thread arenas.
+/// Makes `free` return large blocks to the kernel at once.
+///
+/// The threads keep their own arenas. With one, the event loop waited for preempted workers for a fifth of its time.
 pub fn configure_allocator() {
     // SAFETY: `mallopt` takes its arguments by value and is thread-safe.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 256 << 10);
-        libc::mallopt(libc::M_ARENA_MAX, 1);
-    }
+    unsafe { libc::mallopt(libc::M_MMAP_THRESHOLD, 256 << 10) };
 }
 
 /// Returns the allocator's free pages to the kernel.

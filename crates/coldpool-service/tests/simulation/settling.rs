@@ -167,3 +167,21 @@ fn request_takes_unused_headroom_until_every_worker_has_a_round_and_returns_it()
     assert_eq!((status.compaction.requested_bytes, status.compaction.skipped_bytes), (0, 0));
     assert!(status.usage.allowance_bytes >= allowance_bytes / 100 * 99);
 }
+
+#[test]
+fn request_waits_for_a_holder_that_misses_one_timeout_and_skips_a_paused_one() {
+    for (pause_duration, is_skipped) in [(Duration::from_secs(5), false), (Duration::from_secs(10), true)] {
+        let mut host = start_host(Duration::ZERO);
+        evict_new_pages(&mut host, 0, 100);
+        host.set_paused(0, true);
+        request_compaction(&mut host);
+        host.run_for(pause_duration);
+        assert_eq!(host.get_status().compaction.requested_bytes == 0, is_skipped);
+
+        host.set_paused(0, false);
+        host.run_for(Duration::from_secs(1));
+        let status = host.get_status().compaction;
+        assert_eq!((status.requested_bytes, status.skipped_bytes > 0), (0, is_skipped));
+        assert_eq!(count_dense_pages(&host.vms[0]), if is_skipped { 0 } else { 100 });
+    }
+}

@@ -345,6 +345,9 @@ impl Budget {
 
     /// Takes `bytes` of the client's allowance for a segment. The caller charges at least that as `Reserved`.
     pub fn begin_segment_reservation(&mut self, client: ClientKey, bytes: usize) -> Result<(), Refusal> {
+        if bytes == 0 {
+            return Ok(());
+        }
         check_protocol(
             bytes <= self.get_allowance_bytes(client),
             "segment_reservation_bytes exceeds the allowance",
@@ -364,8 +367,10 @@ impl Budget {
         refund_bytes: usize,
         outbox: &mut Outbox,
     ) {
-        self.update_account(client, |account| account.segment_reservation_bytes -= bytes);
-        self.grant(client, refund_bytes.min(bytes), outbox);
+        if bytes > 0 {
+            self.update_account(client, |account| account.segment_reservation_bytes -= bytes);
+            self.grant(client, refund_bytes.min(bytes), outbox);
+        }
     }
 
     pub fn get_deadline(&self) -> Option<Time> {
@@ -693,6 +698,10 @@ impl Budget {
             }
         };
         self.iterate_planners(domain).map(select).max().unwrap_or(FastCodec::Lz4)
+    }
+
+    pub fn get_segment_bytes(&self) -> usize {
+        self.host.get_segment_bytes()
     }
 
     pub fn get_unknown_client_bytes(&self) -> usize {

@@ -51,8 +51,10 @@ const MAX_ROUNDS_PER_SCOPE: usize = 4;
 const MAX_RELOCATIONS_PER_OWNER: usize = 2;
 /// A request skips a segment once this many rounds in a row have left a holder without its moves.
 const MAX_PARTIAL_ROUNDS: u32 = 8;
-/// The same for rounds whose rewrite has failed. Each reserves more memory than the one before.
-const MAX_FAILED_REWRITES: u32 = 3;
+/// The same for rounds that have failed. Each reserves more memory than the one before.
+const MAX_FAILED_ROUNDS: u32 = 3;
+/// After a round has timed out, a request waits this long for the holder before it skips the segment.
+const SLOW_HOLDER_DELAY: Duration = Duration::from_secs(2);
 /// A scope that has waited this long for the memory to settle precedes the collection of garbage.
 const MAX_SETTLING_WAIT: Duration = Duration::from_secs(1);
 
@@ -309,13 +311,16 @@ impl Compaction {
             && segment.is_some_and(|segment| segment.holders.iter().any(has_rejections));
         history.has_no_size_gain |= outcome == Outcome::NoSizeGain;
         (history.is_claimed, history.next_round_time) = (false, context.now + delay);
+        if outcome == Outcome::Failed {
+            history.skip_time = context.now + SLOW_HOLDER_DELAY;
+        }
         let is_served = match outcome {
             Outcome::Postponed | Outcome::NoSizeGain => false,
             Outcome::Kept => profile == CompressionProfile::Dense || history.has_no_size_gain,
             _ if outcome.is_unfinished() && lane == Lane::Collection => false,
-            Outcome::RewriteFailed => history.failure_count >= MAX_FAILED_REWRITES,
+            Outcome::Failed => history.failure_count >= MAX_FAILED_ROUNDS,
             Outcome::PartlyRelocated => history.failure_count >= MAX_PARTIAL_ROUNDS,
-            Outcome::Relocated | Outcome::Failed => true,
+            Outcome::Relocated => true,
         };
         let served_bytes = if is_served { std::mem::take(&mut history.requested_bytes) } else { 0 };
         self.counters.requested_bytes -= served_bytes;

@@ -28,15 +28,13 @@ pub enum Outcome {
     Relocated,
     /// A holder has not been offered all of its moves: it came after the query, or could take no more segments.
     PartlyRelocated,
-    /// Its outputs could not be written, usually because they exceeded their estimate.
-    RewriteFailed,
     Failed,
 }
 
 impl Outcome {
     /// Whether the round should have freed the segment, and has not.
     pub fn is_unfinished(self) -> bool {
-        matches!(self, Self::PartlyRelocated | Self::RewriteFailed | Self::Failed)
+        matches!(self, Self::PartlyRelocated | Self::Failed)
     }
 }
 
@@ -401,8 +399,7 @@ impl Round {
                 Err(RewriteError::Damaged(key) | RewriteError::MissingBase(key)) if *key != source.key => {
                     Outcome::Postponed
                 }
-                Err(RewriteError::Damaged(_) | RewriteError::MissingBase(_)) => Outcome::Failed,
-                Err(RewriteError::Failed(_)) => Outcome::RewriteFailed,
+                Err(_) => Outcome::Failed,
                 Ok(_) => {
                     let is_replaced = self.growth.is_none()
                         || (source.bitmaps.keys().flat_map(|holder| source.iterate_references(*holder, 0)))

@@ -6,7 +6,7 @@
 /// A scope may have this share of garbage, which makes it 1.16 times its compacted size. It is queried once its
 /// garbage may exceed that by a third. See `journal/compaction-policy.md`.
 const TOLERATED_GARBAGE_PERCENT: usize = 14;
-/// The same on a nearly full host, where a burst of refaults needs that memory. See `journal/memory-pressure.md`.
+/// The same on a full host, where a burst of refaults needs that memory. See `journal/memory-pressure.md`.
 const FULL_HOST_GARBAGE_PERCENT: usize = 5;
 
 #[derive(Clone, Copy, Debug)]
@@ -35,8 +35,9 @@ pub struct Tolerance {
 }
 
 impl Tolerance {
-    pub fn new(scope_bytes: usize, is_host_full: bool) -> Self {
-        let percent = if is_host_full { FULL_HOST_GARBAGE_PERCENT } else { TOLERATED_GARBAGE_PERCENT };
+    /// `max_percent` is the share of garbage that the host can afford.
+    pub fn new(scope_bytes: usize, max_percent: usize) -> Self {
+        let percent = max_percent.clamp(FULL_HOST_GARBAGE_PERCENT, TOLERATED_GARBAGE_PERCENT);
         Self { percent, bytes: (scope_bytes * percent / 100).cast_signed() }
     }
 
@@ -87,7 +88,7 @@ mod tests {
         let build_score =
             |garbage_bytes: &usize| Score { size: 1000, garbage_bytes: *garbage_bytes, bonus_bytes: 0 };
         let scores: Vec<_> = garbage_sizes.iter().map(build_score).collect();
-        Tolerance::new(scope_bytes, false).choose_sources(&scores, max_output_bytes)
+        Tolerance::new(scope_bytes, 100).choose_sources(&scores, max_output_bytes)
     }
 
     #[test]

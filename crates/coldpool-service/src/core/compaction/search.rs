@@ -11,10 +11,10 @@ use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
 use coldpool_protocol::RoundId;
 use coldpool_segment::Fingerprint;
 
-use super::Histories;
 use super::duplicates::{DuplicateSearch, SOURCE_BYTES_PER_PAGE, SearchedSegment};
 use super::relocation::{RESPONSE_TIMEOUT, Relocation};
 use super::selection::History;
+use super::{Histories, SLOW_HOLDER_DELAY};
 use crate::core::budget::{Charge, Resource};
 use crate::core::registry::{Scope, ScopeKey};
 use crate::core::store::Segment;
@@ -243,6 +243,11 @@ impl Search {
         for key in self.plan.iterate_source_keys() {
             let is_searched = self.plan.is_complete && !self.unfinished_keys.contains(&key);
             histories.entry(key).and_modify(|history| history.is_searched = is_searched);
+        }
+        for member in self.plan.members.iter().filter(|_| !context.registry.is_responsive(self.plan.holder)) {
+            histories
+                .entry(member.key)
+                .and_modify(|history| history.skip_time = context.now + SLOW_HOLDER_DELAY);
         }
         context.budget.release([self.memory]);
     }

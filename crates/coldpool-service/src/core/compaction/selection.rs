@@ -39,6 +39,8 @@ pub struct History {
     /// Consecutive rounds that should have freed the segment and did not.
     pub failure_count: u32,
     pub next_round_time: Time,
+    /// A holder that has missed a timeout may only be slow, so a request does not skip the segment before this time.
+    pub skip_time: Time,
     /// In a private scope, it has no live page in common with the other segments that have this flag.
     pub is_searched: bool,
     /// The searches for duplicates that have had it as a source.
@@ -158,6 +160,15 @@ fn count_merge_sources(page_counts: impl Iterator<Item = usize>) -> usize {
     source_count
 }
 
+/// On a nearly full host, garbage may take a quarter of the available memory. Halving it doubles the copies.
+fn get_affordable_garbage_percent(Context { budget, config, .. }: &Context) -> usize {
+    match budget.get_available_bytes() {
+        _ if budget.is_short_of_memory() => 0,
+        bytes if bytes < config.budget_bytes / 8 => bytes / 4 * 100 / budget.get_segment_bytes().max(1),
+        _ => 100,
+    }
+}
+
 pub fn select_sources(
     scope: Scope,
     histories: &BTreeMap<SegmentKey, History>,
@@ -191,7 +202,8 @@ pub fn select_sources(
         // A segment that was merged beside free budget needs that again, and must not hold up the others meanwhile.
         let is_oversized = scope.is_owned && segment.size > max_source_bytes;
         let is_reachable = is_reachable && store.count_scopes(segment) == 1;
-        unreachable_keys.extend((is_requested && (!is_reachable || is_oversized && is_alone)).then_some(key));
+        let is_skipped = !is_reachable && history.skip_time <= *now || is_oversized && is_alone;
+        unreachable_keys.extend((is_requested && is_skipped).then_some(key));
         let is_reachable = is_reachable && !is_oversized;
         needs_settling |= is_requested;
         scope_page_count += segment.estimate_page_count();
@@ -267,8 +279,7 @@ pub fn select_sources(
         }
     }
 
-    let is_host_full = budget.is_short_of_memory() || budget.get_available_bytes() < config.budget_bytes / 8;
-    let tolerance = Tolerance::new(scope_bytes, is_host_full);
+    let tolerance = Tolerance::new(scope_bytes, get_affordable_garbage_percent(context));
     let garbage_bytes = candidates.iter().map(|(candidate, _)| candidate.score.garbage_bytes).sum();
     let is_exceeded = tolerance.widen().is_exceeded(garbage_bytes);
     let mut sources: Vec<_> = candidates.into_iter().map(|(candidate, _)| candidate).collect();

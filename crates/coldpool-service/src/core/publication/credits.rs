@@ -101,21 +101,24 @@ impl Credits {
         };
     }
 
+    /// Returns the memory that the credit had set aside for the segment.
     pub fn spend_credit(
         &mut self,
         client: ClientKey,
         page_count: usize,
         budget: &mut Budget,
-    ) -> Result<(), Refusal> {
+    ) -> Result<usize, Refusal> {
         let Some(Credit::Granted { page_count: max_page_count }) = self.credits.get(&client).copied() else {
-            return check_protocol(false, "Publish needs a credit");
+            return Err(RefusalReason::Protocol.with_detail("Publish needs a credit"));
         };
         check_protocol(
             (1..=max_page_count).contains(&page_count),
             "a request must have pages, within the credit",
         )?;
+        let leased_bytes =
+            self.leases.get(&client).and_then(|lease| lease.charge.as_ref()).map_or(0, Charge::get_amount);
         self.set_credit(client, Some(Credit::Spent), budget);
-        Ok(())
+        Ok(leased_bytes)
     }
 
     pub fn record_delivery(&mut self, client: ClientKey, scope: Scope, context: &mut Context) {

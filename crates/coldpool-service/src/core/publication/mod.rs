@@ -128,7 +128,8 @@ impl Publication {
         let Some(session) = context.registry.get_session(client) else { return Ok(()) };
         let (connection, encodings) = (session.connection, session.encodings);
         let segment_reservation_bytes = request.segment_reservation_bytes;
-        self.credits.spend_credit(client, request.fingerprints.len(), &mut context.budget)?;
+        let leased_bytes =
+            self.credits.spend_credit(client, request.fingerprints.len(), &mut context.budget)?;
         let scope = context.registry.get_client(client).scope;
         context.budget.begin_segment_reservation(client, segment_reservation_bytes)?;
         let mut job = Job {
@@ -149,6 +150,8 @@ impl Publication {
         };
         let (resource, available_bytes) = get_available_segment_bytes(client, scope, &context.budget);
         let unreserved_bytes = cost_bytes.saturating_sub(segment_reservation_bytes);
+        // Only half of the free budget is available as working memory, so even what the credit has just released may not be.
+        let available_bytes = available_bytes.max(if scope.is_owned { leased_bytes } else { 0 });
         if request.is_lost || unreserved_bytes > available_bytes {
             let refusal = match request.is_lost {
                 true => context.budget.build_descriptor_refusal(),
@@ -204,11 +207,11 @@ impl Publication {
         request: &Request,
         context: &Context,
     ) -> Vec<Option<Location>> {
-        if !request.may_deduplicate {
+        if !request.may_deduplicate || scope.is_private() {
             return vec![None; request.fingerprints.len()];
         }
         let mut matches = context.store.find_pages(scope.key, &request.fingerprints, encodings);
-        let may_match = |other_encodings| !scope.is_private() && encodings.contains_all(other_encodings);
+        let may_match = |other_encodings| encodings.contains_all(other_encodings);
         let find_pending_pages = |matches: &mut [Option<Location>], key, pages: &PendingPages| {
             for (entry, fingerprint) in matches.iter_mut().zip(&request.fingerprints) {
                 *entry = entry.or_else(|| Some((key, pages.find_page(*fingerprint)?)));
@@ -263,7 +266,7 @@ impl Publication {
         };
         if !segments.back().is_some_and(can_join) {
             let job_count: usize = segments.iter().map(|segment| segment.jobs.len()).sum();
-            let publisher_count = 1 + job_count + self.credits.count_leases(scope.key);
+            let count_publishers = || 1 + job_count + self.credits.count_leases(scope.key);
             segments.push_back(OpenSegment {
                 key: context.store.allocate_keys(1),
                 scope,
@@ -272,7 +275,7 @@ impl Publication {
                 max_job_count: if scope.is_private() {
                     1
                 } else {
-                    publisher_count.div_ceil(3).max(MIN_JOB_CAPACITY)
+                    count_publishers().div_ceil(3).max(MIN_JOB_CAPACITY)
                 },
                 pages: PendingPages::default(),
                 jobs: Vec::new(),

@@ -67,7 +67,9 @@ impl PendingPages {
         matches: &mut [Option<Location>],
         may_deduplicate: bool,
     ) -> Vec<usize> {
-        let mut new_pages = Vec::new();
+        let missing_count = matches.iter().filter(|entry| entry.is_none()).count();
+        let mut new_pages = Vec::with_capacity(missing_count);
+        self.indexes.reserve(missing_count);
         for (request_index, entry) in matches.iter_mut().enumerate().filter(|(_, entry)| entry.is_none()) {
             let (fingerprint, new_index) =
                 (fingerprints[request_index], PageIndex::from_usize(self.index_count + new_pages.len()));
@@ -88,12 +90,16 @@ impl PendingPages {
 
 /// Converts locations to the form of a message. They must lie in at most 256 segments.
 pub fn build_references(locations: impl Iterator<Item = Location>) -> (Vec<SegmentKey>, Vec<PageReference>) {
-    let (mut segments, mut positions) = (Vec::new(), HashMap::new());
+    let (mut segments, mut positions, mut previous) = (Vec::new(), HashMap::new(), None);
     let build_reference = |(id, page)| {
+        if let Some((_, segment_index)) = previous.filter(|(previous_id, _)| *previous_id == id) {
+            return PageReference { segment_index, page };
+        }
         let segment_index = *positions.entry(id).or_insert_with(|| {
             segments.push(id);
             u8::try_from(segments.len() - 1).expect("the locations lie in at most MAX_REFERENCED_SEGMENTS")
         });
+        previous = Some((id, segment_index));
         PageReference { segment_index, page }
     };
     let references = locations.map(build_reference).collect();
