@@ -636,6 +636,7 @@ impl Core {
                 .try_into()
                 .unwrap_or(usize::MAX),
             region_bytes: report.statistics.region_bytes,
+            resident_bytes: report.statistics.resident_bytes,
             has_evicted_pages: report.statistics.evicted_bytes > 0,
             spilled_bytes: report.statistics.spilled_bytes,
             spill_reserved_bytes: report.statistics.spill_reserved_bytes,

@@ -57,6 +57,7 @@ pub struct Usage {
     pub used_bytes: usize,
     pub demand_bytes: usize,
     pub region_bytes: usize,
+    pub resident_bytes: usize,
     /// The segments in its allowance, as the service knows them.
     pub owned_segment_bytes: usize,
     /// Its part of the segments that no allowance covers.
@@ -112,6 +113,8 @@ pub struct Session {
     pub owns_segments: bool,
     /// `None` until the first report or admission.
     pub usage: Option<Usage>,
+    /// Its resident memory fell when it last changed.
+    pub is_shrinking: bool,
     pub reclaim: Option<Reclaim>,
     /// The client has just answered a reclaim of this kind with less than half of it.
     pub declined_kind: Option<ReclaimKind>,
@@ -277,6 +280,9 @@ impl Account {
         let growth_bytes = (usage.used_bytes / 2).max(MIN_GROWTH_BYTES);
         let is_growing = usage.is_under_pressure || usage.is_blocked;
         let has_spilled = usage.spilled_bytes > 0;
+        // The buffers of a request put a client without headroom under pressure. Headroom for its growth would come from
+        // the other clients of a storm, whose next requests would claim it back.
+        let is_evicting = session.is_shrinking && !usage.is_blocked && !has_spilled;
         // A client brings spilled pages back through its request buffer.
         let return_bytes =
             Footprint::new(usage.region_bytes, false).get_buffer_limit() + 2 * PUBLICATION_MARGIN;
@@ -284,7 +290,7 @@ impl Account {
         let extra_bytes = [
             select(is_growing && has_spilled || usage.is_blocked, growth_bytes / 8),
             select(is_growing, growth_bytes / 8).max(select(has_spilled, return_bytes)),
-            select(is_growing && !is_overdue, growth_bytes),
+            select(is_growing && !is_overdue && !is_evicting, growth_bytes),
             select(!is_overdue, usage.demand_bytes),
         ];
         // A client without spill space reports its whole size as its minimum, but can run with less.

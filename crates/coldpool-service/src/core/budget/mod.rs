@@ -315,7 +315,10 @@ impl Budget {
             account.peak_region_bytes = account.peak_region_bytes.max(admitted_bytes.min(usage.region_bytes));
             account.admitted_minimum_bytes = account.admitted_minimum_bytes.min(usage.minimum_bytes);
             let session = account.session.as_mut()?;
-            session.usage = Some(usage);
+            let previous_bytes = session.usage.replace(usage).map_or(0, |previous| previous.resident_bytes);
+            if usage.resident_bytes != previous_bytes {
+                session.is_shrinking = usage.resident_bytes < previous_bytes;
+            }
             let is_displaced = session.reclaim.is_some_and(|reclaim| reclaim.kind == ReclaimKind::Restored);
             let displaced_bytes = account.displaced_bytes + if is_displaced { returned_bytes } else { 0 };
             account.displaced_bytes =

@@ -12,6 +12,8 @@ use crate::core::ClientKey;
 const WATERMARK_DIVISOR: usize = 64;
 /// A paused client returns no headroom, so a small host keeps enough for the minimums of two small VMs.
 const MIN_WITHHELD_BYTES: usize = 16 << 20;
+/// Each reclaim costs two messages and a write to the ledger, so a shortfall of headroom is covered in steps this large.
+const MIN_HEADROOM_STEP_BYTES: usize = 4 << 20;
 /// Headroom moves in steps of this size on a disk without spare space, where a client may still have reserved some.
 const MIN_DISK_STEP_BYTES: usize = 16 << 20;
 
@@ -179,7 +181,7 @@ impl AllowancePlanner<'_> {
                         bytes
                             .min(offset.saturating_sub(kept_bytes))
                             .max(offset / 8)
-                            .max(1)
+                            .max(bytes.min(MIN_HEADROOM_STEP_BYTES))
                             .min(self.get_disk_step_bytes().max(get_shortfall(imminent_bytes, free_bytes)))
                     }
                 }

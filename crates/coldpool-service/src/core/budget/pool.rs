@@ -267,8 +267,12 @@ impl Pool {
         if self.summaries.get(&client) == summary.as_ref() {
             return false;
         }
-        let old = self.summaries.remove(&client).unwrap_or_default();
         let new = summary.clone().unwrap_or_default();
+        let old = match summary {
+            Some(summary) => self.summaries.insert(client, summary),
+            None => self.summaries.remove(&client),
+        };
+        let old = old.unwrap_or_default();
         let update_sums = |sums: &mut [usize], old: &[usize], new: &[usize]| {
             sums.iter_mut().zip(old.iter().zip(new)).for_each(|(sum, (old, new))| *sum = *sum - old + new);
         };
@@ -277,10 +281,11 @@ impl Pool {
         update_sums(&mut self.sums.deficits, &old.deficits, &new.deficits);
         for (queue, (old_rank, new_rank)) in self.queues.iter_mut().zip(old.ranks.into_iter().zip(new.ranks))
         {
-            old_rank.iter().for_each(|rank| _ = queue.remove(&(*rank, client)));
-            queue.extend(new_rank.map(|rank| (rank, client)));
+            if old_rank != new_rank {
+                old_rank.iter().for_each(|rank| _ = queue.remove(&(*rank, client)));
+                queue.extend(new_rank.map(|rank| (rank, client)));
+            }
         }
-        self.summaries.extend(summary.map(|summary| (client, summary)));
         true
     }
 
