@@ -244,6 +244,8 @@ impl Round {
             let covered_bytes = self.replaced_sources.iter().map(|(_, size)| size).sum::<usize>()
                 + self.growth.as_ref().map_or(0, Growth::get_paid_bytes);
             let held_bytes = context.store.get_held_bytes(owner);
+            let (kept_bytes, move_bytes) = (self.memory.get_amount(), self.get_move_bytes());
+            context.budget.resize(&mut self.memory, move_bytes);
             self.output_reservation = context.budget.begin_output_reservation(
                 owner,
                 self.output_bytes,
@@ -253,7 +255,7 @@ impl Round {
             match self.output_reservation {
                 Some(_) => self.begin_relocation(context),
                 None if is_late => self.begin_closing(context),
-                None => {}
+                None => context.budget.resize(&mut self.memory, kept_bytes),
             }
         }
         if let Phase::Relocating(relocation) = &mut self.phase
@@ -444,9 +446,11 @@ impl Round {
             self.pinned_keys.insert(key);
             self.outputs.push(key);
         }
-        context
-            .budget
-            .resize(&mut self.memory, self.sources.iter().map(RewriteSource::get_memory_bytes).sum());
+        // Other rounds must not take the memory with which the owner's allowance is about to be extended.
+        let spare_bytes = self.memory.get_amount().saturating_sub(self.output_bytes + self.get_move_bytes());
+        let kept_bytes = if scope.is_owned { spare_bytes.min(self.output_bytes) } else { 0 };
+        let bytes = self.get_move_bytes() + kept_bytes;
+        context.budget.resize(&mut self.memory, bytes);
         context.budget.resize(&mut self.descriptors, 0);
         if let Some(growth) = &mut self.growth {
             context.budget.limit_growth(growth, self.output_bytes);
@@ -482,6 +486,10 @@ impl Round {
         segments
             .map(|segment| segment.creation_time.mul_f64(segment.size as f64 / total_bytes.max(1) as f64))
             .sum()
+    }
+
+    fn get_move_bytes(&self) -> usize {
+        self.sources.iter().map(RewriteSource::get_memory_bytes).sum()
     }
 
     pub fn get_outputs(&self) -> &[SegmentKey] {
