@@ -261,8 +261,10 @@ impl Compaction {
         let has_more_scopes = [Lane::Collection, Lane::Settling].map(|lane| {
             (0..MAX_STEPS_PER_TURN / 8).all(|_| may_start && self.examine_next_scope(lane, context))
         });
-        let has_rounds = self.iterate_plans(Lane::Settling).any(|plan| plan.memory_bytes > context.config.get_compaction_reserve_bytes() / 8);
- self.pace.advance(has_rounds, context);
+        let has_rounds = self
+            .iterate_plans(Lane::Settling)
+            .any(|plan| plan.memory_bytes > context.config.get_compaction_reserve_bytes() / 8);
+        self.pace.advance(has_rounds, context);
         has_more_scopes.contains(&true)
     }
 

@@ -38,7 +38,10 @@ impl SettlingPace {
     /// Passes the claim to the budget. `has_rounds` says that rounds which may rely on it are active.
     pub fn advance(&mut self, has_rounds: bool, context: &mut Context) {
         let expiry_time = context.now + WORKING_CLAIM_DURATION;
-        self.working_claim.iter_mut().filter(|_| has_rounds).for_each(|claim| claim.expiry_time = expiry_time);
+        self.working_claim
+            .iter_mut()
+            .filter(|_| has_rounds)
+            .for_each(|claim| claim.expiry_time = expiry_time);
         self.working_claim.take_if(|claim| claim.expiry_time <= context.now);
         context.budget.set_working_claim(self.working_claim.map_or(0, |claim| claim.bytes));
     }
