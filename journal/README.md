@@ -60,9 +60,10 @@ Each entry records one design decision: the problem, every option with its numbe
 | Entry | Outcome |
 |---|---|
 | [The segment as the shared object](segments.md) | The shared object is a sealed memfd of many pages |
-| [Block encoding](block-encoding.md) | Reversible filters run before zstd |
-| [Block size: ratio against decoding time](block-size.md) | Blocks have at most 8 pages, which trades ratio for decoding time |
-| [Similar pages](similar-pages.md) | Sketches group similar pages into one block |
+| [One record per page](page-records.md) | Format 2: a fast and a dense tier, and compaction that copies records |
+| [Block encoding](block-encoding.md) | Format 1: reversible filters ran before zstd |
+| [Block size: ratio against decoding time](block-size.md) | Format 1: blocks of at most 8 pages traded ratio for decoding time |
+| [Similar pages](similar-pages.md) | Format 1: sketches grouped similar pages into one block |
 | [The dense codec](dense-codec.md) | One page against up to three similar pages, with pre-trained tables instead of zstd |
 | [The CPU time of eviction and settling](encoding-time.md) | The CPU time of the first pass and of settling |
 | [Public bases](public-bases.md) | Isolated VMs refer to the pages of public images |

@@ -60,7 +60,6 @@ pub struct Partition {
     placement: Placement<OutputFile>,
     /// In version 2, element `n` belongs to `pages[n]`.
     pub targets: Vec<(SourcePage, Location)>,
-    pub encoded_count: usize,
     /// Freed as soon as the partition is complete.
     codecs: Option<Box<Codecs>>,
     /// Pages that wait for a block of version 1.
@@ -105,7 +104,6 @@ impl Partition {
             plan,
             pages,
             position: 0,
-            encoded_count: 0,
             codecs: None,
             block_pages: Vec::new(),
             is_complete: false,
@@ -126,7 +124,6 @@ impl Partition {
         for count in 1.. {
             if self.position == self.pages.len() && self.block_pages.is_empty() || plan.outputs.is_full() {
                 self.is_complete = true;
-                self.encoded_count += codecs.copier.get_encoded_count();
                 let mut segments =
                     std::mem::replace(&mut self.placement, Placement::new(plan.limits)).close_all();
                 return segments.iter_mut().try_for_each(|segment| plan.bind_output(segment).seal());
@@ -211,7 +208,6 @@ impl Partition {
             Record::from_base_page(base_page)
         } else {
             let page = job.get_source(location.source_index).read_page(&mut codecs.reader, location.page)?;
-            self.encoded_count += 1;
             if let Some(encoder) = &mut codecs.dense_encoder {
                 let mut read_earlier = |earlier: PageIndex, page: &mut Page| {
                     let SourcePage { source_index, page: index } = self.pages[earlier.to_usize()];
@@ -316,7 +312,6 @@ impl Partition {
         let start = output.append_block(block, &fingerprints)?;
         let (key, _) = output.get_location(start);
         self.targets.extend(self.block_pages.drain(..).zip((start.0..).map(|index| (key, PageIndex(index)))));
-        self.encoded_count += locations.len();
         Ok(())
     }
 }
