@@ -6,7 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `client` | The public interface |
-//! | `runtime` | Threads, sockets, timers and the lock. It connects the modules below |
+//! | `runtime` | Threads, sockets, timers and the locks. It connects the modules below |
 //! | `core` | Decides who gets memory, and when pages leave RAM. No I/O and no clock |
 //! | `shard` | The state of each page, the outstanding faults, and the changes to the address space |
 //! | `store` | Segments and spill slots, and the loading of a page from them |
@@ -24,7 +24,6 @@ mod heuristics;
 #[allow(unsafe_code)]
 mod memory;
 mod page_state;
-
 mod runtime;
 mod shard;
 mod standard_error;
