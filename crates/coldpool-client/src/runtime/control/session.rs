@@ -2,7 +2,7 @@
 
 use std::os::fd::OwnedFd;
 use std::sync::mpsc::SyncSender;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use coldpool_protocol::{
     Announcement, Capabilities, Channel, ClientId, ClientMessage, HeldSegment, PreviousState, Refusal, VmName,
@@ -10,6 +10,7 @@ use coldpool_protocol::{
 use coldpool_segment::{DomainId, EncodingSet, SegmentId};
 
 use super::connection::Connection;
+use crate::core::ReconnectionSchedule;
 use crate::error::Error;
 use crate::runtime::endpoint::Endpoint;
 use crate::runtime::shared::Shared;
@@ -17,12 +18,6 @@ use crate::store::base_table::BaseTable;
 
 const CAPABILITIES: Capabilities =
     Capabilities::BASELINE.union(Capabilities::WIDE_SEGMENT_SLOTS).union(Capabilities::UNPOOLED_ADMISSION);
-const RECONNECT_INTERVAL: Duration = Duration::from_millis(200);
-/// A refusal is unlikely to end soon, and the service logs each one.
-const REFUSED_RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
-/// How long a caller waits for a service that accepted the connection. It can fall 6 s behind when
-/// 2,000 VMs start at once on saturated cores.
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// What a handshake gives the client.
 pub struct Membership {
@@ -41,26 +36,20 @@ pub struct Session {
     pub bases: BaseTable,
     /// Present from `Hello` on; see [`Self::get_established_connection`].
     pub connection: Option<Connection>,
-    next_attempt_time: Instant,
-    has_unpooled_memory: bool,
+    schedule: ReconnectionSchedule<SyncSender<Result<(), Error>>>,
     has_exit_helper: bool,
-    /// Callers that wait for the connection, each with its deadline.
-    waiters: Vec<(SyncSender<Result<(), Error>>, Instant)>,
 }
 
 impl Session {
     pub fn new(endpoint: Endpoint, vm_name: VmName, has_exit_helper: bool) -> Self {
-        let next_attempt_time = Instant::now();
         Self {
             endpoint,
             vm_name,
             membership: None,
             bases: BaseTable::default(),
             connection: None,
-            next_attempt_time,
-            has_unpooled_memory: false,
+            schedule: ReconnectionSchedule::new(Instant::now()),
             has_exit_helper,
-            waiters: Vec::new(),
         }
     }
 
@@ -84,43 +73,37 @@ impl Session {
     }
 
     pub fn retry_now(&mut self) {
-        self.next_attempt_time = Instant::now();
+        self.schedule.request_attempt(Instant::now());
     }
 
-    /// A service that has refused the VM for lack of memory accepts it once it has unpooled memory.
     pub fn set_unpooled_memory(&mut self, has_unpooled_memory: bool) {
-        if !std::mem::replace(&mut self.has_unpooled_memory, has_unpooled_memory) && has_unpooled_memory {
-            self.next_attempt_time = self.next_attempt_time.min(Instant::now() + RECONNECT_INTERVAL);
-        }
+        self.schedule.set_unpooled_memory(has_unpooled_memory, Instant::now());
     }
 
     pub fn await_connection(&mut self, reply: SyncSender<Result<(), Error>>) {
         if self.get_established_connection().is_some() {
             let _ = reply.send(Ok(()));
         } else {
-            self.retry_now();
-            self.waiters.push((reply, Instant::now() + HANDSHAKE_TIMEOUT));
+            self.schedule.add_waiter(reply, Instant::now());
         }
     }
 
     pub fn answer_waiters(&mut self, get_result: impl Fn() -> Result<(), Error>) {
-        self.waiters.drain(..).for_each(|(reply, _)| drop(reply.send(get_result())));
+        self.schedule.take_waiters().for_each(|reply| drop(reply.send(get_result())));
     }
 
     pub fn get_next_deadline(&self) -> Option<Instant> {
-        let attempt_time = self.connection.is_none().then_some(self.next_attempt_time);
-        self.waiters.iter().map(|(_, deadline)| *deadline).chain(attempt_time).min()
+        self.schedule.get_next_deadline(self.connection.is_some())
     }
 
     pub fn maintain_connection(&mut self, shared: &Shared) {
         let now = Instant::now();
-        for (reply, _) in self.waiters.extract_if(.., |(_, deadline)| *deadline <= now) {
+        for reply in self.schedule.take_expired_waiters(now) {
             let _ = reply.send(Err(Error::NotConnected));
         }
-        if self.connection.is_some() || now < self.next_attempt_time {
+        if self.connection.is_some() || !self.schedule.begin_attempt(now) {
             return;
         }
-        self.next_attempt_time = now + RECONNECT_INTERVAL;
         let result = self.endpoint.connect();
         let is_dead =
             result.as_ref().is_err_and(|error| error.kind() == std::io::ErrorKind::ConnectionRefused);
@@ -155,8 +138,11 @@ impl Session {
             segments: held_segments.collect(),
         });
         drop(state);
-        let flags =
-            if self.has_unpooled_memory { Capabilities::HAS_UNPOOLED_MEMORY } else { Capabilities::NONE };
+        let flags = if self.schedule.has_unpooled_memory() {
+            Capabilities::HAS_UNPOOLED_MEMORY
+        } else {
+            Capabilities::NONE
+        };
         let flags = if self.has_exit_helper { flags.union(Capabilities::HAS_EXIT_HELPER) } else { flags };
         let announcement =
             Announcement { encodings: EncodingSet::SUPPORTED, capabilities: CAPABILITIES.union(flags) };
@@ -187,6 +173,6 @@ impl Session {
 
     pub fn record_refusal(&mut self, refusal: &Refusal) {
         self.answer_waiters(|| Err(refusal.clone().into()));
-        self.next_attempt_time = Instant::now() + REFUSED_RECONNECT_INTERVAL;
+        self.schedule.record_refusal(Instant::now());
     }
 }
