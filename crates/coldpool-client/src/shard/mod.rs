@@ -28,6 +28,7 @@ mod restoring;
 mod set;
 mod set_regions;
 mod set_searches;
+mod set_stall;
 mod spilling;
 mod staging;
 mod stall;

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use coldpool_policy::StallMeter;
 
-use super::set::ShardSet;
-use super::state::Shard;
 use crate::fault::Fault;
 use crate::page_state::Access;
 
@@ -15,12 +13,10 @@ const UNSEEN_FACTOR: u32 = 1;
 const MIN_UNSEEN_DURATION: Duration = Duration::from_micros(30);
 const MAX_UNSEEN_DURATION: Duration = Duration::from_micros(150);
 /// A prime, so that thread IDs at any fixed distance have different slots.
-const THREAD_SLOT_COUNT: usize = 251;
-/// Fewer faults say nothing about the number of threads.
-const MIN_SAMPLE_FAULT_COUNT: f64 = 256.0;
+pub(super) const THREAD_SLOT_COUNT: usize = 251;
 
 pub struct StallRecorder {
-    /// Since the last [`ShardSet::take_stall_meter`].
+    /// Since the last [`Self::take_meter`].
     meter: StallMeter,
     taken_duration: Duration,
     /// Recent faults by thread ID. Threads that share a slot count as one.
@@ -61,30 +57,19 @@ impl StallRecorder {
     pub fn get_total_duration(&self) -> Duration {
         self.taken_duration + self.meter.get_total()
     }
-}
 
-impl ShardSet {
     /// Returns the stall since the last call.
-    pub fn take_stall_meter(&mut self) -> StallMeter {
-        let mut total = StallMeter::default();
-        for Shard { stall, .. } in self.iterate_shards_mut() {
-            stall.taken_duration += stall.meter.get_total();
-            total.merge(std::mem::take(&mut stall.meter));
-        }
-        total
+    pub(super) fn take_meter(&mut self) -> StallMeter {
+        self.taken_duration += self.meter.get_total();
+        std::mem::take(&mut self.meter)
     }
 
-    /// Returns all recent faults divided by those of the thread that had the most, and halves their weight. An
-    /// objective for so many vCPUs holds for each thread. Returns `None` after too few faults.
-    pub fn estimate_thread_count(&mut self) -> Option<f64> {
-        let count_faults =
-            |slot| self.iterate_shards().map(|shard| f64::from(shard.stall.thread_fault_counts[slot])).sum();
-        let counts: [f64; THREAD_SLOT_COUNT] = std::array::from_fn(count_faults);
-        let total_count =
-            Some(counts.iter().sum::<f64>()).filter(|count| *count >= MIN_SAMPLE_FAULT_COUNT)?;
-        self.iterate_shards_mut()
-            .flat_map(|shard| &mut shard.stall.thread_fault_counts)
-            .for_each(|count| *count /= 2);
-        Some(total_count / counts.into_iter().fold(0.0, f64::max))
+    /// Adds the recent faults of each thread slot to `counts`.
+    pub(super) fn add_thread_fault_counts(&self, counts: &mut [f64; THREAD_SLOT_COUNT]) {
+        counts.iter_mut().zip(self.thread_fault_counts).for_each(|(total, count)| *total += f64::from(count));
+    }
+
+    pub(super) fn halve_thread_fault_counts(&mut self) {
+        self.thread_fault_counts.iter_mut().for_each(|count| *count /= 2);
     }
 }
