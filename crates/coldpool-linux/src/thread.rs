@@ -2,6 +2,7 @@
 
 mod cache;
 mod handle;
+mod shared_task;
 
 use std::ffi::CString;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
@@ -12,6 +13,7 @@ use std::{io, iter, thread};
 
 pub use self::cache::fill_thread_caches;
 pub use self::handle::ThreadHandle;
+pub use self::shared_task::SharedTask;
 use crate::program_exit::run_as_library_thread;
 use crate::signals::block_signals;
 

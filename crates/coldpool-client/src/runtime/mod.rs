@@ -6,6 +6,7 @@ pub mod events;
 mod fault_poller;
 pub mod faults;
 mod page_probe;
+mod parallel;
 pub mod restorer;
 pub mod shared;
 pub mod spill_thread;

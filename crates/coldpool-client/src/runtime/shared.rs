@@ -11,7 +11,7 @@ use coldpool_linux::direct_io::DescriptorDirectory;
 use coldpool_linux::memory_map::MappingProperties;
 use coldpool_linux::process::generate_random;
 use coldpool_linux::signals::block_signals;
-use coldpool_linux::thread::Yielder;
+use coldpool_linux::thread::{SharedTask, Yielder};
 use coldpool_linux::thread_states::ThreadDirectory;
 use coldpool_linux::waker::Waker;
 use coldpool_protocol::{BASIC_SEGMENT_LIMIT, EvictionMode};
@@ -62,6 +62,8 @@ pub struct Shared {
     pub readahead_condition: Condvar,
     /// Signalled when the spill thread may have a task.
     pub spill_condition: Condvar,
+    /// What the bulk workers join.
+    pub bulk_task: SharedTask,
     /// Lock it before `state`.
     pub descriptors: Mutex<DescriptorDirectory>,
     /// `None` if a security policy denies it.
@@ -118,6 +120,7 @@ impl Shared {
             disk_condition: Condvar::new(),
             readahead_condition: Condvar::new(),
             spill_condition: Condvar::new(),
+            bulk_task: SharedTask::default(),
             descriptors: Mutex::new(descriptors),
             threads: ThreadDirectory::open().ok(),
             eviction_mode: Mutex::default(),

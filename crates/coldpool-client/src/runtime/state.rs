@@ -146,6 +146,7 @@ impl ClientState {
         let task_count = match kind {
             WorkerKind::Fault => fault_count + finished_count,
             WorkerKind::Disk => disk_fault_count,
+            WorkerKind::Bulk => self.workers.count_requested_bulk_workers(),
             WorkerKind::Readahead => {
                 self.speculation.readahead.count_useful_workers()
                     + self.speculation.prefetcher.count_useful_workers(self.get_prefetch_worker_limit())

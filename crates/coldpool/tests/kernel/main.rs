@@ -29,6 +29,7 @@ mod incompressible_pages;
 mod invalid_deliveries;
 mod invisible_mounts;
 mod kernel_bugs;
+mod large_vms;
 mod many_segments;
 mod memory_errors;
 mod memory_placement;

@@ -11,6 +11,7 @@ use coldpool_segment::{Fingerprint, PAGE_SIZE, Page, PageReader, SegmentId};
 
 use crate::addresses::{Addresses, CHUNK_SIZE, iterate_pages, split_aligned};
 use crate::page_state::{SegmentLocation, SegmentSlot, Ticket};
+use crate::runtime::parallel::{count_useful_workers, run_in_parallel};
 use crate::runtime::shared::{DirectIoError, Shared};
 use crate::shard::{Shard, ValidatedPage};
 use crate::store::descriptor_limit::DescriptorShortage;
@@ -20,6 +21,10 @@ use crate::store::segment_table::ValidatedSegment;
 const COPY_STEP_SIZE: usize = 32 * PAGE_SIZE;
 /// Decoded pages that are compared in one hold of the lock.
 const COMPARE_STEP_PAGES: usize = 16;
+/// Pages that a thread takes at a time for their validation.
+const WORK_ITEM_PAGES: usize = 8 * COMPARE_STEP_PAGES;
+/// With more, validation would only wait longer for the next batch, which their memory makes smaller.
+pub const MAX_VALIDATION_WORKERS: usize = 4;
 /// Pages that are freed in one hold of the lock.
 const COMMIT_STEP_SIZE: usize = 256 * PAGE_SIZE;
 
@@ -56,6 +61,14 @@ pub struct Validation {
     pub has_mismatch: bool,
     /// The share of the segments that the batch's pages take.
     pub stored_bytes: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Verdict {
+    /// The page has left the batch, or no thread had buffers. It stays in RAM.
+    Unchecked,
+    Equal(ValidatedPage),
+    Mismatch,
 }
 
 impl Batch {
@@ -123,14 +136,47 @@ impl Batch {
             .filter_map(|equal| segments.get(usize::from(references[equal[0]].segment_index))?.as_ref())
             .map(|(_, segment)| segment.get_page_cost())
             .sum();
+        let mut verdicts = vec![Verdict::Unchecked; order.len()];
+        let worker_count = count_useful_workers(shared, order.len(), MAX_VALIDATION_WORKERS);
+        let items = order.chunks(WORK_ITEM_PAGES).zip(verdicts.chunks_mut(WORK_ITEM_PAGES));
+        run_in_parallel(shared, worker_count, items, |items| {
+            let steps = items.flat_map(|(indexes, verdicts)| {
+                indexes.chunks(COMPARE_STEP_PAGES).zip(verdicts.chunks_mut(COMPARE_STEP_PAGES))
+            });
+            self.compare_pages(shared, &segments, references, steps);
+        });
+        for (index, verdict) in order.into_iter().zip(verdicts) {
+            match verdict {
+                Verdict::Unchecked => {}
+                Verdict::Equal(proof) => validation.pages[index] = Some(proof),
+                Verdict::Mismatch => {
+                    validation.has_mismatch = true;
+                    // Otherwise the service would offer the page to every later VM.
+                    if let Some(Some((slot, _))) = segments.get(usize::from(references[index].segment_index))
+                    {
+                        shared.store.segments.mark_suspect(*slot);
+                    }
+                }
+            }
+        }
+        validation
+    }
+
+    /// Each of `steps` has indexes of the batch, and their verdicts. A thread without buffers takes no step.
+    fn compare_pages<'a>(
+        &self,
+        shared: &Shared,
+        segments: &[ResolvedSegment],
+        references: &[PageReference],
+        steps: impl Iterator<Item = (&'a [usize], &'a mut [Verdict])>,
+    ) {
         let (Ok(mut reader), Ok(mut decoded_pages)) =
             (PageReader::new(), MappedArray::<Page>::new(COMPARE_STEP_PAGES))
         else {
-            // No page has a proof, so all stay in RAM.
-            return validation;
+            return;
         };
         let mut yielder = Yielder::default();
-        for step in order.chunks(COMPARE_STEP_PAGES) {
+        for (step, verdicts) in steps {
             let mut proofs = [None; COMPARE_STEP_PAGES];
             for ((index, decoded), proof) in step.iter().zip(&mut *decoded_pages).zip(&mut proofs) {
                 yielder.yield_if_due();
@@ -145,25 +191,18 @@ impl Batch {
                 }
             }
             shared.run_step(&mut yielder, |state| {
-                for ((&index, decoded), proof) in step.iter().zip(&*decoded_pages).zip(proofs) {
+                for (((&index, decoded), proof), verdict) in
+                    step.iter().zip(&*decoded_pages).zip(proofs).zip(verdicts)
+                {
                     if let Some(staged) = state.shards[self.addresses[index]]
                         .get_published_page(self.addresses[index], self.get_ticket(index))
                     {
-                        validation.pages[index] = proof.filter(|_| decoded == staged);
-                        if validation.pages[index].is_none() {
-                            validation.has_mismatch = true;
-                            // Otherwise the service would offer the page to every later VM.
-                            let segment = segments.get(usize::from(references[index].segment_index));
-                            segment
-                                .into_iter()
-                                .flatten()
-                                .for_each(|(slot, _)| shared.store.segments.mark_suspect(*slot));
-                        }
+                        *verdict =
+                            proof.filter(|_| decoded == staged).map_or(Verdict::Mismatch, Verdict::Equal);
                     }
                 }
             });
         }
-        validation
     }
 
     /// Frees the validated pages that the guest has not touched since the copy, and returns their number.

@@ -15,7 +15,7 @@ use coldpool_segment::{Fingerprint, PAGE_SIZE, SegmentId, get_max_segment_size};
 use super::batch::{Batch, PrepareError};
 use super::connection::Connection;
 use super::eviction_job::{EvictionJob, JobOrigin};
-use super::request_cache::RequestCache;
+use super::request_cache::{RequestCache, count_credit_pages};
 use crate::addresses::Addresses;
 use crate::runtime::shared::Shared;
 use crate::store::descriptor_limit::check_free_descriptors;
@@ -243,9 +243,7 @@ impl Publisher {
     }
 
     fn request_credit(&mut self, shared: &Shared, connection: &mut Connection, page_count: usize) {
-        let request_limit = shared.lock().core.account.get_footprint().get_request_limit();
-        connection
-            .send(&ClientMessage::RequestCredit { page_count: page_count.min(request_limit / PAGE_SIZE) });
+        connection.send(&ClientMessage::RequestCredit { page_count: count_credit_pages(shared, page_count) });
         self.exchange = Exchange::AwaitingCredit;
     }
 

@@ -7,9 +7,10 @@ use coldpool_linux::thread::Yielder;
 use coldpool_protocol::{MAX_RELOCATION_MOVES, PageReference};
 use coldpool_segment::{PAGE_SIZE, PageComparator, PageIndex, SegmentId};
 
-use super::batch::resolve_segments;
+use super::batch::{MAX_VALIDATION_WORKERS, resolve_segments};
 
 use crate::page_state::{SegmentLocation, SegmentSlot};
+use crate::runtime::parallel::{count_useful_workers, run_in_parallel};
 use crate::runtime::shared::Shared;
 use crate::runtime::state::ClientState;
 use crate::shard::ChunkSet;
@@ -36,6 +37,9 @@ pub fn collect_live_pages(shared: &Shared, ids: &[SegmentId]) -> Vec<Vec<u8>> {
     });
     bitmaps
 }
+
+/// Moves that a thread takes at a time. It decodes the records that they refer to once.
+const WORK_ITEM_MOVES: usize = 256;
 
 /// The moves of one `Relocate` whose two locations decode to the same bytes.
 struct ValidatedMoves {
@@ -107,24 +111,34 @@ fn validate_moves(
 ) -> Vec<(PageIndex, PageReference)> {
     let Some(Some((_, source))) = resolve_segments(shared, &[source_id]).pop() else { return Vec::new() };
     let targets = resolve_segments(shared, target_ids);
-    let Ok(mut comparator) = PageComparator::new() else { return Vec::new() };
-    let mut yielder = Yielder::default();
-    let move_count = moves.len();
     // A target's records refer to recent ones, so they are read in order.
     moves.sort_unstable_by_key(|(_, reference)| (reference.segment_index, reference.page));
-    let validate_move = |(source_page, reference): (PageIndex, PageReference)| {
-        yielder.yield_if_due();
-        let (_, target) = targets.get(usize::from(reference.segment_index))?.as_ref()?;
-        source
-            .has_equal_page(target, [source_page, reference.page], &mut comparator)
-            .then_some((source_page, reference))
-    };
-    let validated_moves: Vec<_> = moves.into_iter().filter_map(validate_move).collect();
+    // A move has no verdict if no thread had buffers.
+    let mut verdicts = vec![None; moves.len()];
+    let items = moves.chunks(WORK_ITEM_MOVES).zip(verdicts.chunks_mut(WORK_ITEM_MOVES));
+    run_in_parallel(
+        shared,
+        count_useful_workers(shared, moves.len(), MAX_VALIDATION_WORKERS),
+        items,
+        |items| {
+            let Ok(mut comparator) = PageComparator::new() else { return };
+            let mut yielder = Yielder::default();
+            for ((source_page, reference), verdict) in
+                items.flat_map(|(moves, verdicts)| moves.iter().zip(verdicts))
+            {
+                yielder.yield_if_due();
+                let target = targets.get(usize::from(reference.segment_index)).and_then(Option::as_ref);
+                *verdict = Some(target.is_some_and(|(_, target)| {
+                    source.has_equal_page(target, [*source_page, reference.page], &mut comparator)
+                }));
+            }
+        },
+    );
     let mut state = shared.lock();
-    let has_mismatch =
-        validated_moves.len() < move_count && !shared.store.segments.has_released_any(target_ids);
+    let has_mismatch = verdicts.contains(&Some(false)) && !shared.store.segments.has_released_any(target_ids);
     state.counters.rejected_delivery_count += u64::from(has_mismatch);
-    validated_moves
+    drop(state);
+    moves.into_iter().zip(verdicts).filter_map(|(entry, verdict)| verdict?.then_some(entry)).collect()
 }
 
 /// Calls `visit` with the address and location of each page whose slot is in `slots`, and the value of that slot.

@@ -9,9 +9,12 @@ use coldpool_linux::shared_buffer::SharedBuffer;
 use coldpool_protocol::footprint::{PUBLICATION_MARGIN, count_reservable_pages};
 use coldpool_segment::{PAGE_SIZE, get_max_segment_size};
 
+use super::batch::MAX_VALIDATION_WORKERS;
 use crate::allowance::{Purpose, Reservation};
 use crate::core::Account;
+use crate::runtime::parallel::count_useful_workers;
 use crate::runtime::shared::Shared;
+use crate::runtime::worker_counts::WorkerKind;
 
 #[derive(Default)]
 pub struct RequestCache {
@@ -105,6 +108,18 @@ impl RequestCache {
             self.free_buffer(shared);
         }
     }
+}
+
+/// The credit to ask for, if `page_count` pages remain. A request and its owned segment would fill the buffer limit, so
+/// they leave room for the workers that validate them.
+pub fn count_credit_pages(shared: &Shared, page_count: usize) -> usize {
+    let worker_bytes =
+        count_useful_workers(shared, page_count, MAX_VALIDATION_WORKERS) * WorkerKind::Bulk.get_bytes();
+    let footprint = shared.lock().core.account.get_footprint();
+    let owned_limit = footprint.owned_segment_bytes.map_or(usize::MAX, |_| {
+        count_reservable_pages(footprint.get_buffer_limit() - worker_bytes, PAGE_SIZE)
+    });
+    page_count.min(footprint.get_request_limit() / PAGE_SIZE).min(owned_limit)
 }
 
 /// The end of the hold resumes the faults that wait for the memory.

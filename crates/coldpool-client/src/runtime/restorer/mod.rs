@@ -2,6 +2,7 @@
 
 mod clean_pages;
 mod huge_pages;
+mod parallel_pass;
 mod ranges;
 
 pub use self::clean_pages::{Candidates, evict_clean_pages, evict_clean_parts};

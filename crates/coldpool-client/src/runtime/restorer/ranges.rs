@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use coldpool_linux::thread::Yielder;
 use coldpool_segment::PAGE_SIZE;
 
+use super::parallel_pass::restore_in_parallel;
 use crate::addresses::{Addresses, CHUNK_SIZE, STEP_PAGES, STEP_SIZE, split_aligned};
 use crate::allowance::{Purpose, Reservation};
 use crate::core::Claimant;
@@ -13,6 +14,7 @@ use crate::error::{Context, Error};
 use crate::page_state::{Access, PageState};
 use crate::runtime::shared::Shared;
 use crate::runtime::state::ClientState;
+use crate::runtime::worker_counts::WorkerKind;
 use crate::shard::{InstallError, RestoreError, RestorePlan};
 use crate::store::loader::{LoadError, Loader};
 
@@ -26,6 +28,10 @@ const MIN_GRANT_BYTES: usize = 12 << 20;
 const NEXT_GRANT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long an explicit restore waits for one owned segment to be freed, which needs no service.
 const HEADROOM_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a restore that would fail waits for idle bulk workers to return their memory.
+const WORKER_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// After this much, the threads of a parallel pass wait for each other, and the calling thread restores what they left.
+const WINDOW_SIZE: usize = 256 << 20;
 /// Limit on the spilled pages that are sorted together. Their list takes 256 KiB.
 const MAX_SORTED_PAGES: usize = 16384;
 
@@ -179,7 +185,17 @@ impl<'a> RangeRestore<'a> {
     fn run_pass(&mut self, addresses: &Addresses, grant_deadline: Instant) -> Result<(), Error> {
         self.wait_for_memory(self.estimate_growth(), grant_deadline)?;
         self.restore_spilled_pages(addresses)?;
-        split_aligned(addresses, STEP_SIZE).try_for_each(|step| self.restore_step(&step))
+        split_aligned(addresses, WINDOW_SIZE).try_for_each(|window| {
+            let restored_count = restore_in_parallel(self.shared, &window, &mut self.pending);
+            self.set_grant_timeout(self.grant_timeout, restored_count);
+            split_aligned(&window, STEP_SIZE).try_for_each(|step| self.restore_step(&step))
+        })
+    }
+
+    /// Adds what `page_count` restored pages regain to `remaining_timeout`.
+    fn set_grant_timeout(&mut self, remaining_timeout: Duration, page_count: usize) {
+        let regained_duration = PAGE_GRANT_DURATION.mul_f64(page_count as f64);
+        self.grant_timeout = (remaining_timeout + regained_duration).min(self.max_grant_timeout);
     }
 
     /// The awaited memory, less the share of the segments that restoring it empties.
@@ -196,10 +212,14 @@ impl<'a> RangeRestore<'a> {
 
     fn wait_for_memory(&mut self, bytes: usize, mut deadline: Instant) -> Result<(), Error> {
         let mut max_allowance_bytes = None;
+        // The memory of the bulk workers may be all that is missing.
+        let worker_exit_deadline = Instant::now() + WORKER_EXIT_TIMEOUT;
+        let find_shortage = |state: &mut ClientState| {
+            let is_short = state.try_reserve(Claimant::Restore, bytes).is_none();
+            is_short.then(|| state.workers.get_count(WorkerKind::Bulk) > 0)
+        };
         while bytes > 0
-            && !self
-                .shared
-                .run_step(&mut self.yielder, |state| state.try_reserve(Claimant::Restore, bytes).is_some())
+            && let Some(has_bulk_workers) = self.shared.run_step(&mut self.yielder, find_shortage)
         {
             if let Some(timeout) = self.next_grant_timeout
                 && let allowance_bytes = Some(self.shared.lock().core.account.allowance.get_bytes())
@@ -207,7 +227,8 @@ impl<'a> RangeRestore<'a> {
             {
                 (max_allowance_bytes, deadline) = (allowance_bytes, Instant::now() + timeout);
             }
-            if Instant::now() >= deadline || !self.shared.is_connected() {
+            let awaits_workers = has_bulk_workers && Instant::now() < worker_exit_deadline;
+            if !awaits_workers && (Instant::now() >= deadline || !self.shared.is_connected()) {
                 return Err(Error::OutOfMemory(self.pending.get_bytes().max(bytes)));
             }
             thread::sleep(Duration::from_millis(5));
@@ -272,9 +293,7 @@ impl<'a> RangeRestore<'a> {
                 Err(bytes) => self.wait_for_memory(bytes, grant_deadline)?,
             }
         };
-        let regained_duration = PAGE_GRANT_DURATION.mul_f64(plan.pages.len() as f64);
-        self.grant_timeout = (grant_deadline.saturating_duration_since(Instant::now()) + regained_duration)
-            .min(self.max_grant_timeout);
+        self.set_grant_timeout(grant_deadline.saturating_duration_since(Instant::now()), plan.pages.len());
         let planned_states: Vec<_> = plan.pages.iter().map(|page| (page.address, page.state)).collect();
         restore_pages(self.shared, &mut self.loader, &mut self.yielder, plan, |state, failures| {
             let Some((address, error)) = failures

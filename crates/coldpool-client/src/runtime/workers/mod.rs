@@ -1,5 +1,6 @@
 //! The threads that restore pages. A VM has as many as it has work outstanding, and one when it is idle.
 
+mod bulk;
 mod disk;
 mod fault;
 mod lifecycle;

@@ -9,7 +9,7 @@ use coldpool_linux::thread::{ObservedThread, request_low_latency};
 
 use super::fault::FaultWorker;
 use super::lifecycle::SupervisorRequest;
-use super::{disk, readahead};
+use super::{bulk, disk, readahead};
 use crate::addresses::STEP_PAGES;
 use crate::runtime::shared::Shared;
 use crate::runtime::worker_counts::WorkerKind;
@@ -37,6 +37,7 @@ pub fn spawn_worker(
         WorkerKind::Readahead => Loader::for_background(shared.checksum_key, STEP_PAGES).and_then(|loader| {
             ObservedThread::spawn("coldpool-ahead", move || readahead::run_worker(&worker_shared, loader))
         }),
+        WorkerKind::Bulk => ObservedThread::spawn("coldpool-bulk", move || bulk::run_worker(&worker_shared)),
     };
     if result.is_err() {
         let mut state = shared.lock();
