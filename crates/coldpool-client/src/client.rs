@@ -267,14 +267,14 @@ impl Client {
         self.send(Request::SetUnpooledMemory { bytes, reason: reason.to_owned() })
     }
 
-    /// Asks the service for RAM for unpooled memory and for the expected release, and returns the verdict's channel.
+    /// Asks the service for RAM for unpooled memory and for the expected release, and returns the result's channel.
     /// [`Error::NotConnected`] also stands for a service of a release that has no such admission.
     pub fn request_unpooled_admission(
         &self,
         request: UnpooledRequest,
     ) -> Result<mpsc::Receiver<Result<(), Error>>, Error> {
-        let (reply, verdict) = mpsc::sync_channel(1);
-        self.send(Request::AdmitUnpooled { request, reply }).map(|()| verdict)
+        let (reply, result) = mpsc::sync_channel(1);
+        self.send(Request::AdmitUnpooled { request, reply }).map(|()| result)
     }
 
     /// Keeps the allowance that releasing `bytes` of the regions needs, until `deadline` or the next call.

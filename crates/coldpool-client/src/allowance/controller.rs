@@ -116,7 +116,7 @@ impl AllowanceController {
 
     /// Gives up the borrowed allowance that the floor no longer needs, as after the removal of a region.
     /// The VM then spills what it uses beyond the rest. Returns whether the allowance fell.
-    pub fn repay_excess_loan(&mut self, footprint: &Footprint) -> bool {
+    pub fn return_excess_borrowed_bytes(&mut self, footprint: &Footprint) -> bool {
         let excess_bytes = self.bytes.saturating_sub(self.get_spillable_floor(footprint));
         let repaid_bytes = excess_bytes.min(self.borrowed_bytes);
         self.borrowed_bytes -= repaid_bytes;
@@ -197,7 +197,7 @@ impl AllowanceController {
         footprint.get_floor_bytes(self.get_usable_spill_bytes()).max(get_fault_floor(&footprint))
     }
 
-    /// The same, but a loan cannot be returned to the service.
+    /// The same, but borrowed bytes cannot be returned to the service.
     fn get_covered_floor(&self, footprint: &Footprint) -> usize {
         self.get_spillable_floor(footprint).max(self.borrowed_bytes)
     }

@@ -12,16 +12,16 @@ use crate::runtime::shared::Shared;
 use crate::runtime::state::ClientState;
 use crate::shard::StripedRegion;
 
-/// Longer than a service takes to give its verdict or to announce it.
+/// Longer than a service takes to give its result or to announce it.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(15);
-/// How long a hotplug waits for its verdict. A prompt grant saves the reservation of spill space.
-const HOTPLUG_VERDICT_TIMEOUT: Duration = Duration::from_millis(20);
+/// How long a hotplug waits for its result. A prompt grant saves the reservation of spill space.
+const HOTPLUG_RESULT_TIMEOUT: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
-    /// The request waits for a spill file, which lowers the minimum, and for the verdict on an earlier one.
+    /// The request waits for a spill file, which lowers the minimum, and for the result on an earlier one.
     Preparing,
-    AwaitingVerdict,
+    AwaitingResult,
     AwaitingSpillSpace,
     /// The region is added, but was populated beyond the allowance.
     SpillingExcess,
@@ -38,14 +38,14 @@ pub struct Admission {
     cover_error: Option<Error>,
     refusal: Option<Refusal>,
     start_time: Instant,
-    /// Spill space alone may cover the region, which the guest will use whatever the verdict.
+    /// Spill space alone may cover the region, which the guest will use whatever the result.
     /// See `journal/bugs/plugged-ram-before-its-admission.md`.
-    may_skip_verdict: bool,
-    /// When the region is added without a verdict.
+    may_skip_result: bool,
+    /// When the region is added without a result.
     skip_time: Option<Instant>,
     /// False for a hotplug, since the next backend is unlimited until this registration ends.
     awaits_spilled_excess: bool,
-    pub has_skipped_verdict: bool,
+    pub has_skipped_result: bool,
 }
 
 impl Admission {
@@ -53,7 +53,7 @@ impl Admission {
         shared: &Shared,
         region: StripedRegion,
         populated_bytes: usize,
-        may_skip_verdict: bool,
+        may_skip_result: bool,
         reply: SyncSender<Result<(), Error>>,
     ) -> Self {
         let region_bytes = region.addresses.len();
@@ -69,16 +69,16 @@ impl Admission {
             cover_error: None,
             refusal: None,
             start_time,
-            may_skip_verdict,
+            may_skip_result,
             skip_time: None,
-            awaits_spilled_excess: !may_skip_verdict,
-            has_skipped_verdict: false,
+            awaits_spilled_excess: !may_skip_result,
+            has_skipped_result: false,
         }
     }
 
     /// The other phases end with an event of the spill thread, or with its timeout.
     pub fn get_deadline(&self) -> Option<Instant> {
-        matches!(self.phase, Phase::Preparing | Phase::AwaitingVerdict)
+        matches!(self.phase, Phase::Preparing | Phase::AwaitingResult)
             .then_some(self.skip_time.map_or(self.deadline, |time| time.min(self.deadline)))
     }
 
@@ -87,30 +87,30 @@ impl Admission {
         self.get_deadline().is_some() && self.skip_time.is_none()
     }
 
-    /// The service has announced a verdict, possibly on an earlier request.
+    /// The service has announced a result, possibly on an earlier request.
     pub fn restart_timeout(&mut self) {
         self.deadline = Instant::now() + ADMISSION_TIMEOUT;
     }
 
-    pub fn handle_verdict(&mut self, shared: &Shared, verdict: Result<(), Refusal>) {
-        match verdict {
-            _ if self.phase != Phase::AwaitingVerdict => {}
+    pub fn handle_admission_result(&mut self, shared: &Shared, result: Result<(), Refusal>) {
+        match result {
+            _ if self.phase != Phase::AwaitingResult => {}
             Ok(()) => {
                 shared.lock().core.account.allowance.mark_admitted();
-                (self.phase, self.may_skip_verdict) = (Phase::AwaitingSpillSpace, false);
+                (self.phase, self.may_skip_result) = (Phase::AwaitingSpillSpace, false);
             }
             Err(refusal) => self.refusal = Some(refusal),
         }
     }
 
     /// Returns the result once there is one. [`Self::finish`] must follow.
-    pub fn advance(
+    pub fn advance_phase(
         &mut self,
         shared: &Shared,
         mut connection: Option<&mut Connection>,
     ) -> Option<Result<(), Error>> {
         let mut state = shared.lock();
-        self.skip_verdict_if_due(&mut state, connection.as_deref());
+        self.skip_result_if_due(&mut state, connection.as_deref());
         if let Some(refusal) = self.refusal.take() {
             let cause = self.cover_error.take().or_else(|| {
                 let is_caused_by_io =
@@ -133,9 +133,9 @@ impl Admission {
             (_, None) => Some(Err(self.cover_error.take().unwrap_or(Error::NotConnected))),
             _ if self.deadline <= Instant::now() => Some(Err(Error::NotConnected)),
             (Phase::Preparing, Some(connection))
-                if !connection.is_awaiting_spill_file && !connection.is_awaiting_verdict =>
+                if !connection.is_awaiting_spill_file && !connection.is_awaiting_admission_result =>
             {
-                self.phase = Phase::AwaitingVerdict;
+                self.phase = Phase::AwaitingResult;
                 let needs = state.core.get_needs();
                 drop(state);
                 connection.request_admission(needs);
@@ -145,17 +145,17 @@ impl Admission {
         }
     }
 
-    fn skip_verdict_if_due(&mut self, state: &mut ClientState, connection: Option<&Connection>) {
+    fn skip_result_if_due(&mut self, state: &mut ClientState, connection: Option<&Connection>) {
         let skip_time = match connection.filter(|_| self.refusal.is_none()) {
             None => self.start_time,
             // The request may be that of an earlier region, which has waited already.
-            Some(connection) if connection.is_awaiting_verdict => {
-                connection.admit_time.min(self.start_time) + HOTPLUG_VERDICT_TIMEOUT
+            Some(connection) if connection.is_awaiting_admission_result => {
+                connection.admit_time.min(self.start_time) + HOTPLUG_RESULT_TIMEOUT
             }
-            Some(_) => self.start_time + HOTPLUG_VERDICT_TIMEOUT,
+            Some(_) => self.start_time + HOTPLUG_RESULT_TIMEOUT,
         };
-        let may_skip = self.may_skip_verdict
-            && matches!(self.phase, Phase::Preparing | Phase::AwaitingVerdict)
+        let may_skip = self.may_skip_result
+            && matches!(self.phase, Phase::Preparing | Phase::AwaitingResult)
             && matches!(
                 state.core.account.allowance.get_spill_status(),
                 SpillStatus::Usable | SpillStatus::Full
@@ -169,7 +169,7 @@ impl Admission {
             }
             state.core.account.allowance.mark_admitted();
             self.refusal = None;
-            (self.phase, self.may_skip_verdict, self.has_skipped_verdict) =
+            (self.phase, self.may_skip_result, self.has_skipped_result) =
                 (Phase::AwaitingSpillSpace, false, true);
         }
     }
@@ -179,7 +179,7 @@ impl Admission {
         if state.core.account.allowance.is_covered(&footprint) {
             let region = self.region.take().expect("the region is added once");
 
-            if self.has_skipped_verdict {
+            if self.has_skipped_result {
                 state.core.account.allowance.borrow_floor(&footprint);
             }
             state.core.account.allowance.end_admission();
@@ -191,7 +191,7 @@ impl Admission {
             if self.cover_error.is_some() {
                 return Err(error);
             }
-            (self.cover_error, self.phase, self.has_skipped_verdict) = (Some(error), Phase::Preparing, false);
+            (self.cover_error, self.phase, self.has_skipped_result) = (Some(error), Phase::Preparing, false);
         }
         Ok(())
     }

@@ -145,8 +145,8 @@ impl Batch {
             });
             self.compare_pages(shared, &segments, references, steps);
         });
-        for (index, verdict) in order.into_iter().zip(verdicts) {
-            match verdict {
+        for (index, result) in order.into_iter().zip(verdicts) {
+            match result {
                 Verdict::Unchecked => {}
                 Verdict::Equal(proof) => validation.pages[index] = Some(proof),
                 Verdict::Mismatch => {
@@ -191,13 +191,13 @@ impl Batch {
                 }
             }
             shared.run_step(&mut yielder, |state| {
-                for (((&index, decoded), proof), verdict) in
+                for (((&index, decoded), proof), result) in
                     step.iter().zip(&*decoded_pages).zip(proofs).zip(verdicts)
                 {
                     if let Some(staged) = state.shards[self.addresses[index]]
                         .get_published_page(self.addresses[index], self.get_ticket(index))
                     {
-                        *verdict =
+                        *result =
                             proof.filter(|_| decoded == staged).map_or(Verdict::Mismatch, Verdict::Equal);
                     }
                 }

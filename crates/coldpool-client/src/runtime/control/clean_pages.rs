@@ -31,7 +31,7 @@ pub struct CleanPageClock {
 }
 
 impl CleanPageClock {
-    pub fn advance(&mut self, shared: &Shared, idle_threshold: Option<Duration>) {
+    pub fn evict_due_pages(&mut self, shared: &Shared, idle_threshold: Option<Duration>) {
         let mode = *shared.eviction_mode.lock();
         let mut state = shared.lock();
         // In the other modes, clean pages leave only where others would have to be spilled.

@@ -15,9 +15,9 @@ pub struct Connection {
     /// The service has a spill directory, and no request for a file is outstanding.
     pub may_request_spill_file: bool,
     pub is_awaiting_spill_file: bool,
-    /// An `Admit` has no answer yet, possibly of a registration that timed out. A verdict names no request, and the
+    /// An `Admit` has no answer yet, possibly of a registration that timed out. A result names no request, and the
     /// service merges requests, so only one may be outstanding.
-    pub is_awaiting_verdict: bool,
+    pub is_awaiting_admission_result: bool,
     /// When the latest `Admit` was sent.
     pub admit_time: Instant,
     /// From the first message of a delivery to its last, the segments that it has brought.
@@ -39,7 +39,7 @@ impl Connection {
             capabilities: Capabilities::NONE,
             may_request_spill_file: false,
             is_awaiting_spill_file: false,
-            is_awaiting_verdict: false,
+            is_awaiting_admission_result: false,
             admit_time: Instant::now(),
             delivered_segments: None,
             is_delivery_incompressible: false,
@@ -54,7 +54,7 @@ impl Connection {
     }
 
     pub fn send_admission_request(&mut self, message: &ClientMessage) {
-        (self.is_awaiting_verdict, self.admit_time) = (true, Instant::now());
+        (self.is_awaiting_admission_result, self.admit_time) = (true, Instant::now());
         self.send(message);
     }
 

@@ -46,7 +46,7 @@ impl DiscardTracker {
         }
     }
 
-    pub fn advance(&mut self, shared: &Shared) {
+    pub fn advance_grace_period(&mut self, shared: &Shared) {
         self.repeat_splits(shared);
         let Some(threads) = &shared.threads else { return };
         let (mut state, now) = (shared.lock(), Instant::now());

@@ -1,5 +1,5 @@
 //! Asks for the admission of regions that were added without one, so that they count toward the host's limits.
-//! The regions stay whatever the verdict.
+//! The regions stay whatever the result.
 
 use std::time::{Duration, Instant};
 
@@ -23,20 +23,20 @@ pub enum LateAdmission {
 }
 
 impl LateAdmission {
-    /// Whether the service has yet to give its first verdict.
+    /// Whether the service has yet to give its first result.
     pub fn is_undecided(self) -> bool {
         matches!(self, Self::Due | Self::Requested { is_retry: false })
     }
 
     pub fn get_deadline(self, connection: Option<&Connection>) -> Option<Instant> {
         let Self::Refused { retry_time } = self else { return None };
-        connection.is_some_and(|connection| !connection.is_awaiting_verdict).then_some(retry_time)
+        connection.is_some_and(|connection| !connection.is_awaiting_admission_result).then_some(retry_time)
     }
 
-    pub fn advance(&mut self, shared: &Shared, connection: Option<&mut Connection>) {
+    pub fn send_request_if_due(&mut self, shared: &Shared, connection: Option<&mut Connection>) {
         let is_retry = matches!(*self, Self::Refused { retry_time } if retry_time <= Instant::now());
         if (*self == Self::Due || is_retry)
-            && let Some(connection) = connection.filter(|connection| !connection.is_awaiting_verdict)
+            && let Some(connection) = connection.filter(|connection| !connection.is_awaiting_admission_result)
         {
             *self = Self::Requested { is_retry };
             let needs = shared.lock().core.get_needs();
@@ -44,8 +44,8 @@ impl LateAdmission {
         }
     }
 
-    /// Ignores the verdict on a registration's own request.
-    pub fn handle_verdict(&mut self, is_admitted: bool) {
+    /// Ignores the result on a registration's own request.
+    pub fn handle_admission_result(&mut self, is_admitted: bool) {
         match self {
             Self::Requested { .. } if is_admitted => *self = Self::Unneeded,
             Self::Requested { .. } => *self = Self::Refused { retry_time: Instant::now() + RETRY_DELAY },

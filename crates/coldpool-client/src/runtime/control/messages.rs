@@ -102,8 +102,8 @@ impl ControlThread {
                 (connection.is_delivery_incompressible, connection.is_segment_room_reserved) =
                     (true, is_room_reserved);
             }
-            ServiceMessage::Admitted => self.handle_verdict(Ok(())),
-            ServiceMessage::AdmissionRefused(refusal) => self.handle_verdict(Err(refusal)),
+            ServiceMessage::Admitted => self.handle_admission_result(Ok(())),
+            ServiceMessage::AdmissionRefused(refusal) => self.handle_admission_result(Err(refusal)),
             ServiceMessage::Credit { page_count, needs_segment_reservation } => {
                 self.publisher.handle_credit(&shared, connection, page_count, needs_segment_reservation);
             }
@@ -181,14 +181,17 @@ impl ControlThread {
         self.advance_reclaim();
     }
 
-    fn handle_verdict(&mut self, verdict: Result<(), Refusal>) {
-        self.session.connection.iter_mut().for_each(|connection| connection.is_awaiting_verdict = false);
-        // The next report states a loan that the verdict has left.
+    fn handle_admission_result(&mut self, result: Result<(), Refusal>) {
+        self.session
+            .connection
+            .iter_mut()
+            .for_each(|connection| connection.is_awaiting_admission_result = false);
+        // The next report states the borrowed bytes that remain after the result.
         self.shared.lock().core.account.mark_changed();
-        self.late_admission.handle_verdict(verdict.is_ok());
-        self.unpooled_admission.handle_verdict(&verdict);
+        self.late_admission.handle_admission_result(result.is_ok());
+        self.unpooled_admission.handle_admission_result(&result);
         if let Some(admission) = &mut self.admission {
-            admission.handle_verdict(&self.shared, verdict);
+            admission.handle_admission_result(&self.shared, result);
         }
         self.advance_admission();
     }

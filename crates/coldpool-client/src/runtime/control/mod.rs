@@ -178,8 +178,8 @@ impl ControlThread {
             self.session.maintain_connection(&self.shared);
             self.spill_supply.check_spill_space(&self.shared, self.session.get_established_connection());
             self.clean_page_clock
-                .advance(&self.shared, self.idle_tracker.as_ref().map(IdleTracker::get_threshold));
-            self.discard_tracker.advance(&self.shared);
+                .evict_due_pages(&self.shared, self.idle_tracker.as_ref().map(IdleTracker::get_threshold));
+            self.discard_tracker.advance_grace_period(&self.shared);
             self.advance_reclaim();
             self.advance_admission();
             self.update_silence_start();
@@ -199,11 +199,11 @@ impl ControlThread {
             Request::Connect { reply } => self.session.await_connection(reply),
             // The API serializes registrations, so at most one is pending.
             Request::Register { region, populated_bytes, is_hotplug, reply } => {
-                let may_skip_verdict = is_hotplug
+                let may_skip_result = is_hotplug
                     && *self.shared.eviction_mode.lock() == EvictionMode::On
                     && !self.settings.is_drained;
                 self.admission =
-                    Some(Admission::begin(&self.shared, region, populated_bytes, may_skip_verdict, reply));
+                    Some(Admission::begin(&self.shared, region, populated_bytes, may_skip_result, reply));
             }
             Request::Evict { ranges, deadline, progress, reply } => {
                 self.session.retry_now();
@@ -265,7 +265,7 @@ impl ControlThread {
         let mut state = self.shared.lock();
         self.settings.update_protection(&mut state, mode);
         let footprint = state.core.account.get_footprint();
-        if state.core.account.allowance.repay_excess_loan(&footprint) {
+        if state.core.account.allowance.return_excess_borrowed_bytes(&footprint) {
             state.core.account.mark_changed();
         }
         state.core.advance_reclaim(0);
@@ -282,20 +282,20 @@ impl ControlThread {
 
     fn advance_admission(&mut self) {
         if let Some(mut admission) = self.admission.take() {
-            let result = admission.advance(&self.shared, self.session.get_established_connection());
+            let result = admission.advance_phase(&self.shared, self.session.get_established_connection());
             let depends_on_service = result.is_none() && admission.depends_on_service();
             self.shared.is_registration_awaiting_service.store(depends_on_service, Ordering::Relaxed);
             let Some(result) = result else {
                 self.admission = Some(admission);
                 return self.advance_unpooled_admission();
             };
-            if admission.has_skipped_verdict && result.is_ok() {
+            if admission.has_skipped_result && result.is_ok() {
                 self.late_admission = LateAdmission::Due;
             }
             admission.finish(&Arc::clone(&self.shared), result, || self.send_report());
         }
         self.advance_unpooled_admission();
-        self.late_admission.advance(&self.shared, self.session.get_established_connection());
+        self.late_admission.send_request_if_due(&self.shared, self.session.get_established_connection());
     }
 
     fn update_silence_start(&self) {
@@ -351,7 +351,7 @@ impl ControlThread {
         let delivered_ids = self.session.get_delivered_segments().unwrap_or_default();
         // Until its commit, a batch counts both as pages and as a segment, which is no reason to free another one.
         let may_begin = delivered_ids.is_empty() || !self.publisher.is_awaiting_answer();
-        if self.segment_releaser.advance(&self.shared, delivered_ids, may_begin) {
+        if self.segment_releaser.advance_release(&self.shared, delivered_ids, may_begin) {
             self.release_segments(&[]);
         }
         let (pages, is_releasing) = (
@@ -365,14 +365,14 @@ impl ControlThread {
         let may_publish = self.shared.is_connected()
             && !self.settings.is_drained
             && *self.shared.eviction_mode.lock() == EvictionMode::On;
-        self.pressure_reclaim.advance(&self.shared, &mut self.publisher, may_publish);
+        self.pressure_reclaim.start_job_if_needed(&self.shared, &mut self.publisher, may_publish);
     }
 
     fn advance_publisher(&mut self) {
         if self.settings.is_drained {
             self.publisher.end_jobs(&self.shared, "a restore command suspended eviction", |_| true);
         }
-        self.publisher.advance(&self.shared, self.session.get_established_connection());
+        self.publisher.advance_jobs(&self.shared, self.session.get_established_connection());
         for job in self.publisher.take_finished_jobs() {
             job.mark_incompressible_parts(&mut self.shared.lock());
             match job.origin {

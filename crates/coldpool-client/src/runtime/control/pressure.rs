@@ -43,7 +43,7 @@ impl PressureReclaim {
     }
 
     /// `may_publish` is false if the service or the operator has stopped eviction.
-    pub fn advance(&mut self, shared: &Shared, publisher: &mut Publisher, may_publish: bool) {
+    pub fn start_job_if_needed(&mut self, shared: &Shared, publisher: &mut Publisher, may_publish: bool) {
         let now = Instant::now();
         self.next_deadline = None;
         let mut state = shared.lock();

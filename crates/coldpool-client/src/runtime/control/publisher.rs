@@ -169,7 +169,7 @@ impl Publisher {
     }
 
     /// Handles timeouts, and asks for a credit if a job has pages left.
-    pub fn advance(&mut self, shared: &Shared, mut connection: Option<&mut Connection>) {
+    pub fn advance_jobs(&mut self, shared: &Shared, mut connection: Option<&mut Connection>) {
         let now = Instant::now();
         self.retry_time.take_if(|time| *time <= now);
         self.end_jobs(shared, "the timeout passed", |job| {

@@ -113,7 +113,7 @@ fn validate_moves(
     let targets = resolve_segments(shared, target_ids);
     // A target's records refer to recent ones, so they are read in order.
     moves.sort_unstable_by_key(|(_, reference)| (reference.segment_index, reference.page));
-    // A move has no verdict if no thread had buffers.
+    // A move has no result if no thread had buffers.
     let mut verdicts = vec![None; moves.len()];
     let items = moves.chunks(WORK_ITEM_MOVES).zip(verdicts.chunks_mut(WORK_ITEM_MOVES));
     run_in_parallel(
@@ -123,12 +123,12 @@ fn validate_moves(
         |items| {
             let Ok(mut comparator) = PageComparator::new() else { return };
             let mut yielder = Yielder::default();
-            for ((source_page, reference), verdict) in
+            for ((source_page, reference), result) in
                 items.flat_map(|(moves, verdicts)| moves.iter().zip(verdicts))
             {
                 yielder.yield_if_due();
                 let target = targets.get(usize::from(reference.segment_index)).and_then(Option::as_ref);
-                *verdict = Some(target.is_some_and(|(_, target)| {
+                *result = Some(target.is_some_and(|(_, target)| {
                     source.has_equal_page(target, [*source_page, reference.page], &mut comparator)
                 }));
             }
@@ -138,7 +138,7 @@ fn validate_moves(
     let has_mismatch = verdicts.contains(&Some(false)) && !shared.store.segments.has_released_any(target_ids);
     state.counters.rejected_delivery_count += u64::from(has_mismatch);
     drop(state);
-    moves.into_iter().zip(verdicts).filter_map(|(entry, verdict)| verdict?.then_some(entry)).collect()
+    moves.into_iter().zip(verdicts).filter_map(|(entry, result)| result?.then_some(entry)).collect()
 }
 
 /// Calls `visit` with the address and location of each page whose slot is in `slots`, and the value of that slot.

@@ -52,7 +52,7 @@ impl SegmentReleaser {
     }
 
     /// Returns true when a segment may have lost its last reference. `kept_ids` await their first one.
-    pub fn advance(&mut self, shared: &Shared, kept_ids: &[SegmentId], may_begin: bool) -> bool {
+    pub fn advance_release(&mut self, shared: &Shared, kept_ids: &[SegmentId], may_begin: bool) -> bool {
         if may_begin && self.release.is_none() {
             self.release = begin_release(shared, kept_ids);
         }

@@ -20,10 +20,10 @@ pub struct UnpooledAdmission {
 }
 
 impl UnpooledAdmission {
-    /// Ignores the verdict on a region.
-    pub fn handle_verdict(&mut self, verdict: &Result<(), Refusal>) {
+    /// Ignores the result on a region.
+    pub fn handle_admission_result(&mut self, result: &Result<(), Refusal>) {
         if let Some(reply) = self.reply.take() {
-            let _ = reply.send(verdict.clone().map_err(Error::from));
+            let _ = reply.send(result.clone().map_err(Error::from));
         }
     }
 }

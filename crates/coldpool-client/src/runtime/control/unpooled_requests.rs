@@ -30,8 +30,9 @@ impl ControlThread {
                 let _ = reply.send(Err(Error::NotConnected));
             }
         } else if self.admission.is_none()
-            && connection
-                .is_some_and(|connection| connection.is_established && !connection.is_awaiting_verdict)
+            && connection.is_some_and(|connection| {
+                connection.is_established && !connection.is_awaiting_admission_result
+            })
             && let Some((request, next_reply)) = queue.pop_front()
         {
             *reply = Some(next_reply);
