@@ -77,7 +77,7 @@ pub struct Chunk {
     pub phase: Phase,
     pub stage_time: Duration,
     pub whole_probe_time: Duration,
-    /// The probe lasts as long as an early return can take, instead of one threshold.
+    /// The probe lasts several thresholds instead of one.
     pub needs_long_probe: bool,
     /// Set from a probe of [`ProbeKind::Runs`] until the probe that follows it.
     pub run_sample: Option<RunSample>,

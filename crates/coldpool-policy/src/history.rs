@@ -8,8 +8,11 @@ const TICKS_PER_THRESHOLD: u16 = 8;
 pub const MAX_LEVEL: u16 = 3;
 /// The backoff of each level above 0, in break-even times of at least one threshold.
 const BACKOFF_FACTORS: [f64; MAX_LEVEL as usize] = [0.5, 2.0, 8.0];
-/// A return within this many thresholds is early however cheap it is, so that frequent jobs keep their pages.
-const MIN_EARLY_RETURN_THRESHOLDS: u32 = 4;
+/// Pages that have been in use must be idle for at least this many thresholds, so that frequent jobs keep theirs.
+const MIN_LONG_PROBE_THRESHOLDS: u32 = 4;
+/// A return within this many thresholds is early however cheap it is. It exceeds the above, because a job's own refaults
+/// delay its later pages.
+const MIN_EARLY_RETURN_THRESHOLDS: u32 = 6;
 
 /// A level, which counts how often in a row staging the page has not paid off, and the tick at which the page was last
 /// staged or mapped. Zeroed memory is a valid history.
@@ -43,8 +46,9 @@ pub struct Tick(u16);
 #[derive(Clone, Copy)]
 pub struct Periods {
     pub threshold: Duration,
+    /// How long a probe lasts that ignores the backoffs of pages in use.
+    pub long_probe: Duration,
     /// A page that returns sooner after its staging was not worth evicting.
-    pub early_return: Duration,
     early_return_ticks: u16,
     /// How long a page of each level stays resident before it is staged again.
     backoff_ticks: [u16; MAX_LEVEL as usize + 1],
@@ -59,7 +63,8 @@ impl Periods {
             BACKOFF_FACTORS.map(|factor| count_ticks(break_even_time.max(threshold).mul_f64(factor)));
         let early_return = break_even_time.max(MIN_EARLY_RETURN_THRESHOLDS * threshold);
         let backoff_ticks = [TICKS_PER_THRESHOLD / 4, first, second, third];
-        Self { threshold, early_return, early_return_ticks: count_ticks(early_return), backoff_ticks }
+        let long_probe = break_even_time.max(MIN_LONG_PROBE_THRESHOLDS * threshold);
+        Self { threshold, long_probe, early_return_ticks: count_ticks(early_return), backoff_ticks }
     }
 
     #[expect(clippy::cast_possible_truncation, reason = "a tick wraps")]

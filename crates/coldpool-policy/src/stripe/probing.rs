@@ -214,7 +214,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         now: Duration,
     ) -> Option<Action> {
         let chunk = &self.chunks[index];
-        let end_time = chunk.stage_time + self.periods.early_return;
+        let end_time = chunk.stage_time + self.periods.long_probe;
         if chunk.needs_long_probe && now < end_time {
             // The period shrinks when the bucket fills.
             self.probes.set_deadline(
@@ -253,7 +253,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
     /// Returns the sample to stage now, if one is due, and the time until then.
     fn select_sample(&self, index: usize, view: &ChunkView, now: Duration) -> (PageSet, Duration) {
         let factor = if view.mapping == Mapping::Huge { HUGE_SAMPLE_FACTOR } else { 1.0 };
-        let get_due_time = |time| time + self.periods.early_return.mul_f64(factor * draw_jitter(index, time));
+        let get_due_time = |time| time + self.periods.long_probe.mul_f64(factor * draw_jitter(index, time));
         let delay = self.chunks[index].sample_time.map_or(now, get_due_time).saturating_sub(now);
         let remainder = usize::from(hash_visit(index, now)) % SAMPLE_STRIDE;
         let is_due = |offset: &usize| delay.is_zero() && offset % SAMPLE_STRIDE == remainder;
