@@ -100,6 +100,17 @@ int coldpool_mark_populated_pages(struct coldpool_client *client,
 int coldpool_set_idle_threshold(struct coldpool_client *client, uint32_t idle_ms);
 
 /**
+ * Limits what pooling may cost the VM, in millionths of its vCPUs' time: 20000 is 2%. 0, the default, applies the
+ * service's `max_stall`.
+ *
+ * -EINVAL: `stall_ppm` is neither 0 nor from 100 to 1000000.
+ *
+ * # Safety
+ * `client` is open.
+ */
+int coldpool_set_max_stall(struct coldpool_client *client, uint32_t stall_ppm);
+
+/**
  * Restores every page of the region and stops managing it. Only more allowance needs the service.
  *
  * -ENOMEM: the pages do not fit the budget. -EIO: a page cannot be restored. The region then stays managed.

@@ -206,6 +206,24 @@ pub unsafe extern "C" fn coldpool_set_idle_threshold(client: *mut coldpool_clien
     })
 }
 
+/// Limits what pooling may cost the VM, in millionths of its vCPUs' time: 20000 is 2%. 0, the default, applies the
+/// service's `max_stall`.
+///
+/// -EINVAL: `stall_ppm` is neither 0 nor from 100 to 1000000.
+///
+/// # Safety
+/// `client` is open.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn coldpool_set_max_stall(client: *mut coldpool_client, stall_ppm: u32) -> c_int {
+    run_for_c(|| {
+        // SAFETY: the caller's guarantee.
+        let client = unsafe { client.as_ref() }.ok_or(INVALID_ARGUMENT)?;
+        let max_stall = (stall_ppm > 0).then(|| (f64::from(stall_ppm) / 1e6).try_into());
+        client.0.set_max_stall(max_stall.transpose().or(Err(INVALID_ARGUMENT))?)?;
+        Ok(0)
+    })
+}
+
 /// Restores every page of the region and stops managing it. Only more allowance needs the service.
 ///
 /// -ENOMEM: the pages do not fit the budget. -EIO: a page cannot be restored. The region then stays managed.

@@ -56,6 +56,7 @@ int main(int argc, char **argv) {
     EXPECT(coldpool_register_region(NULL, memory, SIZE), -EINVAL);
     EXPECT(coldpool_evict_range(NULL, memory, SIZE, 0), -EINVAL);
     EXPECT(coldpool_set_idle_threshold(NULL, 1), -EINVAL);
+    EXPECT(coldpool_set_max_stall(NULL, 20000), -EINVAL);
     EXPECT(coldpool_unregister_region(NULL, memory, SIZE), -EINVAL);
     EXPECT(coldpool_discard_region(NULL, memory, SIZE), -EINVAL);
     EXPECT(coldpool_close(NULL), -EINVAL);
@@ -80,6 +81,10 @@ int main(int argc, char **argv) {
     EXPECT(coldpool_register_region(client, memory, SIZE), -EEXIST);
     EXPECT(coldpool_set_idle_threshold(client, UINT32_MAX), 0);
     EXPECT(coldpool_set_idle_threshold(client, 0), 0);
+    EXPECT(coldpool_set_max_stall(client, 99), -EINVAL);
+    EXPECT(coldpool_set_max_stall(client, 1000001), -EINVAL);
+    EXPECT(coldpool_set_max_stall(client, 100), 0);
+    EXPECT(coldpool_set_max_stall(client, 0), 0);
     EXPECT(coldpool_evict_range(client, memory, SIZE, 30000), PAGE_COUNT);
     unsigned char vector[PAGE_COUNT + 1] = {0};
     EXPECT(coldpool_mark_populated_pages(client, memory, SIZE, NULL), -EINVAL);

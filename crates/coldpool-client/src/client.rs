@@ -256,6 +256,11 @@ impl Client {
         self.send(Request::SetIdleThreshold(threshold.map(|threshold| threshold.min(MAX_IDLE_THRESHOLD))))
     }
 
+    /// Limits what pooling may cost the VM. With `None`, the default, the service's `max_stall` applies.
+    pub fn set_max_stall(&self, max_stall: Option<coldpool_protocol::MaxStall>) -> Result<(), Error> {
+        self.send(Request::SetMaxStall(max_stall))
+    }
+
     /// Brings every page of `addresses` back into RAM. Needs no service unless the allowance is too small.
     pub fn restore_range(&self, addresses: Range<usize>) -> Result<(), Error> {
         let _signals = block_signals();

@@ -43,7 +43,7 @@ pub use addresses::{MAX_REGION_BYTES, MAX_REGIONS};
 pub use client::{Client, ClientOptions, ReleaseLimits};
 pub use coldpool_linux::userfaultfd::FaultScope;
 pub use coldpool_protocol::footprint::Footprint;
-pub use coldpool_protocol::{ClientStatistics, EvictionMode, VmName};
+pub use coldpool_protocol::{ClientStatistics, EvictionMode, MaxStall, VmName};
 pub use error::{Error, FailureAction, print_error};
 pub use memory::Cancellation;
 pub use runtime::control::Inheritance;

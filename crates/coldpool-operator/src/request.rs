@@ -6,7 +6,7 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use coldpool_protocol::{EvictionMode, VmCommand, VmPolicy};
+use coldpool_protocol::{EvictionMode, MaxStall, VmCommand, VmPolicy};
 use serde::{Deserialize, Serialize};
 
 use crate::status::HostStatus;
@@ -31,6 +31,11 @@ pub enum OperatorRequest {
     SetVmPolicy {
         pid: u32,
         policy: VmPolicy,
+    },
+    /// Like `SetVmPolicy`, for the stall objective.
+    SetVmMaxStall {
+        pid: u32,
+        max_stall: MaxStall,
     },
     /// Collects garbage and recompresses every segment now. `compaction.requested_bytes` falls to zero.
     Compact,

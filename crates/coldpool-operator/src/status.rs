@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use coldpool_protocol::{
-    ClientStatistics, DomainName, EvictionMode, ExtendedStatistics, RefusalReason, VmName, VmPolicy,
+    ClientStatistics, DomainName, EvictionMode, ExtendedStatistics, PolicyReport, RefusalReason, VmName,
+    VmPolicy,
 };
 use serde::{Deserialize, Serialize};
 
@@ -117,6 +118,9 @@ pub struct VmStatus {
     /// The settings in force.
     #[serde(flatten)]
     pub policy: VmPolicy,
+    /// Empty for a client of release 0.3.0.
+    #[serde(flatten)]
+    pub policy_report: PolicyReport,
     pub is_drained: bool,
     /// An `evict` or `restore` command has not finished.
     pub is_command_pending: bool,

@@ -86,6 +86,10 @@ impl StallBudget {
 
     /// After a change of the idle threshold, each stripe needs [`crate::Stripe::set_idle_threshold`].
     pub fn set_objective(&mut self, objective: Objective) {
+        // The wait for the next probe was computed for the old objective.
+        if objective.get_max_stall() > self.objective.get_max_stall() {
+            self.pace_time = self.update_time;
+        }
         self.objective = objective;
     }
 

@@ -86,6 +86,8 @@ impl Connection {
         options.failure_action = FailureAction::TerminateProcess;
         options.preserves_holes = true;
         let idle_threshold = Duration::from_millis(launch_options.idle_threshold_ms.clone()?.parse()?);
+        let share: Option<f64> = launch_options.max_stall.as_deref().map(str::parse).transpose()?;
+        let max_stall = share.map(coldpool_protocol::MaxStall::try_from).transpose()?;
 
         coldpool_linux::direct_io::declare_descriptor_reports();
         let inheritance = parent.unwrap_or_default();
@@ -100,6 +102,7 @@ impl Connection {
             }
         };
         if parent.is_none() {
+            client.set_max_stall(max_stall)?;
             client.set_idle_threshold(Some(idle_threshold))?;
         }
         let memory_map = Mutex::new(memory_map);

@@ -10,6 +10,7 @@ pub struct LaunchOptions {
     pub socket_path: PathBuf,
     pub vm_name: Result<String, String>,
     pub idle_threshold_ms: Result<String, String>,
+    pub max_stall: Option<String>,
     pub allows_unpooled: bool,
 }
 
@@ -21,6 +22,7 @@ pub fn get_launch_options() -> Option<&'static LaunchOptions> {
             socket_path: env::var_os(launch::SOCKET_VARIABLE)?.into(),
             vm_name: read_variable(launch::VM_NAME_VARIABLE),
             idle_threshold_ms: read_variable(launch::IDLE_THRESHOLD_VARIABLE),
+            max_stall: env::var(launch::MAX_STALL_VARIABLE).ok(),
             allows_unpooled: env::var_os(launch::ALLOW_UNPOOLED_VARIABLE).is_some(),
         })
     });

@@ -97,7 +97,9 @@ impl Reporter {
                     *ledger_record =
                         received.descriptors.pop().map(coldpool_linux::private_descriptors::make_private);
                 }
-                ServiceMessage::Command(_) | ServiceMessage::SetPolicy(_) => {
+                ServiceMessage::Command(_)
+                | ServiceMessage::SetPolicy(_)
+                | ServiceMessage::SetMaxStall(_) => {
                     (self.command_count, self.reported_bytes) = (self.command_count + 1, None);
                 }
                 _ => {}

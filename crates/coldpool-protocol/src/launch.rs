@@ -5,6 +5,8 @@ pub const SOCKET_VARIABLE: &str = "COLDPOOL_RUN_SOCKET";
 pub const VM_NAME_VARIABLE: &str = "COLDPOOL_RUN_VM_NAME";
 /// Milliseconds; 0 turns idle eviction off.
 pub const IDLE_THRESHOLD_VARIABLE: &str = "COLDPOOL_RUN_IDLE_MS";
+/// The share of the vCPUs' time, from 0.0001 to 1. Without it, the service's `max_stall` applies.
+pub const MAX_STALL_VARIABLE: &str = "COLDPOOL_RUN_MAX_STALL";
 /// If set, a starting VM whose guest RAM is refused for lack of capacity runs outside the pool.
 pub const ALLOW_UNPOOLED_VARIABLE: &str = "COLDPOOL_RUN_ALLOW_UNPOOLED";
 

@@ -8,6 +8,7 @@ pub mod footprint;
 mod identity;
 pub mod launch;
 mod markers;
+mod max_stall;
 mod message;
 mod name;
 pub mod paths;
@@ -20,6 +21,7 @@ pub use channel::{
 };
 pub use identity::derive_identity;
 pub use markers::{HostMarker, MARKER_THREAD_PREFIX, get_marker_thread_name};
+pub use max_stall::{MaxStall, MaxStallError};
 pub use message::*;
 pub use name::{DomainName, MAX_NAME_LENGTH, NameError, VmName, is_control_character};
 pub use statistics::{ClientStatistics, ExtendedStatistics, LatencyHistogram};

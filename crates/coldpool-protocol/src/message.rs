@@ -9,7 +9,7 @@ use std::fmt;
 use coldpool_segment::{DomainId, Fingerprint, PageIndex, SegmentId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Announcement, Capabilities, ClientStatistics, ExtendedStatistics, VmName};
+use crate::{Announcement, Capabilities, ClientStatistics, ExtendedStatistics, MaxStall, VmName};
 
 /// Limit on the pages of one publication.
 pub const MAX_BATCH_PAGES: usize = 4096;
@@ -94,6 +94,8 @@ pub enum ClientMessage {
         needs: MemoryNeeds,
         request: UnpooledRequest,
     },
+    /// With [`Capabilities::MAX_STALL`], precedes the first `Report`, and any at which it has changed.
+    PolicyReport(PolicyReport),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -203,6 +205,10 @@ pub enum ServiceMessage {
     Incompressible {
         is_room_reserved: bool,
     },
+    /// With [`Capabilities::MAX_STALL`], the objective of the client's domain or host, for this connection.
+    SetDefaultMaxStall(Option<MaxStall>),
+    /// Like `SetPolicy`, for the VM's own objective. It needs [`Capabilities::MAX_STALL`].
+    SetMaxStall(MaxStall),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -211,6 +217,15 @@ pub struct SpillPolicy {
     pub free_floor_bytes: usize,
     /// The spill file is sparse and reserves nothing.
     pub is_thin: bool,
+}
+
+/// The state of a VM's reclaim policy.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PolicyReport {
+    /// The objective in force.
+    pub max_stall: Option<MaxStall>,
+    /// The guest memory in RAM that has not proved cold. `None` without idle tracking.
+    pub working_set_bytes: Option<usize>,
 }
 
 /// The settings of one VM that the operator can change while it runs.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use coldpool_linux::spill_directory::{SpillDirectoryError, check_reservation_support};
 use coldpool_protocol::footprint::count_reservable_pages;
-use coldpool_protocol::{DomainName, EvictionMode, paths};
+use coldpool_protocol::{DomainName, EvictionMode, MaxStall, paths};
 use coldpool_segment::{Base, BaseError, MAX_BASES};
 use rustix::process::{Resource, getrlimit};
 use serde::{Deserialize, Serialize};
@@ -59,6 +59,8 @@ pub struct Config {
     /// Age at which a segment is encoded again, densely. The default assumes memory that stays cold for hours.
     pub settle_after: Duration,
     pub eviction_mode: EvictionMode,
+    /// The stall objective of every VM whose domain has none, and that has none of its own.
+    pub max_stall: Option<MaxStall>,
     /// The public bases of every domain without a list of its own.
     pub bases: Vec<PathBuf>,
     /// Bounds each segment. The default follows `RLIMIT_FSIZE`, which also applies to memfds.
@@ -81,6 +83,7 @@ impl Config {
             encoder_thread_count: std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN),
             settle_after: Duration::from_secs(300),
             eviction_mode: EvictionMode::On,
+            max_stall: None,
             bases: Vec::new(),
             max_file_bytes: file_size_limit.unwrap_or(MAX_BYTES).clamp(MIN_FILE_BYTES, MAX_BYTES),
         }
@@ -172,6 +175,8 @@ pub struct DomainConfig {
     pub isolate_vms: bool,
     /// Replaces [`Config::bases`] for this domain.
     pub bases: Option<Vec<PathBuf>>,
+    /// Replaces [`Config::max_stall`] for this domain.
+    pub max_stall: Option<MaxStall>,
 }
 
 impl DomainConfig {
@@ -183,6 +188,7 @@ impl DomainConfig {
             quota_bytes: None,
             isolate_vms: false,
             bases: None,
+            max_stall: None,
         }
     }
 

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use coldpool_protocol::{DomainName, EvictionMode, NameError};
+use coldpool_protocol::{DomainName, EvictionMode, MaxStall, NameError};
 use coldpool_service::{Config, DomainConfig, FreeFloor, SpillConfig};
 use nix::unistd::{Group, User};
 use serde::de::Error;
@@ -18,7 +18,7 @@ use serde_json::json;
 use crate::metrics::MetricsSettings;
 use crate::service_address::DEFAULT_RUNTIME_DIRECTORY;
 use crate::text_table::format_bytes;
-use crate::units::{Amount, get_host_memory_bytes, parse_duration, parse_overcommit_factor};
+use crate::units::{Amount, get_host_memory_bytes, parse_duration, parse_max_stall, parse_overcommit_factor};
 
 const MAX_FILE_BYTES: usize = 4 << 20;
 pub const DEFAULT_DOMAIN: &str = "default";
@@ -68,6 +68,10 @@ pub struct Settings {
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     #[serde(default, deserialize_with = "deserialize_duration")]
     settle_after: Option<Duration>,
+    /// Share of its vCPUs' time that pooling may cost a VM [default: 2%, and more for idle thresholds below 120s]
+    #[arg(long, value_name = "PERCENT", value_parser = parse_max_stall)]
+    #[serde(default, deserialize_with = "deserialize_max_stall")]
+    max_stall: Option<MaxStall>,
     /// Eviction mode: on, observe or off [default: on]
     #[arg(long, value_parser = |text: &str| serde_plain::from_str::<EvictionMode>(text))]
     mode: Option<EvictionMode>,
@@ -93,6 +97,8 @@ struct DomainSettings {
     /// Unless it is set, the domain isolates.
     isolate_vms: Option<bool>,
     bases: Option<Vec<PathBuf>>,
+    #[serde(default, deserialize_with = "deserialize_max_stall")]
+    max_stall: Option<MaxStall>,
 }
 
 /// A TOML value that operators write with or without quotes.
@@ -158,6 +164,7 @@ impl Settings {
             spill: self.resolve_spill_config()?,
             encoder_thread_count: self.encoder_threads.unwrap_or(defaults.encoder_thread_count),
             settle_after: self.settle_after.unwrap_or(defaults.settle_after),
+            max_stall: self.max_stall,
             eviction_mode: self.mode.unwrap_or(defaults.eviction_mode),
             ..defaults
         };
@@ -214,6 +221,7 @@ impl DomainSettings {
             quota_bytes: self.quota.map(|quota| quota.resolve_bytes(budget_bytes)),
             isolate_vms: self.isolate_vms.unwrap_or(true),
             bases: self.bases.clone(),
+            max_stall: self.max_stall,
         })
     }
 }
@@ -238,6 +246,7 @@ pub fn describe_config(config: &Config, metrics: Option<MetricsSettings>) -> ser
             "users": domain.allowed_uids,
             "groups": domain.allowed_gids,
             "quota": domain.quota_bytes,
+            "max_stall": domain.max_stall.map(|share| share.to_string()),
             "isolate_vms": domain.isolate_vms,
             "bases": domain.bases.as_deref().map(describe_paths),
         })
@@ -254,6 +263,7 @@ pub fn describe_config(config: &Config, metrics: Option<MetricsSettings>) -> ser
         "bases": describe_paths(&config.bases),
         "encoder_threads": config.encoder_thread_count,
         "settle_after": humantime::format_duration(config.settle_after).to_string(),
+        "max_stall": config.max_stall.map(|share| share.to_string()),
         "mode": config.eviction_mode,
         "metrics_address": metrics.map(|metrics| metrics.address),
         "metrics_detailed": metrics.map(|metrics| metrics.is_detailed),
@@ -286,6 +296,7 @@ fn parse_domain(name: &str) -> Result<DomainSettings, NameError> {
         quota: None,
         isolate_vms: Some(false),
         bases: None,
+        max_stall: None,
     })
 }
 
@@ -307,6 +318,10 @@ fn deserialize_overcommit_factor<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<f64>, D::Error> {
     deserialize_scalar(deserializer, parse_overcommit_factor)
+}
+
+fn deserialize_max_stall<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<MaxStall>, D::Error> {
+    deserialize_scalar(deserializer, parse_max_stall)
 }
 
 fn deserialize_scalar<'de, D: Deserializer<'de>, T>(

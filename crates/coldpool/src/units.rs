@@ -4,6 +4,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
+use coldpool_protocol::MaxStall;
 
 /// A smaller number without a unit was meant in MiB, as QEMU reads it, or in GiB.
 const MIN_UNITLESS_BYTES: usize = 1 << 20;
@@ -41,6 +42,10 @@ pub fn parse_duration(text: &str) -> anyhow::Result<Duration> {
 pub fn parse_percentage(text: &str) -> anyhow::Result<f64> {
     let fraction = parse_fraction(text).filter(|fraction| (0.0..=1.0).contains(fraction));
     fraction.with_context(|| format!("{text:?} is not a percentage from 0% to 100%"))
+}
+
+pub fn parse_max_stall(text: &str) -> anyhow::Result<MaxStall> {
+    Ok(parse_percentage(text)?.try_into()?)
 }
 
 /// Converts `1.5`, `1.5x` and `150%` to 1.5.

@@ -76,6 +76,7 @@ pub struct ProcessSummary {
     command_failures: BTreeMap<(u32, u64), (u64, String)>,
     pub is_drained: bool,
     pub policy: VmPolicy,
+    pub max_stall: Option<coldpool_protocol::MaxStall>,
     pub eviction_refusal: Option<String>,
     command_error: Option<String>,
     pub unpooled_bytes: usize,
@@ -121,6 +122,7 @@ pub fn summarize_process(status: &HostStatus, pid: u32) -> anyhow::Result<Proces
         summary.command_count = summary.command_count.saturating_add(vm.command_count);
         let key = vm.connection_id.map(|id| (status.instance_id, id));
         summary.command_failures.extend(key.zip(vm.command_failures.clone()));
+        summary.max_stall = summary.max_stall.or(vm.policy_report.max_stall);
         summary.is_drained |= vm.is_drained;
         summary.eviction_refusal = summary.eviction_refusal.take().or(vm.eviction_refusal.clone());
         let command_error = vm.command_error.as_deref().map(remove_control_characters);

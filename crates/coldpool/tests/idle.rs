@@ -5,6 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use coldpool_operator::{HostStatus, OperatorRequest};
 use coldpool_protocol::ClientStatistics;
 use coldpool_sim::idle::{IdleSample, PageLayout, ReadPace, TrackedGuest};
 use coldpool_sim::{Command, Launcher, PAGE_SIZE, wait_until};
@@ -84,6 +85,30 @@ fn scattered_cold_pages_leave_ram() -> Result<()> {
             Ok(())
         })
     })
+}
+
+#[test]
+fn max_stall_limits_the_probes_of_a_busy_guest() -> Result<()> {
+    let mut guest = start_guest(GUEST_BYTES, false)?;
+    let pid = guest.get_vm().get_pid();
+    let set_max_stall = |guest: &mut TrackedGuest, share: f64| {
+        let request = OperatorRequest::SetVmMaxStall { pid, max_stall: share.try_into()? };
+        guest.testbed.service.send_request(&request).map(drop)
+    };
+    set_max_stall(&mut guest, 0.0001)?;
+    let has_max_stall = |status: &HostStatus| {
+        status.domains[0].vms[0].policy_report.max_stall.is_some_and(|share| share.get_share() == 0.0001)
+    };
+    guest.testbed.service.wait_for_status(TIMEOUT, has_max_stall)?;
+    guest.read_hot_pages(PageLayout::SCATTERED, ReadPace::OncePer(Duration::from_millis(50)))?;
+    guest.set_threshold(Some(Duration::from_millis(200)))?;
+    thread::sleep(Duration::from_secs(3));
+    // The objective has bought about five faults, but one chunk's probe may begin with any token.
+    let statistics = guest.take_sample()?.statistics;
+    assert!(statistics.probe_fault_count < CHUNK_PAGES as u64, "{statistics:?}");
+    set_max_stall(&mut guest, 1.0)?;
+    wait_for_sample(&mut guest, |sample| sample.evicted_cold_percent >= 50.0)?;
+    guest.finish().map(drop)
 }
 
 #[test]

@@ -151,6 +151,11 @@ impl Shard {
         }
     }
 
+    /// The pages that were in RAM, and had not proved cold, at their chunks' last visits.
+    pub fn count_working_set_pages(&self) -> usize {
+        self.table.iterate_regions().map(|region| region.policy.count_used_pages()).sum()
+    }
+
     /// Touches per second of the huge pages that the policy has split.
     pub fn get_split_touch_rate(&self) -> f64 {
         self.table.iterate_regions().map(|region| region.policy.get_split_touch_rate()).sum()

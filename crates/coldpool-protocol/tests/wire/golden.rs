@@ -85,6 +85,10 @@ pub fn list_client_messages() -> Vec<ClientMessage> {
         Report(Box::new(report)),
         RequestSpillFile,
         Bases,
+        PolicyReport(coldpool_protocol::PolicyReport {
+            max_stall: Some(0.02.try_into().unwrap()),
+            working_set_bytes: Some(1 << 20),
+        }),
     ]
 }
 
@@ -127,6 +131,8 @@ pub fn list_service_messages() -> Vec<ServiceMessage> {
         AdmissionPending,
         ReclaimRestored { bytes: 5 << 20 },
         Incompressible { is_room_reserved: true },
+        SetDefaultMaxStall(Some(0.02.try_into().unwrap())),
+        SetMaxStall(0.02.try_into().unwrap()),
     ]);
     messages
 }

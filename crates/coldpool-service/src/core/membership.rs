@@ -322,6 +322,7 @@ impl Membership {
         outbox.changed_records.insert(key);
         outbox.outputs.push(Output::Message(key, response, vec![Attachment::LockedRecord(client_id)]));
         context.outbox.send(key, ServiceMessage::SetEvictionMode(context.get_eviction_mode()));
+        context.announce_max_stall(key);
         context.log_client_event(key, "a VM connected");
         Ok(())
     }

@@ -87,6 +87,24 @@ struct Context {
 }
 
 impl Context {
+    fn has_max_stall(&self, key: ClientKey) -> bool {
+        self.registry
+            .get_session(key)
+            .is_some_and(|session| session.capabilities.contains(coldpool_protocol::Capabilities::MAX_STALL))
+    }
+
+    /// Sends a client the stall objective of its domain, or else the host's, if it has changed.
+    fn announce_max_stall(&mut self, key: ClientKey) {
+        if self.has_max_stall(key) {
+            let domain = self.registry.get_domains().get(&self.registry.get_client(key).scope.domain);
+            let max_stall = domain.and_then(|domain| domain.config.max_stall).or(self.config.max_stall);
+            if self.registry.get_session(key).is_some_and(|session| session.default_max_stall != max_stall) {
+                self.registry.record_default_max_stall(key, max_stall);
+                self.outbox.send(key, coldpool_protocol::ServiceMessage::SetDefaultMaxStall(max_stall));
+            }
+        }
+    }
+
     fn get_eviction_mode(&self) -> EvictionMode {
         self.mode_override.unwrap_or(self.config.eviction_mode)
     }
@@ -309,13 +327,20 @@ impl Core {
         self.take_actions()
     }
 
-    /// Sends a `Command` or `SetPolicy` to the connected clients of process `pid`.
+    /// Sends a `Command`, `SetPolicy` or `SetMaxStall` to the connected clients of process `pid`.
     pub fn command_vm(&mut self, pid: u32, message: &ServiceMessage) -> Result<Vec<Action>, String> {
         let registry = &self.context.registry;
         let mut keys = registry.list_process_clients(pid);
         keys.retain(|key| registry.get_session(*key).is_some());
         if keys.is_empty() {
             return Err(format!("no connected VM has pid {pid}"));
+        }
+        if matches!(message, ServiceMessage::SetMaxStall(_))
+            && !keys.iter().all(|key| self.context.has_max_stall(*key))
+        {
+            return Err(format!(
+                "the VM with pid {pid} runs the client of release 0.3.0, which has no max_stall"
+            ));
         }
         for key in keys {
             if let ServiceMessage::Command(command) = message {
@@ -450,6 +475,8 @@ impl Core {
             self.disconnect(connection, Some(refusal));
         }
         self.announce_eviction_mode();
+        let keys: Vec<_> = self.context.registry.get_clients().keys().copied().collect();
+        keys.into_iter().for_each(|key| self.context.announce_max_stall(key));
     }
 
     fn disconnect(&mut self, key: ConnectionKey, refusal: Option<Refusal>) {
@@ -495,6 +522,7 @@ impl Core {
         match message {
             ClientMessage::Hello { .. } => check_protocol(false, "Hello is valid only as the first message")?,
             ClientMessage::Report(report) => self.handle_report(client, *report)?,
+            ClientMessage::PolicyReport(report) => context.registry.record_policy_report(client, report),
             ClientMessage::Admit { needs } => {
                 context.budget.set_unpooled_request(client, None);
                 self.membership.request_admission(client, needs, context)

@@ -76,6 +76,9 @@ pub struct Session {
     pub connection: ConnectionKey,
     pub encodings: EncodingSet,
     pub capabilities: Capabilities,
+    pub policy_report: coldpool_protocol::PolicyReport,
+    /// The latest that was sent. A connection begins without one.
+    pub default_max_stall: Option<coldpool_protocol::MaxStall>,
     pub sent_command_count: u64,
     /// How often a command was incomplete, and the latest cause. A report has only the result of the last command.
     pub command_failures: (u64, String),
@@ -407,6 +410,8 @@ impl Registry {
             connection,
             encodings: announcement.encodings.intersect(EncodingSet::SUPPORTED),
             capabilities,
+            policy_report: Default::default(),
+            default_max_stall: None,
             sent_command_count: 0,
             command_failures: Default::default(),
             publication_refusal: None,
@@ -444,6 +449,22 @@ impl Registry {
         client.report = Some(report);
     }
 
+    pub fn record_default_max_stall(
+        &mut self,
+        key: ClientKey,
+        max_stall: Option<coldpool_protocol::MaxStall>,
+    ) {
+        if let Some(session) = &mut self.get_client_mut(key).session {
+            session.default_max_stall = max_stall;
+        }
+    }
+
+    pub fn record_policy_report(&mut self, key: ClientKey, report: coldpool_protocol::PolicyReport) {
+        if let Some(session) = &mut self.get_client_mut(key).session {
+            session.policy_report = report;
+        }
+    }
+
     /// Notes what the status shows of a message that the client is sent.
     pub fn record_message(&mut self, key: ClientKey, message: &ServiceMessage) {
         let Client { session: Some(session), refusals, .. } = self.get_client_mut(key) else {
@@ -455,7 +476,7 @@ impl Registry {
         match message {
             ServiceMessage::Refused(refusal) => session.publication_refusal = Some(refusal.clone()),
             ServiceMessage::Published { .. } => session.publication_refusal = None,
-            ServiceMessage::Command(_) | ServiceMessage::SetPolicy(_) => {
+            ServiceMessage::Command(_) | ServiceMessage::SetPolicy(_) | ServiceMessage::SetMaxStall(_) => {
                 session.sent_command_count += 1;
                 session.publication_refusal = None;
             }

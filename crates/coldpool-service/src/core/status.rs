@@ -194,6 +194,7 @@ impl Core {
             is_connected: session.is_some(),
             is_isolated: client.is_isolated,
             policy: report.policy,
+            policy_report: session.map(|session| session.policy_report).unwrap_or_default(),
             is_drained: report.is_drained,
             is_command_pending: session
                 .is_some_and(|session| session.sent_command_count > report.finished_command_count),

@@ -136,6 +136,9 @@ impl Service {
             OperatorRequest::CommandVm { pid, command } => {
                 self.core.command_vm(pid, &ServiceMessage::Command(command))?
             }
+            OperatorRequest::SetVmMaxStall { pid, max_stall } => {
+                self.core.command_vm(pid, &ServiceMessage::SetMaxStall(max_stall))?
+            }
             OperatorRequest::SetVmPolicy { pid, policy } => {
                 self.core.command_vm(pid, &ServiceMessage::SetPolicy(policy))?
             }

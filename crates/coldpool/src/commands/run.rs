@@ -55,6 +55,9 @@ pub struct Arguments {
     /// Evict pages that were neither read nor written for this long; 0s evicts only on request
     #[arg(long, value_name = "DURATION", default_value = "120s", value_parser = parse_duration)]
     idle_threshold: Duration,
+    /// Share of its vCPUs' time that pooling may cost the VM [default: the service's max_stall]
+    #[arg(long, value_name = "PERCENT", value_parser = crate::units::parse_max_stall)]
+    max_stall: Option<coldpool_protocol::MaxStall>,
     /// Run outside the pool, and beyond the budget, if the service has no capacity for the VM or the program gains privileges
     #[arg(long)]
     allow_unpooled: bool,
@@ -111,6 +114,8 @@ pub fn execute(arguments: Arguments) -> anyhow::Result<()> {
         .args(program_arguments)
         .env("LD_PRELOAD", preload_list)
         .env(launch::SOCKET_VARIABLE, socket_path)
+        .env_remove(launch::MAX_STALL_VARIABLE)
+        .envs(arguments.max_stall.map(|share| (launch::MAX_STALL_VARIABLE, share.get_share().to_string())))
         .env(launch::VM_NAME_VARIABLE, vm_name.as_str())
         .env(
             launch::IDLE_THRESHOLD_VARIABLE,

@@ -69,21 +69,22 @@ fn a_file_sets_every_key_whatever_its_line_endings() {
     let spill_path = spill_directory.path();
     let text = format!(
         "runtime_dir = '/run/other'\nbudget = '8G'\nmode = 'observe'\nencoder_threads = '3'\n\
-         settle_after = '90s'\nmetrics_address = '127.0.0.1:9847'\n\
+         settle_after = '90s'\nmax_stall = '1.5%'\nmetrics_address = '127.0.0.1:9847'\n\
          spill_dir = {spill_path:?}\nspill_free_floor = '1M'\nspill_thin = true\n\
          max_overcommit = 1.5\nmetrics_detailed = true\n\
          [[domain]]\nname = 'a'\nusers = ['root', 1001, '1002']\ngroups = ['root', 36]\nquota = '25%'\n\
-         [[domain]]\nname = 'b'\nisolate_vms = false\n"
+         [[domain]]\nname = 'b'\nisolate_vms = false\nmax_stall = '1%'\n"
     );
     let expected = json!({
         "runtime_dir": "/run/other", "budget": 8_u64 << 30, "mode": "observe", "encoder_threads": 3,
-        "settle_after": "1m 30s", "metrics_address": "127.0.0.1:9847",
+        "settle_after": "1m 30s", "max_stall": "1.5%", "metrics_address": "127.0.0.1:9847",
         "spill_dir": spill_path, "spill_free_floor": 1 << 20, "spill_thin": true,
         "max_overcommit": 1.5, "metrics_detailed": true, "bases": [],
         "domain": [
             {"name": "a", "users": [0, 1001, 1002], "groups": [0, 36], "quota": 2_u64 << 30, "isolate_vms": true,
-                "bases": null},
-            {"name": "b", "users": [], "groups": [], "quota": null, "isolate_vms": false, "bases": null},
+                "bases": null, "max_stall": null},
+            {"name": "b", "users": [], "groups": [], "quota": null, "isolate_vms": false, "bases": null,
+                "max_stall": "1%"},
         ],
     });
     for variant in [text.replace('\n', "\r\n"), format!("\u{feff}{text}"), text] {
@@ -127,7 +128,7 @@ fn an_error_in_the_file_is_named() {
 
 #[test]
 fn without_a_declared_domain_the_default_one_isolates_its_vms() {
-    let expected = json!([{"name": "default", "users": [], "groups": [], "quota": null, "isolate_vms": true, "bases": null}]);
+    let expected = json!([{"name": "default", "users": [], "groups": [], "quota": null, "isolate_vms": true, "bases": null, "max_stall": null}]);
     let from_option = run_coldpool(["serve", "--check", "--budget=1G"]);
     for outcome in [from_option, check_file("budget = '1G'"), check_file("budget = '1G'\ndomain = []")] {
         assert_eq!(outcome.parse_json()["domain"], expected);

@@ -6,7 +6,9 @@ use anyhow::Result;
 use coldpool_protocol::VmPolicy;
 use coldpool_sim::{ServiceProcess, VmHandle, wait_until};
 
-use crate::support::{MIB, TIMEOUT, evict_vm, find_vm, run_against, start_service, start_vm};
+use crate::support::{
+    MIB, TIMEOUT, evict_vm, find_vm, run_against, start_service, start_service_from_config, start_vm,
+};
 
 const MIN_RESIDENT_BYTES: usize = 8 * MIB;
 
@@ -66,10 +68,40 @@ fn pages_that_were_only_read_are_evicted_down_to_the_minimum_and_no_further() ->
     vm.verify_all().map(drop)
 }
 
+fn wait_for_max_stall(service: &mut ServiceProcess, vm: &VmHandle, expected_text: &str) -> Result<()> {
+    let get_text = |status: &_| Some(find_vm(status, vm)?.policy_report.max_stall?.to_string());
+    service.wait_for_status(TIMEOUT, |status| get_text(status).as_deref() == Some(expected_text)).map(drop)
+}
+
+#[test]
+fn the_max_stall_of_a_vm_precedes_that_of_its_domain_and_then_the_hosts() -> Result<()> {
+    let domains = "budget = '1G'\ndomain = [{name = 'a'}, {name = 'b', max_stall = '0.5%'}]";
+    let mut service = start_service_from_config(domains)?;
+    let vms = [start_vm(&service, "a", "first")?, start_vm(&service, "b", "second")?];
+    wait_for_max_stall(&mut service, &vms[0], "2%")?;
+    for name in ["first", "second"] {
+        run_against(&service, &["set", name, "--idle-threshold=30s"]).assert_success();
+    }
+    wait_for_max_stall(&mut service, &vms[0], "8%")?;
+    service.reload_config(&format!("max_stall = '3 %'\n{domains}"))?;
+    wait_for_max_stall(&mut service, &vms[0], "3%")?;
+    wait_for_max_stall(&mut service, &vms[1], "0.5%")?;
+
+    let text = run_against(&service, &["set", "second", "--max-stall=1.25%"]).assert_success();
+    assert!(text.ends_with(", max stall 1.25%\n"), "{text}");
+    service.kill();
+    service.write_config(domains)?;
+    service.restart()?;
+    wait_for_max_stall(&mut service, &vms[0], "8%")?;
+    wait_for_max_stall(&mut service, &vms[1], "1.25%")
+}
+
 #[test]
 fn set_refuses_a_missing_or_ambiguous_value() -> Result<()> {
     let service = start_service(&[])?;
     run_against(&service, &["set", "vm"]).assert_failure("--idle-threshold");
+    run_against(&service, &["set", "vm", "--max-stall=2"]).assert_failure("not a percentage");
+    run_against(&service, &["set", "vm", "--max-stall=0%"]).assert_failure("0.01% to 100%");
     run_against(&service, &["set", "vm", "--min-resident=512"]).assert_failure("has no unit");
     run_against(&service, &["set", "vm", "--idle-threshold=10M"]).assert_failure("M means months");
     run_against(&service, &["set", "vm", "--idle-threshold=10m"]).assert_failure("no VM has the name");

@@ -27,6 +27,8 @@ pub struct Connection {
     /// The flag of that message.
     pub is_segment_room_reserved: bool,
     pub finished_command_count: u64,
+    /// The latest that was sent.
+    pub policy_report: coldpool_protocol::PolicyReport,
     /// Why the last finished command was incomplete.
     pub command_error: Option<String>,
 }
@@ -45,6 +47,7 @@ impl Connection {
             is_delivery_incompressible: false,
             is_segment_room_reserved: false,
             finished_command_count: 0,
+            policy_report: Default::default(),
             command_error: None,
         }
     }

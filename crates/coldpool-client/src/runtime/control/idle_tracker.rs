@@ -68,6 +68,10 @@ impl IdleTracker {
         }
     }
 
+    pub fn set_max_stall(&mut self, max_stall: Option<f64>) {
+        self.budget.set_objective(Objective { max_stall, ..self.budget.get_objective() });
+    }
+
     pub fn get_threshold(&self) -> Duration {
         self.budget.get_objective().idle_threshold
     }

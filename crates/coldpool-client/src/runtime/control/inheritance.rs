@@ -1,7 +1,7 @@
 //! What the client of a forked child takes over from its parent's, since it has the same guest pages.
 
 use coldpool_linux::process::generate_random;
-use coldpool_protocol::{ClientId, VmPolicy, derive_identity};
+use coldpool_protocol::{ClientId, MaxStall, VmPolicy, derive_identity};
 use coldpool_segment::DomainId;
 
 use super::session::{Membership, Session};
@@ -15,6 +15,7 @@ pub struct Inheritance {
     domain_id: Option<DomainId>,
     is_isolated: bool,
     policy: VmPolicy,
+    max_stall: Option<MaxStall>,
     is_drained: bool,
 }
 
@@ -24,6 +25,7 @@ impl Inheritance {
             domain_id: session.get_domain_id(),
             is_isolated: session.membership.as_ref().is_some_and(|membership| membership.is_isolated),
             policy: settings.get_policy(),
+            max_stall: settings.own_max_stall,
             is_drained: settings.is_drained,
         }
     }
@@ -36,9 +38,9 @@ impl Inheritance {
         session: &mut Session,
         settings: &mut EvictionSettings,
     ) -> Result<(), Error> {
-        let Self { domain_id, is_isolated, policy, is_drained } = self;
+        let Self { domain_id, is_isolated, policy, max_stall, is_drained } = self;
         settings.apply_policy(&mut shared.lock(), policy);
-        settings.is_drained = is_drained;
+        (settings.own_max_stall, settings.is_drained) = (max_stall, is_drained);
         if let Some(domain_id) = domain_id {
             let client_id = ClientId(generate_random().context("generate a client ID")?);
             let domain_id = if is_isolated { derive_identity(client_id) } else { domain_id };

@@ -66,6 +66,14 @@ impl ControlThread {
                 self.settings.apply_policy(&mut shared.lock(), policy);
                 self.finish_command(self.connection_index, None);
             }
+            ServiceMessage::SetDefaultMaxStall(max_stall) => {
+                self.settings.default_max_stall = max_stall;
+                shared.lock().core.account.mark_changed();
+            }
+            ServiceMessage::SetMaxStall(max_stall) => {
+                self.settings.own_max_stall = Some(max_stall);
+                self.finish_command(self.connection_index, None);
+            }
             ServiceMessage::SpillFile(answer) => {
                 // After a refusal, the service sends a file unrequested.
                 (connection.is_awaiting_spill_file, connection.may_request_spill_file) =
@@ -265,6 +273,7 @@ impl ControlThread {
         if is_isolated {
             self.shared.store.segments.take_ownership();
         }
+        self.settings.default_max_stall = None;
         self.shared.set_connected(true);
         self.publisher.check_staging(&self.shared);
         self.send_report();

@@ -31,7 +31,7 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::process::run_and_erase;
-use coldpool_protocol::{EvictionMode, MAX_MESSAGE_SIZE, UnpooledRequest, VmName};
+use coldpool_protocol::{EvictionMode, MAX_MESSAGE_SIZE, MaxStall, UnpooledRequest, VmName};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use self::admission::Admission;
@@ -83,6 +83,7 @@ pub enum Request {
         reply: SyncSender<Inheritance>,
     },
     SetIdleThreshold(Option<Duration>),
+    SetMaxStall(Option<MaxStall>),
     SetUnpooledMemory {
         bytes: usize,
         reason: String,
@@ -216,6 +217,10 @@ impl ControlThread {
                 self.settings.idle_threshold = threshold;
                 self.shared.lock().core.account.mark_changed();
             }
+            Request::SetMaxStall(max_stall) => {
+                self.settings.own_max_stall = max_stall;
+                self.shared.lock().core.account.mark_changed();
+            }
             Request::SetUnpooledMemory { bytes, reason } => {
                 (self.reporter.unpooled_bytes, self.reporter.unpooled_reason) = (bytes, reason);
                 self.session.set_unpooled_memory(bytes > 0);
@@ -316,6 +321,7 @@ impl ControlThread {
             self.idle_tracker = threshold.map(|threshold| IdleTracker::start(&self.shared, threshold));
         }
         let Some(tracker) = &mut self.idle_tracker else { return };
+        tracker.set_max_stall(self.settings.get_configured_max_stall());
         if tracker.get_next_tick() <= Instant::now() {
             let state = self.shared.lock();
             let (charged_count, evictable_count) =

@@ -4,7 +4,9 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::thread::Yielder;
-use coldpool_protocol::{ClientMessage, ExtendedStatistics, MAX_REASON_LENGTH, Report};
+use coldpool_protocol::{
+    Capabilities, ClientMessage, ExtendedStatistics, MAX_REASON_LENGTH, PolicyReport, Report,
+};
 use coldpool_segment::SegmentId;
 
 use super::ControlThread;
@@ -149,7 +151,20 @@ impl ControlThread {
                 stall_microseconds: state.get_stall_duration().as_micros().try_into().unwrap_or(u64::MAX),
             },
         });
+        let count_pages = || state.shards.iterate_shards().map(Shard::count_working_set_pages).sum::<usize>();
+        let policy_report = PolicyReport {
+            max_stall: self.settings.get_effective_max_stall(),
+            working_set_bytes: self
+                .idle_tracker
+                .as_ref()
+                .map(|_| count_pages() * coldpool_segment::PAGE_SIZE),
+        };
         drop(state);
+        if connection.capabilities.contains(Capabilities::MAX_STALL)
+            && std::mem::replace(&mut connection.policy_report, policy_report) != policy_report
+        {
+            connection.send(&ClientMessage::PolicyReport(policy_report));
+        }
         connection.send(&ClientMessage::Report(report));
     }
 

@@ -16,8 +16,10 @@ use crate::runtime::endpoint::Endpoint;
 use crate::runtime::shared::Shared;
 use crate::store::base_table::BaseTable;
 
-const CAPABILITIES: Capabilities =
-    Capabilities::BASELINE.union(Capabilities::WIDE_SEGMENT_SLOTS).union(Capabilities::UNPOOLED_ADMISSION);
+const CAPABILITIES: Capabilities = Capabilities::BASELINE
+    .union(Capabilities::WIDE_SEGMENT_SLOTS)
+    .union(Capabilities::UNPOOLED_ADMISSION)
+    .union(Capabilities::MAX_STALL);
 
 /// What a handshake gives the client.
 pub struct Membership {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use coldpool_protocol::{EvictionMode, VmPolicy};
+use coldpool_policy::{DEFAULT_IDLE_THRESHOLD, Objective};
+use coldpool_protocol::{EvictionMode, MaxStall, VmPolicy};
 use coldpool_segment::PAGE_SIZE;
 
 use crate::addresses::MAX_REGION_BYTES;
@@ -13,6 +14,10 @@ use crate::shard::Shard;
 #[derive(Default)]
 pub struct EvictionSettings {
     pub idle_threshold: Option<Duration>,
+    /// From the program or from the operator's `set` command.
+    pub own_max_stall: Option<MaxStall>,
+    /// That of the VM's domain or host.
+    pub default_max_stall: Option<MaxStall>,
     /// The operator's `restore` command has suspended eviction.
     pub is_drained: bool,
     min_resident_bytes: usize,
@@ -26,6 +31,17 @@ impl EvictionSettings {
     /// The threshold of the idle tracker, if it should run.
     pub fn get_tracking_threshold(&self, mode: EvictionMode) -> Option<Duration> {
         self.idle_threshold.filter(|_| mode != EvictionMode::Off && !self.is_drained)
+    }
+
+    pub fn get_configured_max_stall(&self) -> Option<f64> {
+        self.own_max_stall.or(self.default_max_stall).map(MaxStall::get_share)
+    }
+
+    pub fn get_effective_max_stall(&self) -> Option<MaxStall> {
+        let idle_threshold = self.idle_threshold.unwrap_or(DEFAULT_IDLE_THRESHOLD);
+        let objective =
+            Objective { idle_threshold, max_stall: self.get_configured_max_stall(), vcpu_count: 1.0 };
+        objective.get_max_stall().try_into().ok()
     }
 
     pub fn apply_policy(&mut self, state: &mut ClientState, policy: VmPolicy) {
