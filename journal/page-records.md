@@ -22,6 +22,11 @@ The first pass paid for zstd, although its result was thrown away five minutes l
 
 Both stages together take 0.64 of the CPU time of 0.3.0. The goal was 0.6.
 
+`estimate` on the same guests, isolated and with bases, predicted 1,183 and 574 MiB, which is within 1% of both stages.
+
+Under churn on a nearly full budget of 1 GiB, four VMs of 64 MiB took 499 µs of CPU per page that they rewrote in random order, and 229 µs in address order. Compaction still wrote 12 bytes per
+byte published, as it did with blocks, because that follows from the 5% of garbage that a full host tolerates. How many of those pages it encoded was not counted. That is one run.
+
 ## The codecs of eviction
 
 One thread, 100 requests of 512 consecutive pages from all over the corpus, with bases, without deduplication. The times include fingerprints, base lookups and the pages that equal a base page.
