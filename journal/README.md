@@ -24,6 +24,7 @@ Each entry records one design decision: the problem, every option with its numbe
 | [Running guests](running-guests.md) | What real guests save over time, and how they wake up |
 | [Storm throughput](storm-throughput.md) | Where a storm's CPU time goes; request buffers are reused |
 | [Eviction of one VM](single-vm-eviction.md) | Why one VM's eviction left the cores idle |
+| [Evicting and restoring one large VM on several threads](parallel-eviction.md) | The bulk workers, what they cost, and what still limits one VM |
 | [Fault latency: the handler and the block size](fault-latency.md) | A fault costs the userfaultfd round trip and one block |
 
 ## Client: eviction and faults

@@ -79,6 +79,6 @@ still evicted. A host whose guests encrypt their memory gains nothing from the p
 
 ## What remains
 
-- Copying a batch does not overlap with encoding it, and one thread validates. Both would need more threads in the VM.
+- Copying a batch does not overlap with encoding it. A large VM now [validates on several threads](parallel-eviction.md).
 - A VM with more than 168 batches, 2.6 GiB on a large host, still has its segments merged while it evicts. Copying blocks whose pages are
   all live without decoding them would make that cheap for the service.
