@@ -50,6 +50,23 @@ The harness was a development build, which optimizes these crates fully and chec
 The oracle needs 65% of the guests' size, and the budget is 71%. The pool needed 84% in RAM and on disk, with 348 MiB of raw pages spilled. The 1 GiB VM stalled for 98% of
 its time and made 39% of its accesses. The run used 3.7 of its 4 cores, so this does not separate a collapse from a lack of CPU. A host this small also loses a larger share of its budget to fixed reserves.
 
+## The first version of the new policy
+
+`day --seed 100 --vms 1GiB,2x256MiB,8x64MiB --threshold 2s --start 13h --length 2h --warm-up 1h`, without a shortage. Each build ran once, on the same 4 cores and against one control.
+
+| | 0.3.0 | `cc29898` |
+|---|--:|--:|
+| **Saving / oracle: p95, mean** | 0.41, 0.41 | **0.21, 0.26** |
+| Evicted / oracle: p95, mean | 0.49, 0.49 | 0.64, 0.64 |
+| The 1 GiB VM at p95: saving, evicted | 0.31, 0.36 | -0.07, 0.33 |
+| Memfds and evicted pages at the end, MiB | 288, 639 | 584, 823 |
+| Published, and rewritten by compaction, GB | 0.9, 1.3 | 5.8, 3.1 |
+| Mean stall: by the guests, by `status`, % | 7.2, 2.4 | 8.9, 8.9 |
+| The pool's cores | 1.5 | 2.0 |
+
+It evicts more and saves less: an evicted byte takes 0.71 bytes of memfds instead of 0.45. It publishes six times as much, so garbage or the kept copies of pages that returned are the likely cause; that was not traced.
+Other changes lie between the two builds too. `status` now agrees with the guests. At this compression the default stall objective is above 100%, so it does not limit the churn.
+
 ## What failed
 
 The first plan was the default layout of 24 GiB at a threshold of 1 s, for a day in 12 minutes. On 4 cores the pool took 3.2 of them, the 16 GiB VM made 21% of its accesses, and the saving at p95
