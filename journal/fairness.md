@@ -43,6 +43,8 @@ Each of these passed the simulation and failed with real processes.
 - **Ask the thrashing VM to compress.** Under pressure, the client keeps what it compresses for its own faults, and never answers. After 2.5 s it passed for paused, its memory for unreclaimable,
   and the quiet VMs stalled 57% of the time. A reclaim that may spill takes half of every step, and still compresses first, so that is what such a VM gets.
 - **A declined reclaim means that the client has nothing to give.** A thrashing VM often declines one of unused allowance, which hid it for 500 ms. Now only a declined spill or a stall does.
+- **A client that makes no progress for 2.5 s is paused.** On saturated cores a thrashing one takes that long, and a quiet VM lost 6 MiB in one of two runs of the whole test suite. That cause is inferred from the code, not traced.
+  While it reports pressure, the others are now spared for 8 s. The limit keeps a faulty client from stopping admissions.
 - **The share can apply to every claim.** The operator's `restore` of a large VM then got its minimum but not its buffers, and failed. It now raises that VM's share to its size.
 
 A half-life of 10 s let a steady VM beyond its share be cut again too soon, at 6% stall.

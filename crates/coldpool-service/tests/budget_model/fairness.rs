@@ -26,6 +26,8 @@ struct Vm {
     shares_segments: bool,
     /// Stall per tick that does not depend on its allowance.
     background_stall_microseconds: usize,
+    /// It finishes no reclaim, as on saturated cores.
+    is_slow: bool,
     is_admitted: bool,
     allowance_bytes: usize,
     resident_bytes: usize,
@@ -95,7 +97,7 @@ impl Vm {
 
     /// Returns the bytes that it gives up, once its reclaim has ended.
     fn advance_reclaim(&mut self) -> Option<usize> {
-        let (tick_count, _, may_compress, may_spill) = self.reclaim.as_mut()?;
+        let (tick_count, _, may_compress, may_spill) = self.reclaim.as_mut().filter(|_| !self.is_slow)?;
         // Like the real client, it keeps what it compresses under pressure for its own faults.
         *tick_count -= usize::from(self.pressure_tick_count == 0 || *may_spill || !*may_compress);
         let (_, bytes, may_compress, may_spill) = self.reclaim.take_if(|reclaim| reclaim.0 == 0)?;
@@ -277,6 +279,22 @@ fn vm_that_begins_to_thrash_during_a_reclaim_does_not_pass_for_stalled() {
     host.start_vm(Vm::new(1024, 150));
     host.run_for(10);
     assert_eq!(host.list_lost_mebibytes()[1..QUIET_VM_COUNT], [0; QUIET_VM_COUNT - 1]);
+}
+
+#[test]
+fn vms_within_their_shares_pay_for_a_slow_thrashing_one_only_after_a_timeout() {
+    for (slow_second_count, should_pay) in [(7, false), (12, true)] {
+        let mut host = Host::start_with_quiet_vms(4096, None);
+        host.start_vm(create_thrashing_vm());
+        host.run_for(60);
+        host.vms[QUIET_VM_COUNT].is_slow = true;
+        host.start_vm(Vm::new(1024, 150));
+        host.run_for(slow_second_count);
+        host.vms[QUIET_VM_COUNT].is_slow = false;
+        host.run_for(10);
+        assert_eq!(host.list_lost_mebibytes()[..QUIET_VM_COUNT].iter().any(|mib| *mib > 0), should_pay);
+        assert_eq!(host.vms[QUIET_VM_COUNT + 1].resident_bytes, 150 * MIB);
+    }
 }
 
 #[test]

@@ -126,6 +126,8 @@ pub struct Session {
     /// Allowance that is reserved for the outputs of compaction rounds, and the part of it that they have granted.
     pub output_reservation_bytes: usize,
     pub output_grant_bytes: usize,
+    /// Its reclaims have returned nothing for so long that its own pressure no longer explains it.
+    pub has_progress_timed_out: bool,
     /// If it is blocked, it precedes the other blocked clients.
     pub has_turn: bool,
 }

@@ -16,6 +16,8 @@ use crate::core::{ClientKey, Outbox, Time};
 
 /// A new share updates every client, so it replaces the last one only if they differ by this fraction.
 const SHARE_TOLERANCE_DIVISOR: usize = 64;
+/// How long the clients within their shares are spared while one under pressure returns nothing. An admission waits longer.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(8);
 /// A client's recent stall halves at this interval.
 const STALL_HALF_LIFE: Duration = Duration::from_secs(30);
 /// The recent stall of a guest that waits for about 1% of the time.
@@ -28,6 +30,15 @@ impl Account {
     pub fn is_active(&self) -> bool {
         self.recent_stall_microseconds >= ACTIVE_STALL_MICROSECONDS
             || self.get_usage().is_some_and(|(_, usage)| usage.is_under_pressure)
+    }
+
+    /// What it keeps before clients within their shares pay in its place. One under pressure is slow by nature, on
+    /// saturated cores for seconds, and then declines reclaims too.
+    pub fn get_kept_bytes(&self) -> usize {
+        let is_slow = self.get_usage().is_some_and(|(session, usage)| {
+            usage.is_under_pressure && !usage.is_spill_failed && !session.has_progress_timed_out
+        });
+        if is_slow { self.get_minimum_bytes() } else { self.get_unreclaimable_bytes() }
     }
 
     /// Orders the clients for compression: inactive ones first, and then by their stall per byte, in factors of 4.
@@ -77,6 +88,17 @@ impl Budget {
         {
             outbox.send(client, ServiceMessage::Reclaim { bytes: 0, may_spill: false });
         }
+    }
+
+    /// Follows a reclaim that is overdue or was declined.
+    pub(super) fn start_progress_timeout(&mut self, client: ClientKey, now: Time) {
+        self.deadlines.set_earliest((Timer::Progress, client), now + PROGRESS_TIMEOUT);
+    }
+
+    /// Follows a report that has returned at least [`MIN_TRANSFER_BYTES`].
+    pub(super) fn record_progress(&mut self, client: ClientKey) {
+        self.deadlines.remove((Timer::Progress, client));
+        self.update_session(client, |session| session.has_progress_timed_out = false);
     }
 
     pub(super) fn decay_stall(&mut self, client: ClientKey, now: Time) {

@@ -123,6 +123,7 @@ enum Timer {
     Join,
     Turn,
     StallDecay,
+    Progress,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -280,7 +281,7 @@ impl Budget {
         });
         // A restore that waits for memory fails without a connection, and its result is never reported.
         self.update_account(client, |account| (account.session, account.restore_limit_bytes) = (None, 0));
-        for timer in [Timer::Reclaim, Timer::FullShare, Timer::Admission] {
+        for timer in [Timer::Reclaim, Timer::Progress, Timer::FullShare, Timer::Admission] {
             self.deadlines.remove((timer, client));
         }
     }
@@ -336,6 +337,9 @@ impl Budget {
             session.reclaim = None;
             Some(session.declined_kind.is_some())
         });
+        if returned_bytes >= MIN_TRANSFER_BYTES {
+            self.record_progress(client);
+        }
         let has_changed = returned_bytes > 0 || recorded_bytes != get_recorded_bytes(self);
         outbox.changed_records.extend(has_changed.then_some(client));
         match needs_timer.flatten() {
@@ -388,12 +392,16 @@ impl Budget {
             match timer {
                 Timer::Reclaim => {
                     self.expire_reclaim(client, now);
+                    self.start_progress_timeout(client, now);
                     self.cancel_overdue_compression(client, outbox);
                 }
                 Timer::FullShare if !self.admissible_clients.contains(&client) => {}
                 Timer::FullShare => self.finish_admission(client, outbox),
                 Timer::Admission => self.expire_admission(client, now, outbox),
                 Timer::Turn => drop(self.update_session(client, |session| session.has_turn = false)),
+                Timer::Progress => {
+                    _ = self.update_session(client, |session| session.has_progress_timed_out = true)
+                }
                 Timer::StallDecay => self.decay_stall(client, now),
                 Timer::Join => {
                     self.update_unpooled_memory(client, outbox, UnpooledMemory::release_unreported_bytes)

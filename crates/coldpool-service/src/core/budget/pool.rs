@@ -171,8 +171,7 @@ impl ClientSummary {
         set_total(Total::Spilled, usage.spilled_bytes);
         set_total(Total::BlockedCount, usage.is_blocked.into());
 
-        // A client that is briefly slow, or has turned out to use its allowance, still pays before those within their shares.
-        let kept_bytes = account.get_unreclaimable_bytes();
+        let kept_bytes = account.get_kept_bytes();
         let may_spill = !account.has_priority() && !session.has_turn;
         let above_bytes = held_bytes.saturating_sub(share_bytes.max(kept_bytes));
         let is_above_share = may_spill && above_bytes >= MIN_TRANSFER_BYTES;
@@ -185,6 +184,7 @@ impl ClientSummary {
             ))
         };
         let victim_rank = match is_above_share {
+            true if session.declined_kind == Some(ReclaimKind::Spilling) => None,
             true => Some(Rank::new(Some(Level::Share), held_bytes - kept_bytes)),
             false => get_rank(Level::Minimum),
         };
