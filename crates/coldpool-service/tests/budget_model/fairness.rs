@@ -298,6 +298,17 @@ fn vms_within_their_shares_pay_for_a_slow_thrashing_one_only_after_a_timeout() {
 }
 
 #[test]
+fn known_issue_vm_that_boots_beside_the_segments_of_a_large_one_takes_from_vms_within_their_shares() {
+    let mut host = Host::start_with_quiet_vms(4096, None);
+    host.start_vm(Vm::new(8192, 8192));
+    host.run_for(150);
+    assert_eq!(host.list_lost_mebibytes()[..QUIET_VM_COUNT], [0; QUIET_VM_COUNT]);
+    host.start_vm(Vm::new(1024, 150));
+    host.run_for(10);
+    assert!(host.list_lost_mebibytes()[..QUIET_VM_COUNT].iter().any(|mib| *mib > 0), "the issue is fixed");
+}
+
+#[test]
 fn vm_that_wakes_within_its_share_gets_memory_before_it_must_evict_its_own_pages() {
     for neighbor in [create_thrashing_vm(), create_incompressible_vm()] {
         let mut host = Host::start_with_quiet_vms(4096, None);

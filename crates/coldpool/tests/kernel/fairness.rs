@@ -1,5 +1,6 @@
-//! VMs within their equal shares beside one that wants more than the whole budget.
+//! VMs within their equal shares beside one that wants more than they leave.
 
+use anyhow::Context;
 use coldpool_protocol::ClientStatistics;
 use coldpool_testbed::{AccessPattern, Command, PageClass, VmHandle, Workload, WorkloadReport, wait_until};
 
@@ -7,7 +8,8 @@ use crate::support::*;
 
 const BUDGET_MIB: usize = 256;
 const QUIET_VM_MIB: usize = 24;
-const NEIGHBOR_MIB: usize = 288;
+/// More than the others leave. Its segments, which cannot be spilled, still leave room for one more quiet VM.
+const NEIGHBOR_MIB: usize = 176;
 
 fn get_statistics(vm: &mut VmHandle) -> Result<ClientStatistics> {
     vm.execute(&Command::GetStatistics)
@@ -46,9 +48,14 @@ fn check_quiet_vms(shares_pages: bool, neighbor_class: PageClass) -> Result<()> 
         assert_eq!(statistics, expected);
     }
     wait_until(TIMEOUT, "the later VM to get its share", || {
-        later_vm.verify_all()?;
+        // A pass that only reads lets its pages go again, and asks for no memory.
+        later_vm.execute::<()>(&Command::Rewrite {
+            pages: later_vm.get_all_pages(),
+            class: PageClass::Private,
+        })?;
         Ok(get_statistics(&mut later_vm)?.resident_bytes == QUIET_VM_MIB * MIB)
-    })?;
+    })
+    .with_context(|| format!("{:?}", host.service.get_status().map(|status| status.domains)))?;
     neighbor.execute::<WorkloadReport>(&Command::FinishWorkloads).map(drop)
 }
 
