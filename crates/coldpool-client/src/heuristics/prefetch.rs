@@ -63,6 +63,10 @@ pub struct ChunkView<'a> {
 pub struct Prefetcher {
     /// A leaky bucket: each refault adds [`STALL_INTERVAL`], and it is empty at this time.
     drain_time: Option<Instant>,
+    /// When the bucket was last empty.
+    burst_start_time: Option<Instant>,
+    /// Refaults that go on for longer are the guest's traffic, whose windows would bring back its cold pages.
+    pub max_wake_up_duration: Option<Duration>,
     fault_count: usize,
     locality_score: usize,
     /// The window of the latest fault is last, and is claimed first.
@@ -106,7 +110,9 @@ impl Prefetcher {
         let threshold = STALL_INTERVAL * WAKE_UP_FAULT_COUNT;
         let level = self.drain_time.map_or(Duration::ZERO, |time| time.saturating_duration_since(now));
         self.drain_time = Some(now + (level + STALL_INTERVAL).min(2 * threshold));
-        level >= threshold
+        self.burst_start_time.take_if(|_| level.is_zero());
+        let burst_duration = now.saturating_duration_since(*self.burst_start_time.get_or_insert(now));
+        level >= threshold && self.max_wake_up_duration.is_none_or(|duration| burst_duration < duration)
     }
 
     /// The number of workers that the windows can keep busy.
@@ -191,6 +197,22 @@ mod tests {
         let windows: Vec<_> = iter::from_fn(|| prefetcher.claim_window(usize::MAX)).collect();
         let starts = (0..1000).rev().take(MAX_QUEUED_WINDOWS).map(|index| index * CHUNK_SIZE);
         assert_eq!(windows, starts.map(|start| start..start + WINDOW_SIZE).collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn refaults_that_outlast_a_wake_up_prefetch_nothing_until_they_pause() {
+        let max_wake_up_duration = Some(Duration::from_secs(1));
+        let (mut prefetcher, start_time) =
+            (Prefetcher { max_wake_up_duration, ..Prefetcher::default() }, Instant::now());
+        for burst_time in [start_time, start_time + Duration::from_secs(3)] {
+            let results: Vec<_> = (0..20_000)
+                .map(|index| prefetcher.fill_bucket(burst_time + BURST_INTERVAL * index))
+                .collect();
+            assert!(
+                results[200..10_000].iter().all(|is_waking_up| *is_waking_up)
+                    && !results[10_000..].contains(&true)
+            );
+        }
     }
 
     #[test]

@@ -61,6 +61,7 @@ impl Speculation {
 
     pub fn set_reuse_period(&mut self, period: Duration) {
         self.reuse_period = period;
+        self.prefetcher.max_wake_up_duration = Some(period);
     }
 
     pub fn record_sequential_reader(&mut self, thread_id: usize) {
