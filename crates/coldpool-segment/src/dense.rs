@@ -19,10 +19,12 @@ mod models;
 mod parser;
 mod payload;
 mod sources;
+mod streams;
 mod symbols;
 mod tables;
 #[cfg(test)]
 mod tests;
+mod writer;
 
 use arrayvec::ArrayVec;
 pub use decoder::PayloadDecoder;

@@ -10,11 +10,12 @@ use anyhow::{Context, ensure};
 use coldpool_segment::dense::{
     BasePageReader, MAX_DECODED_RECORDS, MAX_REFERENCES, PayloadDecoder, Reference,
 };
-use coldpool_segment::{Base, PAGE_SIZE, Page, PageIndex};
+use coldpool_segment::{Base, PAGE_SIZE, Page, PageIndex, RecordKind};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
+use zstd::zstd_safe::DCtx;
 
-use crate::store::{Guest, Limits, Record, encode_guest, open_bases};
+use crate::store::{Guest, Limits, StoredRecord, encode_guest, open_bases};
 
 const MIB: f64 = (1 << 20) as f64;
 /// The net ratio charges each VM this much for its client, and its share of one base.
@@ -102,9 +103,9 @@ fn measure_guest(path: &Path, bases: &[Arc<Base>], options: &Options) -> anyhow:
     let guest = Guest::read(File::open(path).with_context(|| path.display().to_string())?, bases)?;
     let mut measurement = Measurement { nonzero_count: guest.nonzero_count, ..Measurement::default() };
     let start_time = get_cpu_time();
-    let records = encode_guest(&guest, bases, &options.limits, |_| ());
+    let (records, stored_bytes) = encode_guest(&guest, bases, &options.limits, |_| ());
     measurement.encoding_time = get_cpu_time() - start_time;
-    measurement.stored_bytes = records.iter().map(Record::get_stored_bytes).sum();
+    measurement.stored_bytes = stored_bytes;
 
     let pages: Vec<_> =
         guest.pages.iter().enumerate().filter_map(|(index, page)| Some((index, &**page.as_ref()?))).collect();
@@ -140,9 +141,10 @@ fn get_cpu_time() -> Duration {
 /// Decodes records through a cache of the least recently used pages.
 struct Reader<'a> {
     guest: &'a Guest,
-    records: &'a [Record],
+    records: &'a [StoredRecord],
     bases: &'a [Arc<Base>],
     decoder: PayloadDecoder,
+    zstd_decoder: DCtx<'static>,
     base_reader: BasePageReader,
     cached_pages: Vec<Page>,
     cached_references: [Option<Reference>; CACHE_PAGES],
@@ -152,12 +154,13 @@ struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    fn new(guest: &'a Guest, records: &'a [Record], bases: &'a [Arc<Base>]) -> anyhow::Result<Self> {
+    fn new(guest: &'a Guest, records: &'a [StoredRecord], bases: &'a [Arc<Base>]) -> anyhow::Result<Self> {
         Ok(Self {
             guest,
             records,
             bases,
             decoder: PayloadDecoder::new()?,
+            zstd_decoder: DCtx::create(),
             base_reader: BasePageReader::default(),
             cached_pages: vec![[0; PAGE_SIZE]; CACHE_PAGES],
             cached_references: [None; _],
@@ -189,14 +192,18 @@ impl<'a> Reader<'a> {
             }
             Reference::Segment(index) => {
                 let (record, mut slots) = (&self.records[index.to_usize()], [0; MAX_REFERENCES]);
-                for (slot, reference) in slots.iter_mut().zip(record.get_references()) {
+                for (slot, reference) in slots.iter_mut().zip(&record.references) {
                     *slot = self.load_page(*reference)?;
                 }
-                if let Record::Dense { references, payload } = record {
-                    let pages = slots.map(|slot| &self.cached_pages[slot]);
-                    self.decoder.decode(payload, &pages[..references.len()], &mut page)?;
-                } else {
-                    page = **self.guest.pages[index.to_usize()].as_ref()?;
+                match record.kind {
+                    RecordKind::Dense => {
+                        let pages = slots.map(|slot| &self.cached_pages[slot]);
+                        self.decoder.decode(&record.payload, &pages[..record.references.len()], &mut page)?;
+                    }
+                    RecordKind::Zstd => {
+                        _ = self.zstd_decoder.decompress(&mut page[..], &record.payload).ok()?
+                    }
+                    _ => page = **self.guest.pages[index.to_usize()].as_ref()?,
                 }
             }
         }

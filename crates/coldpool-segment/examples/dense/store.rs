@@ -6,15 +6,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
-use coldpool_segment::dense::{DenseEncoder, PayloadEncoder, Reference, References};
-use coldpool_segment::{Base, Fingerprint, PAGE_SIZE, Page, PageIndex, find_fill_pattern};
+use coldpool_segment::dense::{DenseEncoder, PayloadEncoder, References};
+use coldpool_segment::{
+    Base, BaseId, BaseLocation, FastCodec, FastEncoder, Fingerprint, MAX_OPEN_SEGMENTS, OpenSegment,
+    PAGE_SIZE, Page, PageIndex, Placement, PlacementLimits, Record, RecordKind, SegmentFormat,
+    find_fill_pattern,
+};
 
-/// What a segment adds to a record's payload: its length, checksum and fingerprint, and each reference.
-const RECORD_BYTES: usize = 14;
-const REFERENCE_BYTES: usize = 3;
-const EXPECTED_RECORD_BYTES: usize = 1200;
-/// The default segment changes after this many pages.
-const DEFAULT_SEGMENT_PAGES: usize = 2048;
+/// The mean size of a fast record, from which the number of open segments is estimated.
+const FAST_RECORD_BYTES: usize = 1300;
 
 pub fn open_bases(paths: &[PathBuf]) -> anyhow::Result<Vec<Arc<Base>>> {
     let open_base = |path: &Path| anyhow::Ok(Base::open_file(path)?.load_into_memory()?.map()?);
@@ -47,25 +47,11 @@ impl Guest {
     }
 }
 
-pub enum Record {
-    InBase,
-    Raw,
-    Dense { references: References, payload: Vec<u8> },
-}
-
-impl Record {
-    pub fn get_stored_bytes(&self) -> usize {
-        RECORD_BYTES
-            + match self {
-                Self::InBase => REFERENCE_BYTES + 1,
-                Self::Raw => PAGE_SIZE,
-                Self::Dense { references, payload } => REFERENCE_BYTES * references.len() + payload.len(),
-            }
-    }
-
-    pub fn get_references(&self) -> &[Reference] {
-        if let Self::Dense { references, .. } = self { references } else { &[] }
-    }
+pub struct StoredRecord {
+    pub kind: RecordKind,
+    pub references: References,
+    /// Empty for a raw page.
+    pub payload: Vec<u8>,
 }
 
 #[derive(clap::Args)]
@@ -76,55 +62,62 @@ pub struct Limits {
     /// Stored MiB in a segment. An isolated VM accepts 1/64 of its size.
     #[arg(long, default_value_t = 16)]
     segment_mib: usize,
-    /// Segments that are open at a time. The default is the number that a run is expected to fill.
-    #[arg(long)]
-    open_segments: Option<usize>,
+    /// Segments that are open at a time. Fewer are opened if they suffice.
+    #[arg(long, default_value_t = MAX_OPEN_SEGMENTS)]
+    open_segments: usize,
     /// Recent pages that may become references.
     #[arg(long, default_value_t = 1 << 17)]
     history_pages: usize,
+    /// Stores each page alone with zstd, as the fast tier does on a full host.
+    #[arg(long)]
+    per_page_zstd: bool,
 }
 
-/// Returns one record per page, and calls `inspect_page` after each page that it encodes.
+/// Returns one record per page and the size of their segments. Calls `inspect_page` after each dense encoding.
 pub fn encode_guest(
     guest: &Guest,
     bases: &[Arc<Base>],
     limits: &Limits,
     mut inspect_page: impl FnMut(&PayloadEncoder),
-) -> Vec<Record> {
-    let (mut records, mut payload) = (Vec::with_capacity(guest.pages.len()), Vec::new());
+) -> (Vec<StoredRecord>, usize) {
+    let (mut records, mut stored_bytes, mut payload) = (Vec::with_capacity(guest.pages.len()), 0, Vec::new());
     let mut read_earlier = |index: PageIndex, page: &mut Page| {
         guest.pages[index.to_usize()].as_ref().map(|source| *page = **source).is_some()
     };
+    let mut zstd_encoder = FastEncoder::new(FastCodec::Zstd);
+    let get_size = |segment: OpenSegment<()>| segment.predict_size(0, 0);
     for run in guest.pages.chunks((limits.run_mib << 20) / PAGE_SIZE) {
-        let (page_count, max_bytes) = (run.iter().flatten().count(), limits.segment_mib << 20);
-        let mut encoder = DenseEncoder::new(bases, page_count.min(limits.history_pages));
-        let open_count = limits.open_segments.unwrap_or(page_count * EXPECTED_RECORD_BYTES / max_bytes + 1);
-        // The number and size of each open segment.
-        let mut segments: Vec<(u16, usize)> = (0..).zip(vec![0; open_count]).collect();
-        let mut default_position = 0;
-        for page in run {
-            let index = PageIndex::from_usize(records.len());
-            if records.len().is_multiple_of(DEFAULT_SEGMENT_PAGES) {
-                default_position = (0..open_count).min_by_key(|position| segments[*position].1).unwrap_or(0);
+        let mut encoder = DenseEncoder::new(bases, run.len().min(limits.history_pages));
+        let mut placement = Placement::new(PlacementLimits {
+            format: SegmentFormat::Records,
+            max_segment_bytes: limits.segment_mib << 20,
+            max_open_count: limits.open_segments,
+            fast_record_bytes: FAST_RECORD_BYTES,
+        });
+        for (position, page) in run.iter().enumerate() {
+            while let Some(segment) = placement.close_full_segment() {
+                encoder.close_segment(segment.number);
+                stored_bytes += get_size(segment);
             }
-            let (mut number, mut record) = (segments[default_position].0, Record::InBase);
-            if let Some(page) = page {
-                payload.clear();
-                let encoded = encoder.encode_page(index, page, number, &mut read_earlier, &mut payload);
-                inspect_page(encoder.get_payload_encoder());
-                let make_record = |references| Record::Dense { references, payload: payload.clone() };
-                (number, record) = (encoded.segment, encoded.references.map_or(Record::Raw, make_record));
-            }
-            let next_number = segments.iter().map(|(number, _)| number + 1).max().unwrap_or(0);
-            let segment =
-                segments.iter_mut().find(|segment| segment.0 == number).expect("the segment is open");
-            segment.1 += record.get_stored_bytes();
-            if segment.1 + Record::Raw.get_stored_bytes() > max_bytes {
-                encoder.close_segment(number);
-                *segment = (next_number, 0);
-            }
-            records.push(record);
+            let (index, mut segment) =
+                (PageIndex::from_usize(records.len()), placement.advance_stripe(run.len() - position));
+            let record = match page {
+                // All references to bases have one size.
+                None => Record::from_base_page(BaseLocation { base: BaseId::default(), page: index }),
+                Some(page) if limits.per_page_zstd => zstd_encoder.encode_page(page),
+                Some(page) => {
+                    payload.clear();
+                    let encoded = encoder.encode_page(index, page, segment, &mut read_earlier, &mut payload);
+                    inspect_page(encoder.get_payload_encoder());
+                    segment = encoded.segment;
+                    Record::from_dense_payload(page, encoded.references, &payload)
+                }
+            };
+            placement.get_segment(segment).add_records(record.get_size(), 1);
+            let payload = if record.kind == RecordKind::Raw { Vec::new() } else { record.payload.to_vec() };
+            records.push(StoredRecord { kind: record.kind, references: record.references, payload });
         }
+        stored_bytes += placement.close_all().into_iter().map(get_size).sum::<usize>();
     }
-    records
+    (records, stored_bytes)
 }

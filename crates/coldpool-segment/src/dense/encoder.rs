@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrayvec::ArrayVec;
 
 use super::features::{BloomFilter, FeatureSet, Features};
-use super::history::{Closure, History, MAX_CANDIDATES};
+use super::history::{Closure, History, MAX_CANDIDATES, Summary};
 use super::sources::{PageId, PageSources, ReadEarlierPage};
 use super::{MAX_REFERENCES, PayloadEncoder, References};
 use crate::{Base, Page, PageIndex};
@@ -38,7 +38,18 @@ struct Candidate {
     segment: Option<u16>,
     page: PageId,
     features: FeatureSet,
+    /// How many of `features` are expected to be false positives.
+    false_count: u32,
     closure: Closure,
+}
+
+impl Candidate {
+    fn new(summary: &Summary, segment: Option<u16>, features: &Features) -> Self {
+        let found = summary.filter.find_features(features);
+        let absent_count = features.get_hashes().len() as u32 - found.count_features();
+        let false_count = absent_count * summary.filter.estimate_false_positives() / 1024;
+        Self { segment, page: summary.page, features: found, false_count, closure: summary.closure }
+    }
 }
 
 struct Selection<'a> {
@@ -148,14 +159,10 @@ impl DenseEncoder {
     ) -> ArrayVec<Candidate, { MAX_CANDIDATES + 2 }> {
         let mut candidates = ArrayVec::new();
         candidates.extend(
-            self.history.find_candidates(features).filter(|summary| self.is_open(summary.segment)).map(
-                |summary| Candidate {
-                    segment: Some(summary.segment),
-                    page: summary.page,
-                    features: summary.filter.find_features(features),
-                    closure: summary.closure,
-                },
-            ),
+            self.history
+                .find_candidates(features)
+                .filter(|summary| self.is_open(summary.segment))
+                .map(|summary| Candidate::new(summary, Some(summary.segment), features)),
         );
         if candidates.iter().all(|candidate: &Candidate| {
             candidate.features.count_features() as usize * 100
@@ -166,12 +173,11 @@ impl DenseEncoder {
             let filter = BloomFilter::new(&Features::compute(self.sources.get_page(slot)));
             let mut closure = Closure::EMPTY;
             closure.add_page(id, BASE_PAGE_COST);
-            candidates.push(Candidate {
-                segment: None,
-                page: id,
-                features: filter.find_features(features),
-                closure,
-            });
+            candidates.push(Candidate::new(
+                &Summary { filter, closure, page: id, segment: 0 },
+                None,
+                features,
+            ));
         }
         candidates
     }
@@ -186,7 +192,9 @@ impl DenseEncoder {
                 candidates.iter().filter(|candidate| candidate.segment.is_none_or(|own| own == segment))
             {
                 let new_count = covered.unite(candidate.features).count_features() - covered.count_features();
-                let saving = new_count.cast_signed() * BYTES_PER_FEATURE - BYTES_PER_REFERENCE;
+                let saving = new_count.saturating_sub(candidate.false_count).cast_signed()
+                    * BYTES_PER_FEATURE
+                    - BYTES_PER_REFERENCE;
                 if saving <= best_score {
                     continue;
                 }

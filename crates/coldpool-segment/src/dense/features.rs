@@ -9,7 +9,7 @@ pub const MAX_FEATURES: usize = 256;
 const MAX_FEATURES_PER_LINE: usize = 4;
 const STRING_LENGTH: usize = 12;
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
-const BLOOM_WORDS: usize = 128;
+const BLOOM_WORDS: usize = 64;
 
 /// The distinct hashes of one in 32 strings at any offset, and of one in four aligned cells that hold a pointer.
 pub struct Features {
@@ -123,6 +123,12 @@ impl BloomFilter {
             words[index] |= bits;
         }
         Self(words)
+    }
+
+    /// Returns the false positives per 1,024 lookups, with a margin of a half.
+    pub fn estimate_false_positives(&self) -> u32 {
+        let bit_count: u32 = self.0.iter().map(|word| word.count_ones()).sum();
+        bit_count * bit_count * 3 / 2 / (BLOOM_WORDS * BLOOM_WORDS) as u32
     }
 
     /// Returns those of `features` that the filter's page probably has too.

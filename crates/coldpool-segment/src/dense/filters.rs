@@ -7,13 +7,18 @@ use crate::{PAGE_SIZE, Page};
 
 const WORD_COUNT: usize = PAGE_SIZE / 8;
 pub const MAX_STRIDE: usize = 32;
+/// A page with fewer bytes 0x00 and 0xff, the high bytes of most numbers and pointers, gets no conversion.
+const MIN_SIGN_BYTES: u16 = 64;
+/// A page's address is guessed from this many of its bytes, if enough of their values point into one page.
 const GUESS_BYTES: usize = PAGE_SIZE / 2;
 const MIN_VOTES: u16 = 4;
-const STRIDE_PERCENT: u16 = 60;
+/// The conversion of pointers must remove this many distinct words.
+const MIN_SAVED_WORDS: u16 = 16;
+/// Fewer progressions than this occur by chance.
 const MIN_PROGRESSIONS: u16 = 24;
-const DELTA_PERCENT: u16 = 75;
-const POINTER_GAIN: u16 = 5;
-const MIN_SIGNS: u16 = 64;
+/// A predictor must leave less than this share of the distinct words.
+const STRIDE_PERCENT: u16 = 55;
+const REFERENCE_PERCENT: u16 = 75;
 const CALL_OPCODE: u8 = 0xe8;
 const POINTER_RANGE: u32 = 1 << 15;
 const POINTER_TAG: u32 = 0x9d9d_8000;
@@ -101,7 +106,6 @@ fn exchange_pointers(page: &mut Page, address: u32) {
 }
 
 /// Returns the page address that the most 32-bit values point into, if there are enough of them.
-#[inline(never)]
 pub fn guess_address(page: &Page) -> Option<u32> {
     let (mut previous_words, mut votes) = ([0_u32; 256], [0_u16; 256]);
     for word in page[..GUESS_BYTES].as_chunks().0.iter().map(|bytes| u32::from_le_bytes(*bytes)) {
@@ -117,7 +121,7 @@ pub fn guess_address(page: &Page) -> Option<u32> {
     (address.abs_diff(POINTER_TAG) > 4 * POINTER_RANGE).then_some(address)
 }
 
-/// Returns the conversion that simplifies `page`, and whether `page` looks like an array of words.
+/// Returns the conversion that simplifies `page`, and whether a predictor is worth trying.
 #[multiversion(targets(
     "x86_64+avx512bw+avx512dq+avx512vl+bmi1+bmi2+lzcnt+popcnt",
     "x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"
@@ -129,8 +133,8 @@ pub fn select_conversion(page: &Page) -> (Conversion, bool) {
         sign_count += u16::from(is_sign);
         call_count += u16::from(is_sign & (*opcode == CALL_OPCODE));
     }
-    if sign_count < MIN_SIGNS {
-        return (Conversion::None, false);
+    if sign_count < MIN_SIGN_BYTES {
+        return (Conversion::None, sign_count > 0);
     }
     if call_count >= 12 && sign_count < 1400 && sign_count / 40 < call_count {
         return (Conversion::Calls, false);
@@ -139,7 +143,7 @@ pub fn select_conversion(page: &Page) -> (Conversion, bool) {
         guess_address(page).map(|address| Conversion::Pointers { address }).filter(|conversion| {
             let mut converted_page = *page;
             conversion.apply(&mut converted_page);
-            count_distinct_words(&read_words(&converted_page)) + POINTER_GAIN
+            count_distinct_words(&read_words(&converted_page)) + MIN_SAVED_WORDS
                 <= count_distinct_words(&read_words(page))
         });
     (conversion.unwrap_or(Conversion::None), true)
@@ -158,7 +162,7 @@ pub fn apply_predictor(page: &mut Page, reference: Option<&Page>) -> Option<Pred
         if differences.iter().filter(|difference| *difference & 0xff == 0).count() >= WORD_COUNT / 4 {
             let changed_words = build_array(|index| if differences[index] == 0 { 0 } else { words[index] });
             let count = count_distinct_words(&differences);
-            if (count + 4) * 100 < count_distinct_words(&changed_words) * DELTA_PERCENT {
+            if (count + 4) * 100 < count_distinct_words(&changed_words) * REFERENCE_PERCENT {
                 best = Some((count, Predictor::Reference, differences));
             }
         }

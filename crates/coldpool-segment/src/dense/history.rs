@@ -9,7 +9,7 @@ use super::sources::PageId;
 
 /// Only this many of the most recent pages are candidates, which bounds the memory.
 const MAX_PAGES: usize = 1 << 16;
-const BUCKETS_PER_PAGE: usize = 16;
+const BUCKETS_PER_PAGE: usize = 12;
 const SLOTS_PER_BUCKET: usize = 4;
 pub const MAX_CANDIDATES: usize = 8;
 
@@ -95,9 +95,15 @@ impl History {
             None => self.summaries.push(summary),
         }
         self.page_count += 1;
-        for (_, &hash) in
-            features.get_hashes().iter().enumerate().filter(|(index, _)| !covered.contains(*index))
-        {
+        // A page of new content would displace several others, so only a sample of its features is indexed.
+        let new_count = features.get_hashes().len() - covered.count_features() as usize;
+        let max_tag = ((BUCKETS_PER_PAGE * SLOTS_PER_BUCKET) << 16) / new_count.max(1);
+        let (mut hashes, mut count) = ([0; MAX_FEATURES], 0);
+        for (index, &hash) in features.get_hashes().iter().enumerate() {
+            hashes[count % MAX_FEATURES] = hash;
+            count += usize::from(!covered.contains(index) & (get_tag(hash) as usize <= max_tag));
+        }
+        for &hash in &hashes[..count] {
             let bucket_index = self.select_bucket(hash);
             let [first, second, third, _] = self.buckets[bucket_index];
             self.buckets[bucket_index] = [get_tag(hash) << 16 | position as u32, first, second, third];
@@ -133,8 +139,13 @@ impl History {
                 }
             }
         }
-        let mut positions: ArrayVec<usize, { MAX_CANDIDATES + 1 }> =
-            ranking.iter().take_while(|entry| **entry != 0).map(|entry| *entry as usize & 0xffff).collect();
+        // Testing a candidate costs several cache misses.
+        let min_votes = 1 + (ranking[0] >> 16) / 8;
+        let mut positions: ArrayVec<usize, { MAX_CANDIDATES + 1 }> = ranking
+            .iter()
+            .take_while(|entry| **entry >> 16 >= min_votes)
+            .map(|entry| *entry as usize & 0xffff)
+            .collect();
         let previous = self.page_count.checked_sub(1).map(|count| count % self.capacity);
         positions.extend(previous.filter(|previous| !positions.contains(previous)));
         positions.into_iter().map(|position| &self.summaries[position])

@@ -13,7 +13,7 @@ const RUN_HASH: u16 = 0;
 const REFERENCE_STEP: usize = 4;
 /// Candidates from a chain, for an index and for the one after a match.
 const SEARCH_DEPTH: usize = 3;
-const LAZY_DEPTH: usize = 3;
+const LAZY_DEPTH: usize = 2;
 /// A match of this length is taken without trying the next index.
 const GOOD_LENGTH: i64 = 24;
 /// Estimates in quarter bits. A new offset also costs its logarithm.
@@ -21,12 +21,13 @@ const LITERAL_COST: i64 = 20;
 const RECENT_OFFSET_COSTS: [i64; 3] = [34, 44, 44];
 const NEW_OFFSET_COST: i64 = 38;
 const ALIGNED_OFFSET_SAVING: i64 = 6;
-const SKIP_SHIFT: usize = 6;
+/// After a failed search, the parser skips one byte for every 16 literals of the run.
+const SKIP_SHIFT: usize = 4;
 const LAZY_COST: i64 = 4;
 const PAGE_END: usize = PAGE_START + PAGE_SIZE;
 
 pub struct Parser {
-    /// For each hash of 4 bytes, the last index of the window that has it, or zero.
+    /// For each hash of 5 bytes, the last index of the window that has it, or zero.
     heads: [u16; 1 << HASH_BITS],
     /// For each index, the previous one with the same hash, or zero.
     chains: [u16; 1 << 16],
@@ -111,9 +112,15 @@ fn insert_page<const STEP: usize>(parser: &mut Parser, window: &Window, start: u
     for phase in (0..4).step_by(STEP) {
         let words = window.0[start + phase..][..PAGE_SIZE].as_chunks().0;
         let previous_words = window.0[start + phase - 1..][..PAGE_SIZE].as_chunks().0;
-        for ((hash, word), previous_word) in hashes[phase].iter_mut().zip(words).zip(previous_words) {
+        let next_words = window.0[start + phase + 1..][..PAGE_SIZE].as_chunks::<4>().0;
+        for (((hash, word), previous_word), next_word) in
+            hashes[phase].iter_mut().zip(words).zip(previous_words).zip(next_words)
+        {
             let (word, previous_word) = (u32::from_le_bytes(*word), u32::from_le_bytes(*previous_word));
-            let product = (word ^ 0x5bd1_e995).wrapping_mul(0x9e37_79b1) >> (32 - HASH_BITS);
+            let product = (word ^ 0x5bd1_e995)
+                .wrapping_add(u32::from_le_bytes(*next_word) >> 24 << 11)
+                .wrapping_mul(0x9e37_79b1)
+                >> (32 - HASH_BITS);
             *hash = if word == previous_word { RUN_HASH } else { product as u16 };
         }
     }
@@ -135,11 +142,11 @@ fn find_sequences(parser: &Parser, window: &Window, reference_count: usize, sequ
     let mut recent_offsets = RecentOffsets::new(reference_count);
     let (mut run_start, mut index) = (PAGE_START, PAGE_START);
     while index <= PAGE_END - MIN_MATCH_LENGTH {
-        // Skips the indexes that have neither a chain nor two equal bytes at a recent offset.
+        // Skips the indexes that have neither a chain nor a profitable match at a recent offset.
         let mut candidates = find_nonzero_elements(get_array(&parser.chains, index & 0xbfff));
-        for offset in recent_offsets.0 {
+        for (kind, offset) in recent_offsets.0.into_iter().enumerate() {
             let equal = compare_bytes(window.get_bytes(index), window.get_bytes(index - offset));
-            candidates |= equal & equal >> 1;
+            candidates |= equal & equal >> 1 & if kind == 0 { u32::MAX } else { equal >> 2 };
         }
         index += (candidates | 1 << 16).trailing_zeros() as usize;
         if candidates as u16 == 0 || index > PAGE_END - MIN_MATCH_LENGTH {
