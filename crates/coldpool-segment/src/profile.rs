@@ -3,7 +3,7 @@
 use crate::DenseEncoder;
 
 /// The fewest recent pages that a dense encoder is given as candidates for references.
-pub const MIN_HISTORY_PAGES: usize = 1024;
+pub const MIN_HISTORY_PAGES: usize = 1600;
 
 /// Trade-off between encoding time and stored size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
