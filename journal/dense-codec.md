@@ -19,8 +19,6 @@ Times per page are per *encoded* page, which is distinct and in no base: 58% of 
 
 The machine (AMD EPYC, Zen 5, 3.2 GHz, no performance counters) had a load of 50 to 400 on 32 threads. Equal runs differ by 30% in time, so only times from concurrent runs compare. Sizes are exact.
 
-@RESULTS@
-
 ## Segment boundaries cost 7%, unless several segments are open
 
 An isolated VM accepts segments of 1/64 of its size, and a record refers only to its own segment. The prototype had no boundaries, and 0.3.0 arranged a whole round before it cut it.
