@@ -64,7 +64,7 @@ pub struct Validation {
 }
 
 #[derive(Clone, Copy)]
-enum Verdict {
+enum Comparison {
     /// The page has left the batch, or no thread had buffers. It stays in RAM.
     Unchecked,
     Equal(ValidatedPage),
@@ -136,20 +136,20 @@ impl Batch {
             .filter_map(|equal| segments.get(usize::from(references[equal[0]].segment_index))?.as_ref())
             .map(|(_, segment)| segment.get_page_cost())
             .sum();
-        let mut verdicts = vec![Verdict::Unchecked; order.len()];
+        let mut results = vec![Comparison::Unchecked; order.len()];
         let worker_count = count_useful_workers(shared, order.len(), MAX_VALIDATION_WORKERS);
-        let items = order.chunks(WORK_ITEM_PAGES).zip(verdicts.chunks_mut(WORK_ITEM_PAGES));
+        let items = order.chunks(WORK_ITEM_PAGES).zip(results.chunks_mut(WORK_ITEM_PAGES));
         run_in_parallel(shared, worker_count, items, |items| {
-            let steps = items.flat_map(|(indexes, verdicts)| {
-                indexes.chunks(COMPARE_STEP_PAGES).zip(verdicts.chunks_mut(COMPARE_STEP_PAGES))
+            let steps = items.flat_map(|(indexes, results)| {
+                indexes.chunks(COMPARE_STEP_PAGES).zip(results.chunks_mut(COMPARE_STEP_PAGES))
             });
             self.compare_pages(shared, &segments, references, steps);
         });
-        for (index, result) in order.into_iter().zip(verdicts) {
+        for (index, result) in order.into_iter().zip(results) {
             match result {
-                Verdict::Unchecked => {}
-                Verdict::Equal(proof) => validation.pages[index] = Some(proof),
-                Verdict::Mismatch => {
+                Comparison::Unchecked => {}
+                Comparison::Equal(proof) => validation.pages[index] = Some(proof),
+                Comparison::Mismatch => {
                     validation.has_mismatch = true;
                     // Otherwise the service would offer the page to every later VM.
                     if let Some(Some((slot, _))) = segments.get(usize::from(references[index].segment_index))
@@ -162,13 +162,13 @@ impl Batch {
         validation
     }
 
-    /// Each of `steps` has indexes of the batch, and their verdicts. A thread without buffers takes no step.
+    /// Each of `steps` has indexes of the batch, and their results. A thread without buffers takes no step.
     fn compare_pages<'a>(
         &self,
         shared: &Shared,
         segments: &[ResolvedSegment],
         references: &[PageReference],
-        steps: impl Iterator<Item = (&'a [usize], &'a mut [Verdict])>,
+        steps: impl Iterator<Item = (&'a [usize], &'a mut [Comparison])>,
     ) {
         let (Ok(mut reader), Ok(mut decoded_pages)) =
             (PageReader::new(), MappedArray::<Page>::new(COMPARE_STEP_PAGES))
@@ -176,7 +176,7 @@ impl Batch {
             return;
         };
         let mut yielder = Yielder::default();
-        for (step, verdicts) in steps {
+        for (step, results) in steps {
             let mut proofs = [None; COMPARE_STEP_PAGES];
             for ((index, decoded), proof) in step.iter().zip(&mut *decoded_pages).zip(&mut proofs) {
                 yielder.yield_if_due();
@@ -192,13 +192,14 @@ impl Batch {
             }
             shared.run_step(&mut yielder, |state| {
                 for (((&index, decoded), proof), result) in
-                    step.iter().zip(&*decoded_pages).zip(proofs).zip(verdicts)
+                    step.iter().zip(&*decoded_pages).zip(proofs).zip(results)
                 {
                     if let Some(staged) = state.shards[self.addresses[index]]
                         .get_published_page(self.addresses[index], self.get_ticket(index))
                     {
-                        *result =
-                            proof.filter(|_| decoded == staged).map_or(Verdict::Mismatch, Verdict::Equal);
+                        *result = proof
+                            .filter(|_| decoded == staged)
+                            .map_or(Comparison::Mismatch, Comparison::Equal);
                     }
                 }
             });

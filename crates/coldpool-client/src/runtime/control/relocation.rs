@@ -114,8 +114,8 @@ fn validate_moves(
     // A target's records refer to recent ones, so they are read in order.
     moves.sort_unstable_by_key(|(_, reference)| (reference.segment_index, reference.page));
     // A move has no result if no thread had buffers.
-    let mut verdicts = vec![None; moves.len()];
-    let items = moves.chunks(WORK_ITEM_MOVES).zip(verdicts.chunks_mut(WORK_ITEM_MOVES));
+    let mut results = vec![None; moves.len()];
+    let items = moves.chunks(WORK_ITEM_MOVES).zip(results.chunks_mut(WORK_ITEM_MOVES));
     run_in_parallel(
         shared,
         count_useful_workers(shared, moves.len(), MAX_VALIDATION_WORKERS),
@@ -124,7 +124,7 @@ fn validate_moves(
             let Ok(mut comparator) = PageComparator::new() else { return };
             let mut yielder = Yielder::default();
             for ((source_page, reference), result) in
-                items.flat_map(|(moves, verdicts)| moves.iter().zip(verdicts))
+                items.flat_map(|(moves, results)| moves.iter().zip(results))
             {
                 yielder.yield_if_due();
                 let target = targets.get(usize::from(reference.segment_index)).and_then(Option::as_ref);
@@ -135,10 +135,10 @@ fn validate_moves(
         },
     );
     let mut state = shared.lock();
-    let has_mismatch = verdicts.contains(&Some(false)) && !shared.store.segments.has_released_any(target_ids);
+    let has_mismatch = results.contains(&Some(false)) && !shared.store.segments.has_released_any(target_ids);
     state.counters.rejected_delivery_count += u64::from(has_mismatch);
     drop(state);
-    moves.into_iter().zip(verdicts).filter_map(|(entry, result)| result?.then_some(entry)).collect()
+    moves.into_iter().zip(results).filter_map(|(entry, result)| result?.then_some(entry)).collect()
 }
 
 /// Calls `visit` with the address and location of each page whose slot is in `slots`, and the value of that slot.
