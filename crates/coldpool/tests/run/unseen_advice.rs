@@ -1,9 +1,9 @@
 //! Advice through io_uring, which the library does not see.
 
 use anyhow::Result;
-use coldpool_testbed::expect_failure;
+use coldpool_testbed::{expect_failure, wait_until};
 
-use crate::pool::MIB;
+use crate::pool::{MIB, TIMEOUT};
 use crate::program::{ADVISE, Program, VM_NAME};
 
 const MADV_GUARD_INSTALL: i32 = 102;
@@ -45,8 +45,12 @@ fn other_advice_through_io_uring_gives_the_content_of_plain_memory() -> Result<(
         program.execute_all(&format!("advise_by_ring {offset} 1 {advice}"))?;
     }
     program.execute_all("verify_zeros 0 2; verify 2 14; verify_in_child 3 13; verify_zeros_in_child 0 3")?;
+    // The children took the memory out of the pool, and only pooled memory has its discards tracked.
+    pool.wait_for_mebibytes(VM_NAME, 16, 0)?;
     program.execute_all(&format!("advise_by_ring 0 16 {}; fill", libc::MADV_FREE))?;
-    pool.evict_vm(VM_NAME, 8 * MIB)?;
+    wait_until(TIMEOUT, "an eviction after the discard's grace period", || {
+        Ok(pool.evict_vm(VM_NAME, 0)?.usage.statistics.evicted_bytes >= 8 * MIB)
+    })?;
     program.execute_all("verify 0 16")
 }
 
