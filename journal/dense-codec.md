@@ -19,6 +19,44 @@ Times per page are per *encoded* page, which is distinct and in no base: 58% of 
 
 The machine (AMD EPYC, Zen 5, 3.2 GHz, no performance counters) had a load of 50 to 400 on 32 threads. Equal runs differ by 30% in time, so only times from concurrent runs compare. Sizes are exact.
 
+## Result
+
+Held-out guests of 1 GiB, whose segments have at most 16 MiB. The rows of the two dense designs ran concurrently.
+
+| Design | Stored, MiB | Net ratio | Without bases | Encoding, CPU-s per GiB | In order, µs | Cold, mean and p99 µs | Lines of Rust |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Release 0.3.0, settled, by its `estimate` | 632 | 5.63 | 3.37 | | | | |
+| One zstd frame per page, level 1 (`--per-page-zstd`) | 885 | 4.19 | 2.69 | 2.8 | 7.6 | 15, 36 | |
+| zstd with the references as its prefix (`f0bf588`) | 632 | 5.62 | 3.34 | 10.1 | 8.5 | 27, 74 | 1,145 |
+| **Pre-trained tables** (`2a07d19`) | 576 | 6.08 | 3.67 | 7.8 | 11.3 | 30, 78 | 2,837 |
+
+The lines leave out tests and the trainer's 314. The zstd design has an earlier selection of references, and its metadata is rounded to 14 bytes per record and 3 per reference.
+The later work on the encoder, including its parser, gained 1% and a fifth of its time.
+
+zstd only equals 0.3.0, so the tables stay, although they decode a third slower: 6.6 µs per non-zero page in order, of the 10.2 that 3 GiB/s on 8 cores allow for everything.
+Without bases it is about 11 µs, which misses that limit on this loaded machine. In runs that were not concurrent, a cold page took 24 µs against zstd's 16.
+
+The real service agrees. One run each of `coldpool-sim bench --rows ratio --brief` on the held-out guests, on three loaded cores:
+
+| Build | Segments, MiB | Net ratio | First pass, CPU-s per GiB | Settling, CPU-s per GiB |
+|---|--:|--:|--:|--:|
+| 0.3.0 | 627 | 5.65 | 6.4 | 21.6 |
+| `637ba50` | 575 | 6.08 | 4.2 | 12.7 |
+
+The gain of 7.6% needs runs that cover a VM, and a history as long. Below about 64 MiB of pages it falls under 6%:
+
+| Limit | Net ratio | Beside 0.3.0's 5.63 |
+|---|--:|--:|
+| 512 MiB of pages per segment and run | 6.11 | +8.6% |
+| Segments of 16 MiB, all open | 6.08 | +8.1% |
+| Segments of 4 MiB, as for a VM of 256 MiB, all open | 6.05 | +7.4% |
+| 64 MiB of pages per segment and run | 5.99 | +6.4% |
+| 16 MiB of pages per segment and run | 5.90 | +4.8% |
+| A history of 8,192 pages | 5.98 | +6.3% |
+| A history of 1,024 pages; the service gives at least 1,600 | 5.89 | +4.6% |
+
+`fuzz/run dense` found nothing in 114,000 inputs, with AddressSanitizer. A decoder written in Python by the rules of the manual read the fixture `v2-dense.segment`; it is not kept.
+
 ## Segment boundaries cost 7%, unless several segments are open
 
 An isolated VM accepts segments of 1/64 of its size, and a record refers only to its own segment. The prototype had no boundaries, and 0.3.0 arranged a whole round before it cut it.
@@ -54,7 +92,7 @@ The wrong guess was that richer contexts for literals would pay for a serial dec
 Separate models for tokens, lengths and offsets gained as much as those contexts. The split loops were still bound by latency, about 70 cycles per sequence, because the next context needs the
 position modulo 8, which waited for the extra bits. Moving those 3 bits into the symbol made it about 50.
 
-Loading a model's tables before their use takes a cold fault from 53 to 29 µs, and in-order decoding from 14.8 to 13.6. The decoder's tables take 2.7 MB of read-only data, which all VMs share, and the encoder's 4.3 MB.
+Loading a model's tables before their use takes a cold fault from 53 to 29 µs, and in-order decoding from 14.8 to 13.6. The decoder's tables take 2.7 MB of read-only data, which all VMs share, and the encoder's 5.1 MB.
 A build script expands them, so no process builds or copies them.
 
 | Filter removed | Size |
@@ -67,7 +105,7 @@ The filter for hexadecimal strings was not ported; the models are trained on suc
 
 ## Training
 
-k-means assigns 60,000 pages to models, and each model's 4,096 contexts to its 4 or 8 tables. It takes about 30 CPU-seconds.
+k-means assigns 60,000 pages to models, and each model's 4,096 contexts to its 4 or 8 tables. It takes under a minute on three cores.
 
 | Change | Tuning, MiB |
 |---|--:|
@@ -83,7 +121,7 @@ A page's own order-0 table, with an estimated header, would have saved 0.2% wher
 It samples one in 32 strings of 12 bytes, and one in four cells with a pointer. An index of those features proposes 8 earlier pages, and the base's index one more. A Bloom filter per page tells which
 features each has, and a greedy set cover takes up to three, at a price for the decoding time that each adds to a fault. The bound is 16 records.
 
-Each row is one change on the tuning half, or on three of its guests (*).
+Each row is measured alone on the tuning half, or on three of its guests (*).
 
 | Change | Size | Other effect |
 |---|--:|---|
@@ -95,7 +133,7 @@ Each row is one change on the tuning half, or on three of its guests (*).
 | **Dropping references that the parser did not use** | -0.4% | 2.03 records per fault instead of 2.11 |
 | Half the features* | +0.7% | |
 | 6 buckets of index per page instead of 16* (**12** were chosen) | +0.2% | |
-| **At most 48 features of a page in the index** | up to +0.4% | Incompressible pages no longer flush the index, which a test showed |
+| **At most 48 features of a page in the index** | +0.4% with 32 | Incompressible pages no longer flush the index, which a test showed |
 | **Bloom filters of 256 bytes instead of 512** | not measured alone | Their false positives made unrelated pages references, until the expected number was subtracted |
 | **No search of the base if one page has 75% of the features, and a page's address guessed from its first half** | 0 | |
 | Chains of depth 1 or 8 instead of **3** | +2.0%; -0.8% | |
@@ -122,7 +160,7 @@ An encoded page has about 190 sequences and 600 literals. 8 CPU-seconds per GiB 
 
 The measured column is a profile, scaled to the mean. The last two steps mostly wait for tables, since 192 models do not fit the L2 cache; 8 models per family would save about 8 µs and cost 1.9%.
 
-Decoding takes about 9 µs per record, against 5.5 for zstd, and its loop over sequences is still a chain of dependent loads. Two lanes of sequences would overlap them, but need a new kind of record.
+Decoding takes about 9 µs per record, against 6.3 for zstd, and its loop over sequences is still a chain of dependent loads. Two lanes of sequences would overlap them, but need a new kind of record.
 
-The aim of 20% needs 482 MiB on the tuning half. Of today's 531, a quarter is nearly random, 12% is machine code without a similar page, and 2.5% is metadata. The deepest setting above reaches 516.
+The aim of 20% needs 482 MiB on the tuning half. Of today's 531, a quarter is nearly random, 12% is machine code without a similar page, and 2% is metadata. The deepest setting above reaches 516.
 Not built: optimal parsing, and an index of a base's unaligned strings, which needs a new base format.
