@@ -55,6 +55,9 @@ Four shards cost no more CPU time, and gained nothing: six busy cores are the li
 So **the default is one shard**. Stripes also split the region's mapping, and a raw `mremap` cannot move several mappings with userfaultfds at once.
 To decide again, compare the benchmark's row [`restore`](../docs/benchmarks.md#restoring-one-vm) with and without `COLDPOOL_SHARDS=4` on 16 or more idle cores. Each fault still takes the core's lock once, and there are at most four fault workers per shard.
 
+With four shards, 24 of 25 tests of `promises` and 404 of 407 of `kernel` passed. Three of the four failures also occurred with one shard; the other, `spilling_skips_damaged_staged_pages`,
+assumes one staging area. In `run`, six tests of `remapping` fail because their raw `mremap` gets `EFAULT`, and three more that make such calls did not finish.
+
 ## Checking the real locks
 
 `src/model` runs the fault workers, the disk worker, the core and two shards under shuttle, on real userfaultfds. Only the waits and the guest's events are simulated.
