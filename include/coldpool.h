@@ -108,7 +108,8 @@ int coldpool_set_idle_threshold(struct coldpool_client *client, uint32_t idle_ms
  * # Safety
  * `client` is open.
  */
-int coldpool_set_max_stall(struct coldpool_client *client, uint32_t stall_ppm);
+int coldpool_set_max_stall(struct coldpool_client *client,
+                           uint32_t stall_ppm);
 
 /**
  * Restores every page of the region and stops managing it. Only more allowance needs the service.
