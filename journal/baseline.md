@@ -182,3 +182,78 @@ one the older build was release 0.1.0. Swap the two commits to let newer clients
 | Rolled back, and idle again | 1,324 MiB | 505 MiB |
 
 After each replacement, all six guests held the 8,192 random pages, and the segments stored each of them once.
+
+## Memory in release 0.2.0
+
+Row `ratio`, on 8,263 MiB of non-zero pages. The two bases take 482 MiB. The net ratio charges each VM a 25th of one base, as on a host
+with 300 VMs from a dozen images. The CPU time of the settled stage is that of settling alone. No two builds of the corpus are equal, and
+[others gave ratios up to 4% higher or lower](block-size.md#the-margin-of-one-domain).
+
+| Sharing | Stage | Host memory, MiB | Segments, MiB | Net ratio | With whole bases | CPU time, s per GiB |
+| --- | --- | --: | --: | --: | --: | --: |
+| isolated with bases | first pass | 2177 | 1631 | 4.47 | 3.80 | 6.66 |
+| isolated with bases | settled | 1876 | 1330 | 5.34 | 4.40 | 22.0 |
+| isolated | first pass | 3018 | 2955 | 2.74 | | 6.77 |
+| isolated | settled | 2423 | 2359 | 3.41 | | 31.0 |
+| one domain | first pass | 1772 | 1702 | 4.66 | | 5.45 |
+| one domain | settled | 1358 | 1284 | 6.09 | | 20.9 |
+
+Measured on 32 cores of AMD EPYC, 126 GiB, Linux 6.18.
+
+Defaults were tuned on every other guest in name order, starting with the first. Net ratios of each half alone, on another build of the corpus:
+
+| Half | With bases, first pass | With bases, settled | The same with whole bases | Isolated, settled | One domain, settled |
+|---|--:|--:|--:|--:|--:|
+| Tuning | 4.98 | 6.32 | 3.82 | 3.62 | 6.24 |
+| Held out | 4.33 | 4.95 | 3.37 | 3.21 | 4.93 |
+
+## Running guests in release 0.2.0
+
+By the method of [the manual](../docs/benchmarks.md#running-guests).
+
+| Requests/s | Guest RAM saved, minutes 15 to 30 | 75 to 90 | CPU (control) | Bytes rewritten per byte published |
+|--:|--:|--:|---|--:|
+| 0 | 68% | 69% | 7% (5%) | 0.8 |
+| 5 | 52% | 50% | 20% (14%) | 1.1 |
+| 100 | 30% | 28% | 93% (90%) | 1.7 |
+
+Medians of three machines, each with 6 shared cores of AMD EPYC and Linux 7.3.
+
+With idle cores, an evicted guest reads 5,000 random keys in 1.2 s and scans a table of 100 MB in 2.9 s; its control takes under 0.5 s for each.
+Those are medians of nine wake-ups on 32 cores with Linux 6.18. On saturated cores the scan takes
+15 s or more, longer than without prefetching. Unused prefetched pages hold up to 400 MiB at first, and some stay for over ten minutes.
+
+## Targets that release 0.2.0 missed
+
+| Target | Where it is missed | Cause |
+|---|---|---|
+| p99 from arrival under 2 ms in a storm | 1.7 and 3.2 ms under `taskset -c 0-9`, where the floor takes 0.8 ms | [Guests and fault workers queue on the cores that the storm leaves](fault-latency.md#scheduling-in-a-storm) |
+| Half of release 0.1's mean access time above the floor | 200 VMs: 67 µs against 128 | [Decoding and system calls with cold caches](fault-latency.md#what-a-fault-costs-now) |
+| p99 access time under 2 ms | 32 threads of one VM on 8 shared cores | [Probably the hypervisor, which is slow to back fresh memory](parallel-faults.md#prefetching-for-uniform-faults) |
+| p99 access time of 200 µs | 200 VMs | [Each fault decodes a block of up to 8 pages](fault-latency.md#what-a-fault-costs-now) |
+| 200,000 faults/s, within 1 ms of the floor's p99 | Both loads | [CPU time, and the two threads of the busiest VM](fault-latency.md#what-a-fault-costs-now) |
+| Restoring in order at 3 GiB/s | Every thread count | [A settled page decodes nearly a block of its own](parallel-faults.md#parallel-readers) |
+| A settled ratio of 6.1 in one domain | 6.09 on this build of the corpus | [Blocks are smaller than in release 0.1, for faster faults](block-size.md#the-margin-of-one-domain) |
+| A storm of 3 GiB/s on 16 cores | Isolated VMs with bases | [Every page is encoded, and decoded again to validate it](encoding-time.md) |
+| A saving that does not decay | Running guests under traffic, by 1 to 2 points in an hour | [Probably the limit on their probe faults](running-guests.md#rechecks) |
+| A wake-up with half the delay of release 0.1 | Hosts without idle cores | [Prefetching competes with the vCPU](wake-up-prefetching.md#wrong-guesses-and-open-problems) |
+| First touch at 0.9 of plain memory's speed | Huge pages | [One round trip per window](readahead.md#huge-pages) |
+| Restart with 1 TiB in 5 s | 8 cores | [The index is rebuilt from 136 million fingerprints](#one-tebibyte-in-release-02) |
+| A pool within 1.25 times its compacted size | The peaks of 2 runs in 10 at an overcommit of 1.4 | [Each move of the hot sets turns a fifth of the pool into garbage](memory-pressure.md#results) |
+| Under 0.1% of the budget spilled | 1 run in 9 at an overcommit of 1.7 | [Not traced](memory-pressure.md#less-garbage-on-a-full-host) |
+| 20 B of metadata per page | The corpus, whose VMs are small | Fixed costs; the `terabyte` row meets it |
+
+## Release 0.3.0 against 0.2.0
+
+Three alternating runs of `bench --brief --rows ratio,storm,latency` on 32 shared cores
+of AMD EPYC. Its dumps are 3 GiB of a `tar` archive of `/usr` and build files, cut into 16 parts. Its VMs use the Rust API, so it does not cover the allocator of `run`.
+
+| | 0.2.0 | 0.3.0 |
+|---|---|---|
+| p99 access time at 20,000 faults/s, µs | 301, 301, 305 | 317, 324, 311 |
+| The same in a storm | 672, 565, 582 | 782, 606, 692 |
+| The same from the access's arrival | 1,745, 2,851, 1,933 | 2,556, 2,277, 1,638 |
+| Storm on 16 cores, GiB/s | 2.12, 2.13, 2.33 | 1.95, 2.20, 2.05 |
+| Settled ratio of isolated VMs | 2.53, 2.52, 2.38 | 2.53, 2.53, 2.53 |
+
+With a budget of 4 GiB, both admit 14 untouched VMs of 256 MiB, or 32 with `spill_dir` and `max_overcommit = 2`.

@@ -5,7 +5,7 @@ a fresh pool with the same live pages, for few copied bytes. Without compaction,
 refaults is 7.6 times too large (459 MiB against 60 MiB).
 
 The figures come from `coldpool-sim longrun`, on synthetic pages, with sizes from `/proc`. Except under
-"Fewer surveys", each comparison ran once, on a shared machine, so they give sizes and no times. [Compaction](../docs/compaction.md) has the current figures. Write
+"Fewer surveys", each comparison ran once, on a shared machine, so they give sizes and no times. [Compaction](../docs/compaction.md) has the present rules. Write
 amplification is the bytes that publication and compaction wrote, per byte that publication wrote.
 
 ## The garbage threshold

@@ -10,7 +10,7 @@ Every other benchmark evicts a dump on command and reads it at random. None show
 every value. Each pooled guest has its own service and its release's packaged configuration, and with 0.2 a base, of which it is charged a 25th. Memory comes from the kernel.
 
 Controls and builds ran side by side on 12 cores of a machine that was often saturated by other work. The load affects all alike, so compare within a run; absolute times mean little.
-The 90-minute run was made once, and a timeout cut off its final read of all values; every read before that was correct. Its 0.2 build is `7c514a9`, with a zstd base; [a later run](#rechecks) has the present idle policy.
+The 90-minute run was made once, and a timeout cut off its final read of all values; every read before that was correct. Its 0.2 build is `7c514a9`, with a zstd base; [a later run](#rechecks) has the idle policy of that release.
 
 ## Ninety minutes
 
