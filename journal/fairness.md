@@ -34,7 +34,9 @@ From `tests/budget_model/fairness.rs`, in simulated time, with one rule off at a
 
 The last rule gains nothing there, because 1.5 GiB of segments still leave a share above the quiet VMs' use. It is for segments that take more of the budget than that.
 
-With real processes, on four cores of a loaded machine, the quiet VMs of the problem above had no fault at all in 56 s beside the thrashing one.
+With real processes, on four cores of a loaded machine, the quiet VMs of the problem above had no fault at all in 56 s beside the thrashing one, in each of three runs:
+with the client of 0.3.0, with the new segment format, and with the new reclaim policy too. Those were debug builds, with a free floor of 8 GiB on the spill disk.
+What the rules cost a host whose VMs all wake or thrash together was not measured.
 
 ## Wrong guesses
 

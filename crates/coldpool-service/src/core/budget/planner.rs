@@ -262,7 +262,12 @@ mod tests {
         let mut accounts = usages.map(|usage| Account {
             allowance_bytes: usage.used_bytes,
             admitted_minimum_bytes: usage.minimum_bytes,
-            session: Some(Session { usage: Some(usage), ..Session::default() }),
+            // The usage is fixed, so the client compresses nothing.
+            session: Some(Session {
+                usage: Some(usage),
+                declined_kind: Some(ReclaimKind::Compression),
+                ..Session::default()
+            }),
             ..Account::default()
         });
         let mut pool = Pool::default();
