@@ -29,7 +29,8 @@ Seeds 1 to 3 served for tuning, and all tables here use seeds from 101. Cells ar
 The "bound" knows every page's rate and pays only for refaults. It is 1.07 at the peak, so the oracle itself is barely affordable: a saving is nearly
 proportional to the faults that the objective buys. That explains why the cost of a fault matters more than any rule.
 
-The tables of this section are from `7e842b3`, where `NO_<RULE>=1` in the environment turns a rule off, with `day --seeds 101,102,103 --sample-chunks 32`. They predate the sample of runs.
+The tables of this section are from `7e842b3`, where `NO_<RULE>=1` in the environment turns a rule off, with `day --seeds 101,102,103 --sample-chunks 32`. They predate the sample of runs (`680d428`) and the early return of 6 T (`499f49d`).
+With both, 100 µs give 0.911 and 0.958: 0.902 and 0.953 for guests of 4 GiB or more, and 0.971 and 0.996 for smaller ones.
 
 | Variant | At the peak | Mean | Stall, %: probes, refaults, TLB | Worst 30 T, of the objective | Bound |
 |---|--:|--:|---|--:|--:|
@@ -69,10 +70,51 @@ Fault-around would mark 16 pages per read, and a registration for write protecti
 
 | Requests/s | Cold for the oracle | At the peak | Mean | Stall, %: probes, refaults, TLB | Working set, of the oracle's |
 |--:|--:|--:|--:|---|--:|
-| 5 | 70% | 1.10 | 1.04 | 0.26, 1.16, 0.15 | 0.85 |
-| 40 | 61% | 1.02 | 0.99 | 0.36, 1.12, 0.20 | 0.98 |
+| 5 | 70% | 1.04 | 1.01 | 0.17, 1.31, 0.15 | 0.93 |
+| 40 | 61% | 1.02 | 0.96 | 0.47, 0.99, 0.20 | 1.02 |
 
 A trace has no rates, so a page that is accessed in every step is assumed to get 2 accesses per second. The TLB's share is a guess.
+
+### A shortage
+
+Two clock hands stage victims, and only in proportion to the evicted pages: one whole chunks, one single pages by their levels. **The client does not use them yet.**
+`coldpool-sim policy shortage --seed 101 --sample-chunks 32`, in faults per 100 accesses. Sizes are multiples of the RAM.
+
+| Pattern | Probes and refaults | Refaults | Exact LRU |
+|---|--:|--:|--:|
+| A sliding window of 0.8, 0.95, 1.05 | 0.54, **1.68**, 10.2 | 0.50, 0.73, 6.7 | 0.50, 0.50, 5.75 |
+| The same over shuffled pages: 0.5, 0.8, 0.95 | 0.99, **1.71**, **4.48** | 0.53, 0.85, 2.24 | 0.50 |
+| A fixed set of 0.95, 1.2 | 0, 19.9 | 0, 16.8 | 0, 16.6 |
+| Zipf of 0.8, 1.1 | 15.6, 4.6 | 13.8, 3.9 | 12.3, 3.3 |
+| A loop of 1.05 | 17.1 | 14.1 | 100 |
+
+Three of the eleven exceed three times LRU. With shuffled pages, only a fault per hot page shows which twentieth has left the window. The hands' rules have no valid ablation.
+
+## On processes
+
+All runs are single, on three cores of a machine with a load above 100. The new client was a build with `opt-level = 1`, and 0.3.0 a release build.
+
+`coldpool-sim day --seed 100 --vms 256MiB,4x64MiB --threshold 2s --start 13h --length 40m --warm-up 30m`, as shares of the oracle's. The objective is then 100%.
+
+| Client | Evicted at the peak | Saving: peak, mean | Stall, %: by the guests, by `status` |
+|---|--:|---|---|
+| 0.3.0 | 0.59 | 0.42, 0.44 | 6.3, 2.3 |
+| The policy (`2e96c01`, `9d52628`) | 0.84 | **0.03, 0.25** | 8.4, 8.7 |
+| And no prefetching once refaults outlast a threshold (`c4bde8f`) | 0.99 | 0.32, 0.41 | 8.6, 9.0 |
+| No prefetching at all, and a break-even time of at least 4 T (lost) | 0.82 | 0.23, 0.33 | 6.0, 5.9 |
+| `c4bde8f` with `--settle-after 5s` | 0.96 | 0.40, **0.72** | 11.0, 10.8 |
+| 0.3.0 with `--settle-after 5s` | 0.51 | 0.45, 0.50 | 5.7, 1.9 |
+
+**The pages leave, but the bytes do not follow yet: at the peak of this day, the saving is below that of 0.3.0.** The largest VM held 185 MiB in 128 MiB of segments. Compressed time does not shorten
+`settle_after`, so everything stayed in the fast tier. Garbage and kept copies were not separated from that. The simulator has neither, and its 85 evictions per vCPU-second cost it nothing.
+
+| Case | Result |
+|---|---|
+| A heap of 256 MiB, read in random order every 3 T of 2 s | Collections 5 to 8 take 1.3 times as long as on plain memory. With an early return of 4 T it was 3.2: the refaults stretched the period beyond that |
+| 1 GiB with one hot page in four, read without pauses, for 5 T of 30 s | 98% of the cold pages evicted in 4 KiB pages, at 0.90 to 1.00 of the speed; the objective is 8% |
+| The same in huge pages | 89% evicted, at **0.64 to 0.84** of the speed. Five busy guests shared the three cores |
+
+The client counts a fault as its handling time plus as much again, but at least 30 and at most 150 µs more, plus the wait for the lock.
 
 ## Rules that lost
 
@@ -93,3 +135,20 @@ Figures are the peak and the mean on the tuning seeds, at the time of the trial.
 - **"A long probe can fix its length when it begins."** The break-even time reaches 39 T during a move of the working set, and falls again within 8 T. Following the move took 36 T instead of 12.
 - **"The shortage tests pass."** The simulated VM applied its limit only after a fault, and had none for 30 s. The tests were shorter, and could not fail. A run that beat the optimum exposed it.
 - **"Microseconds are enough for deadlines."** A deadline that was rounded down stayed due without its chunk being due, and the simulator spun.
+
+## What stands in the way
+
+1. **Settle in the VM's time.** Settle a VM's pages at `min(settle_after, 2.5 T)`; its reports have T. The day above shows the gain. Then separate garbage from kept copies:
+   `expire_kept_pages` drops a chunk's copies only after 8 T without a refault in it, which a busy chunk never has. Drop those of pages above level 0 instead. Last, charge each eviction to the bucket.
+2. **Touch rates are too low on a busy host.** The huge-page guest above had about 3,800 touches/s per chunk, and splitting all of them needed estimates below 400. The likely causes are a
+   vCPU that is descheduled during one of the four samples, and the first sample, which is staged together with others. Neither was traced. Try five samples, censored at the fourth shortest, and add both effects to the simulator.
+3. **Wire the hands.** A shortage still keeps a quarter of RAM staged (`shard/victims.rs`); only the order of its victims comes from the policy.
+   - In `PressureReclaim::start_job`, call `Stripe::record_demand` with the selected pages, divided among the regions by their pages in RAM.
+   - Replace the loop over `stage_next_chunk` by `find_candidate_chunk`, `stage_candidates` and `Shard::stage_pages`, without the pages that `VictimClock::is_protected` names. `SimulatedVm::enforce_limit` has that loop.
+   - Keep `stage_next_chunk` for the spill thread's search among pinned pages and for its throttle.
+   - Let the hands stage kept pages too, and delete the clock of `control/clean_pages.rs` and `core/refaults.rs`. The first drops pages that have just returned.
+   - Stop prefetching under pressure.
+4. **Large periodic jobs** meet the objective on average, but their worst 12 T cost three times as much. Nothing can delay a refault.
+5. The count of KVM's vCPUs has not run under KVM, and the costs of EPT refaults and TLB flushes are guesses.
+6. `coldpool-sim policy shortage` panics with "the policy has found no victim" once a run reaches its first collapse, at 30 simulated seconds, because the simulated client ignores the limit there.
+   The table above was made with `SimulatedVm::apply_action` only unstaging a chunk whose absent pages do not fit. The tests' runs are shorter.
