@@ -150,5 +150,3 @@ Figures are the peak and the mean on the tuning seeds, at the time of the trial.
    - Stop prefetching under pressure.
 4. **Large periodic jobs** meet the objective on average, but their worst 12 T cost three times as much. Nothing can delay a refault.
 5. The count of KVM's vCPUs has not run under KVM, and the costs of EPT refaults and TLB flushes are guesses.
-6. `coldpool-sim policy shortage` panics with "the policy has found no victim" once a run reaches its first collapse, at 30 simulated seconds, because the simulated client ignores the limit there.
-   The table above was made with `SimulatedVm::apply_action` only unstaging a chunk whose absent pages do not fit. The tests' runs are shorter.

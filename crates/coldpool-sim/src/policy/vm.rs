@@ -250,6 +250,10 @@ impl SimulatedVm {
                 self.evict_pages(index, CHUNK_PAGES);
                 self.stripe.finish_eviction(index, 0, self.now);
             }
+            // Like the client, it restores pages for a collapse only if they fit.
+            Some(Action::Collapse) if !self.can_restore_chunk(index) => {
+                self.unstage_pages(first_page..first_page + CHUNK_PAGES);
+            }
             Some(Action::Collapse) => {
                 self.unstage_pages(first_page..first_page + CHUNK_PAGES);
                 self.restore_pages(first_page..first_page + CHUNK_PAGES);
@@ -257,6 +261,11 @@ impl SimulatedVm {
                 self.counters.probe_seconds += COLLAPSE_SECONDS;
             }
         }
+    }
+
+    fn can_restore_chunk(&self, index: usize) -> bool {
+        let absent_count = CHUNK_PAGES - self.chunks[index].resident.len() - self.chunks[index].staged.len();
+        self.page_rates.len() - self.evicted_count + absent_count <= self.page_limit
     }
 
     fn stage_pages(&mut self, index: usize, pages: PageSet, step_start: Duration) {
