@@ -401,3 +401,50 @@ and the content never differed.
 - Review found four gaps in the [bypass of fresh huge pages](readahead.md#huge-pages), which random testing had not. They are
   fixed, and each has a regression test.
 - Three tests had become weaker when they were changed after a failure, and were tightened again.
+
+## After the redesign that followed 0.3.0
+
+A model that had written none of the changes ran [the check in the repository](#the-check-in-the-repository) on release builds, for 60 s each.
+Two runs, and at times a build, shared four cores. The machine's load average was about 50 to 105.
+
+| Build | Seed | `COLDPOOL_SHARDS` | Guest and budget, MiB | Reads | Longest stall | Peak of the budget | VMs stopped by damage | Violations |
+|---|--:|--:|---|--:|--:|--:|--:|---|
+| `9de2702` | 101 | | 64, 256 | 809,053 | 1.7 s | 92.4% | 1 | None |
+| `9de2702` | 102 | 4 | 64, 256 | 730,626 | 2.4 s | 94.0% | 1 | None |
+| `9de2702` | 103 | | 64, 256 | 1,067,022 | 0.8 s | 97.2% | 2 | None |
+| `9de2702` | 104 | 4 | 256, 512 | 822,160 | 1.1 s | 95.9% | 1 | None |
+| `9de2702` | 105 | 4 | 64, 256 | 555,237 | 1.9 s | 96.2% | 0 | None |
+| `9de2702` | 106 | | 256, 512 | 679,907 | 0.8 s | 95.8% | 2 | None |
+| `4ff8321` | 107 | | 64, 256 | 882,218 | 1.5 s | 94.7% | 1 | None |
+| `4ff8321` | 108 | 4 | 64, 256 | 851,713 | 2.1 s | 97.0% | 0 | None |
+| `4ff8321` | 109 | 4 | 2,048, 2,000 | 172 | 0.5 s | 98.5% | 1 | **The driver failed after 39 s.** None until then |
+
+With seed 109 the host admitted one VM at a time. That VM stopped at its damaged spill file, as P4 allows, and `choose_vm` raised an error on the empty list.
+The checker was then run on the partial record. Its guests had hardly begun to read, so it says little about P1.
+No run was repeated. With seed 101, `--self-test` reported all eight doctored records. The variable reaches the VMs: those of seed 104 had five userfaultfds instead of two.
+**The bulk workers remain unchecked**: they start only in a VM of 2 GiB, which needs a longer run and a budget for several.
+
+Reading the validation of batches and relocations, the parallel restore, the record reader's caches and the comparator found no path to a wrong byte. The dense decoder was not read.
+
+### Tests that became weaker
+
+Of the tests of 0.3.0, 80 names were gone at `9de2702`. Most were renamed, or left with their behaviour: the clients before 0.3.0, the encoder of filtered blocks and the earlier idle policy.
+None of the following has been restored.
+
+| Test | What it no longer catches |
+|---|---|
+| `encoders_stay_within_their_declared_memory`, removed | An encoder that exceeds `get_encoder_memory_bytes`, which the budget charges for rewrites. A replacement can compare `mallinfo2` before and after it drops each encoder |
+| The model of a page, replaced in `d298ce0` | It covered every interleaving; each new scenario draws 300 schedules. The model has no corrupt segment, and validates with code of its own |
+| `every_seeded_bug_violates_its_property`, removed | A model that can no longer fail. CI ran its 19 bugs, and does not run `tools/check-planted-bugs`. A skipped checksum and a fault that is dropped on a retry have no plant |
+| The 37 removed tests of the earlier idle policy | A run that turns cold had to lose 95% of its pages within three thresholds, at any phase and in up to 1,280 chunks. Now 93% of the pages that are cold from the start must leave within five, in 32 chunks, and a moved working set has 20 |
+| `publication_stops_before_segments_and_minimums_fill_the_budget` | Up to three early refusals, each followed by an operator's `compact`; so a host that settles only on request passes. It discards 44% of the pages instead of 38% to free a quarter of the bytes |
+| `start_overcommitted_host` of the back-out tests | It compacts first, so its tests do not back out of a full host that has fast records |
+| `memory_that_is_scanned_periodically_stops_being_evicted` | A late first eviction, because it now waits for that. Its lower bound of 100% follows from the wait |
+| The properties of filtered blocks | They decode five fixed blocks instead of random pages, and the test of the difference limit is gone. A client still receives such blocks after a rollback, and validates them |
+| `a_client_without_the_encoding_needs_no_base` | It checks the matcher, and no longer the segment |
+| `compaction_of_a_full_pool_returns_its_reservations_and_goes_on` | A reservation that is returned late. The reserve was checked 5 s after the load; since `eadadda` and two later changes, the pool has up to 60 s more to become idle |
+| `the_estimate_matches_what_the_service_stores` | An error above 5% at a small budget. It got a budget of 4 GiB |
+| The test of fairness on processes, in `13daa27` | Its neighbor shrank from 288 to 176 MiB. The larger case is a known issue, with a test in the budget's model |
+
+`4ff8321` keeps its test's checks of the content, and fixes the order of the advice and the registration. The unit tests that moved with the client's modules keep the substance of theirs.
+Tests whose domain has no `isolate_vms` now run isolated VMs, such as those of `lifecycle.rs` and `service_faults.rs`.
