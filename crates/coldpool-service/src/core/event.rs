@@ -350,6 +350,8 @@ pub struct Rewrite {
     /// Set if a source must be replaced even if that takes more memory: by how much the outputs may exceed the sources
     /// that they free. The pages that do not fit then stay where they are.
     pub max_growth_bytes: Option<usize>,
+    /// Dense records are copied with the dead ones that they refer to, unless those are the larger part.
+    pub should_keep_references: bool,
     /// Its tasks run only when no other is queued.
     pub is_background: bool,
     /// Pages with one fingerprint are copied once.

@@ -21,12 +21,23 @@ pub struct Service {
     pub watches: BTreeMap<SegmentId, SegmentKey>,
     /// The outputs of this many more rewrites exceed their memory.
     pub failing_rewrite_count: usize,
+    /// The dense rewrites that were allowed to encode records again.
+    pub encoding_rewrite_count: usize,
 }
 
 impl Service {
     pub fn new(core: Core) -> Self {
         let (connections, fetches, files, open_segments, watches) = Default::default();
-        Self { core, connections, fetches, files, open_segments, watches, failing_rewrite_count: 0 }
+        Self {
+            core,
+            connections,
+            fetches,
+            files,
+            open_segments,
+            watches,
+            failing_rewrite_count: 0,
+            encoding_rewrite_count: 0,
+        }
     }
 
     pub fn insert_file(&mut self, key: SegmentKey, file: Rc<File>) -> SegmentInfo {
@@ -50,6 +61,8 @@ impl Service {
 
     /// Also returns the new file, if there is one.
     pub fn run_rewrite(&mut self, mut rewrite: Rewrite, kernel: &Rc<Kernel>) -> (Event, Option<Rc<File>>) {
+        self.encoding_rewrite_count +=
+            usize::from(rewrite.profile == CompressionProfile::Dense && !rewrite.should_keep_references);
         let (mut scores, mut live_pages) = (Vec::new(), Vec::new());
         for source in &mut rewrite.sources {
             let mut indexes: Vec<_> =

@@ -185,3 +185,29 @@ fn request_waits_for_a_holder_that_misses_one_timeout_and_skips_a_paused_one() {
         assert_eq!(count_dense_pages(&host.vms[0]), if is_skipped { 0 } else { 100 });
     }
 }
+
+#[test]
+fn waking_vm_has_its_dense_records_only_copied_until_it_is_quiet() {
+    let mut host = start_host(Duration::ZERO);
+    evict_new_pages(&mut host, 0, 4096);
+    host.run_for(2 * host.config.settle_after);
+    let get_counts =
+        |host: &Host| (host.service.as_ref().unwrap().encoding_rewrite_count, host.vms[0].moved_page_count);
+    let (first_rewrite_count, first_moved_count) = get_counts(&host);
+    for first_index in 0..20 {
+        for index in (first_index..4096).step_by(40) {
+            let content = host.generate_unique_content();
+            host.vms[0].write_page(index, content);
+        }
+        host.update_vm(0, Vm::send_report);
+        host.run_for(Duration::from_millis(200));
+    }
+    let (rewrite_count, moved_count) = get_counts(&host);
+    assert!(rewrite_count == first_rewrite_count && moved_count > first_moved_count);
+
+    host.run_for(Duration::from_secs(4));
+    let (final_rewrite_count, _) = get_counts(&host);
+    assert!(final_rewrite_count > rewrite_count, "the retained records were forgotten");
+    host.run_for(Duration::from_secs(60));
+    assert_eq!(get_counts(&host).0, final_rewrite_count);
+}

@@ -247,7 +247,8 @@ impl Compaction {
             search.release(self.histories.entry(scope).or_default(), context);
             self.resume_after_round(scope);
         }
-        while let Some(scope) = context.store.pop_changed_scope() {
+        while let Some((scope, dropped_count)) = context.store.pop_changed_scope() {
+            self.pace.record_dropped_references(scope, dropped_count, context.now);
             // An evicting VM can use up its remaining descriptors within the delay.
             let is_urgent = matches!(scope, ScopeKey::Private(_))
                 && context.store.iterate_clients_near_descriptor_limit(scope).next().is_some();
@@ -373,6 +374,9 @@ impl Compaction {
             .extract_if(.., |key, history| !history.is_claimed && context.store.get_segment(*key).is_none());
         self.counters.requested_bytes -= removed.map(|(_, history)| history.requested_bytes).sum::<usize>();
         let scope = context.store.iterate_segments(key).next().map(|(_, segment)| segment.scope);
+        if scope.is_none() {
+            self.pace.remove_scope(key);
+        }
         if let Some(scope) = scope
             && self.admit_scope(scope, lane, context)
             && !self.examine_scope(scope, lane, task_count, &mut histories, context)
@@ -425,6 +429,7 @@ impl Compaction {
             lane,
             max_segment_bytes,
             may_settle,
+            recent_drop_count: self.pace.count_recent_drops(scope.key, context.now),
             is_short_of_memory: self.pace.check_shortage(scope.domain, context),
             is_settling_idle: self.queues[Lane::Settling as usize].is_empty()
                 && self.count_free_tasks(Lane::Settling, context) > 0,
@@ -470,9 +475,10 @@ impl Compaction {
         let plan =
             plan_round(scope, selection, criteria, task_count, context).filter(|_| !is_at_excess_limit);
         if let Some(plan) = plan {
-            plan.candidates
-                .iter()
-                .for_each(|source| histories.entry(source.key).or_default().is_claimed = true);
+            for source in &plan.candidates {
+                let history = histories.entry(source.key).or_default();
+                (history.is_claimed, history.has_retained_garbage) = (true, plan.should_keep_references);
+            }
             self.last_round_id += 1;
             let id = RoundId(self.last_round_id);
             self.rounds.insert(id, Round::begin(id, plan, context));

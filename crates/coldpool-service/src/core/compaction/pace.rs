@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use coldpool_segment::DomainId;
 
+use crate::core::registry::ScopeKey;
 use crate::core::{Context, Time};
 
 /// How long reclaims of headroom take to raise the working memory.
@@ -14,6 +15,16 @@ const WORKING_CLAIM_DURATION: Duration = Duration::from_secs(2);
 /// An eviction frees about twenty times as much per CPU second as settling does, so a shortage that it ends within this
 /// time starts no settling.
 const MIN_SHORTAGE_DURATION: Duration = Duration::from_secs(3);
+
+const DROP_WINDOW: Duration = Duration::from_secs(1);
+
+/// The references that a scope has dropped in the [`DROP_WINDOW`] from `start_time` on, and in the one before.
+#[derive(Default)]
+struct DropCounts {
+    start_time: Time,
+    current: usize,
+    previous: usize,
+}
 
 /// Headroom that the budget keeps from the VMs, so that settling has the memory to use all of its workers.
 #[derive(Clone, Copy)]
@@ -28,6 +39,7 @@ pub struct SettlingPace {
     working_claim: Option<WorkingClaim>,
     /// Since when each domain has been unable to afford fast records.
     shortage_times: BTreeMap<DomainId, Time>,
+    drop_counts: BTreeMap<ScopeKey, DropCounts>,
 }
 
 impl SettlingPace {
@@ -53,6 +65,25 @@ impl SettlingPace {
             return false;
         }
         *self.shortage_times.entry(domain).or_insert(context.now) + MIN_SHORTAGE_DURATION <= context.now
+    }
+
+    pub fn record_dropped_references(&mut self, scope: ScopeKey, count: usize, now: Time) {
+        let counts = self.drop_counts.entry(scope).or_default();
+        if counts.start_time + DROP_WINDOW <= now {
+            let previous = if now < counts.start_time + 2 * DROP_WINDOW { counts.current } else { 0 };
+            *counts = DropCounts { start_time: now, current: 0, previous };
+        }
+        counts.current = counts.current.saturating_add(count);
+    }
+
+    /// About the references that `scope` has dropped in the last second.
+    pub fn count_recent_drops(&mut self, scope: ScopeKey, now: Time) -> usize {
+        self.record_dropped_references(scope, 0, now);
+        self.drop_counts[&scope].current.max(self.drop_counts[&scope].previous)
+    }
+
+    pub fn remove_scope(&mut self, scope: ScopeKey) {
+        self.drop_counts.remove(&scope);
     }
 
     /// The workers that all settling rounds together may use.

@@ -22,6 +22,8 @@ pub struct Plan {
     pub memory_bytes: usize,
     pub task_count: usize,
     pub max_segment_bytes: usize,
+    /// See [`crate::core::Rewrite::should_keep_references`].
+    pub should_keep_references: bool,
 }
 
 impl Plan {
@@ -101,7 +103,7 @@ pub fn plan_round(
     context: &Context,
 ) -> Option<Plan> {
     let Criteria { lane, max_segment_bytes, is_first_in_lane, is_alone, .. } = criteria;
-    let Selection { sources: mut candidates, tolerance, garbage_bytes, .. } = selection;
+    let Selection { sources: mut candidates, tolerance, garbage_bytes, is_waking, .. } = selection;
     let (profile, reserve_bytes) =
         (candidates.first()?.profile, context.config.get_compaction_reserve_bytes());
     let available_bytes = get_available_round_bytes(criteria, context);
@@ -159,6 +161,7 @@ pub fn plan_round(
         memory_bytes: needed_bytes.min(available_bytes),
         task_count,
         max_segment_bytes,
+        should_keep_references: is_waking && lane == Lane::Collection && profile == CompressionProfile::Dense,
     };
     (count > 0 && (is_complete && needed_bytes <= available_bytes || is_alone || is_worth_starting))
         .then_some(plan)

@@ -366,6 +366,7 @@ impl Round {
             profile,
             encodings,
             bases,
+            should_keep_references: self.plan.should_keep_references,
             is_background: self.plan.lane == Lane::Settling,
             may_deduplicate,
             max_growth_bytes: self.growth.as_ref().map(Growth::get_limit_bytes),

@@ -23,6 +23,10 @@ const SHORTAGE_SETTLE_AGE: Duration = Duration::from_secs(4);
 /// A small round finds few similar pages, so it does that only once they are this fraction of their scope, or this many.
 const SHORTAGE_ROUND_DIVISOR: usize = 8;
 const SHORTAGE_ROUND_PAGES: usize = MAX_SEGMENT_PAGES / 4;
+/// A scope that drops this fraction of its references in a second, and at least this many, is waking up. What is encoded
+/// for it now would soon be dead, and its VMs need the cores.
+const WAKING_DROP_DIVISOR: usize = 128;
+const MIN_WAKING_DROPS: usize = 64;
 /// A higher factor copies less and leaves more segments; see `journal/compaction-policy.md`.
 const MIN_MERGE_GROWTH: usize = 4;
 
@@ -45,6 +49,8 @@ pub struct History {
     pub is_searched: bool,
     /// The searches for duplicates that have had it as a source.
     pub search_count: u32,
+    /// Its last round did not count the dead records that live ones refer to.
+    pub has_retained_garbage: bool,
 }
 
 /// The lanes have separate queues and limits, so that a short round never waits for a long one.
@@ -91,6 +97,7 @@ pub struct Selection {
     pub unreachable_keys: Vec<SegmentKey>,
     /// Some segments are old enough or requested.
     pub needs_settling: bool,
+    pub is_waking: bool,
 }
 
 /// What the scheduler permits a selection.
@@ -101,6 +108,7 @@ pub struct Criteria {
     /// There is memory to settle a segment for its age.
     pub may_settle: bool,
     pub is_short_of_memory: bool,
+    pub recent_drop_count: usize,
     /// The lane has no active round.
     pub is_first_in_lane: bool,
     /// No scope waits for a settling round, so the garbage of a segment that is due can be left to its own.
@@ -172,7 +180,16 @@ fn get_affordable_garbage_percent(Context { budget, config, .. }: &Context) -> u
 pub fn select_sources(
     scope: Scope,
     histories: &BTreeMap<SegmentKey, History>,
-    Criteria { lane, max_segment_bytes, may_settle, is_short_of_memory, is_settling_idle, is_alone, .. }: Criteria,
+    Criteria {
+        lane,
+        max_segment_bytes,
+        may_settle,
+        is_short_of_memory,
+        recent_drop_count,
+        is_settling_idle,
+        is_alone,
+        ..
+    }: Criteria,
     context: &Context,
 ) -> Selection {
     let Context { now, store, budget, registry, config, .. } = context;
@@ -222,7 +239,10 @@ pub fn select_sources(
         let segments = available.iter().filter(|(_, segment, history)| is_older(segment, history, age, 1));
         segments.map(|(_, segment, _)| segment.estimate_page_count()).sum()
     };
+    let is_waking = recent_drop_count >= MIN_WAKING_DROPS.max(scope_page_count / WAKING_DROP_DIVISOR);
+    has_waiting_segments |= is_waking;
     let is_urgent = is_short_of_memory
+        && !is_waking
         && count_older_pages(SHORTAGE_SETTLE_AGE)
             > SHORTAGE_ROUND_PAGES.min(scope_page_count / SHORTAGE_ROUND_DIVISOR);
     let settle_age = config.settle_after.min(if is_urgent { SHORTAGE_SETTLE_AGE } else { Duration::MAX });
@@ -241,6 +261,7 @@ pub fn select_sources(
         let garbage_bytes = match reason {
             Reason::Request => size,
             Reason::Garbage if is_requested || is_due && is_settling_idle => 0,
+            _ if history.has_retained_garbage && !is_waking => size,
             _ => segment.garbage_bytes.min(size),
         };
         let score =
@@ -315,7 +336,15 @@ pub fn select_sources(
         page_count <= max_page_count
     });
     let needs_settling = needs_settling || is_any_due;
-    Selection { sources, tolerance, garbage_bytes, has_waiting_segments, unreachable_keys, needs_settling }
+    Selection {
+        sources,
+        tolerance,
+        garbage_bytes,
+        has_waiting_segments,
+        unreachable_keys,
+        needs_settling,
+        is_waking,
+    }
 }
 
 #[cfg(test)]

@@ -150,6 +150,8 @@ pub struct Store {
     /// Segments that may have to be closed or forgotten.
     changed_segments: BTreeSet<SegmentKey>,
     changed_scopes: BTreeSet<ScopeKey>,
+    /// The references that the holders of each changed scope have dropped.
+    dropped_counts: HashMap<ScopeKey, usize>,
     closing_charges: HashMap<SegmentKey, Vec<Charge>>,
     /// Segments that no client admits to holding, but that the kernel has not freed.
     pending_deletions: HashMap<SegmentKey, Charge>,
@@ -263,9 +265,10 @@ impl Store {
         !self.changed_scopes.is_empty()
     }
 
-    /// Returns a scope whose segments have changed since it was last returned.
-    pub fn pop_changed_scope(&mut self) -> Option<ScopeKey> {
-        self.changed_scopes.pop_first()
+    /// Returns a scope whose segments have changed since it was last returned, and the references dropped since.
+    pub fn pop_changed_scope(&mut self) -> Option<(ScopeKey, usize)> {
+        let scope = self.changed_scopes.pop_first()?;
+        Some((scope, self.dropped_counts.remove(&scope).unwrap_or(0)))
     }
 
     fn declare_segment(
@@ -427,6 +430,8 @@ impl Store {
         let key = self.holdings.get(&client).and_then(|holdings| holdings.get(&id));
         if let Some(segment) = key.and_then(|key| self.segments.get_mut(key)) {
             segment.add_garbage(count);
+            let dropped_count = self.dropped_counts.entry(segment.scope.key).or_default();
+            *dropped_count = dropped_count.saturating_add(count);
             self.changed_scopes.insert(segment.scope.key);
         }
     }

@@ -51,6 +51,9 @@ pub fn assess_source(job: &Job, source: &mut RewriteSource, index: usize) -> (As
     let can_copy = format == job.get_format()
         && job.rewrite.encodings.contains_all(header.get_encodings())
         && view.segment.base_ids.iter().copied().all(has_base);
+    let may_free_references = |retention: &Retention| {
+        is_dense && (!job.rewrite.should_keep_references || retention.retained_bytes > live_bytes)
+    };
     let (method, retention) = match format {
         _ if !can_copy => (Method::Encode, Retention::default()),
         SegmentFormat::Blocks => (Method::CopyTogether, Retention::default()),
@@ -60,7 +63,10 @@ pub fn assess_source(job: &Job, source: &mut RewriteSource, index: usize) -> (As
         SegmentFormat::Records if !header.has_references() => (Method::CopyRecords, Retention::default()),
         SegmentFormat::Records => match Retention::plan(&view, header, &sizes, |index| is_live[index]) {
             // A copy would keep more than half of the garbage.
-            retention if is_dense && 2 * retention.retained_bytes > stored_bytes - live_bytes => {
+            retention
+                if may_free_references(&retention)
+                    && 2 * retention.retained_bytes > stored_bytes - live_bytes =>
+            {
                 (Method::Encode, Retention::default())
             }
             retention => (Method::CopyTogether, retention),
@@ -70,8 +76,9 @@ pub fn assess_source(job: &Job, source: &mut RewriteSource, index: usize) -> (As
         (live_bytes + retention.retained_bytes, pages.len() + retention.retained_count);
     let table_bytes = header.get_size() - header.get_entry_offset(0);
     // Retained records are garbage wherever a later round can free them, which takes the dense encoder.
-    let dead_bytes = stored_bytes.saturating_sub(if is_dense { live_bytes } else { copied_bytes })
-        + table_bytes * stored_count.saturating_sub(copied_count) / stored_count.max(1);
+    let dead_bytes =
+        stored_bytes.saturating_sub(if may_free_references(&retention) { live_bytes } else { copied_bytes })
+            + table_bytes * stored_count.saturating_sub(copied_count) / stored_count.max(1);
     source.dead_bytes = if pages.is_empty() { header.get_size() } else { dead_bytes.min(header.get_size()) };
     (Assessment { method, retention, copied_bytes, copied_count, sizes }, pages)
 }
