@@ -82,6 +82,9 @@ Each entry records one design decision: the problem, every option with its numbe
 | [Who gives up memory on a full host](fairness.md) | A VM within its equal share gives up nothing for one beyond it |
 | [The index at a terabyte](index-table.md) | The fingerprint index has its own table of 32-bit locations |
 | [When and what to compact](compaction-policy.md) | Segments are rewritten by their share of garbage |
+| [Two lanes of compaction](compaction-lanes.md) | Settling has its own queue, borrows unused headroom, and yields to evictions |
+| [Equal pages of an isolated VM](equal-pages.md) | A search before the rounds finds them, without an index |
+| [The event loop in a storm](event-loop-in-storms.md) | The loop's cost per batch left the cores idle; what was moved off it, and what remains |
 | [The speed of compaction](compaction-speed.md) | What limits a round on an idle host |
 | [Compaction measured at `ff33910`](compaction-measurements.md) | Compaction under garbage, churn and descriptor pressure |
 

@@ -1,0 +1,75 @@
+# Two lanes of compaction
+
+All figures are single runs on a shared machine of 32 cores, whose load average was between 10 and 400. Sizes and counts are reliable; times are not.
+
+## Problem
+
+- **An eviction stopped while its VM settled.** A private scope had one round at a time, and a settling round took up to 8 GiB on one worker. No merge could run meanwhile, so the VM
+  reached 204 segments and was refused. A VM that evicted 3 GiB during such a round made 23 MiB/s and had 189 refusals, against 96 MiB/s without the round.
+- **`compact` left 80% of the cores idle** with 32 VMs of 256 MiB, and usually skipped a few MiB on a healthy host.
+
+## Why `compact` was slow
+
+A round may use the working reserve and half of the free budget. But an overcommitted host hands out all free memory as headroom, except 1/64. So the rounds had about 90 MiB while 4 GiB
+were unused. That also cut the VMs into 420 to 440 rounds, and similar pages are found only within a round.
+
+| Option | Result |
+|---|---|
+| A larger reserve | Not built. It takes the memory from every host at all times |
+| No charge for the service's copy of an owned source | Not built. The VM may close the source and use the memory while a paused service still has the file |
+| **A claim on headroom**, which the planner keeps free while rounds need it | Below |
+
+The claim ranks below every VM's expected use, and exists only on an overcommitted host, since elsewhere it would make VMs reserve disk space for nothing. While it lasts, VMs have less headroom for an outage of the service.
+
+| Blocks, 32 VMs of 256 MiB | Seconds | Cores in use | Rounds | Settled, MiB |
+|---|--:|--:|--:|--:|
+| 0.3.0, three runs | 25.7, 27.5, 30.3 | 4.9 to 5.8 | 418 to 442 | 1,187 to 1,190 |
+| `8cfe7fd`, with a client of 0.3.0 | 14.8 | 14.9, with 21% of the machine idle | 78 | 1,147 |
+
+With records, one task encodes a whole partition of at least 512 MiB, or the whole VM. The first version with records still charged a round all the workers, so few rounds ran: 70% of the cores were idle
+with 300 VMs on a quiet machine. `450492d` counts one task per 131,072 pages. A round then needs about as much memory as its pages had: a third for the sources, a third for the outputs, and 850 bytes per page for the encoder's history.
+A round with less would run, but leave its pages less dense for good, so it waits unless it is the only one.
+
+**What remains.** 32 VMs of 256 MiB in a budget of 5.7 GiB have the memory for about ten such rounds, not 32. More cores would need several workers within one partition, or outputs that are reserved as they are written.
+One large VM is limited by the thread that validates its moves.
+
+## Why it skipped
+
+Any failed round ended the request for its segments. The logs showed three causes:
+
+| Cause | Seen as | Fix |
+|---|---|---|
+| A round that was cut to the free memory had no slack, and its outputs were larger than planned | "5746311 bytes exceed the reserved 5744808" in 0.3.0; 4.1 MiB skipped | Three attempts, each with twice the estimate |
+| The allowance for the outputs could not be extended within 4 s. The round had freed its memory, and the claim had expired | 170 MiB skipped in a development build with records | The round keeps that memory, and the claim lasts as long as the round (`edb32c5`) |
+| A cancelled round, or a holder that missed one timeout on a saturated machine | By reading the code | A cancelled round is no failure. A silent holder gets 2 s more |
+
+## Evictions first
+
+Settling has its own queue and limits, so neither lane waits behind the other. Beside that:
+
+- An isolated VM near its limit is examined after 10 ms instead of 300, and a merge takes one output's worth of pages. At 1.5 GiB/s, the 44 remaining descriptors last for half a second.
+- A VM at the limit waits for the merge. A refusal costs it 250 ms, and nine end its eviction.
+- The client validates moves on the thread that publishes. A message of 8,192 moves takes several times as long as a batch, so an evicting VM gets 512.
+- Several rounds may extend one VM's allowance. At most two settling rounds relocate at a time, because sixteen would each miss their timeout.
+
+Cancelling the settling round whenever a merge is needed was rejected: a VM that evicts steadily would never settle. It happens only if the merge lacks memory.
+
+These were not measured apart. Together, at `8cfe7fd` with a client of 0.3.0, the VM above evicted 244 MiB/s during the round and 282 MiB/s without it, with no refusal.
+
+## Settling early
+
+A fast record is half as large again as a dense one, and cannot be spilled. But by the codecs' costs, a CPU second frees 0.27 GiB by eviction and 0.013 GiB by settling, and a small round finds few similar pages.
+So a full host settles early only if the shortage has lasted for 3 s, and only VMs with enough fast pages. The first version did it for any segment of 5 s. The thresholds are arguments, not measurements.
+
+A copy used to reset the age of its pages, so a VM under churn was never settled. Outputs now have the mean age of their sources.
+
+## Churn
+
+Four VMs rewrite 3,000 random evicted pages a second on a host with 6% available. With records and a tolerance of 5%, compaction still wrote 13.7 bytes per byte published, though it encoded none of them.
+A page cost 404 µs of CPU time against 153 µs in address order, most of it in the clients, which read both copies. The guess that copying is nearly free was wrong.
+
+The tolerance now falls from 14% to 5% with the available memory, instead of at once.
+
+A dense segment is encoded again when a copy would keep more than half of its garbage, as dead records that live ones refer to. At a tolerance of 5%, that is up to 19 encodings per dead page.
+While a VM wakes up, that work is wasted and competes with its faults, so it is put off until the VM drops less than 1/128 of its pages a second. The gain of that was not measured.
+Slow churn of dense pages with many references can still encode more than one page per page published; nothing counts that yet.
