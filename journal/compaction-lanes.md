@@ -30,8 +30,8 @@ With records, one task encodes a whole partition of at least 512 MiB, or the who
 with 300 VMs on a quiet machine. `450492d` counts one task per 131,072 pages. A round then needs about as much memory as its pages had: a third for the sources, a third for the outputs, and 850 bytes per page for the encoder's history.
 A round with less would run, but leave its pages less dense for good, so it waits unless it is the only one.
 
-**What remains.** 32 VMs of 256 MiB in a budget of 5.7 GiB have the memory for about ten such rounds, not 32. More cores would need several workers within one partition, or outputs that are reserved as they are written.
-One large VM is limited by the thread that validates its moves.
+**What remains.** The workers may take half of the working reserve, 1.5 MiB each, so a budget below 12 GiB has fewer than 32: 15 at 5.7 GiB. With 48 VMs of 128 MiB, 11 workers had 8 to 13 rewrites at a time until the tail.
+32 VMs of 256 MiB also have the memory for only about ten full rounds. More cores would need workers that the claim pays for, several of them within one partition, or outputs that are reserved as they are written.
 
 ## Why it skipped
 
@@ -68,7 +68,7 @@ A copy used to reset the age of its pages, so a VM under churn was never settled
 Four VMs rewrite 3,000 random evicted pages a second on a host with 6% available. With records and a tolerance of 5%, compaction still wrote 13.7 bytes per byte published, though it encoded none of them.
 A page cost 404 µs of CPU time against 153 µs in address order, most of it in the clients, which read both copies. The guess that copying is nearly free was wrong.
 
-The tolerance now falls from 14% to 5% with the available memory, instead of at once.
+The tolerance now falls from 14% to 5% with the available memory, instead of at once. That gave 5.5 bytes and 246 µs, against 140 µs in address order.
 
 A dense segment is encoded again when a copy would keep more than half of its garbage, as dead records that live ones refer to. At a tolerance of 5%, that is up to 19 encodings per dead page.
 While a VM wakes up, that work is wasted and competes with its faults, so it is put off until the VM drops less than 1/128 of its pages a second. The gain of that was not measured.

@@ -362,8 +362,6 @@ pub struct Rewrite {
     pub max_output_bytes: usize,
     pub max_segment_bytes: usize,
     pub max_task_count: usize,
-    /// Blocks are split by holder, so that each holder needs fewer segments.
-    pub should_group_by_holder: bool,
     /// Private pages of different holders may share a dense block.
     pub may_mix_holders: bool,
 }

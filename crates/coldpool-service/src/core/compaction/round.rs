@@ -375,8 +375,6 @@ impl Round {
             max_output_bytes,
             max_segment_bytes: self.plan.max_segment_bytes,
             max_task_count: self.plan.task_count,
-            should_group_by_holder: profile == CompressionProfile::Dense
-                || self.plan.candidates.iter().any(|candidate| candidate.reason == Reason::Descriptor),
             may_mix_holders,
         })));
         self.phase = Phase::Rewriting;
