@@ -55,10 +55,13 @@ fn compaction_of_a_full_pool_returns_its_reservations_and_goes_on() {
             let rewritten_bytes = host.get_status().compaction.rewritten_bytes;
             run_load(&mut host, 40, 64);
             host.run_for(Duration::from_secs(5));
-            // The last segments of a full host are being settled at about this time.
-            assert!((0..100).any(|_| {
+            // The last segments of a full host are being settled at about this time, and reclaims follow each round.
+            let mut idle_step_count = 0;
+            assert!((0..1000).any(|_| {
                 host.run_for(Duration::from_millis(10));
-                host.get_status().compaction.active_round_count == 0
+                let is_idle = host.get_status().compaction.active_round_count == 0;
+                idle_step_count = if is_idle { idle_step_count + 1 } else { 0 };
+                idle_step_count == 25
             }));
             host.check_working_reserve();
             assert!(host.get_status().compaction.rewritten_bytes > rewritten_bytes, "compaction has stopped");

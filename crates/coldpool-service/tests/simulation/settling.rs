@@ -20,6 +20,16 @@ pub fn start_host(dense_rewrite_duration: Duration) -> Host {
     host
 }
 
+fn start_host_with_large_vm(dense_rewrite_duration: Duration) -> Host {
+    let mut host = Host::new(1, 16 * HOST_VM_COUNT);
+    host.dense_rewrite_duration = dense_rewrite_duration;
+    host.start_vm(0);
+    let (capabilities, region_bytes) = (Capabilities::ALL, Some(32 << 30));
+    host.update_vm(0, |vm| *vm = Vm { capabilities, region_bytes, is_running: true, ..Vm::default() });
+    host.run_for(Duration::from_secs(5));
+    host
+}
+
 fn start_empty_vms(host: &mut Host, count: usize) {
     for index in 0..count {
         host.start_vm(index);
@@ -86,12 +96,7 @@ fn vm_at_its_limit_of_segments_waits_for_a_merge_and_is_not_refused() {
 fn request_settles_one_large_vm_in_several_rounds_at_once() {
     const REWRITE_DURATION: Duration = Duration::from_secs(10);
     const ROUND_COUNT: usize = 3;
-    let mut host = Host::new(1, 16 * HOST_VM_COUNT);
-    host.dense_rewrite_duration = REWRITE_DURATION;
-    host.start_vm(0);
-    let (capabilities, region_bytes) = (Capabilities::ALL, Some(32 << 30));
-    host.update_vm(0, |vm| *vm = Vm { capabilities, region_bytes, is_running: true, ..Vm::default() });
-    host.run_for(Duration::from_secs(5));
+    let mut host = start_host_with_large_vm(REWRITE_DURATION);
     evict_new_pages(&mut host, 0, ROUND_COUNT * MAX_SEGMENT_PAGES);
     request_compaction(&mut host);
     host.run_for(REWRITE_DURATION + Duration::from_secs(1));
@@ -188,7 +193,7 @@ fn request_waits_for_a_holder_that_misses_one_timeout_and_skips_a_paused_one() {
 
 #[test]
 fn waking_vm_has_its_dense_records_only_copied_until_it_is_quiet() {
-    let mut host = start_host(Duration::ZERO);
+    let mut host = start_host_with_large_vm(Duration::ZERO);
     evict_new_pages(&mut host, 0, 4096);
     host.run_for(2 * host.config.settle_after);
     let get_counts =
@@ -203,7 +208,10 @@ fn waking_vm_has_its_dense_records_only_copied_until_it_is_quiet() {
         host.run_for(Duration::from_millis(200));
     }
     let (rewrite_count, moved_count) = get_counts(&host);
-    assert!(rewrite_count == first_rewrite_count && moved_count > first_moved_count);
+    assert!(
+        rewrite_count == first_rewrite_count && moved_count > first_moved_count,
+        "{rewrite_count} rewrites after {first_rewrite_count}, and {moved_count} moves after {first_moved_count}"
+    );
 
     host.run_for(Duration::from_secs(4));
     let (final_rewrite_count, _) = get_counts(&host);

@@ -55,6 +55,8 @@ const MAX_PARTIAL_ROUNDS: u32 = 8;
 const MAX_FAILED_ROUNDS: u32 = 3;
 /// After a round has timed out, a request waits this long for the holder before it skips the segment.
 const SLOW_HOLDER_DELAY: Duration = Duration::from_secs(2);
+/// How long a requested search waits for the rounds of its scope, which may never pause.
+const MAX_SEARCH_WAIT: Duration = Duration::from_secs(4);
 /// A scope that has waited this long for the memory to settle precedes the collection of garbage.
 const MAX_SETTLING_WAIT: Duration = Duration::from_secs(1);
 
@@ -106,7 +108,7 @@ impl Compaction {
     fn request_scope(&mut self, scope: ScopeKey, context: &Context) {
         for (key, segment) in context.store.iterate_segments(scope) {
             let history = self.histories.entry(scope).or_default().entry(key).or_default();
-            history.search_count = 0;
+            (history.search_count, history.search_deadline) = (0, None);
             self.counters.requested_bytes += segment.size;
             self.counters.requested_bytes -= std::mem::replace(&mut history.requested_bytes, segment.size);
         }
@@ -508,6 +510,13 @@ impl Compaction {
     ) -> Option<bool> {
         let scope = plan.get_scope();
         if self.iterate_scopes(Lane::Settling).any(|other| other.key == scope.key) {
+            return Some(true);
+        }
+        // A search that misses the segments of a round would establish a second copy of their pages.
+        let history = histories.entry(plan.iterate_source_keys().next()?).or_default();
+        if !plan.is_complete
+            && context.now < *history.search_deadline.get_or_insert(context.now + MAX_SEARCH_WAIT)
+        {
             return Some(true);
         }
         let (needed_bytes, available_bytes) =

@@ -51,7 +51,7 @@ pub struct SearchPlan {
     /// In the order of [`DuplicateSearch::segments`].
     members: Vec<Member>,
     /// It has every segment that is no source.
-    is_complete: bool,
+    pub is_complete: bool,
 }
 
 impl SearchPlan {

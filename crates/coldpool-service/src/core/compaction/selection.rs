@@ -49,6 +49,8 @@ pub struct History {
     pub is_searched: bool,
     /// The searches for duplicates that have had it as a source.
     pub search_count: u32,
+    /// Until then, a search for it waits for the end of its scope's rounds.
+    pub search_deadline: Option<Time>,
     /// Its last round did not count the dead records that live ones refer to.
     pub has_retained_garbage: bool,
 }
