@@ -47,6 +47,9 @@ const EXIT_HELPER_BYTES: usize = 768 << 10;
 const SEGMENT_BYTES: usize = 4 << 10;
 /// A new base may take this fraction of the memory that the clients hold above their minimums.
 const BASE_DISPLACEMENT_DIVISOR: usize = 8;
+/// New bases of up to this fraction of the budget may take half of that memory. Segments can fill all but a sixteenth of
+/// their size, and such a host must still be able to replace a base.
+const SMALL_BASE_DIVISOR: usize = 64;
 /// A client that takes longer to make progress with a reclaim, or has just declined one, is planned around.
 const RECLAIM_TIMEOUT: Duration = Duration::from_millis(500);
 /// A reclaim that has been overdue for this long is taken for that of a paused client.
@@ -643,7 +646,8 @@ impl Budget {
             0
         };
         let unused_bytes = host.get_capacity().saturating_sub(self.host.get_total(Total::Occupied));
-        unused_bytes.max(reclaimable_bytes / BASE_DISPLACEMENT_DIVISOR)
+        let small_base_bytes = (reclaimable_bytes / 2).min(self.limits.budget_bytes / SMALL_BASE_DIVISOR);
+        unused_bytes.max(reclaimable_bytes / BASE_DISPLACEMENT_DIVISOR).max(small_base_bytes)
     }
 
     /// RAM that VMs can still take before any of them spills.
