@@ -56,12 +56,11 @@ fn compaction_of_a_full_pool_returns_its_reservations_and_goes_on() {
             run_load(&mut host, 40, 64);
             host.run_for(Duration::from_secs(5));
             // The last segments of a full host are being settled at about this time, and reclaims follow each round.
-            let mut idle_step_count = 0;
-            assert!((0..1000).any(|_| {
-                host.run_for(Duration::from_millis(10));
-                let is_idle = host.get_status().compaction.active_round_count == 0;
-                idle_step_count = if is_idle { idle_step_count + 1 } else { 0 };
-                idle_step_count == 25
+            assert!((0..60).any(|_| {
+                let round_count = host.get_status().compaction.finished_round_count;
+                host.run_for(Duration::from_secs(1));
+                let status = host.get_status().compaction;
+                (status.active_round_count, status.finished_round_count) == (0, round_count)
             }));
             host.check_working_reserve();
             assert!(host.get_status().compaction.rewritten_bytes > rewritten_bytes, "compaction has stopped");
