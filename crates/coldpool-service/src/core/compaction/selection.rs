@@ -308,6 +308,7 @@ pub fn select_sources(
     let mut sources: Vec<_> = candidates.into_iter().map(|(candidate, _)| candidate).collect();
     sources.retain(|candidate| tolerance.should_rewrite(candidate.score, is_exceeded));
     // Equal scores keep the order of age, so that pages that went cold together stay together.
+    sources.sort_by_key(|candidate| candidate.key);
     sources.sort_by(|first, second| second.score.get_value().total_cmp(&first.score.get_value()));
     // Each requested segment gets one turn. Others can fail and return without end, so they must not precede it.
     sources.sort_by_key(|candidate| candidate.reason != Reason::Request);

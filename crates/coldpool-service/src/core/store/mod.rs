@@ -131,7 +131,6 @@ fn charge_segment(scope: Scope, size: usize, budget: &mut Budget) -> [Charge; 2]
 #[derive(Default)]
 pub struct Store {
     segments: HashMap<SegmentKey, Segment>,
-    /// Inode numbers ascend, so a scope's segments are roughly in the order of their creation.
     keys: BTreeMap<(ScopeKey, SegmentId), SegmentKey>,
     holdings: BTreeMap<ClientKey, BTreeMap<SegmentId, SegmentKey>>,
     /// The size of each client's `holdings`.

@@ -74,10 +74,9 @@ pub fn run_rewrite(
     sources.iter_mut().zip(&choices).for_each(|(source, is_chosen)| source.is_chosen = *is_chosen);
     let mut page_lists: Vec<_> =
         live_pages.into_iter().zip(&choices).filter(|(_, is_chosen)| **is_chosen).collect();
-    // Inode numbers ascend, so this is the order of eviction, in which neighbours in a guest's memory stay together.
-    page_lists.sort_by_key(|(pages, _)| {
-        pages.first().map(|page| job.files[page.location.source_index as usize].header.get_id())
-    });
+    // Keys ascend, so this is the order of eviction, in which neighbours in a guest's memory stay together.
+    page_lists
+        .sort_by_key(|(pages, _)| pages.first().map(|page| sources[page.location.source_index as usize].key));
     let pages = page_lists.into_iter().flat_map(|(pages, _)| pages).collect();
     let copy = PageCopy { job: job.clone(), assessments: Arc::new(assessments), workers };
     let get_bytes = |file: &SegmentFile| file.header.get_size().next_multiple_of(PAGE_SIZE);
