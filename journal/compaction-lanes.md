@@ -61,6 +61,10 @@ These were not measured apart. Together, at `8cfe7fd` with a client of 0.3.0, th
 A fast record is half as large again as a dense one, and cannot be spilled. But by the codecs' costs, a CPU second frees 0.27 GiB by eviction and 0.013 GiB by settling, and a small round finds few similar pages.
 So a full host settles early only if the shortage has lasted for 3 s, and only VMs with enough fast pages. The first version did it for any segment of 5 s. The thresholds are arguments, not measurements.
 
+**It does not work on a small full host yet.** In the short full-host scenario, with a budget of 304 MiB and steady writes, 1 to 4 of 180 MiB were dense. The cause was not traced; the collection lane
+is always busy there, and the reserve is 5 MiB. That pool was within about 30 MiB of the VMs' minimums, and sometimes at its limit, where a base of 3.2 MiB was refused. A base within 1/64 of the budget
+may now take half of that margin instead of an eighth. That ends the refusals, and leaves the pool as large as it was.
+
 A copy used to reset the age of its pages, so a VM under churn was never settled. Outputs now have the mean age of their sources.
 
 ## Churn

@@ -30,6 +30,9 @@ Settled MiB, with blocks and a client of 0.3.0, one run each:
 | Distinct pages | 2 GiB | 148.0 | 148.0 |
 | | 320 MiB | 155.6 | 155.6 |
 
+With records and early settling, the repeated content first settled at 13.3 MiB in the small budget, against 7.1. The likely cause is a search that ran beside a round, missed the first copies,
+and used up both of its attempts. A requested search now waits up to 4 s for the rounds.
+
 ## What remains
 
 - During an eviction, and for 2 s after it, equal pages of different batches are stored apart.

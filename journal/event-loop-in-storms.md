@@ -24,6 +24,9 @@ Idle time could not be measured there.
 
 Each share is of a different total, from profiles of different builds.
 
+Creating the segments on the workers had a side effect. Each core has its own range of inode numbers, and a round had sorted its sources by those to get the order of eviction.
+The same 16 MiB then settled at anything from 5.38 to 5.93 MB. Sources are now sorted by their keys, and ten runs gave one size.
+
 ## Headroom went in circles
 
 A count by message showed 3 to 10 reports, 1 to 8 reclaims and 2 to 11 ledger writes per batch. A trace of the planner showed why:

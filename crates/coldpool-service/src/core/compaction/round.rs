@@ -8,7 +8,7 @@ use coldpool_segment::{CompressionProfile, EncodingSet, MAX_SEGMENT_PAGES, Segme
 use super::memory::{get_fixed_bytes, get_source_bytes};
 use super::plan::Plan;
 use super::relocation::{RESPONSE_TIMEOUT, Relocation};
-use super::selection::{Lane, Reason, compute_bonus};
+use super::selection::{Lane, compute_bonus};
 use crate::core::budget::{Charge, Growth, OutputReservation, Resource};
 use crate::core::registry::ScopeKey;
 use crate::core::store::{MAX_SEGMENTS_FOR_SHARING, Origin};
