@@ -31,7 +31,7 @@ Settled MiB, with blocks and a client of 0.3.0, one run each:
 | | 320 MiB | 155.6 | 155.6 |
 
 With records and early settling, the repeated content first settled at 13.3 MiB in the small budget, against 7.1. The likely cause is a search that ran beside a round, missed the first copies,
-and used up both of its attempts. A requested search now waits up to 4 s for the rounds.
+and used up both of its attempts. A requested search now waits up to 4 s for the rounds. The next run gave 7.2 and 7.1 MiB.
 
 ## What remains
 
