@@ -1,7 +1,8 @@
 # Journal
 
 Each entry records one design decision: the problem, every option with its numbers, and what failed. An entry describes the code of its time;
-[the manual](../README.md#documentation) describes the present. [`bugs/`](bugs) has one entry for each bug, with its symptom, cause, fix and test.
+[the manual](../README.md#documentation) describes the present. **Replaced** marks a decision that a later entry changed.
+[`bugs/`](bugs) has one entry for each bug, with its symptom, cause, fix and test.
 
 ## System
 
@@ -17,15 +18,15 @@ Each entry records one design decision: the problem, every option with its numbe
 | Entry | Outcome |
 |---|---|
 | [Where the time goes](where-the-time-goes.md) | The main job at full size, phase by phase and beside its limits, after each big change |
-| [The baseline](baseline.md) | The first working version and release 0.2, on every benchmark |
+| [The baseline](baseline.md) | The first working version and releases 0.1 to 0.3, on every benchmark |
 | [The benchmark of a day](day-benchmark.md) | Seeded days on real processes, beside an oracle; at the peak, release 0.3.0 saves 0.31 of what the oracle does |
 | [The benchmark of a repeated request](wake-up-benchmark.md) | Release 0.3.0 brings back up to 7.5 times what a request touches |
 | [The benchmark of many VMs](many-vms-benchmark.md) | Release 0.3.0 adds 8 tasks to an idle VM, and 20 to a starting one |
-| [Running guests](running-guests.md) | What real guests save over time, and how they wake up |
-| [Storm throughput](storm-throughput.md) | Where a storm's CPU time goes; request buffers are reused |
+| [Running guests](running-guests.md) | What real guests saved over time in release 0.2. Its idle rules are **replaced** by [the reclaim policy](reclaim-policy.md) |
+| [Storm throughput](storm-throughput.md) | Where a storm's CPU time went with format 1; request buffers are reused |
 | [Eviction of one VM](single-vm-eviction.md) | Why one VM's eviction left the cores idle |
 | [Evicting and restoring one large VM on several threads](parallel-eviction.md) | The bulk workers, what they cost, and what still limits one VM |
-| [Fault latency: the handler and the block size](fault-latency.md) | A fault costs the userfaultfd round trip and one block |
+| [Fault latency: the handler and the block size](fault-latency.md) | A fault cost the userfaultfd round trip and one block. Blocks are **replaced** by [records](page-records.md) |
 
 ## Client: eviction and faults
 
@@ -34,7 +35,7 @@ Each entry records one design decision: the problem, every option with its numbe
 | [Staging by `UFFDIO_MOVE`](staging-by-move.md) | A page leaves its region by `UFFDIO_MOVE`, since write protection loses device writes |
 | [Direct I/O that `UFFDIO_MOVE` cannot see](direct-io.md) | A VM whose direct I/O does not pin pages evicts nothing |
 | [The client's modules and shards](client-modules.md) | Modules without import cycles, a core without I/O, and a check of the real locks. Several shards are optional |
-| [Parallel faults](parallel-faults.md) | Plan under the lock, load without it, and map only pages whose state is unchanged |
+| [Parallel faults](parallel-faults.md) | Plan under the lock, load without it, and map only pages whose state is unchanged. Its `Pager` is **replaced** by [modules](client-modules.md) |
 | [Yielding to faults](yielding-to-faults.md) | Background work yields its core to faults |
 | [Readahead](readahead.md) | Sequential faults start readahead |
 | [The first touch of a huge page](first-touch-of-huge-pages.md) | The kernel populates the chunk in a short bypass, since the collapses of all VMs take turns |
@@ -51,9 +52,9 @@ Each entry records one design decision: the problem, every option with its numbe
 
 | Entry | Outcome |
 |---|---|
-| [One reclaim policy](reclaim-policy.md) | Per-page history and one stall objective, with the gain of each rule |
-| [Finding cold pages](idle-detection.md) | Staging is the probe for idleness. The tracker of 0.3.0, which the reclaim policy replaced |
-| [Memory pressure](memory-pressure.md) | A VM at its allowance compresses before it spills |
+| [One reclaim policy](reclaim-policy.md) | Per-page history and one stall objective, with the gain of each rule in simulation. On processes it evicts more than 0.3.0, and saves less at the peak |
+| [Finding cold pages](idle-detection.md) | Staging is the probe for idleness. The tracker of 0.3.0 is **replaced** by [the reclaim policy](reclaim-policy.md) |
+| [Memory pressure](memory-pressure.md) | A VM at its allowance compresses before it spills. Its choice of victims is **replaced** by [the reclaim policy](reclaim-policy.md) and [equal shares](fairness.md) |
 | [Segments in the VM's own allowance](owned-segments.md) | An isolated VM's segments count against its allowance, and it can free each one alone |
 | [Spill space that cannot be used](unusable-spill-space.md) | Spill space covers memory only while it is usable |
 
@@ -61,14 +62,14 @@ Each entry records one design decision: the problem, every option with its numbe
 
 | Entry | Outcome |
 |---|---|
-| [The segment as the shared object](segments.md) | The shared object is a sealed memfd of many pages |
-| [One record per page](page-records.md) | Format 2: a fast and a dense tier, and compaction that copies records |
-| [Block encoding](block-encoding.md) | Format 1: reversible filters ran before zstd |
-| [Block size: ratio against decoding time](block-size.md) | Format 1: blocks of at most 8 pages traded ratio for decoding time |
-| [Similar pages](similar-pages.md) | Format 1: sketches grouped similar pages into one block |
+| [The segment as the shared object](segments.md) | The shared object is a sealed memfd of many pages. Its blocks are **replaced** by [records](page-records.md) |
+| [One record per page](page-records.md) | Format 2: a fast and a dense tier, and compaction that copies records. Settled pools are 1% to 8% smaller, and fresh ones 40% to 60% larger |
+| [Block encoding](block-encoding.md) | Format 1: reversible filters ran before zstd. **Replaced** by [the dense codec](dense-codec.md) |
+| [Block size: ratio against decoding time](block-size.md) | Format 1: blocks of at most 8 pages traded ratio for decoding time. **Replaced** by [records](page-records.md) |
+| [Similar pages](similar-pages.md) | Format 1: sketches grouped similar pages into one block. **Replaced** by [the dense codec](dense-codec.md) |
 | [The dense codec](dense-codec.md) | One page against up to three similar pages, with pre-trained tables instead of zstd |
-| [The CPU time of eviction and settling](encoding-time.md) | The CPU time of the first pass and of settling |
-| [Public bases](public-bases.md) | Isolated VMs refer to the pages of public images |
+| [The CPU time of eviction and settling](encoding-time.md) | Format 1: the CPU time of the first pass and of settling. **Replaced** by [the tiers of format 2](page-records.md) |
+| [Public bases](public-bases.md) | Isolated VMs refer to the pages of public images. Its deltas are **replaced** by [the dense codec](dense-codec.md) |
 | [The life cycle of a base](base-life-cycle.md) | A base is charged once, and stays for as long as a segment needs it |
 
 ## Service
@@ -81,12 +82,12 @@ Each entry records one design decision: the problem, every option with its numbe
 | [One protocol from release 0.3.0 on](protocol-baseline.md) | Older clients are refused, and stay charged at their full size |
 | [Who gives up memory on a full host](fairness.md) | A VM within its equal share gives up nothing for one beyond it |
 | [The index at a terabyte](index-table.md) | The fingerprint index has its own table of 32-bit locations |
-| [When and what to compact](compaction-policy.md) | Segments are rewritten by their share of garbage |
+| [When and what to compact](compaction-policy.md) | Segments are rewritten by their share of garbage. Its single queue is **replaced** by [two lanes](compaction-lanes.md) |
 | [Two lanes of compaction](compaction-lanes.md) | Settling has its own queue, borrows unused headroom, and yields to evictions |
 | [Equal pages of an isolated VM](equal-pages.md) | A search before the rounds finds them, without an index |
 | [The event loop in a storm](event-loop-in-storms.md) | The loop's cost per batch left the cores idle; what was moved off it, and what remains |
-| [The speed of compaction](compaction-speed.md) | What limits a round on an idle host |
-| [Compaction measured at `ff33910`](compaction-measurements.md) | Compaction under garbage, churn and descriptor pressure |
+| [The speed of compaction](compaction-speed.md) | What limited a round of blocks on an idle host |
+| [Compaction measured at `ff33910`](compaction-measurements.md) | Compaction of release 0.1 under garbage, churn and descriptor pressure |
 
 ## Unmodified programs
 
@@ -103,6 +104,6 @@ Each entry records one design decision: the problem, every option with its numbe
 | Entry | Outcome |
 |---|---|
 | [KVM guests in an emulated host](emulated-host.md) | KVM guests run in an emulated AMD host |
-| [An independent check of the promises](independent-check.md) | A second load and checker, which share no code with the fault harness |
+| [An independent check of the promises](independent-check.md) | A second load and checker, which share no code with the fault harness; and the tests that became weaker after 0.3.0 |
 | [Do the regression tests fail with the first release?](regression-tests.md) | Whether the regression tests fail with the first release |
 | [What can end the service](service-panic-review.md) | An audit of what can end the service |
