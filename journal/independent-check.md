@@ -429,11 +429,10 @@ Reading the validation of batches and relocations, the parallel restore, the rec
 ### Tests that became weaker
 
 Of the tests of 0.3.0, 80 names were gone at `9de2702`. Most were renamed, or left with their behaviour: the clients before 0.3.0, the encoder of filtered blocks and the earlier idle policy.
-None of the following has been restored.
+The test of the encoders' declared memory had been removed too, and `e0bd719` restored it. None of the following has been restored.
 
 | Test | What it no longer catches |
 |---|---|
-| `encoders_stay_within_their_declared_memory`, removed | An encoder that exceeds `get_encoder_memory_bytes`, which the budget charges for rewrites. A replacement can compare `mallinfo2` before and after it drops each encoder |
 | The model of a page, replaced in `d298ce0` | It covered every interleaving; each new scenario draws 300 schedules. The model has no corrupt segment, and validates with code of its own |
 | `every_seeded_bug_violates_its_property`, removed | A model that can no longer fail. CI ran its 19 bugs, and does not run `tools/check-planted-bugs`. A skipped checksum and a fault that is dropped on a retry have no plant |
 | The 37 removed tests of the earlier idle policy | A run that turns cold had to lose 95% of its pages within three thresholds, at any phase and in up to 1,280 chunks. Now 93% of the pages that are cold from the start must leave within five, in 32 chunks, and a moved working set has 20 |
