@@ -80,3 +80,25 @@ The p99 from arrival was 0.36, 0.47 and 2.0 ms for the three loads. In the worst
 - **Settling is work**, 20 CPU-s per GiB, since it decodes, sorts and encodes every page a second time. Up to a fifth of the cores idle here too.
 - **Waking up and reading are work in the clients**: 53 to 61 µs for each page that the guest writes, against a limit of 8. They restore more than is used, decode a block for each page, and evict again.
   The guests mostly queue for a core behind that work.
+
+## Page records, before the service's new scheduling, `637ba50`
+
+75 GiB in a budget of 54, on 32 reserved cores. Three runs with `--perf` took 234, 215 and 226 s. They did not alternate with 0.3.0, whose column is from the section above,
+and only these figures were kept. **The whole job was 30% slower than in 0.3.0.**
+
+| Phase | Last VM, s | 0.3.0, s | Limit, s | Idle cores | Other figures |
+|---|---|--:|--:|---|---|
+| Fill 37.5 GiB | 2.1 and 2.3 | 8.4 | 1.4 | 1% | 9.5 s in the first run after the boot |
+| Storm | 8.7 to 9.1 | 10.7 | 1.8 to 2.9 | 20% to 23% | 95 CPU-s in the service and 125 in the clients |
+| Fill 37.5 GiB | 4.1 and 4.4 | 8.5 | 1.4 | | 8.3 s in the first run |
+| Storm | 12.5 to 13.1 | 11.7 | 1.8 to 2.9 | 35% | |
+| Settle 75 GiB | **91 to 109** | 60.7 | 27 | **69% to 74%** | About 667 and 244 CPU-s; ends at 12.8 GiB |
+| Wake: write 30 GiB | 20.7 to 23.5 | 20.2 | 1.9 | | 3 GiB spilled |
+| Read 75 GiB | **49.5 to 53.7** | 34.8 | 3.4 | | 2.4 to 2.8 GiB spilled |
+
+The p99 from arrival at 200,000 reads/s was 2.4 to 2.9 ms, against 2.0.
+
+- **The fill no longer waits** [for a lock of the kernel](first-touch-of-huge-pages.md).
+- **The first storm costs the service 38% less CPU time, but as many cores idle.** Of all samples, 18% were in `_raw_spin_unlock_irqrestore`, 14% in LZ4 compression and 5% in decompression.
+- **Settling does 40% less work and takes 50% to 80% longer.** With seven cores in ten idle, that is coordination.
+- **The read has a tail.** Half of the VMs had finished after 29 s, as in 0.3.0. The last tenth had twice the mean CPU time, so they had more work.
