@@ -32,6 +32,17 @@ without an eviction in between, so it measures a fill that ends in a shortage.
 | Copy and collapse | 23.7 to 25.5, and once 34.6 | 29.4 to 31.2, and once 40.4 | 14% to 31% |
 | Populate in a bypass | 12.5 to 18.6 | 25.9 to 29.1 | 0% |
 
+The fill of the problem, 37.5 GiB without a shortage, is in [the main job](where-the-time-goes.md). Both later commits have many other changes too.
+
+| | Last VM, s | Idle cores | VMs in uninterruptible sleep |
+|---|---|---|---|
+| Release 0.3.0 | 8.2 to 8.7 | 66% | 93% |
+| `637ba50` | 2.1 and 2.3; 9.5 in the first run after the boot | 1% | |
+| `6cceaa4`, alternating with 0.3.0 at 8.3 and 8.4 s, and 24.3 after the boot | 2.5 to 2.7 | 1% | 0% |
+| Plain memory | 1.4 | | |
+
+A second fill, which ends near the budget, took 4.1 and 4.4 s in `637ba50`, and 3.9 to 5.4 s in `6cceaa4`, against 8.3 to 9.2 s in 0.3.0.
+
 ## What remains
 
 - Linux 6.12, as in Debian 13, still copies and collapses: it can neither move a huge page nor split the mapping safely.

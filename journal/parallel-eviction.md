@@ -37,6 +37,21 @@ The service took 3.7 CPU s/GiB to evict without workers, and 3.9 to 4.0 with the
 So parallel restores cost no CPU time. **Parallel validation costs 0.5 CPU s/GiB, and gains nothing on busy cores.** A storm of large VMs
 pays that for nothing. The remedy would be to validate alone when the service's last answer was slow; it was not built.
 
+## On 16 reserved cores
+
+`taskset -c 0-15 python3 tools/measure-large-vm.py BINARY_DIRECTORY pages.bin --rounds 1`, with a VM of 4 GiB, on AMD EPYC with Linux 6.18. Release 0.3.0 ran once, and `6cceaa4`
+three times, each after a run of [the main job](where-the-time-goes.md). The format changed between them too.
+
+| Step | Release | GiB/s | Target | CPU s/GiB of the service | Of the VM | Of which the control thread |
+|---|---|---|--:|---|---|---|
+| Evict | 0.3.0 | 0.31 | | 4.24 | 3.03 | 3.03 |
+| | `6cceaa4` | **0.51, 0.50, 0.40** | 1.5 | 3.25, 3.24, 4.01 | 2.86, 2.96, 3.67 | 1.37, 1.43, 1.76 |
+| Restore | 0.3.0 | 0.50 | | 1.09 | 2.70 | 0.71 |
+| | `6cceaa4` | **1.46, 1.33, 1.33** | 3 | 0.08, 0.11, 0.10 | 2.42, 2.34, 2.79 | 0.14, 0.16, 0.20 |
+
+**Both targets are missed.** An eviction keeps three of the 16 cores busy, and a restore fewer than four. The control thread runs for 70% of an eviction, and its 1.4 s/GiB alone limit it to 0.7 GiB/s.
+So the prediction of 1 GiB/s below was twice too high. The control thread no longer limits a restore; what does was not traced.
+
 ## The limit
 
 1.5 GiB/s leaves 2.5 µs per page, and 3 GiB/s leaves 1.3 µs; at 3 GHz those are 7,600 and 3,800 cycles. These costs are from `perf` on the same

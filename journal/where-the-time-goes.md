@@ -102,3 +102,74 @@ The p99 from arrival at 200,000 reads/s was 2.4 to 2.9 ms, against 2.0.
 - **The first storm costs the service 38% less CPU time, but as many cores idle.** Of all samples, 18% were in `_raw_spin_unlock_irqrestore`, 14% in LZ4 compression and 5% in decompression.
 - **Settling does 40% less work and takes 50% to 80% longer.** With seven cores in ten idle, that is coordination.
 - **The read has a tail.** Half of the VMs had finished after 29 s, as in 0.3.0. The last tenth had twice the mean CPU time, so they had more work.
+
+## Page records with lanes of compaction, `6cceaa4`
+
+75 GiB in a budget of 54, on the same kind of machine. **150 GiB was not run**, for lack of time. Release 0.3.0 and this commit alternated, three runs each, and every page was correct.
+Later changes to settling, such as `f106cfd` and `d3986cb`, are not in these figures.
+
+| | First run | Second run | Third run |
+|---|---|---|---|
+| 0.3.0 | 199 s. It came first after the boot, so its fills took 24 and 16 s | 177 s | 226 s, with 3.9% of steal time, and 6% to 9% in three phases |
+| `6cceaa4` | **147 s** | 136 s | 154 s, with 0.9% of steal time |
+
+The other four runs had at most 0.1% of steal time. The third run of `6cceaa4` used the script from which `tools/full-host` was ported, which has the same phases and fewer columns.
+Only the second run of 0.3.0 was undisturbed, and it agrees with the 174 s above. **Against it, the job is 13% to 23% faster, but waking up and reading are slower.**
+
+| Last VM in runs 1, 2 and 3, s | 0.3.0 | `6cceaa4` | Median run against the second of 0.3.0 |
+|---|---|---|--:|
+| First fill | 24.3, 8.4, 8.3 | 2.6, 2.5, 2.7 | -69% |
+| First storm | 11.3, 10.7, 13.2 | 6.9, 7.0, 8.1 | -36% |
+| Second fill | 16.3, 8.3, 9.2 | 5.4, 3.9, 4.5 | -35% |
+| Second storm | 12.3, 11.7, 15.5 | 8.6, 7.6, 8.3 | -26% |
+| Settle | 62.7, 63.7, 95.8 | 41.1, 37.4, 43.5 | -35% |
+| Wake | 20.3, 19.9, 25.4 | 23.5, 21.5, 25.0 | **+18%** |
+| Read | 32.2, 35.2, 39.6 | 39.5, 37.1, 42.8 | **+12%** |
+
+The run with the median total:
+
+| Phase | Half, 90%, last, s | Limit, s | Over it | Cores: user, kernel, idle, % | vCPUs: running, queued, blocked, % | VMs: guest, client, uninterruptible, asleep, % | CPU-s: service, clients, guests | Tail | GiB after |
+|---|---|--:|--:|---|---|---|---|--:|--:|
+| Fill 37.5 GiB | 2.1, 2.4, 2.6 | 1.4 | 1.9x | 32, 67, 1 | 4, 81, 14 | 84, 1, 0, 14 | 2, 29, 50 | 2.0 | 38.2 |
+| Storm | 6.8, 6.9, 6.9 | 1.8 to 2.9 | 2.4x to 4x | 49, **43**, 8 | | 0, 23, 0, 77 | 89, **114**, 0 | 1.0 | 12.6 |
+| Fill 37.5 GiB | 3.9, 5.1, 5.4 | 1.4 | 4x | 20, **76**, 3 | 4, 76, 20 | 57, 7, 0, 36 | 9, 59, 91 | 1.3 | 49.0 |
+| Storm | 8.4, 8.5, 8.6 | 1.8 to 2.9 | 3x to 5x | 62, 32, 5 | | 0, 30, 0, 69 | 130, 126, 0 | 1.1 | 22.8 |
+| Settle 75 GiB | 41.1 | 27 | 1.5x | 76, 11, 13 | | | 837, 304, 0 | | 13.0 |
+| Wake: write 30 GiB | 18.5, 21.2, 23.5 | 1.9 | 12x | 48, **50**, 2 | 1, **68**, 31 | 36, 16, 0, 48 | 61, **558**, 111 | 1.2 | 47.0 |
+| Read 75 GiB | 27.5, 35.9, 39.5 | 3.4 | 12x | 46, **53**, 0 | 1, 51, 48 | 51, 44, 2, 3 | 54, **1,024**, 146 | **1.6** | 45.8 |
+
+| Scattered reads, runs 1, 2 and 3 | Release | Access p50, µs | Access p99, ms | p99 from arrival, ms | Maximum, ms |
+|---|---|---|---|---|---|
+| 20,000/s, Zipf over 200 VMs | 0.3.0 | 91, 91, 117 | 0.30, 0.28, 0.40 | 0.40, 0.36, 0.51 | 4.1, 4.5, 4.9 |
+| | `6cceaa4` | 99, 83, 117 | 0.36, 0.30, 0.40 | 0.47, 0.40, 0.51 | 2.2, 2.9, 3.8 |
+| The same across a restart | 0.3.0 | 99, 99, 128 | 0.36, 0.36, 0.47 | 0.47, 0.47, 0.61 | 4.1, 4.5, 11 |
+| | `6cceaa4` | 117, 99, 140 | **0.56, 0.47, 0.61** | 0.72, 0.61, 0.94 | 4.5, 3.8, 6.9 |
+| 200,000/s, uniform | 0.3.0 | 197, 215, 362 | 1.2, 1.3, 3.8 | 2.0, 2.4, 9.7 | 16, 30, 101 |
+| | `6cceaa4` | 235, 215, 304 | 1.7, 1.4, 2.4 | 3.4, 2.4, 4.9 | 60, 25, 33 |
+
+Percentiles are upper bounds of buckets that are 9% apart. The peak was 51.4 GiB, against 51.6 in 0.3.0. Disk waits were 1% or less.
+
+### What the tables say
+
+The first fill and settling are within twice their limits. In no fill, storm or settling were more than 13% of the cores idle, so what remains is work. No profile was taken of this commit.
+
+- **A storm costs 21 µs per page**, against 28 in 0.3.0 and a limit of 6 to 9.5. The whole gain is the service's: the clients still take 12 µs, and the kernel has 43% of the cores. The second storm costs 26 µs; most of the difference is in the service.
+- **The second fill ends near the budget**, at 49 of 54 GiB. The clients take twice the CPU time of the first fill, a third of the VMs sleep, and the kernel has three quarters of the cores.
+- **Waking up costs the clients 66 to 75 µs for each written page**, against a limit of 8. The guests queue for a core behind that work, and half of the VMs wait for the service or a timer.
+- **The read is work in the clients too, and it has a tail.** Half of the VMs finish as early as in 0.3.0, but the last ends 11 to 12 s later, against 5 to 7. The last tenth had 1.6 times the mean CPU time, so they had more work.
+
+### Regressions
+
+Against the two runs of 0.3.0 without steal time. Except for the first, their causes were not traced.
+
+| | 0.3.0 | `6cceaa4` |
+|---|--:|--:|
+| Memory after the two storms, which [the fast tier](page-records.md) holds until it settles | 8.5 and 16.1 GiB | 12.6 and 23 GiB |
+| Wake, and the clients' CPU time in it | 20 s, 467 to 471 CPU-s | 21.5 to 25.0 s, 517 to 592 CPU-s |
+| Read, and the clients' CPU time in it | 32 to 35 s, 846 to 917 CPU-s | 37 to 43 s, 939 to 1,093 CPU-s |
+| Written to disk in the wake and the read | 1.8 to 3.2 GiB | 3.6 to 5.1 GiB |
+| Access p99 across a restart | 0.36 ms | 0.47 to 0.61 ms |
+| Access p99 at 200,000 reads/s | 1.2 to 1.3 ms | 1.4 to 2.4 ms |
+
+The settled pool is smaller, at 13.0 to 13.2 GiB against 13.7. The slowest access of the wake-up took 1.4 to 1.8 s, against 2.3 to 4.2.
+Waking up and reading are now 43% of the job, and furthest from their limits, so they should be profiled next.
