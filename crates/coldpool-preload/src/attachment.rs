@@ -397,18 +397,23 @@ impl Attachment {
             due_time: failure.retry_time,
             reason: Some(failure.reason.clone()),
         };
-        match (&self.connection, &self.start_failure) {
+        match (&self.connection, &mut self.start_failure) {
             (Some(connection), _) => Ok(connection.clone()),
             (None, Some(failure)) if Instant::now() < failure.retry_time => Err(create_retry(failure)),
-            (None, _) => match Connection::open(self.inheritance) {
+            (None, Some(failure)) if failure.is_permanent => {
+                failure.schedule_retry();
+                Err(create_retry(failure))
+            }
+            (None, failure) => match Connection::open(self.inheritance) {
                 Ok(connection) => {
-                    self.start_failure = None;
+                    *failure = None;
                     Ok(self.connection.insert(Arc::new(connection)).clone())
                 }
-                Err(error) if is_transient(error.as_ref()) => {
-                    Err(create_retry(StartFailure::record_attempt(&mut self.start_failure, error)))
-                }
-                Err(error) => Err(State::Unsupported { reason: error.to_string() }),
+                Err(error) => Err(create_retry(StartFailure::record_attempt(
+                    failure,
+                    &error,
+                    !is_transient(error.as_ref()),
+                ))),
             },
         }
     }
@@ -416,7 +421,7 @@ impl Attachment {
     /// Follows a failure to start the registration thread.
     pub fn record_thread_failure(&mut self, error: &io::Error) {
         let cause = format_args!("cannot start a thread: {error}");
-        let failure = StartFailure::record_attempt(&mut self.start_failure, cause);
+        let failure = StartFailure::record_attempt(&mut self.start_failure, cause, false);
         if !mem::replace(&mut self.has_printed_reason, true) {
             print_warning(format_args!("memory is not pooled: {}", failure.reason));
         }

@@ -5,7 +5,7 @@
 use std::cell::{Cell, UnsafeCell};
 use std::ops::Range;
 use std::sync::atomic::{AtomicI32, Ordering};
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, OnceLock, RwLock, RwLockWriteGuard};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
@@ -18,13 +18,14 @@ use crate::advised_ranges::State;
 use crate::attachment::Attachment;
 use crate::fork;
 use crate::range_filter::ADVISED_FILTER;
-use crate::startup::{await_admission, end_startup, has_started};
+use crate::startup::{await_admission, has_started};
 
 /// How long a call of a running VM waits for the service. One that queues behind another stays under the promised 100 ms.
 pub const SERVICE_TIMEOUT: Duration = Duration::from_millis(40);
 /// How long a starting VM waits for the registration thread. Without a free task it could not start a vCPU either.
 const THREAD_TIMEOUT: Duration = Duration::from_secs(30);
 const THREAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(2);
 const UNPOISONED: &str = "a panic under the lock aborts the process";
 
 static REGISTRATION_THREAD_ID: AtomicI32 = AtomicI32::new(0);
@@ -104,6 +105,26 @@ pub fn update_attachment<T>(update: impl FnOnce(&mut Attachment) -> T) -> T {
     update_state(|state| update(&mut state.attachment))
 }
 
+/// Like [`update_attachment`], for an update that makes no registration due.
+pub fn update_without_registration<T>(update: impl FnOnce(&mut Attachment) -> T) -> T {
+    let _signals = block_signals();
+    update(&mut lock_for_writing().attachment)
+}
+
+/// Like `recv_timeout`. In a process without a client, it also serves the connection, which may have no thread.
+pub fn receive_while_reporting<T>(receiver: &Receiver<T>, timeout: Duration) -> Result<T, RecvTimeoutError> {
+    let deadline = Instant::now() + timeout;
+    let get_remaining_time = || deadline.saturating_duration_since(Instant::now());
+    while inspect_attachment(|attachment| attachment.start_failure.is_some()) {
+        update_without_registration(Attachment::report_unpooled_memory);
+        match receiver.recv_timeout(get_remaining_time().min(REPORT_POLL_INTERVAL)) {
+            Err(RecvTimeoutError::Timeout) if Instant::now() < deadline => {}
+            result => return result,
+        }
+    }
+    receiver.recv_timeout(get_remaining_time())
+}
+
 fn update_state<T>(update: impl FnOnce(&mut ProcessState) -> T) -> T {
     let _signals = block_signals();
     let mut state = lock_for_writing();
@@ -171,31 +192,36 @@ pub fn advise_range(addresses: &Range<usize>) {
         // QEMU advises a dozen ROMs, which would each time out on a hung service.
         if state.is_awaiting_service { Duration::ZERO } else { SERVICE_TIMEOUT }
     });
-    let start = if LACKS_THREAD.get() { await_registration_thread(start) } else { start };
+    let start = if LACKS_THREAD.get() { await_registration_thread() } else { start };
     await_admission(&refusals, start, timeout);
 }
 
-/// Holds up a starting VM until the registration thread runs, or [`THREAD_TIMEOUT`] after `start`. Returns the time.
-fn await_registration_thread(start: Instant) -> Instant {
-    while LACKS_THREAD.get() && !has_started() {
-        if start.elapsed() >= THREAD_TIMEOUT {
-            end_startup();
-        }
+/// Holds up a starting VM until the registration thread runs, or has failed for [`THREAD_TIMEOUT`]. Returns the time.
+fn await_registration_thread() -> Instant {
+    let is_overdue = |attachment: &Attachment| {
+        attachment
+            .start_failure
+            .as_ref()
+            .is_some_and(|failure| failure.first_time.elapsed() >= THREAD_TIMEOUT)
+    };
+    while !has_started() && !inspect_attachment(is_overdue) && retry_registration_thread().is_some() {
         thread::sleep(THREAD_POLL_INTERVAL);
-        retry_registration_thread();
     }
     Instant::now()
 }
 
-/// Repeats the calling thread's failed attempt to start the registration thread, if that is due.
-pub fn retry_registration_thread() {
-    let is_due = |attachment: &Attachment| {
-        attachment.start_failure.as_ref().is_none_or(|failure| failure.retry_time <= Instant::now())
+/// Repeats the calling thread's failed attempt to start the registration thread, if that is due. Returns the delay
+/// until the next one, unless none is needed.
+pub fn retry_registration_thread() -> Option<Duration> {
+    let get_delay = |attachment: &Attachment| {
+        let retry_time = attachment.start_failure.as_ref().map(|failure| failure.retry_time);
+        retry_time.map_or(Duration::ZERO, |time| time.saturating_duration_since(Instant::now()))
     };
-    if LACKS_THREAD.get() && inspect_attachment(is_due) {
+    if LACKS_THREAD.get() && inspect_attachment(get_delay).is_zero() {
         LACKS_THREAD.set(false);
         update_state(|_| {});
     }
+    LACKS_THREAD.get().then(|| inspect_attachment(get_delay))
 }
 
 impl ProcessState {

@@ -18,12 +18,14 @@ use crate::advised_ranges::{AdvisedRange, State};
 use crate::attachment::Attachment;
 use crate::launch_options::allows_unpooled;
 use crate::print_warning;
-use crate::process_state::{SERVICE_TIMEOUT, inspect_attachment};
+use crate::process_state::{SERVICE_TIMEOUT, inspect_attachment, receive_while_reporting};
 use crate::range_filter::ADVISED_FILTER;
 use crate::unpooled_admission::PendingAdmission;
 
 /// How long an admission waits for a service that sends nothing. The promised limit is 2 s.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(1800);
+/// How long a starting VM waits for a client that cannot start, before it asks for its full size instead.
+const CLIENT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// After a longer pause between two advices, a guest may have run and lost its pages to reclaim.
 const MAX_ADVICE_INTERVAL: Duration = Duration::from_secs(1);
 /// After a longer pause, an advice that the service does not answer is taken for a hotplug.
@@ -115,10 +117,22 @@ pub fn await_admission(refusals: &Receiver<usize>, start: Instant, timeout: Dura
     let is_first = !HAS_SEEN_ADVICE.swap(true, Ordering::Relaxed);
     let result = refusals.recv_timeout(timeout.saturating_sub(start.elapsed()));
     if is_first || result != Err(RecvTimeoutError::Timeout) || !may_be_unanswered_hotplug(start, pause) {
-        await_verdicts(|timeout| refusals.recv_timeout(timeout), result, start, is_first, pause);
+        await_verdicts(|timeout| receive_refusal(refusals, timeout), result, start, is_first, pause);
+        let lacks_client = inspect_attachment(|attachment| attachment.start_failure.is_some());
         await_unpooled_verdict(&(0..0), is_first, pause, |start| {
             !is_first && may_be_unanswered_hotplug(start, pause)
         });
+        // A client that has started meanwhile has replaced that request by its registrations.
+        if lacks_client {
+            let result = receive_refusal(refusals, SERVICE_TIMEOUT);
+            await_verdicts(
+                |timeout| receive_refusal(refusals, timeout),
+                result,
+                Instant::now(),
+                is_first,
+                pause,
+            );
+        }
     }
     await_hotplug(refusals);
     // The data may be gone by the next advice.
@@ -133,6 +147,20 @@ pub fn await_admission(refusals: &Receiver<usize>, start: Instant, timeout: Dura
     LAST_ADVICE_END.set(Some(Instant::now()));
 }
 
+/// Like `recv_timeout`, but also `Disconnected` once the VM has waited enough for a client that cannot start.
+fn receive_refusal(refusals: &Receiver<usize>, timeout: Duration) -> Result<usize, RecvTimeoutError> {
+    let get_remaining_time = |attachment: &Attachment| {
+        let failure = attachment.start_failure.as_ref()?;
+        let timeout = if failure.is_permanent { Duration::ZERO } else { CLIENT_TIMEOUT };
+        Some(timeout.saturating_sub(failure.first_time.elapsed()))
+    };
+    match inspect_attachment(get_remaining_time) {
+        Some(Duration::ZERO) => Err(RecvTimeoutError::Disconnected),
+        Some(remaining_time) => receive_while_reporting(refusals, timeout.min(remaining_time)),
+        None => refusals.recv_timeout(timeout),
+    }
+}
+
 /// The time from the end of this thread's last advice to `start`.
 fn measure_pause(start: Instant) -> Duration {
     LAST_ADVICE_END.get().map_or(Duration::MAX, |end| start.saturating_duration_since(end))
@@ -140,8 +168,12 @@ fn measure_pause(start: Instant) -> Duration {
 
 /// For how long since `start` the service has sent nothing.
 pub fn measure_silence(start: Instant) -> Duration {
-    let silence_start = inspect_attachment(|attachment| Some(attachment.get_client()?.get_silence_start()));
-    silence_start.unwrap_or(start).max(start).elapsed()
+    inspect_attachment(|attachment| match (&attachment.start_failure, attachment.get_client()) {
+        // The request for an admission may be younger than the unanswered `Hello`.
+        (Some(failure), _) => failure.get_silence_start(),
+        (None, client) => client.map_or(start, |client| client.get_silence_start().max(start)),
+    })
+    .elapsed()
 }
 
 /// Follows the release of `addresses` for a call that keeps them out of the pool. A starting VM needs their full size.
@@ -224,12 +256,13 @@ fn await_verdicts(
         }
         let silence = measure_silence(start);
         result = receive_refused_bytes(SILENCE_TIMEOUT.saturating_sub(silence));
-        if silence >= SILENCE_TIMEOUT && result == Err(RecvTimeoutError::Timeout) {
-            if inspect_attachment(|attachment| attachment.start_failure.is_none()) {
-                print_warning(format_args!(
-                    "the service did not answer within {SILENCE_TIMEOUT:?}; the VM joins the pool later"
-                ));
-            }
+        if silence >= SILENCE_TIMEOUT
+            && result == Err(RecvTimeoutError::Timeout)
+            && measure_silence(start) >= SILENCE_TIMEOUT
+        {
+            print_warning(format_args!(
+                "the service did not answer within {SILENCE_TIMEOUT:?}; the VM joins the pool later"
+            ));
             return end_startup();
         }
     }

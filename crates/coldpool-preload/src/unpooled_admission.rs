@@ -13,7 +13,7 @@ use crate::advised_ranges::{AdvisedRange, State, are_overlapping};
 use crate::attachment::Attachment;
 use crate::launch_options::allows_unpooled;
 use crate::print_warning;
-use crate::process_state::inspect_attachment;
+use crate::process_state::{inspect_attachment, receive_while_reporting, update_without_registration};
 use crate::startup::{SILENCE_TIMEOUT, measure_silence};
 
 /// The unpoolable memory of a starting VM at its last request, and at its last admission.
@@ -25,6 +25,7 @@ fn sum_unpoolable_bytes(attachment: &Attachment, addresses: &Range<usize>) -> us
     let is_unpoolable = |range: &&AdvisedRange| match range.state {
         State::Pooled | State::Registering(_) => false,
         State::Unsupported { .. } | State::Yielded { .. } => true,
+        State::Pending { .. } if attachment.start_failure.is_some() => true,
         State::Pending { .. } | State::OptedOut => {
             let restricted_ranges = attachment.restrictions.iter().map(|other| &other.addresses);
             restricted_ranges.chain([addresses]).any(|other| are_overlapping(other, &range.addresses))
@@ -40,14 +41,17 @@ pub struct PendingAdmission {
 }
 
 impl PendingAdmission {
-    fn send(attachment: &Attachment, request: UnpooledRequest) -> Option<Self> {
-        let verdict = attachment.get_client()?.request_unpooled_admission(request).ok()?;
+    fn send(attachment: &mut Attachment, request: UnpooledRequest) -> Option<Self> {
+        let verdict = match &mut attachment.start_failure {
+            Some(failure) => failure.request_admission(request),
+            None => attachment.get_client()?.request_unpooled_admission(request).ok()?,
+        };
         Some(Self { bytes: request.bytes, verdict })
     }
 
     /// Asks for the unpoolable memory of a starting VM, unless that has not grown.
     pub fn send_at_start(addresses: &Range<usize>) -> Option<Self> {
-        inspect_attachment(|attachment| {
+        update_without_registration(|attachment| {
             let bytes = sum_unpoolable_bytes(attachment, addresses);
             let has_grown = REQUESTED_BYTES.swap(bytes, Ordering::Relaxed) < bytes;
             has_grown.then(|| Self::send(attachment, UnpooledRequest { bytes, is_temporary: false }))?
@@ -56,7 +60,7 @@ impl PendingAdmission {
 
     /// Returns all the bytes that the starting VM has been refused. `Disconnected` means that it may continue.
     pub fn receive_refused_bytes(&self, timeout: Duration) -> Result<usize, RecvTimeoutError> {
-        match self.verdict.recv_timeout(timeout)? {
+        match receive_while_reporting(&self.verdict, timeout)? {
             Ok(()) => ADMITTED_BYTES.store(self.bytes, Ordering::Relaxed),
             Err(error) if error.is_out_of_capacity() => {
                 print_warning(format_args!(
@@ -89,13 +93,13 @@ pub fn expect_release(addresses: &Range<usize>, deadline: Option<Instant>) -> us
 /// userfaultfd will have. It succeeds without that RAM if the service is down or hung, and with `--allow-unpooled`.
 pub fn await_temporary_admission(addresses: &Range<usize>) -> Result<(), Errno> {
     let start = Instant::now();
-    let admission = inspect_attachment(|attachment| {
+    let admission = update_without_registration(|attachment| {
         let bytes = sum_unpoolable_bytes(attachment, addresses);
         PendingAdmission::send(attachment, UnpooledRequest { bytes, is_temporary: true })
     });
     let Some(PendingAdmission { verdict, .. }) = admission else { return Ok(()) };
     while let Some(timeout) = SILENCE_TIMEOUT.checked_sub(measure_silence(start)) {
-        match verdict.recv_timeout(timeout) {
+        match receive_while_reporting(&verdict, timeout) {
             Err(RecvTimeoutError::Timeout) => {}
             Ok(Err(error)) if error.is_out_of_capacity() && !allows_unpooled() => {
                 print_warning(format_args!("no RAM for the memory of another userfaultfd: {error}"));

@@ -1,9 +1,15 @@
-//! The calls by which QEMU waits for events, and so shows that it has started.
+//! The calls by which a program waits for events. They show that QEMU has started, and they are the only time that the
+//! library gets in a process for which it could start no thread.
 
 use std::ffi::{c_int, c_void};
 use std::mem::MaybeUninit;
 use std::path::Path;
 use std::sync::atomic::{AtomicI32, Ordering};
+use std::time::{Duration, Instant};
+
+use rustix::time::Timespec;
+
+use crate::process_state::retry_registration_thread;
 
 static SIGNALFD_NUMBER: AtomicI32 = AtomicI32::new(-1);
 
@@ -80,7 +86,58 @@ unsafe extern "C-unwind" fn poll_for_caller(
     let includes_signalfd = || iterate_numbers().any(|number| number == signalfd_number);
     let may_include_signalfd = || signalfd_number < 0 || iterate_numbers().any(may_report_signals);
     crate::startup::record_poll(|| is_in_library(caller), includes_signalfd, may_include_signalfd);
-    crate::process_state::retry_registration_thread();
-    // SAFETY: the symbol has this signature, and the arguments are the caller's.
-    unsafe { get_next_function!(ppoll: Ppoll)(descriptors, count, timeout, signals) }
+    // SAFETY: the symbol has this signature, and the arguments are the caller's or another valid timeout.
+    let call = |timeout| unsafe { get_next_function!(ppoll: Ppoll)(descriptors, count, timeout, signals) };
+    if retry_registration_thread().is_none() {
+        return call(timeout);
+    }
+    // SAFETY: the C library reads the timeout too.
+    let Ok(duration) =
+        unsafe { timeout.cast::<Timespec>().as_ref() }.copied().map(Duration::try_from).transpose()
+    else {
+        return call(timeout);
+    };
+    wait_with_retries(duration, |duration| {
+        let timeout = duration.and_then(|duration| Timespec::try_from(duration).ok());
+        call(timeout.as_ref().map_or(std::ptr::null(), |timeout| std::ptr::from_ref(timeout).cast()))
+    })
+}
+
+/// Calls `wait`, which returns 0 at its timeout, in steps between the attempts to start the registration thread.
+fn wait_with_retries(timeout: Option<Duration>, wait: impl Fn(Option<Duration>) -> c_int) -> c_int {
+    let start = Instant::now();
+    loop {
+        let delay = retry_registration_thread();
+        let remaining_time = timeout.map(|timeout| timeout.saturating_sub(start.elapsed()));
+        match delay
+            .filter(|delay| remaining_time.is_none_or(|time| *delay < time))
+            .map(|delay| wait(Some(delay)))
+        {
+            None => return wait(remaining_time),
+            Some(0) => {}
+            Some(result) => return result,
+        }
+    }
+}
+
+macro_rules! interpose_wait {
+    ($($name:ident($($argument:ident: $type:ty),*; $($last_argument:ident: $last_type:ty)?);)*) => {$(
+        #[unsafe(no_mangle)]
+        unsafe extern "C-unwind" fn $name($($argument: $type,)* timeout_ms: c_int $(, $last_argument: $last_type)?) -> c_int {
+            type Wait = unsafe extern "C-unwind" fn($($type,)* c_int $(, $last_type)?) -> c_int;
+            // SAFETY: the symbol has this signature, and all arguments but the timeout are the caller's.
+            let call = |timeout_ms| unsafe { get_next_function!($name: Wait)($($argument,)* timeout_ms $(, $last_argument)?) };
+            if retry_registration_thread().is_none() {
+                return call(timeout_ms);
+            }
+            let round_up = |time: Duration| time.as_micros().div_ceil(1000).try_into().unwrap_or(c_int::MAX);
+            wait_with_retries(timeout_ms.try_into().ok().map(Duration::from_millis), |time| call(time.map_or(-1, round_up)))
+        }
+    )*};
+}
+
+interpose_wait! {
+    poll(descriptors: *mut c_void, count: libc::nfds_t;);
+    epoll_wait(epoll: c_int, events: *mut c_void, count: c_int;);
+    epoll_pwait(epoll: c_int, events: *mut c_void, count: c_int; signals: *const c_void);
 }

@@ -14,6 +14,7 @@ use super::userfaultfd::end_expected_postcopy;
 use super::{CallResult, add_restriction};
 use crate::ALL_ADDRESSES;
 use crate::attachment::Shortage;
+use crate::process_state::retry_registration_thread;
 use crate::restriction::Restriction;
 use crate::startup::end_startup;
 
@@ -102,6 +103,7 @@ pub unsafe fn control_kvm(
     if request == KVM_RUN {
         end_startup();
         end_expected_postcopy();
+        retry_registration_thread();
         return call();
     }
     // SAFETY: this function has the same contract.

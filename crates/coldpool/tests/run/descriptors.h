@@ -3,6 +3,7 @@
 #include <linux/if_xdp.h>
 #include <sched.h>
 #include <spawn.h>
+#include <sys/epoll.h>
 #include <sys/mount.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -11,6 +12,19 @@ static int register_umem(char *start, size_t length) {
     struct xdp_umem_reg request = {.addr = (uintptr_t)start, .len = length, .chunk_size = 4096};
     device = socket(AF_XDP, SOCK_RAW, 0);
     return device < 0 ? -1 : setsockopt(device, SOL_XDP, XDP_UMEM_REG, &request, sizeof request);
+}
+
+/* Waits in `function` without a timeout, until the next command arrives. */
+static int wait_for_input(char *function) {
+    struct pollfd input = {.fd = STDIN_FILENO, .events = POLLIN};
+    struct epoll_event event = {.events = EPOLLIN};
+    int epoll = epoll_create1(0);
+    epoll_ctl(epoll, EPOLL_CTL_ADD, STDIN_FILENO, &event);
+    int count = strcmp(function, "poll") == 0         ? poll(&input, 1, -1)
+                : strcmp(function, "ppoll") == 0      ? ppoll(&input, 1, NULL, NULL)
+                : strcmp(function, "epoll_wait") == 0 ? epoll_wait(epoll, &event, 1, -1)
+                                                      : epoll_pwait(epoll, &event, 1, -1, NULL);
+    return errno = ETIME, count == 1 ? 0 : -1;
 }
 
 static int occupied_descriptors[1024], occupied_count;

@@ -231,6 +231,7 @@ static int execute_command(char *line) {
     COMMAND("without_heap", execute_without_heap(strstr(line, text)));
     COMMAND("sleep", sleep(offset));
     COMMAND("ppoll", ppoll(NULL, 0, &(struct timespec){0}, NULL));
+    COMMAND("wait_for_input", wait_for_input(text));
     COMMAND("ppoll_in_library", ((int (*)(void))dlsym(dlopen(text, RTLD_NOW), "poll_once"))());
     COMMAND("reclaim", call_kernel(SYS_madvise, memory, size, MADV_DONTNEED));
     COMMAND("clear", (memset(memory, 0, size), 0));

@@ -2,16 +2,18 @@
 
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use coldpool_operator::OperatorRequest;
 use coldpool_protocol::VmCommand;
 use coldpool_sim::wait_until;
+use coldpool_testbed::expect_failure;
 use procfs::process::Process;
 
 use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};
 use crate::program::{Program, VM_NAME};
 
 const JOIN_NOTICE: &str = "the VM joins the pool once that succeeds";
+const KVM_RUN: &str = "control_with_value 900 44672 0";
 
 /// A program that has a user of its own, so that `RLIMIT_NPROC` counts only its tasks.
 struct LimitedProgram {
@@ -23,9 +25,15 @@ struct LimitedProgram {
 impl LimitedProgram {
     /// `user_index` differs between the tests, which run in one process.
     fn spawn(user_index: u32) -> Result<Self> {
-        let uid = 1_000_000_000 + 16 * std::process::id() + user_index;
-        let config = format!("budget = '256MiB'\n[[domain]]\nname = 'test'\nusers = [{uid}]");
-        let pool = Pool::start_with(PROGRAM_PATH.as_ref(), coldpool_sim::ServiceSpec::from_config(&config))?;
+        Self::spawn_with(user_index, "", false)
+    }
+
+    fn spawn_with(user_index: u32, settings: &str, allows_unpooled: bool) -> Result<Self> {
+        let uid = 1_000_000_000 + 32 * std::process::id() + user_index;
+        let config = format!("budget = '256MiB'\n{settings}\n[[domain]]\nname = 'test'\nusers = [{uid}]");
+        let mut pool =
+            Pool::start_with(PROGRAM_PATH.as_ref(), coldpool_sim::ServiceSpec::from_config(&config))?;
+        pool.allows_unpooled = allows_unpooled;
         let mode = std::os::unix::fs::PermissionsExt::from_mode(0o755);
         std::fs::set_permissions(pool.service.get_runtime_directory(), mode)?;
         let user_arguments = [format!("--reuid={uid}"), format!("--regid={uid}"), "--clear-groups".into()];
@@ -53,6 +61,14 @@ impl LimitedProgram {
         let log = self.program.process.read_log();
         ensure!(log.matches(JOIN_NOTICE).count() == 1 && !log.contains("did not answer"), "{log}");
         self.pool.service.wait_for_status(TIMEOUT, |status| status.usage.used_bytes >= 16 * MIB).map(drop)
+    }
+
+    /// Returns a running VM that has advised its memory without any free task, and has one now.
+    fn spawn_without_thread(user_index: u32) -> Result<Self> {
+        let mut vm = Self::spawn(user_index)?;
+        vm.set_limit("--nproc=1:")?;
+        vm.program.execute_all(&format!("open_device; emulate_device; {KVM_RUN}; mergeable 0 16"))?;
+        vm.wait_until_counted("cannot start a thread").map(|()| vm)
     }
 
     fn wait_until_pooled(&mut self) -> Result<()> {
@@ -102,6 +118,89 @@ fn a_vm_that_has_run_without_any_free_task_joins_from_its_event_loop() -> Result
         Ok(process.stat()?.num_threads > 1)
     })?;
     vm.wait_until_pooled()
+}
+
+#[test]
+fn a_vm_without_any_free_task_joins_while_its_event_loop_is_idle() -> Result<()> {
+    for (user_index, function) in (10..).zip(["poll", "ppoll", "epoll_wait", "epoll_pwait"]) {
+        let mut vm = LimitedProgram::spawn_without_thread(user_index)?;
+        let command = format!("wait_for_input {function}");
+        vm.program.send_command(&command)?;
+        // Only the waiting thread can report to the new service.
+        vm.pool.service.restart()?;
+        vm.wait_until_counted("cannot start a thread")?;
+        vm.set_limit("--nproc=100:")?;
+        vm.pool.wait_for_mebibytes(VM_NAME, 16, 0)?;
+        assert!(!vm.program.has_answer()?, "{function} has returned early");
+        vm.program.send_command("verify 0 16")?;
+        assert_eq!([vm.program.receive_errno(&command)?, vm.program.receive_errno("verify")?], [0, 0]);
+        vm.wait_until_pooled()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_vm_without_any_free_task_joins_from_its_vcpu() -> Result<()> {
+    let mut vm = LimitedProgram::spawn_without_thread(14)?;
+    vm.set_limit("--nproc=100:")?;
+    let process = Process::new(vm.program.process.get_pid().cast_signed())?;
+    wait_until(TIMEOUT, "the registration thread", || {
+        vm.program.execute_all(KVM_RUN)?;
+        Ok(process.stat()?.num_threads > 1)
+    })?;
+    vm.wait_until_pooled()
+}
+
+#[test]
+fn known_issue_a_program_without_a_free_task_or_an_event_loop_stays_unpooled() -> Result<()> {
+    let mut vm = LimitedProgram::spawn_without_thread(15)?;
+    vm.set_limit("--nproc=100:")?;
+    vm.program.execute_all("sleep 3")?;
+    let thread_count = Process::new(vm.program.process.get_pid().cast_signed())?.stat()?.num_threads;
+    expect_failure("no thread", (thread_count > 1).then_some(()).context("the library has no thread"))
+}
+
+#[test]
+fn a_starting_vm_whose_client_cannot_start_is_admitted_at_its_full_size_or_refused() -> Result<()> {
+    const ADD_BACKEND: &str = "set_size 96; map_untouched; mergeable 0 96";
+    let check_start = |user_index, limit, preparation: &str| -> Result<()> {
+        let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?;
+        let mut vm =
+            LimitedProgram::spawn_with(user_index, &format!("spill_dir = {:?}", directory.path()), false)?;
+        vm.set_limit(limit)?;
+        vm.program.execute_all(&format!("{preparation}; {ADD_BACKEND}; {ADD_BACKEND}"))?;
+        vm.pool.wait_for_mebibytes(VM_NAME, 0, 192)?;
+        vm.pool.service.wait_for_status(TIMEOUT, |status| status.usage.used_bytes >= 192 * MIB)?;
+        ensure!(vm.program.execute_all(ADD_BACKEND).is_err(), "{limit}: the VM started");
+        let (status, log) = (vm.program.process.wait_for_exit()?, vm.program.process.read_log());
+        ensure!(status.code() == Some(75) && log.contains("budget"), "{limit}: {status}: {log}");
+        Ok(())
+    };
+    std::thread::scope(|scope| {
+        let threads = [
+            scope.spawn(|| check_start(16, "--nproc=1:", "sleep 0")),
+            scope.spawn(|| check_start(17, "--nproc=3:", "sleep 0")),
+            scope.spawn(|| check_start(18, "--nofile=64:64", "occupy_descriptors 3")),
+            // This user may not open the device node either, so the failure is permanent.
+            scope.spawn(|| check_start(19, "--nproc=100:", "deny_userfaultfd")),
+        ];
+        threads.into_iter().try_for_each(|thread| thread.join().unwrap())
+    })
+}
+
+#[test]
+fn allow_unpooled_and_an_outage_let_a_vm_without_a_client_start() -> Result<()> {
+    for (user_index, case) in (20..).zip(["allow-unpooled", "dead", "hung"]) {
+        let mut vm = LimitedProgram::spawn_with(user_index, "", case == "allow-unpooled")?;
+        match case {
+            "dead" => vm.pool.service.kill(),
+            "hung" => vm.pool.service.pause()?,
+            _ => {}
+        }
+        vm.set_limit("--nproc=3:")?;
+        vm.program.execute_all("set_size 512; map_untouched; mergeable 0 512").context(case)?;
+    }
+    Ok(())
 }
 
 #[test]
