@@ -56,7 +56,8 @@ pub struct Config {
     pub spill: Option<SpillConfig>,
     /// Caps the service's CPU use. The default, one per core, assumes that a storm should drain quickly.
     pub encoder_thread_count: NonZeroUsize,
-    /// Age at which a segment is encoded again, densely. The default assumes memory that stays cold for hours.
+    /// Age at which a segment is encoded again, densely, unless 2.5 idle thresholds of its VM are shorter. The default
+    /// assumes memory that stays cold for hours.
     pub settle_after: Duration,
     pub eviction_mode: EvictionMode,
     /// The stall objective of every VM whose domain has none, and that has none of its own.

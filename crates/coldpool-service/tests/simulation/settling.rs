@@ -132,6 +132,23 @@ fn merged_pages_keep_their_age() {
 }
 
 #[test]
+fn pages_settle_after_two_and_a_half_idle_thresholds_of_their_vm_or_after_settle_after() {
+    let mut host = Host::new(1, HOST_VM_COUNT);
+    let settle_after = host.config.settle_after;
+    let cases = [(2000, Duration::from_secs(5)), (0, settle_after), (120_000, settle_after)];
+    start_empty_vms(&mut host, cases.len());
+    for (index, (threshold_ms, settle_age)) in cases.into_iter().enumerate() {
+        host.vms[index].policy.idle_threshold_ms = Some(threshold_ms);
+        host.update_vm(index, Vm::send_report);
+        evict_new_pages(&mut host, index, 100);
+        host.run_for(settle_age / 10 * 9);
+        assert_eq!(count_dense_pages(&host.vms[index]), 0, "threshold_ms is {threshold_ms}");
+        host.run_for(settle_age / 5);
+        assert_eq!(count_dense_pages(&host.vms[index]), 100, "threshold_ms is {threshold_ms}");
+    }
+}
+
+#[test]
 fn lasting_shortage_settles_segments_early_and_a_brief_one_does_not() {
     let mut host = Host::new(1, 3);
     host.config.settle_after = Duration::from_secs(3600);

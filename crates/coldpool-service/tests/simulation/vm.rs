@@ -31,6 +31,7 @@ pub struct Vm {
     pub capabilities: Capabilities,
     /// Replaces [`REGION_BYTES`].
     pub region_bytes: Option<usize>,
+    pub policy: VmPolicy,
     pub is_running: bool,
     pub is_paused: bool,
     pub connection: Option<ConnectionKey>,
@@ -109,6 +110,7 @@ impl Vm {
             answers_reclaim,
             dropped_references: std::mem::take(&mut self.dropped_counts).into_iter().collect(),
             unpooled_bytes: self.unpooled_bytes,
+            policy: self.policy,
             statistics: ClientStatistics { region_bytes, spilled_bytes, ..ClientStatistics::default() },
             ..Report::default()
         };

@@ -14,6 +14,7 @@ mod round;
 mod score;
 mod search;
 mod selection;
+mod time_scale;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,6 +33,7 @@ use self::round::{Outcome, Round};
 pub use self::score::{Score, Tolerance};
 use self::search::{Search, SearchPlan};
 use self::selection::{Criteria, History, Lane, Reason, select_sources};
+use self::time_scale::TimeScale;
 use super::deadlines::Deadlines;
 use super::registry::{Scope, ScopeKey};
 use super::{
@@ -427,12 +429,14 @@ impl Compaction {
         let may_settle = self.iterate_scopes(Lane::Settling).next().is_some()
             || context.budget.get_available_working_bytes()
                 >= get_fixed_bytes(CompressionProfile::Dense, 1) + max_segment_bytes;
+        let time_scale = TimeScale::new(scope.key, context);
         Criteria {
             lane,
+            time_scale,
             max_segment_bytes,
             may_settle,
             recent_drop_count: self.pace.count_recent_drops(scope.key, context.now),
-            is_short_of_memory: self.pace.check_shortage(scope.domain, context),
+            is_short_of_memory: self.pace.check_shortage(scope.domain, time_scale, context),
             is_settling_idle: self.queues[Lane::Settling as usize].is_empty()
                 && self.count_free_tasks(Lane::Settling, context) > 0,
             is_first_in_lane: self.iterate_plans(lane).next().is_none(),
@@ -451,7 +455,8 @@ impl Compaction {
     ) -> bool {
         let criteria = self.build_criteria(scope, lane, context);
         let mut selection = select_sources(scope, histories, criteria, context);
-        let idle_delay = (context.config.settle_after / 16).clamp(EXAMINATION_DELAY, 16 * EXAMINATION_DELAY);
+        let idle_delay =
+            (criteria.time_scale.get_settle_age() / 16).clamp(EXAMINATION_DELAY, 16 * EXAMINATION_DELAY);
         let is_idle = selection.sources.is_empty() && !selection.has_waiting_segments;
         self.examination_times
             .set_earliest(scope.key, context.now + if is_idle { idle_delay } else { EXAMINATION_DELAY });

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use coldpool_segment::DomainId;
 
+use super::time_scale::TimeScale;
 use crate::core::registry::ScopeKey;
 use crate::core::{Context, Time};
 
@@ -59,12 +60,13 @@ impl SettlingPace {
     }
 
     /// Returns whether `domain` has lacked memory for so long that its segments should be settled early.
-    pub fn check_shortage(&mut self, domain: DomainId, context: &Context) -> bool {
+    pub fn check_shortage(&mut self, domain: DomainId, time_scale: TimeScale, context: &Context) -> bool {
         if context.budget.can_afford_larger_records(domain) {
             self.shortage_times.remove(&domain);
             return false;
         }
-        *self.shortage_times.entry(domain).or_insert(context.now) + MIN_SHORTAGE_DURATION <= context.now
+        let start_time = *self.shortage_times.entry(domain).or_insert(context.now);
+        start_time + time_scale.scale_duration(MIN_SHORTAGE_DURATION) <= context.now
     }
 
     pub fn record_dropped_references(&mut self, scope: ScopeKey, count: usize, now: Time) {

@@ -6,6 +6,8 @@ use std::time::Duration;
 use coldpool_segment::{CompressionProfile, MAX_SEGMENT_PAGES, PAGE_SIZE, SegmentFormat};
 
 use super::score::{Score, Tolerance};
+use super::time_scale::TimeScale;
+use crate::config::scale_bytes;
 use crate::core::registry::Scope;
 use crate::core::store::{MAX_SEGMENTS_FOR_SHARING, Origin, Segment};
 use crate::core::{Context, SegmentKey, Time};
@@ -26,6 +28,8 @@ const SHORTAGE_ROUND_PAGES: usize = MAX_SEGMENT_PAGES / 4;
 /// A scope that drops this fraction of its references in a second, and at least this many, is waking up. What is encoded
 /// for it now would soon be dead, and its VMs need the cores.
 const WAKING_DROP_DIVISOR: usize = 128;
+/// A shorter idle threshold raises that fraction by at most this factor, since waking up does not get faster.
+const MAX_WAKING_SPEED: f64 = 32.0;
 const MIN_WAKING_DROPS: usize = 64;
 /// A higher factor copies less and leaves more segments; see `journal/compaction-policy.md`.
 const MIN_MERGE_GROWTH: usize = 4;
@@ -106,6 +110,7 @@ pub struct Selection {
 #[derive(Clone, Copy)]
 pub struct Criteria {
     pub lane: Lane,
+    pub time_scale: TimeScale,
     pub max_segment_bytes: usize,
     /// There is memory to settle a segment for its age.
     pub may_settle: bool,
@@ -184,6 +189,7 @@ pub fn select_sources(
     histories: &BTreeMap<SegmentKey, History>,
     Criteria {
         lane,
+        time_scale,
         max_segment_bytes,
         may_settle,
         is_short_of_memory,
@@ -234,20 +240,23 @@ pub fn select_sources(
     let is_older = |segment: &Segment, history: &History, age: Duration, divisor| {
         // Settling incompressible pages early would free nothing.
         let is_raw = segment.size >= segment.estimate_page_count() * PAGE_SIZE;
-        let age = if is_raw { config.settle_after / divisor } else { age / divisor };
+        let age = if is_raw { time_scale.get_settle_age() / divisor } else { age / divisor };
         may_settle && segment.is_fast() && !history.has_no_size_gain && segment.creation_time + age <= *now
     };
     let count_older_pages = |age| -> usize {
         let segments = available.iter().filter(|(_, segment, history)| is_older(segment, history, age, 1));
         segments.map(|(_, segment, _)| segment.estimate_page_count()).sum()
     };
-    let is_waking = recent_drop_count >= MIN_WAKING_DROPS.max(scope_page_count / WAKING_DROP_DIVISOR);
+    let waking_drop_count =
+        scale_bytes(scope_page_count, time_scale.get_speed().min(MAX_WAKING_SPEED)) / WAKING_DROP_DIVISOR;
+    let is_waking = recent_drop_count >= MIN_WAKING_DROPS.max(waking_drop_count);
+    let shortage_age = time_scale.scale_duration(SHORTAGE_SETTLE_AGE);
     has_waiting_segments |= is_waking;
     let is_urgent = is_short_of_memory
         && !is_waking
-        && count_older_pages(SHORTAGE_SETTLE_AGE)
+        && count_older_pages(shortage_age)
             > SHORTAGE_ROUND_PAGES.min(scope_page_count / SHORTAGE_ROUND_DIVISOR);
-    let settle_age = config.settle_after.min(if is_urgent { SHORTAGE_SETTLE_AGE } else { Duration::MAX });
+    let settle_age = time_scale.get_settle_age().min(if is_urgent { shortage_age } else { Duration::MAX });
     // Once one segment is old enough, those of half its age join it.
     let is_any_due = available.iter().any(|(_, segment, history)| is_older(segment, history, settle_age, 1));
     let build_candidate = |(key, segment, history): &(SegmentKey, &Segment, &History)| {
