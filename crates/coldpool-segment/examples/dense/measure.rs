@@ -2,26 +2,24 @@
 
 use std::fs::File;
 use std::hint::black_box;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use coldpool_segment::dense::{
-    BasePageReader, MAX_DECODED_RECORDS, MAX_REFERENCES, PayloadDecoder, Reference,
+use coldpool_segment::{
+    Base, BaseId, Header, MAX_DECODED_RECORDS, PAGE_SIZE, PageReader, SegmentSource, read_base_ids,
 };
-use coldpool_segment::{Base, PAGE_SIZE, Page, PageIndex, RecordKind};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
-use zstd::zstd_safe::DCtx;
 
-use crate::store::{Guest, Limits, StoredRecord, encode_guest, open_bases};
+use crate::store::{Guest, Limits, encode_guest, open_bases};
 
 const MIB: f64 = (1 << 20) as f64;
 /// The net ratio charges each VM this much for its client, and its share of one base.
 const CLIENT_MIB: f64 = 4.0;
 const VMS_PER_BASE: f64 = 25.0;
-const CACHE_PAGES: usize = 64;
 const FAULTS_PER_GUEST: usize = 1000;
 
 #[derive(clap::Args)]
@@ -49,8 +47,15 @@ struct Measurement {
 
 pub fn measure_guests(options: &Options) -> anyhow::Result<()> {
     let bases = open_bases(&options.bases)?;
-    let measurements =
-        options.guests.par_iter().with_max_len(1).map(|path| measure_guest(path, &bases, options));
+    // A client does not map its bases.
+    let load_base =
+        |path: &PathBuf| anyhow::Ok(Arc::new(Base::open_file(path)?.load_into_memory()?) as Arc<Base>);
+    let client_bases = options.bases.iter().map(load_base).collect::<anyhow::Result<Vec<_>>>()?;
+    let measurements = options
+        .guests
+        .par_iter()
+        .with_max_len(1)
+        .map(|path| measure_guest(path, [&bases, &client_bases], options));
     let measurements = measurements.collect::<anyhow::Result<Vec<_>>>()?;
     let base_mib = bases.iter().map(|base| base.get_header().get_size() as f64 / MIB).sum::<f64>();
     let overhead_mib = CLIENT_MIB + base_mib / bases.len().max(1) as f64 / VMS_PER_BASE;
@@ -99,37 +104,49 @@ fn print_row(name: &str, measurements: &[&Measurement], overhead_mib: f64) {
     );
 }
 
-fn measure_guest(path: &Path, bases: &[Arc<Base>], options: &Options) -> anyhow::Result<Measurement> {
+fn measure_guest(
+    path: &Path,
+    [bases, client_bases]: [&[Arc<Base>]; 2],
+    options: &Options,
+) -> anyhow::Result<Measurement> {
     let guest = Guest::read(File::open(path).with_context(|| path.display().to_string())?, bases)?;
     let mut measurement = Measurement { nonzero_count: guest.nonzero_count, ..Measurement::default() };
     let start_time = get_cpu_time();
-    let (records, stored_bytes) = encode_guest(&guest, bases, &options.limits, |_| ());
+    let stored = encode_guest(&guest, bases, &options.limits, |_| ())?;
     measurement.encoding_time = get_cpu_time() - start_time;
-    measurement.stored_bytes = stored_bytes;
+    measurement.stored_bytes =
+        stored.segments.iter().map(|(_, header)| header.get_size().next_multiple_of(PAGE_SIZE)).sum();
 
-    let pages: Vec<_> =
-        guest.pages.iter().enumerate().filter_map(|(index, page)| Some((index, &**page.as_ref()?))).collect();
+    let segments = stored.segments.into_iter().map(|(file, header)| {
+        Ok(Segment { base_ids: read_base_ids(&file, &header)?, file, header, bases: client_bases })
+    });
+    let segments = segments.collect::<io::Result<Vec<_>>>()?;
+    let pages: Vec<_> = (guest.pages.iter().zip(stored.locations))
+        .filter_map(|(page, (position, index))| Some((page.get_own_bytes()?, &segments[position], index)))
+        .collect();
     ensure!(!pages.is_empty(), "{} has no page to encode", path.display());
     measurement.encoded_count = pages.len();
-    let mut reader = Reader::new(&guest, &records, bases)?;
-    let start_time = get_cpu_time();
-    for &(index, page) in &pages {
-        ensure!(reader.read_page(index) == Some(page), "page {index} of {} differs", path.display());
+    let (mut reader, start_time) = (PageReader::new()?, get_cpu_time());
+    for &(page, segment, index) in &pages {
+        ensure!(
+            reader.read_page(segment, &segment.header, index)? == page,
+            "a page of {} differs",
+            path.display()
+        );
     }
     measurement.in_order_time = get_cpu_time() - start_time;
-    measurement.in_order_decode_count = std::mem::take(&mut reader.decode_count);
+    measurement.in_order_decode_count = reader.get_decoded_count();
 
     let mut cache_filler = vec![0_u8; 4 << 20];
     for fault_index in 0..FAULTS_PER_GUEST {
-        let (index, page) = pages[fault_index * 2_654_435_761 % pages.len()];
+        let (page, segment, index) = pages[fault_index * 2_654_435_761 % pages.len()];
         // Evicts the L1 and L2 caches.
         black_box(&mut cache_filler).iter_mut().step_by(64).for_each(|byte| *byte = byte.wrapping_add(1));
-        reader.cached_references.fill(None);
-        let start_time = Instant::now();
-        let decoded_page = reader.read_page(index).context("a record is malformed")?;
+        let (start_count, start_time) = (reader.get_decoded_count(), Instant::now());
+        let decoded_page = reader.read_page(segment, &segment.header, index)?;
         measurement.fault_times.push(start_time.elapsed());
-        ensure!(decoded_page == page && reader.decode_count <= MAX_DECODED_RECORDS);
-        measurement.fault_decode_count += std::mem::take(&mut reader.decode_count);
+        ensure!(decoded_page == page && reader.get_decoded_count() - start_count <= MAX_DECODED_RECORDS);
+        measurement.fault_decode_count += reader.get_decoded_count() - start_count;
     }
     Ok(measurement)
 }
@@ -138,78 +155,24 @@ fn get_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("CPU time is positive")
 }
 
-/// Decodes records through a cache of the least recently used pages.
-struct Reader<'a> {
-    guest: &'a Guest,
-    records: &'a [StoredRecord],
+/// A segment as a client holds it.
+struct Segment<'a> {
+    file: File,
+    header: Header,
+    base_ids: Vec<BaseId>,
     bases: &'a [Arc<Base>],
-    decoder: PayloadDecoder,
-    zstd_decoder: DCtx<'static>,
-    base_reader: BasePageReader,
-    cached_pages: Vec<Page>,
-    cached_references: [Option<Reference>; CACHE_PAGES],
-    use_times: [usize; CACHE_PAGES],
-    time: usize,
-    decode_count: usize,
 }
 
-impl<'a> Reader<'a> {
-    fn new(guest: &'a Guest, records: &'a [StoredRecord], bases: &'a [Arc<Base>]) -> anyhow::Result<Self> {
-        Ok(Self {
-            guest,
-            records,
-            bases,
-            decoder: PayloadDecoder::new()?,
-            zstd_decoder: DCtx::create(),
-            base_reader: BasePageReader::default(),
-            cached_pages: vec![[0; PAGE_SIZE]; CACHE_PAGES],
-            cached_references: [None; _],
-            use_times: [0; _],
-            time: 0,
-            decode_count: 0,
-        })
+impl SegmentSource for Segment<'_> {
+    fn read_bytes(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
+        self.file.read_bytes(offset, buffer)
     }
 
-    fn read_page(&mut self, index: usize) -> Option<&Page> {
-        self.load_page(Reference::Segment(PageIndex::from_usize(index))).map(|slot| &self.cached_pages[slot])
+    fn find_base(&self, id: BaseId) -> Option<&Base> {
+        self.bases.iter().map(Arc::as_ref).find(|base| base.get_id() == id)
     }
 
-    /// Returns the slot of the cache that holds the page.
-    fn load_page(&mut self, reference: Reference) -> Option<usize> {
-        let cached_slot = self.cached_references.iter().position(|cached| *cached == Some(reference));
-        let slot = cached_slot.or_else(|| self.decode_page(reference))?;
-        self.time += 1;
-        self.use_times[slot] = self.time;
-        Some(slot)
-    }
-
-    fn decode_page(&mut self, reference: Reference) -> Option<usize> {
-        let mut page = [0; PAGE_SIZE];
-        match reference {
-            Reference::Base(location) => {
-                let base = self.bases.iter().find(|base| base.get_id() == location.base)?;
-                self.base_reader.read_page(base, location.page, &mut page).then_some(())?;
-            }
-            Reference::Segment(index) => {
-                let (record, mut slots) = (&self.records[index.to_usize()], [0; MAX_REFERENCES]);
-                for (slot, reference) in slots.iter_mut().zip(&record.references) {
-                    *slot = self.load_page(*reference)?;
-                }
-                match record.kind {
-                    RecordKind::Dense => {
-                        let pages = slots.map(|slot| &self.cached_pages[slot]);
-                        self.decoder.decode(&record.payload, &pages[..record.references.len()], &mut page)?;
-                    }
-                    RecordKind::Zstd => {
-                        _ = self.zstd_decoder.decompress(&mut page[..], &record.payload).ok()?
-                    }
-                    _ => page = **self.guest.pages[index.to_usize()].as_ref()?,
-                }
-            }
-        }
-        let slot = (0..CACHE_PAGES).min_by_key(|slot| self.use_times[*slot])?;
-        (self.cached_references[slot], self.cached_pages[slot]) = (Some(reference), page);
-        self.decode_count += 1;
-        Some(slot)
+    fn get_base_id(&self, _: &Header, position: usize) -> Option<BaseId> {
+        self.base_ids.get(position).copied()
     }
 }

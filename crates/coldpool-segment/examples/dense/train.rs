@@ -13,7 +13,7 @@ use rayon::prelude::*;
 use zerocopy::{FromZeros, IntoBytes};
 
 use crate::generated::generate_pages;
-use crate::store::{Guest, Limits, encode_guest, open_bases};
+use crate::store::{Guest, GuestPage, Limits, encode_guest, open_bases};
 
 /// Four times as many pages gain nothing.
 const PAGES_PER_INPUT: usize = 15_000;
@@ -57,7 +57,7 @@ pub fn train_models(options: &Options) -> anyhow::Result<()> {
         &[],
         &options.limits,
         GENERATED_PAGES,
-    ));
+    )?);
     let page_count = pages.len();
     // Neighbouring pages are similar, so ranges of pages are a useful first assignment.
     for (index, page) in pages.iter_mut().enumerate() {
@@ -98,19 +98,24 @@ fn collect_pages(path: &Path, bases: &[Arc<Base>], limits: &Limits) -> anyhow::R
     if !is_dump && !path.is_dir() {
         guest.pages = guest.pages.chunks(64).step_by(4).flatten().cloned().collect();
     }
-    Ok(sample_pages(&guest, bases, limits, PAGES_PER_INPUT))
+    sample_pages(&guest, bases, limits, PAGES_PER_INPUT)
 }
 
-fn sample_pages(guest: &Guest, bases: &[Arc<Base>], limits: &Limits, max_count: usize) -> Vec<TrainingPage> {
+fn sample_pages(
+    guest: &Guest,
+    bases: &[Arc<Base>],
+    limits: &Limits,
+    max_count: usize,
+) -> anyhow::Result<Vec<TrainingPage>> {
     let (mut pages, mut count) = (Vec::new(), 0_usize);
-    let interval = guest.pages.iter().flatten().count().div_ceil(max_count).max(1);
+    let interval = guest.pages.iter().filter_map(GuestPage::get_own_bytes).count().div_ceil(max_count).max(1);
     encode_guest(guest, bases, limits, |encoder| {
         count += 1;
         if count.is_multiple_of(interval) {
             pages.push(TrainingPage { samples: encoder.get_last_samples(), models: Default::default() });
         }
-    });
-    pages
+    })?;
+    Ok(pages)
 }
 
 /// Returns the start of some of the files in `directory`, each padded to whole pages.
