@@ -37,6 +37,13 @@ pub struct HostStatus {
     pub base_bytes: usize,
     pub bases: Vec<BaseStatus>,
     pub compaction: CompactionStatus,
+    /// The sum of [`VmStatus::get_working_set_bytes`].
+    pub working_set_bytes: usize,
+    /// Its stall shares are means over the VMs.
+    #[serde(flatten)]
+    pub load: Load,
+    /// `None` until a VM has run for 30 idle thresholds.
+    pub peak_sizing: Option<PeakSizing>,
     /// Sums over the host. `used_bytes` includes `service_bytes` and `base_bytes`.
     #[serde(flatten)]
     pub usage: Usage,
@@ -44,6 +51,35 @@ pub struct HostStatus {
     /// The removed domains that have nothing left but their counters.
     #[serde(skip)]
     pub empty_domains: Vec<DomainStatus>,
+}
+
+impl HostStatus {
+    pub fn iterate_vms(&self) -> impl Iterator<Item = &VmStatus> {
+        self.domains.iter().flat_map(|domain| &domain.vms)
+    }
+}
+
+/// The peaks are those of the last day, without each VM's first 30 idle thresholds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Load {
+    /// Stall time per time, averaged over one idle threshold.
+    pub stall_share: f64,
+    pub peak_working_set_bytes: Option<usize>,
+    pub peak_stall_share: Option<f64>,
+}
+
+/// The time of the last day at which the guests needed the most RAM for their size.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct PeakSizing {
+    /// How much of a day the history covers.
+    pub observed_seconds: u64,
+    pub peak_age_seconds: u64,
+    /// The size of the VMs then, and the RAM that they needed to stay off the disk.
+    pub guest_bytes: usize,
+    pub required_bytes: usize,
+    /// Guest memory that can join the present VMs without spilling at such a peak, if it behaves like theirs.
+    pub spare_guest_bytes: usize,
 }
 
 /// A configured base, or a copy in RAM that only VMs keep.
@@ -121,6 +157,8 @@ pub struct VmStatus {
     /// Empty for a client of release 0.3.0.
     #[serde(flatten)]
     pub policy_report: PolicyReport,
+    #[serde(flatten)]
+    pub load: Load,
     pub is_drained: bool,
     /// An `evict` or `restore` command has not finished.
     pub is_command_pending: bool,
@@ -147,6 +185,15 @@ pub struct VmStatus {
     /// `object_bytes` is the VM's share: each segment's size divided among its holders.
     #[serde(flatten)]
     pub usage: Usage,
+}
+
+impl VmStatus {
+    /// The guest memory in RAM that has not proved cold. Without idle tracking, that is all of it.
+    pub fn get_working_set_bytes(&self) -> usize {
+        let pooled_bytes =
+            self.policy_report.working_set_bytes.unwrap_or(self.usage.statistics.resident_bytes);
+        pooled_bytes.min(self.demand_bytes).saturating_add(self.usage.unpooled_bytes)
+    }
 }
 
 /// The figures that exist for a VM, a domain and the host alike.

@@ -8,6 +8,7 @@
 
 mod config;
 pub mod core;
+mod load;
 mod runtime;
 
 pub use self::config::{

@@ -7,6 +7,7 @@ mod input;
 mod log_queue;
 mod metrics;
 mod operation;
+mod peak_sizing;
 mod progress;
 mod service_address;
 mod status_table;

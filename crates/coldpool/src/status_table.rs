@@ -7,6 +7,7 @@ use std::time::Duration;
 use coldpool_operator::{BaseState, DomainStatus, HostStatus, Usage, VmStatus};
 use coldpool_protocol::{ClientStatistics, DomainName, EvictionMode, LatencyHistogram, VmName};
 
+use crate::peak_sizing::{describe_load, format_share};
 use crate::text_table::{Column, format_bytes, format_table};
 
 const COLUMN_COUNT: usize = 12;
@@ -86,7 +87,7 @@ pub struct StatusTable<'a> {
 }
 
 /// The lines above the table.
-pub fn describe_host(status: &HostStatus) -> [String; 3] {
+pub fn describe_host(status: &HostStatus) -> [String; 4] {
     let mode = get_variant_name(status.eviction_mode);
     let recovery = if status.is_recovering { ", recovering from a restart" } else { "" };
     let usage = &status.usage;
@@ -103,6 +104,7 @@ pub fn describe_host(status: &HostStatus) -> [String; 3] {
             format_bytes(status.available_bytes),
             format_bytes(status.admissible_bytes),
         ),
+        describe_load(status),
     ]
 }
 
@@ -217,7 +219,7 @@ impl<'a> StatusTable<'a> {
         };
         baseline.get_comparable_usage(scope, usage, self.instance_id).map_or("-".to_owned(), |earlier| {
             let stall_time = get_stall_time(usage).saturating_sub(get_stall_time(earlier));
-            format!("{:.1}%", 100.0 * stall_time.div_duration_f64(baseline.age.max(Duration::from_millis(1))))
+            format_share(stall_time.div_duration_f64(baseline.age.max(Duration::from_millis(1))))
         })
     }
 

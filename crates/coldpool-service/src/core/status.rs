@@ -114,10 +114,7 @@ impl Core {
             .map(|(id, domain)| self.build_domain_status(*id, domain))
             .collect();
         HostStatus {
-            empty_domains: Vec::new(),
             version: env!("CARGO_PKG_VERSION").to_owned(),
-            // The runtime sets it.
-            instance_id: 0,
             eviction_mode: context.get_eviction_mode(),
             budget_bytes: context.config.budget_bytes,
             committed_bytes: budget.get_committed_bytes(),
@@ -134,8 +131,8 @@ impl Core {
                 published_bytes: self.publication.get_published_bytes(),
                 ..self.compaction.get_status()
             },
-            usage: Usage::default(),
             domains,
+            ..HostStatus::default()
         }
     }
 
@@ -195,6 +192,7 @@ impl Core {
             is_isolated: client.is_isolated,
             policy: report.policy,
             policy_report: session.map(|session| session.policy_report).unwrap_or_default(),
+            load: Default::default(),
             is_drained: report.is_drained,
             is_command_pending: session
                 .is_some_and(|session| session.sent_command_count > report.finished_command_count),

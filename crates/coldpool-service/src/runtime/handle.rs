@@ -36,19 +36,27 @@ impl ServiceHandle {
             self.call(|service| Ok(service.reload_handler.clone()))?()?;
         }
         let is_summary = matches!(request, OperatorRequest::GetSummary);
-        let (mut request, mut builder, mut is_complete) = (Some(request), StatusBuilder::default(), false);
-        let mut instance_id = 0;
-        while !is_complete {
+        let (mut request, mut builder) = (Some(request), StatusBuilder::default());
+        let (instance_id, history) = loop {
             let (request, peer) = (request.take(), peer.take());
-            (is_complete, builder, instance_id) = self.call(move |service| {
+            let service_details;
+            (builder, service_details) = self.call(move |service| {
                 if peer.is_some_and(|peer| has_hung_up(&peer)) {
                     return Err("the connection is closed".to_owned());
                 }
                 request.map_or(Ok(()), |request| service.execute_request(request))?;
-                Ok((service.core.extend_status(&mut builder), builder, service.instance_id))
+                let is_complete = service.core.extend_status(&mut builder);
+                Ok((
+                    builder,
+                    is_complete.then(|| (service.instance_id, service.load_monitor.history.clone())),
+                ))
             })?;
-        }
+            if let Some(service_details) = service_details {
+                break service_details;
+            }
+        };
         let mut status = HostStatus { instance_id, ..builder.finish() };
+        history.complete_status(&mut status);
         status.domains.iter_mut().filter(|_| is_summary).for_each(|domain| domain.vms.clear());
         Ok(status)
     }

@@ -13,6 +13,7 @@ mod handle;
 mod input;
 mod inspector;
 mod ledger;
+mod load_monitor;
 mod log;
 mod processes;
 mod requests;
@@ -60,6 +61,7 @@ use self::handle::ReloadHandler;
 pub use self::handle::ServiceHandle;
 use self::inspector::Inspector;
 use self::ledger::Ledger;
+use self::load_monitor::LoadMonitor;
 use self::log::Log;
 use self::processes::{ClientProcesses, Markers, read_start_time};
 use self::requests::Requests;
@@ -168,6 +170,7 @@ pub struct Service {
     spill_directory: Option<SpillDirectory>,
     reload_handler: ReloadHandler,
     log: Log,
+    load_monitor: LoadMonitor,
     operator_listener: UnixListener,
     handle: ServiceHandle,
     callbacks: Receiver<Callback>,
@@ -261,6 +264,7 @@ impl Service {
             core: Core::new(setup, inheritance, generate_random()?),
             start_time: Instant::now(),
             instance_id: generate_random()?,
+            load_monitor: LoadMonitor::spawn(runtime_directory.get_path(), ServiceHandle(mailbox.clone()))?,
             runtime_directory,
             ledger,
             inspector: Inspector::spawn(markers)?,

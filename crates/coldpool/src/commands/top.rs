@@ -12,6 +12,7 @@ use ratatui::text::{Line, Text};
 use ratatui::widgets::{LineGauge, Paragraph};
 use ratatui::{DefaultTerminal, Frame};
 
+use crate::peak_sizing::{describe_room, format_vm_loads, parse_vm_size};
 use crate::service_address::ServiceAddress;
 use crate::status_table::{Baseline, Order, Scope, StatusTable, describe_host};
 use crate::units::parse_duration;
@@ -22,7 +23,7 @@ const HORIZONTAL_STEP: u16 = 16;
 ///
 /// The fault rate, the latency percentiles and the stall time cover the last interval. The view keeps running while the
 /// service restarts. The arrow keys, Page Up, Page Down, Home and End scroll, s changes the order of the
-/// VMs, and q quits.
+/// VMs, p switches to their working sets and peaks, and q quits.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -30,6 +31,9 @@ pub struct Arguments {
     /// Time between refreshes
     #[arg(long, value_name = "DURATION", default_value = "2s", value_parser = parse_duration)]
     interval: Duration,
+    /// Show how many more VMs with this much guest RAM fit at the peak of the last day
+    #[arg(long, value_name = "SIZE", value_parser = parse_vm_size)]
+    vm_size: Option<usize>,
 }
 
 #[derive(Default)]
@@ -39,6 +43,8 @@ struct View {
     baseline: Option<Baseline>,
     error: Option<String>,
     order: Order,
+    shows_peaks: bool,
+    vm_bytes: Option<usize>,
     first_row_index: usize,
     first_column_index: u16,
     visible_row_count: usize,
@@ -56,7 +62,7 @@ fn run_view(terminal: &mut DefaultTerminal, arguments: &Arguments, status: HostS
     let mut refresh_time = status_time + arguments.interval;
     // An empty baseline shows rates as unknown until the second status.
     let baseline = Some(Baseline::new(&HostStatus::default(), arguments.interval));
-    let mut view = View { status, baseline, ..View::default() };
+    let mut view = View { status, baseline, vm_bytes: arguments.vm_size, ..View::default() };
     loop {
         terminal.draw(|frame| view.draw_frame(frame))?;
         if event::poll(refresh_time.saturating_duration_since(Instant::now()))? {
@@ -98,15 +104,41 @@ impl View {
                 self.first_column_index = self.first_column_index.saturating_add(HORIZONTAL_STEP)
             }
             KeyCode::Char('s') => self.order = self.order.get_next(),
+            KeyCode::Char('p') => self.shows_peaks = !self.shows_peaks,
             _ => {}
         }
     }
 
+    /// The header, then the rows.
+    fn build_table_lines(&self) -> Vec<Line<'static>> {
+        let split_lines = |text: String| Vec::from_iter(text.lines().map(|line| Line::raw(line.to_owned())));
+        if self.shows_peaks {
+            return split_lines(format_vm_loads(&self.status));
+        }
+        let table = StatusTable::new(&self.status, self.baseline.as_ref(), self.order);
+        let mut lines = split_lines(table.format_text());
+        for (line, row) in lines.iter_mut().skip(1).zip(&table.rows) {
+            line.style = match row.scope {
+                _ if row.needs_attention => Style::new().yellow().bold(),
+                Scope::Host | Scope::Domain(_) => Style::new().bold(),
+                Scope::Vm { .. } => Style::new(),
+            };
+        }
+        lines
+    }
+
     fn draw_frame(&mut self, frame: &mut Frame<'_>) {
         use Constraint::{Fill, Length};
+        // A low terminal needs its lines for the table.
+        let summary_height = if self.shows_peaks || frame.area().height >= 20 { 5 } else { 3 };
         let [summary_area, gauge_area, error_area, table_area, help_area] =
-            Layout::vertical([Length(3), Length(1), Length(1), Fill(1), Length(1)]).areas(frame.area());
-        frame.render_widget(Text::from_iter(describe_host(&self.status)), summary_area);
+            Layout::vertical([Length(summary_height), Length(1), Length(1), Fill(1), Length(1)])
+                .areas(frame.area());
+        let room = describe_room(&self.status, self.vm_bytes);
+        frame.render_widget(
+            Text::from_iter(describe_host(&self.status).into_iter().chain([room])),
+            summary_area,
+        );
         let used_fraction = self.status.usage.used_bytes as f64 / self.status.budget_bytes.max(1) as f64;
         let gauge = LineGauge::default().filled_symbol("━").filled_style(Style::new().cyan());
         frame.render_widget(
@@ -115,21 +147,14 @@ impl View {
         );
         frame.render_widget(self.error.as_deref().unwrap_or_default().red().bold(), error_area);
 
-        let table = StatusTable::new(&self.status, self.baseline.as_ref(), self.order);
-        self.visible_row_count = table_area.height.saturating_sub(1).into();
-        self.first_row_index =
-            self.first_row_index.min(table.rows.len().saturating_sub(self.visible_row_count));
-        let text = table.format_text();
-        let mut lines = text.lines().map(Line::raw);
+        let mut lines = self.build_table_lines().into_iter();
         let header = lines.next().unwrap_or_default().reversed();
-        let rows = lines.zip(&table.rows).skip(self.first_row_index).map(|(line, row)| match row.scope {
-            _ if row.needs_attention => line.yellow().bold(),
-            Scope::Host | Scope::Domain(_) => line.bold(),
-            Scope::Vm { .. } => line,
-        });
+        self.visible_row_count = table_area.height.saturating_sub(1).into();
+        self.first_row_index = self.first_row_index.min(lines.len().saturating_sub(self.visible_row_count));
+        let rows = lines.skip(self.first_row_index);
         let paragraph = Paragraph::new(Text::from_iter([header].into_iter().chain(rows)));
         frame.render_widget(paragraph.scroll((0, self.first_column_index)), table_area);
-        let help = format!("q quit   arrows scroll   s sort (by {:?})", self.order).to_lowercase();
+        let help = format!("q quit   arrows scroll   p peaks   s sort (by {:?})", self.order).to_lowercase();
         frame.render_widget(help.dim(), help_area);
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 
-use coldpool_operator::{BaseState, BaseStatus, HostStatus, Usage, VmStatus};
+use coldpool_operator::{BaseState, BaseStatus, HostStatus, Load, Usage, VmStatus};
 use coldpool_protocol::{EvictionMode, LatencyHistogram, RefusalReason};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
@@ -54,15 +54,24 @@ const HOST_METRICS: &[Definition<HostStatus>] = &[
     ("admissible_bytes", Gauge, "The largest VM that would be admitted.", |host| host.admissible_bytes as f64),
     ("available_bytes", Gauge, "RAM that VMs can still take before any of them spills.", |host| host.available_bytes as f64),
     ("spill_failed", Gauge, "1 while no spill file can be created.", |host| host.spill_error.is_some().into()),
-    ("waiting_vms", Gauge, "VMs whose faults wait for memory that spilling does not free.", |host| host.domains.iter().flat_map(|domain| &domain.vms).filter(|vm| vm.memory_wait_reason.is_some()).count() as f64),
+    ("waiting_vms", Gauge, "VMs whose faults wait for memory that spilling does not free.", |host| host.iterate_vms().filter(|vm| vm.memory_wait_reason.is_some()).count() as f64),
     ("committed_bytes", Gauge, "Allowances, segments, service memory and reserves; near the budget at any load.", |host| host.committed_bytes as f64),
     ("service_bytes", Gauge, "Memory of the service and exit helpers, without segments.", |host| host.service_bytes as f64),
     ("base_bytes", Gauge, "Memory of the public bases, including retired ones.", |host| host.base_bytes as f64),
     ("skipped_bases", Gauge, "Configured bases that could not be loaded.", |host| host.bases.iter().filter(|base| base.state == BaseState::Skipped).count() as f64),
     ("unknown_client_bytes", Gauge, "Charge for clients without a ledger record.", |host| host.unknown_client_bytes as f64),
     ("recovering", Gauge, "1 while a restarted service waits for its clients.", |host| host.is_recovering.into()),
+    ("working_set_bytes", Gauge, "Guest memory in RAM that has not proved cold.", |host| host.working_set_bytes as f64),
+    ("spare_guest_bytes", Gauge, "Guest memory that can be added without spilling at the last day's peak; NaN while unknown.", |host| convert_bytes(host.peak_sizing.map(|sizing| sizing.spare_guest_bytes))),
     ("published_bytes", Counter, "Segment bytes written by eviction.", |host| host.compaction.published_bytes as f64),
     ("rewritten_bytes", Counter, "Segment bytes written by compaction.", |host| host.compaction.rewritten_bytes as f64),
+];
+
+#[rustfmt::skip]
+const LOAD_METRICS: &[Definition<Load>] = &[
+    ("stall_ratio", Gauge, "Stall time per time and VM, averaged over one idle threshold.", |load| load.stall_share),
+    ("peak_stall_ratio", Gauge, "The highest stall ratio of the last day; NaN while unknown.", |load| load.peak_stall_share.unwrap_or(f64::NAN)),
+    ("peak_working_set_bytes", Gauge, "The largest working set of the last day; NaN while unknown.", |load| convert_bytes(load.peak_working_set_bytes)),
 ];
 
 #[rustfmt::skip]
@@ -76,10 +85,16 @@ const VM_METRICS: &[Definition<VmStatus>] = &[
     ("disconnected", Gauge, "1 for a VM that is known only from the ledger.", |vm| (!vm.is_connected).into()),
 ];
 
+#[rustfmt::skip]
 const DETAILED_VM_METRICS: &[Definition<VmStatus>] = &[
+    ("working_set_bytes", Gauge, "Guest memory in RAM that has not proved cold.", |vm| vm.get_working_set_bytes() as f64),
     ("isolated", Gauge, "1 for a VM that shares no segment.", |vm| vm.is_isolated.into()),
     ("drained", Gauge, "1 for a VM whose eviction is suspended.", |vm| vm.is_drained.into()),
 ];
+
+fn convert_bytes(byte_count: Option<usize>) -> f64 {
+    byte_count.map_or(f64::NAN, |byte_count| byte_count as f64)
+}
 
 pub fn encode_metrics(mut status: HostStatus, is_detailed: bool) -> String {
     // A restart resets each sum. A VM's earlier counts would then look like a burst when it reports.
@@ -125,6 +140,7 @@ impl Collector for StatusCollector {
             .map(|mode| (vec![("mode", get_variant_name(mode))], (mode == host.eviction_mode).into()));
         writer.write_family("host_mode", Gauge, "1 for the eviction mode in effect.", modes)?;
         writer.write_definitions("host", HOST_METRICS, &[(Labels::new(), host)])?;
+        writer.write_definitions("host", LOAD_METRICS, &[(Labels::new(), &host.load)])?;
         writer.write_usage("host", &[(Labels::new(), &host.usage)])?;
 
         let bases =
@@ -154,6 +170,8 @@ impl Collector for StatusCollector {
         writer.write_vm_usage(USAGE_METRICS, &usages)?;
         if self.is_detailed {
             writer.write_definitions("vm", DETAILED_VM_METRICS, &vms)?;
+            let loads: Vec<_> = vms.iter().map(|(labels, vm)| (labels.clone(), &vm.load)).collect();
+            writer.write_definitions("vm", LOAD_METRICS, &loads)?;
             writer.write_vm_usage(DETAILED_USAGE_METRICS, &usages)?;
         }
         Ok(())

@@ -14,6 +14,7 @@ mod isolation;
 mod lifecycle;
 mod metrics;
 mod packaging;
+mod peak_sizing;
 mod recovery;
 mod reload;
 mod removed_user;

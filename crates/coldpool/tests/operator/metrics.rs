@@ -14,7 +14,7 @@ use crate::support::{
     start_service_from_config, start_vm,
 };
 
-const ENDPOINT_OPTION: &str = "--metrics-address=127.0.0.1:0";
+pub const ENDPOINT_OPTION: &str = "--metrics-address=127.0.0.1:0";
 
 fn connect_to_endpoint(service: &ServiceProcess) -> Result<TcpStream> {
     let find_address =
@@ -32,7 +32,7 @@ fn send_http_request(service: &ServiceProcess, path: &str) -> Result<String> {
 }
 
 /// Maps each series, with its labels, to its value.
-fn scrape_metrics(service: &ServiceProcess) -> Result<BTreeMap<String, f64>> {
+pub fn scrape_metrics(service: &ServiceProcess) -> Result<BTreeMap<String, f64>> {
     let response = send_http_request(service, "/metrics")?;
     let (head, body) = response.split_once("\r\n\r\n").context("the response has no body")?;
     assert!(head.starts_with("HTTP/1.1 200") && head.contains("application/openmetrics-text"), "{head}");

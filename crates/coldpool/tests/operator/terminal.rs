@@ -10,10 +10,10 @@ use crate::command_results::spawn_vm_command;
 use crate::support::{PROGRAM, TIMEOUT, evict_vm, run_against, run_command, start_service, start_vm};
 
 /// A private tmux server with one pane of 120 columns.
-struct Terminal(TempDir);
+pub struct Terminal(TempDir);
 
 impl Terminal {
-    fn start(service: &ServiceProcess, arguments: &str, row_count: usize) -> Result<Self> {
+    pub fn start(service: &ServiceProcess, arguments: &str, row_count: usize) -> Result<Self> {
         let terminal = Self(tempfile::tempdir()?);
         let directory = service.get_runtime_directory();
         let script =
@@ -30,11 +30,11 @@ impl Terminal {
         command
     }
 
-    fn send_key(&self, key: &str) {
+    pub fn send_key(&self, key: &str) {
         run_command(self.create_command().args(["send-keys", key])).assert_success();
     }
 
-    fn wait_for_screen(&self, is_expected: impl Fn(&str) -> bool) -> Result<()> {
+    pub fn wait_for_screen(&self, is_expected: impl Fn(&str) -> bool) -> Result<()> {
         let mut screen = String::new();
         let result = wait_until(TIMEOUT, "the expected screen", || {
             screen = run_command(self.create_command().args(["capture-pane", "-p"])).assert_success();
