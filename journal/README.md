@@ -11,6 +11,7 @@ Each entry records one design decision: the problem, every option with its numbe
 | [One service per host, outside the fault path](one-service-per-host.md) | One service per host, which owns nothing that a VM needs; hosts exchange no messages |
 | [Isolated VMs](isolated-vms.md) | By default each VM is a trust domain of its own |
 | [What `8G` means](size-units.md) | `8G`, `8GB` and `8GiB` are all binary |
+| [Sizing for the peak](peak-sizing.md) | The peak is the time of the most RAM per byte of guest memory, and outlasts a restart |
 | [Metrics per VM](metrics-per-vm.md) | Nine series per VM, and the rest on request |
 
 ## Where the time goes

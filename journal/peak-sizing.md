@@ -1,0 +1,27 @@
+# Sizing for the peak
+
+## Problem
+
+`available_bytes` describes the present. A scheduler that places VMs by it at night fills a host that spills at the next peak. Operators need the working sets, the stall and
+the room for more VMs at the busiest time of the last day.
+
+## Decision
+
+A thread of the service samples the status every idle threshold, between 1 and 10 s. The history is a pure function of those samples, and is tested in simulated time.
+
+| Choice | Alternative | Why the alternative lost |
+|---|---|---|
+| The peak is the sample with the most RAM per byte of guest memory | The sample with the most RAM | With 40 VMs at 80% by day and 70 at 50% by night, the night would be the peak, and would promise 54 more VMs in 62 GiB where 7 fit |
+| A sample with less than half of another's guest memory is the lower one | Compare all samples | Two busy VMs on a new host would size it for a day |
+| The room is what the budget holds at that share, less the guests of now | The free RAM at the peak | A scheduler that adds the VMs would be offered the same room until the next peak |
+| A VM counts after 30 idle thresholds | From its start | A VM starts with all its pages in RAM, and each start would be the day's peak |
+| Spilled pages count as required RAM | Only RAM | A full host would always seem to have just enough |
+| One sample per hour is kept, in a file of the runtime directory | In the service's memory; or in each client | An upgrade at night would forget the peak. A client knows only itself, and the peaks of VMs do not coincide |
+| A VM's peaks are in the detailed metrics | In the default ones | 300 VMs would need 4,000 series instead of [under 3,000](metrics-per-vm.md) |
+
+The stall of the host is the mean over its VMs, since a sum over 300 says nothing about one. The prediction leaves 1/32 of the budget unused, twice the watermark at which reclaims begin.
+
+## Limits
+
+The new VMs are assumed to behave like the present ones. A host with plenty of room reclaims less than a full one, so its prediction errs on the low side.
+A domain's quota limits the prediction only through admission.
