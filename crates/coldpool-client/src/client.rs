@@ -17,13 +17,14 @@ use coldpool_linux::memory_map::MemoryMapFile;
 use coldpool_linux::private_descriptors::reserve_standard_streams;
 use coldpool_linux::signals::block_signals;
 use coldpool_linux::sync::Mutex;
-use coldpool_linux::thread::{DescriptorKeeper, ObservedThread, ThreadHandle};
+use coldpool_linux::thread::{DescriptorKeeper, ObservedThread};
 use coldpool_linux::userfaultfd::FaultScope;
 use coldpool_protocol::{
     ClientStatistics, EvictionMode, HostMarker, MAX_MESSAGE_SIZE, UnpooledRequest, VmName,
     get_marker_thread_name,
 };
 use coldpool_segment::PAGE_SIZE;
+use rustix::process::Pid;
 
 use crate::addresses::{Addresses, MAX_SHARD_COUNT, intersect};
 use crate::core::UNPINNED_IO_MESSAGE;
@@ -34,10 +35,10 @@ use crate::runtime::endpoint::Endpoint;
 use crate::runtime::restorer::restore_ranges;
 use crate::runtime::shared::Shared;
 use crate::runtime::state::ClientState;
-use crate::runtime::supervisor::spawn_supervisor;
-
+use crate::runtime::supervisor::Supervisor;
+use crate::runtime::thread_requests::ThreadRequest;
 use crate::runtime::worker_counts::WorkerKind;
-use crate::runtime::workers::{SupervisorRequest, spawn_worker};
+use crate::runtime::workers::spawn_worker;
 
 /// The number of userfaultfds, each with a lock of its own, among which a VM's memory is divided. The default is 1:
 /// more let faults be mapped in parallel, but gained nothing on six busy cores, and split the region's mapping. Try 4
@@ -120,7 +121,7 @@ pub struct Client {
     preserves_holes: bool,
     /// Set if the kernel makes pooling unsafe for this VM.
     decline: Mutex<Option<Decline>>,
-    supervisor: Option<ThreadHandle>,
+    supervisor: Supervisor,
     keeper: Option<DescriptorKeeper>,
     pid: u32,
 }
@@ -166,46 +167,56 @@ impl Client {
             shared.handles.iter().map(|handles| handles.guest_faults.as_fd()).collect();
         let exit_pipe = notify_exit_helper(&userfaultfds);
         let has_exit_helper = exit_pipe.is_some();
-        let keeper =
-            DescriptorKeeper::spawn(&marker_name, &userfaultfds, exit_pipe).context("start a thread")?;
-        let mut client = Self {
+        let mut supervisor = Supervisor::default();
+        let keeper = supervisor.spawn_keeper(&shared, &marker_name, exit_pipe).context("start a thread")?;
+        let client = Self {
             shared: shared.clone(),
             requests: requests.clone(),
             memory_map: Mutex::new(MemoryMapFile::open().context("open /proc/self/smaps")?),
             decline: Mutex::new(get_kernel().check_pooling().err().map(Decline::new)),
             removal_lock: Mutex::new(()),
             preserves_holes: options.preserves_holes,
-            supervisor: None,
+            supervisor,
             keeper: Some(keeper),
             pid: std::process::id(),
         };
-        // After an error, the sender must be dropped before `client`, which waits for the supervisor.
-        let (supervisor, supervisor_requests) = mpsc::channel();
         let channel = (requests, request_receiver);
-        let mut control = ControlThread::new(
-            shared.clone(),
-            endpoint,
-            options.vm_name,
-            has_exit_helper,
-            channel,
-            supervisor.clone(),
-        );
+        let mut control =
+            ControlThread::new(shared.clone(), endpoint, options.vm_name, has_exit_helper, channel);
         control.apply_inheritance(inheritance)?;
-        client.supervisor = Some(
-            spawn_supervisor(shared.clone(), supervisor_requests, host_marker).context("start a thread")?,
-        );
-        let observe_thread = |thread| drop(supervisor.send(SupervisorRequest::Observe(thread)));
-        observe_thread(
-            spawn_worker(&shared, WorkerKind::Fault, supervisor.clone()).context("start a thread")?,
-        );
         let (result_sender, result_receiver) = mpsc::channel();
         let run_control_thread = move || {
             let _ = result_sender.send(shared.reopen_descriptors());
             control.run(receive_buffer);
+            shared.thread_requests.send_request(ThreadRequest::Exit);
         };
-        observe_thread(ObservedThread::spawn("coldpool-ctl", run_control_thread).context("start a thread")?);
+        client.spawn_threads(host_marker, run_control_thread).context("start a thread")?;
         result_receiver.recv().map_err(|_| Error::NotConnected)?.context("open /proc/thread-self/fd")?;
         Ok(client)
+    }
+
+    fn spawn_threads(
+        &self,
+        marker: HostMarker,
+        run_control_thread: impl FnOnce() + Send + 'static,
+    ) -> std::io::Result<()> {
+        let requests = &self.shared.thread_requests;
+        self.supervisor.spawn_thread(&self.shared, marker)?;
+        let observe_thread = |thread| requests.send_request(ThreadRequest::Observe(thread));
+        (spawn_worker(&self.shared, WorkerKind::Fault).map(observe_thread))
+            .and_then(|()| ObservedThread::spawn("coldpool-ctl", run_control_thread).map(observe_thread))
+            .inspect_err(|_| requests.send_request(ThreadRequest::Exit))
+    }
+
+    /// Makes the client start a thread that calls `body`, for a caller that must not, such as a signal handler. At a
+    /// limit on tasks, the attempt is repeated each second. Closing the client waits for the thread.
+    pub fn request_thread(&self, name: &'static str, body: fn()) {
+        self.shared.thread_requests.send_request(ThreadRequest::SpawnThread(name, body));
+    }
+
+    /// The ID of a thread that runs for as long as the client, and has the credentials of all of its threads.
+    pub fn get_thread_id(&self) -> Option<Pid> {
+        self.keeper.as_ref().map(DescriptorKeeper::get_thread_id)
     }
 
     /// Declares that the VM's vCPUs are offered VMX or SVM. Call it before one of them runs.
@@ -451,14 +462,12 @@ impl Client {
 impl Drop for Client {
     fn drop(&mut self) {
         if self.unregister_all_regions().is_err() {
-            return std::mem::forget((self.keeper.take(), self.supervisor.take()));
+            return std::mem::forget((self.keeper.take(), std::mem::take(&mut self.supervisor)));
         }
         let _ = self.send(Request::ShutDown);
         self.shared.shut_down_workers();
         // The spill thread's call can wait for a disk that hangs, and so can closing the spill file.
-        if let Some(mut supervisor) = self.supervisor.take() {
-            supervisor.join_within(CLOSE_TIMEOUT);
-        }
+        self.supervisor.join_within(CLOSE_TIMEOUT);
     }
 }
 

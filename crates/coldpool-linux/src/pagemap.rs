@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io;
 use std::mem::ManuallyDrop;
 use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::OnceLock;
 
 use linux_raw_sys::general as kernel;
@@ -90,6 +91,11 @@ impl Pagemap {
             Err(error) if error.kind() != io::ErrorKind::PermissionDenied => Err(error),
             _ => Ok(pagemap),
         }
+    }
+
+    /// `None` until it could be opened.
+    pub fn get_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        self.0.get().map(File::as_fd)
     }
 
     fn get_file(&self) -> io::Result<&File> {

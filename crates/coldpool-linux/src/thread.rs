@@ -2,17 +2,19 @@
 
 mod cache;
 mod handle;
+mod keeper;
 mod shared_task;
 
 use std::ffi::CString;
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, LazyLock, mpsc};
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
-use std::{io, iter, thread};
+use std::{io, thread};
 
 pub use self::cache::fill_thread_caches;
+use self::cache::{attach_heap, has_prepared_heaps};
 pub use self::handle::ThreadHandle;
+pub use self::keeper::DescriptorKeeper;
 pub use self::shared_task::SharedTask;
 use crate::program_exit::run_as_library_thread;
 use crate::signals::block_signals;
@@ -46,8 +48,10 @@ pub fn spawn_critical_thread(name: &str, body: impl FnOnce() + Send + 'static) -
     let (_signals, name) = (block_signals(), CString::new(name)?);
     let run_thread = move || {
         let _ = rustix::thread::set_name(&name);
-        // SAFETY: the block is freed once, and not used. It gets the thread its heap while there is room for one.
-        unsafe { libc::free(std::hint::black_box(libc::malloc(1))) };
+        if !has_prepared_heaps() {
+            // The thread gets its heap while there is room for one.
+            attach_heap();
+        }
         if std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| run_as_library_thread(body))).is_err() {
             std::process::abort();
         }
@@ -88,6 +92,12 @@ impl ObservedThread {
         }
     }
 
+    /// After `timeout`, the thread finishes in the background.
+    pub fn join_or_detach(mut self, timeout: Duration) {
+        self.handle.join_within(timeout);
+        self.handle.detach();
+    }
+
     /// Waits until the thread has ended.
     pub fn join(&mut self) -> ThreadStatus {
         self.handle.join();
@@ -102,62 +112,6 @@ impl Drop for ObservedThread {
             std::process::abort();
         }
         self.join();
-    }
-}
-
-/// Keeps files open even if the host program closes every descriptor of the process.
-///
-/// A parked thread holds the files in a descriptor table of its own until this value is dropped.
-pub struct DescriptorKeeper {
-    tasks: mpsc::Sender<Box<dyn FnOnce() + Send>>,
-}
-
-impl DescriptorKeeper {
-    /// The thread also holds `release_pipe`, to which it writes a byte unless it is killed. An error writes one too.
-    pub fn spawn(
-        thread_name: &str,
-        descriptors: &[BorrowedFd<'_>],
-        release_pipe: Option<OwnedFd>,
-    ) -> io::Result<Self> {
-        let pipe_number = release_pipe.as_ref().map(AsRawFd::as_raw_fd);
-        let mut numbers: Vec<_> =
-            descriptors.iter().map(AsRawFd::as_raw_fd).chain(pipe_number).map(i32::cast_unsigned).collect();
-        numbers.sort_unstable();
-        let (result_sender, result_receiver) = mpsc::channel();
-        let (tasks, task_receiver) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
-        let spawn_result = spawn_critical_thread(thread_name, move || {
-            let close_range = |first: u32, last: u32| {
-                // SAFETY: UNSHARE gives this thread a private table first, and the thread uses no descriptor.
-                match unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) }
-                {
-                    0 => Ok(()),
-                    _ => Err(io::Error::last_os_error()),
-                }
-            };
-            // The highest range comes first, so that the kernel does not copy it into the new table.
-            let starts = iter::once(0).chain(numbers.iter().map(|number| number + 1)).collect::<Vec<_>>();
-            let gaps = starts.into_iter().zip([numbers, vec![u32::MAX]].concat());
-            let result = gaps
-                .rev()
-                .filter(|(start, end)| start < end)
-                .try_for_each(|(start, end)| close_range(start, end - 1));
-            let pipe_number = pipe_number.filter(|_| result.is_ok());
-            let _ = result_sender.send(result);
-            task_receiver.iter().for_each(|task| task());
-            // SAFETY: the pipe is open in the table of this thread.
-            let _ =
-                pipe_number.map(|number| rustix::io::write(unsafe { BorrowedFd::borrow_raw(number) }, &[0]));
-        });
-        let result = spawn_result.and_then(|_| result_receiver.recv().map_err(io::Error::other)?);
-        if let (Err(_), Some(pipe)) = (&result, release_pipe) {
-            let _ = rustix::io::write(pipe, &[0]);
-        }
-        result.map(|()| Self { tasks })
-    }
-
-    /// Makes the thread call `task`, which must neither use nor close any other descriptor than the kept ones.
-    pub fn submit_task(&self, task: impl FnOnce() + Send + 'static) {
-        let _ = self.tasks.send(Box::new(task));
     }
 }
 

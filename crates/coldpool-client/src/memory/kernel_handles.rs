@@ -1,6 +1,6 @@
 //! The descriptors through which one shard manipulates the address space.
 
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -125,6 +125,11 @@ impl KernelHandles {
         if !status.is_ok_and(|status| status.st_ino == self.guest_faults_inode_number) {
             abort_process("the program closed or replaced the client's userfaultfd");
         }
+    }
+
+    /// The descriptors that [`Self::interrupt_spinning_move`] uses, unless one could not be opened yet.
+    pub fn get_move_descriptors(&self) -> Option<[BorrowedFd<'_>; 2]> {
+        Some([self.staging_faults.as_fd(), self.pagemap.get_descriptor()?])
     }
 
     /// Ends a move into a staging area that has been spinning since an earlier call. The kernel tests the destination

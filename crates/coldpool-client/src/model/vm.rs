@@ -1,7 +1,7 @@
 //! A client of two shards, with its workers as model threads.
 
 use std::ops::Deref;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::mapping::Mapping;
@@ -95,7 +95,7 @@ impl Vm {
 
     /// Stands in for `epoll_wait`. The client's requests for more workers go nowhere.
     fn run_fault_worker(&self) {
-        let mut worker = FaultWorker::new(Arc::clone(&self.shared), mpsc::channel().0).unwrap();
+        let mut worker = FaultWorker::new(Arc::clone(&self.shared)).unwrap();
         let mut wake_time = None::<Instant>;
         while !self.is_shut_down() {
             let shard_index = wait_until("an event", || {

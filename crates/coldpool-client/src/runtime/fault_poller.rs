@@ -34,6 +34,10 @@ impl FaultPoller {
         Ok(poller)
     }
 
+    pub fn get_waker(&self) -> BorrowedFd<'_> {
+        self.waker.as_fd()
+    }
+
     /// Makes one worker look for work.
     pub fn wake_worker(&self) {
         self.waker.wake();

@@ -14,5 +14,6 @@ pub mod state;
 pub mod supervisor;
 #[cfg(test)]
 mod tests;
+pub mod thread_requests;
 pub mod worker_counts;
 pub mod workers;

@@ -19,6 +19,7 @@ use smallvec::SmallVec;
 
 use super::fault_poller::FaultPoller;
 use super::state::{ClientState, ControlCounters, SpillThreadState};
+use super::thread_requests::ThreadRequests;
 use super::worker_counts::WorkerCounts;
 use crate::addresses::Addresses;
 use crate::allowance::MemoryUsage;
@@ -60,8 +61,9 @@ pub struct Shared {
     pub disk_condition: Condvar,
     /// Signalled when readahead work appears.
     pub readahead_condition: Condvar,
-    /// Signalled when the spill thread may have a task.
+    /// See [`Self::wake_spill_thread`].
     pub spill_condition: Condvar,
+    pub thread_requests: ThreadRequests,
     /// What the bulk workers join.
     pub bulk_task: SharedTask,
     /// Lock it before `state`.
@@ -120,6 +122,7 @@ impl Shared {
             disk_condition: Condvar::new(),
             readahead_condition: Condvar::new(),
             spill_condition: Condvar::new(),
+            thread_requests: ThreadRequests::default(),
             bulk_task: SharedTask::default(),
             descriptors: Mutex::new(descriptors),
             threads: ThreadDirectory::open().ok(),
@@ -148,6 +151,12 @@ impl Shared {
         self.fault_poller.wake_worker();
         self.disk_condition.notify_all();
         self.readahead_condition.notify_all();
+    }
+
+    /// Call it when the spill thread may have a task. It is started if it has exited.
+    pub fn wake_spill_thread(&self) {
+        self.spill_condition.notify_one();
+        self.thread_requests.request_missing_spill_thread();
     }
 
     pub fn set_connected(&self, is_connected: bool) {
@@ -371,7 +380,7 @@ impl<'a> StateGuard<'a> {
             shared.handles[index].wake_faults(addresses);
         }
         if wake_ups.spill_thread {
-            shared.spill_condition.notify_one();
+            shared.wake_spill_thread();
         }
         if wake_ups.control_thread {
             shared.control_waker.wake();

@@ -12,6 +12,7 @@ use crate::allowance::Reservation;
 use crate::core::{Claimant, Core};
 use crate::heuristics::speculation::Speculation;
 use crate::shard::{Shard, ShardEvent, ShardSet};
+use crate::store::spill_file::SpillWriter;
 
 /// What the spill thread and the control thread hand to each other.
 #[derive(Default)]
@@ -19,6 +20,8 @@ pub struct SpillThreadState {
     /// Files that the service sent after the first. The last one may replace it.
     pub offered_files: Vec<File>,
     pub is_shut_down: bool,
+    /// Left for the next spill thread while none runs.
+    pub idle_writer: Option<SpillWriter>,
     /// Pages that have returned from the disk, for the publisher.
     pub restored_pages: Vec<Addresses>,
     /// Where the search for spilled pages continues.

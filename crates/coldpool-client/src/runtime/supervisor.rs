@@ -1,57 +1,104 @@
-//! The thread that starts workers, and aborts the process if one of the client's threads is killed or
-//! the userfaultfd is closed.
+//! The thread that starts the temporary threads, and aborts the process if one of the client's threads is killed or
+//! the userfaultfd is closed. The keeper thread watches the supervisor in turn.
 //!
 //! Creating a thread is slow and waits for the mmap lock, so a fault worker must not do it.
 
 use std::ffi::CString;
 use std::io;
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError};
+use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
 use coldpool_linux::mapping::refill_address_reserve;
 use coldpool_linux::program_exit::ProgramExitMonitor;
-use coldpool_linux::thread::{ObservedThread, ThreadHandle, ThreadStatus, spawn_critical_thread};
+use coldpool_linux::sync::Mutex;
+use coldpool_linux::thread::{DescriptorKeeper, ObservedThread, ThreadStatus};
 use coldpool_protocol::HostMarker;
 
+use super::shared::Shared;
+use super::spill_thread::{SPILL_THREAD_NAME, resume_spill_thread};
+use super::thread_requests::{THREAD_KILLED_MESSAGE, ThreadBody, ThreadRequest};
+use super::workers::{IDLE_TIMEOUT, spawn_worker};
 use crate::error::abort_process;
 use crate::memory::has_split_livelock;
-use crate::runtime::shared::Shared;
-use crate::runtime::workers::{SupervisorRequest, spawn_worker};
 
 /// A wake-up costs 0.1 ms with cold caches, so all checks of an idle VM share this one.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How often the keeper checks the supervisor on a kernel whose moves cannot spin.
+const GUARD_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Starts the supervisor, and a thread that waits for it: a seccomp filter can kill the supervisor too.
-/// That thread does not need the client's lock, so it also ends a move that spins under it.
-/// The supervisor has the name of `marker`. Both exit once `requests` has no sender and every observed thread has exited.
-pub fn spawn_supervisor(
+#[derive(Default)]
+pub struct Supervisor {
+    /// The keeper drops nothing of it, since it would close the descriptors in its own table.
+    running: Arc<Mutex<Option<RunningSupervisor>>>,
+    /// The keeper ends spinning moves. The supervisor may wait for a lock that such a move holds.
+    has_move_guard: bool,
+}
+
+struct RunningSupervisor {
+    thread: ObservedThread,
     shared: Arc<Shared>,
-    requests: Receiver<SupervisorRequest>,
-    marker: HostMarker,
-) -> io::Result<ThreadHandle> {
-    let exit_monitor = ProgramExitMonitor::open()?;
-    let (sender, receiver) = mpsc::channel::<ObservedThread>();
-    let (exit_sender, exit_receiver) = mpsc::channel::<()>();
-    let guard_shared = Arc::clone(&shared);
-    let guard = spawn_critical_thread("coldpool-guard", move || {
-        if let Ok(mut supervisor) = receiver.recv() {
-            while has_split_livelock()
-                && exit_receiver.recv_timeout(CHECK_INTERVAL) == Err(RecvTimeoutError::Timeout)
-                && supervisor.poll_status() == ThreadStatus::Running
-            {
-                guard_shared.handles.iter().for_each(|handles| handles.interrupt_spinning_move());
+}
+
+impl Supervisor {
+    /// Starts the thread that holds the userfaultfds open, and watches the supervisor. See [`DescriptorKeeper::spawn`].
+    pub fn spawn_keeper(
+        &mut self,
+        shared: &Shared,
+        name: &str,
+        exit_pipe: Option<OwnedFd>,
+    ) -> io::Result<DescriptorKeeper> {
+        let move_descriptors = shared.handles[0].get_move_descriptors().filter(|_| has_split_livelock());
+        let descriptors: Vec<_> = (shared.handles.iter().map(|handles| handles.guest_faults.as_fd()))
+            .chain([shared.fault_poller.get_waker()])
+            .chain(move_descriptors.into_iter().flatten())
+            .collect();
+        self.has_move_guard = move_descriptors.is_some();
+        let (running, has_move_guard) = (Arc::clone(&self.running), self.has_move_guard);
+        let check = move || {
+            let Some(RunningSupervisor { thread, shared }) = &mut *running.lock() else { return };
+            abort_if_killed(thread, shared);
+            if has_move_guard {
+                interrupt_spinning_moves(shared);
             }
-            abort_if_killed(supervisor.join());
-        }
-        close_spill_files(&guard_shared);
-    })?;
-    let _ = sender.send(ObservedThread::spawn(&marker.format_name(0), move || {
-        supervise_threads(&shared, &requests, &exit_monitor, &marker);
-        drop(exit_sender);
-    })?);
-    Ok(guard)
+        };
+        let interval = if has_move_guard { CHECK_INTERVAL } else { GUARD_INTERVAL };
+        DescriptorKeeper::spawn(name, &descriptors, exit_pipe, (interval, check))
+    }
+
+    /// The thread has the name of `marker`. It exits after [`ThreadRequest::Exit`], once all observed threads have.
+    pub fn spawn_thread(&self, shared: &Arc<Shared>, marker: HostMarker) -> io::Result<()> {
+        let (exit_monitor, thread_shared) = (ProgramExitMonitor::open()?, Arc::clone(shared));
+        let guards_moves = has_split_livelock() && !self.has_move_guard;
+        let thread = ObservedThread::spawn(&marker.format_name(0), move || {
+            supervise_threads(&thread_shared, &exit_monitor, &marker, guards_moves);
+            close_spill_files(&thread_shared);
+        })?;
+        *self.running.lock() = Some(RunningSupervisor { thread, shared: Arc::clone(shared) });
+        Ok(())
+    }
+
+    /// Waits up to `timeout` for the exit of the thread, which otherwise finishes in the background.
+    pub fn join_within(&self, timeout: Duration) {
+        let running = self.running.lock().take();
+        running.into_iter().for_each(|running| running.thread.join_or_detach(timeout));
+    }
+}
+
+/// The keeper has no standard error, so a fault worker gets the time to print the cause.
+fn abort_if_killed(supervisor: &mut ObservedThread, shared: &Shared) {
+    if supervisor.poll_status() == ThreadStatus::Killed {
+        shared.thread_requests.report_killed_supervisor();
+        shared.fault_poller.wake_worker();
+        std::thread::sleep(CHECK_INTERVAL);
+        std::process::abort();
+    }
+}
+
+fn interrupt_spinning_moves(shared: &Shared) {
+    shared.handles.iter().for_each(|handles| handles.interrupt_spinning_move());
 }
 
 /// That can wait for the disk, and the thread that closes the client may neither wait nor start a thread.
@@ -64,27 +111,35 @@ fn close_spill_files(shared: &Shared) {
 
 fn supervise_threads(
     shared: &Arc<Shared>,
-    requests: &Receiver<SupervisorRequest>,
     exit_monitor: &ProgramExitMonitor,
     marker: &HostMarker,
+    guards_moves: bool,
 ) {
+    let requests = shared.thread_requests.take_receiver();
     let (mut threads, mut named_bytes) = (Vec::new(), 0);
+    let mut unstarted_threads = Vec::<(&str, ThreadBody)>::new();
     loop {
-        match requests.recv_timeout(CHECK_INTERVAL) {
-            Ok(SupervisorRequest::Observe(thread)) => threads.push(thread),
-            Ok(SupervisorRequest::SpawnWorker(kind, sender)) => {
-                refill_address_reserve();
-                threads.extend(spawn_worker(shared, kind, sender))
-            }
-            Err(RecvTimeoutError::Timeout) => refill_address_reserve(),
-            Err(RecvTimeoutError::Disconnected) => break,
+        let request = requests.recv_timeout(CHECK_INTERVAL);
+        refill_address_reserve();
+        match request {
+            Ok(ThreadRequest::Observe(thread)) => threads.push(thread),
+            Ok(ThreadRequest::SpawnWorker(kind)) => threads.extend(spawn_worker(shared, kind)),
+            Ok(ThreadRequest::ResumeSpilling) => threads.extend(spawn_spill_thread(shared)),
+            Ok(ThreadRequest::SpawnThread(name, body)) => unstarted_threads.push((name, body)),
+            Err(RecvTimeoutError::Timeout) => {}
+            Ok(ThreadRequest::Exit) | Err(RecvTimeoutError::Disconnected) => return,
         }
-        threads.retain_mut(|thread| {
-            let status = thread.poll_status();
-            abort_if_killed(status);
-            status == ThreadStatus::Running
+        unstarted_threads.retain(|&(name, body)| {
+            ObservedThread::spawn(name, body).map(|thread| threads.push(thread)).is_err()
+        });
+        threads.retain_mut(|thread| match thread.poll_status() {
+            ThreadStatus::Killed => abort_process(THREAD_KILLED_MESSAGE),
+            status => status == ThreadStatus::Running,
         });
         shared.handles.iter().for_each(|handles| handles.check_userfaultfd());
+        if guards_moves {
+            interrupt_spinning_moves(shared);
+        }
         let held_bytes = shared.shared_file_bytes.load(Ordering::Relaxed);
         if std::mem::replace(&mut named_bytes, held_bytes) != held_bytes {
             let _ = CString::new(marker.format_name(held_bytes)).map(|name| rustix::thread::set_name(&name));
@@ -96,8 +151,10 @@ fn supervise_threads(
     }
 }
 
-fn abort_if_killed(status: ThreadStatus) {
-    if status == ThreadStatus::Killed {
-        abort_process("a thread of the client was killed, possibly by a seccomp filter");
-    }
+/// At a limit on tasks, the caller runs the spill tasks that are due, since the VM's allowance relies on them.
+fn spawn_spill_thread(shared: &Arc<Shared>) -> Option<ObservedThread> {
+    let thread_shared = Arc::clone(shared);
+    ObservedThread::spawn(SPILL_THREAD_NAME, move || resume_spill_thread(&thread_shared, IDLE_TIMEOUT))
+        .inspect_err(|_| resume_spill_thread(shared, Duration::ZERO))
+        .ok()
 }

@@ -5,6 +5,7 @@
 
 use std::fs::File;
 use std::io::Read;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, RwLock, mpsc};
 
 use procfs_core::FromRead;
@@ -15,13 +16,27 @@ use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 use super::spawn_critical_thread;
 use crate::signals::block_signals;
 
-/// More than a client ever runs at once.
-const THREAD_COUNT: usize = 28;
+/// The threads that call the C library's allocator at once: keeper, supervisor, control, registration, log and restore,
+/// and one more. Workers never do, since the caller of [`fill_thread_caches`] has an allocator of its own.
+const THREAD_COUNT: usize = 7;
 /// Larger than any hole, so that it lies below all mappings.
 const MAX_GAP_BYTES: usize = 1 << 38;
 /// Smaller than any heap.
 const MIN_GAP_BYTES: usize = 16 << 20;
 const MAX_GAP_COUNT: usize = 4096;
+
+static HAS_PREPARED_HEAPS: AtomicBool = AtomicBool::new(false);
+
+/// Whether a thread must leave the heaps to those that need one.
+pub(super) fn has_prepared_heaps() -> bool {
+    HAS_PREPARED_HEAPS.load(Ordering::Relaxed)
+}
+
+/// Makes the C library assign a heap to the calling thread.
+pub(super) fn attach_heap() {
+    // SAFETY: the block is freed once, and not used.
+    unsafe { libc::free(std::hint::black_box(libc::malloc(1))) };
+}
 
 /// Occupies the highest gap of its length, until it is dropped.
 struct GapReservation {
@@ -93,10 +108,15 @@ pub fn fill_thread_caches() {
     let exit_guard = exit_lock.write();
     let spawn_thread = |_| {
         let (exit_lock, sender) = (Arc::clone(&exit_lock), sender.clone());
-        spawn_critical_thread("coldpool-cache", move || drop((sender.send(()), exit_lock.read()))).ok()
+        let hold_heap = move || {
+            attach_heap();
+            drop((sender.send(()), exit_lock.read()));
+        };
+        spawn_critical_thread("coldpool-cache", hold_heap).ok()
     };
     let threads: Vec<_> = (0..THREAD_COUNT).map_while(spawn_thread).collect();
     receiver.iter().take(threads.len()).for_each(drop);
     drop(exit_guard);
     threads.into_iter().for_each(|mut thread| thread.join());
+    HAS_PREPARED_HEAPS.store(true, Ordering::Relaxed);
 }

@@ -82,6 +82,10 @@ impl ThreadHandle {
         self.try_join()
     }
 
+    pub(super) fn detach(&mut self) {
+        drop(Self(self.0.take()));
+    }
+
     fn join_with(&mut self, join: unsafe extern "C" fn(libc::pthread_t, *mut *mut c_void) -> i32) -> bool {
         // A forked child has the handle, but not the thread.
         mem::forget(self.0.take_if(|thread| thread.pid != process::id()));

@@ -56,7 +56,6 @@ use crate::addresses::Addresses;
 use crate::error::Error;
 use crate::runtime::endpoint::Endpoint;
 use crate::runtime::shared::Shared;
-use crate::runtime::workers::SupervisorRequest;
 use crate::shard::StripedRegion;
 
 /// How soon a send is repeated that the kernel refused for too many descriptors in flight.
@@ -137,7 +136,6 @@ impl ControlThread {
         vm_name: VmName,
         has_exit_helper: bool,
         (request_sender, requests): (Sender<Request>, Receiver<Request>),
-        supervisor: Sender<SupervisorRequest>,
     ) -> Self {
         Self {
             shared,
@@ -149,7 +147,7 @@ impl ControlThread {
             admission: None,
             late_admission: LateAdmission::default(),
             unpooled_admission: UnpooledAdmission::default(),
-            spill_supply: SpillSupply::new(supervisor),
+            spill_supply: SpillSupply::new(),
             idle_tracker: None,
             clean_page_clock: CleanPageClock::default(),
             discard_tracker: DiscardTracker::default(),

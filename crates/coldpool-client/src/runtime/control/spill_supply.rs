@@ -1,9 +1,8 @@
-//! Obtains spill files from the service, starts the spill thread, and watches whether spill space is usable.
+//! Obtains spill files from the service, wakes the spill thread, and watches whether spill space is usable.
 
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::thread::{ObservedThread, ThreadHandle, spawn_critical_thread};
@@ -13,9 +12,9 @@ use super::connection::Connection;
 use crate::runtime::shared::Shared;
 use crate::runtime::spill_thread::{
     SPILL_THREAD_NAME, close_in_background, get_stall_deadline, plan_spill_task, replace_spill_thread,
-    run_spill_thread, should_abandon_call, spill_during_freeze,
+    should_abandon_call, spill_during_freeze,
 };
-use crate::runtime::workers::SupervisorRequest;
+use crate::runtime::thread_requests::ThreadRequest;
 use crate::store::spill_file::{SpillFile, SpillWriter};
 
 /// How often an active VM looks for descriptors that the program has opened or closed without telling the client.
@@ -24,10 +23,9 @@ const DIRECT_IO_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const THREAD_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct SpillSupply {
-    supervisor: Sender<SupervisorRequest>,
     next_check_time: Instant,
     next_deadline: Option<Instant>,
-    /// The spill thread could not start, so no file is requested before then.
+    /// The spill buffer could not be mapped, so no file is requested before then.
     request_time: Option<Instant>,
     freeze_thread: Option<ThreadHandle>,
     /// No thread starts to replace the spill thread before then.
@@ -35,9 +33,8 @@ pub struct SpillSupply {
 }
 
 impl SpillSupply {
-    pub fn new(supervisor: Sender<SupervisorRequest>) -> Self {
+    pub fn new() -> Self {
         Self {
-            supervisor,
             next_check_time: Instant::now(),
             next_deadline: None,
             request_time: None,
@@ -58,25 +55,20 @@ impl SpillSupply {
             return state.spill_thread.offered_files.push(file);
         }
         drop(state);
-        let result = self.spawn_spill_thread(shared, run_spill_thread);
+        let result = SpillWriter::new();
         let mut state = shared.lock();
         match result {
-            Ok(()) => {
+            Ok(writer) => {
+                state.spill_thread.idle_writer = Some(writer);
+                shared.thread_requests.mark_spill_thread_missing();
                 shared.store.replace_spill_file(Some(SpillFile::new(file)));
                 state.core.record_spill_recovery();
             }
             Err(error) => {
-                state.core.disk.record_missing_file(format!("cannot start the spill thread: {error}"));
+                state.core.disk.record_missing_file(format!("cannot map the spill buffer: {error}"));
                 self.request_time = Some(Instant::now() + THREAD_RETRY_INTERVAL);
             }
         }
-    }
-
-    fn spawn_spill_thread(&self, shared: &Arc<Shared>, body: fn(&Shared, SpillWriter)) -> io::Result<()> {
-        let (shared, writer) = (Arc::clone(shared), SpillWriter::new()?);
-        let thread = ObservedThread::spawn(SPILL_THREAD_NAME, move || body(&shared, writer))?;
-        let _ = self.supervisor.send(SupervisorRequest::Observe(thread));
-        Ok(())
     }
 
     /// Notices direct I/O and a disk that hangs, and asks for a spill file if the client needs one.
@@ -126,11 +118,11 @@ impl SpillSupply {
                 .min();
         state.unlock_fair();
         if has_task {
-            shared.spill_condition.notify_one();
+            shared.wake_spill_thread();
         }
         if needs_replacement {
             self.replacement_time = now + THREAD_RETRY_INTERVAL;
-            let _ = self.spawn_spill_thread(shared, replace_spill_thread);
+            let _ = spawn_replacement(shared);
         }
         if is_stalled && self.freeze_thread.as_mut().is_none_or(ThreadHandle::try_join) {
             let shared = Arc::clone(shared);
@@ -140,4 +132,12 @@ impl SpillSupply {
             self.freeze_thread = SpillWriter::new().and_then(spawn_thread).ok();
         }
     }
+}
+
+fn spawn_replacement(shared: &Arc<Shared>) -> io::Result<()> {
+    let (thread_shared, writer) = (Arc::clone(shared), SpillWriter::new()?);
+    let thread =
+        ObservedThread::spawn(SPILL_THREAD_NAME, move || replace_spill_thread(&thread_shared, writer))?;
+    shared.thread_requests.send_request(ThreadRequest::Observe(thread));
+    Ok(())
 }

@@ -13,4 +13,4 @@ pub use self::disk_calls::{SPILL_THREAD_NAME, close_in_background, should_abando
 pub use self::freeze::{get_stall_deadline, spill_during_freeze};
 #[cfg(test)]
 pub use self::tasks::run_task;
-pub use self::tasks::{plan_spill_task, replace_spill_thread, run_spill_thread};
+pub use self::tasks::{plan_spill_task, replace_spill_thread, resume_spill_thread};

@@ -1,19 +1,38 @@
 //! The spill thread's loop, which runs the tasks that the core plans.
 
 use std::io;
+use std::time::Duration;
 
 use super::batches::{read_batch, write_batch};
 use super::disk_calls::{abandon_call, call_disk, close_in_background, is_abandoned, should_abandon_call};
 use super::reservation::{is_disk_full, move_to_file, resize_file, retry_disk, take_offered_file};
 use crate::allowance::SpillStatus;
 use crate::core::{SpillFileSummary, SpillTask};
-use crate::runtime::shared::Shared;
+use crate::runtime::shared::{Shared, StateGuard};
 use crate::runtime::state::ClientState;
+use crate::runtime::workers::IDLE_TIMEOUT;
 use crate::store::spill_file::SpillWriter;
 
-/// Returns when the client shuts down, or when a call returns that has been abandoned.
-pub fn run_spill_thread(shared: &Shared, mut writer: SpillWriter) {
-    while wait_for_task(shared).is_some_and(|task| run_task(shared, task, &mut writer)) {}
+/// Continues with the writer that the previous spill thread has left. See [`run_spill_thread`].
+pub fn resume_spill_thread(shared: &Shared, idle_timeout: Duration) {
+    let writer = shared.lock().spill_thread.idle_writer.take();
+    writer.into_iter().for_each(|writer| run_spill_thread(shared, writer, idle_timeout));
+}
+
+/// Returns after `idle_timeout` without a task or a deadline, when the client shuts down, or when a call returns that
+/// has been abandoned.
+fn run_spill_thread(shared: &Shared, mut writer: SpillWriter, idle_timeout: Duration) {
+    loop {
+        let mut state = shared.lock();
+        let Some(task) = wait_for_task(shared, &mut state, idle_timeout) else {
+            state.spill_thread.idle_writer = Some(writer);
+            return shared.thread_requests.mark_spill_thread_missing();
+        };
+        drop(state);
+        if !run_task(shared, task, &mut writer) {
+            return;
+        }
+    }
 }
 
 /// Takes the place of the spill thread, if its call still hangs.
@@ -27,7 +46,7 @@ pub fn replace_spill_thread(shared: &Shared, mut writer: SpillWriter) {
     close_in_background(older_files);
     let result = move_to_file(shared, &mut writer, file);
     if finish_task(shared, SpillTask::Retry, result) {
-        run_spill_thread(shared, writer);
+        run_spill_thread(shared, writer, IDLE_TIMEOUT);
     }
 }
 
@@ -37,14 +56,15 @@ pub fn plan_spill_task(shared: &Shared, state: &ClientState) -> Option<SpillTask
     state.core.plan_spill_task(file, shared.is_connected())
 }
 
-fn wait_for_task(shared: &Shared) -> Option<SpillTask> {
-    let mut state = shared.lock();
+fn wait_for_task(shared: &Shared, state: &mut StateGuard, idle_timeout: Duration) -> Option<SpillTask> {
+    let exit_time = state.core.get_time() + idle_timeout;
     while !state.spill_thread.is_shut_down {
-        if let Some(task) = plan_spill_task(shared, &state) {
+        if let Some(task) = plan_spill_task(shared, state) {
             return Some(task);
         }
-        let deadline = state.core.get_spill_deadline();
-        state.wait_until(&shared.spill_condition, deadline);
+        let exit_time = Some(exit_time).filter(|time| *time > state.core.get_time());
+        let deadline = state.core.get_spill_deadline().or(exit_time)?;
+        state.wait_until(&shared.spill_condition, Some(deadline));
     }
     None
 }

@@ -4,7 +4,6 @@
 //! whose caches are warm. That worker resolves the fault itself, without a hand-over.
 
 use std::sync::Arc;
-use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 use std::{io, iter, thread};
 
@@ -12,13 +11,14 @@ use coldpool_linux::mapping::collapse_huge_pages;
 use coldpool_linux::thread::request_low_latency;
 use coldpool_linux::userfaultfd::{Event, MAX_EVENTS_PER_READ};
 
-use super::lifecycle::{IDLE_TIMEOUT, SupervisorRequest, release_worker};
+use super::lifecycle::{IDLE_TIMEOUT, release_worker};
 use crate::addresses::Addresses;
 use crate::addresses::MAX_SHARD_COUNT;
 use crate::memory::ZeroedChunk;
 use crate::runtime::events::{apply_events, expire_speculation};
 use crate::runtime::faults::begin_next_fault;
 use crate::runtime::shared::Shared;
+use crate::runtime::thread_requests::ThreadRequest;
 use crate::runtime::worker_counts::WorkerKind;
 use crate::shard::{FaultTask, FaultWork, Shard, allocate_huge_page};
 use crate::store::loader::Loader;
@@ -54,7 +54,6 @@ impl FaultBuffers {
 
 pub struct FaultWorker {
     shared: Arc<Shared>,
-    supervisor: Sender<SupervisorRequest>,
     buffers: FaultBuffers,
     events: Vec<Event>,
     /// `None` for the first worker, which stays.
@@ -62,22 +61,17 @@ pub struct FaultWorker {
 }
 
 impl FaultWorker {
-    pub fn new(shared: Arc<Shared>, supervisor: Sender<SupervisorRequest>) -> io::Result<Self> {
+    pub fn new(shared: Arc<Shared>) -> io::Result<Self> {
         let idle_timeout = (shared.lock().workers.get_count(WorkerKind::Fault) > 1).then_some(IDLE_TIMEOUT);
         let buffers = FaultBuffers::new(Loader::for_faults(shared.checksum_key)?);
-        Ok(Self {
-            shared,
-            supervisor,
-            buffers,
-            events: Vec::with_capacity(MAX_EVENTS_PER_READ),
-            idle_timeout,
-        })
+        Ok(Self { shared, buffers, events: Vec::with_capacity(MAX_EVENTS_PER_READ), idle_timeout })
     }
 
     pub fn run(mut self) {
         request_low_latency();
         let (mut idle_time, mut shard_index) = (Instant::now(), 0);
         while !self.shared.is_shut_down() {
+            self.shared.thread_requests.abort_if_supervisor_killed();
             let should_spin = idle_time.elapsed() < SPIN_DURATION;
             let wake_time = self.resolve_faults(shard_index);
             idle_time = Instant::now();
@@ -172,7 +166,7 @@ impl FaultWorker {
                 shared.fault_poller.wake_worker();
             }
             for kind in new_workers {
-                let _ = self.supervisor.send(SupervisorRequest::SpawnWorker(kind, self.supervisor.clone()));
+                shared.thread_requests.send_request(ThreadRequest::SpawnWorker(kind));
             }
             if let Some(chunk) = split_chunk {
                 let _ = collapse_huge_pages(chunk);

@@ -11,7 +11,7 @@ mod spawning;
 pub use self::disk::run_worker as run_disk_worker;
 #[cfg(test)]
 pub use self::fault::FaultWorker;
-pub use self::lifecycle::SupervisorRequest;
+pub use self::lifecycle::IDLE_TIMEOUT;
 #[cfg(test)]
 pub use self::readahead::finish_step;
 pub use self::spawning::spawn_worker;
