@@ -13,7 +13,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{env, io, mem, thread};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -171,19 +171,41 @@ fn serve_clients(service_socket_path: &Path) -> io::Result<()> {
     rustix::thread::set_name(PROCESS_NAME)?;
     let socket = PacketSocket::from(io::stdin().as_fd().try_clone_to_owned()?);
     thread::scope(|scope| {
+        let (mut socket, mut clients) = (Some(socket), Vec::<WatchedClient>::new());
         let mut threads = Vec::<thread::ScopedJoinHandle<()>>::new();
-        loop {
-            wait_for_input([socket.as_fd()], None);
-            let mut bytes = [0; libc::PATH_MAX as usize];
-            let packet = socket.receive_packet(&mut bytes)?;
-            if packet.length == 0 {
-                return Ok(());
+        let mut check_time = Instant::now() + CORE_DUMP_CHECK_INTERVAL;
+        while socket.is_some() || !clients.is_empty() {
+            let descriptors = clients.iter().flat_map(WatchedClient::get_descriptors);
+            let timeout = (!clients.is_empty()).then(|| check_time.saturating_duration_since(Instant::now()));
+            let has_input = find_input(descriptors.chain(socket.iter().map(AsFd::as_fd)), timeout);
+            let (client_inputs, socket_input) = has_input.split_at(2 * clients.len());
+            let is_check_due = check_time <= Instant::now();
+            if is_check_due {
+                check_time = Instant::now() + CORE_DUMP_CHECK_INTERVAL;
             }
+            let mut client_inputs = client_inputs.chunks(2).map(|inputs| inputs.contains(&true));
+            let has_ended = |client: &mut WatchedClient| {
+                client_inputs.next() == Some(true) || is_check_due && client.is_dumping_core()
+            };
             threads.retain(|thread| !thread.is_finished());
-            match WatchedClient::from_descriptors(packet.descriptors) {
-                Ok(client) if threads.len() < MAX_CLIENT_COUNT => {
-                    threads.extend(spawn_watcher(scope, &Arc::new(client)))
+            for client in clients.extract_if(.., has_ended).filter(|client| !client.is_closed()) {
+                // The accesses can go on for any time. At a limit on tasks, the other clients wait for them.
+                let client = Arc::new(client);
+                let thread_client = Arc::clone(&client);
+                match thread::Builder::new().spawn_scoped(scope, move || thread_client.fail_accesses()) {
+                    Ok(thread) => threads.push(thread),
+                    Err(_) => client.fail_accesses(),
                 }
+            }
+            let Some(open_socket) = socket.as_ref().filter(|_| socket_input == [true]) else { continue };
+            let mut bytes = [0; libc::PATH_MAX as usize];
+            let Some(packet) = open_socket.receive_packet(&mut bytes).ok().filter(|packet| packet.length > 0)
+            else {
+                socket = None;
+                continue;
+            };
+            match WatchedClient::from_descriptors(packet.descriptors) {
+                Ok(client) if clients.len() + threads.len() < MAX_CLIENT_COUNT => clients.push(client),
                 Ok(_) => {}
                 Err(descriptors) => {
                     let bytes = bytes.get(..packet.length).unwrap_or_default();
@@ -191,7 +213,8 @@ fn serve_clients(service_socket_path: &Path) -> io::Result<()> {
                 }
             }
         }
-    })
+    });
+    Ok(())
 }
 
 /// What [`notify_exit_helper`] sends.
@@ -214,45 +237,29 @@ impl WatchedClient {
             status: status.into(),
         })
     }
-}
 
-/// Starts a thread for [`watch_process`] with the descriptors of `client`. While a limit on tasks prevents that, the
-/// caller watches the process itself.
-fn spawn_watcher<'scope>(
-    scope: &'scope thread::Scope<'scope, '_>,
-    client: &Arc<WatchedClient>,
-) -> Option<thread::ScopedJoinHandle<'scope, ()>> {
-    let create_watch = || {
-        let client = Arc::clone(client);
-        move || watch_process(&client)
-    };
-    loop {
-        if let Ok(thread) = thread::Builder::new().spawn_scoped(scope, create_watch()) {
-            return Some(thread);
-        }
-        if wait_for_input([client.process.as_fd(), client.pipe.as_fd()], Some(POLL_INTERVAL)) {
-            create_watch()();
-            return None;
-        }
+    /// One of them has input once the client is closed or its keeper thread is killed.
+    fn get_descriptors(&self) -> [BorrowedFd<'_>; 2] {
+        [self.process.as_fd(), self.pipe.as_fd()]
     }
-}
 
-/// Returns once nothing can read zeros after the release of the userfaultfds, or the process has closed its client.
-fn watch_process(WatchedClient { userfaultfds, process, pipe, status }: &WatchedClient) {
-    let (process, pipe) = (process.as_fd(), pipe.as_fd());
-    while !wait_for_input([process, pipe], Some(CORE_DUMP_CHECK_INTERVAL)) {
-        // The dump has killed the client's threads, and waits uninterruptibly for a vhost worker that may need them.
-        if read_text(status).is_ok_and(|text| text.lines().any(|line| line == "CoreDumping:\t1")) {
-            return fail_remote_faults(userfaultfds);
+    fn is_closed(&self) -> bool {
+        rustix::io::ioctl_fionread(&self.pipe) != Ok(0)
+    }
+
+    /// A dump has killed the client's threads, and waits uninterruptibly for a vhost worker that may need them.
+    fn is_dumping_core(&self) -> bool {
+        read_text(&self.status).is_ok_and(|text| text.lines().any(|line| line == "CoreDumping:\t1"))
+    }
+
+    /// Returns once nothing can read zeros after the release of the userfaultfds.
+    fn fail_accesses(&self) {
+        let is_exiting = wait_for_input(self.get_descriptors(), Some(Duration::ZERO));
+        if is_exiting && !wait_for_input([self.process.as_fd()], Some(EXIT_TIMEOUT)) {
+            release_memory(self.process.as_fd());
         }
+        fail_remote_faults(&self.userfaultfds);
     }
-    if rustix::io::ioctl_fionread(pipe) != Ok(0) {
-        return;
-    }
-    if !wait_for_input([process], Some(EXIT_TIMEOUT)) {
-        release_memory(process);
-    }
-    fail_remote_faults(userfaultfds);
 }
 
 /// Frees the memory of `process` if it is exiting, and makes its later faults fail. A child makes the call, because a
@@ -301,10 +308,19 @@ fn wait_for_input<'a>(
     descriptors: impl IntoIterator<Item = BorrowedFd<'a>>,
     timeout: Option<Duration>,
 ) -> bool {
+    find_input(descriptors, timeout).contains(&true)
+}
+
+/// Waits up to `timeout`, and returns for each of `descriptors` whether it has input.
+fn find_input<'a>(
+    descriptors: impl IntoIterator<Item = BorrowedFd<'a>>,
+    timeout: Option<Duration>,
+) -> Vec<bool> {
     let mut entries: Vec<_> = descriptors
         .into_iter()
         .map(|descriptor| PollFd::from_borrowed_fd(descriptor, PollFlags::IN))
         .collect();
     let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
-    rustix::io::retry_on_intr(|| poll(&mut entries, timeout.as_ref())).is_ok_and(|count| count > 0)
+    let _ = rustix::io::retry_on_intr(|| poll(&mut entries, timeout.as_ref()));
+    entries.iter().map(|entry| !entry.revents().is_empty()).collect()
 }

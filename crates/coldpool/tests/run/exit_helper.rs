@@ -98,7 +98,7 @@ fn children_of_the_program_start_in_the_pid_namespace_that_preceded_run() -> Res
 }
 
 #[test]
-fn exit_helper_starts_no_thread_beyond_its_limit_of_clients() -> Result<()> {
+fn exit_helper_watches_its_clients_in_one_thread_and_refuses_those_beyond_its_limit() -> Result<()> {
     const MAX_CLIENT_COUNT: i64 = 512;
     let (socket, helper_socket) =
         socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
@@ -106,7 +106,7 @@ fn exit_helper_starts_no_thread_beyond_its_limit_of_clients() -> Result<()> {
     launcher.wrapper = ["prlimit", "--nofile=4096"].map(Into::into).into();
     let helper = launcher.spawn_process(["exit-helper"], helper_socket.into())?;
     let (socket, (open_reader, _open_writer)) = (PacketSocket::from(socket), io::pipe()?);
-    // The helper waits for input on the second and the third descriptor, and closes all if it starts no thread.
+    // The helper waits for input on the second and the third descriptor, and closes all of a client that it refuses.
     let send_client = |first: OwnedFd| {
         let clone_reader = || open_reader.as_fd().try_clone_to_owned();
         socket.send_packet(&[0], &[first, clone_reader()?, clone_reader()?, clone_reader()?])?;
@@ -123,7 +123,7 @@ fn exit_helper_starts_no_thread_beyond_its_limit_of_clients() -> Result<()> {
         "the refusal of a client",
         || Ok(rustix::io::read(&extra_reader, &mut [0]) == Ok(0)),
     )?;
-    assert_eq!(Process::new(helper.get_pid().cast_signed())?.stat()?.num_threads, 1 + MAX_CLIENT_COUNT);
+    assert_eq!(Process::new(helper.get_pid().cast_signed())?.stat()?.num_threads, 1);
     Ok(())
 }
 
