@@ -6,7 +6,7 @@ use std::cell::{Cell, UnsafeCell};
 use std::ops::Range;
 use std::sync::atomic::{AtomicI32, Ordering};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
-use std::sync::{Arc, Mutex, OnceLock, RwLock, RwLockWriteGuard};
+use std::sync::{Mutex, RwLock, RwLockWriteGuard};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -26,9 +26,13 @@ pub const SERVICE_TIMEOUT: Duration = Duration::from_millis(40);
 const THREAD_TIMEOUT: Duration = Duration::from_secs(30);
 const THREAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const REPORT_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const THREAD_NAME: &str = "coldpool-attach";
+/// After this long without a range that is due, the registration thread exits.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 const UNPOISONED: &str = "a panic under the lock aborts the process";
 
-static REGISTRATION_THREAD_ID: AtomicI32 = AtomicI32::new(0);
+/// The registration thread until there is a client, and then a thread of the client, which stays.
+static LIBRARY_THREAD_ID: AtomicI32 = AtomicI32::new(0);
 
 thread_local! {
     /// This thread has failed to start the registration thread. The seccomp filters of others may forbid an attempt.
@@ -37,9 +41,9 @@ thread_local! {
 
 struct ProcessState {
     attachment: Attachment,
-    /// Stays once there is a client, because a call in a signal handler cannot start a thread.
-    /// The cell is empty until the thread is about to take the lock.
-    registration_thread: Option<Arc<OnceLock<Thread>>>,
+    /// Once there is a client, that starts the thread, because a call in a signal handler cannot.
+    /// The inner value is `None` until the thread has taken the lock.
+    registration_thread: Option<Option<Thread>>,
     is_awaiting_service: bool,
     /// Advising threads. Each is notified of a refusal for lack of capacity, and is disconnected once nothing is due.
     waiters: Vec<Sender<usize>>,
@@ -146,8 +150,8 @@ pub fn await_registration_backlog() {
 }
 
 /// Returns the id of a thread that has the credentials of all the library's threads.
-pub fn get_registration_thread_id() -> Option<Pid> {
-    Pid::from_raw(REGISTRATION_THREAD_ID.load(Ordering::Relaxed))
+pub fn get_library_thread_id() -> Option<Pid> {
+    Pid::from_raw(LIBRARY_THREAD_ID.load(Ordering::Relaxed))
 }
 
 /// Adds the mapped parts of `addresses` that are not advised yet.
@@ -232,19 +236,17 @@ impl ProcessState {
             return;
         }
         if let Some(registration_thread) = &self.registration_thread {
-            return registration_thread.get().into_iter().for_each(Thread::unpark);
+            return registration_thread.iter().for_each(Thread::unpark);
         }
         if fork::is_dormant() {
             return;
         }
+        self.registration_thread = Some(None);
+        if let Some(connection) = &self.attachment.connection {
+            return connection.client.request_thread(THREAD_NAME, run_registration_loop);
+        }
         coldpool_linux::thread::fill_thread_caches();
-        let cell = Arc::clone(self.registration_thread.insert(Arc::default()));
-        let run_thread = move || {
-            REGISTRATION_THREAD_ID.store(rustix::thread::gettid().as_raw_pid(), Ordering::Relaxed);
-            cell.get_or_init(thread::current);
-            run_registration_loop();
-        };
-        if let Err(error) = spawn_critical_thread("coldpool-attach", run_thread) {
+        if let Err(error) = spawn_critical_thread(THREAD_NAME, run_registration_loop) {
             self.registration_thread = None;
             LACKS_THREAD.set(true);
             self.attachment.record_thread_failure(&error);
@@ -253,9 +255,16 @@ impl ProcessState {
 }
 
 fn run_registration_loop() {
+    let (thread, mut is_idle) = (thread::current(), false);
     let mut state = lock_for_writing();
+    state.registration_thread = Some(Some(thread));
     while !fork::is_dormant() {
         let registration = state.attachment.begin_registration();
+        let client_thread_id =
+            state.attachment.connection.as_ref().and_then(|connection| connection.client.get_thread_id());
+        LIBRARY_THREAD_ID
+            .store(client_thread_id.unwrap_or_else(rustix::thread::gettid).as_raw_pid(), Ordering::Relaxed);
+        let was_idle = std::mem::take(&mut is_idle);
         state.attachment.report_unpooled_memory();
         state.is_awaiting_service = registration.is_some();
         if let Some(registration) = registration {
@@ -291,14 +300,13 @@ fn run_registration_loop() {
             state.waiters.clear();
         }
         let due_time = state.attachment.get_next_due_time();
-        if due_time.is_none() && state.attachment.connection.is_none() {
+        if due_time.is_none() && (was_idle || state.attachment.connection.is_none()) {
             break;
         }
         drop(state);
-        match due_time {
-            Some(due_time) => thread::park_timeout(due_time.saturating_duration_since(Instant::now())),
-            None => thread::park(),
-        }
+        let wake_time = due_time.unwrap_or_else(|| Instant::now() + IDLE_TIMEOUT);
+        thread::park_timeout(wake_time.saturating_duration_since(Instant::now()));
+        is_idle = due_time.is_none() && wake_time <= Instant::now();
         state = lock_for_writing();
     }
     state.registration_thread = None;

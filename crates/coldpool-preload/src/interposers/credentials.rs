@@ -10,7 +10,7 @@ use rustix::io::Errno;
 use rustix::thread::CapabilitySet;
 
 use super::return_integer;
-use crate::process_state::get_registration_thread_id;
+use crate::process_state::get_library_thread_id;
 
 const UNCHANGED: id_t = id_t::MAX;
 
@@ -25,7 +25,7 @@ fn call_if_permitted(
         rustix::thread::capabilities(thread_id).ok().map(|sets| sets.effective.contains(capability))
     };
     if !has_library_threads()
-        || has_capability(None) != Some(false) && has_capability(get_registration_thread_id()) != Some(false)
+        || has_capability(None) != Some(false) && has_capability(get_library_thread_id()) != Some(false)
     {
         return call();
     }
