@@ -143,6 +143,21 @@ pub fn is_own_thread(thread_id: usize) -> bool {
     unsafe { libc::syscall(libc::SYS_tgkill, libc::getpid(), thread_id, 0) == 0 }
 }
 
+/// Saves the system calls of [`is_own_thread`] for threads that it has confirmed. One that has exited can stay.
+#[derive(Default)]
+pub struct OwnThreadCache([usize; 13]);
+
+impl OwnThreadCache {
+    pub fn is_own_thread(&mut self, thread_id: usize) -> bool {
+        let entry = &mut self.0[thread_id % self.0.len()];
+        let is_own = thread_id != 0 && (*entry == thread_id || is_own_thread(thread_id));
+        if is_own {
+            *entry = thread_id;
+        }
+        is_own
+    }
+}
+
 /// Asks the scheduler to run the calling thread promptly after each wake-up: a short time slice
 /// (Linux 6.12) and, where permitted, nice -20. A refusal costs only latency.
 pub fn request_low_latency() {

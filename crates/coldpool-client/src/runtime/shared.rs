@@ -31,13 +31,10 @@ use crate::shard::{ChunkFilter, Region, Shard, ShardSet, StripedRegion, can_bypa
 use crate::store::Store;
 use crate::store::descriptor_limit::raise_descriptor_limit;
 use crate::store::segment_table::ChecksumKey;
-use crate::sync::{ArcMutexGuard, Condvar, Mutex, MutexGuard, spin_on_lock};
+use crate::sync::{ArcMutexGuard, Condvar, Mutex, MutexGuard, SpinLimit, spin_on_lock};
 
 /// How long the first scans wait for the type of a new mount, if only its file system can tell.
 const FILE_SYSTEM_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// How long a thread polls a lock before it sleeps.
-const SPIN_DURATION: Duration = Duration::from_micros(100);
 
 #[derive(Debug, thiserror::Error)]
 pub enum DirectIoError {
@@ -49,6 +46,7 @@ pub enum DirectIoError {
 
 pub struct Shared {
     state: Mutex<ClientState>,
+    spin_limit: SpinLimit,
     pub store: Arc<Store>,
     /// The same locks as in `state`. The lock order is `descriptors`, `state`, shards, store.
     shards: Vec<Arc<Mutex<Shard>>>,
@@ -112,6 +110,7 @@ impl Shared {
         };
         Ok(Self {
             state: Mutex::new(state),
+            spin_limit: SpinLimit::default(),
             store,
             shards,
             fault_poller: FaultPoller::new(handles.iter().map(|handles| handles.guest_faults.as_fd()))
@@ -252,8 +251,7 @@ impl Shared {
             return (state, result);
         }
         let lock = &self.shards[index];
-        let mut shard =
-            spin_on_lock(SPIN_DURATION, || lock.try_lock_arc()).unwrap_or_else(|| lock.lock_arc());
+        let mut shard = self.spin_limit.poll_lock(|| lock.try_lock_arc()).unwrap_or_else(|| lock.lock_arc());
         let result = step(&mut shard);
         // Waiting would violate the lock order.
         if let Some(mut state) = spin_on_lock(CORE_SPIN_DURATION, || self.state.try_lock()) {
@@ -270,7 +268,8 @@ impl Shared {
 
     /// Takes the lock, and polls it before sleeping: most holds are shorter than a wake-up.
     pub fn lock_with_spinning(&self) -> StateGuard<'_> {
-        spin_on_lock(SPIN_DURATION, || self.state.try_lock())
+        self.spin_limit
+            .poll_lock(|| self.state.try_lock())
             .map_or_else(|| self.lock(), |state| StateGuard::new(self, state))
     }
 

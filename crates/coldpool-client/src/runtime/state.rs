@@ -128,11 +128,11 @@ impl ClientState {
     }
 
     /// Reserves one more worker if the outstanding work warrants it and it fits. The caller must start it.
-    /// `finished_count` faults that have just ended count as outstanding.
-    pub fn reserve_worker(&mut self, finished_count: usize) -> Option<WorkerKind> {
+    /// `extra_count` is added to the outstanding faults that need no disk.
+    pub fn reserve_worker(&mut self, extra_count: isize) -> Option<WorkerKind> {
         let kind = WorkerKind::ALL
             .into_iter()
-            .find(|kind| self.needs_worker(*kind, finished_count) && self.make_room_for_worker(*kind));
+            .find(|kind| self.needs_worker(*kind, extra_count) && self.make_room_for_worker(*kind));
         match kind {
             Some(kind) => self.workers.add_worker(&self.core.account, kind),
             // A worker would fit after the next eviction, and undo it with steps that the guest has long passed.
@@ -144,10 +144,10 @@ impl ClientState {
         kind
     }
 
-    fn needs_worker(&self, kind: WorkerKind, finished_count: usize) -> bool {
+    fn needs_worker(&self, kind: WorkerKind, extra_count: isize) -> bool {
         let [fault_count, disk_fault_count] = self.shards.summarize_faults().count_outstanding();
         let task_count = match kind {
-            WorkerKind::Fault => fault_count + finished_count,
+            WorkerKind::Fault => fault_count.saturating_add_signed(extra_count),
             WorkerKind::Disk => disk_fault_count,
             WorkerKind::Bulk => self.workers.count_requested_bulk_workers(),
             WorkerKind::Readahead => {

@@ -2,7 +2,6 @@
 
 use std::time::{Duration, Instant};
 
-use coldpool_linux::thread::is_own_thread;
 use coldpool_linux::userfaultfd::Event;
 use coldpool_segment::Page;
 
@@ -57,7 +56,7 @@ impl Shard {
                 Event::Fault { address, is_write, thread_id } => {
                     let access = match is_write {
                         false => Access::Read,
-                        true if is_own_thread(thread_id) => Access::Write,
+                        true if self.own_threads.is_own_thread(thread_id) => Access::Write,
                         true => Access::ReadOrWrite,
                     };
                     self.faults.push_fault(Fault::new(address, thread_id, access, event_time));

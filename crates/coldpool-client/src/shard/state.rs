@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use coldpool_linux::direct_io::DescriptorDirectory;
+use coldpool_linux::thread::OwnThreadCache;
 use coldpool_protocol::ClientStatistics;
 
 use super::discards::Discards;
@@ -40,6 +41,7 @@ pub struct Shard {
     pub(super) discards: Discards,
     pub(super) zero_pages: ZeroPageQueue,
     pub(super) victims: VictimClock,
+    pub(super) own_threads: OwnThreadCache,
     pub(super) store: Arc<Store>,
     /// For the reference tests of the fault path, which cannot wait for a scan of the control thread.
     pub(super) descriptors: Arc<Mutex<DescriptorDirectory>>,
@@ -71,6 +73,7 @@ impl Shard {
             discards: Discards::new(usage),
             zero_pages: ZeroPageQueue::default(),
             victims: VictimClock::default(),
+            own_threads: OwnThreadCache::default(),
             store,
             descriptors,
             events: Vec::new(),

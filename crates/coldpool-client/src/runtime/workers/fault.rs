@@ -12,8 +12,8 @@ use coldpool_linux::thread::request_low_latency;
 use coldpool_linux::userfaultfd::{Event, MAX_EVENTS_PER_READ};
 
 use super::lifecycle::{IDLE_TIMEOUT, release_worker};
-use crate::addresses::Addresses;
-use crate::addresses::MAX_SHARD_COUNT;
+use super::pacing::{FaultPacing, MAX_BURST_GAP};
+use crate::addresses::{Addresses, MAX_SHARD_COUNT};
 use crate::memory::ZeroedChunk;
 use crate::runtime::events::{apply_events, expire_speculation};
 use crate::runtime::faults::begin_next_fault;
@@ -23,9 +23,6 @@ use crate::runtime::worker_counts::WorkerKind;
 use crate::shard::{FaultTask, FaultWork, Shard, allocate_huge_page};
 use crate::store::loader::Loader;
 
-/// After two events this close together, a worker polls for as long instead of sleeping: waking an idle core costs
-/// more than a fault that decodes nothing. `journal/fault-latency.md` has the measurements.
-const SPIN_DURATION: Duration = Duration::from_micros(100);
 /// After so many holds of one shard, a worker looks at the others. Their events may be waiting for a free worker.
 const MAX_HOLDS_PER_TURN: usize = 16;
 
@@ -56,6 +53,7 @@ pub struct FaultWorker {
     shared: Arc<Shared>,
     buffers: FaultBuffers,
     events: Vec<Event>,
+    pacing: FaultPacing,
     /// `None` for the first worker, which stays.
     idle_timeout: Option<Duration>,
 }
@@ -64,38 +62,46 @@ impl FaultWorker {
     pub fn new(shared: Arc<Shared>) -> io::Result<Self> {
         let idle_timeout = (shared.lock().workers.get_count(WorkerKind::Fault) > 1).then_some(IDLE_TIMEOUT);
         let buffers = FaultBuffers::new(Loader::for_faults(shared.checksum_key)?);
-        Ok(Self { shared, buffers, events: Vec::with_capacity(MAX_EVENTS_PER_READ), idle_timeout })
+        Ok(Self {
+            shared,
+            buffers,
+            events: Vec::with_capacity(MAX_EVENTS_PER_READ),
+            pacing: FaultPacing::default(),
+            idle_timeout,
+        })
     }
 
     pub fn run(mut self) {
         request_low_latency();
-        let (mut idle_time, mut shard_index) = (Instant::now(), 0);
+        let mut shard_index = 0;
         while !self.shared.is_shut_down() {
             self.shared.thread_requests.abort_if_supervisor_killed();
-            let should_spin = idle_time.elapsed() < SPIN_DURATION;
             let wake_time = self.resolve_faults(shard_index);
-            idle_time = Instant::now();
-            match self.wait_for_work(wake_time, should_spin.then_some(idle_time + SPIN_DURATION)) {
+            let idle_time = Instant::now();
+            match self.wait_for_work(idle_time, wake_time) {
                 Some(index) => shard_index = index,
                 None => return release_worker(&self.shared, self.shared.lock(), WorkerKind::Fault),
             }
+            self.pacing.record_gap(idle_time.elapsed());
         }
         self.shared.fault_poller.wake_worker();
     }
 
     /// Returns the shard at which to begin, or `None` after the idle timeout.
-    fn wait_for_work(&self, wake_time: Option<Instant>, spin_deadline: Option<Instant>) -> Option<usize> {
+    fn wait_for_work(&mut self, idle_time: Instant, wake_time: Option<Instant>) -> Option<usize> {
         let poller = &self.shared.fault_poller;
         if let Some(wake_time) = wake_time {
-            return poller
-                .wait_for_event(Some(wake_time.saturating_duration_since(Instant::now())))
-                .or(Some(0));
+            return poller.wait_for_event(Some(wake_time.saturating_duration_since(idle_time))).or(Some(0));
         }
-        while spin_deadline.is_some_and(|deadline| Instant::now() < deadline) {
+        // Waking an idle core costs more than a fault that decodes nothing.
+        let (mut should_poll, mut poll_time) = (self.pacing.begin_wait(), idle_time);
+        while should_poll && poll_time < idle_time + MAX_BURST_GAP {
             if let Some(index) = poller.wait_for_event(Some(Duration::ZERO)) {
                 return Some(index);
             }
             thread::yield_now();
+            let now = Instant::now();
+            should_poll = self.pacing.record_poll(now - std::mem::replace(&mut poll_time, now));
         }
         poller.wait_for_event(self.idle_timeout)
     }
@@ -124,16 +130,18 @@ impl FaultWorker {
     fn run_turn(&mut self, index: usize, due_shards: &mut [bool]) -> Option<Instant> {
         let (shared, mut finished_task) = (&*self.shared, None);
         let max_hold_count = if shared.get_shard_count() > 1 { MAX_HOLDS_PER_TURN } else { usize::MAX };
-        let mut hold_count = 0;
+        // Each event after the first read has an edge of its own in the epoll set.
+        let (mut hold_count, mut has_read) = (0, false);
         loop {
             hold_count += 1;
-            let lock_time = Instant::now();
+            let (lock_time, is_in_burst) = (Instant::now(), self.pacing.is_in_burst());
             let (mut state, (read_time, finished_count, split_chunk)) =
                 shared.lock_after_shard_step(index, |shard| {
-                    // Reading before the previous task wakes its thread counts the faults that really overlap.
-                    // A backlog comes first, so that one read takes many events.
-                    let read_time = (!shard.faults.has_pending_faults())
+                    // In a burst, reading before the previous task wakes its thread counts the faults that really
+                    // overlap. A backlog comes first, so that one read takes many events.
+                    let read_time = (!shard.faults.has_pending_faults() && (!has_read || is_in_burst))
                         .then(|| read_events(shared, index, shard, &mut self.events));
+                    has_read |= read_time.is_some();
                     if let Some(time) = read_time.filter(|_| shard.faults.has_pending_faults()) {
                         shard.stall.record_wait(time - lock_time);
                     }
@@ -145,14 +153,17 @@ impl FaultWorker {
                     )
                 });
             read_time.into_iter().for_each(|time| expire_speculation(&mut state, index, time));
-            let mut new_workers: Vec<_> = iter::from_fn(|| state.reserve_worker(finished_count)).collect();
+            let mut new_workers = Vec::new();
+            if is_in_burst {
+                new_workers.extend(iter::from_fn(|| state.reserve_worker(finished_count.cast_signed())));
+            }
             let is_last_hold = hold_count >= max_hold_count;
             let task = if is_last_hold { None } else { begin_next_fault(&mut state, index) };
             let now = state.core.get_time();
             if state.shards.summarize_faults().may_be_discarding(now) {
                 state.speculation.cancel_queued_tasks();
             }
-            new_workers.extend(iter::from_fn(|| state.reserve_worker(0)));
+            new_workers.extend(iter::from_fn(|| state.reserve_worker(-isize::from(!is_in_burst))));
             if task.is_none() {
                 due_shards[index] = is_last_hold;
                 for (other_index, faults) in state.shards.iterate_fault_summaries().enumerate() {
@@ -172,8 +183,13 @@ impl FaultWorker {
                 let _ = collapse_huge_pages(chunk);
             }
             match task {
-                Some(task) => self.buffers.run_task(finished_task.insert(task)),
-                None if read_time.is_none() && !is_last_hold => {}
+                Some(task) => {
+                    if finished_count > 0 {
+                        self.pacing.record_gap(Duration::ZERO);
+                    }
+                    self.buffers.run_task(finished_task.insert(task));
+                }
+                None if !has_read && !is_last_hold => {}
                 None => return faults.wake_time,
             }
         }

@@ -4,6 +4,7 @@ mod bulk;
 mod disk;
 mod fault;
 mod lifecycle;
+mod pacing;
 mod readahead;
 mod spawning;
 
