@@ -41,7 +41,7 @@ fn registration_does_not_take_the_verdict_of_one_that_timed_out() {
 }
 
 #[test]
-fn client_without_a_spill_thread_is_admitted_at_its_full_size() {
+fn client_that_cannot_start_a_spill_thread_spills_and_restores() {
     run_isolated(|| {
         let (mut service, _spill_directory) = start_spilling_service(128 * MIB)?;
         service.pause()?;
@@ -50,11 +50,14 @@ fn client_without_a_spill_thread_is_admitted_at_its_full_size() {
             filter_system_call(number, fail_with(libc::EAGAIN))?;
         }
         service.resume()?;
-        let vm = LocalVm { client, guest: create_filled_guest(&create_vm_spec(1, 256))? };
+        let vm = LocalVm {
+            client,
+            guest: coldpool_testbed::Guest::new(&create_vm_spec(1, 160 * MIB / PAGE_SIZE))?,
+        };
         vm.register_region(vm.get_region())?;
-        let error = vm.register_region(Mapping::new(160 * MIB)?.get_addresses()).unwrap_err();
-        assert_eq!(error.get_errno(), libc::ENOMEM, "{error}");
-        vm.evict_all()?;
+        service.kill();
+        vm.get_all_pages().try_for_each(|index| vm.guest.fill_page(index).map(drop))?;
+        assert!(vm.client.get_statistics().spilled_bytes >= 32 * MIB);
         vm.verify_all()
     });
 }

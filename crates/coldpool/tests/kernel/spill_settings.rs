@@ -162,9 +162,9 @@ fn vm_whose_spill_write_hangs_moves_to_a_new_directory() -> Result<()> {
     disks[0].root.shut_down()?;
     disks[..2].iter().try_for_each(|disk| disk.root.thaw())?;
     let process = procfs::process::Process::new(vm.get_pid().cast_signed())?;
-    wait_until(TIMEOUT, "the exit of the abandoned threads", || {
+    wait_until(TIMEOUT, "the exit of the abandoned threads and of the idle one", || {
         let statuses = process.tasks()?.flatten().flat_map(|task| task.stat());
-        Ok(statuses.filter(|status| status.comm == "coldpool-spill").count() == 1)
+        Ok(statuses.filter(|status| status.comm == "coldpool-spill").count() == 0)
     })?;
     service.kill();
     vm.verify_all().map(drop)

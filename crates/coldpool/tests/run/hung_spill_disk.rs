@@ -3,7 +3,7 @@
 use anyhow::Result;
 use coldpool_sim::loop_disk::LoopDisk;
 use coldpool_sim::{ServiceSpec, wait_until};
-use procfs::process::Process;
+use procfs::process::{Process, Task};
 use rustix::process::Signal;
 
 use crate::pool::{MIB, PROGRAM_PATH, Pool, TIMEOUT};
@@ -21,22 +21,24 @@ fn killed_vm_returns_its_memory_while_its_spill_disk_hangs() -> Result<()> {
     pool.wait_for_mebibytes(VM_NAME, 128, 0)?;
     pool.service.kill();
     let process = Process::new(program.process.get_pid().cast_signed())?;
-    let find_spill_thread = || -> Result<_> {
-        let mut tasks = process.tasks()?.flatten();
-        Ok(tasks.find(|task| task.stat().is_ok_and(|stat| stat.comm == "coldpool-spill")))
+    let is_blocked = |task: &Task| {
+        let function = std::fs::read_to_string(format!("/proc/{}/task/{}/wchan", task.pid, task.tid));
+        task.stat().is_ok_and(|stat| stat.comm == "coldpool-spill")
+            && function.is_ok_and(|function| ["percpu_", "write"].iter().any(|part| function.contains(part)))
     };
-    let spill_thread = find_spill_thread()?.expect("the VM has a spill file");
-    let wait_channel_path = format!("/proc/{}/task/{}/wchan", process.pid, spill_thread.tid);
-    let get_anonymous_kib = || anyhow::Ok(spill_thread.status()?.rssanon.expect("the thread has not exited"));
+    let get_anonymous_kib =
+        |task: &Task| anyhow::Ok(task.status()?.rssanon.expect("the thread has not exited"));
     disk.root.freeze()?;
     let mut kill_spilling_vm = || {
         program.send_command("fill")?;
+        let mut spill_thread = None;
         wait_until(TIMEOUT, "a blocked write", || {
-            let function = std::fs::read_to_string(&wait_channel_path)?;
-            Ok(["percpu_", "write"].iter().any(|part| function.contains(part)) && get_anonymous_kib()? > 2048)
+            spill_thread = process.tasks()?.flatten().find(is_blocked);
+            Ok(spill_thread.as_ref().map(get_anonymous_kib).transpose()?.is_some_and(|kib| kib > 2048))
         })?;
+        let spill_thread = spill_thread.expect("the wait has found the thread");
         program.process.send_signal(Signal::KILL)?;
-        wait_until(TIMEOUT, "the release of the memory", || Ok(get_anonymous_kib()? < 512))
+        wait_until(TIMEOUT, "the release of the memory", || Ok(get_anonymous_kib(&spill_thread)? < 512))
     };
     let result = kill_spilling_vm();
     disk.root.thaw().and(result)

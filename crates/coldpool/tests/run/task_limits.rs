@@ -233,3 +233,18 @@ fn failed_starts_leak_nothing_and_are_counted_across_a_restart() -> Result<()> {
     assert!(matches!(limit, procfs::process::LimitValue::Value(count) if count < 1024), "{limit:?}");
     Ok(())
 }
+
+/// The exit helper is the fifth task.
+#[test]
+fn an_idle_vm_has_four_added_threads_and_starts_the_others_again() -> Result<()> {
+    let (mut pool, mut program) = Program::spawn_overcommitted_through(&[])?;
+    let process = Process::new(program.process.get_pid().cast_signed())?;
+    let wait_until_idle =
+        || wait_until(TIMEOUT, "four added threads", || Ok(process.stat()?.num_threads == 1 + 4));
+    wait_until_idle()?;
+    program.execute_all("verify 0 128; munmap 120 8")?;
+    wait_until_idle()?;
+    program.execute_all("map_fixed 120 8; mergeable 120 8")?;
+    pool.wait_for_mebibytes(VM_NAME, 128, 0)?;
+    wait_until_idle()
+}
