@@ -9,7 +9,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::RecvTimeoutError;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use coldpool_linux::mapping::refill_address_reserve;
 use coldpool_linux::program_exit::ProgramExitMonitor;
@@ -118,13 +118,20 @@ fn supervise_threads(
     let requests = shared.thread_requests.take_receiver();
     let (mut threads, mut named_bytes) = (Vec::new(), 0);
     let mut unstarted_threads = Vec::<(&str, ThreadBody)>::new();
+    let mut spill_time = None::<Instant>;
     loop {
-        let request = requests.recv_timeout(CHECK_INTERVAL);
+        if spill_time.take_if(|time| *time <= Instant::now()).is_some() {
+            shared.wake_spill_thread();
+        }
+        let spill_delay = spill_time.map(|time| time.saturating_duration_since(Instant::now()));
+        let request = requests.recv_timeout(spill_delay.unwrap_or(CHECK_INTERVAL).min(CHECK_INTERVAL));
         refill_address_reserve();
         match request {
             Ok(ThreadRequest::Observe(thread)) => threads.push(thread),
             Ok(ThreadRequest::SpawnWorker(kind)) => threads.extend(spawn_worker(shared, kind)),
-            Ok(ThreadRequest::ResumeSpilling) => threads.extend(spawn_spill_thread(shared)),
+            Ok(ThreadRequest::ResumeSpilling) => {
+                spill_time = spawn_spill_thread(shared).map(|thread| threads.push(thread)).err()
+            }
             Ok(ThreadRequest::SpawnThread(name, body)) => unstarted_threads.push((name, body)),
             Err(RecvTimeoutError::Timeout) => {}
             Ok(ThreadRequest::Exit) | Err(RecvTimeoutError::Disconnected) => return,
@@ -151,10 +158,13 @@ fn supervise_threads(
     }
 }
 
-/// At a limit on tasks, the caller runs the spill tasks that are due, since the VM's allowance relies on them.
-fn spawn_spill_thread(shared: &Arc<Shared>) -> Option<ObservedThread> {
+/// At a limit on tasks, the caller runs the spill tasks that are due, since the VM's allowance relies on them. The
+/// error is the time of the next attempt.
+fn spawn_spill_thread(shared: &Arc<Shared>) -> Result<ObservedThread, Instant> {
     let thread_shared = Arc::clone(shared);
     ObservedThread::spawn(SPILL_THREAD_NAME, move || resume_spill_thread(&thread_shared, IDLE_TIMEOUT))
-        .inspect_err(|_| resume_spill_thread(shared, Duration::ZERO))
-        .ok()
+        .map_err(|_| {
+            resume_spill_thread(shared, Duration::ZERO);
+            shared.lock().core.get_spill_deadline().unwrap_or_else(|| Instant::now() + CHECK_INTERVAL)
+        })
 }

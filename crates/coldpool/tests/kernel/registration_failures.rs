@@ -58,6 +58,7 @@ fn client_that_cannot_start_a_spill_thread_spills_and_restores() {
         service.kill();
         vm.get_all_pages().try_for_each(|index| vm.guest.fill_page(index).map(drop))?;
         assert!(vm.client.get_statistics().spilled_bytes >= 32 * MIB);
-        vm.verify_all()
+        // Each read from the disk first tries to start a disk worker.
+        vm.get_all_pages().step_by(17).try_for_each(|index| vm.verify_pages(index..index + 1))
     });
 }

@@ -20,7 +20,7 @@ pub fn resume_spill_thread(shared: &Shared, idle_timeout: Duration) {
 }
 
 /// Returns after `idle_timeout` without a task or a deadline, when the client shuts down, or when a call returns that
-/// has been abandoned.
+/// has been abandoned. With an `idle_timeout` of zero, it waits for no deadline either.
 fn run_spill_thread(shared: &Shared, mut writer: SpillWriter, idle_timeout: Duration) {
     loop {
         let mut state = shared.lock();
@@ -63,7 +63,7 @@ fn wait_for_task(shared: &Shared, state: &mut StateGuard, idle_timeout: Duration
             return Some(task);
         }
         let exit_time = Some(exit_time).filter(|time| *time > state.core.get_time());
-        let deadline = state.core.get_spill_deadline().or(exit_time)?;
+        let deadline = state.core.get_spill_deadline().filter(|_| !idle_timeout.is_zero()).or(exit_time)?;
         state.wait_until(&shared.spill_condition, Some(deadline));
     }
     None
