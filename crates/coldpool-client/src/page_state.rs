@@ -8,6 +8,8 @@
 //!                            +------------- Install -------------+-------------------+
 //! ```
 //!
+//! In a shortage, `SpillRecord` takes a page from `Evicted` to `Spilled`.
+//!
 //! A stored page that may only be read comes back as `Kept`, and leaves again without a request:
 //!
 //! ```text
@@ -33,11 +35,13 @@ pub struct SegmentLocation {
     pub page: PageIndex,
 }
 
-/// A page of the spill file, with the counter that makes its nonce unique.
+/// A slot of the spill file, with the counter that makes its nonce unique.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct SpillLocation {
     pub slot: u32,
     pub generation: u32,
+    /// The slot holds the records of one or more pages, and not the content of one.
+    pub is_packed: bool,
 }
 
 /// The content that a page had when it came back. The guest may have written the page since.
@@ -130,6 +134,11 @@ pub enum Transition {
     Restore,
     /// The staged content was written to the spill file.
     Spill(SpillLocation),
+    /// The record at `from` was written to the spill file.
+    SpillRecord {
+        from: SegmentLocation,
+        to: SpillLocation,
+    },
     /// `to` decodes to the same bytes as `from`.
     Relocate {
         from: SegmentLocation,
@@ -198,6 +207,9 @@ impl PageState {
             (Filled([0, 0, 0, 0]), Transition::Restore) => Zeroed,
             (ZeroMapped { .. }, Transition::Restore) => ZeroMapped { was_filled: false },
             (Staged | Publishing(_), Transition::Spill(location)) => Spilled(location),
+            (Evicted { location, .. }, Transition::SpillRecord { from, to }) if location == from => {
+                Spilled(to)
+            }
             (_, Transition::Relocate { from, to }) if self.get_segment_location() == Some(from) => {
                 let mut state = self;
                 *state.get_segment_location_mut()? = to;
@@ -318,7 +330,9 @@ impl PageState {
             Self::Filled(pattern) => pack_copy(4, StoredCopy::Pattern(pattern)),
             Self::Kept(copy) => pack_copy(12, copy),
             Self::StagedKept(copy) => pack_copy(14, copy),
-            Self::Spilled(location) => (6, location.slot, location.generation),
+            Self::Spilled(location) => {
+                (if location.is_packed { 11 } else { 6 }, location.slot, location.generation)
+            }
             Self::Discarding { is_in_grace_period } => (7, 0, is_in_grace_period.into()),
             Self::Zeroed => (8, 0, 0),
             Self::Poisoned => (9, 0, 0),
@@ -340,7 +354,9 @@ impl PageState {
             3 => Self::Publishing(Ticket(payload)),
             4 => Self::Evicted { location, checksum: low },
             5 => Self::Filled(low.to_ne_bytes()),
-            6 => Self::Spilled(SpillLocation { slot: middle, generation: low }),
+            tag @ (6 | 11) => {
+                Self::Spilled(SpillLocation { slot: middle, generation: low, is_packed: tag == 11 })
+            }
             7 => Self::Discarding { is_in_grace_period: low != 0 },
             8 => Self::Zeroed,
             10 => Self::ZeroMapped { was_filled: low != 0 },
@@ -376,7 +392,8 @@ mod tests {
             PageState::Publishing(Ticket(u64::MAX >> 4)),
             PageState::Evicted { location, checksum: u32::MAX },
             PageState::Filled([0xff, 0, 1, 0x80]),
-            PageState::Spilled(SpillLocation { slot: spill_slot, generation: u32::MAX }),
+            PageState::Spilled(SpillLocation { slot: spill_slot, generation: u32::MAX, is_packed: false }),
+            PageState::Spilled(SpillLocation { slot: spill_slot, generation: u32::MAX, is_packed: true }),
             PageState::Discarding { is_in_grace_period: true },
             PageState::Zeroed,
             PageState::Poisoned,

@@ -17,13 +17,18 @@ impl Capabilities {
     pub const WIDE_SEGMENT_SLOTS: Self = Self(1 << 9);
     /// `SetDefaultMaxStall`, `SetMaxStall` and `PolicyReport`.
     pub const MAX_STALL: Self = Self(1 << 12);
+    /// The client can move the records of its owned segments to its spill file, so its minimum omits them.
+    pub const RECORD_SPILLING: Self = Self(1 << 13);
     /// Not a capability, and never negotiated: an exit helper watches the VM, and takes memory outside its allowance.
     pub const HAS_EXIT_HELPER: Self = Self(1 << 14);
     /// Not a capability, and never negotiated: the VM runs with unpooled memory, which only a connection can report.
     pub const HAS_UNPOOLED_MEMORY: Self = Self(1 << 15);
     /// What this build's service implements.
-    pub const ALL: Self =
-        Self::BASELINE.union(Self::WIDE_SEGMENT_SLOTS).union(Self::UNPOOLED_ADMISSION).union(Self::MAX_STALL);
+    pub const ALL: Self = Self::BASELINE
+        .union(Self::WIDE_SEGMENT_SLOTS)
+        .union(Self::UNPOOLED_ADMISSION)
+        .union(Self::MAX_STALL)
+        .union(Self::RECORD_SPILLING);
 
     pub const fn union(self, other: Self) -> Self {
         Self(self.0 | other.0)

@@ -12,8 +12,9 @@ use crate::{MAX_BATCH_PAGES, MemoryNeeds};
 
 /// Limit on the pages of one write to the spill file.
 pub const SPILL_BATCH_PAGES: usize = 32;
-/// RAM per slot of the spill file: its authentication tag, a pointer to its key, and its entry in the free list.
-pub const SPILL_SLOT_OVERHEAD: usize = 28;
+/// RAM per slot of the spill file: its authentication tag, a pointer to its key, its reference count and its entry in
+/// the free list.
+pub const SPILL_SLOT_OVERHEAD: usize = 29;
 /// Lets a client that has used up its allowance publish a small batch.
 pub const PUBLICATION_MARGIN: usize = 1 << 20;
 /// Allowance above the floor that lets a client at its minimum pay for the segment of a small batch.
@@ -71,6 +72,11 @@ impl Footprint {
     /// A VM of `region_bytes` that has touched no page.
     pub fn new(region_bytes: usize, owns_segments: bool) -> Self {
         Self { region_bytes, owned_segment_bytes: owns_segments.then_some(0), ..Self::default() }
+    }
+
+    /// The same VM once the records of its owned segments are on the disk.
+    pub fn without_segments(&self) -> Self {
+        Self { owned_segment_bytes: self.owned_segment_bytes.map(|_| 0), ..*self }
     }
 
     pub fn get_buffer_limit(&self) -> usize {
@@ -181,13 +187,20 @@ impl Footprint {
     /// `spill_limit_bytes` is the largest spill file that the client expects to get: 0 if it cannot spill.
     pub fn get_needs(&self, spill_limit_bytes: usize) -> MemoryNeeds {
         let demand_bytes = self.get_demand_bytes();
+        let floor_bytes = self.get_floor_bytes(spill_limit_bytes);
         MemoryNeeds {
-            minimum_bytes: (self.get_floor_bytes(spill_limit_bytes) + MIN_SEGMENT_RESERVATION)
-                .min(demand_bytes),
+            minimum_bytes: (floor_bytes + MIN_SEGMENT_RESERVATION).min(demand_bytes),
             used_bytes: self.get_used_bytes().min(demand_bytes),
             demand_bytes,
             is_under_pressure: false,
         }
+    }
+
+    /// Like [`Self::get_needs`], for a client that can move the records of its segments to its spill file.
+    pub fn get_needs_with_record_spilling(&self, spill_limit_bytes: usize) -> MemoryNeeds {
+        let needs = self.get_needs(spill_limit_bytes);
+        let footprint = if spill_limit_bytes == 0 { *self } else { self.without_segments() };
+        MemoryNeeds { minimum_bytes: footprint.get_needs(spill_limit_bytes).minimum_bytes, ..needs }
     }
 
     fn get_demand_without_spill(&self) -> usize {

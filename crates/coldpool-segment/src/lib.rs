@@ -21,7 +21,7 @@ pub use base::{
     BASE_FORMAT_VERSION, Base, BaseBuilder, BaseCodec, BaseError, BaseHeader, BaseLocation, BaseMatcher,
     BasePageEncoder, EncodedBasePage, MAX_BASE_PAGES, MAX_BASES,
 };
-pub use codec::{BlockDecoder, BlockEncoder, DecodeError, Encoding, EncodingSet};
+pub use codec::{BlockDecoder, BlockEncoder, DecodeError, Encoding, EncodingSet, PageCompressor};
 pub use copying::{CopySource, RecordCopier, Retention};
 pub use dense::{DenseEncoder, MAX_DECODED_RECORDS, MAX_REFERENCES, Reference, References};
 pub use fast::{FastCodec, FastEncoder};

@@ -205,6 +205,11 @@ impl PageReader {
         self.records.read_record(source, header, index)
     }
 
+    /// Decodes a record of the fast tier that is in no segment. Returns `None` if it is malformed or of another tier.
+    pub fn decode_fast_record(&mut self, record: &Record<'_>, page: &mut Page) -> Option<()> {
+        crate::fast::decode_fast_record(record, &mut self.blocks.decoder.context, page)
+    }
+
     /// Returns the block of page `index` in a segment of version 1. It matches its checksum, and is not decoded.
     pub fn read_encoded_page(
         &mut self,

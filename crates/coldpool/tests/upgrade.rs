@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use coldpool_operator::HostStatus;
 use coldpool_protocol::ClientStatistics;
 use coldpool_sim::faults::{Environment, Host, create_vm_spec};
 use coldpool_sim::host_memory::list_segment_inodes;
@@ -150,6 +151,38 @@ fn vms_of_a_domain_without_isolate_vms_keep_their_pages_and_later_ones_are_isola
 }
 
 /// Returns the format versions of the segments that `vm` holds.
+#[test]
+#[ignore = "needs an earlier release; run tools/check-release"]
+fn records_on_disk_survive_a_rollback() -> Result<()> {
+    const GUEST_BYTES: usize = 128 << 20;
+    const LOW_BUDGET_BYTES: usize = 48 << 20;
+    let ([older, newer], directory) =
+        (create_launchers()?, tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR"))?);
+    let mut service = start_service(&newer, &[], &directory)?;
+    let content = SyntheticContent { mix: ContentMix::only(PageClass::Private), ..SyntheticContent::new(1) };
+    let mut vm = VmHandle::spawn(&newer, &VmSpec::new("vm", GUEST_BYTES, ContentSource::Synthetic(content)))?;
+    vm.attach(service.get_socket_path("default"))?;
+    vm.fill()?;
+    // The second pass spills the blocks that the older service has written.
+    for rollback_budget_bytes in [1 << 30, LOW_BUDGET_BYTES] {
+        vm.evict_all(TIMEOUT)?;
+        service.spec.budget_bytes = LOW_BUDGET_BYTES;
+        replace_service(&mut service, &newer, 1)?;
+        let is_within_budget = |status: &HostStatus| status.committed_bytes <= status.budget_bytes;
+        service.wait_for_status(TIMEOUT, |status| {
+            is_within_budget(status) && status.usage.statistics.spilled_bytes > 0
+        })?;
+        service.spec.budget_bytes = rollback_budget_bytes;
+        replace_service(&mut service, &older, 1)?;
+        service.wait_for_status(TIMEOUT, |status| {
+            is_within_budget(status)
+                && (status.usage.statistics.spilled_bytes == 0) == (rollback_budget_bytes > GUEST_BYTES)
+        })?;
+        vm.verify_all()?;
+    }
+    Ok(())
+}
+
 fn list_segment_versions(vm: &VmHandle) -> Result<BTreeSet<u8>> {
     let is_segment = |path: &std::path::PathBuf| {
         std::fs::read_link(path).is_ok_and(|target| target.to_string_lossy().contains("coldpool-segment"))
@@ -202,7 +235,7 @@ fn clients_of_both_segment_formats_evict_in_one_domain_through_an_upgrade_and_a_
 /// The host's monitor checks the budget, and that isolated VMs share no segment.
 fn check_full_host(isolates_vms: bool) -> Result<()> {
     const VM_COUNT: usize = 4;
-    const GUEST_BYTES: usize = 96 << 20;
+    const GUEST_BYTES: usize = 128 << 20;
     let [older, newer] = create_launchers()?;
     let disk_directory = env!("CARGO_TARGET_TMPDIR").into();
     let environment = Environment { launcher: older.clone(), disk_directory, isolates_vms };

@@ -14,7 +14,7 @@ const MAX_SPILL_BYTES: usize = MAX_SPILL_SLOTS * PAGE_SIZE;
 /// Guest memory that buffers leave. A request stays charged until its answer, which no fault may wait for.
 const MIN_GUEST_BYTES: usize = RESIDENT_FLOOR / 4;
 
-/// The lowest allowance with which faults proceed beside the present buffers and segments, which cannot be spilled.
+/// The lowest allowance with which faults proceed beside the present buffers and segments.
 /// It includes the metadata of the pages that have yet to be spilled.
 fn get_fault_floor(footprint: &Footprint) -> usize {
     let charged_bytes = MIN_GUEST_BYTES.min(footprint.region_bytes);
@@ -78,6 +78,8 @@ pub struct AllowanceController {
     reserved_spill_bytes: usize,
     /// A transfer could write to a page that has left the region, so no page may be spilled.
     has_unpinned_io: bool,
+    /// The service would take the room of the segments for unused, so the minimum includes them.
+    has_segments_in_minimum: bool,
     min_resident_bytes: usize,
     /// Guest memory that is registered with io_uring or RDMA.
     long_term_pinned_bytes: usize,
@@ -135,9 +137,14 @@ impl AllowanceController {
 
     fn get_needs_with(&self, footprint: &Footprint, spill_limit_bytes: usize) -> MemoryNeeds {
         let footprint = self.add_pending_region(footprint);
-        let needs = footprint.get_needs(spill_limit_bytes);
+        let (needs, kept) = match self.has_segments_in_minimum {
+            true => (footprint.get_needs(spill_limit_bytes), footprint),
+            false => {
+                (footprint.get_needs_with_record_spilling(spill_limit_bytes), footprint.without_segments())
+            }
+        };
         let charged_bytes = self.min_resident_bytes.min(footprint.region_bytes);
-        let protected_bytes = Footprint { charged_bytes, buffer_bytes: 0, ..footprint }.get_used_bytes();
+        let protected_bytes = Footprint { charged_bytes, buffer_bytes: 0, ..kept }.get_used_bytes();
         // The service may admit the region and then never answer a request that it holds.
         let admission_bytes = self.pending_region.map_or(0, |_| get_fault_floor(&footprint));
         let pinned_floor_bytes = self.get_pinned_floor(&footprint);
@@ -147,6 +154,11 @@ impl AllowanceController {
             .max(self.release_minimum_bytes)
             .clamp(needs.minimum_bytes, needs.demand_bytes);
         MemoryNeeds { minimum_bytes, ..needs }
+    }
+
+    /// Set it for a service without `Capabilities::RECORD_SPILLING`.
+    pub fn set_segments_in_minimum(&mut self, has_segments_in_minimum: bool) {
+        self.has_segments_in_minimum = has_segments_in_minimum;
     }
 
     pub fn get_min_resident_bytes(&self) -> usize {
@@ -271,14 +283,28 @@ impl AllowanceController {
         if !matches!(self.get_reclaim_kind(), Some(ReclaimKind::ByCompression | ReclaimKind::InUse)) {
             return 0;
         }
-        let target_bytes = self.get_reclaim_target(footprint).max(self.get_covered_floor(footprint));
+        let target_bytes = self.get_covered_reclaim_target(footprint);
         // The minimum omits buffers, for which no protected page may leave.
         let is_protected = (1..=self.min_resident_bytes).contains(&footprint.charged_bytes);
         if self.bytes <= target_bytes || is_protected {
             0
         } else {
-            footprint.get_used_bytes().saturating_sub(target_bytes)
+            footprint.get_used_bytes().max(self.get_covered_floor(footprint)).saturating_sub(target_bytes)
         }
+    }
+
+    /// Whether the reclaim in progress leaves the owned segments no room, however many pages are spilled.
+    pub fn must_spill_segments(&self, footprint: &Footprint) -> bool {
+        self.get_reclaim_shortfall(footprint) > 0
+            && self.get_covered_reclaim_target(footprint) < self.get_covered_floor(footprint)
+    }
+
+    /// The allowance that the reclaim can reach with the present spill space.
+    fn get_covered_reclaim_target(&self, footprint: &Footprint) -> usize {
+        let may_spill = self.get_reclaim_kind() == Some(ReclaimKind::InUse);
+        let floor_bytes =
+            self.get_covered_floor(&if may_spill { footprint.without_segments() } else { *footprint });
+        self.get_reclaim_target(footprint).max(floor_bytes)
     }
 
     /// Ends the reclaim with what it has given up so far.
@@ -329,7 +355,7 @@ impl AllowanceController {
         is_safe
     }
 
-    /// The size of a segment that leaves the guest half of its resident floor, since segments cannot be spilled.
+    /// The size of a segment that leaves the guest half of its resident floor.
     /// The other half lets a VM at its minimum evict cold pages while the service can grant nothing.
     pub fn get_max_segment_reservation(&self, footprint: &Footprint) -> usize {
         let limit_bytes = get_segment_limit(footprint.region_bytes);
@@ -409,7 +435,7 @@ impl AllowanceController {
         let planned_bytes = self
             .get_reclaim_target(footprint)
             .saturating_sub(self.expected_segment_bytes + self.borrowed_bytes);
-        let floor_bytes = covered.get_floor_bytes(MAX_SPILL_BYTES).min(self.bytes);
+        let floor_bytes = covered.without_segments().get_floor_bytes(MAX_SPILL_BYTES).min(self.bytes);
         let required_bytes = covered
             .get_required_spill_bytes(planned_bytes.max(floor_bytes))
             .max(footprint.spill_slot_count * PAGE_SIZE);

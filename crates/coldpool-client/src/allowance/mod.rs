@@ -8,4 +8,4 @@ mod usage;
 pub use self::controller::{AllowanceController, ReclaimKind, SpillStatus};
 pub(crate) use self::page_counts::PageCounts;
 pub(crate) use self::reservation::Reservation;
-pub(crate) use self::usage::{Gauge, MemoryUsage, Purpose};
+pub(crate) use self::usage::{Gauge, MemoryUsage, Purpose, SegmentUsage};

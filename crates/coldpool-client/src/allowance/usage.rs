@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use coldpool_segment::PAGE_SIZE;
+use coldpool_segment::{PAGE_SIZE, SegmentId};
 
 use super::page_counts::{PageClass, PageCounts};
 #[cfg(test)]
@@ -27,6 +27,8 @@ pub enum Gauge {
     LargestSegmentBytes,
     /// The spill slots whose metadata is allocated.
     SpillSlots,
+    /// The spilled pages that are compressed.
+    SpilledRecords,
     UsedSpillSlots,
 }
 
@@ -41,6 +43,16 @@ pub enum Purpose {
     PendingRestore,
     /// A region that is being released beyond the allowance. So many charged bytes do not count.
     Exemption,
+}
+
+#[derive(Clone, Copy)]
+pub struct SegmentUsage {
+    pub id: SegmentId,
+    pub size: usize,
+    /// What its evicted pages would take in RAM.
+    pub live_bytes: usize,
+    /// How often a page has returned from it.
+    pub refault_count: usize,
 }
 
 #[derive(Default)]

@@ -132,6 +132,11 @@ impl SpillSchedule {
         }
     }
 
+    /// Records have just gone to the disk.
+    pub fn delay_reads(&mut self, now: Instant) {
+        self.read_time = Some(now + SPILL_PERIOD);
+    }
+
     pub fn has_read_failure(&self) -> bool {
         self.has_read_failure
     }

@@ -24,6 +24,8 @@ pub enum SpillTask {
     Retry,
     /// Bring the reservation to its target.
     Resize,
+    /// Move the records of the coldest segment to the disk.
+    WriteRecords,
     WriteBatch,
     /// Bring spilled pages back, because memory is available again.
     ReadBatch,
@@ -59,6 +61,10 @@ impl Core {
             Some(SpillTask::Retry)
         } else if target_bytes != allowance.get_reserved_spill_bytes() || needs_allocation {
             Some(SpillTask::Resize)
+        } else if self.records.is_closing() {
+            None
+        } else if self.should_spill_records(is_connected) {
+            Some(SpillTask::WriteRecords)
         } else if self.should_spill(is_connected) {
             Some(SpillTask::WriteBatch)
         } else {
@@ -68,11 +74,15 @@ impl Core {
 
     /// When [`Self::plan_spill_task`] may have another result, although no event has occurred.
     pub fn get_spill_deadline(&self) -> Option<Instant> {
-        let deadlines = self.spill.get_deadlines().into_iter().chain([self.disk.get_retry_time()]);
+        let deadlines = self
+            .spill
+            .get_deadlines()
+            .into_iter()
+            .chain([self.disk.get_retry_time(), self.records.get_retry_time()]);
         deadlines.flatten().filter(|time| *time > self.get_time()).min()
     }
 
-    fn should_spill(&self, is_connected: bool) -> bool {
+    pub(super) fn should_spill(&self, is_connected: bool) -> bool {
         let (account, now) = (&self.account, self.get_time());
         let is_in_period = self.spill.is_in_period(now);
         let is_due = self
@@ -151,6 +161,7 @@ impl Core {
     fn should_unspill(&self) -> bool {
         self.account.get_page_counts().spilled > 0
             && self.spill.may_read(self.get_time())
+            && self.get_record_demand(true).is_none()
             && self.account.allowance.get_reclaim_kind().is_none()
             && self.can_unspill()
     }

@@ -10,6 +10,7 @@ use super::account::Account;
 use super::disk::DiskMonitor;
 use super::memory_waiters::MemoryWaiters;
 use super::pin_reserve::PinReserve;
+use super::record_spill_state::RecordSpill;
 use super::refaults::RefaultTracker;
 use super::spill_schedule::SpillSchedule;
 use crate::allowance::{MemoryUsage, Purpose, ReclaimKind};
@@ -32,6 +33,7 @@ pub struct Core {
     pub account: Account,
     pub disk: DiskMonitor,
     pub waiters: MemoryWaiters,
+    pub records: RecordSpill,
     pub(super) limits: FaultLimits,
     pub(super) pin_reserve: PinReserve,
     pub(super) spill: SpillSchedule,
@@ -46,6 +48,7 @@ impl Core {
             account: Account::new(usage, now),
             disk: DiskMonitor::default(),
             waiters: MemoryWaiters::default(),
+            records: RecordSpill::default(),
             limits: FaultLimits::default(),
             pin_reserve: PinReserve::default(),
             spill: SpillSchedule::default(),

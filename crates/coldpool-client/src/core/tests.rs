@@ -17,7 +17,7 @@ use crate::fault::Fault;
 use crate::page_state::{Access, PageState, SpillLocation, StoredCopy};
 
 const TICK: Duration = Duration::from_micros(1);
-const SPILLED: PageState = PageState::Spilled(SpillLocation { slot: 0, generation: 0 });
+const SPILLED: PageState = PageState::Spilled(SpillLocation { slot: 0, generation: 0, is_packed: false });
 
 #[derive(Default)]
 struct Guest {

@@ -1,6 +1,6 @@
 //! The work of the client's other threads on single pages, in the same holds of the locks as theirs.
 
-use std::io::Write;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -16,9 +16,9 @@ use super::vm::{Vm, draw_index};
 use crate::addresses::{Addresses, get_page_range};
 use crate::page_state::{Access, PageState, SegmentLocation, Ticket};
 use crate::runtime::restorer::{Candidates, evict_clean_pages, restore_pages, restore_range_until};
-use crate::runtime::spill_thread::finish_batch;
+use crate::runtime::spill_thread::{RecordMover, finish_batch};
 use crate::shard::{GraceBoundary, ValidatedPage};
-use crate::store::loader::Loader;
+use crate::store::loader::{Loader, Source};
 use crate::store::segment_table::ValidatedSegment;
 use crate::store::spill_file::SpillWriter;
 
@@ -26,11 +26,11 @@ use crate::store::spill_file::SpillWriter;
 #[expect(dead_code, reason = "the tests of the format use the rest")]
 mod segment;
 
-/// Delivers a segment of one page. Its slot stays occupied until [`release_segments`].
-fn add_segment(vm: &Vm, page: &Page) -> SegmentLocation {
+/// Delivers a segment, and returns the location of its first page. Its slot stays occupied until [`release_segments`].
+fn add_segment(vm: &Vm, pages: &[Page]) -> SegmentLocation {
     let mut file = create_memfd("segment").unwrap();
     let id = SegmentId(file.metadata().unwrap().ino());
-    file.write_all(&segment::encode_segment((id, segment::DOMAIN_ID), segment::Tier::Lz4, &[], &[*page]))
+    file.write_all(&segment::encode_segment((id, segment::DOMAIN_ID), segment::Tier::Lz4, &[], pages))
         .unwrap();
     let descriptor = SealedFile::seal(file).unwrap().into();
     vm.store
@@ -73,7 +73,7 @@ pub fn begin_publication(vm: &Vm, address: usize) -> Option<Publication> {
 pub fn publish_page(vm: &Vm, address: usize, run_between: impl FnOnce()) {
     let Some(Publication { ticket, content }) = begin_publication(vm, address) else { return };
     let proof = ValidatedPage {
-        location: add_segment(vm, &content),
+        location: add_segment(vm, &[content]),
         checksum: vm.checksum_key.compute_checksum(&content),
     };
     let is_valid = vm.lock().shards[address].get_published_page(address, ticket) == Some(&content);
@@ -81,6 +81,24 @@ pub fn publish_page(vm: &Vm, address: usize, run_between: impl FnOnce()) {
     let shard = &mut vm.lock().shards[address];
     shard.end_publication(address, ticket, is_valid.then_some(proof));
     shard.free_unused_staging(&get_page_range(address));
+}
+
+/// Evicts the pages in RAM into one segment. The guest must not run meanwhile.
+pub fn publish_all_pages(vm: &Vm) {
+    let addresses = (0..vm.page_count).map(|index| vm.get_address(index));
+    let batch: Vec<_> =
+        addresses.filter_map(|address| Some((address, begin_publication(vm, address)?))).collect();
+    if batch.is_empty() {
+        return;
+    }
+    let slot = add_segment(vm, &batch.iter().map(|(_, page)| page.content).collect::<Vec<_>>()).slot;
+    for (index, (address, Publication { ticket, content })) in batch.into_iter().enumerate() {
+        let location = SegmentLocation { slot, page: PageIndex::from_usize(index) };
+        let proof = ValidatedPage { location, checksum: vm.checksum_key.compute_checksum(&content) };
+        let shard = &mut vm.lock().shards[address];
+        shard.end_publication(address, ticket, Some(proof));
+        shard.free_unused_staging(&get_page_range(address));
+    }
 }
 
 /// Copies the stored content of a page into a new segment, and switches its reference after `run_between`.
@@ -98,7 +116,7 @@ pub fn relocate_page(vm: &Vm, address: usize, run_between: impl FnOnce()) {
     }
     let mut loader = Loader::for_faults(vm.checksum_key).unwrap();
     loader.load_pages(&mut [page]);
-    let to = add_segment(vm, &loader.get_pages()[0]);
+    let to = add_segment(vm, loader.get_pages());
     run_between();
     vm.lock().shards[address].relocate_page(address, from, to);
 }
@@ -124,6 +142,25 @@ pub fn spill_page(vm: &Vm, address: usize, writer: &mut SpillWriter, run_during_
     }
     run_during_write();
     finish_batch(&mut vm.lock(), &batch, writer, is_written);
+}
+
+/// Moves the records of the segment that has the page at `address`, and calls `run_during_write` without a lock. One write
+/// in four fails.
+pub fn spill_records(vm: &Vm, address: usize, writer: &mut SpillWriter, run_during_write: impl FnOnce()) {
+    let state = vm.lock();
+    let page = state.shards[address]
+        .get_table()
+        .get_state(address)
+        .and_then(|state| vm.store.plan_load(address, state, Access::Write));
+    let Some(Source::Segment { segment, .. }) = page.map(|page| page.source) else { return };
+    drop(state);
+    let write_slots = |writer: &mut SpillWriter| {
+        let file = vm.store.access_spill_file(|file| file.get_file()).unwrap();
+        let result = if draw_index(4) > 0 { writer.write_batch(&file) } else { Err(ErrorKind::Other.into()) };
+        run_during_write();
+        result
+    };
+    let _ = RecordMover::new(vm, segment.get_id()).unwrap().write_batch(vm, writer, write_slots);
 }
 
 pub fn evict_clean_page(vm: &Vm, address: usize, loader: &mut Loader) {

@@ -78,7 +78,7 @@ fn run_other_thread(vm: &Vm, is_finished: impl Fn() -> bool) {
             wait_for_guest();
             stage_page(vm, address);
         };
-        match draw_index(9) {
+        match draw_index(12) {
             0 => spill_page(vm, address, &mut writer, || {}),
             1 => spill_page(vm, address, &mut writer, stage_again),
             2 | 3 => {
@@ -91,6 +91,9 @@ fn run_other_thread(vm: &Vm, is_finished: impl Fn() -> bool) {
             4 | 5 => prefetch_page(vm, address, &mut loader),
             6 => restore_page(vm, address),
             7 => reclaim_page(vm, address),
+            8 => spill_records(vm, address, &mut writer, || {}),
+            9 => spill_records(vm, address, &mut writer, wait_for_guest),
+            10 => load_page(vm, address, &mut loader, || spill_records(vm, address, &mut writer, || {})),
             _ => vm.check_page_table(),
         }
     }
@@ -130,6 +133,44 @@ fn guest_reads_its_last_write_beside_discards_and_every_background_step() {
             threads
         });
         vm.check_page_table();
+        vm.check_spill_slots();
+    });
+}
+
+/// The guest rewrites a page during the write of its record, and a new segment takes the table slot of the old one. The
+/// page then has the same location with another content.
+#[test]
+fn records_that_share_a_slot_survive_each_other_and_the_reuse_of_their_segment_slot() {
+    const PAGE_COUNT: usize = 4;
+    check_model(100, || {
+        let vm = Vm::new(PAGE_COUNT);
+        vm.lock().core.account.allowance.add_grant(usize::MAX);
+        drop(add_spill_file(&vm));
+        let rewrite_and_publish = |vm: &Vm| {
+            (0..PAGE_COUNT)
+                .filter(|_| draw_index(8) > 0)
+                .for_each(|index| vm.guest.access_page(index, true, false));
+            release_segments(vm);
+            publish_all_pages(vm);
+        };
+        vm.run_threads(|| {
+            rewrite_and_publish(&vm);
+            let run_spill_thread = |vm: &Vm| {
+                let mut writer = SpillWriter::new().unwrap();
+                for _ in 0..3 {
+                    spill_records(vm, vm.draw_address(), &mut writer, || {
+                        (0..draw_index(20)).for_each(|_| wait_for_guest())
+                    });
+                }
+            };
+            let run_guest_and_control_thread = move |vm: &Vm| {
+                wait_for_guest();
+                (0..2).for_each(|_| rewrite_and_publish(vm));
+                (0..PAGE_COUNT).for_each(|index| vm.guest.access_page(index, false, false));
+            };
+            vec![vm.spawn_thread(run_spill_thread), vm.spawn_thread(run_guest_and_control_thread)]
+        });
+        vm.check_spill_slots();
     });
 }
 

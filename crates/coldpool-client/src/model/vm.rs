@@ -1,5 +1,6 @@
 //! A client of two shards, with its workers as model threads.
 
+use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -15,6 +16,7 @@ use super::scheduling::{allow_switch, run_with_switches, wait_until};
 use crate::addresses::{CHUNK_SIZE, get_page_range};
 use crate::error::FailureAction;
 use crate::memory::KernelHandles;
+use crate::page_state::PageState;
 use crate::runtime::shared::Shared;
 use crate::runtime::workers::{FaultWorker, run_disk_worker};
 use crate::store::loader::Loader;
@@ -113,6 +115,20 @@ impl Vm {
 
     pub fn count_mapped_pages(&self) -> usize {
         (0..self.page_count).filter(|index| self.guest.is_mapped(self.get_address(*index))).count()
+    }
+
+    /// Checks that exactly the slots of spilled pages are in use. No write may be in progress.
+    pub fn check_spill_slots(&self) {
+        let state = self.lock();
+        let get_slot = |index| match state.shards[self.get_address(index)]
+            .get_table()
+            .get_state(self.get_address(index))?
+        {
+            PageState::Spilled(location) => Some(location.slot),
+            _ => None,
+        };
+        let slots: BTreeSet<_> = (0..self.page_count).filter_map(get_slot).collect();
+        assert_eq!(self.store.access_spill_file(|file| file.get_used_count()), Some(slots.len()));
     }
 
     /// Compares the page table with the kernel's, under all locks.

@@ -12,7 +12,7 @@ use super::victims::ColdChunk;
 use super::zero_page_queue::{MAX_MAPPED_BYTES, MIN_MAPPED_BYTES};
 use crate::addresses::{Addresses, intersect};
 use crate::allowance::Reservation;
-use crate::page_state::{Access, SegmentSlot};
+use crate::page_state::{Access, PageState, SegmentSlot};
 use crate::store::loader::PlannedPage;
 
 impl ShardSet {
@@ -45,6 +45,28 @@ impl ShardSet {
             Some(ranges.flat_map(|range| table.iterate_chunks(range)).next()?.0)
         };
         self.iterate_shards().filter_map(find_first).min_by_key(|chunk| chunk.start)
+    }
+
+    /// Lists up to `page_count` evicted pages of the segment of `slot`, from the next chunk at `cursor`, which it advances.
+    /// Pages in RAM lose their references instead. At the end of a pass it returns `None`, and resets `cursor`.
+    pub fn list_segment_pages(
+        &mut self,
+        slot: SegmentSlot,
+        cursor: &mut usize,
+        page_count: usize,
+    ) -> Option<Vec<usize>> {
+        let Some(chunk) = self.find_segment_chunk(slot, *cursor) else {
+            *cursor = 0;
+            return None;
+        };
+        let is_in_segment =
+            |state: PageState| state.get_segment_location().is_some_and(|location| location.slot == slot);
+        let mut pages =
+            self[&chunk].get_table().list_pages(&(chunk.start.max(*cursor)..chunk.end), is_in_segment);
+        pages.retain(|address| !self[*address].drop_stored_copy(*address));
+        *cursor = pages.get(page_count).copied().unwrap_or(chunk.end);
+        pages.truncate(page_count);
+        Some(pages)
     }
 
     /// Whether every page of `addresses`, which lie in one registered range, is charged. It begins at the end, so that

@@ -6,7 +6,7 @@ use coldpool_segment::find_fill_pattern;
 
 use super::state::Shard;
 use crate::addresses::{Addresses, get_bounds, iterate_pages, iterate_runs};
-use crate::page_state::{PageState, Ticket, Transition};
+use crate::page_state::{PageState, SegmentLocation, SpillLocation, Ticket, Transition};
 use crate::store::spill_file::SpillWriter;
 
 /// The publisher's tickets count up from 0, and never reach the spill thread's.
@@ -21,6 +21,11 @@ pub struct SpillBatch {
 }
 
 impl Shard {
+    /// Switches the page at `address` to the copy of its record at `to`. Returns false unless it was evicted to `from`.
+    pub fn spill_record(&mut self, address: usize, from: SegmentLocation, to: SpillLocation) -> bool {
+        self.table.apply_transition(address, Transition::SpillRecord { from, to })
+    }
+
     /// Takes up to `page_count` staged pages of `chunk`. Returns `None` if they cannot be freed one by one.
     pub fn select_spill_batch(&mut self, chunk: &Addresses, page_count: usize) -> Option<SpillBatch> {
         if !self.split_staged_chunk(chunk.start) {

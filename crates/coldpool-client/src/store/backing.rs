@@ -37,15 +37,15 @@ impl Store {
         let result = access(file);
         self.usage.set_gauge(Gauge::SpillSlots, file.get_slot_count());
         self.usage.set_gauge(Gauge::UsedSpillSlots, file.get_used_count());
+        self.usage.set_gauge(Gauge::SpilledRecords, file.get_record_count());
         Some(result)
     }
 
     /// Records that `page_count` pages have changed from `old_state` to `new_state`.
     pub fn update_references(&self, old_state: PageState, new_state: PageState, page_count: usize) {
         self.segments.update_references(old_state, new_state, page_count);
-        // No two pages have the same spill location.
         if let PageState::Spilled(location) = old_state {
-            self.access_spill_file(|file| file.free_slot(location));
+            self.access_spill_file(|file| (0..page_count).for_each(|_| file.free_slot(location)));
         }
     }
 
@@ -82,7 +82,7 @@ impl Store {
         }
     }
 
-    /// Whether the state of `page` still means the planned content. A spill location is never used twice and a segment
+    /// Whether the state of `page` still means the planned content. A page never gets a spill location twice and a segment
     /// never changes, but a segment's slot can be reused.
     pub fn is_source_current(&self, page: &PlannedPage) -> bool {
         match (page.state.get_segment_location(), &page.source) {

@@ -10,6 +10,7 @@ use coldpool_segment::{Page, PageIndex, PageReader, build_filled_page};
 use smallvec::SmallVec;
 
 use crate::page_state::PageState;
+use crate::store::packed_slot::find_record;
 use crate::store::segment_table::{ChecksumKey, SegmentError, ValidatedSegment};
 use crate::store::spill_file::{SpillError, SpillRead};
 
@@ -63,6 +64,8 @@ pub struct Loader {
     pages: MappedArray<Page>,
     /// Touched only by a plan with several spilled pages.
     slots: MappedArray<Page>,
+    /// Touched only by a plan with a spilled record.
+    packed_slot: MappedArray<Page>,
     /// Absent in a thread that a fault waits for.
     yielder: Option<Yielder>,
 }
@@ -78,7 +81,7 @@ impl Loader {
 
     fn new(key: ChecksumKey, page_count: usize, yielder: Option<Yielder>) -> io::Result<Self> {
         let (pages, slots) = (MappedArray::new(page_count)?, MappedArray::new(page_count)?);
-        Ok(Self { key, reader: PageReader::new()?, pages, slots, yielder })
+        Ok(Self { key, reader: PageReader::new()?, pages, slots, packed_slot: MappedArray::new(1)?, yielder })
     }
 
     pub fn get_pages(&mut self) -> &mut [Page] {
@@ -119,16 +122,26 @@ impl Loader {
                             count_nearby_slots(read.get_slot(), later_pages).min(self.slots.len());
                         // After an error, reading the pages one by one finds the unreadable ones.
                         let is_read =
-                            slot_count > 1 && read.read_slots(&mut self.slots[..slot_count]).is_ok();
+                            order.len() > 1 && read.read_slots(&mut self.slots[..slot_count]).is_ok();
                         read_slots = read.get_slot()..read.get_slot() + if is_read { slot_count } else { 0 };
                     }
-                    let result = if read_slots.is_empty() {
-                        read.read_page(content)
+                    let slot = if read.is_packed() { &mut self.packed_slot[0] } else { &mut *content };
+                    let mut result = if read_slots.is_empty() {
+                        read.read_page(slot)
                     } else {
-                        *content = self.slots[read.get_slot() - read_slots.start];
+                        *slot = self.slots[read.get_slot() - read_slots.start];
                         // The read may have been in another file than this slot.
-                        read.decrypt_page(content).or_else(|_| read.read_page(content))
+                        read.decrypt_page(slot).or_else(|_| read.read_page(slot))
                     };
+                    if result.is_ok() && read.is_packed() {
+                        let is_valid = find_record(&self.packed_slot[0], pages[index].address).is_some_and(
+                            |(record, checksum)| {
+                                self.reader.decode_fast_record(&record, content).is_some()
+                                    && self.key.compute_checksum(content) == checksum
+                            },
+                        );
+                        result = if is_valid { Ok(()) } else { Err(SpillError::Record) };
+                    }
                     result.err().map(LoadError::from)
                 }
             };

@@ -4,6 +4,8 @@ mod backing;
 pub mod base_table;
 pub mod descriptor_limit;
 pub mod loader;
+pub mod packed_slot;
+pub mod record_copier;
 pub mod segment_table;
 pub mod spill_file;
 

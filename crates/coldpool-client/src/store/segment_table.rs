@@ -11,10 +11,10 @@ use coldpool_linux::memfd::{SealError, SealedFile};
 use coldpool_protocol::{BASIC_SEGMENT_LIMIT, MAX_HELD_SEGMENTS};
 use coldpool_segment::{
     Base, BaseError, BaseId, DomainId, Header, PAGE_SIZE, Page, PageComparator, PageIndex, PageReader,
-    ReadError, SegmentId, SegmentSource, read_base_ids, read_header,
+    ReadError, Record, SegmentFormat, SegmentId, SegmentSource, read_base_ids, read_header,
 };
 
-use crate::allowance::{Gauge, MemoryUsage};
+use crate::allowance::{Gauge, MemoryUsage, SegmentUsage};
 use crate::page_state::{MAX_SEGMENT_SLOTS, PageState, SegmentSlot};
 use crate::store::descriptor_limit::{raise_descriptor_limit, renumber_descriptor};
 use crate::sync::{Mutex, MutexGuard};
@@ -83,6 +83,12 @@ impl ValidatedSegment {
 
     pub fn read_page<'a>(&self, reader: &'a mut PageReader, index: PageIndex) -> Result<&'a Page, ReadError> {
         reader.read_page(self, &self.header, index)
+    }
+
+    /// Returns the stored record of a page, unless the segment has blocks or the record is unreadable.
+    pub fn read_record<'a>(&self, reader: &'a mut PageReader, index: PageIndex) -> Option<Record<'a>> {
+        let has_records = self.header.get_format() == SegmentFormat::Records;
+        has_records.then(|| reader.read_record(self, &self.header, index).ok()).flatten()
     }
 
     /// Whether page `indexes[0]` of this segment equals page `indexes[1]` of `other`.
@@ -171,6 +177,8 @@ struct ReferenceCounts {
     evicted: AtomicUsize,
     /// Those that were dropped since the last report.
     dropped: AtomicUsize,
+    /// How often a page has returned from the segment.
+    refaults: AtomicUsize,
 }
 
 /// Only the control thread inserts and removes segments, and gives one its first reference. So a slot keeps its meaning
@@ -180,13 +188,6 @@ pub struct SegmentTable {
     /// Indexed by slot, in groups that are allocated with their first segment.
     references: [OnceLock<Box<[ReferenceCounts]>>; MAX_SEGMENT_SLOTS / SLOTS_PER_GROUP],
     usage: Arc<MemoryUsage>,
-}
-
-pub struct SegmentUsage {
-    pub id: SegmentId,
-    pub size: usize,
-    /// What its evicted pages would take in RAM.
-    pub live_bytes: usize,
 }
 
 impl SegmentTable {
@@ -220,7 +221,8 @@ impl SegmentTable {
         }
         let (id, size) = (segment.get_id(), segment.get_file().get_size());
         slots.entries[index] = Some(Entry { segment: Arc::new(segment), id, size, is_suspect: false });
-        self.get_references(SegmentSlot(slot)).dropped.store(0, SeqCst);
+        let references = self.get_references(SegmentSlot(slot));
+        [&references.dropped, &references.refaults].into_iter().for_each(|count| count.store(0, SeqCst));
         self.report_sizes(&slots);
     }
 
@@ -251,6 +253,7 @@ impl SegmentTable {
             id: entry.id,
             size: entry.size,
             live_bytes: self.get_references(slot).evicted.load(SeqCst) * PAGE_SIZE,
+            refault_count: self.get_references(slot).refaults.load(SeqCst),
         };
         self.slots.lock().iterate_entries().map(get_usage).collect()
     }
@@ -291,6 +294,9 @@ impl SegmentTable {
         if let Some(location) = old_state.get_segment_location() {
             let references = self.get_references(location.slot);
             references.evicted.fetch_sub(get_evicted_count(old_state), SeqCst);
+            if new_state.is_charged() && !old_state.is_charged() {
+                references.refaults.fetch_add(page_count, SeqCst);
+            }
             if new_location != Some(location) {
                 references.dropped.fetch_add(page_count, SeqCst);
             }

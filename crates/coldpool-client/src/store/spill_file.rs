@@ -1,4 +1,5 @@
-//! Encrypted, authenticated storage of pages in an unlinked `O_DIRECT` file.
+//! Encrypted, authenticated storage of pages in an unlinked `O_DIRECT` file. A slot of 4 KiB holds one raw page, or the
+//! [records](super::packed_slot) of several.
 //!
 //! [`SpillFile`] is the table of slots, and belongs under the shard's lock. [`SpillWriter`] and [`SpillRead`]
 //! do the encryption and the I/O, and need no lock.
@@ -16,6 +17,7 @@ use coldpool_protocol::footprint::{SPILL_BATCH_PAGES, SPILL_SLOT_OVERHEAD};
 use coldpool_segment::{PAGE_SIZE, Page};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, Tag, UnboundKey};
 
+use super::packed_slot::SlotPages;
 use crate::page_state::SpillLocation;
 
 /// A key encrypts at most 2 TiB, and is replaced long before the generation in its nonces wraps around.
@@ -27,6 +29,8 @@ pub enum SpillError {
     Io(#[from] io::Error),
     #[error("the spilled page fails authentication")]
     Authentication,
+    #[error("the spilled record does not decode to the page's checksum")]
+    Record,
 }
 
 /// Exists only in this process, for as long as the writer or a slot uses it.
@@ -44,7 +48,7 @@ struct Slot {
     tag: Tag,
 }
 
-const _: () = assert!(size_of::<Option<Slot>>() + size_of::<u32>() == SPILL_SLOT_OVERHEAD);
+const _: () = assert!(size_of::<Option<Slot>>() + size_of::<u8>() + size_of::<u32>() == SPILL_SLOT_OVERHEAD);
 
 pub struct SpillFile {
     /// Takes all writes.
@@ -57,9 +61,13 @@ pub struct SpillFile {
     storage: Option<Arc<Storage>>,
     /// The last entry is in use.
     slots: Vec<Option<Slot>>,
+    /// For each of `slots`, the number of pages that it holds.
+    page_counts: Vec<u8>,
     /// The unused indexes of `slots`, and possibly some beyond its length.
     free_slots: BinaryHeap<Reverse<u32>>,
     used_count: usize,
+    /// The pages in packed slots.
+    record_count: usize,
 }
 
 impl SpillFile {
@@ -70,8 +78,10 @@ impl SpillFile {
             replaced_files: Vec::new(),
             storage: None,
             slots: Vec::new(),
+            page_counts: Vec::new(),
             free_slots: BinaryHeap::new(),
             used_count: 0,
+            record_count: 0,
         }
     }
 
@@ -107,8 +117,12 @@ impl SpillFile {
         self.used_count
     }
 
+    pub fn get_record_count(&self) -> usize {
+        self.record_count
+    }
+
     /// Takes the lowest free slot, so that the file can shrink again.
-    fn allocate_slot(&mut self, key: &Key) -> u32 {
+    fn allocate_slot(&mut self, key: &Key, page_count: u8) -> u32 {
         self.storage.take_if(|storage| !Arc::ptr_eq(&storage.key, key));
         let create_storage = || Arc::new(Storage { key: key.clone(), file: self.file.clone() });
         let storage = self.storage.get_or_insert_with(create_storage).clone();
@@ -117,24 +131,34 @@ impl SpillFile {
         if let Some(Reverse(index)) = self.free_slots.pop()
             && let Some(entry) = self.slots.get_mut(index as usize)
         {
-            *entry = slot;
+            (*entry, self.page_counts[index as usize]) = (slot, page_count);
             return index;
         }
         self.free_slots.clear();
         self.slots.push(slot);
+        self.page_counts.push(page_count);
         u32::try_from(self.slots.len() - 1).expect("the reservation has at most MAX_SPILL_SLOTS")
     }
 
+    /// Takes one page out of the slot, which becomes free with its last.
     pub fn free_slot(&mut self, location: SpillLocation) {
-        self.slots[location.slot as usize] = None;
+        let index = location.slot as usize;
+        self.record_count -= usize::from(location.is_packed);
+        self.page_counts[index] -= 1;
+        if self.page_counts[index] > 0 {
+            return;
+        }
+        self.slots[index] = None;
         self.free_slots.push(Reverse(location.slot));
         self.used_count -= 1;
         while self.slots.pop_if(|slot| slot.is_none()).is_some() {}
         let slot_count = self.slots.len();
+        self.page_counts.truncate(slot_count);
         if slot_count < self.slots.capacity().div_ceil(4) {
             self.free_slots.retain(|Reverse(index)| (*index as usize) < slot_count);
             self.free_slots.shrink_to_fit();
             self.slots.shrink_to_fit();
+            self.page_counts.shrink_to_fit();
         }
     }
 
@@ -157,6 +181,10 @@ impl SpillRead {
         self.location.slot as usize
     }
 
+    pub fn is_packed(&self) -> bool {
+        self.location.is_packed
+    }
+
     pub fn get_file(&self) -> &Arc<File> {
         &self.slot.storage.file
     }
@@ -166,7 +194,7 @@ impl SpillRead {
         read_slots(&self.slot.storage.file, self.location, pages)
     }
 
-    /// `page` must be page-aligned.
+    /// Reads and decrypts the slot. `page` must be page-aligned.
     pub fn read_page(&self, page: &mut Page) -> Result<(), SpillError> {
         self.read_slots(std::slice::from_mut(page))?;
         self.decrypt_page(page)
@@ -174,7 +202,8 @@ impl SpillRead {
 
     /// Decrypts `page`, which [`Self::read_slots`] has read.
     pub fn decrypt_page(&self, page: &mut Page) -> Result<(), SpillError> {
-        let (nonce, address) = (build_nonce(self.location), Aad::from(self.address.to_le_bytes()));
+        let (nonce, address) =
+            (build_nonce(self.location), build_associated_data(self.address, self.location));
         let result =
             self.slot.storage.key.open_in_place_separate_tag(nonce, address, self.slot.tag, page, 0..);
         result.map(drop).map_err(|_| SpillError::Authentication)
@@ -192,7 +221,7 @@ pub struct SpillWriter {
     generation: u32,
     /// Page-aligned, as direct I/O requires.
     buffer: MappedArray<Page>,
-    /// The guest address, location and authentication tag of each page in `buffer`.
+    /// The guest address, location and authentication tag of each slot in `buffer`.
     pages: Vec<(usize, SpillLocation, Tag)>,
 }
 
@@ -213,10 +242,27 @@ impl SpillWriter {
 
     /// Copies `page`, the content of the guest page at `address`, into the batch, and allocates its slot.
     pub fn add_page(&mut self, spill_file: &mut SpillFile, address: usize, page: &Page) {
-        let location =
-            SpillLocation { slot: spill_file.allocate_slot(&self.key), generation: self.generation };
-        self.buffer[self.pages.len()] = *page;
-        self.pages.push((address, location, [0; MAX_TAG_LEN].into()));
+        self.add_content(spill_file, &[address], false, page);
+    }
+
+    /// Like [`Self::add_page`], for a slot of a packer. Each of its pages has the slot's location.
+    pub fn add_slot(&mut self, spill_file: &mut SpillFile, pages: &SlotPages, content: &Page) {
+        self.add_content(spill_file, &pages.addresses, pages.is_packed, content);
+    }
+
+    fn add_content(
+        &mut self,
+        spill_file: &mut SpillFile,
+        addresses: &[usize],
+        is_packed: bool,
+        content: &Page,
+    ) {
+        let page_count = u8::try_from(addresses.len()).expect("a slot has at most 255 pages");
+        let slot = spill_file.allocate_slot(&self.key, page_count);
+        spill_file.record_count += if is_packed { addresses.len() } else { 0 };
+        self.buffer[self.pages.len()] = *content;
+        let location = SpillLocation { slot, generation: self.generation, is_packed };
+        self.pages.push((addresses[0], location, [0; MAX_TAG_LEN].into()));
     }
 
     pub fn write_batch(&mut self, file: &File) -> io::Result<()> {
@@ -231,7 +277,7 @@ impl SpillWriter {
                     .key
                     .seal_in_place_separate_tag(
                         build_nonce(*location),
-                        Aad::from(address.to_le_bytes()),
+                        build_associated_data(*address, *location),
                         page,
                     )
                     .expect("a page is within the length limit of AES-GCM");
@@ -245,7 +291,7 @@ impl SpillWriter {
         })
     }
 
-    /// Returns the address and location of each page of the batch. The caller frees those that it does not use.
+    /// Returns the first address and the location of each slot of the batch. The caller frees the pages that it does not use.
     pub fn finish_batch(&mut self, spill_file: &mut SpillFile) -> Vec<(usize, SpillLocation)> {
         let store_tag = |(address, location, tag): (usize, SpillLocation, Tag)| {
             spill_file.slots[location.slot as usize].as_mut().expect("the batch allocated the slot").tag =
@@ -272,6 +318,11 @@ fn generate_key() -> io::Result<Key> {
 
 fn get_offset(location: SpillLocation) -> u64 {
     u64::from(location.slot) * PAGE_SIZE as u64
+}
+
+/// Ties a raw page to its address, which is a multiple of the page size. A packed slot has its addresses inside.
+fn build_associated_data(address: usize, location: SpillLocation) -> Aad<[u8; 8]> {
+    Aad::from(if location.is_packed { usize::MAX } else { address }.to_le_bytes())
 }
 
 fn build_nonce(location: SpillLocation) -> Nonce {

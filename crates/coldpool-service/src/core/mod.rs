@@ -671,6 +671,8 @@ impl Core {
             is_blocked: report.is_blocked,
             is_spill_failed: report.is_spill_failed,
             has_resident_minimum: report.policy.min_resident_bytes > Some(0),
+            can_spill_records: (context.registry.get_session(client))
+                .is_some_and(|session| session.capabilities.contains(Capabilities::RECORD_SPILLING)),
             is_restored: report.is_drained,
             ..Usage::default().with_needs(report.needs)
         };

@@ -62,7 +62,8 @@ impl Vm {
             spilled_bytes: self.spilled_bytes,
             stall_microseconds: self.stall_microseconds,
             is_under_pressure: self.pressure_tick_count > 0,
-            ..Usage::default().with_needs(footprint.get_needs(usize::MAX / 2))
+            can_spill_records: true,
+            ..Usage::default().with_needs(footprint.get_needs_with_record_spilling(usize::MAX / 2))
         }
     }
 
@@ -70,6 +71,11 @@ impl Vm {
     fn free_memory(&mut self, limit_bytes: usize, may_spill: bool) {
         while self.get_usage().used_bytes > limit_bytes {
             let can_compress = !self.is_incompressible && self.resident_bytes > 8 * MIB;
+            if may_spill && !can_compress && !self.shares_segments && self.evicted_bytes >= MIB {
+                self.evicted_bytes -= MIB;
+                self.spilled_bytes += MIB;
+                continue;
+            }
             if !can_compress && !may_spill || self.resident_bytes < MIB {
                 break;
             }
@@ -298,14 +304,15 @@ fn vms_within_their_shares_pay_for_a_slow_thrashing_one_only_after_a_timeout() {
 }
 
 #[test]
-fn known_issue_vm_that_boots_beside_the_segments_of_a_large_one_takes_from_vms_within_their_shares() {
+fn vm_that_boots_beside_the_segments_of_a_large_one_takes_nothing_from_vms_within_their_shares() {
     let mut host = Host::start_with_quiet_vms(4096, None);
     host.start_vm(Vm::new(8192, 8192));
     host.run_for(150);
     assert_eq!(host.list_lost_mebibytes()[..QUIET_VM_COUNT], [0; QUIET_VM_COUNT]);
     host.start_vm(Vm::new(1024, 150));
     host.run_for(10);
-    assert!(host.list_lost_mebibytes()[..QUIET_VM_COUNT].iter().any(|mib| *mib > 0), "the issue is fixed");
+    assert_eq!(host.vms[QUIET_VM_COUNT + 1].resident_bytes, 150 * MIB);
+    host.assert_quiet_vms_are_unaffected(4096);
 }
 
 #[test]

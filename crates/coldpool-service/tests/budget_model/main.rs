@@ -151,6 +151,7 @@ impl Vm {
             spilled_bytes,
             owned_segment_bytes: self.footprint.owned_segment_bytes.unwrap_or(0),
             is_under_pressure: spilled_bytes > 0,
+            can_spill_records: true,
             ..Usage::default().with_needs(needs)
         }
     }
@@ -171,6 +172,18 @@ impl Vm {
         self.footprint.spill_slot_count = self.footprint.spilled_bytes.div_ceil(PAGE_SIZE);
     }
 
+    /// Moves the records of a segment to the disk, where each takes a whole slot at worst. Returns false without one.
+    fn spill_segment(&mut self) -> bool {
+        let footprint = &mut self.footprint;
+        let Some(owned_bytes @ 1..) = footprint.owned_segment_bytes else { return false };
+        let absent_bytes =
+            footprint.region_bytes.saturating_sub(footprint.charged_bytes + footprint.spilled_bytes);
+        footprint.owned_segment_bytes = Some(owned_bytes.saturating_sub(SEGMENT_BYTES));
+        footprint.spilled_bytes += absent_bytes.min(2 * SEGMENT_BYTES);
+        footprint.spill_slot_count = footprint.spilled_bytes.div_ceil(PAGE_SIZE);
+        true
+    }
+
     fn handle_answer(&mut self, answer: Answer) {
         match answer {
             Answer::Grant(bytes) => {
@@ -180,6 +193,7 @@ impl Vm {
             Answer::Reclaim(bytes, kind) => {
                 self.allowance.begin_reclaim(bytes, kind);
                 self.resize_spill_file();
+                while self.allowance.must_spill_segments(&self.footprint) && self.spill_segment() {}
                 if kind == ReclaimKind::InUse {
                     self.spill_pages(self.allowance.get_reclaim_shortfall(&self.footprint));
                 }
@@ -353,7 +367,7 @@ impl BudgetModel {
             {
                 consume(&mut bounds.touch_count)?;
                 let vm = &mut vms[index];
-                vm.footprint.charged_bytes = REGION_BYTES;
+                vm.footprint.charged_bytes = REGION_BYTES - vm.footprint.spilled_bytes;
                 vm.spill_pages(vm.footprint.get_used_bytes().saturating_sub(vm.allowance.get_bytes()));
                 vm.send_report();
             }

@@ -167,9 +167,24 @@ impl Vm {
         self.request_admission();
     }
 
+    fn spill_records(&mut self, id: SegmentId) {
+        for page in &mut self.pages {
+            if page.location.take_if(|(segment, _)| *segment == id).is_some() {
+                self.footprint.spilled_bytes += coldpool_segment::PAGE_SIZE;
+                *self.dropped_counts.entry(id).or_default() += 1;
+            }
+        }
+        self.release_segments();
+    }
+
     fn reclaim(&mut self, bytes: usize, kind: ReclaimKind) {
         self.allowance.begin_reclaim(bytes, kind);
         self.allowance.set_reserved_spill_bytes(self.allowance.get_spill_target(&self.footprint));
+        for id in self.files.keys().copied().collect::<Vec<_>>() {
+            if self.allowance.must_spill_segments(&self.footprint) {
+                self.spill_records(id);
+            }
+        }
         let touched_bytes = self.get_touched_bytes();
         if kind == ReclaimKind::InUse {
             self.footprint.charged_bytes -=

@@ -42,15 +42,16 @@ fn host_that_loses_its_spill_directory_admits_no_more_than_the_budget() -> Resul
 }
 
 #[test]
-fn reload_fails_if_segments_exceed_the_new_budget_or_quota() -> Result<()> {
-    let mut host = ConfiguredHost::start(HostConfig::new(256))?;
+fn reload_fails_if_shared_segments_exceed_the_new_budget_or_quota() -> Result<()> {
+    let initial_config = HostConfig { shares_pages: true, ..HostConfig::new(256) };
+    let mut host = ConfiguredHost::start(initial_config.clone())?;
     let mut vm = host.start_filled_vm(DOMAIN, 1, 160, PageClass::Private)?;
     assert_eq!(evict_in_steps(&mut vm)?, vm.get_page_count());
     host.service.wait_for_status(TIMEOUT, |status| status.usage.statistics.evicted_bytes == 160 * MIB)?;
     assert_reload_refused(&mut host, |config| config.budget_mib = 48, "cannot lower the budget")?;
     let lower_quota = |config: &mut HostConfig| (config.budget_mib, config.quota_mib) = (256, Some(48));
     assert_reload_refused(&mut host, lower_quota, "cannot lower the quota")?;
-    host.reload_config(|config| *config = HostConfig::new(144))?;
+    host.reload_config(|config| *config = HostConfig { budget_mib: 144, ..initial_config })?;
     host.service.wait_for_status(TIMEOUT, |status| status.budget_bytes == 144 * MIB).map(drop)
 }
 

@@ -8,8 +8,8 @@ use crate::support::*;
 
 const BUDGET_MIB: usize = 256;
 const QUIET_VM_MIB: usize = 24;
-/// More than the others leave. Its segments, which cannot be spilled, still leave room for one more quiet VM.
-const NEIGHBOR_MIB: usize = 176;
+/// Its segments alone can take what the others leave.
+const NEIGHBOR_MIB: usize = 288;
 
 fn get_statistics(vm: &mut VmHandle) -> Result<ClientStatistics> {
     vm.execute(&Command::GetStatistics)

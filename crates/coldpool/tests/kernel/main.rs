@@ -59,6 +59,7 @@ mod slow_neighbors;
 mod spill_failures;
 mod spill_reservations;
 mod spill_settings;
+mod spilled_records;
 mod spilling;
 mod support;
 mod uncharged_memory;

@@ -48,7 +48,7 @@ fn known_issue_unpooled_memory_exceeds_the_budget() {
 
 #[test]
 fn known_issue_start_with_a_budget_below_the_segments_exceeds_it() -> Result<()> {
-    let mut host = ConfiguredHost::start(HostConfig::new(256))?;
+    let mut host = ConfiguredHost::start(HostConfig { shares_pages: true, ..HostConfig::new(256) })?;
     let mut vm = host.start_filled_vm(DOMAIN, 1, 160, coldpool_testbed::PageClass::Private)?;
     assert_eq!(evict_in_steps(&mut vm)?, vm.get_page_count());
     host.restart_with_config(|config| config.budget_mib = 48)?;

@@ -273,6 +273,8 @@ impl ControlThread {
         if is_isolated {
             self.shared.store.segments.take_ownership();
         }
+        let knows_spilled_records = capabilities.contains(coldpool_protocol::Capabilities::RECORD_SPILLING);
+        self.shared.lock().core.account.allowance.set_segments_in_minimum(!knows_spilled_records);
         self.settings.default_max_stall = None;
         self.shared.set_connected(true);
         self.publisher.check_staging(&self.shared);

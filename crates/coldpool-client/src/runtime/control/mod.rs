@@ -31,6 +31,7 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::process::run_and_erase;
+use coldpool_linux::thread::Yielder;
 use coldpool_protocol::{EvictionMode, MAX_MESSAGE_SIZE, MaxStall, UnpooledRequest, VmName};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -184,6 +185,7 @@ impl ControlThread {
             self.update_silence_start();
             self.advance_idle_tracker();
             self.advance_segment_release();
+            self.advance_record_spill();
             self.advance_pressure_reclaim();
             run_and_erase(|| self.advance_publisher());
             self.report_if_due();
@@ -363,6 +365,19 @@ impl ControlThread {
             self.segment_releaser.get_next_deadline().is_some(),
         );
         self.publisher.record_returned_pages(&pages, is_releasing);
+    }
+
+    /// Samples the segments' refaults, and closes the segment whose records have gone to the disk.
+    fn advance_record_spill(&mut self) {
+        let mut state = self.shared.lock();
+        if state.core.is_segment_sample_due() {
+            state.core.sample_segments(self.shared.store.segments.list_usages());
+        }
+        if state.core.records.is_closing() {
+            drop(state);
+            self.release_segments(&[]);
+            self.shared.run_step(&mut Yielder::default(), |state| state.core.finish_record_spill());
+        }
     }
 
     fn advance_pressure_reclaim(&mut self) {

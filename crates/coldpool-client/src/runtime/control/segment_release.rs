@@ -9,10 +9,9 @@ use coldpool_linux::thread::Yielder;
 use coldpool_segment::{PAGE_SIZE, SegmentId};
 
 use crate::core::Claimant;
-use crate::page_state::{Access, PageState, SegmentSlot};
+use crate::page_state::Access;
 use crate::runtime::restorer::restore_pages;
 use crate::runtime::shared::Shared;
-use crate::runtime::state::ClientState;
 use crate::shard::RestoreError;
 use crate::store::loader::Loader;
 
@@ -79,7 +78,11 @@ fn begin_release(shared: &Shared, kept_ids: &[SegmentId]) -> Option<Release> {
     state.core.account.get_footprint().owned_segment_bytes?;
     let is_due = state.core.take_segment_release_request();
     let is_short = state.core.get_compression_shortfall() > 0 && !state.core.needs_clean_eviction();
-    let segment = shared.store.segments.find_sparsest(kept_ids).filter(|_| is_due || is_short)?;
+    // A segment whose records are going to the disk is sparse only for that reason.
+    let spilling_id =
+        state.core.records.get_segment_id().filter(|_| !state.core.is_awaiting_segment_release());
+    let kept_ids: Vec<_> = kept_ids.iter().copied().chain(spilling_id).collect();
+    let segment = shared.store.segments.find_sparsest(&kept_ids).filter(|_| is_due || is_short)?;
     let is_garbage = segment.live_bytes < segment.size
         && (is_due || segment.live_bytes <= state.core.account.get_free_bytes());
     if !is_garbage && !state.core.is_awaiting_segment_release() {
@@ -105,7 +108,8 @@ impl Release {
                 // A fault that waits for this segment makes the client spill.
                 return Err(if state.core.waiters.is_waiting() { Step::Retry } else { Step::Finish });
             }
-            let pages = self.list_next_pages(state, slot, page_count).ok_or(Step::Retry)?;
+            let pages =
+                state.shards.list_segment_pages(slot, &mut self.cursor, page_count).ok_or(Step::Retry)?;
             self.restored_pages.extend(&pages);
             Ok(state.shards.plan_restore(pages, Access::Write, reservation))
         });
@@ -123,28 +127,5 @@ impl Release {
             }
         });
         Step::Continue
-    }
-
-    /// Lists up to `page_count` of the segment's pages in the next chunk. Returns `None` at the end of a pass.
-    fn list_next_pages(
-        &mut self,
-        state: &mut ClientState,
-        slot: SegmentSlot,
-        page_count: usize,
-    ) -> Option<Vec<usize>> {
-        let Some(chunk) = state.shards.find_segment_chunk(slot, self.cursor) else {
-            self.cursor = 0;
-            return None;
-        };
-        let is_in_segment =
-            |state: PageState| state.get_segment_location().is_some_and(|location| location.slot == slot);
-        let mut pages = state.shards[&chunk]
-            .get_table()
-            .list_pages(&(chunk.start.max(self.cursor)..chunk.end), is_in_segment);
-        // A kept page is in RAM already.
-        pages.retain(|address| !state.shards[*address].drop_stored_copy(*address));
-        self.cursor = pages.get(page_count).copied().unwrap_or(chunk.end);
-        pages.truncate(page_count);
-        Some(pages)
     }
 }

@@ -19,6 +19,7 @@ use crate::store::base_table::BaseTable;
 const CAPABILITIES: Capabilities = Capabilities::BASELINE
     .union(Capabilities::WIDE_SEGMENT_SLOTS)
     .union(Capabilities::UNPOOLED_ADMISSION)
+    .union(Capabilities::RECORD_SPILLING)
     .union(Capabilities::MAX_STALL);
 
 /// What a handshake gives the client.

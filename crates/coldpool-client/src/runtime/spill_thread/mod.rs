@@ -4,6 +4,7 @@
 mod batches;
 mod disk_calls;
 mod freeze;
+mod records;
 mod reservation;
 mod tasks;
 
@@ -11,6 +12,8 @@ mod tasks;
 pub use self::batches::{begin_batch, finish_batch};
 pub use self::disk_calls::{SPILL_THREAD_NAME, close_in_background, should_abandon_call};
 pub use self::freeze::{get_stall_deadline, spill_during_freeze};
+#[cfg(test)]
+pub use self::records::RecordMover;
 #[cfg(test)]
 pub use self::tasks::run_task;
 pub use self::tasks::{plan_spill_task, replace_spill_thread, resume_spill_thread};

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::batches::{read_batch, write_batch};
 use super::disk_calls::{abandon_call, call_disk, close_in_background, is_abandoned, should_abandon_call};
+use super::records::RecordMover;
 use super::reservation::{is_disk_full, move_to_file, resize_file, retry_disk, take_offered_file};
 use crate::allowance::SpillStatus;
 use crate::core::{SpillFileSummary, SpillTask};
@@ -75,13 +76,42 @@ pub fn run_task(shared: &Shared, task: SpillTask, writer: &mut SpillWriter) -> b
         SpillTask::CloseOfferedFiles => take_offered_file(shared, writer),
         SpillTask::Retry => retry_disk(shared, writer),
         SpillTask::Resize => resize_file(shared, writer),
-        SpillTask::WriteBatch => {
-            write_batch(shared, writer, |writer, file| call_disk(shared, |_| writer.write_batch(file)))
-                .map(drop)
-        }
+        SpillTask::WriteRecords => write_records(shared, writer),
+        SpillTask::WriteBatch => write_pages(shared, writer),
         SpillTask::ReadBatch => read_batch(shared),
     };
     finish_task(shared, task, result)
+}
+
+fn write_pages(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
+    write_batch(shared, writer, |writer, file| call_disk(shared, |_| writer.write_batch(file))).map(drop)
+}
+
+/// Continues with the chosen segment until it is empty, or until another task is more urgent.
+fn write_records(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
+    let (mut state, segments) = (shared.lock(), &shared.store.segments);
+    state.core.sample_segments(segments.list_usages());
+    let Some(id) = state.core.begin_record_spill(shared.is_connected()) else { return Ok(()) };
+    // A lack of address space is no failure of the disk.
+    let Ok(mut mover) = state.run_unlocked(|| RecordMover::new(shared, id)) else {
+        state.core.cancel_record_spill();
+        return Ok(());
+    };
+    while segments.find_segment(id).is_some_and(|(slot, _)| segments.is_referenced(slot)) {
+        if state.spill_thread.is_shut_down
+            || state.core.records.get_segment_id() != Some(id)
+            || plan_spill_task(shared, &state) != Some(SpillTask::WriteRecords)
+        {
+            return Ok(());
+        }
+        if state.core.is_record_spill_overdue() {
+            state.run_unlocked(|| write_pages(shared, writer))?;
+        }
+        let write_slots = |writer: &mut SpillWriter| call_disk(shared, |file| writer.write_batch(file));
+        state.run_unlocked(|| mover.write_batch(shared, writer, write_slots))?;
+    }
+    state.core.finish_record_writes();
+    Ok(())
 }
 
 fn finish_task(shared: &Shared, task: SpillTask, result: io::Result<()>) -> bool {

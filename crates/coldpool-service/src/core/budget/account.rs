@@ -71,6 +71,8 @@ pub struct Usage {
     pub is_blocked: bool,
     pub is_spill_failed: bool,
     pub has_resident_minimum: bool,
+    /// It can move the records of its segments to the disk.
+    pub can_spill_records: bool,
     /// A restore has made its resident memory its minimum, and it accepts [`ReclaimKind::Restored`].
     pub is_restored: bool,
 }
@@ -296,7 +298,12 @@ impl Account {
             select(!is_overdue, usage.demand_bytes),
         ];
         // A client without spill space reports its whole size as its minimum, but can run with less.
-        let floor_bytes = select(!usage.is_spill_failed, usage.minimum_bytes);
+        // Below its resident floor and its segments it must spill records, so that much counts as in use.
+        let segment_floor_bytes = select(usage.can_spill_records, self.get_spilling_minimum_bytes());
+        let floor_bytes = select(
+            !usage.is_spill_failed,
+            usage.minimum_bytes.max(segment_floor_bytes).min(usage.demand_bytes),
+        );
         // An unconfirmed minimum that is not in use takes only headroom.
         let urgent_floor_bytes = floor_bytes.min(self.get_confirmed_minimum_bytes());
         let floor_sizes = [urgent_floor_bytes, urgent_floor_bytes, floor_bytes, floor_bytes];

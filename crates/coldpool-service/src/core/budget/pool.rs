@@ -19,8 +19,10 @@ pub enum Total {
     Unpooled,
     /// The part of `Unpooled` that takes only headroom.
     Unfunded,
-    /// What the connected clients keep however much they spill.
+    /// What the connected clients keep however many raw pages they spill.
     Floor,
+    /// The part of `Floor` that is segments whose records can go to the disk.
+    SpillableSegments,
     /// What segments must leave beside `Floor`: the allowances of unreported clients, and what restored VMs have given up.
     Protected,
     /// The allowances of unreported clients, which answer no reclaim.
@@ -166,7 +168,12 @@ impl ClientSummary {
         // A slow client has yet to report the segments that it was sent.
         let known_floor_bytes = account.get_spilling_minimum_bytes().min(usage.demand_bytes);
         let is_owner = usage.owned_segment_bytes > 0;
-        set_total(Total::Floor, reported_floor_bytes.max(if is_owner { known_floor_bytes } else { 0 }));
+        let floor_bytes = reported_floor_bytes.max(if is_owner { known_floor_bytes } else { 0 });
+        set_total(Total::Floor, floor_bytes);
+        set_total(
+            Total::SpillableSegments,
+            if usage.can_spill_records { floor_bytes - reported_floor_bytes } else { 0 },
+        );
         set_total(Total::Protected, account.displaced_bytes);
         set_total(Total::Spilled, usage.spilled_bytes);
         set_total(Total::BlockedCount, usage.is_blocked.into());
@@ -337,8 +344,9 @@ impl Pool {
 
     /// The memory that remains if every client spills all that it can, into at most `disk_bytes`.
     pub fn get_lowest_limit_bytes(&self, disk_bytes: usize) -> usize {
-        (self.get_total(Total::Floor) + self.get_total(Total::Unreported))
-            .max(self.get_total(Total::Coverage).saturating_sub(disk_bytes))
+        (self.get_total(Total::Floor) - self.get_total(Total::SpillableSegments)
+            + self.get_total(Total::Unreported))
+        .max(self.get_total(Total::Coverage).saturating_sub(disk_bytes))
             + self.get_charge(Resource::UnknownClients)
             + self.get_total(Total::Unpooled)
             + self.get_charge(Resource::Segments)

@@ -1,0 +1,123 @@
+//! Decides which segment's records go to the disk. Memory is freed only when a whole segment closes, so a segment
+//! that has been chosen is finished.
+
+use std::time::Duration;
+
+use coldpool_protocol::footprint::SPILL_BATCH_PAGES;
+use coldpool_segment::{PAGE_SIZE, SegmentId};
+
+use super::record_spill_state::Phase;
+use super::state::Core;
+use crate::allowance::SegmentUsage;
+
+/// How soon the search is repeated after no segment was cold.
+const SEARCH_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// After this long with one segment, faults that wait for memory get batches of raw pages in between.
+const SEGMENT_TIMEOUT: Duration = Duration::from_millis(250);
+
+pub(super) struct RecordDemand {
+    /// Records that the guest still reads stay in RAM.
+    needs_cold: bool,
+}
+
+impl Core {
+    pub fn is_segment_sample_due(&self) -> bool {
+        self.records.refaults.is_sample_due(self.get_time())
+    }
+
+    /// Records the state of all held segments.
+    pub fn sample_segments(&mut self, usages: Vec<SegmentUsage>) {
+        let now = self.get_time();
+        if !self.can_write_records() {
+            self.cancel_record_spill();
+        }
+        let total_count = self.records.refaults.record_sample(usages, now);
+        // Compression that only causes refaults frees nothing.
+        let is_short = self.is_under_pressure() && self.spill.is_compressing(now);
+        let due_bytes = self.records.due_bytes + total_count * PAGE_SIZE;
+        self.records.due_bytes =
+            if is_short { due_bytes.min(4 * self.account.get_low_watermark()) } else { 0 };
+    }
+
+    /// Whether records should leave RAM now. They precede raw pages.
+    pub(super) fn get_record_demand(&self, is_connected: bool) -> Option<RecordDemand> {
+        (self.records.due_bytes > 0 && self.is_under_pressure() || self.should_spill(is_connected))
+            .then_some(RecordDemand { needs_cold: true })
+    }
+
+    /// A segment's records have left RAM, or with 0, none was cold.
+    fn record_spilled_records(&mut self, freed_bytes: usize) {
+        self.records.due_bytes = self.records.due_bytes.saturating_sub(freed_bytes);
+        self.advance_reclaim(freed_bytes);
+    }
+
+    pub(super) fn should_spill_records(&self, is_connected: bool) -> bool {
+        let is_due = match self.records.phase {
+            Phase::Idle => {
+                self.account.get_footprint().owned_segment_bytes > Some(0)
+                    && self.records.retry_time.is_none_or(|time| time <= self.get_time())
+                    && self.get_record_demand(is_connected).is_some()
+            }
+            Phase::Writing { .. } => true,
+            Phase::Closing { .. } => false,
+        };
+        is_due && self.can_write_records()
+    }
+
+    /// Without headroom a sparse segment must be freed first, for which raw pages make room.
+    fn can_write_records(&self) -> bool {
+        self.account.count_free_slots() > 0
+            && self.account.get_footprint().get_segment_headroom()
+                >= (SPILL_BATCH_PAGES * PAGE_SIZE).cast_signed()
+    }
+
+    /// Returns the segment whose records are to be written, if any is cold. Call it after [`Self::sample_segments`].
+    pub fn begin_record_spill(&mut self, is_connected: bool) -> Option<SegmentId> {
+        if let Phase::Idle = self.records.phase {
+            let (now, account) = (self.get_time(), &self.account);
+            let accepts_any = !self.get_record_demand(is_connected)?.needs_cold
+                || account.allowance.must_spill_segments(&account.get_footprint());
+            if let Some(usage) = self.records.refaults.find_coldest_segment(now, accepts_any) {
+                self.records.phase = Phase::Writing { usage, start_time: now };
+            } else {
+                self.records.retry_time = Some(now + SEARCH_RETRY_INTERVAL);
+                self.record_spilled_records(0);
+            }
+        }
+        self.records.get_segment_id()
+    }
+
+    /// Whether faults wait for a segment that takes long.
+    pub fn is_record_spill_overdue(&self) -> bool {
+        matches!(self.records.phase, Phase::Writing { start_time, .. } if start_time + SEGMENT_TIMEOUT <= self.get_time())
+            && self.waiters.is_waiting()
+    }
+
+    /// The chosen segment has lost its last reference.
+    pub fn finish_record_writes(&mut self) {
+        if let Phase::Writing { usage, .. } = self.records.phase {
+            self.records.phase = Phase::Closing { usage };
+            self.account.wake_control_thread_if(true);
+        }
+    }
+
+    /// The control thread has closed that segment, unless a delivery still needs it.
+    pub fn finish_record_spill(&mut self) {
+        if let Phase::Closing { usage } = self.records.phase {
+            self.records.phase = Phase::Idle;
+            self.spill.delay_reads(self.get_time());
+            if self.has_shortage() {
+                self.spill.begin_period(self.get_time());
+            }
+            self.record_spilled_records(usage.size);
+        }
+    }
+
+    /// Gives up a segment whose records cannot be written now.
+    pub fn cancel_record_spill(&mut self) {
+        if let Phase::Writing { .. } = self.records.phase {
+            self.records.phase = Phase::Idle;
+            self.records.retry_time = Some(self.get_time() + SEARCH_RETRY_INTERVAL);
+        }
+    }
+}
