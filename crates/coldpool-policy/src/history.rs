@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-const TIME_BITS: u32 = 14;
+const TIME_BITS: u32 = 13;
+const LEVEL_SHIFT: u32 = 14;
+const VICTIM_FLAG: u16 = 1 << TIME_BITS;
 const TIME_MASK: u16 = (1 << TIME_BITS) - 1;
 const TICKS_PER_THRESHOLD: u16 = 8;
 pub const MAX_LEVEL: u16 = 3;
@@ -21,15 +23,25 @@ pub struct PageHistory(pub u16);
 
 impl PageHistory {
     pub fn get_level(self) -> u16 {
-        self.0 >> TIME_BITS
+        self.0 >> LEVEL_SHIFT
     }
 
     pub fn with_level(self, level: u16) -> Self {
-        Self(level.min(MAX_LEVEL) << TIME_BITS | self.0 & TIME_MASK)
+        Self(level.min(MAX_LEVEL) << LEVEL_SHIFT | self.0 & (VICTIM_FLAG | TIME_MASK))
     }
 
     pub fn with_tick(self, tick: Tick) -> Self {
-        Self(self.0 & !TIME_MASK | tick.0)
+        Self(self.0 & !(VICTIM_FLAG | TIME_MASK) | tick.0)
+    }
+
+    /// Records that a shortage takes the page at `tick`. [`Self::with_tick`] clears that mark.
+    pub fn as_victim(self, tick: Tick) -> Self {
+        Self(self.with_tick(tick).0 | VICTIM_FLAG)
+    }
+
+    /// Whether a shortage took the page within about a quarter of the threshold.
+    pub fn is_recent_victim(self, tick: Tick) -> bool {
+        self.0 & VICTIM_FLAG != 0 && self.get_age(tick) <= TICKS_PER_THRESHOLD / 4
     }
 
     fn get_age(self, tick: Tick) -> u16 {
@@ -37,7 +49,7 @@ impl PageHistory {
     }
 }
 
-/// A time in eighths of the idle threshold. It wraps after 2,048 thresholds, which can make an old page look young
+/// A time in eighths of the idle threshold. It wraps after 1,024 thresholds, which can make an old page look young
 /// and so costs it one needless backoff.
 #[derive(Clone, Copy)]
 pub struct Tick(u16);

@@ -26,7 +26,7 @@ pub use self::budget::{DEFAULT_IDLE_THRESHOLD, Objective, StallBudget};
 pub use self::chunk::{Action, ChunkView, Mapping};
 pub use self::page_set::PageSet;
 pub use self::stall::StallMeter;
-pub use self::stripe::{BYTES_PER_CHUNK, Hand, Stripe, Visit};
+pub use self::stripe::{BYTES_PER_CHUNK, Candidates, Hand, ReturnCounts, Stripe, Visit};
 
 /// The pages of a chunk, which is the size of a huge page.
 pub const CHUNK_PAGES: usize = 512;

@@ -1,13 +1,15 @@
 //! The policy for one range of chunks: it records their faults, and keeps them in the order of their next visits.
 
 mod probing;
+mod returns;
 mod shortage;
 
 use std::ops::{DerefMut, Range};
 use std::time::Duration;
 
-pub use self::shortage::Hand;
+pub use self::returns::ReturnCounts;
 use self::shortage::ShortageClock;
+pub use self::shortage::{Candidates, Hand};
 use crate::CHUNK_PAGES;
 use crate::budget::StallBudget;
 use crate::chunk::{Chunk, Phase, ProbeKind};
@@ -16,7 +18,7 @@ use crate::history::{MAX_LEVEL, PageHistory, Periods};
 use crate::page_set::PageSet;
 
 /// The memory of a [`Stripe`] per chunk, without the histories. Each of its three trees has up to four nodes per chunk.
-pub const BYTES_PER_CHUNK: usize = size_of::<Chunk>() + 3 * 4 * size_of::<u64>();
+pub const BYTES_PER_CHUNK: usize = size_of::<Chunk>() + 3 * 4 * size_of::<u64>() + shortage::BYTES_PER_CHUNK;
 /// A touch within a threshold says more than an early return, which adds one level.
 const TOUCH_LEVEL_STEP: u16 = 2;
 /// Incompressible pages are published again after 4 thresholds, then 8, and so on up to 256.
@@ -61,7 +63,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             waiting: DeadlineTree::new(chunk_count),
             probes: DeadlineTree::new(chunk_count),
             victims: DeadlineTree::new(chunk_count),
-            clock: ShortageClock::default(),
+            clock: ShortageClock::new(chunk_count),
             periods: Periods::new(idle_threshold, Duration::ZERO),
             split_touch_rate: 0.0,
             used_count: 0,
@@ -139,6 +141,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
                 0
             })
         });
+        self.record_return(pages.clone(), now);
         self.record_mapped_pages(pages, now);
     }
 

@@ -16,6 +16,8 @@ mod record_spilling;
 mod refaults;
 mod reservations;
 mod segment_refaults;
+mod shortage;
+mod shortage_schedule;
 mod spill_schedule;
 mod spilling;
 mod state;
@@ -29,6 +31,7 @@ pub use self::disk::UNPINNED_IO_MESSAGE;
 pub use self::page_probe::PageProbe;
 pub use self::reconnection::ReconnectionSchedule;
 pub use self::reservations::Claimant;
+pub use self::shortage::{ReclaimConditions, ReclaimStep};
 pub use self::spilling::{SpillFileSummary, SpillTask, SpillWrite, UNSPILL_BATCH_PAGES};
 pub use self::state::Core;
 #[cfg(test)]

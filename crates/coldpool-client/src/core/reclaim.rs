@@ -1,25 +1,14 @@
-//! Lowers the allowance for the service's reclaims, and decides how much compression and clean pages should free.
+//! Lowers the allowance for the service's reclaims.
 
 use super::state::Core;
-use crate::addresses::Addresses;
 use crate::allowance::{Purpose, ReclaimKind};
-use crate::fault::PROTECTED_FAULT_COUNT;
 
 /// Limit on what faults may take while the VM exceeds its allowance.
 const MAX_EXCESS_CREDIT: usize = 1 << 20;
 
 impl Core {
-    /// The memory that compression should free, for the guest's next faults or for a reclaim.
-    pub fn get_compression_shortfall(&self) -> usize {
-        let (free_bytes, watermark_bytes) = (self.account.get_free_bytes(), self.account.get_low_watermark());
-        let is_low =
-            free_bytes < watermark_bytes && self.is_under_pressure() && !self.account.has_full_allowance();
-        let fault_bytes = if is_low { 2 * watermark_bytes - free_bytes } else { 0 };
-        fault_bytes.max(self.account.get_reclaim_shortfall())
-    }
-
     /// Records whether the client may publish, and its last attempts have not failed.
-    pub fn set_can_compress(&mut self, can_compress: bool) {
+    pub(super) fn set_can_compress(&mut self, can_compress: bool) {
         self.spill.set_can_compress(can_compress);
     }
 
@@ -27,6 +16,7 @@ impl Core {
     /// The timeout of a fault does not restart.
     pub fn record_compression(&mut self, freed_bytes: usize) {
         self.spill.record_compression(self.get_time());
+        self.shortage.compression_time = Some(self.get_time());
         self.limits.may_use_request_reserve = false;
         if !self.waiters.is_waiting() {
             self.spill.end_shortage();
@@ -86,38 +76,5 @@ impl Core {
             true => (self.limits.excess_credit_bytes + freed_bytes / 2).min(MAX_EXCESS_CREDIT),
             false => 0,
         };
-    }
-
-    /// Whether memory is short, or about to be, and kept pages could free memory. The most recent faults never do.
-    pub fn needs_clean_eviction(&self) -> bool {
-        self.account.get_page_counts().kept > PROTECTED_FAULT_COUNT
-            && !self.account.allowance.has_unpinned_io()
-            && (self.has_shortage()
-                || self.account.get_reclaim_shortfall() > 0
-                || self.get_compression_shortfall() > 0 && !self.can_hold_unspilled_pages())
-    }
-
-    /// Whether one more clean page may leave RAM. Only a shortage overrides the VM's resident minimum.
-    pub fn may_drop_clean_page(&self) -> bool {
-        self.account.count_evictable_pages() > 0 || self.needs_clean_eviction()
-    }
-
-    /// Whether all pages that are not on the disk fit in RAM, as they do once the spill file is full. Dropping one
-    /// ahead of need would then only cause the fault that keeps the VM under pressure.
-    fn can_hold_unspilled_pages(&self) -> bool {
-        let footprint = self.account.get_footprint();
-        self.account.allowance.get_bytes() + footprint.spilled_bytes
-            >= footprint.get_demand_bytes() + footprint.get_pin_reserve()
-    }
-
-    /// Records that the clean pages at `addresses` have left RAM.
-    pub fn record_dropped_pages(&mut self, addresses: &[usize]) {
-        self.refaults.record_dropped_pages(&self.account, addresses);
-    }
-
-    /// Records that the pages of `run` have come back with their stored copies.
-    pub fn record_returned_pages(&mut self, run: &Addresses) {
-        let is_refault = self.refaults.record_returned_pages(&self.account, run);
-        self.account.wake_control_thread_if(is_refault);
     }
 }

@@ -27,8 +27,6 @@ pub struct RecordSpill {
     pub(super) refaults: SegmentRefaults,
     /// No segment is chosen before then.
     pub(super) retry_time: Option<Instant>,
-    /// The RAM that refaults during the present shortage have asked for.
-    pub(super) due_bytes: usize,
 }
 
 impl RecordSpill {

@@ -15,11 +15,6 @@ const SEARCH_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// After this long with one segment, faults that wait for memory get batches of raw pages in between.
 const SEGMENT_TIMEOUT: Duration = Duration::from_millis(250);
 
-pub(super) struct RecordDemand {
-    /// Records that the guest still reads stay in RAM.
-    needs_cold: bool,
-}
-
 impl Core {
     pub fn is_segment_sample_due(&self) -> bool {
         self.records.refaults.is_sample_due(self.get_time())
@@ -31,24 +26,7 @@ impl Core {
         if !self.can_write_records() {
             self.cancel_record_spill();
         }
-        let total_count = self.records.refaults.record_sample(usages, now);
-        // Compression that only causes refaults frees nothing.
-        let is_short = self.is_under_pressure() && self.spill.is_compressing(now);
-        let due_bytes = self.records.due_bytes + total_count * PAGE_SIZE;
-        self.records.due_bytes =
-            if is_short { due_bytes.min(4 * self.account.get_low_watermark()) } else { 0 };
-    }
-
-    /// Whether records should leave RAM now. They precede raw pages.
-    pub(super) fn get_record_demand(&self, is_connected: bool) -> Option<RecordDemand> {
-        (self.records.due_bytes > 0 && self.is_under_pressure() || self.should_spill(is_connected))
-            .then_some(RecordDemand { needs_cold: true })
-    }
-
-    /// A segment's records have left RAM, or with 0, none was cold.
-    fn record_spilled_records(&mut self, freed_bytes: usize) {
-        self.records.due_bytes = self.records.due_bytes.saturating_sub(freed_bytes);
-        self.advance_reclaim(freed_bytes);
+        self.records.refaults.record_sample(usages, now);
     }
 
     pub(super) fn should_spill_records(&self, is_connected: bool) -> bool {

@@ -1,66 +1,58 @@
-//! Balances clean pages against the others when memory is short.
+//! Decides whether the disk should give memory instead of the resident pages, because evicting those would be undone.
 //!
-//! Dropping a clean page is cheaper than spilling, unless it soon comes back. A page would have stayed if the other
-//! pages had made room, provided that it returns before as many pages as they number have been dropped. For each
-//! such refault, the spill thread writes one cold page.
+//! There are two signs. If most resident pages have just returned, the guest is waking up, and its records are older than
+//! any of them. And each victim that soon returns would have stayed, had as many colder bytes been on the disk.
 
-use std::collections::VecDeque;
-
+use coldpool_policy::ReturnCounts;
 use coldpool_protocol::footprint::SPILL_BATCH_PAGES;
 use coldpool_segment::PAGE_SIZE;
 
 use super::account::Account;
-use crate::addresses::Addresses;
 
-const SAMPLE_COUNT: usize = 256;
+const BATCH_BYTES: usize = SPILL_BATCH_PAGES * PAGE_SIZE;
 
 #[derive(Default)]
-pub struct RefaultTracker {
-    /// Evenly spaced samples of the latest dropped pages, oldest first; `None` once a page has returned.
-    samples: VecDeque<Option<usize>>,
-    unsampled_count: usize,
-    /// The pages that the spill thread has yet to write.
-    due_page_count: usize,
+pub struct RefaultBalance {
+    /// During a wake-up, the records that may still go to the disk although they are being read. A guest that thrashes
+    /// seems to wake up forever, and so writes no more than the records with which it began.
+    wake_up_bytes: Option<usize>,
+    /// The victims that have returned, less what has gone to the disk since.
+    displaced_bytes: isize,
 }
 
-/// The number of dropped pages for which one sample stands.
-fn get_sample_interval(account: &Account) -> usize {
-    let counts = account.get_page_counts();
-    (counts.charged - counts.kept - counts.zero_mapped) / SAMPLE_COUNT
-}
-
-impl RefaultTracker {
-    pub fn record_dropped_pages(&mut self, account: &Account, addresses: &[usize]) {
-        let interval = get_sample_interval(account);
-        if interval == 0 {
-            return self.samples.clear();
+impl RefaultBalance {
+    pub fn record_returns(&mut self, account: &Account, counts: ReturnCounts) {
+        let page_counts = account.get_page_counts();
+        let resident_count = page_counts.charged - page_counts.zero_mapped;
+        // The lower limit keeps a guest near the upper one from beginning anew.
+        if 2 * counts.recent_count > resident_count {
+            self.wake_up_bytes.get_or_insert(account.get_footprint().owned_segment_bytes.unwrap_or(0));
+        } else if 3 * counts.recent_count <= resident_count {
+            self.wake_up_bytes = None;
         }
-        for &address in addresses {
-            self.unsampled_count += 1;
-            if self.unsampled_count >= interval {
-                self.unsampled_count = 0;
-                self.samples.push_back(Some(address));
-            }
-        }
-        self.samples.drain(..self.samples.len().saturating_sub(SAMPLE_COUNT));
+        let max_bytes = 2 * account.get_low_watermark() + BATCH_BYTES;
+        self.displaced_bytes = (self.displaced_bytes + (counts.victim_count * PAGE_SIZE).cast_signed())
+            .min(max_bytes.cast_signed());
     }
 
-    /// Returns whether `run` has a sampled page.
-    pub fn record_returned_pages(&mut self, account: &Account, run: &Addresses) -> bool {
-        let samples = self.samples.iter_mut();
-        let count = samples.filter_map(|sample| sample.take_if(|page| run.contains(page))).count();
-        if count > 0 {
-            let max_count = account.get_low_watermark() / PAGE_SIZE + SPILL_BATCH_PAGES;
-            self.due_page_count = max_count.min(self.due_page_count + count * get_sample_interval(account));
+    /// The disk has freed `bytes`. A segment leaves whole, so the balance can become negative.
+    pub fn record_spilled_records(&mut self, bytes: usize) {
+        self.wake_up_bytes = self.wake_up_bytes.map(|remaining_bytes| remaining_bytes.saturating_sub(bytes));
+        if self.displaced_bytes > 0 {
+            self.displaced_bytes -= bytes.cast_signed();
         }
-        count > 0
     }
 
-    pub fn record_write(&mut self, page_count: usize) {
-        self.due_page_count = self.due_page_count.saturating_sub(page_count);
+    pub fn record_spilled_pages(&mut self, page_count: usize) {
+        self.displaced_bytes = (self.displaced_bytes - (page_count * PAGE_SIZE).cast_signed()).max(0);
     }
 
-    pub fn is_batch_due(&self) -> bool {
-        self.due_page_count >= SPILL_BATCH_PAGES
+    pub fn is_waking_up(&self) -> bool {
+        self.wake_up_bytes.is_some_and(|bytes| bytes > 0)
+    }
+
+    /// Whether enough victims have returned for a write.
+    pub fn has_displaced_pages(&self) -> bool {
+        self.displaced_bytes >= BATCH_BYTES.cast_signed()
     }
 }

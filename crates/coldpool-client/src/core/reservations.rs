@@ -1,21 +1,25 @@
 //! Decides whether guest pages may enter RAM. A shard loads none without a reservation from here.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use coldpool_protocol::footprint::Footprint;
 use coldpool_segment::PAGE_SIZE;
 
 use super::state::Core;
-use crate::addresses::STEP_SIZE;
+use crate::addresses::{CHUNK_SIZE, STEP_SIZE};
 use crate::allowance::{Purpose, Reservation};
 use crate::fault::Fault;
+
+/// How long first touches wait for the memory of a huge page before they take base pages, and how often they try.
+pub const HUGE_PAGE_TIMEOUT: Duration = Duration::from_millis(250);
+const HUGE_PAGE_RETRY_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Who asks for memory, which determines the limit. A fault's own page goes through [`Core::reserve_fault_page`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Claimant {
     /// Nothing waits for the pages, so they must fit without asking the service for more.
     Speculation,
-    /// The huge page of a first touch, or pages that return from the disk. They may take all free allowance.
+    /// Pages that return from the disk. They may take all free allowance.
     Growth,
     /// An explicit restore. It waits for segment headroom itself, and has no limit during an exemption.
     Restore,
@@ -52,6 +56,26 @@ impl Core {
             self.add_memory_waiter(fault);
         }
         has_memory.then(|| self.account.reserve_bytes(Purpose::Load, PAGE_SIZE))
+    }
+
+    /// Reserves the huge page of a first touch. Otherwise it returns when to try again, or `None` for a base page.
+    ///
+    /// A guest that outgrows its reclaim must wait anyway. With base pages it would do so in 512 times as many faults,
+    /// which take the reclaim's CPU time, and it would stay without huge pages.
+    pub fn reserve_huge_page(&mut self) -> Result<Reservation, Option<Instant>> {
+        self.account.record_growth();
+        let (now, bytes) = (self.get_time(), CHUNK_SIZE + self.get_request_reserve());
+        if self.check_limits(Claimant::Growth, bytes) {
+            self.limits.huge_page_deadline = None;
+            return Ok(self.account.reserve_bytes(Purpose::Load, CHUNK_SIZE));
+        }
+        // Only below the watermark is memory freed ahead of a waiting fault.
+        let is_reclaiming = self.account.get_low_watermark() >= 2 * CHUNK_SIZE
+            && self.get_shortfall() > 0
+            && (self.spill.can_compress() || self.can_spill());
+        let may_wait =
+            is_reclaiming && now < *self.limits.huge_page_deadline.get_or_insert(now + HUGE_PAGE_TIMEOUT);
+        Err(may_wait.then_some(now + HUGE_PAGE_RETRY_INTERVAL))
     }
 
     /// Reserves whole pages, up to `max_bytes`, for restoring the last pages of a segment. It may use the pin reserve.

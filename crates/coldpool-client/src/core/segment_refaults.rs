@@ -60,13 +60,12 @@ impl SegmentRefaults {
     }
 
     /// Records the state of all held segments. Returns the number of refaults since the previous sample.
-    pub fn record_sample(&mut self, usages: Vec<SegmentUsage>, now: Instant) -> usize {
+    pub fn record_sample(&mut self, usages: Vec<SegmentUsage>, now: Instant) {
         let factor = get_decay_factor(now - self.sample_time.replace(now).unwrap_or(now));
-        let (previous, mut total_count) = (std::mem::take(&mut self.segments), 0);
+        let previous = std::mem::take(&mut self.segments);
         let update_history = |usage: SegmentUsage| {
             let old = previous.get(&usage.id).filter(|old| old.usage.refault_count <= usage.refault_count);
             let count = usage.refault_count - old.map_or(0, |old| old.usage.refault_count);
-            total_count += count;
             let history = SegmentHistory {
                 usage,
                 arrival_time: old.map_or(now, |old| old.arrival_time),
@@ -76,7 +75,6 @@ impl SegmentRefaults {
             (usage.id, history)
         };
         self.segments = usages.into_iter().map(update_history).collect();
-        total_count
     }
 
     /// Returns the segment with the lowest refault rate, if that is cold or `accepts_any`.

@@ -96,6 +96,7 @@ impl Core {
         // Without the service, writes come in bursts, between which the guest collects clean pages to drop.
         let ahead_bytes = match is_connected {
             // A restored VM would spill the pages that have just returned.
+            true if is_in_period && !is_restored && self.has_incompressible_pages() => reserve_bytes,
             true if is_in_period && !is_restored => reserve_bytes.min(SPILL_AHEAD_BYTES),
             true => 0,
             false if self.spill.is_in_burst() => 2 * reserve_bytes,
@@ -106,7 +107,7 @@ impl Core {
             || account.exceeds_allowance() && counts.charged > 0;
         // Compression makes room for refaults by itself, as long as it works.
         let has_refaults =
-            self.refaults.is_batch_due() && !self.spill.can_compress() && self.is_under_pressure();
+            self.refaults.has_displaced_pages() && !self.spill.can_compress() && self.is_under_pressure();
         (is_short && !self.needs_clean_eviction() || has_refaults)
             && !self.pin_reserve.is_owner_running(self.waiters.get_faults())
             && account.count_free_slots() > 0
@@ -140,7 +141,7 @@ impl Core {
         self.spill.set_writing(false);
         let (Some(write), now) = (write, self.get_time()) else { return };
         self.spill.record_write(now, self.account.get_free_bytes() < 2 * self.account.get_fault_reserve());
-        self.refaults.record_write(write.page_count);
+        self.refaults.record_spilled_pages(write.page_count);
         if 2 * write.freed_count < write.page_count && self.is_spilling_for_reclaim() {
             self.spill.throttle.record_undone_write(write.start_time, now);
         }

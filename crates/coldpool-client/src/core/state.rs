@@ -11,7 +11,8 @@ use super::disk::DiskMonitor;
 use super::memory_waiters::MemoryWaiters;
 use super::pin_reserve::PinReserve;
 use super::record_spill_state::RecordSpill;
-use super::refaults::RefaultTracker;
+use super::refaults::RefaultBalance;
+use super::shortage_schedule::ShortageSchedule;
 use super::spill_schedule::SpillSchedule;
 use crate::allowance::{MemoryUsage, Purpose, ReclaimKind};
 use crate::fault::Fault;
@@ -25,6 +26,8 @@ pub(super) struct FaultLimits {
     pub excess_credit_bytes: usize,
     /// The control thread has been woken to free a segment.
     pub has_release_request: bool,
+    /// Set while no huge page fits: when first touches stop waiting for one.
+    pub huge_page_deadline: Option<Instant>,
     /// Until then, several threads count as reading in order.
     pub parallel_read_end_time: Option<Instant>,
 }
@@ -37,7 +40,8 @@ pub struct Core {
     pub(super) limits: FaultLimits,
     pub(super) pin_reserve: PinReserve,
     pub(super) spill: SpillSchedule,
-    pub(super) refaults: RefaultTracker,
+    pub(super) shortage: ShortageSchedule,
+    pub(super) refaults: RefaultBalance,
     /// Faults that have stopped waiting because their page was mapped or unregistered.
     pub(super) stale_faults: Vec<Fault>,
 }
@@ -52,7 +56,8 @@ impl Core {
             limits: FaultLimits::default(),
             pin_reserve: PinReserve::default(),
             spill: SpillSchedule::default(),
-            refaults: RefaultTracker::default(),
+            shortage: ShortageSchedule::default(),
+            refaults: RefaultBalance::default(),
             stale_faults: Vec::new(),
         }
     }
@@ -103,7 +108,7 @@ impl Core {
 
     /// The free allowance that faults leave to the next request while compression is what frees memory. Without it,
     /// each batch would be as small as the publication margin, and their segments would use up the descriptors.
-    fn get_request_reserve(&self) -> usize {
+    pub(super) fn get_request_reserve(&self) -> usize {
         if !self.spill.is_compressing(self.get_time())
             || !self.can_spill()
             || self.limits.may_use_request_reserve

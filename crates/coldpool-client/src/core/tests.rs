@@ -1,5 +1,7 @@
 //! The core in simulated time, beside a guest that is only a map of page states.
 
+mod shortage;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -229,7 +231,7 @@ fn clean_pages_stay_once_the_allowance_holds_all_pages_that_are_not_spilled() {
     for (allowance_bytes, is_eviction_expected) in [(covering_bytes - 1, true), (covering_bytes, false)] {
         vm.set_allowance(allowance_bytes);
         vm.core.signal_pressure();
-        assert!(vm.core.get_compression_shortfall() > 0);
+        assert!(vm.core.get_shortfall() > 0);
         assert_eq!(vm.core.needs_clean_eviction(), is_eviction_expected);
     }
 }

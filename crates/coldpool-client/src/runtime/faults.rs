@@ -144,9 +144,17 @@ fn begin_task(client: &mut ClientState, fault: Fault, state: PageState) -> Optio
         && fault.may_map_huge_page
         && state == PageState::Unpopulated
         && client.shards[fault.address].get_table().is_fresh_huge_chunk(fault.address)
-        && let Some(reservation) = client.try_reserve(Claimant::Growth, CHUNK_SIZE)
     {
-        return Some(client.shards[fault.address].begin_chunk_task(fault, reservation));
+        client.unmap_zero_pages_for(Claimant::Growth, CHUNK_SIZE);
+        let shard = &mut client.shards[fault.address];
+        match client.core.reserve_huge_page() {
+            Ok(reservation) => return Some(shard.begin_chunk_task(fault, reservation)),
+            Err(Some(wake_time)) => {
+                shard.faults.defer_fault(fault, wake_time);
+                return None;
+            }
+            Err(None) => {}
+        }
     }
     let reservation = if state.is_charged() {
         Reservation::default()
@@ -185,6 +193,7 @@ fn record_pool_fault(client: &mut ClientState, fault: &Fault) {
     let (ClientState { core, shards, speculation, .. }, address) = (client, fault.address);
     let shard = &mut shards[address];
     if !speculation.readahead.is_sequential_at(address)
+        && core.may_prefetch()
         && let Some(region) = shard.get_table().get_region(address)
     {
         let counts = core.account.get_page_counts();

@@ -71,7 +71,6 @@ impl ClientState {
         let (mut has_lost_page, mut zero_bytes) = (false, 0);
         for event in self.shards.iterate_locked_shards().flat_map(|(_, shard)| shard.drain_events()) {
             match event {
-                ShardEvent::PagesKept(run) => self.core.record_returned_pages(&run),
                 ShardEvent::RegionsChanged => self.speculation.cancel_queued_tasks(),
                 ShardEvent::PageLost => has_lost_page = true,
                 ShardEvent::ZeroPagesMapped(bytes) => zero_bytes += bytes,

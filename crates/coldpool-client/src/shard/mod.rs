@@ -29,6 +29,7 @@ mod set;
 mod set_regions;
 mod set_searches;
 mod set_stall;
+mod set_victims;
 mod spilling;
 mod staging;
 mod stall;

@@ -7,7 +7,7 @@ use coldpool_segment::{PAGE_SIZE, Page};
 use smallvec::SmallVec;
 
 use super::errors::{InstallError, RestoreError};
-use super::state::{Shard, ShardEvent};
+use super::state::Shard;
 use crate::addresses::Addresses;
 use crate::allowance::Reservation;
 use crate::page_state::{Access, PageState, Transition};
@@ -159,7 +159,6 @@ impl Shard {
             if access == Access::Write { Transition::Install } else { Transition::Keep },
         );
         if access != Access::Write {
-            self.events.push(ShardEvent::PagesKept(run));
             self.table.expect_region_mut(address).get_chunk_mut(address).keep_time = Instant::now();
         }
         Ok(byte_count)

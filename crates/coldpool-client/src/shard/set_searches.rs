@@ -8,7 +8,6 @@ use super::errors::RestoreError;
 use super::restoring::RestorePlan;
 use super::set::ShardSet;
 use super::state::Shard;
-use super::victims::ColdChunk;
 use super::zero_page_queue::{MAX_MAPPED_BYTES, MIN_MAPPED_BYTES};
 use crate::addresses::{Addresses, intersect};
 use crate::allowance::Reservation;
@@ -131,28 +130,5 @@ impl ShardSet {
     /// See [`Shard::free_pages_without_storage`].
     pub fn free_pages_without_storage(&mut self) -> bool {
         self.iterate_shards_mut().any(Shard::free_pages_without_storage)
-    }
-
-    /// The number of steps in which [`Self::stage_next_chunk`] visits every chunk that has pages in RAM.
-    pub fn count_chunks(&self) -> usize {
-        self.iterate_shards().map(Shard::count_chunks).sum()
-    }
-
-    pub fn lacks_victim_candidates(&self) -> bool {
-        self.iterate_shards().any(Shard::lacks_victim_candidates)
-    }
-
-    /// Calls [`Shard::stage_next_chunk`] for the next shard that lacks candidates and has such a chunk.
-    pub fn stage_next_chunk(&mut self, is_urgent: bool) -> bool {
-        (0..self.get_shard_count()).any(|_| {
-            self.victim_shard_index = (self.victim_shard_index + 1) % self.get_shard_count();
-            let shard = self.get_shard_mut(self.victim_shard_index);
-            shard.lacks_victim_candidates() && shard.stage_next_chunk(is_urgent)
-        })
-    }
-
-    /// See [`Shard::find_coldest_chunk`].
-    pub fn find_coldest_chunk(&self) -> Option<ColdChunk> {
-        self.iterate_shards().filter_map(Shard::find_coldest_chunk).min_by_key(|chunk| chunk.idle_time)
     }
 }

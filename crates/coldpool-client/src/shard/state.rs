@@ -13,7 +13,6 @@ use super::page_table::PageTable;
 use super::stall::StallRecorder;
 use super::victim_clock::VictimClock;
 use super::zero_page_queue::ZeroPageQueue;
-use crate::addresses::Addresses;
 use crate::allowance::MemoryUsage;
 use crate::error::FailureAction;
 use crate::heuristics::speculation::ChunkHistory;
@@ -23,8 +22,6 @@ use crate::sync::Mutex;
 
 /// A change that concerns more than the shard. It never calls the core, which precedes it in the lock order.
 pub enum ShardEvent {
-    /// These pages have come back with their stored copies.
-    PagesKept(Addresses),
     /// So many bytes have got the shared zero page, for which older mappings may have to end.
     ZeroPagesMapped(usize),
     /// A region was split, merged or removed. Other regions may divide the same addresses differently.

@@ -11,6 +11,7 @@ pub struct VictimClock {
     /// The clock never stages these.
     recent_faults: [usize; PROTECTED_FAULT_COUNT],
     fault_count: usize,
+    region_turn_count: usize,
 }
 
 impl VictimClock {
@@ -23,10 +24,19 @@ impl VictimClock {
         self.fault_count += 1;
     }
 
+    pub fn iterate_protected_pages(&self, addresses: &Addresses) -> impl Iterator<Item = usize> {
+        self.recent_faults.into_iter().filter(|address| addresses.contains(address))
+    }
+
+    /// Returns the index of the region whose hands advance next.
+    pub fn take_region_turn(&mut self, region_count: usize) -> usize {
+        self.region_turn_count += 1;
+        self.region_turn_count % region_count
+    }
+
     /// The longest prefix of `run` without a protected page.
     pub fn trim_run(&self, run: &Addresses) -> Addresses {
-        run.start
-            ..self.recent_faults.into_iter().filter(|address| run.contains(address)).min().unwrap_or(run.end)
+        run.start..self.iterate_protected_pages(run).min().unwrap_or(run.end)
     }
 
     /// Moves the hand past the next chunk that has resident pages and no staged one, and returns that chunk.

@@ -5,16 +5,19 @@
 //! proportion to the pages that are evicted, so probes add at most a constant factor to the refaults, and stop once
 //! the working set fits.
 
-use std::ops::DerefMut;
+use std::ops::{DerefMut, Range};
 use std::time::Duration;
 
 use super::Stripe;
+use super::returns::{ReturnCounts, ReturnLog};
 use crate::CHUNK_PAGES;
 use crate::chunk::{Action, ChunkView, Phase, ProbeKind};
 use crate::page_set::PageSet;
 
 /// A whole probe is a victim after this many times the usual wait for its first touch.
 const WHOLE_PROBE_AGE_FACTOR: u32 = 8;
+/// Idle tracking waits far longer for a touch than a shortage can.
+const MAX_TOUCH_DELAY: Duration = Duration::from_millis(125);
 
 /// Each evicted page pays for this part of a whole probe, and for this many pages of the other hand.
 const WHOLE_PROBES_PER_PAGE: f64 = 1.0 / 16.0;
@@ -25,13 +28,27 @@ const RUNS_PER_WHOLE_PROBE: f64 = 4.0;
 const MAX_WHOLE_SHARE: f64 = 0.25;
 const MAX_PAGE_SHARE: f64 = 0.03;
 
+/// The memory of a [`ShortageClock`] per chunk.
+pub const BYTES_PER_CHUNK: usize = size_of::<u16>() + super::returns::BYTES_PER_CHUNK;
+
+/// The candidates of a VM, in pages.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidates {
+    /// All pages in RAM.
+    pub charged_count: usize,
+    pub staged_count: usize,
+    /// The sum of [`Stripe::count_doubtful_pages`].
+    pub doubtful_count: usize,
+    /// So many are staged whatever that costs, until no chunk is left.
+    pub needed_count: usize,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hand {
     Whole,
     Pages,
 }
 
-#[derive(Default)]
 pub struct ShortageClock {
     whole_hand: usize,
     page_hand: usize,
@@ -41,11 +58,34 @@ pub struct ShortageClock {
     page_credit: f64,
     /// The mean time from a whole probe to its touch.
     touch_delay: Duration,
+    /// For each chunk, the pages that the hand has staged whole, and their sum.
+    whole_counts: Vec<u16>,
+    whole_total: usize,
+    /// The recent share of those probes that a touch has ended.
+    touched_share: f64,
+    /// When a shortage last took victims.
+    demand_time: Option<Duration>,
+    returns: ReturnLog,
 }
 
 impl ShortageClock {
+    pub fn new(chunk_count: usize) -> Self {
+        Self {
+            whole_hand: 0,
+            page_hand: 0,
+            whole_credit: 0.0,
+            page_credit: 0.0,
+            touch_delay: Duration::ZERO,
+            whole_counts: vec![0; chunk_count],
+            whole_total: 0,
+            touched_share: 0.0,
+            demand_time: None,
+            returns: ReturnLog::new(chunk_count),
+        }
+    }
+
     pub fn record_touch_delay(&mut self, delay: Duration) {
-        self.touch_delay = (self.touch_delay * 15 + delay) / 16;
+        self.touch_delay = (self.touch_delay * 15 + delay.min(MAX_TOUCH_DELAY)) / 16;
     }
 
     pub fn get_whole_probe_age(&self) -> Duration {
@@ -87,10 +127,55 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
     /// Records that a chunk has no staged page any more, which ends its probe.
     pub fn remove_victim(&mut self, index: usize, now: Duration) {
         self.victims.set_deadline(index, None);
+        if let page_count @ 1.. = std::mem::take(&mut self.clock.whole_counts[index]) {
+            // A touch has ended the probe already.
+            let is_touched = self.chunks[index].phase == Phase::Waiting;
+            self.clock.touched_share += (f64::from(is_touched) - self.clock.touched_share) / 8.0;
+            self.clock.whole_total -= usize::from(page_count);
+        }
         if matches!(self.chunks[index].phase, Phase::Probing(_) | Phase::Incompressible { .. }) {
             self.schedule_visit(index, None);
         }
         self.request_visit(index, now);
+    }
+
+    /// Call it before the pages get their new tick. In a shortage, a page that has just returned is spared for a
+    /// revolution, however long it was evicted.
+    pub(super) fn record_return(&mut self, pages: Range<usize>, now: Duration) {
+        let mut victim_count = 0;
+        if self.clock.demand_time.is_some_and(|time| now < time + self.get_idle_threshold()) {
+            let tick = self.periods.get_tick(now);
+            victim_count =
+                pages.clone().filter(|page| self.get_history(0, *page).is_recent_victim(tick)).count();
+            self.update_histories(0, pages.clone(), |history| history.with_level(history.get_level().max(1)));
+        }
+        self.update_returns(now).record_return(pages, victim_count);
+    }
+
+    fn update_returns(&mut self, now: Duration) -> &mut ReturnLog {
+        self.clock.returns.advance_time(self.get_idle_threshold(), now);
+        &mut self.clock.returns
+    }
+
+    pub fn take_return_counts(&mut self, now: Duration) -> ReturnCounts {
+        self.update_returns(now).take_counts()
+    }
+
+    /// Records that a shortage takes the pages at `offsets` of the chunk at `index`, and puts it behind the other victims.
+    pub fn record_victims(&mut self, index: usize, offsets: impl Iterator<Item = usize>, now: Duration) {
+        let tick = self.periods.get_tick(now);
+        self.update_histories(index, offsets, |history| history.as_victim(tick));
+        self.clock.demand_time = Some(now);
+        self.postpone_victim(index, now);
+    }
+
+    pub fn has_streamed_chunk(&self) -> bool {
+        self.clock.returns.has_streamed_chunk()
+    }
+
+    /// Takes the chunk that readahead or a scan has filled first.
+    pub fn take_streamed_chunk(&mut self) -> Option<usize> {
+        self.clock.returns.take_streamed_chunk()
     }
 
     /// Lets the hands replace `page_count` pages that a shortage has taken or is about to take.
@@ -102,13 +187,24 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             .min(STAGED_PAGES_PER_PAGE * page_count.max(CHUNK_PAGES) as f64);
     }
 
-    /// Returns the next chunk for [`Self::stage_candidates`], if the demand so far permits one. `staged_share` is the
-    /// share of the pages in RAM that are staged. With `lacks_victim`, only a lack of chunks ends the search.
-    pub fn find_candidate_chunk(&mut self, staged_share: f64, lacks_victim: bool) -> Option<(usize, Hand)> {
-        let clock = &mut self.clock;
-        let (position, hand) = if clock.whole_credit >= 1.0 && staged_share < MAX_WHOLE_SHARE {
+    /// The staged pages that a single touch of their chunk is expected to take back.
+    #[expect(clippy::cast_possible_truncation, reason = "the count is rounded down")]
+    pub fn count_doubtful_pages(&self) -> usize {
+        (self.clock.whole_total as f64 * self.clock.touched_share) as usize
+    }
+
+    /// Returns the next chunk for [`Self::stage_candidates`], if the demand so far permits one.
+    pub fn find_candidate_chunk(&mut self, candidates: Candidates) -> Option<(usize, Hand)> {
+        let Candidates { charged_count, staged_count, doubtful_count, needed_count } = candidates;
+        let (clock, reliable_count) = (&mut self.clock, staged_count.saturating_sub(doubtful_count));
+        let max_count = MAX_WHOLE_SHARE * charged_count as f64;
+        let max_reliable_count =
+            (MAX_PAGE_SHARE * charged_count as f64).max(max_count.min(CHUNK_PAGES as f64));
+        let (position, hand) = if clock.whole_credit >= 1.0 && (staged_count as f64) < max_count {
             (&mut clock.whole_hand, Hand::Whole)
-        } else if lacks_victim || clock.page_credit > 0.0 && staged_share < MAX_PAGE_SHARE {
+        } else if reliable_count < needed_count
+            || clock.page_credit > 0.0 && (reliable_count as f64) < max_reliable_count
+        {
             (&mut clock.page_hand, Hand::Pages)
         } else {
             return None;
@@ -137,6 +233,10 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
                 (view.resident.iterate_runs().count() as f64 / RUNS_PER_WHOLE_PROBE).max(1.0);
             return (view.staged.is_empty()).then(|| {
                 self.begin_probe(index, ProbeKind::Whole, view, now);
+                let page_count = u16::try_from(view.resident.len()).expect("a chunk has 512 pages");
+                self.clock.whole_total += usize::from(page_count);
+                self.clock.whole_total -=
+                    usize::from(std::mem::replace(&mut self.clock.whole_counts[index], page_count));
                 Action::StageWhole
             });
         }

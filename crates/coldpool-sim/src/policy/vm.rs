@@ -6,7 +6,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use coldpool_policy::{
-    Action, CHUNK_PAGES, ChunkView, Mapping, Objective, PageSet, StallBudget, StallMeter, Stripe, Visit,
+    Action, CHUNK_PAGES, Candidates, ChunkView, Mapping, Objective, PageSet, StallBudget, StallMeter, Stripe,
+    Visit,
 };
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -387,6 +388,11 @@ impl SimulatedVm {
         pages
     }
 
+    fn evict_victims(&mut self, index: usize, max_count: usize) -> usize {
+        self.stripe.record_victims(index, self.chunks[index].staged.iter().take(max_count), self.now);
+        self.evict_pages(index, max_count)
+    }
+
     /// Frees memory as the client does in a shortage: a batch at a time.
     fn enforce_limit(&mut self, step_start: Duration) {
         let excess_count = (self.page_rates.len() - self.evicted_count).saturating_sub(self.page_limit);
@@ -397,17 +403,20 @@ impl SimulatedVm {
         self.stripe.record_demand(remaining_count);
         loop {
             let victim = self.stripe.find_victim().filter(|(_, idle_time)| *idle_time <= self.now);
-            let staged_share = self.staged_count as f64 / self.page_limit as f64;
+            let candidates = Candidates {
+                charged_count: self.page_limit,
+                staged_count: self.staged_count,
+                doubtful_count: self.stripe.count_doubtful_pages(),
+                needed_count: if remaining_count > 0 { usize::MAX } else { 0 },
+            };
             if let Some((index, _)) = victim.filter(|_| remaining_count > 0) {
-                remaining_count -= self.evict_pages(index, remaining_count);
-            } else if let Some((index, hand)) =
-                self.stripe.find_candidate_chunk(staged_share, remaining_count > 0)
-            {
+                remaining_count -= self.evict_victims(index, remaining_count);
+            } else if let Some((index, hand)) = self.stripe.find_candidate_chunk(candidates) {
                 let action = self.stripe.stage_candidates(index, hand, &self.describe_chunk(index), self.now);
                 self.counters.visit_count += 1.0;
                 self.apply_action(index, action, step_start);
             } else if let Some((index, _)) = self.stripe.find_victim().filter(|_| remaining_count > 0) {
-                remaining_count -= self.evict_pages(index, remaining_count);
+                remaining_count -= self.evict_victims(index, remaining_count);
             } else {
                 return;
             }

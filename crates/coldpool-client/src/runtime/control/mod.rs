@@ -178,7 +178,7 @@ impl ControlThread {
             self.session.maintain_connection(&self.shared);
             self.spill_supply.check_spill_space(&self.shared, self.session.get_established_connection());
             self.clean_page_clock
-                .evict_due_pages(&self.shared, self.idle_tracker.as_ref().map(IdleTracker::get_threshold));
+                .expire_copies(&self.shared, self.idle_tracker.as_ref().map(IdleTracker::get_threshold));
             self.discard_tracker.advance_grace_period(&self.shared);
             self.advance_reclaim();
             self.advance_admission();
@@ -384,7 +384,7 @@ impl ControlThread {
         let may_publish = self.shared.is_connected()
             && !self.settings.is_drained
             && *self.shared.eviction_mode.lock() == EvictionMode::On;
-        self.pressure_reclaim.start_job_if_needed(&self.shared, &mut self.publisher, may_publish);
+        self.pressure_reclaim.run_turn(&self.shared, &mut self.publisher, may_publish);
     }
 
     fn advance_publisher(&mut self) {

@@ -77,7 +77,7 @@ fn begin_release(shared: &Shared, kept_ids: &[SegmentId]) -> Option<Release> {
     let mut state = shared.lock();
     state.core.account.get_footprint().owned_segment_bytes?;
     let is_due = state.core.take_segment_release_request();
-    let is_short = state.core.get_compression_shortfall() > 0 && !state.core.needs_clean_eviction();
+    let is_short = state.core.get_shortfall() > 0;
     // A segment whose records are going to the disk is sparse only for that reason.
     let spilling_id =
         state.core.records.get_segment_id().filter(|_| !state.core.is_awaiting_segment_release());

@@ -59,7 +59,6 @@ pub fn evict_clean_parts(
         shared.run_step(&mut yielder, |ClientState { core, shards, .. }| {
             let dropped_pages = shards[group[0]]
                 .finish_comparison(group, &pages, loader.get_pages(), || core.may_drop_clean_page());
-            core.record_dropped_pages(&dropped_pages);
             evicted_pages.extend(dropped_pages);
         });
     }

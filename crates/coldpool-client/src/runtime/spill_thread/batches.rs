@@ -21,6 +21,8 @@ use crate::store::spill_file::SpillWriter;
 
 /// Limit on the additional chunks that are staged for one batch while the guest is throttled.
 const THROTTLE_CHUNK_COUNT: usize = 32;
+/// Limit on the chunks that the hands visit for one batch.
+const HAND_STEP_COUNT: usize = 4;
 
 /// Returns whether it has freed memory. `write_pages` gets the file in which the batch has its slots.
 pub fn write_batch(
@@ -72,20 +74,20 @@ pub fn read_batch(shared: &Shared) -> io::Result<()> {
     result
 }
 
-/// Stages a chunk of later victims along with each batch. Without a victim, it tries every chunk once.
+/// Stages later victims along with each batch. If the hands find none, it tries every chunk once.
 fn select_batch(shared: &Shared, yielder: &mut Yielder) -> Option<SpillBatch> {
+    shared.run_step(yielder, |state| state.shards.record_demand(SPILL_BATCH_PAGES));
+    let _ = (0..HAND_STEP_COUNT).all(|_| shared.run_step(yielder, |state| state.shards.advance_hands(0, 0)));
     // A throttle delays only the threads that touch a staged page.
     let stage_for_throttle = |state: &mut ClientState| {
-        state.core.get_throttle_deadline(Instant::now()).is_some()
-            && state.shards.lacks_victim_candidates()
-            && state.shards.stage_next_chunk(true)
+        state.core.get_throttle_deadline(Instant::now()).is_some() && state.shards.stage_next_chunk()
     };
     let _ = (0..THROTTLE_CHUNK_COUNT).all(|_| shared.run_step(yielder, stage_for_throttle));
     // Returns `None` to continue the search.
     let mut run_step = |step_count: usize| {
         shared.run_step(yielder, |state| {
-            if state.shards.lacks_victim_candidates() {
-                state.shards.stage_next_chunk(true);
+            if step_count > 0 {
+                state.shards.stage_next_chunk();
             }
             if state.core.are_victims_scarce(step_count) { Some(None) } else { begin_batch(state).map(Some) }
         })
