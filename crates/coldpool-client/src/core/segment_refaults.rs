@@ -59,7 +59,7 @@ impl SegmentRefaults {
         self.sample_time.is_none_or(|time| time + SAMPLE_INTERVAL <= now)
     }
 
-    /// Records the state of all held segments. Returns the number of refaults since the previous sample.
+    /// Records the state of all held segments.
     pub fn record_sample(&mut self, usages: Vec<SegmentUsage>, now: Instant) {
         let factor = get_decay_factor(now - self.sample_time.replace(now).unwrap_or(now));
         let previous = std::mem::take(&mut self.segments);

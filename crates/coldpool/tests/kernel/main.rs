@@ -64,4 +64,5 @@ mod spilling;
 mod support;
 mod uncharged_memory;
 mod unpooled_memory;
+mod waking_guests;
 mod zero_pages;

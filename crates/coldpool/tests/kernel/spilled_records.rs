@@ -24,14 +24,14 @@ fn start_host(spill_parent: Option<PathBuf>) -> Result<(ConfiguredHost, LocalVm)
     Ok((host, vm))
 }
 
-fn start_evicted_vm(spill_parent: Option<PathBuf>) -> Result<(ConfiguredHost, LocalVm)> {
+pub fn start_evicted_vm(spill_parent: Option<PathBuf>) -> Result<(ConfiguredHost, LocalVm)> {
     let (host, vm) = start_host(spill_parent)?;
     vm.rewrite_pages(vm.get_all_pages())?;
     vm.evict_all()?;
     Ok((host, vm))
 }
 
-fn set_quota(host: &mut ConfiguredHost, quota_mib: usize) -> Result<()> {
+pub fn set_quota(host: &mut ConfiguredHost, quota_mib: usize) -> Result<()> {
     host.reload_config(|config| config.quota_mib = Some(quota_mib))?;
     let is_applied = |status: &_| {
         let domain = get_domain_status(status, DOMAIN);
@@ -41,7 +41,7 @@ fn set_quota(host: &mut ConfiguredHost, quota_mib: usize) -> Result<()> {
 }
 
 /// The size of this process's segments, from the kernel.
-fn measure_segment_bytes() -> Result<usize> {
+pub fn measure_segment_bytes() -> Result<usize> {
     let get_size =
         |(number, _)| std::fs::metadata(format!("/proc/self/fd/{number}")).map_or(0, |file| file.len());
     Ok(usize::try_from(list_segments(process::id())?.into_iter().map(get_size).sum::<u64>())?)
