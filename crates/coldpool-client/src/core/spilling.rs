@@ -12,6 +12,8 @@ use crate::allowance::{Purpose, ReclaimKind, SpillStatus};
 
 /// A client that spills although the service runs keeps only this much free, since the service may catch up.
 const SPILL_AHEAD_BYTES: usize = 2 * SPILL_BATCH_PAGES * PAGE_SIZE;
+/// With fewer pages that have no stored copy, writing them would make no room for clean ones.
+const MIN_DIRTY_PAGES: usize = 256;
 pub const UNSPILL_BATCH_PAGES: usize = 64;
 /// A shorter search says nothing about the share of pinned pages.
 const MIN_SCARCE_STEP_COUNT: usize = 4;
@@ -106,8 +108,10 @@ impl Core {
             || account.get_free_bytes() < ahead_bytes
             || account.exceeds_allowance() && counts.charged > 0;
         // Compression makes room for refaults by itself, as long as it works.
-        let has_refaults =
-            self.refaults.has_displaced_pages() && !self.spill.can_compress() && self.is_under_pressure();
+        let has_refaults = self.refaults.has_displaced_pages()
+            && counts.charged - counts.kept - counts.zero_mapped >= MIN_DIRTY_PAGES
+            && !self.spill.can_compress()
+            && self.is_under_pressure();
         (is_short && !self.needs_clean_eviction() || has_refaults)
             && !self.pin_reserve.is_owner_running(self.waiters.get_faults())
             && account.count_free_slots() > 0

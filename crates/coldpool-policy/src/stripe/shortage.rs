@@ -61,8 +61,8 @@ pub struct ShortageClock {
     /// For each chunk, the pages that the hand has staged whole, and their sum.
     whole_counts: Vec<u16>,
     whole_total: usize,
-    /// The recent share of those probes that a touch has ended.
-    touched_share: f64,
+    /// Those probes since the last one that found a cold chunk.
+    failed_probe_count: usize,
     /// When a shortage last took victims.
     demand_time: Option<Duration>,
     returns: ReturnLog,
@@ -75,10 +75,10 @@ impl ShortageClock {
             page_hand: 0,
             whole_credit: 0.0,
             page_credit: 0.0,
-            touch_delay: Duration::ZERO,
+            touch_delay: MAX_TOUCH_DELAY,
             whole_counts: vec![0; chunk_count],
             whole_total: 0,
-            touched_share: 0.0,
+            failed_probe_count: usize::MAX,
             demand_time: None,
             returns: ReturnLog::new(chunk_count),
         }
@@ -126,11 +126,13 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
 
     /// Records that a chunk has no staged page any more, which ends its probe.
     pub fn remove_victim(&mut self, index: usize, now: Duration) {
+        let is_mature = self.victims.get_deadline(index).is_some_and(|time| time <= now);
         self.victims.set_deadline(index, None);
         if let page_count @ 1.. = std::mem::take(&mut self.clock.whole_counts[index]) {
             // A touch has ended the probe already.
-            let is_touched = self.chunks[index].phase == Phase::Waiting;
-            self.clock.touched_share += (f64::from(is_touched) - self.clock.touched_share) / 8.0;
+            let is_cold = is_mature && self.chunks[index].phase != Phase::Waiting;
+            self.clock.failed_probe_count =
+                if is_cold { 0 } else { self.clock.failed_probe_count.saturating_add(1) };
             self.clock.whole_total -= usize::from(page_count);
         }
         if matches!(self.chunks[index].phase, Phase::Probing(_) | Phase::Incompressible { .. }) {
@@ -187,10 +189,10 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             .min(STAGED_PAGES_PER_PAGE * page_count.max(CHUNK_PAGES) as f64);
     }
 
-    /// The staged pages that a single touch of their chunk is expected to take back.
-    #[expect(clippy::cast_possible_truncation, reason = "the count is rounded down")]
+    /// The pages that are staged whole, if four revolutions of such probes have found no cold chunk. The other hand must
+    /// not rely on them.
     pub fn count_doubtful_pages(&self) -> usize {
-        (self.clock.whole_total as f64 * self.clock.touched_share) as usize
+        if self.clock.failed_probe_count >= 4 * self.chunks.len() { self.clock.whole_total } else { 0 }
     }
 
     /// Returns the next chunk for [`Self::stage_candidates`], if the demand so far permits one.
