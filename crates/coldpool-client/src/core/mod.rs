@@ -32,7 +32,7 @@ pub use self::page_probe::PageProbe;
 pub use self::reconnection::ReconnectionSchedule;
 pub use self::reservations::Claimant;
 pub use self::shortage::{ReclaimConditions, ReclaimStep};
-pub use self::spilling::{SpillFileSummary, SpillTask, SpillWrite, UNSPILL_BATCH_PAGES};
+pub use self::spilling::{LARGE_BATCH_PAGES, SpillFileSummary, SpillTask, SpillWrite, UNSPILL_BATCH_PAGES};
 pub use self::state::Core;
 #[cfg(test)]
 pub use self::throttle::THROTTLE_DURATION;

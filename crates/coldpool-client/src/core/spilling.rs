@@ -8,12 +8,14 @@ use coldpool_segment::PAGE_SIZE;
 use super::disk::Device;
 use super::page_probe::PageProbe;
 use super::state::Core;
-use crate::allowance::{Purpose, ReclaimKind, SpillStatus};
+use crate::allowance::{Purpose, ReclaimKind, Reservation, SpillStatus};
 
 /// A client that spills although the service runs keeps only this much free, since the service may catch up.
 const SPILL_AHEAD_BYTES: usize = 2 * SPILL_BATCH_PAGES * PAGE_SIZE;
 /// With fewer pages that have no stored copy, writing them would make no room for clean ones.
 const MIN_DIRTY_PAGES: usize = 256;
+/// A write of this size has twice the throughput of a usual batch.
+pub const LARGE_BATCH_PAGES: usize = 256;
 pub const UNSPILL_BATCH_PAGES: usize = 64;
 /// A shorter search says nothing about the share of pinned pages.
 const MIN_SCARCE_STEP_COUNT: usize = 4;
@@ -116,6 +118,25 @@ impl Core {
             && !self.pin_reserve.is_owner_running(self.waiters.get_faults())
             && account.count_free_slots() > 0
             && self.spill.may_search(now)
+    }
+
+    /// Whether the disk is what keeps memory free for a large, growing VM. The guest would undo more of a larger write
+    /// for a reclaim, and an admission waits for the spill thread's next task.
+    pub fn should_write_large_batches(&self) -> bool {
+        let allowance = &self.account.allowance;
+        !self.spill.can_compress()
+            && self.account.get_fault_reserve() >= 4 * LARGE_BATCH_PAGES * PAGE_SIZE
+            && allowance.get_reclaim_kind().is_none()
+            && !allowance.has_pending_region()
+            && !self.pin_reserve.is_in_use()
+    }
+
+    /// Reserves the buffer for batches of [`LARGE_BATCH_PAGES`], if they are due and it fits.
+    pub fn reserve_large_batch(&mut self) -> Option<Reservation> {
+        // The rest is for the list of the slots.
+        let bytes = (LARGE_BATCH_PAGES + 8) * PAGE_SIZE;
+        (self.should_write_large_batches() && bytes <= self.account.get_available_buffer_bytes(0))
+            .then(|| self.account.reserve_bytes(Purpose::Buffer, bytes))
     }
 
     /// Whether a search has found fewer pages than it has visited chunks, `step_count`, while faults wait. Nearly all

@@ -231,6 +231,24 @@ impl SpillWriter {
         Ok(Self { key: generate_key()?, generation: 0, buffer, pages: Vec::with_capacity(SPILL_BATCH_PAGES) })
     }
 
+    /// The limit on the slots of a batch.
+    pub fn get_capacity(&self) -> usize {
+        self.buffer.len()
+    }
+
+    /// Calls `write_batches` with room for `slot_count` slots per batch, if that can be mapped.
+    pub fn run_with_larger_buffer<T>(
+        &mut self,
+        slot_count: usize,
+        write_batches: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let Ok(buffer) = MappedArray::new(slot_count) else { return write_batches(self) };
+        let original = std::mem::replace(&mut self.buffer, buffer);
+        let result = write_batches(self);
+        (self.buffer, self.pages) = (original, Vec::with_capacity(SPILL_BATCH_PAGES));
+        result
+    }
+
     pub fn begin_batch(&mut self) -> io::Result<()> {
         let generation = self.generation.wrapping_add(1);
         if generation.is_multiple_of(WRITES_PER_KEY) {

@@ -3,9 +3,9 @@
 use crate::spilled_records::{measure_segment_bytes, set_quota, start_evicted_vm};
 use crate::support::*;
 
-const QUOTA_MIB: usize = 64;
-/// Every other page of the first 80 MiB, so that each segment loses half of its pages.
-const HOT_PAGE_COUNT: usize = 40 * MIB / PAGE_SIZE;
+const QUOTA_MIB: usize = 46;
+/// Every other page of the first 60 MiB, so that each segment loses half of its pages.
+const HOT_PAGE_COUNT: usize = 30 * MIB / PAGE_SIZE;
 
 /// Accesses the hot pages in a scattered order, and returns the number of faults.
 fn access_hot_pages(vm: &LocalVm, is_write: bool) -> Result<usize> {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use coldpool_linux::thread::Yielder;
-use coldpool_protocol::footprint::SPILL_BATCH_PAGES;
 use coldpool_segment::{PAGE_SIZE, Page};
 
 use super::disk_calls::{call_device, get_current_file, get_device};
@@ -36,7 +35,7 @@ pub fn write_batch(
         return Ok(true);
     }
     writer.begin_batch()?;
-    let Some(batch) = select_batch(shared, &mut yielder) else {
+    let Some(batch) = select_batch(shared, writer.get_capacity(), &mut yielder) else {
         shared.run_step(&mut yielder, |state| state.core.record_missing_victims(&mut state.shards));
         shared.control_waker.wake();
         return Ok(false);
@@ -75,8 +74,8 @@ pub fn read_batch(shared: &Shared) -> io::Result<()> {
 }
 
 /// Stages later victims along with each batch. If the hands find none, it tries every chunk once.
-fn select_batch(shared: &Shared, yielder: &mut Yielder) -> Option<SpillBatch> {
-    shared.run_step(yielder, |state| state.shards.record_demand(SPILL_BATCH_PAGES));
+fn select_batch(shared: &Shared, page_count: usize, yielder: &mut Yielder) -> Option<SpillBatch> {
+    shared.run_step(yielder, |state| state.shards.record_demand(page_count));
     let _ = (0..HAND_STEP_COUNT).all(|_| shared.run_step(yielder, |state| state.shards.advance_hands(0, 0)));
     // A throttle delays only the threads that touch a staged page.
     let stage_for_throttle = |state: &mut ClientState| {
@@ -89,7 +88,11 @@ fn select_batch(shared: &Shared, yielder: &mut Yielder) -> Option<SpillBatch> {
             if step_count > 0 {
                 state.shards.stage_next_chunk();
             }
-            if state.core.are_victims_scarce(step_count) { Some(None) } else { begin_batch(state).map(Some) }
+            if state.core.are_victims_scarce(step_count) {
+                Some(None)
+            } else {
+                begin_batch(state, page_count).map(Some)
+            }
         })
     };
     let result = run_step(0).or_else(|| {
@@ -99,9 +102,9 @@ fn select_batch(shared: &Shared, yielder: &mut Yielder) -> Option<SpillBatch> {
     result.flatten()
 }
 
-/// Takes as many pages of the coldest chunk as one write and the free slots hold. [`finish_batch`] must follow.
-pub fn begin_batch(state: &mut ClientState) -> Option<SpillBatch> {
-    let page_count = SPILL_BATCH_PAGES.min(state.core.account.count_reserved_free_slots());
+/// Takes up to `max_count` pages of the coldest chunk, as far as slots are free. [`finish_batch`] must follow.
+pub fn begin_batch(state: &mut ClientState, max_count: usize) -> Option<SpillBatch> {
+    let page_count = max_count.min(state.core.account.count_reserved_free_slots());
     let chunk = state.shards.find_coldest_chunk()?.addresses;
     state.shards[&chunk].select_spill_batch(&chunk, page_count).inspect(|_| state.core.begin_spill_write())
 }

@@ -8,7 +8,7 @@ use super::disk_calls::{abandon_call, call_disk, close_in_background, is_abandon
 use super::records::RecordMover;
 use super::reservation::{is_disk_full, move_to_file, resize_file, retry_disk, take_offered_file};
 use crate::allowance::SpillStatus;
-use crate::core::{SpillFileSummary, SpillTask};
+use crate::core::{LARGE_BATCH_PAGES, SpillFileSummary, SpillTask};
 use crate::runtime::shared::{Shared, StateGuard};
 use crate::runtime::state::ClientState;
 use crate::runtime::workers::IDLE_TIMEOUT;
@@ -77,7 +77,7 @@ pub fn run_task(shared: &Shared, task: SpillTask, writer: &mut SpillWriter) -> b
         SpillTask::Retry => retry_disk(shared, writer),
         SpillTask::Resize => resize_file(shared, writer),
         SpillTask::WriteRecords => write_records(shared, writer),
-        SpillTask::WriteBatch => write_pages(shared, writer),
+        SpillTask::WriteBatch => write_burst(shared, writer),
         SpillTask::ReadBatch => read_batch(shared),
     };
     finish_task(shared, task, result)
@@ -85,6 +85,26 @@ pub fn run_task(shared: &Shared, task: SpillTask, writer: &mut SpillWriter) -> b
 
 fn write_pages(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
     write_batch(shared, writer, |writer, file| call_disk(shared, |_| writer.write_batch(file))).map(drop)
+}
+
+/// Writes one batch, or large ones for as long as the guest outgrows its reclaim.
+fn write_burst(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
+    let Some(_reservation) = shared.lock().core.reserve_large_batch() else {
+        return write_pages(shared, writer);
+    };
+    let is_due = || {
+        let state = shared.lock();
+        !state.spill_thread.is_shut_down
+            && state.core.should_write_large_batches()
+            && plan_spill_task(shared, &state) == Some(SpillTask::WriteBatch)
+    };
+    writer.run_with_larger_buffer(LARGE_BATCH_PAGES, |writer| {
+        write_pages(shared, writer)?;
+        while is_due() {
+            write_pages(shared, writer)?;
+        }
+        Ok(())
+    })
 }
 
 /// Continues with the chosen segment until it is empty, or until another task is more urgent.

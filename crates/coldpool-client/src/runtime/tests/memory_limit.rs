@@ -168,7 +168,8 @@ fn access_page(state: &mut ClientState, address: usize, event_time: Instant) -> 
 /// Writes a batch for `duration`, during which the guest takes back all of its pages.
 fn run_undone_write(state: &mut ClientState, duration: Duration) {
     state.shards.stage_next_chunk();
-    let (mut batch, mut writer) = (begin_batch(state).unwrap(), SpillWriter::new().unwrap());
+    let (mut batch, mut writer) =
+        (begin_batch(state, SPILL_BATCH_PAGES).unwrap(), SpillWriter::new().unwrap());
     assert_eq!(batch.addresses.len(), SPILL_BATCH_PAGES);
     batch.start_time -= duration;
     writer.begin_batch().unwrap();

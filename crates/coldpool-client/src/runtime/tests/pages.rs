@@ -124,7 +124,7 @@ fn filled_page_of_a_spill_batch_leaves_the_staging_area_before_the_write() {
     state.shards[pages[0]].get_table_mut().apply_transition(pages[0], Transition::Install);
     fill_page(&mut state, pages[1]);
     state.shards[&region].stage_range(&region);
-    let batch = begin_batch(&mut state).unwrap();
+    let batch = begin_batch(&mut state, SPILL_BATCH_PAGES).unwrap();
     state.shards[0].copy_spill_batch(&batch, &mut SpillWriter::new().unwrap());
 
     // The lock is free during the write, so the guest can restore the page and a probe can stage it again.
