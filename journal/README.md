@@ -44,6 +44,7 @@ Each entry records one design decision: the problem, every option with its numbe
 | [Kept references](kept-references.md) | A page that returns for a read keeps its stored copy, and leaves again by a comparison |
 | [Mapped zero pages](zero-pages.md) | The shared zero page is charged while it is mapped, and unmapped again soon |
 | [Behaving like plain memory during registration and release](plain-memory-semantics.md) | A region behaves like plain memory during its registration and release |
+| [A balloon's discards](balloon-discards.md) | In QEMU the discarding thread drops pages itself, and stages ahead of a run |
 | [Faults during a balloon's `madvise`](mmap-lock.md) | Why faults slow down during a balloon's `madvise` |
 | [Kernel bugs on the normal path](kernel-bugs.md) | Which kernel bugs the client can reach, and what it declines or avoids for each |
 | [Vendor kernels](vendor-kernels.md) | A table of each vendor's first fixed build decides, not the upstream version |

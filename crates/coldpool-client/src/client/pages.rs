@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use coldpool_linux::signals::block_signals;
 use coldpool_linux::thread::Yielder;
+use coldpool_protocol::EvictionMode;
 use coldpool_segment::PAGE_SIZE;
 
 use super::Client;
@@ -60,6 +61,15 @@ impl Client {
                     .for_each(|run| state.shards[run].discard_range(run));
             });
         }
+    }
+
+    /// Tries to do what `MADV_DONTNEED` does to a short run of registered pages, without that call's round trip through a
+    /// fault worker. After false, the caller must make the call. It makes system calls that a seccomp allowlist may lack.
+    pub fn try_discard_pages(&self, addresses: Range<usize>) -> bool {
+        let _signals = block_signals();
+        addresses.len() < CHUNK_SIZE
+            && *self.shared.eviction_mode.lock() != EvictionMode::Off
+            && self.shared.lock().shards[addresses.start].discard_without_event(&addresses)
     }
 
     fn iterate_runs(

@@ -9,6 +9,7 @@
 mod chunk_index;
 mod chunk_set;
 mod clean_pages;
+mod direct_discards;
 mod discards;
 mod errors;
 mod failures;

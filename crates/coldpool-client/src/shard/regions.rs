@@ -151,15 +151,21 @@ impl Shard {
     }
 
     fn discard_in_chunk(&mut self, addresses: &Addresses) {
-        self.table.expect_region_mut(addresses.start).get_chunk_mut(addresses.start).has_seen_discard = true;
-        let has_staged_pages = self.table.find_run(addresses, PageState::is_staged).is_some();
-        if has_staged_pages && addresses.len() < CHUNK_SIZE {
+        let is_partial = addresses.len() < CHUNK_SIZE;
+        if is_partial && self.table.find_run(addresses, PageState::is_staged).is_some() {
             self.split_staged_chunk(addresses.start);
         }
-        self.table.apply_to_range(addresses, Transition::Discard);
-        if addresses.len() < CHUNK_SIZE {
+        self.record_discard(addresses);
+        if is_partial {
             self.discards.record_partial_discard(&mut self.table, addresses.start);
         }
+    }
+
+    /// `addresses` lies within one chunk. A staged huge page that it covers in part must have been split.
+    pub(super) fn record_discard(&mut self, addresses: &Addresses) {
+        self.table.expect_region_mut(addresses.start).get_chunk_mut(addresses.start).has_seen_discard = true;
+        let has_staged_pages = self.table.find_run(addresses, PageState::is_staged).is_some();
+        self.table.apply_to_range(addresses, Transition::Discard);
         if has_staged_pages {
             self.table.expect_region_mut(addresses.start).get_chunk_mut(addresses.start).is_staged_huge =
                 false;

@@ -13,7 +13,7 @@ use crate::launch_options::get_launch_options;
 use crate::outage::retry_during_outage;
 use crate::process_state::{advise_range, inspect_attachment, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
-use crate::startup::{admit_unpoolable_range, end_startup, record_ram_block};
+use crate::startup::{admit_unpoolable_range, end_startup, is_qemu, record_ram_block};
 
 #[inline(never)]
 pub(super) unsafe fn madvise(address: *mut c_void, length: usize, advice: c_int) -> c_int {
@@ -34,7 +34,9 @@ pub(super) unsafe fn madvise(address: *mut c_void, length: usize, advice: c_int)
                 attachment.opt_out(&pages, shortage).and_then(|()| check_mapped(&pages)).map(|()| 0)
             })
         }),
-        libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => discard_pages(&pages, call, |_| call()),
+        libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => discard_pages(&pages, call, |attachment| {
+            if try_discard_in_client(attachment, &pages) { Ok(0) } else { call() }
+        }),
         libc::MADV_FREE => discard_pages(&pages, call, |attachment| free_pages(attachment, &pages)),
         libc::MADV_HUGEPAGE => apply_advice(FlagAdvice::HugePage),
         libc::MADV_NOHUGEPAGE => apply_advice(FlagAdvice::NoHugePage),
@@ -97,6 +99,14 @@ fn discard_pages(
     });
     // Without the lock, since the call can wait for the handler of the program's own userfaultfd.
     result.unwrap_or_else(call)
+}
+
+/// A balloon discards page by page, and would wait for a fault worker each time. Only QEMU's threads are known to be
+/// allowed the client's system calls.
+fn try_discard_in_client(attachment: &Attachment, pages: &Range<usize>) -> bool {
+    is_qemu()
+        && attachment.ranges.iterate_overlapping(pages).all(|range| range.state == State::Pooled)
+        && attachment.get_client().is_some_and(|client| client.try_discard_pages(pages.clone()))
 }
 
 /// Handles `MADV_FREE`. The client drops pooled pages at once, because the kernel would keep them until the host

@@ -14,6 +14,7 @@ use crate::pool::{LineChannel, MIB, Pool, TIMEOUT};
 
 pub const VM_NAME: &str = "program";
 pub const ADVISE: &str = "map_private; mergeable 0 16";
+pub const AS_QEMU: [&str; 3] = ["bash", "-c", r#"exec -a qemu-system-test "$0""#];
 pub const AS_NOBODY: [&str; 4] = ["setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups"];
 
 pub struct Program {
