@@ -120,6 +120,9 @@ pub struct CompactionStatus {
     pub published_bytes: usize,
     /// Bytes of all segments that compaction has written.
     pub rewritten_bytes: usize,
+    /// Pages that compaction has encoded. It has copied the others.
+    #[serde(default)]
+    pub encoded_page_count: usize,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

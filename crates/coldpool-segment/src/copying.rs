@@ -24,6 +24,8 @@ pub struct Retention {
     /// The size and the number of the dead records that the copy keeps.
     pub retained_bytes: usize,
     pub retained_count: usize,
+    /// The dead records that it drops although another refers to them. It encodes at most that many records again.
+    pub dropped_count: usize,
 }
 
 impl Retention {
@@ -51,7 +53,10 @@ impl Retention {
             if is_dead(index) {
                 match dependent_counts[index] {
                     0 => continue,
-                    1..MIN_DEPENDENT_COUNT => retention.is_dropped[index] = true,
+                    1..MIN_DEPENDENT_COUNT => {
+                        retention.is_dropped[index] = true;
+                        retention.dropped_count += 1;
+                    }
                     _ => {
                         retention.retained_bytes += usize::from(sizes[index]);
                         retention.retained_count += 1;
@@ -63,6 +68,14 @@ impl Retention {
             }
         }
         retention
+    }
+
+    /// Makes the copy keep every record that another refers to, so that it encodes none.
+    pub fn keep_all_references(&mut self, sizes: &[u16]) {
+        let dropped =
+            std::mem::take(&mut self.is_dropped).into_iter().zip(sizes).filter(|(is_dropped, _)| *is_dropped);
+        self.retained_bytes += dropped.map(|(_, size)| usize::from(*size)).sum::<usize>();
+        self.retained_count += std::mem::take(&mut self.dropped_count);
     }
 
     fn is_dropped(&self, reference: Reference) -> bool {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use coldpool_sim::host_memory::list_segment_inodes;
 use coldpool_sim::longrun::{self, FullBudgetReport, GarbageCause, PausePoint, Scale};
 use coldpool_sim::{
-    Command, ContentMix, ContentSource, Launcher, PageClass, ServiceSpec, SyntheticContent, Testbed,
-    VmHandle, VmSpec,
+    Command, ContentMix, ContentSource, Launcher, PageClass, ServiceProcess, ServiceSpec, SyntheticContent,
+    Testbed, VmHandle, VmSpec,
 };
 
 const SCALE: Scale = Scale { vm_count: 10, vm_bytes: 8 << 20 };
@@ -51,6 +51,38 @@ fn pool_stays_near_its_fresh_size_under_churn() {
         Ok(())
     };
     longrun::run_churn(&create_launcher(), SCALE, 6, check_round).unwrap();
+}
+
+/// Every page stays cold until it is settled, so none leaves its encoding to the records that refer to dead ones.
+#[test]
+fn under_churn_compaction_encodes_at_most_one_page_per_page_published() -> anyhow::Result<()> {
+    const PAGES_PER_STEP: usize = 512;
+    let content = SyntheticContent { mix: ContentMix::only(PageClass::Private), ..SyntheticContent::new(1) };
+    let service_spec = ServiceSpec::from_config("budget = '1G'\nsettle_after = '100ms'\n");
+    let mut service = ServiceProcess::start(&create_launcher(), service_spec)?;
+    let mut vm =
+        VmHandle::spawn(&create_launcher(), &VmSpec::new("vm", 16 << 20, ContentSource::Synthetic(content)))?;
+    vm.fill()?;
+    vm.attach(service.get_socket_path("default"))?;
+    // With this threshold, the steps do not count as a wake-up, during which nothing is encoded again anyway.
+    vm.execute::<()>(&Command::SetIdleThreshold(Some(Duration::from_secs(1))))?;
+    let (mut published_count, mut first_bytes) = (vm.get_page_count(), None);
+    for seed in 0..12 {
+        vm.evict_all(TIMEOUT)?;
+        let status = service.wait_for_status(TIMEOUT, |status| {
+            status.usage.dense_bytes == status.usage.object_bytes && status.compaction.active_round_count == 0
+        })?;
+        assert!(
+            status.compaction.encoded_page_count <= published_count,
+            "{published_count} pages: {status:?}"
+        );
+        let first_bytes = *first_bytes.get_or_insert(status.usage.object_bytes);
+        assert!(status.usage.object_bytes <= first_bytes / 2 * 3, "{first_bytes} bytes at first: {status:?}");
+        vm.execute::<()>(&Command::RewriteAbsentPages { page_count: PAGES_PER_STEP, seed })?;
+        published_count += PAGES_PER_STEP;
+    }
+    assert!(service.get_status()?.compaction.encoded_page_count > published_count / 2);
+    vm.execute::<usize>(&Command::Verify { pages: vm.get_all_pages() }).map(drop)
 }
 
 fn check_live_pages_are_copied_once(pause_point: PausePoint) {

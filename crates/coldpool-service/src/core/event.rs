@@ -350,10 +350,12 @@ pub struct Rewrite {
     /// Set if a source must be replaced even if that takes more memory: by how much the outputs may exceed the sources
     /// that they free. The pages that do not fit then stay where they are.
     pub max_growth_bytes: Option<usize>,
-    /// Dense records are copied with the dead ones that they refer to, unless those are the larger part.
-    pub should_keep_references: bool,
+    /// How many dense records may be encoded again, to free the dead ones that they refer to.
+    pub max_reencoded_count: usize,
     /// Its tasks run only when no other is queued.
     pub is_background: bool,
+    /// VMs wait for the memory that it frees, so it does not yield its core to them.
+    pub is_urgent: bool,
     /// Pages with one fingerprint are copied once.
     pub may_deduplicate: bool,
     /// Output `n` has this key plus `n`.
@@ -374,8 +376,11 @@ pub struct RewriteSource {
     pub targets: Vec<Option<Location>>,
     /// What rewriting gains besides the garbage, in bytes.
     pub bonus_bytes: usize,
-    /// Set by the rewrite, like `is_chosen`.
+    /// Set by the rewrite, like the fields below.
     pub dead_bytes: usize,
+    /// Dead records that live ones refer to, and that are no `dead_bytes` for lack of `max_reencoded_count`.
+    pub retained_bytes: usize,
+    pub encoded_count: usize,
     pub is_chosen: bool,
 }
 
@@ -387,6 +392,8 @@ impl RewriteSource {
             targets: Vec::new(),
             bonus_bytes: 0,
             dead_bytes: 0,
+            retained_bytes: 0,
+            encoded_count: 0,
             is_chosen: false,
         }
     }

@@ -1,6 +1,6 @@
 //! The real core, with a runtime that works in memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use coldpool_segment::{CompressionProfile, DomainId, Fingerprint, GROUP_PAGES, PageIndex, SegmentId};
@@ -21,8 +21,10 @@ pub struct Service {
     pub watches: BTreeMap<SegmentId, SegmentKey>,
     /// The outputs of this many more rewrites exceed their memory.
     pub failing_rewrite_count: usize,
-    /// The dense rewrites that were allowed to encode records again.
-    pub encoding_rewrite_count: usize,
+    /// Dense records refer to each other.
+    pub has_references: bool,
+    /// The dense segments that were copied with dead records, and so have garbage that only an encoder can free.
+    retaining_keys: BTreeSet<SegmentKey>,
 }
 
 impl Service {
@@ -36,7 +38,8 @@ impl Service {
             open_segments,
             watches,
             failing_rewrite_count: 0,
-            encoding_rewrite_count: 0,
+            has_references: false,
+            retaining_keys: BTreeSet::new(),
         }
     }
 
@@ -61,8 +64,8 @@ impl Service {
 
     /// Also returns the new file, if there is one.
     pub fn run_rewrite(&mut self, mut rewrite: Rewrite, kernel: &Rc<Kernel>) -> (Event, Option<Rc<File>>) {
-        self.encoding_rewrite_count +=
-            usize::from(rewrite.profile == CompressionProfile::Dense && !rewrite.should_keep_references);
+        let (is_dense, mut credit) =
+            (rewrite.profile == CompressionProfile::Dense, rewrite.max_reencoded_count);
         let (mut scores, mut live_pages) = (Vec::new(), Vec::new());
         for source in &mut rewrite.sources {
             let mut indexes: Vec<_> =
@@ -72,6 +75,15 @@ impl Service {
             indexes.dedup();
             let size = self.files[&source.key].size;
             source.dead_bytes = size - (indexes.len() * STORED_PAGE_BYTES).next_multiple_of(4096);
+            if self.retaining_keys.contains(&source.key) {
+                source.retained_bytes = (size - source.dead_bytes) / 4;
+                if indexes.len() <= credit {
+                    (credit, source.encoded_count) = (credit - indexes.len(), indexes.len());
+                    source.dead_bytes += std::mem::take(&mut source.retained_bytes);
+                }
+            } else if is_dense && !self.files[&source.key].is_recompressed {
+                source.encoded_count = indexes.len();
+            }
             scores.push(Score { size, garbage_bytes: source.dead_bytes, bonus_bytes: source.bonus_bytes });
             live_pages.push(indexes);
         }
@@ -79,6 +91,15 @@ impl Service {
             (rewrite.tolerance.choose_sources(&scores, rewrite.max_output_bytes), Vec::new());
         for ((source, indexes), is_chosen) in rewrite.sources.iter_mut().zip(live_pages).zip(choices) {
             source.is_chosen = is_chosen;
+            source.encoded_count *= usize::from(is_chosen);
+            if self.has_references
+                && is_dense
+                && is_chosen
+                && source.encoded_count == 0
+                && source.dead_bytes + source.retained_bytes > 0
+            {
+                self.retaining_keys.insert(rewrite.first_key);
+            }
             for index in indexes.into_iter().filter(|_| is_chosen) {
                 source.targets[index] = Some((rewrite.first_key, PageIndex::from_usize(contents.len())));
                 contents.push(self.files[&source.key].pages[index]);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use coldpool_protocol::Capabilities;
 use coldpool_segment::MAX_SEGMENT_PAGES;
+use rand::RngExt;
 
 use crate::host::Host;
 use crate::vm::{Page, REGION_BYTES, Vm};
@@ -26,6 +27,7 @@ fn start_host_with_large_vm(dense_rewrite_duration: Duration) -> Host {
     host.start_vm(0);
     let (capabilities, region_bytes) = (Capabilities::ALL, Some(32 << 30));
     host.update_vm(0, |vm| *vm = Vm { capabilities, region_bytes, is_running: true, ..Vm::default() });
+    host.service.as_mut().unwrap().has_references = true;
     host.run_for(Duration::from_secs(5));
     host
 }
@@ -208,31 +210,69 @@ fn request_waits_for_a_holder_that_misses_one_timeout_and_skips_a_paused_one() {
     }
 }
 
+/// Writes each of `indexes`, which brings the page back into RAM.
+fn write_pages(host: &mut Host, indexes: impl Iterator<Item = usize>) {
+    for index in indexes {
+        let content = host.generate_unique_content();
+        host.vms[0].write_page(index, content);
+    }
+    host.update_vm(0, Vm::send_report);
+}
+
+fn count_encoded_pages(host: &Host) -> usize {
+    host.get_status().compaction.encoded_page_count
+}
+
 #[test]
 fn waking_vm_has_its_dense_records_only_copied_until_it_is_quiet() {
     let mut host = start_host_with_large_vm(Duration::ZERO);
     evict_new_pages(&mut host, 0, 4096);
     host.run_for(2 * host.config.settle_after);
-    let get_counts =
-        |host: &Host| (host.service.as_ref().unwrap().encoding_rewrite_count, host.vms[0].moved_page_count);
-    let (first_rewrite_count, first_moved_count) = get_counts(&host);
-    for first_index in 0..20 {
-        for index in (first_index..4096).step_by(40) {
-            let content = host.generate_unique_content();
-            host.vms[0].write_page(index, content);
-        }
-        host.update_vm(0, Vm::send_report);
+    let first_moved_count = host.vms[0].moved_page_count;
+    for first_index in 0..24 {
+        write_pages(&mut host, (first_index..4096).step_by(40));
         host.run_for(Duration::from_millis(200));
     }
-    let (rewrite_count, moved_count) = get_counts(&host);
-    assert!(
-        rewrite_count == first_rewrite_count && moved_count > first_moved_count,
-        "{rewrite_count} rewrites after {first_rewrite_count}, and {moved_count} moves after {first_moved_count}"
-    );
+    assert_eq!(count_encoded_pages(&host), 4096);
+    assert!(host.vms[0].moved_page_count > first_moved_count);
 
     host.run_for(Duration::from_secs(4));
-    let (final_rewrite_count, _) = get_counts(&host);
-    assert!(final_rewrite_count > rewrite_count, "the retained records were forgotten");
+    let encoded_count = count_encoded_pages(&host);
+    assert!(encoded_count > 4096, "the retained records were forgotten");
     host.run_for(Duration::from_secs(60));
-    assert_eq!(get_counts(&host).0, final_rewrite_count);
+    assert_eq!(count_encoded_pages(&host), encoded_count);
+}
+
+/// Returns the most pages that the files held per evicted page, after the first minute.
+fn run_slow_churn(host: &mut Host, page_count: usize) -> f64 {
+    const WRITES_PER_STEP: usize = 16;
+    evict_new_pages(host, 0, page_count);
+    let mut max_ratio = 0.0_f64;
+    for step in 1..=600 {
+        let indexes: Vec<_> = (0..WRITES_PER_STEP).map(|_| host.random.random_range(0..page_count)).collect();
+        write_pages(host, indexes.into_iter());
+        evict_new_pages(host, 0, 0);
+        host.run_for(Duration::from_secs(1));
+        let (published_count, encoded_count) =
+            (page_count + step * WRITES_PER_STEP, count_encoded_pages(host));
+        let stored_count: usize = host.vms[0].files.values().map(|file| file.pages.len()).sum();
+        assert!(encoded_count <= published_count, "{encoded_count} of {published_count} pages");
+        max_ratio = max_ratio.max(if step > 60 { stored_count as f64 / page_count as f64 } else { 0.0 });
+    }
+    max_ratio
+}
+
+#[test]
+fn under_churn_compaction_encodes_at_most_one_page_per_page_published() {
+    let mut host = start_host_with_large_vm(Duration::ZERO);
+    run_slow_churn(&mut host, 8192);
+    assert!(count_encoded_pages(&host) > 8192, "nothing was encoded after the first pages");
+}
+
+#[test]
+fn slow_churn_leaves_less_garbage_than_a_burst_may() {
+    let mut host = start_host_with_large_vm(Duration::ZERO);
+    host.vms[0].policy.idle_threshold_ms = Some(10_000);
+    let ratio = run_slow_churn(&mut host, 8192);
+    assert!(ratio < 1.1, "the files held {ratio} pages per evicted page");
 }

@@ -65,6 +65,7 @@ const HOST_METRICS: &[Definition<HostStatus>] = &[
     ("spare_guest_bytes", Gauge, "Guest memory that can be added without spilling at the last day's peak; NaN while unknown.", |host| convert_bytes(host.peak_sizing.map(|sizing| sizing.spare_guest_bytes))),
     ("published_bytes", Counter, "Segment bytes written by eviction.", |host| host.compaction.published_bytes as f64),
     ("rewritten_bytes", Counter, "Segment bytes written by compaction.", |host| host.compaction.rewritten_bytes as f64),
+    ("encoded_pages", Counter, "Pages that compaction has encoded instead of copying them.", |host| host.compaction.encoded_page_count as f64),
 ];
 
 #[rustfmt::skip]

@@ -113,6 +113,8 @@ fn validate_moves(
     let targets = resolve_segments(shared, target_ids);
     // A target's records refer to recent ones, so they are read in order.
     moves.sort_unstable_by_key(|(_, reference)| (reference.segment_index, reference.page));
+    // On saturated cores, yielding makes a round ten times as long, and a VM under pressure waits for its result.
+    let should_yield = !shared.lock().core.is_under_pressure();
     // A move has no result if no thread had buffers.
     let mut results = vec![None; moves.len()];
     let items = moves.chunks(WORK_ITEM_MOVES).zip(results.chunks_mut(WORK_ITEM_MOVES));
@@ -122,11 +124,11 @@ fn validate_moves(
         items,
         |items| {
             let Ok(mut comparator) = PageComparator::new() else { return };
-            let mut yielder = Yielder::default();
+            let mut yielder = should_yield.then(Yielder::default);
             for ((source_page, reference), result) in
                 items.flat_map(|(moves, results)| moves.iter().zip(results))
             {
-                yielder.yield_if_due();
+                yielder.iter_mut().for_each(Yielder::yield_if_due);
                 let target = targets.get(usize::from(reference.segment_index)).and_then(Option::as_ref);
                 *result = Some(target.is_some_and(|(_, target)| {
                     source.has_equal_page(target, [*source_page, reference.page], &mut comparator)

@@ -139,6 +139,8 @@ pub struct Budget {
     base_bytes: usize,
     /// See [`Self::set_working_claim`].
     working_claim_bytes: usize,
+    /// See [`Self::extend_reserve`].
+    reserve_extension_bytes: usize,
     eviction_mode: EvictionMode,
     host: Pool,
     domains: BTreeMap<DomainId, Domain>,
@@ -537,7 +539,7 @@ impl Budget {
         AllowancePlanner {
             pool: &self.host,
             balance: self.limits.budget_bytes.cast_signed() - self.get_required_bytes().cast_signed(),
-            borrowed_bytes: self.get_reserve_use().saturating_sub(self.limits.reserve_bytes),
+            borrowed_bytes: self.get_reserve_use().saturating_sub(self.get_reserve_bytes()),
             unknown_bytes: self.get_unknown_client_bytes(),
             unverified_bytes: self.host.get_total(Total::Unfunded),
             can_spill: self.limits.can_spill,
@@ -608,7 +610,7 @@ impl Budget {
             + self.get_service_bytes()
             + self.limits.worker_bytes
             + self.host.get_charge(Resource::Working)
-            + self.limits.reserve_bytes.saturating_sub(self.get_reserve_use())
+            + self.get_reserve_bytes().saturating_sub(self.get_reserve_use())
     }
 
     /// The lowest budget that reclaims can reach with `disk_bytes` for all reservations, without the working reserve.

@@ -18,6 +18,9 @@ const SEGMENT_MARGIN_DIVISOR: usize = 16;
 const INCOMPRESSIBLE_SHARE_DIVISOR: usize = 4;
 /// A domain whose retained excess reaches this fraction of its quota gets no round.
 const MAX_EXCESS_DIVISOR: usize = 8;
+/// The working reserve grows by at most this fraction of the budget, and of what the clients could give up.
+const EXTENSION_BUDGET_DIVISOR: usize = 32;
+const EXTENSION_SURPLUS_DIVISOR: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct RetainedExcess {
@@ -153,7 +156,7 @@ impl Budget {
         let retained_bytes: usize = self.retained_excesses.values().map(|excess| excess.bytes).sum();
         retained_bytes
             .min(self.get_host_planner().get_excess_bytes())
-            .min(self.limits.reserve_bytes.saturating_sub(self.get_reserve_use()))
+            .min(self.get_reserve_bytes().saturating_sub(self.get_reserve_use()))
     }
 
     /// Whether earlier rounds have left `domain` so far beyond its quota that it must not borrow more.
@@ -178,10 +181,30 @@ impl Budget {
         // A small deficit can be a retained excess from before a restart. Withholding the reserve cannot end a larger one,
         // but the work that it pays for can.
         let excess_bytes = Some(host.get_excess_bytes().saturating_sub(explained_bytes))
-            .filter(|bytes| *bytes <= self.limits.reserve_bytes);
+            .filter(|bytes| *bytes <= self.get_reserve_bytes());
         let occupied_bytes =
             self.get_reserve_use() + excess_bytes.unwrap_or(0).max(self.get_retained_excess_bytes());
-        self.limits.reserve_bytes.saturating_sub(occupied_bytes)
+        self.get_reserve_bytes().saturating_sub(occupied_bytes)
+    }
+
+    /// The part of the working reserve that the worker threads do not take.
+    pub fn get_reserve_bytes(&self) -> usize {
+        self.limits.reserve_bytes + self.reserve_extension_bytes
+    }
+
+    /// Makes the working reserve up to `bytes` larger than configured, for rounds that free more than that.
+    ///
+    /// It takes only free memory. Unlike a claim, it keeps that from VMs that are growing, unless one is blocked.
+    pub fn extend_reserve(&mut self, bytes: usize) {
+        let previous_bytes = std::mem::take(&mut self.reserve_extension_bytes);
+        if bytes > 0 && self.limits.can_spill && self.blocked_clients.is_empty() {
+            let host = self.get_host_planner();
+            let surplus_bytes = host.get_capacity().saturating_sub(host.get_minimum_bytes());
+            self.reserve_extension_bytes = bytes
+                .min(previous_bytes.max(host.borrowed_bytes.saturating_add_signed(host.balance)))
+                .min(self.limits.budget_bytes / EXTENSION_BUDGET_DIVISOR)
+                .min(surplus_bytes / EXTENSION_SURPLUS_DIVISOR);
+        }
     }
 
     /// Has reclaims of headroom keep `bytes` free for compaction, including what it has borrowed.

@@ -4,6 +4,7 @@
 //! offers each holder the new locations. Holders validate and switch on their own; one that does not keeps its old
 //! segment, still charged. This module decides which scope gets a round, and with how many workers.
 
+mod credit;
 mod duplicates;
 mod memory;
 mod pace;
@@ -23,6 +24,7 @@ use coldpool_operator::CompactionStatus;
 use coldpool_protocol::RoundId;
 use coldpool_segment::{CompressionProfile, DomainId, SegmentId};
 
+use self::credit::EncodingCredit;
 pub use self::duplicates::DuplicateSearch;
 use self::memory::get_fixed_bytes;
 use self::pace::SettlingPace;
@@ -61,6 +63,10 @@ const SLOW_HOLDER_DELAY: Duration = Duration::from_secs(2);
 const MAX_SEARCH_WAIT: Duration = Duration::from_secs(4);
 /// A scope that has waited this long for the memory to settle precedes the collection of garbage.
 const MAX_SETTLING_WAIT: Duration = Duration::from_secs(1);
+/// How long a scope waits for publications and reclaims to free the working reserve, while no round is active.
+const MAX_RESERVE_WAIT: Duration = Duration::from_millis(500);
+/// See [`History::query_deadline`].
+const MAX_OUTPUT_QUERY_DELAY: Duration = Duration::from_secs(30);
 
 type Histories = BTreeMap<SegmentKey, History>;
 
@@ -70,6 +76,7 @@ pub struct Compaction {
     /// They count as rounds of [`Lane::Settling`].
     searches: BTreeMap<RoundId, Search>,
     histories: BTreeMap<ScopeKey, Histories>,
+    credits: BTreeMap<ScopeKey, EncodingCredit>,
     examination_times: Deadlines<ScopeKey>,
     /// One for each [`Lane`].
     queues: [ScopeQueue; 2],
@@ -199,14 +206,30 @@ impl Compaction {
                 .filter_map(get_history)
                 .any(|history| history.requested_bytes > 0 && !history.has_no_size_gain);
         let is_searched = sources.iter().filter_map(get_history).all(|history| history.is_searched);
+        for RewriteSource { key, dead_bytes, retained_bytes, .. } in &sources {
+            let history = histories.entry(*key).or_default();
+            (history.dead_bytes, history.retained_bytes, history.query_deadline) =
+                (*dead_bytes, *retained_bytes, None);
+        }
+        let encoded_count = sources.iter().map(|source| source.encoded_count).sum();
+        self.counters.encoded_page_count += encoded_count;
+        self.credits.entry(round.get_plan().scope.key).or_default().record_encodings(encoded_count);
         self.counters.rewritten_bytes += round.finish_rewrite(sources, outputs, context);
         for key in round.get_outputs() {
             let requested_bytes =
                 context.store.get_segment(*key).filter(|_| is_requested).map_or(0, |segment| segment.size);
             self.counters.requested_bytes += requested_bytes;
+            context.store.reset_garbage(*key);
+            let query_deadline = Some(context.now + MAX_OUTPUT_QUERY_DELAY);
             histories.insert(
                 *key,
-                History { is_claimed: true, requested_bytes, is_searched, ..History::default() },
+                History {
+                    is_claimed: true,
+                    requested_bytes,
+                    is_searched,
+                    query_deadline,
+                    ..History::default()
+                },
             );
         }
     }
@@ -380,13 +403,15 @@ impl Compaction {
         let scope = context.store.iterate_segments(key).next().map(|(_, segment)| segment.scope);
         if scope.is_none() {
             self.pace.remove_scope(key);
+            self.credits.remove(&key);
         }
-        if let Some(scope) = scope
-            && self.admit_scope(scope, lane, context)
-            && !self.examine_scope(scope, lane, task_count, &mut histories, context)
-        {
+        if let Some(scope) = scope.filter(|scope| self.admit_scope(*scope, lane, context)) {
             let start_time = wait_start_time.unwrap_or(context.now);
-            self.queues[lane as usize].wait_for_memory(key, start_time, context.now);
+            let criteria = self.build_criteria(scope, lane, start_time, &mut histories, context);
+            if !self.examine_scope(scope, criteria, task_count, &mut histories, context) {
+                self.queues[lane as usize].wait_for_memory(key, start_time, context.now);
+                self.pace.record_memory_shortfall(context.now);
+            }
         }
         self.histories.extend((!histories.is_empty()).then_some((key, histories)));
         true
@@ -424,23 +449,38 @@ impl Compaction {
             && context.budget.get_domain_client_count(domain) < context.registry.get_clients().len()
     }
 
-    fn build_criteria(&mut self, scope: Scope, lane: Lane, context: &Context) -> Criteria {
+    fn build_criteria(
+        &mut self,
+        scope: Scope,
+        lane: Lane,
+        wait_start_time: Time,
+        histories: &mut Histories,
+        context: &Context,
+    ) -> Criteria {
         let max_segment_bytes = get_max_segment_bytes(scope, context).min(context.config.max_file_bytes);
         let may_settle = self.iterate_scopes(Lane::Settling).next().is_some()
             || context.budget.get_available_working_bytes()
                 >= get_fixed_bytes(CompressionProfile::Dense, 1) + max_segment_bytes;
         let time_scale = TimeScale::new(scope.key, context);
+        let balance =
+            self.credits.entry(scope.key).or_default().update_balance(scope.key, histories, context);
+        let rounds = self.rounds.values().filter(|round| round.get_plan().scope.key == scope.key);
         Criteria {
             lane,
+            encoding_credit: balance.saturating_sub(rounds.map(Round::count_reserved_encodings).sum()),
             time_scale,
             max_segment_bytes,
             may_settle,
-            recent_drop_count: self.pace.count_recent_drops(scope.key, context.now),
+            drop_rates: self.pace.measure_drop_rates(scope.key, time_scale, context.now),
             is_short_of_memory: self.pace.check_shortage(scope.domain, time_scale, context),
             is_settling_idle: self.queues[Lane::Settling as usize].is_empty()
                 && self.count_free_tasks(Lane::Settling, context) > 0,
             is_first_in_lane: self.iterate_plans(lane).next().is_none(),
-            is_alone: self.rounds.is_empty() && self.searches.is_empty(),
+            is_alone: self.rounds.is_empty()
+                && self.searches.is_empty()
+                && (context.budget.get_available_working_bytes()
+                    >= context.config.get_compaction_reserve_bytes()
+                    || wait_start_time + MAX_RESERVE_WAIT <= context.now),
         }
     }
 
@@ -448,12 +488,12 @@ impl Compaction {
     fn examine_scope(
         &mut self,
         scope: Scope,
-        lane: Lane,
+        criteria: Criteria,
         task_count: usize,
         histories: &mut Histories,
         context: &mut Context,
     ) -> bool {
-        let criteria = self.build_criteria(scope, lane, context);
+        let lane = criteria.lane;
         let mut selection = select_sources(scope, histories, criteria, context);
         let idle_delay =
             (criteria.time_scale.get_settle_age() / 16).clamp(EXAMINATION_DELAY, 16 * EXAMINATION_DELAY);
@@ -468,8 +508,11 @@ impl Compaction {
             {
                 return has_memory;
             }
-        } else if selection.needs_settling || search.is_some() {
-            self.queues[Lane::Settling as usize].push_scope(scope.key);
+        } else {
+            self.pace.set_backlog(scope.key, selection.backlog_bytes);
+            if selection.needs_settling || search.is_some() {
+                self.queues[Lane::Settling as usize].push_scope(scope.key);
+            }
         }
         let Some(&first) = selection.sources.first() else { return true };
         let is_at_excess_limit = context.budget.is_at_excess_limit(scope.domain);
@@ -483,8 +526,7 @@ impl Compaction {
             plan_round(scope, selection, criteria, task_count, context).filter(|_| !is_at_excess_limit);
         if let Some(plan) = plan {
             for source in &plan.candidates {
-                let history = histories.entry(source.key).or_default();
-                (history.is_claimed, history.has_retained_garbage) = (true, plan.should_keep_references);
+                histories.entry(source.key).or_default().is_claimed = true;
             }
             self.last_round_id += 1;
             let id = RoundId(self.last_round_id);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use coldpool_segment::DomainId;
 
 use super::time_scale::TimeScale;
+use crate::config::{MAX_BYTES, scale_bytes};
 use crate::core::registry::ScopeKey;
 use crate::core::{Context, Time};
 
@@ -17,6 +18,9 @@ const WORKING_CLAIM_DURATION: Duration = Duration::from_secs(2);
 /// time starts no settling.
 const MIN_SHORTAGE_DURATION: Duration = Duration::from_secs(3);
 
+/// While rounds lack memory, the working reserve grows by this fraction of what they are about to free.
+const RESERVE_EXTENSION_DIVISOR: usize = 8;
+
 const DROP_WINDOW: Duration = Duration::from_secs(1);
 
 /// The references that a scope has dropped in the [`DROP_WINDOW`] from `start_time` on, and in the one before.
@@ -25,6 +29,16 @@ struct DropCounts {
     start_time: Time,
     current: usize,
     previous: usize,
+    /// Each earlier reference counts less by a factor of e per idle threshold since `decay_time`.
+    decayed: usize,
+    decay_time: Time,
+}
+
+/// About the references that a scope has dropped in these times.
+#[derive(Clone, Copy)]
+pub struct DropRates {
+    pub last_second: usize,
+    pub last_threshold: usize,
 }
 
 /// Headroom that the budget keeps from the VMs, so that settling has the memory to use all of its workers.
@@ -41,11 +55,16 @@ pub struct SettlingPace {
     /// Since when each domain has been unable to afford fast records.
     shortage_times: BTreeMap<DomainId, Time>,
     drop_counts: BTreeMap<ScopeKey, DropCounts>,
+    /// What each scope's rounds should free soon, and the sum of that.
+    backlogs: BTreeMap<ScopeKey, usize>,
+    backlog_bytes: usize,
+    /// The working reserve stays extended until then.
+    extension_deadline: Option<Time>,
 }
 
 impl SettlingPace {
     pub fn get_deadline(&self) -> Option<Time> {
-        self.working_claim.map(|claim| claim.expiry_time)
+        self.working_claim.map(|claim| claim.expiry_time).into_iter().chain(self.extension_deadline).min()
     }
 
     /// Passes the claim to the budget. `has_rounds` says that rounds which may rely on it are active.
@@ -57,6 +76,21 @@ impl SettlingPace {
             .for_each(|claim| claim.expiry_time = expiry_time);
         self.working_claim.take_if(|claim| claim.expiry_time <= context.now);
         context.budget.set_working_claim(self.working_claim.map_or(0, |claim| claim.bytes));
+        self.extension_deadline.take_if(|deadline| *deadline <= context.now);
+        context.budget.extend_reserve(
+            self.extension_deadline.map_or(0, |_| self.backlog_bytes / RESERVE_EXTENSION_DIVISOR),
+        );
+    }
+
+    pub fn set_backlog(&mut self, scope: ScopeKey, bytes: usize) {
+        self.backlog_bytes -= self.backlogs.remove(&scope).unwrap_or(0);
+        self.backlog_bytes += bytes;
+        self.backlogs.extend((bytes > 0).then_some((scope, bytes)));
+    }
+
+    /// A round has got less memory than it could use.
+    pub fn record_memory_shortfall(&mut self, now: Time) {
+        self.extension_deadline = Some(now + WORKING_CLAIM_DURATION);
     }
 
     /// Returns whether `domain` has lacked memory for so long that its segments should be settled early.
@@ -70,22 +104,32 @@ impl SettlingPace {
     }
 
     pub fn record_dropped_references(&mut self, scope: ScopeKey, count: usize, now: Time) {
-        let counts = self.drop_counts.entry(scope).or_default();
+        let counts =
+            self.drop_counts.entry(scope).or_insert(DropCounts { decay_time: now, ..DropCounts::default() });
         if counts.start_time + DROP_WINDOW <= now {
             let previous = if now < counts.start_time + 2 * DROP_WINDOW { counts.current } else { 0 };
-            *counts = DropCounts { start_time: now, current: 0, previous };
+            *counts = DropCounts { start_time: now, current: 0, previous, ..*counts };
         }
         counts.current = counts.current.saturating_add(count);
+        counts.decayed = counts.decayed.saturating_add(count).min(MAX_BYTES);
     }
 
-    /// About the references that `scope` has dropped in the last second.
-    pub fn count_recent_drops(&mut self, scope: ScopeKey, now: Time) -> usize {
+    pub fn measure_drop_rates(&mut self, scope: ScopeKey, time_scale: TimeScale, now: Time) -> DropRates {
         self.record_dropped_references(scope, 0, now);
-        self.drop_counts[&scope].current.max(self.drop_counts[&scope].previous)
+        let counts = self.drop_counts.entry(scope).or_default();
+        let threshold_count = (now - counts.decay_time).div_duration_f64(time_scale.get_idle_threshold());
+        // Short steps would round a small count down too fast.
+        if threshold_count >= 0.125 {
+            (counts.decayed, counts.decay_time) =
+                (scale_bytes(counts.decayed, (-threshold_count).exp()), now);
+        }
+        let last_second = counts.current.max(counts.previous);
+        DropRates { last_second, last_threshold: counts.decayed.max(last_second) }
     }
 
     pub fn remove_scope(&mut self, scope: ScopeKey) {
         self.drop_counts.remove(&scope);
+        self.set_backlog(scope, 0);
     }
 
     /// The workers that all settling rounds together may use.

@@ -22,8 +22,8 @@ pub struct Plan {
     pub memory_bytes: usize,
     pub task_count: usize,
     pub max_segment_bytes: usize,
-    /// See [`crate::core::Rewrite::should_keep_references`].
-    pub should_keep_references: bool,
+    /// See [`crate::core::Rewrite::max_reencoded_count`].
+    pub max_reencoded_count: usize,
 }
 
 impl Plan {
@@ -56,7 +56,14 @@ pub fn get_available_round_bytes(criteria: Criteria, context: &Context) -> usize
         true => context.budget.get_free_reserve_bytes(),
         false => context.budget.get_available_working_bytes(),
     };
-    available_bytes.saturating_sub(context.config.get_compaction_reserve_bytes() / 16)
+    // Several rounds share an extended reserve, so that some copy while the others wait for their holders.
+    let (configured_bytes, reserve_bytes) =
+        (context.config.get_compaction_reserve_bytes(), context.budget.get_reserve_bytes());
+    let share_bytes = match reserve_bytes > configured_bytes && criteria.is_short_of_memory {
+        true => configured_bytes.max(reserve_bytes / context.config.get_worker_count()),
+        false => usize::MAX,
+    };
+    available_bytes.saturating_sub(configured_bytes / 16).min(share_bytes)
 }
 
 fn count_pages(candidates: &[Candidate]) -> usize {
@@ -102,8 +109,8 @@ pub fn plan_round(
     max_task_count: usize,
     context: &Context,
 ) -> Option<Plan> {
-    let Criteria { lane, max_segment_bytes, is_first_in_lane, is_alone, .. } = criteria;
-    let Selection { sources: mut candidates, tolerance, garbage_bytes, is_waking, .. } = selection;
+    let Criteria { lane, max_segment_bytes, is_first_in_lane, is_alone, is_short_of_memory, .. } = criteria;
+    let Selection { sources: mut candidates, tolerance, garbage_bytes, encoding_credit, .. } = selection;
     let (profile, reserve_bytes) =
         (candidates.first()?.profile, context.config.get_compaction_reserve_bytes());
     let available_bytes = get_available_round_bytes(criteria, context);
@@ -125,7 +132,8 @@ pub fn plan_round(
         let is_requested = candidate.reason == Reason::Request;
         let size = if is_requested { size << candidate.failure_count.min(2) } else { size };
         let live_bytes = candidate.score.get_copied_bytes().max(if is_requested { size } else { size / 2 });
-        let output_bytes = if source_bytes == 0 { 0 } else { (copied_bytes + live_bytes) / 4 * 5 };
+        let output_bytes =
+            if source_bytes == 0 && is_alone { 0 } else { (copied_bytes + live_bytes) / 4 * 5 };
         let fits = planning_bytes + bytes + output_bytes < available_bytes;
         if fits {
             (planning_bytes, copied_bytes, source_bytes) =
@@ -148,11 +156,14 @@ pub fn plan_round(
         && (!is_requested || planning_bytes + source_bytes / 4 * 5 <= available_bytes);
     let is_worth_starting = match lane {
         Lane::Collection => has_memory,
-        // A smaller round or history would leave its pages less dense for good.
-        Lane::Settling => has_memory && is_first_in_lane,
+        // A smaller round or history would leave its pages less dense for good, which only a full host accepts.
+        Lane::Settling => has_memory && (is_first_in_lane || is_short_of_memory && !is_requested),
     };
     let source_garbage_bytes: usize = candidates.iter().map(|candidate| candidate.score.garbage_bytes).sum();
     let tolerance = tolerance.subtract(garbage_bytes - source_garbage_bytes);
+    // The operator asks for all garbage, whatever that costs.
+    let max_reencoded_count =
+        count_pages(&candidates).min(if is_requested { usize::MAX } else { encoding_credit });
     let plan = Plan {
         scope,
         lane,
@@ -161,7 +172,7 @@ pub fn plan_round(
         memory_bytes: needed_bytes.min(available_bytes),
         task_count,
         max_segment_bytes,
-        should_keep_references: is_waking && lane == Lane::Collection && profile == CompressionProfile::Dense,
+        max_reencoded_count,
     };
     (count > 0 && (is_complete && needed_bytes <= available_bytes || is_alone || is_worth_starting))
         .then_some(plan)

@@ -136,6 +136,11 @@ impl Round {
         if matches!(self.phase, Phase::Querying(_) | Phase::Rewriting) { self.plan.task_count } else { 0 }
     }
 
+    /// The dense records that it may still encode again.
+    pub fn count_reserved_encodings(&self) -> usize {
+        if self.count_tasks() > 0 { self.plan.max_reencoded_count } else { 0 }
+    }
+
     pub fn is_reserving_output(&self) -> bool {
         matches!(self.phase, Phase::ReservingOutput(_))
     }
@@ -366,8 +371,10 @@ impl Round {
             profile,
             encodings,
             bases,
-            should_keep_references: self.plan.should_keep_references,
+            max_reencoded_count: self.plan.max_reencoded_count,
             is_background: self.plan.lane == Lane::Settling,
+            is_urgent: self.plan.lane == Lane::Collection
+                && !budget.can_afford_larger_records(self.plan.scope.domain),
             may_deduplicate,
             max_growth_bytes: self.growth.as_ref().map(Growth::get_limit_bytes),
             first_key: self.first_output_key,

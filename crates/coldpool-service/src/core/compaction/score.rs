@@ -51,6 +51,10 @@ impl Tolerance {
         Self { bytes: self.bytes - garbage_bytes.cast_signed(), ..self }
     }
 
+    pub fn get_excess_bytes(self, garbage_bytes: usize) -> usize {
+        garbage_bytes.saturating_add_signed(-self.bytes)
+    }
+
     pub fn is_exceeded(self, garbage_bytes: usize) -> bool {
         garbage_bytes.cast_signed() > self.bytes
     }

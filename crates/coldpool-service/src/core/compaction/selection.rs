@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use coldpool_segment::{CompressionProfile, MAX_SEGMENT_PAGES, PAGE_SIZE, SegmentFormat};
 
+use super::pace::DropRates;
 use super::score::{Score, Tolerance};
 use super::time_scale::TimeScale;
 use crate::config::scale_bytes;
@@ -55,8 +56,15 @@ pub struct History {
     pub search_count: u32,
     /// Until then, a search for it waits for the end of its scope's rounds.
     pub search_deadline: Option<Time>,
-    /// Its last round did not count the dead records that live ones refer to.
-    pub has_retained_garbage: bool,
+    /// What its last round found.
+    pub dead_bytes: usize,
+    /// The dead records that its last round could not count, because it might not encode the live ones again.
+    pub retained_bytes: usize,
+    /// It is the output of a round, and no client reports the pages that died while they were copied. It is queried for
+    /// those once its scope drops no references, and at the latest at this time.
+    pub query_deadline: Option<Time>,
+    /// The encoding credit of its scope includes it.
+    pub is_counted: bool,
 }
 
 /// The lanes have separate queues and limits, so that a short round never waits for a long one.
@@ -97,13 +105,16 @@ pub struct Selection {
     /// For all the segments that can be rewritten now, and their estimated garbage.
     pub tolerance: Tolerance,
     pub garbage_bytes: usize,
+    /// What the scope's rounds should free soon: garbage beyond the tolerance, and a full host's gain from settling.
+    pub backlog_bytes: usize,
     /// Some segments must wait for a holder, a file or a backoff.
     pub has_waiting_segments: bool,
     /// Requested segments that wait for a holder or a file.
     pub unreachable_keys: Vec<SegmentKey>,
     /// Some segments are old enough or requested.
     pub needs_settling: bool,
-    pub is_waking: bool,
+    /// How many dense records the round may encode again.
+    pub encoding_credit: usize,
 }
 
 /// What the scheduler permits a selection.
@@ -115,12 +126,13 @@ pub struct Criteria {
     /// There is memory to settle a segment for its age.
     pub may_settle: bool,
     pub is_short_of_memory: bool,
-    pub recent_drop_count: usize,
+    pub drop_rates: DropRates,
+    pub encoding_credit: usize,
     /// The lane has no active round.
     pub is_first_in_lane: bool,
     /// No scope waits for a settling round, so the garbage of a segment that is due can be left to its own.
     pub is_settling_idle: bool,
-    /// No round is active, so no memory will return.
+    /// No round is active and the reserve is free, or the scope has waited long for it. So no memory will return.
     pub is_alone: bool,
 }
 
@@ -175,6 +187,20 @@ fn count_merge_sources(page_counts: impl Iterator<Item = usize>) -> usize {
     source_count
 }
 
+/// The store assumes a whole page for each dropped reference. While references are being dropped, that would make most
+/// queries fruitless, so this assumes one and a half of the segment's mean record instead.
+fn estimate_garbage(segment: &Segment, history: &History, drop_rates: DropRates, now: Time) -> usize {
+    if history.query_deadline.is_some_and(|deadline| drop_rates.last_second == 0 || deadline <= now) {
+        return segment.size;
+    }
+    if drop_rates.last_second == 0 || segment.garbage_bytes >= segment.size {
+        return segment.garbage_bytes;
+    }
+    let record_bytes = (segment.size / segment.estimate_page_count().max(1) / 2 * 3).min(PAGE_SIZE);
+    let known_bytes = history.dead_bytes.min(segment.garbage_bytes);
+    known_bytes + (segment.garbage_bytes - known_bytes) / PAGE_SIZE * record_bytes
+}
+
 /// On a nearly full host, garbage may take a quarter of the available memory. Halving it doubles the copies.
 fn get_affordable_garbage_percent(Context { budget, config, .. }: &Context) -> usize {
     match budget.get_available_bytes() {
@@ -193,7 +219,8 @@ pub fn select_sources(
         max_segment_bytes,
         may_settle,
         is_short_of_memory,
-        recent_drop_count,
+        drop_rates,
+        encoding_credit,
         is_settling_idle,
         is_alone,
         ..
@@ -221,6 +248,7 @@ pub fn select_sources(
         let is_ready = !store.is_closing(key)
             && !context.bases.is_awaiting_verification(&segment.base_ids)
             && (history.next_round_time <= *now || is_requested && lane == Lane::Settling);
+        scope_page_count += segment.estimate_page_count();
         if history.is_claimed || segment.holders.is_empty() {
             continue;
         }
@@ -231,7 +259,6 @@ pub fn select_sources(
         unreachable_keys.extend((is_requested && is_skipped).then_some(key));
         let is_reachable = is_reachable && !is_oversized;
         needs_settling |= is_requested;
-        scope_page_count += segment.estimate_page_count();
         has_waiting_segments |= !is_reachable || !is_ready;
         scope_bytes += if is_reachable { segment.size } else { 0 };
         available.extend((is_reachable && is_ready).then_some((key, segment, history)));
@@ -249,9 +276,10 @@ pub fn select_sources(
     };
     let waking_drop_count =
         scale_bytes(scope_page_count, time_scale.get_speed().min(MAX_WAKING_SPEED)) / WAKING_DROP_DIVISOR;
-    let is_waking = recent_drop_count >= MIN_WAKING_DROPS.max(waking_drop_count);
+    let is_waking = drop_rates.last_second >= MIN_WAKING_DROPS.max(waking_drop_count);
     let shortage_age = time_scale.scale_duration(SHORTAGE_SETTLE_AGE);
     has_waiting_segments |= is_waking;
+    let encoding_credit = if is_waking { 0 } else { encoding_credit };
     let is_urgent = is_short_of_memory
         && !is_waking
         && count_older_pages(shortage_age)
@@ -272,8 +300,11 @@ pub fn select_sources(
         let garbage_bytes = match reason {
             Reason::Request => size,
             Reason::Garbage if is_requested || is_due && is_settling_idle => 0,
-            _ if history.has_retained_garbage && !is_waking => size,
-            _ => segment.garbage_bytes.min(size),
+            _ => {
+                let can_encode = segment.estimate_page_count() <= encoding_credit;
+                let retained_bytes = if can_encode { history.retained_bytes } else { 0 };
+                (estimate_garbage(segment, history, drop_rates, *now) + retained_bytes).min(size)
+            }
         };
         let score =
             Score { size, garbage_bytes, bonus_bytes: compute_bonus(segment, profile, reason, context) };
@@ -311,8 +342,15 @@ pub fn select_sources(
         }
     }
 
-    let tolerance = Tolerance::new(scope_bytes, get_affordable_garbage_percent(context));
+    // Garbage of one idle threshold's worth bounds the copies to about half of the scope per threshold.
+    let churn_percent = 100 * drop_rates.last_threshold / scope_page_count.max(1);
+    let tolerance = Tolerance::new(scope_bytes, get_affordable_garbage_percent(context).min(churn_percent));
     let garbage_bytes = candidates.iter().map(|(candidate, _)| candidate.score.garbage_bytes).sum();
+    let fast_segments = available
+        .iter()
+        .filter(|(_, segment, history)| is_urgent && is_older(segment, history, settle_age, 1));
+    let backlog_bytes = tolerance.get_excess_bytes(garbage_bytes)
+        + fast_segments.map(|(_, segment, _)| segment.size / 4).sum::<usize>();
     let is_exceeded = tolerance.widen().is_exceeded(garbage_bytes);
     let mut sources: Vec<_> = candidates.into_iter().map(|(candidate, _)| candidate).collect();
     sources.retain(|candidate| tolerance.should_rewrite(candidate.score, is_exceeded));
@@ -352,10 +390,11 @@ pub fn select_sources(
         sources,
         tolerance,
         garbage_bytes,
+        backlog_bytes,
         has_waiting_segments,
         unreachable_keys,
         needs_settling,
-        is_waking,
+        encoding_credit,
     }
 }
 

@@ -47,6 +47,10 @@ impl TimeScale {
         self.settle_after.min(age.map_or(Duration::MAX, |age| age.max(MIN_SCALED_DURATION)))
     }
 
+    pub fn get_idle_threshold(self) -> Duration {
+        self.idle_threshold.unwrap_or(REFERENCE_THRESHOLD).max(MIN_SCALED_DURATION)
+    }
+
     /// How many times as fast as at the reference threshold the VMs' pages come and go; at least 1.
     pub fn get_speed(self) -> f64 {
         self.idle_threshold.map_or(1.0, |threshold| REFERENCE_THRESHOLD.div_duration_f64(threshold).max(1.0))

@@ -7,7 +7,7 @@ mod output;
 mod partition;
 
 use std::io;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use coldpool_segment::{
@@ -15,13 +15,13 @@ use coldpool_segment::{
     MIN_HISTORY_PAGES, PAGE_SIZE, Page, PlacementLimits, ReadError, SegmentFormat,
 };
 
-use self::assessment::{Assessment, assess_source};
+use self::assessment::{Assessment, assess_sources};
 use self::layout::{Layout, LivePage, Method, SourcePage, plan_partitions};
 use self::output::Outputs;
 use self::partition::{Partition, Plan};
 use super::segment_file::{SegmentFile, SegmentView};
 use super::workers::Workers;
-use crate::core::{Rewrite, RewriteError, RewriteSource, Score};
+use crate::core::{Rewrite, RewriteError, RewriteSource};
 
 /// A page refers only to pages of its partition, so a round is divided only into ones of at least 512 MiB.
 const MIN_PARTITION_PAGES: usize = MAX_SEGMENT_PAGES;
@@ -42,6 +42,8 @@ pub struct Job {
     files: Vec<Arc<SegmentFile>>,
     bases: RewriteBases,
     is_cancelled: Arc<AtomicBool>,
+    /// For each source, how many of its pages were encoded.
+    encoded_counts: Vec<AtomicUsize>,
     /// The index of the first source that could not be read, and whether that was for lack of a base.
     unreadable_source: OnceLock<(u32, bool)>,
 }
@@ -55,37 +57,32 @@ pub fn run_rewrite(
     is_cancelled: Arc<AtomicBool>,
 ) -> (Vec<RewriteSource>, Result<Vec<SegmentFile>, RewriteError>) {
     let sources = std::mem::take(&mut rewrite.sources);
-    let job = Arc::new(Job { rewrite, files, bases, is_cancelled, unreadable_source: OnceLock::new() });
+    let encoded_counts = sources.iter().map(|_| AtomicUsize::new(0)).collect();
+    let job = Arc::new(Job {
+        rewrite,
+        files,
+        bases,
+        is_cancelled,
+        encoded_counts,
+        unreadable_source: OnceLock::new(),
+    });
     let shared = job.clone();
-    let assess = move |(index, mut source), _: &mut [Page]| {
-        let (assessment, pages) = assess_source(&shared, &mut source, index);
-        Ok((source, assessment, pages))
+    let assess = move |mut sources: Vec<_>, _: &mut [Page]| {
+        let assessments = assess_sources(&shared, &mut sources);
+        Ok((sources, assessments))
     };
-    let results = workers.map(sources.into_iter().enumerate(), job.rewrite.max_task_count, assess);
-    let (mut sources, assessments, live_pages): (Vec<_>, Vec<_>, Vec<_>) =
-        results.expect("an assessment cannot fail").into_iter().collect();
-    let get_score = |(source, file): (&RewriteSource, &Arc<SegmentFile>)| Score {
-        size: file.header.get_size(),
-        garbage_bytes: source.dead_bytes,
-        bonus_bytes: source.bonus_bytes,
-    };
-    let scores: Vec<_> = sources.iter().zip(&job.files).map(get_score).collect();
-    let choices = job.rewrite.tolerance.choose_sources(&scores, job.rewrite.max_output_bytes);
-    sources.iter_mut().zip(&choices).for_each(|(source, is_chosen)| source.is_chosen = *is_chosen);
-    let mut page_lists: Vec<_> =
-        live_pages.into_iter().zip(&choices).filter(|(_, is_chosen)| **is_chosen).collect();
+    let (mut sources, mut assessments) =
+        workers.map([sources], 1, assess).expect("an assessment cannot fail").remove(0);
+    let mut page_lists: Vec<_> = (sources.iter().zip(&mut assessments))
+        .map(|(source, assessment)| (source.key, std::mem::take(&mut assessment.live_pages)))
+        .collect();
     // Keys ascend, so this is the order of eviction, in which neighbours in a guest's memory stay together.
-    page_lists
-        .sort_by_key(|(pages, _)| pages.first().map(|page| sources[page.location.source_index as usize].key));
-    let pages = page_lists.into_iter().flat_map(|(pages, _)| pages).collect();
+    page_lists.sort_by_key(|(key, _)| *key);
+    let pages = page_lists.into_iter().flat_map(|(_, pages)| pages).collect();
     let copy = PageCopy { job: job.clone(), assessments: Arc::new(assessments), workers };
     let get_bytes = |file: &SegmentFile| file.header.get_size().next_multiple_of(PAGE_SIZE);
-    let source_bytes: usize = job
-        .files
-        .iter()
-        .zip(&choices)
-        .map(|(file, is_chosen)| get_bytes(file) * usize::from(*is_chosen))
-        .sum();
+    let chosen_files = job.files.iter().zip(&sources).filter(|(_, source)| source.is_chosen);
+    let source_bytes: usize = chosen_files.map(|(file, _)| get_bytes(file)).sum();
     let result = match job.rewrite.max_growth_bytes {
         Some(growth_bytes) => copy.copy_growing_pages(pages, (source_bytes, growth_bytes), &mut sources),
         None => {
@@ -112,6 +109,9 @@ pub fn run_rewrite(
             None => RewriteError::Failed(error.to_string()),
         }),
     };
+    for (source, count) in sources.iter_mut().zip(&job.encoded_counts) {
+        source.encoded_count = count.load(Ordering::Relaxed);
+    }
     (sources, outputs)
 }
 
@@ -155,7 +155,7 @@ impl PageCopy<'_> {
         } = self.job.rewrite;
         let chosen = self.assessments.iter().zip(sources).filter(|(_, source)| source.is_chosen);
         let (live_bytes, page_count) = chosen.fold((0, 0), |(bytes, count), (assessment, _)| {
-            (bytes + assessment.copied_bytes, count + assessment.copied_count)
+            (bytes + assessment.get_copied_bytes(), count + assessment.get_copied_count())
         });
         let needed_bytes = live_bytes
             + live_bytes / 16
@@ -254,6 +254,10 @@ impl Job {
 
     fn get_format(&self) -> SegmentFormat {
         SegmentFormat::select(self.rewrite.encodings)
+    }
+
+    fn record_encodings(&self, source_index: u32, page_count: usize) {
+        self.encoded_counts[source_index as usize].fetch_add(page_count, Ordering::Relaxed);
     }
 
     fn record_read_error(&self, source_index: u32, error: ReadError) -> io::Error {

@@ -143,7 +143,9 @@ impl Partition {
                 Err(AppendError::Io(error)) => return Err(error),
             }
             if count % CLOCK_INTERVAL == 0 {
-                yielder.yield_if_due();
+                if !plan.job.rewrite.is_urgent {
+                    yielder.yield_if_due();
+                }
                 if Instant::now() >= deadline {
                     break;
                 }
@@ -168,7 +170,10 @@ impl Partition {
                 if self.position == 0 || self.pages[self.position - 1].source_index != location.source_index {
                     codecs.copier.reset();
                     // In two segments, both would need the records that their halves have in common.
-                    if !output.segment.has_capacity(assessment.copied_bytes, assessment.copied_count) {
+                    if !output
+                        .segment
+                        .has_capacity(assessment.get_copied_bytes(), assessment.get_copied_count())
+                    {
                         return Err(AppendError::SegmentFull);
                     }
                 }
@@ -177,11 +182,17 @@ impl Partition {
                     header: &view.segment.header,
                     retention: &assessment.retention,
                 };
-                codecs.copier.copy_record(
+                let encoded_count = codecs.copier.get_encoded_count();
+                let result = codecs.copier.copy_record(
                     &source,
                     (location.page, fingerprint),
                     &mut |record, fingerprint| output.append_record(record, fingerprint),
-                )?
+                );
+                job.record_encodings(
+                    location.source_index,
+                    codecs.copier.get_encoded_count() - encoded_count,
+                );
+                result?
             }
         };
         self.targets.push((location, output.get_location(index)));
@@ -208,6 +219,7 @@ impl Partition {
             Record::from_base_page(base_page)
         } else {
             let page = job.get_source(location.source_index).read_page(&mut codecs.reader, location.page)?;
+            job.record_encodings(location.source_index, 1);
             if let Some(encoder) = &mut codecs.dense_encoder {
                 let mut read_earlier = |earlier: PageIndex, page: &mut Page| {
                     let SourcePage { source_index, page: index } = self.pages[earlier.to_usize()];
@@ -305,6 +317,7 @@ impl Partition {
         let locations = select_other_pages(&self.block_pages, &base_pages);
         for (SourcePage { source_index, page }, bytes) in locations.iter().zip(&mut *buffer) {
             let result = job.get_source(*source_index).read_page(&mut codecs.reader, *page);
+            job.record_encodings(*source_index, 1);
             *bytes = *result.map_err(|error| AppendError::Io(job.record_read_error(*source_index, error)))?;
         }
         let block = codecs.block_encoder.encode_block(&base_pages, &buffer[..locations.len()]);
