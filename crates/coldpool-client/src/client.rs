@@ -301,6 +301,20 @@ impl Client {
         self.send(Request::ExpectRelease { bytes, deadline })
     }
 
+    /// Whether the allowance covers every page of the regions, so that their release needs no service.
+    pub fn can_release_regions(&self) -> bool {
+        self.inspect_state(|state| {
+            let footprint = state.core.account.get_footprint();
+            let restored = crate::Footprint {
+                charged_bytes: footprint.region_bytes,
+                owned_segment_bytes: None,
+                buffer_bytes: 0,
+                ..footprint
+            };
+            restored.get_used_bytes() <= state.core.account.allowance.get_bytes()
+        })
+    }
+
     /// The registered regions, in address order. A forked child has none.
     pub fn get_regions(&self) -> Vec<Range<usize>> {
         self.inspect_state(|state| state.shards.get_registered_ranges().to_vec())

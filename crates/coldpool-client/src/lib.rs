@@ -45,7 +45,7 @@ pub use coldpool_linux::userfaultfd::FaultScope;
 pub use coldpool_protocol::footprint::Footprint;
 pub use coldpool_protocol::{ClientStatistics, EvictionMode, MaxStall, VmName};
 pub use error::{Error, FailureAction, print_error};
-pub use memory::Cancellation;
+pub use memory::{Cancellation, ConversionTarget, MemoryConverter};
 pub use runtime::control::Inheritance;
 #[cfg(feature = "vm-memory")]
 pub use vm_memory::PooledMemory;

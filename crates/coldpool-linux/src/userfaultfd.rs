@@ -24,10 +24,12 @@ const WAKE: Opcode = opcode::read::<kernel::uffdio_range>(UFFDIO, 0x02);
 const COPY: Opcode = opcode::read_write::<kernel::uffdio_copy>(UFFDIO, 0x03);
 const ZEROPAGE: Opcode = opcode::read_write::<kernel::uffdio_zeropage>(UFFDIO, 0x04);
 const MOVE: Opcode = opcode::read_write::<kernel::uffdio_move>(UFFDIO, 0x05);
+const WRITEPROTECT: Opcode = opcode::read_write::<kernel::uffdio_writeprotect>(UFFDIO, 0x06);
 const CONTINUE: Opcode = opcode::read_write::<kernel::uffdio_continue>(UFFDIO, 0x07);
 const POISON: Opcode = opcode::read_write::<kernel::uffdio_poison>(UFFDIO, 0x08);
 const API: Opcode = opcode::read_write::<kernel::uffdio_api>(UFFDIO, 0x3F);
 const COPY_MODE_DONTWAKE: u64 = 1;
+const WRITEPROTECT_MODE_WP: u64 = 1;
 const EVENT_FEATURES: u32 =
     kernel::UFFD_FEATURE_EVENT_REMOVE | kernel::UFFD_FEATURE_EVENT_REMAP | kernel::UFFD_FEATURE_THREAD_ID;
 
@@ -92,6 +94,11 @@ impl Userfaultfd {
         Self::open(FaultScope::UserModeOnly, kernel::UFFD_FEATURE_SIGBUS)
     }
 
+    /// Opens a userfaultfd that nobody reads. Any access that it traps waits for [`Self::wake`].
+    pub fn open_for_blocking() -> Result<Self, OpenError> {
+        Self::open(FaultScope::Full, 0)
+    }
+
     fn open(scope: FaultScope, extra_features: u32) -> Result<Self, OpenError> {
         let mut flags = UserfaultfdFlags::CLOEXEC | UserfaultfdFlags::NONBLOCK;
         if scope == FaultScope::UserModeOnly {
@@ -121,6 +128,21 @@ impl Userfaultfd {
         let mut request = kernel::uffdio_register { range: convert_range(addresses), mode, ioctls: 0 };
         // SAFETY: REGISTER takes a `uffdio_register`; the caller vouches for the range.
         unsafe { self.call::<REGISTER, _>(&mut request) }
+    }
+
+    /// Traps writes to the mapped pages of `addresses`, until [`Self::unregister`] and [`Self::wake`].
+    /// Only an error that leaves nothing to undo is returned.
+    pub fn block_writes(&self, addresses: Range<usize>) -> Result<(), Errno> {
+        let (range, mode) = (convert_range(addresses), kernel::UFFDIO_REGISTER_MODE_WP.into());
+        // SAFETY: the requests take these arguments, and neither changes the content of memory.
+        unsafe {
+            self.call::<REGISTER, _>(&mut kernel::uffdio_register { range, mode, ioctls: 0 })?;
+            let _ = self.call::<WRITEPROTECT, _>(&mut kernel::uffdio_writeprotect {
+                range,
+                mode: WRITEPROTECT_MODE_WP,
+            });
+        }
+        Ok(())
     }
 
     /// Fails with `ENOENT` unless the anonymous `addresses` lie in one mapping that a userfaultfd has registered.

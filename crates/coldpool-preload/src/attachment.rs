@@ -258,6 +258,20 @@ impl Attachment {
         Ok(())
     }
 
+    /// Like [`Self::add_restriction`], for addresses that are not pooled. Their reason shows at once.
+    pub fn restrict_released_range(&mut self, restriction: Restriction) {
+        if restriction.addresses.is_empty() {
+            return;
+        }
+        self.restrictions.retain(|other| {
+            other.reason != restriction.reason || !are_overlapping(&other.addresses, &restriction.addresses)
+        });
+        for range in self.ranges.split_around(&restriction.addresses) {
+            range.state = State::Unsupported { reason: restriction.reason.clone() };
+        }
+        self.restrictions.push(restriction);
+    }
+
     /// Keeps `pages`, which will hold a mutex that the kernel writes, out of the pool.
     pub fn add_mutex(&mut self, pages: &Range<usize>) -> Result<(), Errno> {
         self.mutex_pages.extend(pages.clone().step_by(page_size()));

@@ -19,6 +19,7 @@ use crate::attachment::Attachment;
 use crate::outage::retry_during_outage;
 use crate::process_state::{inspect_attachment, replace_state, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
+use crate::sharing::{Admission, share_for_fork};
 use crate::{ALL_ADDRESSES, startup};
 
 /// The pid of this process while it is dormant, and otherwise 0. A child of `vfork` shares the variable.
@@ -80,6 +81,7 @@ impl PendingFork {
 
 /// Restores what a child would inherit, or fails if the budget has no room for it.
 pub fn restore_for_fork() -> Result<(), Errno> {
+    share_for_fork(Admission::Required)?;
     if HAS_HANDLERS.load(Ordering::SeqCst) {
         if inspect_attachment(Attachment::has_inherited_region) {
             retry_during_outage(|shortage| {
@@ -130,6 +132,8 @@ pub fn suspend_daemon() -> bool {
 }
 
 extern "C" fn prepare_fork() {
+    // A handler cannot make `fork` fail.
+    let _ = share_for_fork(Admission::Overdrawn);
     PENDING_FORK.set(PendingFork::begin().map(ManuallyDrop::new));
 }
 

@@ -18,6 +18,7 @@ mod outage;
 mod process_state;
 mod range_filter;
 mod restriction;
+mod sharing;
 mod start_failure;
 mod startup;
 mod unpooled_admission;

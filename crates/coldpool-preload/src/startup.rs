@@ -268,6 +268,13 @@ fn await_verdicts(
     }
 }
 
+/// Follows the refusal of memory that was admitted to the pool. Returns unless the VM is starting.
+pub fn end_refused_start() {
+    if !has_started() && !inspect_attachment(|attachment| has_guest_data(attachment, false)) {
+        handle_refusal();
+    }
+}
+
 fn handle_refusal() {
     if !allows_unpooled() {
         print_warning(

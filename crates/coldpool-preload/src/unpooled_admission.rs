@@ -1,6 +1,7 @@
 //! Gets RAM for guest memory that cannot be pooled, or that is about to leave the pool, before the guest takes it.
 
 use std::ops::Range;
+use std::slice;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
@@ -14,21 +15,21 @@ use crate::attachment::Attachment;
 use crate::launch_options::allows_unpooled;
 use crate::print_warning;
 use crate::process_state::{inspect_attachment, receive_while_reporting, update_without_registration};
-use crate::startup::{SILENCE_TIMEOUT, measure_silence};
+use crate::startup::{SILENCE_TIMEOUT, has_started, measure_silence};
 
 /// The unpoolable memory of a starting VM at its last request, and at its last admission.
 static REQUESTED_BYTES: AtomicUsize = AtomicUsize::new(0);
 static ADMITTED_BYTES: AtomicUsize = AtomicUsize::new(0);
 
-/// Sums the memory that no registration will pool, counting all unpooled memory within `addresses` as such.
-fn sum_unpoolable_bytes(attachment: &Attachment, addresses: &Range<usize>) -> usize {
+/// Sums the memory that no registration will pool, counting all unpooled memory within `ranges` as such.
+fn sum_unpoolable_bytes(attachment: &Attachment, ranges: &[Range<usize>]) -> usize {
     let is_unpoolable = |range: &&AdvisedRange| match range.state {
         State::Pooled | State::Registering(_) => false,
         State::Unsupported { .. } | State::Yielded { .. } => true,
         State::Pending { .. } if attachment.start_failure.is_some() => true,
         State::Pending { .. } | State::OptedOut => {
             let restricted_ranges = attachment.restrictions.iter().map(|other| &other.addresses);
-            restricted_ranges.chain([addresses]).any(|other| are_overlapping(other, &range.addresses))
+            restricted_ranges.chain(ranges).any(|other| are_overlapping(other, &range.addresses))
         }
     };
     attachment.ranges.0.iter().filter(is_unpoolable).map(|range| range.addresses.len()).sum()
@@ -52,7 +53,7 @@ impl PendingAdmission {
     /// Asks for the unpoolable memory of a starting VM, unless that has not grown.
     pub fn send_at_start(addresses: &Range<usize>) -> Option<Self> {
         update_without_registration(|attachment| {
-            let bytes = sum_unpoolable_bytes(attachment, addresses);
+            let bytes = sum_unpoolable_bytes(attachment, slice::from_ref(addresses));
             let has_grown = REQUESTED_BYTES.swap(bytes, Ordering::Relaxed) < bytes;
             has_grown.then(|| Self::send(attachment, UnpooledRequest { bytes, is_temporary: false }))?
         })
@@ -75,38 +76,69 @@ impl PendingAdmission {
     }
 }
 
-/// Keeps the allowance for the pooled part of `addresses` until `deadline`, in place of any earlier such range.
-/// Returns the size of that part.
-pub fn expect_release(addresses: &Range<usize>, deadline: Option<Instant>) -> usize {
-    inspect_attachment(|attachment| {
+/// Sums the parts of `ranges` that are with the client.
+fn sum_pooled_bytes(attachment: &Attachment, ranges: &[Range<usize>]) -> usize {
+    let sum_within = |addresses: &Range<usize>| -> usize {
         let ranges =
             attachment.ranges.iterate_overlapping(addresses).filter(|range| range.state.is_with_client());
-        let bytes = ranges
+        ranges
             .map(|range| range.addresses.end.min(addresses.end) - range.addresses.start.max(addresses.start))
-            .sum();
+            .sum()
+    };
+    ranges.iter().map(sum_within).sum()
+}
+
+/// Keeps the allowance for the pooled parts of `ranges` until `deadline`, in place of any earlier such ranges.
+/// Returns the size of those parts.
+pub fn expect_release(ranges: &[Range<usize>], deadline: Option<Instant>) -> usize {
+    inspect_attachment(|attachment| {
+        let bytes = sum_pooled_bytes(attachment, ranges);
         let _ = attachment.get_client().map(|client| client.expect_release(bytes, deadline));
         bytes
     })
 }
 
-/// Waits until there is RAM for the expected release and for the unpooled part of `addresses`, which another
-/// userfaultfd will have. It succeeds without that RAM if the service is down or hung, and with `--allow-unpooled`.
-pub fn await_temporary_admission(addresses: &Range<usize>) -> Result<(), Errno> {
+/// Waits until there is RAM for the expected release and for the unpooled parts of `ranges`. Returns their admitted size,
+/// or `None` if the service is down or hung. With `--allow-unpooled`, a refusal counts as that too.
+fn await_admission(ranges: &[Range<usize>], is_temporary: bool) -> Result<Option<usize>, Error> {
     let start = Instant::now();
     let admission = update_without_registration(|attachment| {
-        let bytes = sum_unpoolable_bytes(attachment, addresses);
-        PendingAdmission::send(attachment, UnpooledRequest { bytes, is_temporary: true })
+        let bytes = sum_unpoolable_bytes(attachment, ranges);
+        PendingAdmission::send(attachment, UnpooledRequest { bytes, is_temporary })
     });
-    let Some(PendingAdmission { verdict, .. }) = admission else { return Ok(()) };
+    let Some(PendingAdmission { verdict, bytes }) = admission else { return Ok(None) };
     while let Some(timeout) = SILENCE_TIMEOUT.checked_sub(measure_silence(start)) {
         match receive_while_reporting(&verdict, timeout) {
             Err(RecvTimeoutError::Timeout) => {}
-            Ok(Err(error)) if error.is_out_of_capacity() && !allows_unpooled() => {
-                print_warning(format_args!("no RAM for the memory of another userfaultfd: {error}"));
-                return Err(Errno::NOMEM);
-            }
+            Ok(Ok(())) => return Ok(Some(bytes)),
+            Ok(Err(error)) if error.is_out_of_capacity() && !allows_unpooled() => return Err(error),
             _ => break,
         }
+    }
+    Ok(None)
+}
+
+/// Gets RAM for `addresses`, which another userfaultfd will have. It succeeds without that RAM in an outage.
+pub fn await_temporary_admission(addresses: &Range<usize>) -> Result<(), Errno> {
+    await_admission(slice::from_ref(addresses), true).map(drop).map_err(|error| {
+        print_warning(format_args!("no RAM for the memory of another userfaultfd: {error}"));
+        Errno::NOMEM
+    })
+}
+
+/// Gets RAM for `ranges`, which leave the pool for good. With `has_allowance`, the VM was just granted that RAM, so it
+/// may take it back from others. In an outage, the pooled memory of a running VM must fit its allowance.
+pub fn await_permanent_admission(ranges: &[Range<usize>], has_allowance: bool) -> Result<(), Error> {
+    let lacks_allowance = |attachment: &Attachment| {
+        sum_pooled_bytes(attachment, ranges) > 0
+            && attachment.get_client().is_some_and(|client| !client.can_release_regions())
+    };
+    match await_admission(ranges, has_allowance)? {
+        Some(bytes) => ADMITTED_BYTES.store(bytes, Ordering::Relaxed),
+        None if has_started() && !allows_unpooled() && inspect_attachment(lacks_allowance) => {
+            return Err(Error::NotConnected);
+        }
+        None => {}
     }
     Ok(())
 }

@@ -9,11 +9,13 @@ use coldpool_linux::direct_io::report_descriptor;
 use coldpool_linux::directory::run_in_program_directory;
 use rustix::io::Errno;
 
+use super::devices::UDMABUF_REASON;
 use super::residency::prepare_pagemap;
 use super::set_errno;
 use crate::print_warning;
 use crate::process_state::{SERVICE_TIMEOUT, inspect_attachment};
 use crate::range_filter::ADVISED_FILTER;
+use crate::sharing::{Admission, admit_vhost_user_device, export_descriptor, export_placeholder};
 
 /// Whether the program may keep the open `descriptor`.
 fn admit_descriptor(descriptor: c_int) -> bool {
@@ -116,6 +118,17 @@ unsafe fn control_descriptor(
 ) -> c_int {
     // SAFETY: the caller's guarantee; the other two calls only read and restore the descriptor's flags.
     let call = |command, argument| unsafe { next_fcntl(descriptor, command, argument) };
+    let export = match command {
+        // QEMU asks only when it creates a device that will pass the file to udmabuf, and survives a failure.
+        libc::F_GET_SEALS => export_placeholder(descriptor, UDMABUF_REASON, Admission::Required),
+        libc::F_SETFD if argument & c_long::from(libc::FD_CLOEXEC) == 0 => {
+            export_descriptor(descriptor, "the next program inherits it", Admission::Overdrawn)
+        }
+        _ => Ok(()),
+    };
+    if export.map_err(set_errno).is_err() {
+        return -1;
+    }
     if command != libc::F_SETFL || argument & c_long::from(libc::O_DIRECT) == 0 {
         return call(command, argument);
     }
@@ -147,32 +160,47 @@ unsafe extern "C" fn recvmsg(socket: c_int, message: *mut libc::msghdr, flags: c
     type Recvmsg = unsafe extern "C" fn(c_int, *mut libc::msghdr, c_int) -> isize;
     // SAFETY: the symbol has this signature, and the arguments are the caller's.
     let length = unsafe { get_next_function!(recvmsg: Recvmsg)(socket, message, flags) };
-    if length >= 0 {
-        // SAFETY: the kernel has filled the message.
-        unsafe { remove_refused_descriptors(&mut *message) };
+    let Ok(byte_count) = usize::try_from(length) else { return length };
+    // SAFETY: the kernel has filled the message.
+    let admission = unsafe {
+        remove_refused_descriptors(&mut *message);
+        admit_vhost_user_device(socket, &*message, byte_count)
+    };
+    admission.map_err(set_errno).map_or(-1, |()| length)
+}
+
+/// Returns the address and the descriptors of each header of `SCM_RIGHTS`.
+///
+/// # Safety
+/// The control buffer of `message` is readable.
+pub(super) unsafe fn iterate_passed_descriptors(
+    message: &libc::msghdr,
+) -> impl Iterator<Item = (usize, &[c_int])> {
+    let end = message.msg_control.addr().saturating_add(message.msg_controllen);
+    // SAFETY: the macros stay within the buffer, and so do the descriptors.
+    unsafe {
+        iter::successors(libc::CMSG_FIRSTHDR(message).as_ref(), |header| {
+            libc::CMSG_NXTHDR(message, *header).as_ref()
+        })
+        .filter(|header| (header.cmsg_level, header.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_RIGHTS))
+        .map(move |header| {
+            let address = (&raw const *header).addr();
+            let length = header.cmsg_len.min(end - address).saturating_sub(libc::CMSG_LEN(0) as usize);
+            (address, slice::from_raw_parts(libc::CMSG_DATA(header).cast(), length / size_of::<c_int>()))
+        })
     }
-    length
 }
 
 /// # Safety
 /// `recvmsg` has filled `message`.
 unsafe fn remove_refused_descriptors(message: &mut libc::msghdr) {
-    // SAFETY: the control buffer holds well-formed headers, and one of SCM_RIGHTS is followed by descriptors.
-    let rights = unsafe {
-        iter::successors(libc::CMSG_FIRSTHDR(message).as_ref(), |header| {
-            libc::CMSG_NXTHDR(message, *header).as_ref()
-        })
-        .find(|header| (header.cmsg_level, header.cmsg_type) == (libc::SOL_SOCKET, libc::SCM_RIGHTS))
-        .map(|header| {
-            let count = (header.cmsg_len - libc::CMSG_LEN(0) as usize) / size_of::<c_int>();
-            (&raw const *header, slice::from_raw_parts(libc::CMSG_DATA(header).cast::<c_int>(), count))
-        })
-    };
-    if let Some((header, descriptors)) = rights
+    // SAFETY: the caller's guarantee.
+    let rights = unsafe { iterate_passed_descriptors(message) }.next();
+    if let Some((header_address, descriptors)) = rights
         && !descriptors.iter().copied().all(admit_descriptor)
     {
         descriptors.iter().copied().for_each(close_descriptor);
-        message.msg_controllen = header.addr() - message.msg_control.addr();
+        message.msg_controllen = header_address - message.msg_control.addr();
         message.msg_flags |= libc::MSG_CTRUNC;
     }
 }

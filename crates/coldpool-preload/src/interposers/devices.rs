@@ -20,10 +20,16 @@ use super::{add_restriction, change_mappings, get_pages, return_integer};
 use crate::ALL_ADDRESSES;
 use crate::attachment::Shortage;
 use crate::restriction::{DescriptorIdentity, Restriction};
+use crate::sharing::{Admission, share_for_device};
+
+pub const UDMABUF_REASON: &str = "a display device maps it through udmabuf";
 
 const UFFDIO_MOVE: Opcode = opcode::read_write::<uffdio_move>(0xAA, 0x05);
 const IOMMU_IOAS_ALLOC: Opcode = opcode::none(b';', 0x81);
 const IOMMU_IOAS_MAP: Opcode = opcode::none(b';', 0x85);
+const IOMMU_IOAS_MAP_FILE: Opcode = opcode::none(b';', 0x8F);
+const UDMABUF_CREATE: Opcode = opcode::write::<[u64; 3]>(b'u', 0x42);
+const UDMABUF_CREATE_LIST: Opcode = opcode::write::<[u32; 2]>(b'u', 0x43);
 const VDUSE_IOTLB_REG_UMEM: Opcode = opcode::write::<[u64; 6]>(0x81, 0x18);
 const MSHV_SET_GUEST_MEMORY: Opcode = opcode::write::<[u64; 4]>(0xB8, 0x02);
 const KVM_MEMORY_ENCRYPT_REG_REGION: Opcode = opcode::read::<[u64; 2]>(0xAE, 0xBB);
@@ -77,7 +83,10 @@ pub(super) unsafe fn ioctl(descriptor: c_int, request: c_ulong, argument: *mut c
         VFIO_SET_IOMMU => pin_memory("VFIO", Shortage::Fail),
         VFIO_IOMMU_MAP_DMA => pin_memory("VFIO", Shortage::Overdraw),
         IOMMU_IOAS_ALLOC => pin_memory("iommufd", Shortage::Fail),
-        IOMMU_IOAS_MAP => pin_memory("iommufd", Shortage::Overdraw),
+        IOMMU_IOAS_MAP | IOMMU_IOAS_MAP_FILE => pin_memory("iommufd", Shortage::Overdraw),
+        UDMABUF_CREATE | UDMABUF_CREATE_LIST => {
+            share_for_device(UDMABUF_REASON, Admission::Overdrawn).and_then(|()| call())
+        }
         VHOST_SET_OWNER if is_vdpa_device(descriptor) => pin_memory("vDPA", Shortage::Fail),
         // The client recognizes this device only by the usual name of its node.
         VHOST_SCSI_SET_ENDPOINT => pin_memory("vhost-scsi", Shortage::Overdraw),

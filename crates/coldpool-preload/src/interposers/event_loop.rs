@@ -85,6 +85,7 @@ unsafe extern "C-unwind" fn poll_for_caller(
     let iterate_numbers = || (0..count.try_into().unwrap_or(0)).map(get_number).filter(|number| *number >= 0);
     let includes_signalfd = || iterate_numbers().any(|number| number == signalfd_number);
     let may_include_signalfd = || signalfd_number < 0 || iterate_numbers().any(may_report_signals);
+    crate::sharing::record_poll();
     crate::startup::record_poll(|| is_in_library(caller), includes_signalfd, may_include_signalfd);
     // SAFETY: the symbol has this signature, and the arguments are the caller's or another valid timeout.
     let call = |timeout| unsafe { get_next_function!(ppoll: Ppoll)(descriptors, count, timeout, signals) };

@@ -3,9 +3,9 @@
 //! A call of an exported symbol reaches its first definition, which may be another library's and call `syscall` in
 //! turn. So the functions are private, and never inlined, which keeps the optimizer from merging them with these.
 
-use std::ffi::{c_int, c_uint, c_ulong, c_void};
+use std::ffi::{c_char, c_int, c_uint, c_ulong, c_void};
 
-use super::{advice, devices, mappings, processes, residency, unmapping};
+use super::{advice, devices, mappings, memfds, processes, residency, unmapping};
 
 macro_rules! export_functions {
     ($($name:ident($($argument:ident: $type:ty),*) -> $result:ty = $function:path;)*) => {$(
@@ -18,8 +18,11 @@ macro_rules! export_functions {
 }
 
 export_functions! {
+    fallocate(descriptor: c_int, mode: c_int, offset: libc::off_t, length: libc::off_t) -> c_int = memfds::fallocate;
+    fallocate64(descriptor: c_int, mode: c_int, offset: libc::off_t, length: libc::off_t) -> c_int = memfds::fallocate;
     ioctl(descriptor: c_int, request: c_ulong, argument: *mut c_void) -> c_int = devices::ioctl;
     madvise(address: *mut c_void, length: usize, advice: c_int) -> c_int = mappings::madvise;
+    memfd_create(name: *const c_char, flags: c_uint) -> c_int = memfds::memfd_create;
     mincore(address: *mut c_void, length: usize, vector: *mut u8) -> c_int = residency::mincore;
     mlock(address: *const c_void, length: usize) -> c_int = mappings::mlock;
     mlock2(address: *const c_void, length: usize, flags: c_uint) -> c_int = mappings::mlock2;

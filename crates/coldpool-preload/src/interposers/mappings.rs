@@ -4,6 +4,7 @@ use std::ffi::{c_int, c_uint, c_void};
 use std::ops::Range;
 
 use linux_raw_sys::general::MADV_COLLAPSE;
+use rustix::io::Errno;
 
 use super::userfaultfd::record_munlockall;
 use super::{CallResult, change_mappings, dispatch_call, get_pages, return_integer};
@@ -13,6 +14,7 @@ use crate::launch_options::get_launch_options;
 use crate::outage::retry_during_outage;
 use crate::process_state::{advise_range, inspect_attachment, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
+use crate::sharing;
 use crate::startup::{admit_unpoolable_range, end_startup, is_qemu, record_ram_block};
 
 #[inline(never)]
@@ -22,9 +24,14 @@ pub(super) unsafe fn madvise(address: *mut c_void, length: usize, advice: c_int)
     let apply_advice = |advice| {
         dispatch_call(&[&pages], call, |attachment, call| attachment.apply_advice(&pages, advice, call))
     };
+    // The kernel refuses or ignores these ranges.
+    if pages.is_empty() || pages.start != address.addr() {
+        return return_integer(call());
+    }
+    if let Some(result) = sharing::apply_advice(&pages, advice) {
+        return return_integer(result.map(|()| 0));
+    }
     return_integer(match advice {
-        // The kernel refuses or ignores these ranges.
-        _ if pages.is_empty() || pages.start != address.addr() => call(),
         // Never forwarded: UFFDIO_MOVE refuses KSM pages, and KSM would share across trust domains.
         libc::MADV_MERGEABLE if get_launch_options().is_some() => {
             check_mapped(&pages).map(|()| advise_range(&pages)).map(|()| 0)
@@ -34,9 +41,7 @@ pub(super) unsafe fn madvise(address: *mut c_void, length: usize, advice: c_int)
                 attachment.opt_out(&pages, shortage).and_then(|()| check_mapped(&pages)).map(|()| 0)
             })
         }),
-        libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => discard_pages(&pages, call, |attachment| {
-            if try_discard_in_client(attachment, &pages) { Ok(0) } else { call() }
-        }),
+        libc::MADV_DONTNEED | libc::MADV_DONTNEED_LOCKED => drop_pages(&pages, call),
         libc::MADV_FREE => discard_pages(&pages, call, |attachment| free_pages(attachment, &pages)),
         libc::MADV_HUGEPAGE => apply_advice(FlagAdvice::HugePage),
         libc::MADV_NOHUGEPAGE => apply_advice(FlagAdvice::NoHugePage),
@@ -61,6 +66,26 @@ pub(super) unsafe fn madvise(address: *mut c_void, length: usize, advice: c_int)
     })
 }
 
+/// Gives `advice` to the kernel, whether or not `pages` are pooled.
+pub fn forward_advice(pages: &Range<usize>, advice: c_int) -> Result<(), Errno> {
+    (forward_call!(SYS_madvise, pages.start, pages.len(), advice))().map(drop)
+}
+
+/// Has the effect of the program's own `MADV_DONTNEED` on private memory.
+pub fn discard_private_pages(pages: &Range<usize>) -> Result<(), Errno> {
+    let call = forward_call!(SYS_madvise, pages.start, pages.len(), libc::MADV_DONTNEED);
+    drop_pages(pages, call).map(drop)
+}
+
+/// Handles `MADV_DONTNEED`.
+fn drop_pages(pages: &Range<usize>, call: impl Fn() -> CallResult) -> CallResult {
+    discard_pages(
+        pages,
+        &call,
+        |attachment| if try_discard_in_client(attachment, pages) { Ok(0) } else { call() },
+    )
+}
+
 /// With `is_unpoolable`, the guest can still fill `pages` after the call, but they cannot be pooled.
 fn change_mappings_within_budget(
     pages: &Range<usize>,
@@ -71,6 +96,7 @@ fn change_mappings_within_budget(
         if is_unpoolable {
             admit_unpoolable_range(pages);
         }
+        sharing::share_released_range(pages, "the program has locked it, or changed its properties")?;
         call()
     };
     retry_during_outage(|shortage| change_mappings(pages.clone(), shortage, admit_and_call))

@@ -43,6 +43,7 @@ mod futexes;
 mod heap;
 mod kvm;
 mod mappings;
+mod memfds;
 mod processes;
 mod residency;
 mod system_calls;
@@ -58,11 +59,13 @@ use rustix::io::Errno;
 use rustix::param::page_size;
 
 pub use self::exec::prepare_exec;
+pub use self::mappings::{discard_private_pages, forward_advice};
 pub use self::system_calls::get_next_syscall;
 use crate::attachment::{Attachment, Shortage};
 use crate::process_state::{await_registration_backlog, inspect_attachment, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
 use crate::restriction::Restriction;
+use crate::sharing::share_released_range;
 use crate::startup::admit_unpoolable_range;
 
 type CallResult = Result<c_long, Errno>;
@@ -118,13 +121,12 @@ fn change_mappings(
 }
 
 fn add_restriction(restriction: Restriction, shortage: Shortage) -> Result<(), Errno> {
-    if inspect_attachment(|attachment| attachment.restrictions.contains(&restriction)) {
-        return Ok(());
+    if !inspect_attachment(|attachment| attachment.restrictions.contains(&restriction)) {
+        update_attachment(|attachment| attachment.add_restriction(restriction.clone(), shortage))?;
+        admit_unpoolable_range(&restriction.addresses);
     }
-    let addresses = restriction.addresses.clone();
-    update_attachment(|attachment| attachment.add_restriction(restriction, shortage))?;
-    admit_unpoolable_range(&addresses);
-    Ok(())
+    // What rules out eviction also rules out a later conversion.
+    share_released_range(&restriction.addresses, &restriction.reason)
 }
 
 /// A function that this library precedes in the lookup order.

@@ -11,6 +11,7 @@ use rustix::io::Errno;
 use super::{CallResult, get_errno, return_integer, set_errno};
 use crate::fork::{PendingFork, end_dormancy, restore_for_fork, resume_in_daemon, suspend_daemon};
 use crate::process_state::update_attachment;
+use crate::sharing::{Admission, share_for_fork};
 
 /// # Safety
 /// The process is a new child that was created with the `clone` flags `flags`.
@@ -36,6 +37,9 @@ fn finish_in_parent(fork: Option<PendingFork>) {
 /// # Safety
 /// `call` returns 0 only in a new child that has a copy of the address space and the `clone` flags `flags`.
 pub(super) unsafe fn fork_process(flags: c_int, call: impl Fn() -> pid_t) -> pid_t {
+    if let Err(errno) = share_for_fork(Admission::Required) {
+        return return_integer(Err(errno));
+    }
     if let Some((pid, fork)) = PendingFork::fork_without_restore(&call) {
         if pid == 0 {
             // SAFETY: the caller's guarantee.

@@ -6,6 +6,7 @@ use super::advice::process_madvise;
 use super::devices::ioctl;
 use super::futexes::call_futex;
 use super::mappings::{madvise, mlock, mlock2, mlockall, mprotect, munlock, munlockall, pkey_mprotect};
+use super::memfds::{fallocate, memfd_create};
 use super::processes::{fork_process, setns, unshare};
 use super::residency::mincore;
 use super::unmapping::{mmap, mremap, munmap, shmat, shmdt};
@@ -59,9 +60,11 @@ unsafe extern "C" fn syscall(
     unsafe {
         let call = || get_next_syscall()(number, first, second, third, fourth, fifth, sixth);
         match number {
+            libc::SYS_fallocate => fallocate(first as _, second as _, third, fourth).into(),
             libc::SYS_futex => call_futex(second as _, sixth as _, [first as _, fifth as _], call),
             libc::SYS_ioctl => ioctl(first as _, second as _, third as _).into(),
             libc::SYS_madvise => madvise(first as _, second as _, third as _).into(),
+            libc::SYS_memfd_create => memfd_create(first as _, second as _).into(),
             libc::SYS_mincore => mincore(first as _, second as _, third as _).into(),
             libc::SYS_mlock => mlock(first as _, second as _).into(),
             libc::SYS_mlock2 => mlock2(first as _, second as _, third as _).into(),

@@ -5,6 +5,7 @@ use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::ptr;
 
+use coldpool_linux::HUGE_PAGE_SIZE;
 use rustix::io::Errno;
 
 use super::{CallResult, get_errno, get_pages, return_integer, set_errno};
@@ -12,6 +13,11 @@ use crate::advised_ranges::{AdvisedRange, State};
 use crate::outage::retry_during_outage;
 use crate::process_state::{insert_range, update_attachment};
 use crate::range_filter::ADVISED_FILTER;
+use crate::sharing::{
+    Admission, export_placeholder, is_reserving_backend, prepare_unmapping, record_mapping,
+};
+
+const RESERVATION_FLAGS: c_int = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS;
 
 fn return_pointer(result: CallResult) -> *mut c_void {
     result.map_err(set_errno).map_or(libc::MAP_FAILED, |address| address as *mut c_void)
@@ -26,6 +32,9 @@ fn replace_mappings(
     call: impl Fn() -> CallResult,
 ) -> (CallResult, Vec<AdvisedRange>) {
     let (mut source_ranges, mut replaced_ranges) = (Vec::new(), Vec::new());
+    if let Err(errno) = prepare_unmapping(source, pages) {
+        return (Err(errno), source_ranges);
+    }
     let is_advised = ADVISED_FILTER.may_overlap(pages);
     let result = loop {
         if let Some(_unlocked_call) = ADVISED_FILTER.begin_unlocked_call(&[source, pages]) {
@@ -79,7 +88,38 @@ pub(super) unsafe fn mmap(
 ) -> *mut c_void {
     let call = forward_call!(SYS_mmap, address, length, protection, flags, descriptor, offset);
     let replaced_pages = if flags & libc::MAP_FIXED == 0 { 0..0 } else { get_pages(address, length) };
-    return_pointer(unmap_pages(address.addr(), &replaced_pages, call))
+    let map = || unmap_pages(address.addr(), &replaced_pages, call);
+    if flags & libc::MAP_ANONYMOUS != 0 {
+        let is_reservation = address.is_null() && protection == libc::PROT_NONE && flags == RESERVATION_FLAGS;
+        return return_pointer(if is_reservation && is_reserving_backend() {
+            reserve_aligned(length).or_else(|_| map())
+        } else {
+            map()
+        });
+    }
+    let result =
+        export_placeholder(descriptor, "the program maps it twice", Admission::Required).and_then(|()| map());
+    let is_plain = (protection, flags & libc::MAP_TYPE, offset)
+        == (libc::PROT_READ | libc::PROT_WRITE, libc::MAP_SHARED, 0);
+    return_pointer(result.inspect(|address| {
+        record_mapping(descriptor, &get_pages(*address as *const c_void, length), is_plain)
+    }))
+}
+
+/// Reserves `length` bytes at the start of a huge page. QEMU aligns a memfd only to 4 KiB, and KVM maps a huge page
+/// whole only if its host and guest addresses are both aligned.
+#[expect(clippy::cast_possible_truncation, reason = "the result is an address")]
+fn reserve_aligned(length: usize) -> CallResult {
+    let length = get_pages(ptr::null(), length).len();
+    let total_length =
+        length.checked_add(HUGE_PAGE_SIZE).filter(|_| length > HUGE_PAGE_SIZE).ok_or(Errno::INVAL)?;
+    let address = (forward_call!(SYS_mmap, 0, total_length, libc::PROT_NONE, RESERVATION_FLAGS, -1, 0))()?
+        .cast_unsigned() as usize;
+    let start = address.next_multiple_of(HUGE_PAGE_SIZE);
+    for excess in [address..start, start + length..address + total_length] {
+        let _ = (forward_call!(SYS_munmap, excess.start, excess.len()))();
+    }
+    Ok(start.cast_signed() as c_long)
 }
 
 #[inline(never)]

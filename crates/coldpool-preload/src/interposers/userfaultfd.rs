@@ -36,17 +36,17 @@ pub fn record_munlockall() {
 pub fn end_expected_postcopy() {
     // Every vCPU calls this at each entry, so the cache line must stay shared.
     if IS_POSTCOPY_EXPECTED.load(Ordering::Relaxed) && IS_POSTCOPY_EXPECTED.swap(false, Ordering::Relaxed) {
-        expect_release(&(0..0), None);
+        expect_release(&[], None);
     }
 }
 
 /// Gets RAM for the whole guest. QEMU probes when the capability is set and when the migration begins, and survives a
 /// failure with the guest intact on its source.
 fn prepare_postcopy() -> Result<(), Errno> {
-    expect_release(&ALL_ADDRESSES, None);
+    expect_release(&[ALL_ADDRESSES], None);
     let result = await_temporary_admission(&ALL_ADDRESSES);
     let addresses = if result.is_ok() { ALL_ADDRESSES } else { 0..0 };
-    expect_release(&addresses, (!has_kvm_vm()).then(|| Instant::now() + POSTCOPY_TIMEOUT));
+    expect_release(&[addresses], (!has_kvm_vm()).then(|| Instant::now() + POSTCOPY_TIMEOUT));
     IS_POSTCOPY_EXPECTED.store(result.is_ok(), Ordering::Relaxed);
     result
 }
@@ -74,12 +74,12 @@ pub fn register_range(request: uffdio_register, call: impl FnOnce() -> CallResul
     let admit_pages =
         || await_temporary_admission(&pages).or_else(|errno| is_postcopy.then_some(()).ok_or(errno));
     // Pooled pages need an allowance for their restore, and then a charge for as long as they are outside the pool.
-    let pooled_bytes = expect_release(if is_postcopy { &ALL_ADDRESSES } else { &pages }, None);
+    let pooled_bytes = expect_release(&[if is_postcopy { ALL_ADDRESSES } else { pages.clone() }], None);
     let result = (if pooled_bytes > 0 { admit_pages() } else { Ok(()) }).and_then(|()| {
         change_mappings(pages.clone(), Shortage::Overdraw, || admit_pages().and_then(|()| call()))
     });
     expect_release(
-        &if is_postcopy { ALL_ADDRESSES } else { 0..0 },
+        &[if is_postcopy { ALL_ADDRESSES } else { 0..0 }],
         Some(Instant::now() + NEXT_BLOCK_TIMEOUT),
     );
     result.inspect(|_| update_attachment(|attachment| attachment.begin_yield(&pages)))

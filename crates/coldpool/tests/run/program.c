@@ -146,6 +146,7 @@ static void survive_sigbus(int number) {
 #include "futexes.h"
 #include "host_process.h"
 #include "plain_memory.h"
+#include "shared_memory.h"
 
 static int execute_command(char *line) {
     char name[32], text[256] = "";
@@ -287,6 +288,20 @@ static int execute_command(char *line) {
     COMMAND("lock_robust_mutex", create_robust_mutex(start) < 0 ? -1 : lock_mutex(start));
     COMMAND("recover_robust_mutex", recover_robust_mutex(start));
     COMMAND("grow", (memory = mremap(memory, size, 2 * size, MREMAP_MAYMOVE)) == MAP_FAILED ? -1 : 0);
+    COMMAND("map_backend", map_backend(text));
+    COMMAND("export", export_backend(text));
+    COMMAND("verify_peer", verify_peer(start));
+    COMMAND("punch_hole", punch_hole(start, length));
+    COMMAND("punch_unaligned_hole", punch_unaligned_hole());
+    COMMAND("bind_to_first_node", bind_to_first_node(start, length));
+    COMMAND("check_file_policy", check_file_policy(offset * MIB, value));
+    COMMAND("reference_page", reference_page(start, value));
+    COMMAND("check_unreferenced", (errno = EBUSY, is_referenced ? -1 : 0));
+    COMMAND("unpin_buffer", syscall(SYS_io_uring_register, ring, IORING_UNREGISTER_BUFFERS, NULL, 0));
+    COMMAND("overlap_pins", overlap_pins(start));
+    COMMAND("await_pins", await_pins());
+    COMMAND("start_load", start_load(text));
+    COMMAND("stop_load", stop_load());
 #ifdef __x86_64__
     COMMAND("copy_with_vcpu", copy_with_vcpu(memory, size, (size_t)value * MIB, offset * MIB, length));
     COMMAND("set_cpuid", SET_CPUID(KVM_SET_CPUID, kvm_cpuid, kvm_cpuid_entry, device, offset, length / MIB));

@@ -115,7 +115,7 @@ fn shared_file_backed_or_locked_guest_ram_is_charged_with_its_reason() -> Result
     for (name, options, expected_reason) in [
         (
             "shared",
-            "-S -object memory-backend-memfd,id=ram,size=384M -machine memory-backend=ram",
+            "-S -object memory-backend-file,id=ram,size=384M,share=on,mem-path=/dev/shm -machine memory-backend=ram",
             "shared memory",
         ),
         ("file", "-S -mem-path /var/tmp", "file"),
