@@ -38,6 +38,7 @@ Each entry records one design decision: the problem, every option with its numbe
 | [The client's modules and shards](client-modules.md) | Modules without import cycles, a core without I/O, and a check of the real locks. Several shards are optional |
 | [Parallel faults](parallel-faults.md) | Plan under the lock, load without it, and map only pages whose state is unchanged. Its `Pager` is **replaced** by [modules](client-modules.md) |
 | [Yielding to faults](yielding-to-faults.md) | Background work yields its core to faults |
+| [Prefetching](prefetching.md) | A fault restores the run that sampled runs predict, and a repeated wake-up its working set |
 | [Readahead](readahead.md) | Sequential faults start readahead |
 | [The first touch of a huge page](first-touch-of-huge-pages.md) | The kernel populates the chunk in a short bypass, since the collapses of all VMs take turns |
 | [Wake-up prefetching](wake-up-prefetching.md) | A burst of clustered faults prefetches the window around each |

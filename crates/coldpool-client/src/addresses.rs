@@ -14,6 +14,10 @@ pub const CHUNK_PAGES: usize = CHUNK_SIZE / PAGE_SIZE;
 /// Limit on the pages that are loaded and mapped together.
 pub const STEP_PAGES: usize = 128;
 pub const STEP_SIZE: usize = STEP_PAGES * PAGE_SIZE;
+/// Limit on the pages that one fault restores.
+pub const RUN_PAGES: usize = 32;
+/// Limit on the pages that a readahead worker restores at a time.
+pub const PREFETCH_STEP_PAGES: usize = 64;
 /// Limit on the regions of one client.
 pub const MAX_REGIONS: usize = 1024;
 /// Limit on the shards among which they are divided.

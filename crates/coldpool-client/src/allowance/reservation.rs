@@ -34,6 +34,12 @@ impl Reservation {
         }
     }
 
+    /// Takes over `other`, which must have the same purpose.
+    pub fn absorb(&mut self, mut other: Self) {
+        self.bytes += std::mem::take(&mut other.bytes);
+        self.target = self.target.take().or(other.target.take());
+    }
+
     /// Releases up to `bytes`.
     pub fn release_bytes(&mut self, bytes: usize) {
         self.shrink_to(self.bytes.saturating_sub(bytes));

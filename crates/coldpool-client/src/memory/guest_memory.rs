@@ -239,10 +239,10 @@ impl GuestMemory {
         })
     }
 
-    /// Like [`Self::install_pages`], but a long run is moved, which leaves `pages` zeroed. The pages were
+    /// Like [`Self::install_pages`], but a long run is moved if `may_move`, which leaves `pages` zeroed. The pages were
     /// allocated without the shard's lock, so several threads can restore at once. Only a copy allocates by
     /// the region's NUMA policy. The caller wakes the waiters.
-    pub fn transfer_pages(&self, address: usize, pages: &mut [Page]) -> Progress {
+    pub fn transfer_pages(&self, address: usize, pages: &mut [Page], may_move: bool) -> Progress {
         /// A move interrupts every running guest thread, which costs about as much as copying this many pages.
         const MIN_MOVE_PAGES: usize = 16;
         let source = pages.as_mut_ptr_range();
@@ -252,7 +252,8 @@ impl GuestMemory {
         let move_pages = || unsafe {
             self.handles.guest_faults.move_pages_checked(address, source, &self.handles.pagemap)
         };
-        if pages.len() >= MIN_MOVE_PAGES
+        if may_move
+            && pages.len() >= MIN_MOVE_PAGES
             && MemoryPolicy::get_at(address) == MemoryPolicy::default()
             && let Ok(byte_count) = move_pages()
         {

@@ -40,15 +40,9 @@ pub fn apply_events(
     shard.record_events(events.drain(..), event_time);
 }
 
-/// Ends the prefetching, and the waits of the deferred faults of shard `index`, that have timed out by `now`.
+/// Ends the waits of the deferred faults of shard `index` that have timed out by `now`.
 pub fn expire_speculation(state: &mut ClientState, index: usize, now: Instant) {
-    state.speculation.prefetcher.expire_windows(now);
-    state.shards.get_shard_mut(index).faults.wake_deferred_faults(|address, wake_time| {
-        if wake_time <= now {
-            state.speculation.readahead.stop_awaiting(address);
-        }
-        wake_time <= now
-    });
+    state.shards.get_shard_mut(index).faults.wake_deferred_faults(|_, wake_time| wake_time <= now);
 }
 
 /// Calls `unmap` while `keeper` reads the events of each shard into its entry of `events`. Unmapping a region waits until its event is read, and no

@@ -7,6 +7,7 @@ mod fault_poller;
 pub mod faults;
 mod page_probe;
 mod parallel;
+mod prefetching;
 pub mod restorer;
 pub mod shared;
 pub mod spill_thread;

@@ -104,6 +104,7 @@ impl Shared {
             core: Core::new(Arc::clone(&usage), Instant::now()),
             shards: ShardSet::new(&shards),
             speculation: Speculation::new(can_bypass(), std::process::id() as usize),
+            copy_cache: None,
             workers: WorkerCounts::new(shard_count),
             spill_thread: SpillThreadState::default(),
             counters: ControlCounters::default(),
@@ -329,7 +330,7 @@ impl<'a> StateGuard<'a> {
 
     /// Also wakes the workers to which a fault has handed work.
     pub fn unlock_for_fault(self) {
-        let (shared, step_count) = (self.shared, self.count_speculative_tasks());
+        let (shared, step_count) = (self.shared, self.speculation.count_steps());
         let has_disk_faults = self.shards.summarize_faults().queued_disk_count > 0;
         drop(self);
         if has_disk_faults {

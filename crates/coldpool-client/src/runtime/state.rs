@@ -1,6 +1,7 @@
 //! Connects the shards, the core and the heuristics, none of which knows the others.
 
 use std::fs::File;
+use std::sync::Arc;
 use std::time::Duration;
 
 use coldpool_protocol::ClientStatistics;
@@ -12,6 +13,7 @@ use crate::allowance::Reservation;
 use crate::core::{Claimant, Core};
 use crate::heuristics::speculation::Speculation;
 use crate::shard::{Shard, ShardEvent, ShardSet};
+use crate::store::copy_cache::CopyCache;
 use crate::store::spill_file::SpillWriter;
 
 /// What the spill thread and the control thread hand to each other.
@@ -60,6 +62,8 @@ pub struct ClientState {
     pub core: Core,
     pub shards: ShardSet,
     pub speculation: Speculation,
+    /// Exists only while a readahead worker does.
+    pub copy_cache: Option<Arc<CopyCache>>,
     pub workers: WorkerCounts,
     pub spill_thread: SpillThreadState,
     pub counters: ControlCounters,
@@ -112,18 +116,8 @@ impl ClientState {
 
     /// Forgets the queued steps and windows. Those that are being loaded will map no page.
     pub fn cancel_speculation(&mut self) {
-        self.speculation.cancel_queued_tasks();
+        self.speculation.end_activity();
         self.shards.iterate_shards_mut().for_each(|shard| shard.cancel_speculation());
-    }
-
-    pub fn get_prefetch_worker_limit(&self) -> usize {
-        self.workers.get_prefetch_limit(self.shards.summarize_faults().count_outstanding()[0])
-    }
-
-    /// The steps and windows that wait for a readahead worker.
-    pub fn count_speculative_tasks(&self) -> usize {
-        self.speculation.readahead.count_useful_workers()
-            + self.speculation.prefetcher.count_claimable_windows(self.get_prefetch_worker_limit())
     }
 
     /// Reserves one more worker if the outstanding work warrants it and it fits. The caller must start it.
@@ -136,7 +130,7 @@ impl ClientState {
             Some(kind) => self.workers.add_worker(&self.core.account, kind),
             // A worker would fit after the next eviction, and undo it with steps that the guest has long passed.
             None if self.workers.get_count(WorkerKind::Readahead) == 0 => {
-                self.speculation.readahead.drop_unclaimed_pages()
+                self.speculation.cancel_queued_tasks()
             }
             None => {}
         }
@@ -149,10 +143,7 @@ impl ClientState {
             WorkerKind::Fault => fault_count.saturating_add_signed(extra_count),
             WorkerKind::Disk => disk_fault_count,
             WorkerKind::Bulk => self.workers.count_requested_bulk_workers(),
-            WorkerKind::Readahead => {
-                self.speculation.readahead.count_useful_workers()
-                    + self.speculation.prefetcher.count_useful_workers(self.get_prefetch_worker_limit())
-            }
+            WorkerKind::Readahead => self.speculation.count_steps(),
         };
         self.workers.is_worker_useful(kind, task_count)
     }
@@ -164,11 +155,19 @@ impl ClientState {
             || !self.shards.summarize_faults().may_be_discarding(now)
                 && self.workers.can_add_optional_worker(&self.core.account, bytes, now)
                 // A disk worker is small, and the only way to overlap reads when memory is short.
-                && (kind == WorkerKind::Disk || self.try_reserve_with_margin(bytes).is_some())
+                && (kind == WorkerKind::Disk || self.needs_evicting_worker(kind) || self.try_reserve_with_margin(bytes).is_some())
+    }
+
+    /// One readahead worker frees more than it costs if a reader has left pages behind.
+    fn needs_evicting_worker(&self, kind: WorkerKind) -> bool {
+        kind == WorkerKind::Readahead
+            && self.workers.get_count(kind) == 0
+            && self.speculation.count_eviction_steps() > 0
     }
 
     pub fn release_worker(&mut self, kind: WorkerKind) {
         self.workers.remove_worker(kind);
+        self.copy_cache.take_if(|_| self.workers.get_count(WorkerKind::Readahead) == 0);
         self.core.account.mark_changed();
         if self.workers.get_count(WorkerKind::Disk) == 0 {
             self.shards.iterate_shards_mut().for_each(|shard| shard.faults.requeue_disk_faults());

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use coldpool_segment::PAGE_SIZE;
 
+use crate::addresses::{PREFETCH_STEP_PAGES, RUN_PAGES};
 use crate::allowance::{Purpose, Reservation};
 use crate::core::Account;
 
@@ -17,6 +18,8 @@ const MAX_BULK_WORKER_COUNT: usize = 14;
 const MIN_BULK_REGION_BYTES: usize = 2 << 30;
 /// The pages that a bulk worker may hold beside one decoder.
 pub const BULK_BUFFER_PAGES: usize = 64;
+/// The touched parts of a worker's stack and of its decoder.
+const DECODER_BYTES: usize = 320 << 10;
 /// How long only essential workers start after one could not.
 const SPAWN_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -38,10 +41,10 @@ impl WorkerKind {
     /// The memory of one worker: the touched parts of its stack, its decoder and its buffer.
     pub const fn get_bytes(self) -> usize {
         match self {
-            Self::Fault => 320 << 10,
+            Self::Fault => DECODER_BYTES + RUN_PAGES * PAGE_SIZE,
             Self::Disk => 64 << 10,
-            Self::Readahead => 1 << 20,
-            Self::Bulk => Self::Fault.get_bytes() + BULK_BUFFER_PAGES * PAGE_SIZE,
+            Self::Readahead => DECODER_BYTES + PREFETCH_STEP_PAGES * PAGE_SIZE,
+            Self::Bulk => DECODER_BYTES + BULK_BUFFER_PAGES * PAGE_SIZE,
         }
     }
 
@@ -148,13 +151,5 @@ impl WorkerCounts {
 
     pub fn has_surplus_bulk_worker(&self) -> bool {
         self.get_count(WorkerKind::Bulk) > self.bulk_worker_target
-    }
-
-    /// Prefetching gets only the cores that `fault_count` outstanding faults leave, and none while they saturate the lock.
-    pub fn get_prefetch_limit(&self, fault_count: usize) -> usize {
-        match self.get_count(WorkerKind::Fault) {
-            count if count >= FAULT_WORKERS_PER_SHARD => 0,
-            count => self.cpu_count.min(MAX_WORKER_COUNT).saturating_sub(fault_count.min(count).max(1)),
-        }
     }
 }

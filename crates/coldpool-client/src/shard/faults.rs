@@ -1,5 +1,6 @@
 //! The steps of a fault that change a page. The runtime decides between them whether the fault waits.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use coldpool_linux::userfaultfd::Event;
@@ -15,11 +16,13 @@ use crate::allowance::Reservation;
 use crate::fault::Fault;
 use crate::memory::ZeroedChunk;
 use crate::page_state::{Access, FaultAction, PageState};
+use crate::store::copy_cache::CopyCache;
 
 /// How soon a fault is repeated after the kernel could not take its page.
 const RETRY_INTERVAL: Duration = Duration::from_micros(20);
 
 /// The work of one fault outside the lock.
+#[expect(clippy::large_enum_variant, reason = "a fault on one page allocates nothing")]
 pub enum FaultWork {
     Restore(RestorePlan),
     /// Allocate a huge page for the untouched chunk.
@@ -37,9 +40,9 @@ impl FaultTask {
         self.fault.address
     }
 
-    /// From the page of the fault to the end of those that the task will map.
-    pub fn get_mapped_range(&self) -> Addresses {
-        self.fault.address..self.claim.addresses.end
+    /// Whether [`Shard::extend_task`] applies. A disk worker has memory for one page.
+    pub fn can_extend(&self) -> bool {
+        matches!(self.work, FaultWork::Restore(_)) && !self.fault.may_block
     }
 }
 
@@ -116,6 +119,20 @@ impl Shard {
         )
     }
 
+    /// Makes `task` also restore the other `pages` of its chunk, which `reservation` covers.
+    pub fn extend_task(
+        &self,
+        task: &mut FaultTask,
+        pages: Vec<usize>,
+        reservation: Reservation,
+        copy_cache: Option<Arc<CopyCache>>,
+    ) {
+        if let FaultWork::Restore(plan) = &mut task.work {
+            plan.append_speculation(self.plan_speculation(pages, task.fault.access, reservation));
+            plan.copy_cache = copy_cache;
+        }
+    }
+
     fn begin_task(&mut self, fault: Fault, claim: Claim, work: FaultWork) -> FaultTask {
         self.faults.add_claim(claim.clone());
         FaultTask { fault, claim, work }
@@ -136,7 +153,9 @@ impl Shard {
             FaultWork::Restore(mut plan) => {
                 plan.options.wakes_under_lock = self.faults.get_summary().count_outstanding() == [0, 0];
                 let was_unchanged = is_unchanged(self);
-                if let Some((_, error)) = self.finish_restore(plan, contents).pop() {
+                // Any other page that fails is left for its own fault to report.
+                let mut failures = self.finish_restore(plan, contents).into_iter();
+                if let Some((_, error)) = failures.find(|(address, _)| *address == fault.address) {
                     self.end_failed_fault(fault, &error);
                 } else if !was_unchanged || is_unchanged(self) {
                     self.faults.mark_ready(claim.addresses);

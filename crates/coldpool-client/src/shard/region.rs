@@ -12,7 +12,7 @@ use super::region_policy::{RegionPolicy, read_policy_clock};
 use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, intersect, iterate_pages, split_aligned};
 use crate::allowance::PageCounts;
 use crate::error::{Context, Error};
-use crate::heuristics::speculation::ChunkHistory;
+use crate::heuristics::speculation::PassHistory;
 use crate::memory::GuestMemory;
 use crate::page_state::PageState;
 
@@ -31,7 +31,7 @@ pub struct Chunk {
     pub keep_time: Instant,
     /// The first scan of the descriptors that began after every unchecked page of the chunk was staged.
     pub required_scan: ScanNumber,
-    pub history: ChunkHistory,
+    pub history: PassHistory,
 }
 
 const _: () = assert!(size_of::<Chunk>() + BYTES_PER_CHUNK <= CHUNK_PAGES * CHUNK_BYTES_PER_PAGE);
@@ -66,7 +66,7 @@ impl Region {
             was_populated: false,
             keep_time: now,
             required_scan: ScanNumber::default(),
-            history: ChunkHistory::new(now),
+            history: PassHistory::default(),
         };
         let policy = RegionPolicy::new(&addresses, DEFAULT_IDLE_THRESHOLD)?;
         Ok(Self {

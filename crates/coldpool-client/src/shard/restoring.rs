@@ -1,6 +1,7 @@
 //! The one way in which an absent page returns: plan it and reserve its allowance under the lock, load it
 //! outside, and map it if its state has not changed meanwhile.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use coldpool_segment::{PAGE_SIZE, Page};
@@ -11,13 +12,16 @@ use super::state::Shard;
 use crate::addresses::Addresses;
 use crate::allowance::Reservation;
 use crate::page_state::{Access, PageState, Transition};
-use crate::store::loader::{PlannedPage, Source};
+use crate::store::copy_cache::CopyCache;
+use crate::store::loader::{Loader, PlannedPage, Source};
 
 #[derive(Clone, Copy)]
 pub(super) struct InstallOptions {
     access: Access,
-    /// `None` if a thread has asked for the pages.
+    /// `None` if a thread has asked for all pages.
     speculation_epoch: Option<u64>,
+    /// The page of the fault that the others accompany.
+    fault_address: Option<usize>,
     /// The copy itself wakes the waiters, which saves a system call. The woken thread can preempt the holder of the lock.
     pub wakes_under_lock: bool,
 }
@@ -27,7 +31,9 @@ pub(super) struct InstallOptions {
 pub struct RestorePlan {
     pub pages: SmallVec<[PlannedPage; 1]>,
     pub(super) options: InstallOptions,
-    _reservation: Reservation,
+    /// Gets copies of the loaded pages.
+    pub copy_cache: Option<Arc<CopyCache>>,
+    reservation: Reservation,
 }
 
 impl RestorePlan {
@@ -38,8 +44,25 @@ impl RestorePlan {
     ) -> Self {
         let pages: SmallVec<[_; 1]> = pages.collect();
         reservation.shrink_to(pages.iter().filter(|page| !page.state.is_charged()).count() * PAGE_SIZE);
-        let options = InstallOptions { access, speculation_epoch: None, wakes_under_lock: false };
-        Self { pages, options, _reservation: reservation }
+        let options =
+            InstallOptions { access, speculation_epoch: None, fault_address: None, wakes_under_lock: false };
+        Self { pages, options, copy_cache: None, reservation }
+    }
+
+    /// Adds the `speculation` for other addresses to the plan of one fault.
+    pub(super) fn append_speculation(&mut self, speculation: Self) {
+        self.options.fault_address = self.pages.first().map(|page| page.address);
+        self.options.speculation_epoch = speculation.options.speculation_epoch;
+        self.pages.extend(speculation.pages);
+        self.pages.sort_unstable_by_key(|page| page.address);
+        self.reservation.absorb(speculation.reservation);
+    }
+
+    pub fn load_pages(&mut self, loader: &mut Loader) {
+        loader.load_pages(&mut self.pages);
+        if let Some(cache) = self.copy_cache.take() {
+            loader.insert_copies(&self.pages, &cache);
+        }
     }
 }
 
@@ -111,6 +134,7 @@ impl Shard {
             self.is_current(page)
                 && options
                     .speculation_epoch
+                    .filter(|_| options.fault_address != Some(page.address))
                     .is_none_or(|epoch| epoch == self.speculation_epoch && self.may_speculate(page.address))
         };
         for (index, page) in pages.iter_mut().enumerate().filter(|(_, page)| is_current(page)) {
@@ -119,6 +143,10 @@ impl Shard {
                 None => loaded_pages.push((index, page.address, matches!(page.source, Source::SharedZeros))),
             }
         }
+        // A thread that is woken before the last run is mapped would fault on that.
+        let is_one_run = loaded_pages.is_sorted_by(|first, second| first.1 + PAGE_SIZE == second.1);
+        let options = InstallOptions { wakes_under_lock: options.wakes_under_lock && is_one_run, ..options };
+        let mut mapped_bounds = None::<Addresses>;
         for mut run in
             loaded_pages.chunk_by(|first, second| first.1 + PAGE_SIZE == second.1 && first.2 == second.2)
         {
@@ -128,6 +156,9 @@ impl Shard {
                 } else {
                     self.install_contents(address, &mut contents[index..][..run.len()], options)
                 };
+                if let (Ok(byte_count), false) = (&result, is_shared_zeros || options.wakes_under_lock) {
+                    mapped_bounds.get_or_insert(address..address).end = address + byte_count;
+                }
                 let byte_count = result.unwrap_or_else(|error| {
                     failures.push((address, error.into()));
                     PAGE_SIZE
@@ -135,6 +166,7 @@ impl Shard {
                 run = &run[byte_count / PAGE_SIZE..];
             }
         }
+        mapped_bounds.into_iter().for_each(|bounds| self.faults.mark_ready(bounds));
         failures
     }
 
@@ -142,18 +174,15 @@ impl Shard {
         &mut self,
         address: usize,
         contents: &mut [Page],
-        InstallOptions { access, wakes_under_lock, .. }: InstallOptions,
+        InstallOptions { access, fault_address, wakes_under_lock, .. }: InstallOptions,
     ) -> Result<usize, InstallError> {
         let memory = &self.table.expect_region_mut(address).memory;
         let byte_count = if wakes_under_lock {
             memory.install_pages(address, contents)
         } else {
-            memory.transfer_pages(address, contents)
+            memory.transfer_pages(address, contents, fault_address.is_none())
         }?;
         let run = address..address + byte_count;
-        if !wakes_under_lock {
-            self.faults.mark_ready(run.clone());
-        }
         self.table.apply_to_range(
             &run,
             if access == Access::Write { Transition::Install } else { Transition::Keep },

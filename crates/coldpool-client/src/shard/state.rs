@@ -15,7 +15,7 @@ use super::victim_clock::VictimClock;
 use super::zero_page_queue::ZeroPageQueue;
 use crate::allowance::MemoryUsage;
 use crate::error::FailureAction;
-use crate::heuristics::speculation::ChunkHistory;
+use crate::heuristics::speculation::PassHistory;
 use crate::standard_error::DeferredLines;
 use crate::store::Store;
 use crate::sync::Mutex;
@@ -89,7 +89,7 @@ impl Shard {
     }
 
     /// The history of the chunk that contains `address`.
-    pub fn get_history_mut(&mut self, address: usize) -> Option<&mut ChunkHistory> {
+    pub fn get_history_mut(&mut self, address: usize) -> Option<&mut PassHistory> {
         self.table.get_region_mut(address).map(|region| &mut region.get_chunk_mut(address).history)
     }
 

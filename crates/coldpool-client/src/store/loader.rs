@@ -9,7 +9,9 @@ use coldpool_linux::thread::Yielder;
 use coldpool_segment::{Page, PageIndex, PageReader, build_filled_page};
 use smallvec::SmallVec;
 
+use crate::addresses::{PREFETCH_STEP_PAGES, RUN_PAGES};
 use crate::page_state::PageState;
+use crate::store::copy_cache::{CopyCache, CopyKey};
 use crate::store::packed_slot::find_record;
 use crate::store::segment_table::{ChecksumKey, SegmentError, ValidatedSegment};
 use crate::store::spill_file::{SpillError, SpillRead};
@@ -47,6 +49,15 @@ pub struct PlannedPage {
 }
 
 impl PlannedPage {
+    fn get_copy_key(&self) -> CopyKey {
+        match &self.source {
+            Source::Segment { segment, page, .. } if self.error.is_none() => {
+                (self.address, Some((segment.get_id(), *page)))
+            }
+            _ => (self.address, None),
+        }
+    }
+
     /// Loading in this order reads each block once, and the spill file from start to end.
     fn get_load_order(&self) -> (u64, usize) {
         match &self.source {
@@ -68,11 +79,19 @@ pub struct Loader {
     packed_slot: MappedArray<Page>,
     /// Absent in a thread that a fault waits for.
     yielder: Option<Yielder>,
+    /// A restore moves the pages out of the buffer, so each load must allocate them again.
+    is_buffer_moved: bool,
+    /// A load takes the pages that this has instead of decoding them.
+    pub copy_cache: Option<Arc<CopyCache>>,
 }
 
 impl Loader {
     pub fn for_faults(key: ChecksumKey) -> io::Result<Self> {
-        Self::new(key, 1, None)
+        Ok(Self { is_buffer_moved: false, ..Self::new(key, RUN_PAGES, None)? })
+    }
+
+    pub fn for_prefetching(key: ChecksumKey) -> io::Result<Self> {
+        Self::new(key, PREFETCH_STEP_PAGES, None)
     }
 
     pub fn for_background(key: ChecksumKey, page_count: usize) -> io::Result<Self> {
@@ -81,7 +100,16 @@ impl Loader {
 
     fn new(key: ChecksumKey, page_count: usize, yielder: Option<Yielder>) -> io::Result<Self> {
         let (pages, slots) = (MappedArray::new(page_count)?, MappedArray::new(page_count)?);
-        Ok(Self { key, reader: PageReader::new()?, pages, slots, packed_slot: MappedArray::new(1)?, yielder })
+        Ok(Self {
+            key,
+            reader: PageReader::new()?,
+            pages,
+            slots,
+            packed_slot: MappedArray::new(1)?,
+            yielder,
+            is_buffer_moved: true,
+            copy_cache: None,
+        })
     }
 
     pub fn get_pages(&mut self) -> &mut [Page] {
@@ -93,11 +121,22 @@ impl Loader {
         run_and_erase(|| self.load_contents(pages));
     }
 
+    /// Gives `cache` what [`Self::load_pages`] has loaded for `pages`.
+    pub fn insert_copies(&self, pages: &[PlannedPage], cache: &CopyCache) {
+        run_and_erase(|| cache.insert_copies(&list_copy_keys(pages), &self.pages));
+    }
+
     fn load_contents(&mut self, pages: &mut [PlannedPage]) {
         let mut order: SmallVec<[usize; 1]> =
             (0..pages.len()).filter(|index| !matches!(pages[*index].source, Source::SharedZeros)).collect();
-        if let [first, .., last] = order[..] {
-            self.pages.populate(first..last + 1);
+        if let ([first, .., last], true) = (&order[..], self.is_buffer_moved) {
+            self.pages.populate(*first..last + 1);
+        }
+        if let Some(cache) = &self.copy_cache {
+            cache.take_copies(&list_copy_keys(pages), |index, copy| {
+                self.pages[index] = *copy;
+                order.retain(|other| *other != index);
+            });
         }
         order.sort_unstable_by_key(|index| pages[*index].get_load_order());
         // The slots that `self.slots` holds.
@@ -147,6 +186,10 @@ impl Loader {
             };
         }
     }
+}
+
+fn list_copy_keys(pages: &[PlannedPage]) -> SmallVec<[CopyKey; PREFETCH_STEP_PAGES]> {
+    pages.iter().map(PlannedPage::get_copy_key).collect()
 }
 
 /// The length of the read from `first_slot` that serves the first spilled ones of `pages`.

@@ -2,6 +2,7 @@
 
 mod backing;
 pub mod base_table;
+pub mod copy_cache;
 pub mod descriptor_limit;
 pub mod loader;
 pub mod packed_slot;

@@ -1,6 +1,5 @@
-//! A burst of scattered refaults brings back their neighbours too.
+//! A fault restores the run that it begins, and a repeated wake-up its working set.
 
-use std::thread;
 use std::time::{Duration, Instant};
 
 use coldpool_testbed::wait_until;
@@ -10,7 +9,7 @@ use crate::support::*;
 const PAGE_COUNT: usize = 32768;
 /// A wake-up touches a part of the VM.
 const HEAP_PAGE_COUNT: usize = PAGE_COUNT / 4;
-/// Slower refaults are no wake-up, and a VM with one core does not prefetch. Only an emulated host is excused for that.
+/// Slower refaults are no wake-up. Only an emulated host is excused for that.
 const MAX_FAULT_INTERVAL: Duration = Duration::from_micros(900);
 
 /// The even pages of the heap, in an order that starts no readahead.
@@ -18,20 +17,35 @@ fn iterate_scattered_pages() -> impl Iterator<Item = usize> {
     (0..HEAP_PAGE_COUNT / 2).map(|index| 2 * index * 1021 % HEAP_PAGE_COUNT)
 }
 
-/// Calls `access_page` on the even pages of an evicted VM until odd ones come back too. Whether they arrive before
-/// the guest needs them depends on idle cores, so `tools/running-guests` measures that.
+/// Calls `access_page` on the even pages of an evicted VM, and then on a quarter of them, until others come back too.
+/// Whether they arrive before the guest needs them depends on idle cores, so `coldpool-sim wake-up` measures that.
 fn repeat_until_prefetched(vm: &LocalVm, access_page: impl Fn(usize) -> Result<()>) -> Result<()> {
     let mut is_expected = !is_emulated_host();
     wait_until(TIMEOUT, "untouched pages to come back", || {
-        vm.evict_all()?;
-        let (start_time, first_count) = (Instant::now(), vm.client.get_statistics().refault_count);
-        iterate_scattered_pages().try_for_each(&access_page)?;
-        let refault_count = u32::try_from(vm.client.get_statistics().refault_count - first_count)?;
-        is_expected |= start_time.elapsed() < refault_count * MAX_FAULT_INTERVAL
-            && thread::available_parallelism()?.get() > 1;
-        let untouched_count = count_populated_pages(vm.get_region())? - HEAP_PAGE_COUNT / 2;
+        for page_count in [HEAP_PAGE_COUNT / 2, HEAP_PAGE_COUNT / 2, HEAP_PAGE_COUNT / 8] {
+            vm.evict_all()?;
+            let (start_time, first_count) = (Instant::now(), vm.client.get_statistics().refault_count);
+            iterate_scattered_pages().take(page_count).try_for_each(&access_page)?;
+            let refault_count = u32::try_from(vm.client.get_statistics().refault_count - first_count)?;
+            is_expected |= start_time.elapsed() < refault_count * MAX_FAULT_INTERVAL;
+        }
+        let untouched_count = count_populated_pages(vm.get_region())? - HEAP_PAGE_COUNT / 8;
         Ok(!is_expected || untouched_count >= HEAP_PAGE_COUNT / 16)
     })
+}
+
+#[test]
+fn runs_take_about_one_fault_each_and_restore_few_other_pages() {
+    const RUN_COUNT: usize = 200;
+    run_isolated(|| {
+        let vm = LocalVm::start_evicted(PAGE_COUNT)?;
+        let mut starts = (0..RUN_COUNT).map(|index| index * 77 % RUN_COUNT * 160 + 3);
+        starts.try_for_each(|start| vm.verify_pages(start..start + 16))?;
+        let refault_count = usize::try_from(vm.client.get_statistics().refault_count)?;
+        assert!(refault_count <= 2 * RUN_COUNT, "{refault_count} faults");
+        assert!(count_populated_pages(vm.get_region())? <= RUN_COUNT * 18);
+        vm.verify_all()
+    });
 }
 
 #[test]

@@ -11,15 +11,15 @@ use rand::{RngExt, SeedableRng};
 
 use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, get_page_range, iterate_pages, split_aligned};
 use crate::allowance::{Purpose, ReclaimKind, Reservation};
-use crate::fault::PROTECTED_FAULT_COUNT;
-use crate::heuristics::readahead::RegionView;
+use crate::fault::{Fault, PROTECTED_FAULT_COUNT};
+use crate::heuristics::speculation::{FaultView, PageKind};
 use crate::page_state::{Access, PageState, SegmentLocation, SegmentSlot, Ticket, Transition};
 use crate::runtime::faults::begin_next_fault;
 use crate::runtime::restorer::RestoreGuard;
 use crate::runtime::spill_thread::begin_batch;
 use crate::runtime::state::ClientState;
 use crate::runtime::worker_counts::WorkerKind;
-use crate::runtime::workers::finish_step;
+use crate::runtime::workers::{claim_step, finish_step};
 use crate::shard::{ChunkFilter, FaultWork, Region, RestorePlan, StripedRegion};
 use crate::store::loader::Loader;
 use crate::store::spill_file::SpillWriter;
@@ -134,18 +134,18 @@ fn filled_page_of_a_spill_batch_leaves_the_staging_area_before_the_write() {
 }
 
 fn record_sequential_faults(state: &mut ClientState, region: &Addresses, page_indexes: Range<usize>) {
-    let view = RegionView {
-        addresses: region.clone(),
+    let view = FaultView {
+        region: region.clone(),
+        page_kind: PageKind::Untouched,
         stored_bytes: 0,
-        is_preserved_hole: false,
-        is_resident: |gap: Addresses| gap.is_empty(),
+        copy_bytes: 0,
+        is_memory_short: false,
+        is_resident: &|gap| gap.is_empty(),
+        count_evicted_pages: &|_| 0,
     };
     for index in page_indexes {
-        state.speculation.readahead.record_fault(
-            &get_page_range(region.start + index * PAGE_SIZE),
-            Access::Write,
-            &view,
-        );
+        let fault = Fault::new(region.start + index * PAGE_SIZE, 0, Access::Write, Instant::now());
+        state.speculation.record_fault(&fault, &view);
     }
 }
 
@@ -155,13 +155,13 @@ fn readahead_that_found_no_worker_does_not_run_when_memory_returns() {
     let (mut state, region) = (shared.lock(), mapping.get_addresses());
     let buffer_bytes = state.core.account.get_available_buffer_bytes(0);
     let buffer = state.core.account.reserve_bytes(Purpose::Buffer, buffer_bytes);
-    record_sequential_faults(&mut state, &region, 0..16);
-    assert!(state.count_speculative_tasks() > 0);
+    record_sequential_faults(&mut state, &region, 0..18);
+    assert!(state.speculation.count_steps() > 0);
     assert_eq!(state.reserve_worker(0), None);
 
     drop(buffer);
     assert_eq!(state.reserve_worker(0), None);
-    record_sequential_faults(&mut state, &region, 16..17);
+    record_sequential_faults(&mut state, &region, 18..19);
     assert_eq!(state.reserve_worker(0), Some(WorkerKind::Readahead));
 }
 
@@ -170,11 +170,11 @@ fn readahead_stream_ends_with_its_region() {
     let (shared, mapping) = create_shared(1);
     let mut state = shared.lock();
     let region = mapping.get_addresses();
-    record_sequential_faults(&mut state, &region, 0..16);
-    assert!(state.speculation.readahead.count_useful_workers() > 0);
+    record_sequential_faults(&mut state, &region, 0..18);
+    assert!(state.speculation.count_steps() > 0);
     state.shards.remove_region(&region).unwrap();
     state.route_events();
-    assert_eq!(state.speculation.readahead.claim_step(|_| false), None);
+    assert_eq!(claim_step(&mut state), None);
 }
 
 #[test]
@@ -338,12 +338,10 @@ fn wait_for_a_readahead_worker_counts_as_stall_time() {
             .record_events([Event::Fault { address, is_write: true, thread_id: 0 }].into_iter(), event_time);
         begin_next_fault(state, 0)
     };
-    let step = iterate_pages(&mapping.get_addresses()).find_map(|address| {
-        assert!(begin_fault(&mut state, address).is_some());
-        state.speculation.readahead.claim_step(|_| false)
-    });
-    let step = step.unwrap();
-    assert!(begin_fault(&mut state, step.addresses.start).is_none());
+    record_sequential_faults(&mut state, &mapping.get_addresses(), 0..18);
+    assert_eq!(state.reserve_worker(0), Some(WorkerKind::Readahead));
+    let step = claim_step(&mut state).unwrap();
+    assert!(begin_fault(&mut state, mapping.get_addresses().start + 18 * PAGE_SIZE).is_none());
     finish_step(&mut state, &step);
     assert!(state.get_stall_duration() >= WAIT_DURATION);
 }

@@ -39,7 +39,7 @@ impl FaultBuffers {
 
     pub fn run_task(&mut self, task: &mut FaultTask) {
         match &mut task.work {
-            FaultWork::Restore(plan) => self.loader.load_pages(&mut plan.pages),
+            FaultWork::Restore(plan) => plan.load_pages(&mut self.loader),
             FaultWork::AllocateChunk(_) => allocate_huge_page(&mut self.zeros, task.get_address()),
         }
     }

@@ -14,5 +14,5 @@ pub use self::disk::run_worker as run_disk_worker;
 pub use self::fault::FaultWorker;
 pub use self::lifecycle::IDLE_TIMEOUT;
 #[cfg(test)]
-pub use self::readahead::finish_step;
+pub use self::readahead::{claim_step, finish_step};
 pub use self::spawning::spawn_worker;

@@ -8,7 +8,6 @@ use coldpool_linux::thread::{ObservedThread, request_low_latency};
 
 use super::fault::FaultWorker;
 use super::{bulk, disk, readahead};
-use crate::addresses::STEP_PAGES;
 use crate::runtime::shared::Shared;
 use crate::runtime::worker_counts::WorkerKind;
 use crate::store::loader::Loader;
@@ -28,7 +27,7 @@ pub fn spawn_worker(shared: &Arc<Shared>, kind: WorkerKind) -> io::Result<Observ
                 disk::run_worker(&worker_shared, loader)
             })
         }),
-        WorkerKind::Readahead => Loader::for_background(shared.checksum_key, STEP_PAGES).and_then(|loader| {
+        WorkerKind::Readahead => Loader::for_prefetching(shared.checksum_key).and_then(|loader| {
             ObservedThread::spawn("coldpool-ahead", move || readahead::run_worker(&worker_shared, loader))
         }),
         WorkerKind::Bulk => ObservedThread::spawn("coldpool-bulk", move || bulk::run_worker(&worker_shared)),

@@ -1,0 +1,122 @@
+//! Shows the heuristics each fault on an absent page, and adds the pages that they predict to its task.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use coldpool_segment::PAGE_SIZE;
+
+use super::state::ClientState;
+use super::worker_counts::WorkerKind;
+use crate::addresses::{Addresses, RUN_PAGES, get_bounds, intersect};
+use crate::allowance::Purpose;
+use crate::core::Claimant;
+use crate::fault::Fault;
+use crate::heuristics::speculation::{FaultView, PageKind, Prediction};
+use crate::page_state::PageState;
+use crate::shard::FaultTask;
+use crate::store::copy_cache::CopyCache;
+
+/// Parallel readers have stopped after this long without a fault.
+const PARALLEL_READ_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Whether a page in `state` is restored before a thread asks for it. That never waits for the disk.
+pub fn is_prefetchable(state: PageState) -> bool {
+    !state.is_charged() && !matches!(state, PageState::Spilled(_))
+}
+
+/// Returns what the thread of `fault` will need next, or `None` if the fault now waits for a readahead worker.
+pub fn predict_pages(client: &mut ClientState, fault: &Fault, state: PageState) -> Option<Prediction> {
+    let address = fault.address;
+    if state.is_charged() {
+        return Some(Prediction::for_page(address));
+    }
+    let copy_bytes = client.copy_cache.as_ref().map_or(get_copy_limit(client), |cache| cache.get_bytes());
+    let ClientState { core, shards, speculation, workers, .. } = client;
+    let region = shards[address].get_table().get_region(address).expect("the page is registered");
+    let counts = core.account.get_page_counts();
+    let view = FaultView {
+        region: shards.find_registered_range(address).expect("the page is registered"),
+        page_kind: match state {
+            PageState::Unpopulated if region.is_fresh_huge_chunk(address) => PageKind::FreshHugeChunk,
+            PageState::Unpopulated if !region.may_prefill(address) => PageKind::PreservedHole,
+            _ if state.is_stored() => PageKind::Stored,
+            _ => PageKind::Untouched,
+        },
+        stored_bytes: (counts.evicted + counts.kept) * PAGE_SIZE,
+        copy_bytes,
+        is_memory_short: core.is_memory_short(),
+        is_resident: &|addresses| shards.is_charged(addresses),
+        count_evicted_pages: &|block| {
+            region
+                .iterate_states(block)
+                .filter(|(_, state)| matches!(state, PageState::Evicted { .. }))
+                .count()
+        },
+    };
+    let prediction = speculation.record_fault(fault, &view);
+    if prediction.has_parallel_sequences {
+        let end_time = core.get_time() + PARALLEL_READ_TIMEOUT;
+        core.record_parallel_reads(end_time);
+        shards[address].keep_zero_pages_until(end_time);
+    }
+    match prediction.timeout.filter(|_| !fault.may_block && workers.get_count(WorkerKind::Readahead) > 0) {
+        Some(timeout) => {
+            shards[address].faults.defer_fault(*fault, fault.event_time + timeout);
+            None
+        }
+        None => Some(prediction),
+    }
+}
+
+/// Makes `task` restore the first pages of `prediction` too. The thread that has taken the fault is running and has
+/// the decoder's state in its cache, so a short run costs it less than waking a worker would.
+pub fn extend_task(client: &mut ClientState, task: &mut FaultTask, prediction: &Prediction) {
+    let address = task.get_address();
+    if prediction.addresses.len() <= PAGE_SIZE {
+        return;
+    }
+    let region = client.shards[address].get_table().get_region(address).expect("the page is registered");
+    let mut run = intersect(&prediction.addresses, &region.get_chunk_range(address));
+    let states = region.iterate_states(&run).filter(|(page, _)| *page != address);
+    let pages: Vec<_> = states
+        .filter(|(_, state)| is_prefetchable(*state))
+        .map(|(page, _)| page)
+        .take(RUN_PAGES - 1)
+        .collect();
+    if pages.len() == RUN_PAGES - 1 {
+        run.end = get_bounds(&pages).map_or(run.end, |bounds| bounds.end.max(address + PAGE_SIZE));
+    }
+    // The thread will very probably fault on these pages, so they may ask the service for memory as its faults would.
+    let may_extend = task.can_extend() && !client.core.has_shortage();
+    match may_extend.then(|| client.try_reserve(Claimant::Growth, pages.len() * PAGE_SIZE)).flatten() {
+        Some(reservation) => {
+            let copy_cache = prediction.is_transient.then(|| get_copy_cache(client)).flatten();
+            client.shards[address].extend_task(task, pages, reservation, copy_cache);
+        }
+        None => run = address..address + PAGE_SIZE,
+    }
+    let may_prefetch = client.try_reserve_with_margin(WorkerKind::Readahead.get_bytes()).is_some();
+    client.speculation.claim_run(address, &run, may_prefetch);
+}
+
+/// With the workers' half, this leaves an eighth of the buffer limit and the publication margin to the next request.
+fn get_copy_limit(client: &ClientState) -> usize {
+    client.core.account.get_footprint().get_buffer_limit() * 3 / 8
+}
+
+/// Returns the cache for pages that will be evicted behind their reader, if one fits. The last readahead worker frees it.
+pub fn get_copy_cache(client: &mut ClientState) -> Option<Arc<CopyCache>> {
+    if client.copy_cache.is_none() && client.workers.get_count(WorkerKind::Readahead) > 0 {
+        let account = &client.core.account;
+        let bytes = get_copy_limit(client).min(account.get_available_buffer_bytes(0) / 2);
+        client.copy_cache = CopyCache::new(account.reserve_bytes(Purpose::Buffer, bytes)).map(Arc::new);
+    }
+    client.copy_cache.clone()
+}
+
+/// Wakes the faults in `addresses` that wait for a worker.
+pub fn wake_waiting_faults(client: &mut ClientState, addresses: &Addresses) {
+    for stripe in client.shards.iterate_stripes(addresses) {
+        client.shards[&stripe].faults.wake_deferred_faults(|address, _| stripe.contains(&address));
+    }
+}
