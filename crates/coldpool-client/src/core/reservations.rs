@@ -99,11 +99,6 @@ impl Core {
         remaining_bytes.is_some()
     }
 
-    /// Whether the VM has recently come close to an allowance that does not cover all of it.
-    pub fn is_memory_short(&self) -> bool {
-        self.account.has_recent_pressure() && !self.account.has_full_allowance()
-    }
-
     fn is_exempt(&self, claimant: Claimant) -> bool {
         claimant == Claimant::Restore && self.account.get_reserved_bytes(Purpose::Exemption) > 0
     }

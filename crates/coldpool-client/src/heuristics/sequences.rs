@@ -22,6 +22,8 @@ pub struct Sequence {
     pub unclaimed: Addresses,
     /// How far the sequence has advanced, without the resident pages between its windows.
     pub length: usize,
+    /// Its length behind the latest fresh huge chunk that it has read.
+    pub length_before_writes: usize,
     /// Of the latest fault.
     pub access: Access,
     pub run: Run,
@@ -116,6 +118,7 @@ impl Sequences {
             position: address,
             unclaimed: address..address,
             length: 0,
+            length_before_writes: 0,
             access: Access::Read,
             run: Run::default(),
             is_huge: false,

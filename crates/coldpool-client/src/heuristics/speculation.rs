@@ -243,9 +243,12 @@ impl Speculation {
         let run_pages = match view.page_kind {
             PageKind::FreshHugeChunk => {
                 let start = (get_chunk_start(address) + CHUNK_SIZE).min(view.region.end);
-                let has_bypass =
-                    self.can_bypass && sequence.access != Access::Read && length >= MIN_HUGE_SEQUENCE_BYTES;
-                let window = if has_bypass { length.min(share_window(MAX_HUGE_WINDOW)) } else { 0 };
+                if sequence.access == Access::Read {
+                    sequence.length_before_writes = length + CHUNK_SIZE;
+                }
+                let written_bytes = length.saturating_sub(sequence.length_before_writes);
+                let has_bypass = self.can_bypass && written_bytes >= MIN_HUGE_SEQUENCE_BYTES;
+                let window = if has_bypass { written_bytes.min(share_window(MAX_HUGE_WINDOW)) } else { 0 };
                 sequence.unclaimed = start..(start + window).min(view.region.end);
                 return address..address;
             }

@@ -44,7 +44,7 @@ pub fn predict_pages(client: &mut ClientState, fault: &Fault, state: PageState) 
         },
         stored_bytes: (counts.evicted + counts.kept) * PAGE_SIZE,
         copy_bytes,
-        is_memory_short: core.is_memory_short(),
+        is_memory_short: !core.may_prefetch(),
         is_resident: &|addresses| shards.is_charged(addresses),
         count_evicted_pages: &|block| {
             region
@@ -95,7 +95,8 @@ pub fn extend_task(client: &mut ClientState, task: &mut FaultTask, prediction: &
         }
         None => run = address..address + PAGE_SIZE,
     }
-    let may_prefetch = client.try_reserve_with_margin(WorkerKind::Readahead.get_bytes()).is_some();
+    let may_prefetch = client.core.may_prefetch()
+        && client.try_reserve_with_margin(WorkerKind::Readahead.get_bytes()).is_some();
     client.speculation.claim_run(address, &run, may_prefetch);
 }
 

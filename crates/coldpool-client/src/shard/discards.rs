@@ -184,10 +184,9 @@ impl Discards {
     }
 
     /// Registers the bypassed chunks again, and uncharges the pages that the guest did not map.
-    pub fn end_bypass(&mut self, table: &mut PageTable) {
-        if let Some(chunks) = self.bypassed_chunks.take() {
-            self.register_chunks(table, &chunks);
-        }
+    /// Returns those chunks.
+    pub fn end_bypass(&mut self, table: &mut PageTable) -> Option<Addresses> {
+        self.bypassed_chunks.take().inspect(|chunks| self.register_chunks(table, chunks))
     }
 
     fn register_chunks(&mut self, table: &mut PageTable, chunks: &Addresses) {

@@ -99,10 +99,14 @@ impl Shard {
 
     /// See [`super::discards::Discards::begin_bypass`]. `_reservation` covers `chunks`.
     pub fn begin_bypass(&mut self, chunks: &Addresses, _reservation: &Reservation) {
+        self.end_bypass();
         self.discards.begin_bypass(&mut self.table, chunks);
     }
 
     pub fn end_bypass(&mut self) {
-        self.discards.end_bypass(&mut self.table);
+        // The guest may have only read a chunk, which maps the huge zero page.
+        if let Some(chunks) = self.discards.end_bypass(&mut self.table) {
+            self.find_zero_pages(&chunks);
+        }
     }
 }

@@ -21,7 +21,7 @@ impl Shard {
         self.zero_pages.add_pages(addresses, Instant::now());
     }
 
-    /// Records the zero pages that a new region maps already.
+    /// Records the zero pages that a new region, or a part of one that was bypassed, maps already.
     pub fn find_zero_pages(&mut self, region: &Addresses) {
         let runs = self.table.expect_region_mut(region.start).memory.list_zero_pages(region);
         runs.iter().for_each(|run| self.record_zero_pages(run));
