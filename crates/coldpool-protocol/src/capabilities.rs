@@ -15,6 +15,8 @@ impl Capabilities {
     pub const UNPOOLED_ADMISSION: Self = Self(1 << 5);
     /// The client can hold `MAX_HELD_SEGMENTS` segments.
     pub const WIDE_SEGMENT_SLOTS: Self = Self(1 << 9);
+    /// `RequestWriteCredit`, `WriteCredit` and `SegmentWritten`.
+    pub const WRITTEN_SEGMENTS: Self = Self(1 << 10);
     /// `SetDefaultMaxStall`, `SetMaxStall` and `PolicyReport`.
     pub const MAX_STALL: Self = Self(1 << 12);
     /// The client can move the records of its owned segments to its spill file, so its minimum omits them.
@@ -28,7 +30,8 @@ impl Capabilities {
         .union(Self::WIDE_SEGMENT_SLOTS)
         .union(Self::UNPOOLED_ADMISSION)
         .union(Self::MAX_STALL)
-        .union(Self::RECORD_SPILLING);
+        .union(Self::RECORD_SPILLING)
+        .union(Self::WRITTEN_SEGMENTS);
 
     pub const fn union(self, other: Self) -> Self {
         Self(self.0 | other.0)

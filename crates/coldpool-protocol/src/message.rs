@@ -6,7 +6,7 @@
 
 use std::fmt;
 
-use coldpool_segment::{DomainId, Fingerprint, PageIndex, SegmentId};
+use coldpool_segment::{BaseId, DomainId, FastCodec, Fingerprint, PageIndex, SegmentId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Announcement, Capabilities, ClientStatistics, ExtendedStatistics, MaxStall, VmName};
@@ -96,6 +96,37 @@ pub enum ClientMessage {
     },
     /// With [`Capabilities::MAX_STALL`], precedes the first `Report`, and any at which it has changed.
     PolicyReport(PolicyReport),
+    /// With [`Capabilities::WRITTEN_SEGMENTS`], like `RequestCredit`, but the answer to an isolated client can also be
+    /// `WriteCredit`. With `is_urgent` the VM is short of memory, and that answer waits for no other client.
+    RequestWriteCredit {
+        page_count: usize,
+        is_urgent: bool,
+    },
+    /// Spends and returns a `WriteCredit`. The service asks for the file when it compacts it.
+    SegmentWritten(WrittenSegment),
+}
+
+/// Permits an isolated client to write one segment of the fast tier, within its own allowance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteCredit {
+    pub max_segment_bytes: usize,
+    pub codec: FastCodec,
+    /// The client's share of the host's encoder threads.
+    pub thread_count: usize,
+    /// As in [`ServiceMessage::Incompressible`].
+    pub is_room_reserved: bool,
+}
+
+/// What a client claims about a segment that it has written.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrittenSegment {
+    pub id: SegmentId,
+    pub size: usize,
+    pub page_count: usize,
+    /// Includes the unused indexes.
+    pub index_count: usize,
+    /// The bases that it refers to, and the bytes that each saves.
+    pub bases: Vec<(BaseId, usize)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -209,6 +240,8 @@ pub enum ServiceMessage {
     SetDefaultMaxStall(Option<MaxStall>),
     /// Like `SetPolicy`, for the VM's own objective. It needs [`Capabilities::MAX_STALL`].
     SetMaxStall(MaxStall),
+    /// Answers `RequestWriteCredit`, after the bases of the client's domain. Answered by `SegmentWritten` or `ReturnCredit`.
+    WriteCredit(WriteCredit),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

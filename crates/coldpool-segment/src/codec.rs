@@ -23,7 +23,7 @@ use coldpool_linux::mapping::MappedArray;
 use serde::{Deserialize, Serialize};
 use zstd::zstd_safe::{CCtx, find_frame_compressed_size};
 
-pub use self::compressor::PageCompressor;
+pub(crate) use self::compressor::Compressor;
 pub(crate) use self::decompressor::Decompressor;
 pub(crate) use self::references::{BlockLayout, Reference, apply_delta, split_base_ids};
 use crate::{BaseLocation, MAX_BLOCK_PAGES, PAGE_SIZE, Page};

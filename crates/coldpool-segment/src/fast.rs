@@ -1,15 +1,20 @@
 //! The fast tier: records that cost little to encode and depend on no other record.
 
-use zstd::zstd_safe::{CCtx, CParameter};
+use std::io;
 
-use crate::codec::Decompressor;
+use serde::{Deserialize, Serialize};
+
+use crate::byte_buffer::ByteBuffer;
+use crate::codec::{Compressor, Decompressor};
 use crate::{PAGE_SIZE, Page, Record, RecordKind};
 
 /// A page that LZ4 leaves this large is tried with zstd, whose entropy coder halves hexadecimal text, for example.
 const MAX_LZ4_BYTES: usize = PAGE_SIZE / 8 * 7;
+/// LZ4 checks no bounds if its worst case fits.
+const OUTPUT_BYTES: usize = PAGE_SIZE + 64;
 
 /// How eviction encodes pages, from the fastest to the smallest. `journal/page-records.md` has the size and time of each.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum FastCodec {
     Lz4,
     /// For pages that have no room for the larger records of LZ4.
@@ -21,18 +26,22 @@ pub enum FastCodec {
 
 pub struct FastEncoder {
     codec: FastCodec,
-    context: CCtx<'static>,
-    buffer: Vec<u8>,
+    compressor: Compressor,
+    buffer: ByteBuffer,
 }
 
 impl FastEncoder {
     pub fn new(codec: FastCodec) -> Self {
-        let mut context = CCtx::create();
-        for parameter in [CParameter::CompressionLevel(1), CParameter::ContentSizeFlag(false)] {
-            context.set_parameter(parameter).expect("the zstd parameters are constants in their range");
-        }
-        // LZ4 checks no bounds if its worst case fits.
-        Self { codec, context, buffer: vec![0; PAGE_SIZE + 64] }
+        let [workspace, buffer] =
+            [Compressor::get_workspace_bytes(), OUTPUT_BYTES].map(|bytes| ByteBuffer::Heap(vec![0; bytes]));
+        Self { codec, compressor: Compressor::new(workspace), buffer }
+    }
+
+    /// Like [`Self::new`], but no core dump includes the bytes of a page.
+    pub fn map(codec: FastCodec) -> io::Result<Self> {
+        let [workspace, buffer] =
+            [Compressor::get_workspace_bytes(), OUTPUT_BYTES].map(|bytes| ByteBuffer::map(bytes, bytes));
+        Ok(Self { codec, compressor: Compressor::new(workspace?), buffer: buffer? })
     }
 
     pub fn encode_page<'a>(&'a mut self, page: &'a Page) -> Record<'a> {
@@ -42,9 +51,9 @@ impl FastEncoder {
         {
             return Record::new(RecordKind::Lz4, &self.buffer[..length]);
         }
-        match self.context.compress2(&mut self.buffer[..], page) {
-            Ok(length) => Record::new(RecordKind::Zstd, &self.buffer[..length]).or_raw(page),
-            Err(_) => Record::new(RecordKind::Raw, page),
+        match self.compressor.compress(&mut self.buffer, page) {
+            Some(length) => Record::new(RecordKind::Zstd, &self.buffer[..length]).or_raw(page),
+            None => Record::new(RecordKind::Raw, page),
         }
     }
 }

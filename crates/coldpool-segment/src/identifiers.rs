@@ -29,6 +29,8 @@ pub struct SegmentId(pub u64);
     Immutable,
     KnownLayout,
     Unaligned,
+    Serialize,
+    Deserialize,
 )]
 #[repr(transparent)]
 pub struct BaseId(pub [u8; 8]);

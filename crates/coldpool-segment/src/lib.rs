@@ -2,9 +2,11 @@
 //! public bases that its pages may refer to.
 
 mod base;
+mod byte_buffer;
 mod codec;
 mod copying;
 pub mod dense;
+mod draft;
 mod fast;
 mod format;
 mod identifiers;
@@ -19,11 +21,12 @@ mod writer;
 
 pub use base::{
     BASE_FORMAT_VERSION, Base, BaseBuilder, BaseCodec, BaseError, BaseHeader, BaseLocation, BaseMatcher,
-    BasePageEncoder, EncodedBasePage, MAX_BASE_PAGES, MAX_BASES,
+    BasePageEncoder, BaseProposer, EncodedBasePage, MAX_BASE_PAGES, MAX_BASES, ProposedPage,
 };
-pub use codec::{BlockDecoder, BlockEncoder, DecodeError, Encoding, EncodingSet, PageCompressor};
+pub use codec::{BlockDecoder, BlockEncoder, DecodeError, Encoding, EncodingSet};
 pub use copying::{CopySource, RecordCopier, Retention};
 pub use dense::{DenseEncoder, MAX_DECODED_RECORDS, MAX_REFERENCES, Reference, References};
+pub use draft::{DraftEncoder, SegmentDraft};
 pub use fast::{FastCodec, FastEncoder};
 pub use format::{
     BlockEntry, FormatError, GROUP_PAGES, HEADER_SIZE, Header, MAX_BLOCK_PAGES, MAX_SEGMENT_PAGES,

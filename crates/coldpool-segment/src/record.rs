@@ -10,6 +10,7 @@ use twox_hash::XxHash3_64;
 use zerocopy::little_endian::{U16, U32};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+use crate::byte_buffer::ByteBuffer;
 use crate::{
     BaseId, BaseLocation, GROUP_PAGES, MAX_REFERENCES, PAGE_SIZE, Page, PageIndex, Reference, References,
 };
@@ -81,21 +82,22 @@ impl<'a> Record<'a> {
         &self,
         index: PageIndex,
         mut get_position: impl FnMut(BaseId) -> Result<u8, E>,
-        output: &mut Vec<u8>,
+        output: &mut ByteBuffer,
     ) -> Result<Descriptor, E> {
         let start = output.len();
         for reference in &self.references {
             match reference {
-                Reference::Segment(page) => output.extend(&page.0.to_be_bytes()[1..]),
+                Reference::Segment(page) => output.extend_from_slice(&page.0.to_be_bytes()[1..]),
                 Reference::Base(BaseLocation { base, page }) => {
-                    output.push(FIRST_BASE_TAG + get_position(*base)?);
-                    output.extend(&page.0.to_be_bytes()[1..]);
+                    output.extend_from_slice(&[FIRST_BASE_TAG + get_position(*base)?]);
+                    output.extend_from_slice(&page.0.to_be_bytes()[1..]);
                 }
             }
         }
         output.extend_from_slice(self.payload);
         let descriptor = Descriptor::new(self.kind, self.references.len(), output.len() - start);
-        output.extend(compute_checksum(index, descriptor, &output[start..]));
+        let checksum = compute_checksum(index, descriptor, &output[start..]);
+        output.extend_from_slice(&checksum);
         Ok(descriptor)
     }
 

@@ -2,18 +2,20 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use coldpool_linux::memfd::SealedFile;
 use zerocopy::IntoBytes;
 use zerocopy::little_endian::U32;
 
+use crate::byte_buffer::ByteBuffer;
 use crate::codec::split_base_ids;
 use crate::format::narrow_offset;
 use crate::record::{Descriptor, GroupEntry, MAX_SEGMENT_BASES};
 use crate::{
     Base, BaseId, BlockEntry, DomainId, Encoding, EncodingSet, Fingerprint, GROUP_PAGES, HEADER_SIZE, Header,
-    MAX_SEGMENT_PAGES, PageIndex, Record, Reference, SegmentFormat, SegmentId,
+    MAX_RECORD_SIZE, MAX_SEGMENT_PAGES, PageIndex, ProposedPage, Record, Reference, SegmentFormat, SegmentId,
 };
 
 /// Writers of one file exclude each other in the kernel, so an appender collects this much for one call.
@@ -112,12 +114,23 @@ impl<S: SegmentSink> SegmentWriter<S> {
     }
 }
 
+impl SegmentWriter {
+    /// Like [`Self::finish`], and then seals the file, which is a memfd.
+    pub fn seal(self, domain_id: DomainId, is_recompressed: bool) -> io::Result<SealedFile> {
+        let id = SegmentId(self.sink.metadata()?.ino());
+        let (file, header) = self.finish(id, domain_id, is_recompressed)?;
+        // Frees the rest of the last huge page, if tmpfs uses those.
+        file.set_len(header.get_size() as u64)?;
+        SealedFile::seal(file)
+    }
+}
+
 /// Collects the records or blocks of consecutive page indexes for one [`SegmentWriter`].
 #[derive(Default)]
 pub struct Appender {
     /// The index of the first page that has not been flushed.
     first_index: usize,
-    bytes: Vec<u8>,
+    bytes: ByteBuffer,
     fingerprints: Vec<Fingerprint>,
     descriptors: Vec<Descriptor>,
     /// Each block's encoding, size and page count.
@@ -137,6 +150,24 @@ impl Appender {
         Self { first_index: group_index * GROUP_PAGES, bases, ..Self::default() }
     }
 
+    /// Like [`Self::new`] with group 0, but only for records, and no core dump includes them.
+    pub fn map(bases: &[Arc<Base>]) -> io::Result<Self> {
+        Ok(Self {
+            bytes: ByteBuffer::map(FLUSH_BYTES + GROUP_PAGES * MAX_RECORD_SIZE, 0)?,
+            ..Self::new(0, bases)
+        })
+    }
+
+    /// Flushes, and gives the next page `index`, which is the first of a group.
+    pub fn continue_at<S: SegmentSink>(
+        &mut self,
+        writer: &SegmentWriter<S>,
+        index: PageIndex,
+    ) -> io::Result<()> {
+        assert!(index.to_usize().is_multiple_of(GROUP_PAGES));
+        self.flush(writer).map(|()| self.first_index = index.to_usize())
+    }
+
     pub fn get_next_index(&self) -> PageIndex {
         PageIndex::from_usize(self.first_index + self.fingerprints.len())
     }
@@ -152,6 +183,28 @@ impl Appender {
         writer: &SegmentWriter<S>,
         record: &Record<'_>,
         fingerprint: Fingerprint,
+    ) -> io::Result<PageIndex> {
+        self.append_with_saving(writer, record, fingerprint, Base::get_stored_size)
+    }
+
+    /// Like [`Self::append_record`] for a page that equals `page`, without a read of its base.
+    pub fn append_base_page<S: SegmentSink>(
+        &mut self,
+        writer: &SegmentWriter<S>,
+        page: ProposedPage,
+        fingerprint: Fingerprint,
+    ) -> io::Result<PageIndex> {
+        self.append_with_saving(writer, &Record::from_base_page(page.location), fingerprint, |_, _| {
+            page.stored_size
+        })
+    }
+
+    fn append_with_saving<S: SegmentSink>(
+        &mut self,
+        writer: &SegmentWriter<S>,
+        record: &Record<'_>,
+        fingerprint: Fingerprint,
+        get_stored_size: impl Fn(&Base, PageIndex) -> usize,
     ) -> io::Result<PageIndex> {
         assert_eq!(writer.format, SegmentFormat::Records);
         let index = self.get_next_index();
@@ -169,7 +222,7 @@ impl Appender {
         }) && let Some((base, saved_bytes)) =
             self.bases.iter_mut().find(|(base, _)| base.get_id() == location.base)
         {
-            *saved_bytes += base.get_stored_size(location.page).saturating_sub(record.get_size());
+            *saved_bytes += get_stored_size(base, location.page).saturating_sub(record.get_size());
         }
         self.fingerprints.push(fingerprint);
         self.flush_if_full(writer).map(|()| index)
@@ -200,6 +253,9 @@ impl Appender {
 
     /// Writes what has been collected. The remaining indexes of the last group stay unused.
     pub fn flush<S: SegmentSink>(&mut self, writer: &SegmentWriter<S>) -> io::Result<()> {
+        if self.fingerprints.is_empty() {
+            return Ok(());
+        }
         self.fingerprints.resize(self.fingerprints.len().next_multiple_of(GROUP_PAGES), Fingerprint::UNUSED);
         let (end_index, entry_size) =
             (self.first_index + self.fingerprints.len(), writer.format.get_entry_size());

@@ -3,6 +3,7 @@
 //! The caller does whatever no worker takes, so nothing depends on a worker's start. `journal/parallel-eviction.md`
 //! has the measurements.
 
+use coldpool_linux::process::run_and_erase;
 use coldpool_linux::sync::Mutex;
 
 use super::shared::Shared;
@@ -47,6 +48,6 @@ pub fn run_in_parallel<I: Iterator + Send>(
     if shared.lock().workers.begin_bulk_task(worker_count) {
         shared.fault_poller.wake_worker();
     }
-    shared.bulk_task.run_task(worker_count, &|| consume(&queue));
+    shared.bulk_task.run_task(worker_count, &|| run_and_erase(|| consume(&queue)));
     shared.lock().workers.end_bulk_task();
 }

@@ -53,6 +53,12 @@ impl BaseTable {
         entries.max_by_key(|entry| !entry.is_retired).map(|entry| entry.base.clone() as Arc<Base>)
     }
 
+    /// The bases that new segments may refer to.
+    pub fn list_current_bases(&self) -> Vec<Arc<Base>> {
+        let entries = self.entries.iter().filter(|entry| !entry.is_retired);
+        entries.map(|entry| entry.base.clone() as Arc<Base>).collect()
+    }
+
     pub fn sum_bytes(&self) -> usize {
         self.entries.iter().map(|entry| entry.base.get_source().get_size()).sum()
     }

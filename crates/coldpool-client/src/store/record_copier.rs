@@ -2,7 +2,7 @@
 
 use std::io;
 
-use coldpool_segment::{PAGE_SIZE, PageCompressor, PageIndex, PageReader, Record, RecordKind};
+use coldpool_segment::{FastCodec, FastEncoder, PAGE_SIZE, PageIndex, PageReader, Record, RecordKind};
 
 use super::packed_slot::{SlotPacker, is_packable};
 use super::segment_table::{ChecksumKey, SegmentError, ValidatedSegment};
@@ -10,7 +10,7 @@ use super::segment_table::{ChecksumKey, SegmentError, ValidatedSegment};
 pub struct RecordCopier {
     key: ChecksumKey,
     reader: PageReader,
-    compressor: PageCompressor,
+    compressor: FastEncoder,
     pub packer: SlotPacker,
 }
 
@@ -19,7 +19,7 @@ impl RecordCopier {
         Ok(Self {
             key,
             reader: PageReader::new()?,
-            compressor: PageCompressor::new()?,
+            compressor: FastEncoder::map(FastCodec::Zstd)?,
             packer: SlotPacker::new()?,
         })
     }

@@ -72,6 +72,10 @@ impl ValidatedSegment {
         self.header.get_id()
     }
 
+    pub fn get_header(&self) -> &Header {
+        &self.header
+    }
+
     /// The average size of one page in the segment.
     pub fn get_page_cost(&self) -> usize {
         self.file.get_size() / self.header.get_index_count().max(1)

@@ -89,6 +89,14 @@ pub fn list_client_messages() -> Vec<ClientMessage> {
             max_stall: Some(0.02.try_into().unwrap()),
             working_set_bytes: Some(1 << 20),
         }),
+        RequestWriteCredit { page_count: 4096, is_urgent: true },
+        SegmentWritten(WrittenSegment {
+            id: SEGMENT,
+            size: 8192,
+            page_count: 7,
+            index_count: 8,
+            bases: vec![(coldpool_segment::BaseId([9; 8]), 1000)],
+        }),
     ]
 }
 
@@ -133,6 +141,12 @@ pub fn list_service_messages() -> Vec<ServiceMessage> {
         Incompressible { is_room_reserved: true },
         SetDefaultMaxStall(Some(0.02.try_into().unwrap())),
         SetMaxStall(0.02.try_into().unwrap()),
+        WriteCredit(coldpool_protocol::WriteCredit {
+            max_segment_bytes: 1 << 20,
+            codec: coldpool_segment::FastCodec::Zstd,
+            thread_count: 3,
+            is_room_reserved: true,
+        }),
     ]);
     messages
 }

@@ -9,9 +9,11 @@ mod codec;
 mod format;
 mod index;
 mod matcher;
+mod proposer;
 
 use std::fs::File;
 use std::io::{self, Read, Seek};
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -23,8 +25,9 @@ use format::{PageEntry, compute_checksum};
 use index::Bucket;
 pub(crate) use index::Features;
 pub use matcher::BaseMatcher;
+pub use proposer::{BaseProposer, ProposedPage};
 use ring::digest::{Context, SHA256};
-use zerocopy::IntoBytes;
+use zerocopy::{FromZeros, IntoBytes};
 
 use crate::codec::Decompressor;
 use crate::reader::read_value;
@@ -208,6 +211,16 @@ impl<S: SegmentSource + ?Sized> Base<S> {
 
     fn read_entry(&self, index: PageIndex) -> Option<PageEntry> {
         read_value(&self.source, self.header.get_entry_offset(index)?).ok()
+    }
+
+    /// Replaces `entries` with those of `indexes` that exist, or with none if they cannot be read.
+    fn read_entries(&self, indexes: Range<usize>, entries: &mut Vec<PageEntry>) {
+        let count = indexes.end.min(self.header.get_page_count()).saturating_sub(indexes.start);
+        entries.resize(count, PageEntry::new_zeroed());
+        let offset = self.header.get_entry_offset(PageIndex::from_usize(indexes.start));
+        if offset.is_none_or(|offset| self.source.read_bytes(offset, entries.as_mut_bytes()).is_err()) {
+            entries.clear();
+        }
     }
 
     fn read_bucket(&self, key: u64) -> Bucket {

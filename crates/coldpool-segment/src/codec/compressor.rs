@@ -1,51 +1,56 @@
-//! A zstd compression context outside the heap: it keeps literals, which no core dump may include.
+//! A zstd context that compresses single pages at level 1, in a workspace that its owner chooses.
 
-use std::io;
+use zstd::zstd_safe::zstd_sys::{self, ZSTD_cParameter};
 
-use coldpool_linux::mapping::MappedArray;
-use zstd::zstd_safe::zstd_sys;
+use crate::byte_buffer::ByteBuffer;
+use crate::{PAGE_SIZE, Page};
 
-use crate::{PAGE_SIZE, Page, Record, RecordKind};
+const LEVEL: i32 = 1;
 
-const COMPRESSION_LEVEL: i32 = 1;
-
-/// Encodes records of the fast tier in a VM's process. The context needs no destructor.
-pub struct PageCompressor {
-    workspace: MappedArray<u8>,
-    output: MappedArray<u8>,
+/// The context occupies the start of the workspace, and needs no destructor.
+pub(crate) struct Compressor {
+    workspace: ByteBuffer,
 }
 
-impl PageCompressor {
-    pub fn new() -> io::Result<Self> {
-        // SAFETY: both calls compute a value from their arguments.
-        let workspace_size = unsafe {
-            let parameters = zstd_sys::ZSTD_getCParams(COMPRESSION_LEVEL, PAGE_SIZE as u64, 0);
-            zstd_sys::ZSTD_estimateCCtxSize_usingCParams(parameters)
-        };
-        let mut workspace = MappedArray::<u8>::new(workspace_size)?;
-        // SAFETY: the call writes only to the workspace, which is page-aligned and never moves.
-        let context =
-            unsafe { zstd_sys::ZSTD_initStaticCCtx(workspace.as_mut_ptr().cast(), workspace.len()) };
-        assert_eq!(context.cast(), workspace.as_mut_ptr());
-        Ok(Self { workspace, output: MappedArray::new(PAGE_SIZE)? })
+impl Compressor {
+    pub fn get_workspace_bytes() -> usize {
+        // SAFETY: the calls take and return only values.
+        unsafe {
+            zstd_sys::ZSTD_estimateCCtxSize_usingCParams(zstd_sys::ZSTD_getCParams(
+                LEVEL,
+                PAGE_SIZE as u64,
+                0,
+            ))
+        }
     }
 
-    pub fn encode_page<'a>(&'a mut self, page: &'a Page) -> Record<'a> {
+    /// # Panics
+    /// If `workspace` has fewer than [`Self::get_workspace_bytes`].
+    pub fn new(mut workspace: ByteBuffer) -> Self {
+        assert!(workspace.len() >= Self::get_workspace_bytes());
+        // SAFETY: the calls write only to the workspace, whose bytes never move. The first checks their alignment.
+        unsafe {
+            let context = zstd_sys::ZSTD_initStaticCCtx(workspace.as_mut_ptr().cast(), workspace.len());
+            assert_eq!(context.cast(), workspace.as_mut_ptr());
+            zstd_sys::ZSTD_CCtx_setParameter(context, ZSTD_cParameter::ZSTD_c_compressionLevel, LEVEL);
+            zstd_sys::ZSTD_CCtx_setParameter(context, ZSTD_cParameter::ZSTD_c_contentSizeFlag, 0);
+        }
+        Self { workspace }
+    }
+
+    /// Returns the length of the frame, or `None` if it does not fit in `output`.
+    pub fn compress(&mut self, output: &mut [u8], page: &Page) -> Option<usize> {
         // SAFETY: `new` initialized the context, and the call stays within the lengths of both slices.
         let length = unsafe {
-            zstd_sys::ZSTD_compressCCtx(
+            zstd_sys::ZSTD_compress2(
                 self.workspace.as_mut_ptr().cast(),
-                self.output.as_mut_ptr().cast(),
-                self.output.len(),
+                output.as_mut_ptr().cast(),
+                output.len(),
                 page.as_ptr().cast(),
                 page.len(),
-                COMPRESSION_LEVEL,
             )
         };
         // An error code is a small negative number.
-        match self.output.get(..length) {
-            Some(frame) => Record::new(RecordKind::Zstd, frame).or_raw(page),
-            None => Record::new(RecordKind::Raw, page),
-        }
+        (length <= output.len()).then_some(length)
     }
 }

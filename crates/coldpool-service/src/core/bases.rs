@@ -218,16 +218,27 @@ impl Bases {
         outbox: &mut Outbox,
     ) -> Result<(), Refusal> {
         let ids: Option<Vec<_>> = bases.iter().map(|base| self.find_copy(*base)).collect();
-        for id in
-            ids.ok_or_else(|| RefusalReason::Internal.with_detail("a base of the answer is not loaded"))?
-        {
+        let ids =
+            ids.ok_or_else(|| RefusalReason::Internal.with_detail("a base of the answer is not loaded"))?;
+        self.deliver_copies(client, ids, registry, outbox);
+        Ok(())
+    }
+
+    /// Like [`Self::deliver_bases`], for open copies.
+    pub fn deliver_copies(
+        &mut self,
+        client: ClientKey,
+        ids: Vec<SegmentId>,
+        registry: &Registry,
+        outbox: &mut Outbox,
+    ) {
+        for id in ids {
             let holder = self.get_holder(id, client);
             if !std::mem::replace(&mut holder.is_confirmed, true) || holder.is_retired {
                 self.write_record(client, registry, outbox);
                 self.announce_copy(client, id, Some(Attachment::Base(id)), registry, outbox);
             }
         }
-        Ok(())
     }
 
     fn get_holder(&mut self, id: SegmentId, client: ClientKey) -> &mut Holder {

@@ -144,6 +144,8 @@ pub enum Action {
     Fetch {
         connection: ConnectionKey,
         identity: DomainId,
+        /// The client may have written the files itself.
+        is_owned: bool,
         segments: Vec<(SegmentId, SegmentKey)>,
     },
     Disconnect {

@@ -24,7 +24,7 @@ use coldpool_protocol::{
     Capabilities, ClientId, ClientMessage, EvictionMode, MAX_HELD_SEGMENTS, MAX_REASON_LENGTH, Refusal,
     RefusalReason, Report, ServiceMessage, SpillPolicy, VmCommand, is_control_character,
 };
-use coldpool_segment::{DomainId, SegmentId};
+use coldpool_segment::{BaseId, DomainId, SegmentId};
 
 pub use self::bases::get_base_record_id;
 use self::bases::{Bases, EncodingJob};
@@ -34,7 +34,7 @@ pub use self::compaction::{DuplicateSearch, Score, Tolerance};
 use self::deadlines::Deadlines;
 pub use self::event::*;
 use self::membership::{Hello, Membership, build_record, find_returning_client};
-use self::publication::{Publication, Request};
+use self::publication::{CreditRequest, Publication, Request};
 use self::registry::{Phase, Registry};
 pub use self::spill_disk::DISK_TIMEOUT;
 use self::spill_disk::SpillDisk;
@@ -129,11 +129,17 @@ impl Context {
         let base_ids: BTreeSet<_> = base_ids.copied().collect();
         bases.deliver_bases(client, &base_ids, registry, outbox)?;
         let ids = store.deliver_segments(client, keys, &new_keys, outbox);
+        self.mark_obsolete_segments(client, base_ids);
+        Ok(ids)
+    }
+
+    /// Follows a new segment of `client` that refers to `base_ids`, which may have been retired since its encoding.
+    fn mark_obsolete_segments(&mut self, client: ClientKey, base_ids: impl IntoIterator<Item = BaseId>) {
+        let Self { registry, store, bases, .. } = self;
         base_ids
             .into_iter()
             .filter(|id| bases.is_retired(*id, client, registry))
             .for_each(|id| store.mark_obsolete_segments(client, id));
-        Ok(ids)
     }
 
     fn log(&mut self, domain: DomainId, text: impl Display) {
@@ -538,7 +544,14 @@ impl Core {
             }
             ClientMessage::RequestSpillFile => self.spill_disk.request_file(connection, context),
             ClientMessage::RequestCredit { page_count } => {
-                self.publication.request_credit(client, page_count, context)?
+                self.publication.request_credit(client, CreditRequest::new(page_count), context)?
+            }
+            ClientMessage::RequestWriteCredit { page_count, is_urgent } => {
+                let request = CreditRequest { page_count, can_write: true, is_urgent };
+                self.publication.request_credit(client, request, context)?
+            }
+            ClientMessage::SegmentWritten(segment) => {
+                self.publication.record_written_segment(client, segment, context)?
             }
             ClientMessage::Publish { fingerprints, segment_reservation_bytes, may_deduplicate } => {
                 let is_lost = !matches!(inspection, Inspection::Request);

@@ -475,7 +475,9 @@ impl Registry {
         }
         match message {
             ServiceMessage::Refused(refusal) => session.publication_refusal = Some(refusal.clone()),
-            ServiceMessage::Published { .. } => session.publication_refusal = None,
+            ServiceMessage::Published { .. } | ServiceMessage::WriteCredit(_) => {
+                session.publication_refusal = None
+            }
             ServiceMessage::Command(_) | ServiceMessage::SetPolicy(_) | ServiceMessage::SetMaxStall(_) => {
                 session.sent_command_count += 1;
                 session.publication_refusal = None;

@@ -51,10 +51,10 @@ impl Service {
                     }
                 }
             }
-            Action::Fetch { connection, identity, segments } => {
+            Action::Fetch { connection, identity, is_owned, segments } => {
                 let message =
                     ServiceMessage::FetchSegments { segments: segments.iter().map(|(id, _)| *id).collect() };
-                self.sockets.get_connection(connection)?.fetch = Some((identity, segments));
+                self.sockets.get_connection(connection)?.fetch = Some((identity, is_owned, segments));
                 self.sockets.send_message(connection, &message, Vec::new());
             }
             Action::Disconnect { connection, refusal } => {

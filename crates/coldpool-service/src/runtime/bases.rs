@@ -8,7 +8,7 @@ use std::sync::Arc;
 use coldpool_linux::memfd::SealedFile;
 use coldpool_segment::{Base, BaseError, SegmentId, SegmentSource};
 
-use super::segment_file::{SegmentFile, measure_own_file};
+use super::segment_file::{SegmentFile, check_file_owner, measure_file};
 use super::workers::{Mailbox, Workers};
 use crate::core::{BaseInfo, Event};
 
@@ -58,7 +58,8 @@ impl BaseFiles {
     /// Keeps the bases among a client's `descriptors` until [`Self::drop_offered_copies`], and describes them.
     pub fn offer_copies(&mut self, descriptors: &[OwnedFd]) -> Vec<(SegmentId, BaseInfo)> {
         let open_base = |file: SealedFile| {
-            let size = measure_own_file(&file).map(|_| file.get_size()).ok()?;
+            let size =
+                check_file_owner(&file).and_then(|()| measure_file(&file)).map(|_| file.get_size()).ok()?;
             Base::open(file, size).ok()
         };
         let bases = descriptors.iter().filter_map(SegmentFile::reopen).filter_map(open_base);

@@ -14,7 +14,7 @@ use coldpool_segment::{DomainId, PAGE_SIZE, SegmentId};
 
 use super::Service;
 use super::processes::is_privileged;
-use super::segment_file::SegmentFile;
+use super::segment_file::{SegmentFile, check_file_owner};
 use super::sockets::LISTENER_KEY;
 use crate::core::{ConnectionKey, Event, Inspection, Peer, check_protocol};
 
@@ -172,7 +172,7 @@ impl Service {
             }
             ClientMessage::Segments => {
                 let (domain, fetch, mut files) = (connection.domain, connection.fetch.take(), Vec::new());
-                let Some((identity, keys)) = fetch else {
+                let Some((identity, is_owned, keys)) = fetch else {
                     return check_protocol(false, "Segments must answer FetchSegments")
                         .map(|()| Inspection::None);
                 };
@@ -182,7 +182,8 @@ impl Service {
                     else {
                         continue;
                     };
-                    match SegmentFile::open(file, identity) {
+                    let is_acceptable = if is_owned { Ok(()) } else { check_file_owner(&file) };
+                    match is_acceptable.and_then(|()| SegmentFile::open(file, identity)) {
                         Ok(file) => files.push((*key, self.segments.insert_file(*key, file))),
                         Err(error) => self.log.write_vm_line(
                             self.sockets.get_domain_name(domain).clone(),

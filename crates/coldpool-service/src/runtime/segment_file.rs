@@ -90,18 +90,25 @@ impl SegmentView<'_> {
     }
 }
 
-/// Returns the RAM that `file` occupies. No service has made a file of an unprivileged other user, and mapping a sparse
-/// one would allocate, so both are refused.
-pub fn measure_own_file(file: &SealedFile) -> io::Result<usize> {
-    let metadata = file.get_file().metadata()?;
-    let allocated_bytes = usize::try_from(metadata.blocks() * 512).map_err(io::Error::other)?;
-    if !is_privileged(metadata.uid()) || allocated_bytes < file.get_size() {
-        return Err(io::Error::other("the file is sparse or belongs to another user"));
+/// Refuses the file of an unprivileged other user, which no service has made.
+pub fn check_file_owner(file: &SealedFile) -> io::Result<()> {
+    match is_privileged(file.get_file().metadata()?.uid()) {
+        true => Ok(()),
+        false => Err(io::Error::other("the file belongs to another user")),
+    }
+}
+
+/// Returns the RAM that `file` occupies. Mapping a sparse one would allocate, so that is refused.
+pub fn measure_file(file: &SealedFile) -> io::Result<usize> {
+    let allocated_bytes =
+        usize::try_from(file.get_file().metadata()?.blocks() * 512).map_err(io::Error::other)?;
+    if allocated_bytes < file.get_size() {
+        return Err(io::Error::other("the file is sparse"));
     }
     Ok(allocated_bytes)
 }
 
-/// Returns a new description of `file`, or a duplicate if a service of root made it, whose files only root can open.
+/// Returns a new description of `file`, or a duplicate if the service may not open it: only its maker and root can.
 pub fn reopen_file(file: &SealedFile) -> io::Result<OwnedFd> {
     file.reopen().or_else(|error| match error.kind() {
         io::ErrorKind::PermissionDenied => Ok(file.get_file().try_clone()?.into()),
@@ -135,7 +142,7 @@ impl SegmentFile {
     ) -> io::Result<Self> {
         let id = SegmentId(file.get_inode_number());
         let header = read_header(file.get_file(), file.get_size(), id, identity).map_err(io::Error::other)?;
-        let allocated_bytes = measure_own_file(&file)?;
+        let allocated_bytes = measure_file(&file)?;
         Ok(Self {
             base_ids: read_base_ids(&file, &header)?,
             base_savings: read_base_savings(&file, &header)?,

@@ -1,13 +1,12 @@
 //! Writes pages into a new segment in the fast tier, and seals segments.
 
 use std::io;
-use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
 use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_segment::{
     Appender, Base, BaseLocation, BaseMatcher, BlockEncoder, DenseEncoder, DomainId, EncodingSet, FastCodec,
-    FastEncoder, Fingerprint, GROUP_PAGES, Page, Record, SegmentFormat, SegmentId, SegmentWriter,
+    FastEncoder, Fingerprint, GROUP_PAGES, Page, Record, SegmentFormat, SegmentWriter,
 };
 
 /// Limit on the pages that a worker holds at once.
@@ -23,11 +22,7 @@ pub fn seal_writer(
     identity: DomainId,
     is_recompressed: bool,
 ) -> io::Result<SealedFile> {
-    let id = SegmentId(writer.get_sink().metadata()?.ino());
-    let (file, header) = writer.finish(id, identity, is_recompressed)?;
-    // Frees the rest of the last huge page, if tmpfs uses those.
-    file.set_len(header.get_size() as u64)?;
-    SealedFile::seal(file)
+    writer.seal(identity, is_recompressed)
 }
 
 /// Returns those of `items` whose page no base has.

@@ -73,12 +73,14 @@ pub struct Connection {
     is_closing: bool,
     /// Nothing more may be sent, and the core is about to hear of that.
     pub has_failed: bool,
-    /// The identity and the segments of the unanswered `FetchSegments`.
-    pub fetch: Option<(DomainId, Vec<(SegmentId, SegmentKey)>)>,
+    /// The fields of the `Action::Fetch` that has no answer yet.
+    pub fetch: Option<Fetch>,
     pub new_spill_file: Option<SpillFile>,
     /// Kept until the peer has read its duplicate, so that the event loop is never the last to close it.
     pub sent_spill_file: Option<SpillFile>,
 }
+
+type Fetch = (DomainId, bool, Vec<(SegmentId, SegmentKey)>);
 
 impl Connection {
     pub fn get_queue_length(&self) -> usize {

@@ -337,8 +337,11 @@ impl Host {
             _ if !vm.is_running || vm.is_paused => {}
             Some(_) if vm.inbox.is_empty() => {}
             Some(connection) => {
+                let kernel = self.kernel.clone();
                 self.update_vm(index, |vm| {
-                    std::mem::take(&mut vm.inbox).into_iter().for_each(|packet| vm.handle_message(packet))
+                    std::mem::take(&mut vm.inbox)
+                        .into_iter()
+                        .for_each(|packet| vm.handle_message(packet, &kernel))
                 });
                 let vm = &self.vms[index];
                 self.owner_identities.extend(

@@ -26,6 +26,7 @@ pub struct File {
     pub pages: Arc<Vec<Fingerprint>>,
     pub size: usize,
     pub is_recompressed: bool,
+    pub encodings: Cell<EncodingSet>,
     is_owned: Cell<bool>,
     /// The trust domain of its first holder.
     pub tenant: Cell<Option<usize>>,
@@ -50,6 +51,7 @@ impl Kernel {
             pages,
             size,
             is_recompressed,
+            encodings: Cell::new(EncodingSet::REQUIRED),
             is_owned: Cell::new(false),
             tenant: Cell::new(None),
             kernel,
@@ -69,7 +71,7 @@ impl File {
         SegmentInfo {
             id,
             size,
-            encodings: EncodingSet::REQUIRED,
+            encodings: self.encodings.get(),
             is_recompressed,
             fingerprints: self.pages.clone(),
             base_ids: Vec::new(),

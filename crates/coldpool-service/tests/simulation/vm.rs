@@ -9,7 +9,7 @@ use coldpool_protocol::*;
 use coldpool_segment::{DomainId, EncodingSet, Fingerprint, PageIndex, SegmentId, get_max_segment_size};
 use coldpool_service::core::ConnectionKey;
 
-use crate::kernel::File;
+use crate::kernel::{File, Kernel, STORED_PAGE_BYTES};
 
 pub const REGION_BYTES: usize = 32 << 20;
 /// Only these pages are tracked one by one. The rest of the guest is a number of bytes.
@@ -146,7 +146,11 @@ impl Vm {
         let batch: Vec<_> = resident.map(|(index, page)| (index, page.content)).collect();
         if self.is_established && self.footprint.region_bytes > 0 && self.batch.is_none() && !batch.is_empty()
         {
-            self.send(ClientMessage::RequestCredit { page_count: batch.len() });
+            let (page_count, is_urgent) = (batch.len(), self.footprint.spilled_bytes > 0);
+            self.send(match self.capabilities.contains(Capabilities::WRITTEN_SEGMENTS) {
+                true => ClientMessage::RequestWriteCredit { page_count, is_urgent },
+                false => ClientMessage::RequestCredit { page_count },
+            });
             self.batch = Some(batch);
         }
     }
@@ -217,6 +221,33 @@ impl Vm {
         self.send(ClientMessage::Publish { fingerprints, segment_reservation_bytes, may_deduplicate: true });
     }
 
+    fn write_segment(&mut self, credit: WriteCredit, kernel: &Rc<Kernel>) {
+        assert!(self.footprint.owned_segment_bytes.is_some(), "a client of a sharing domain may write");
+        let mut batch = self.batch.take().expect("a credit was requested");
+        batch.retain(|(index, content)| self.pages[*index].content == *content);
+        let max_bytes =
+            credit.max_segment_bytes.min(self.allowance.get_max_segment_reservation(&self.footprint));
+        batch.truncate(count_reservable_pages(max_bytes, 0));
+        let spilled = Footprint { charged_bytes: 0, spilled_bytes: 0, ..self.footprint };
+        let size = (batch.len() * STORED_PAGE_BYTES).next_multiple_of(coldpool_segment::PAGE_SIZE);
+        if batch.is_empty() || !self.allowance.can_own_segment(&spilled, size, 0) {
+            return self.send(ClientMessage::ReturnCredit);
+        }
+        let (_, identity) = self.membership.expect("the client has joined");
+        let file = kernel.create_file(identity, batch.iter().map(|(_, content)| *content).collect(), false);
+        file.mark_owned();
+        file.encodings.set(EncodingSet::RECORDS);
+        file.tenant.set(Some(self.tenant));
+        let (id, page_count) = (file.id, batch.len());
+        for (position, (index, _)) in batch.into_iter().enumerate() {
+            self.pages[index].location = Some((id, PageIndex::from_usize(position)));
+        }
+        self.accept_file(file);
+        let segment = WrittenSegment { id, size, page_count, index_count: page_count, bases: Vec::new() };
+        self.send(ClientMessage::SegmentWritten(segment));
+        self.send_report();
+    }
+
     /// An owner declines a segment that does not fit into its allowance even after spilling.
     fn accept_file(&mut self, file: Rc<File>) {
         if let Some(owned_bytes) = self.footprint.owned_segment_bytes {
@@ -229,7 +260,7 @@ impl Vm {
         self.files.insert(file.id, file);
     }
 
-    pub fn handle_message(&mut self, (message, files): Packet<ServiceMessage>) {
+    pub fn handle_message(&mut self, (message, files): Packet<ServiceMessage>, kernel: &Rc<Kernel>) {
         for file in files {
             assert_eq!(
                 file.tenant.replace(Some(self.tenant)).unwrap_or(self.tenant),
@@ -271,6 +302,7 @@ impl Vm {
             ServiceMessage::Credit { page_count, needs_segment_reservation } => {
                 self.publish(page_count, needs_segment_reservation)
             }
+            ServiceMessage::WriteCredit(credit) => self.write_segment(credit, kernel),
             ServiceMessage::Refused(_) => (self.batch, self.is_awaiting_answer) = (None, false),
             ServiceMessage::Published { segments, references } => {
                 for ((index, content), reference) in

@@ -1,4 +1,4 @@
-//! One publication: stage pages, copy them into the request buffer, validate the answer, commit.
+//! One publication: copy staged pages for an encoder, validate its segments, commit.
 
 use std::io;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use crate::store::descriptor_limit::DescriptorShortage;
 use crate::store::segment_table::ValidatedSegment;
 
 /// Pages that are copied in one hold of the lock.
-const COPY_STEP_SIZE: usize = 32 * PAGE_SIZE;
+pub const COPY_STEP_PAGES: usize = 32;
 /// Decoded pages that are compared in one hold of the lock.
 const COMPARE_STEP_PAGES: usize = 16;
 /// Pages that a thread takes at a time for their validation.
@@ -34,7 +34,7 @@ pub enum PrepareError {
     DirectIo(#[from] DirectIoError),
     #[error(transparent)]
     Descriptors(#[from] DescriptorShortage),
-    #[error("cannot build a request: {0}")]
+    #[error("cannot build a batch: {0}")]
     Io(#[from] io::Error),
 }
 
@@ -90,10 +90,13 @@ impl Batch {
         // A scan after staging spares `check_references` one under the lock.
         shared.check_direct_io()?;
         let (mut fingerprints, mut yielder) = (Vec::new(), Yielder::default());
-        for step in parts.iter().flat_map(|part| split_aligned(part, COPY_STEP_SIZE)) {
+        for step in parts.iter().flat_map(|part| split_aligned(part, COPY_STEP_PAGES * PAGE_SIZE)) {
             request.populate(fingerprints.len() * PAGE_SIZE + step.len())?;
             let pages = request.as_chunks_mut().0;
-            shared.run_step(&mut yielder, |state| self.copy_pages(&mut state.shards[&step], &step, pages));
+            let unused_pages = &mut pages[fingerprints.len()..];
+            shared.run_step(&mut yielder, |state| {
+                self.copy_pages(&mut state.shards[&step], &step, unused_pages)
+            });
             // The copies are still in the cache, so hashing them here costs a fraction of a later pass.
             fingerprints
                 .extend(pages[fingerprints.len()..self.addresses.len()].iter().map(Fingerprint::compute));
@@ -101,15 +104,15 @@ impl Batch {
         Ok(fingerprints)
     }
 
-    fn copy_pages(&mut self, shard: &mut Shard, step: &Addresses, request: &mut [Page]) {
+    /// Adds the staged pages of `step` to the batch, as far as `copies` has room for them.
+    pub fn copy_pages(&mut self, shard: &mut Shard, step: &Addresses, mut copies: &mut [Page]) {
         let Some(filled_pages) = shard.prepare_publication(step) else { return };
         self.evicted_pages.extend(filled_pages);
         for address in iterate_pages(step) {
-            let index = self.addresses.len();
-            if index < request.len()
-                && let Some(page) = shard.publish_page(address, self.get_ticket(index))
+            if !copies.is_empty()
+                && let Some(page) = shard.publish_page(address, self.get_ticket(self.addresses.len()))
             {
-                request[index] = *page;
+                *copies.split_off_first_mut().expect("it is not empty") = *page;
                 self.addresses.push(address);
             }
         }
@@ -121,6 +124,7 @@ impl Batch {
         shared: &Shared,
         segment_ids: &[SegmentId],
         references: &[PageReference],
+        max_worker_count: usize,
     ) -> Validation {
         let has_mismatch = references.len() != self.addresses.len();
         let mut validation =
@@ -137,7 +141,7 @@ impl Batch {
             .map(|(_, segment)| segment.get_page_cost())
             .sum();
         let mut results = vec![Comparison::Unchecked; order.len()];
-        let worker_count = count_useful_workers(shared, order.len(), MAX_VALIDATION_WORKERS);
+        let worker_count = count_useful_workers(shared, order.len(), max_worker_count);
         let items = order.chunks(WORK_ITEM_PAGES).zip(results.chunks_mut(WORK_ITEM_PAGES));
         run_in_parallel(shared, worker_count, items, |items| {
             let steps = items.flat_map(|(indexes, results)| {

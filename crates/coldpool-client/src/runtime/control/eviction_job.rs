@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use coldpool_linux::sync::{Mutex, MutexGuard};
 use coldpool_linux::thread::Yielder;
 use coldpool_protocol::EvictionMode;
-use coldpool_segment::PAGE_SIZE;
+use coldpool_segment::{MAX_SEGMENT_PAGES, PAGE_SIZE};
 
 use crate::addresses::{Addresses, CHUNK_SIZE, intersect, iterate_runs, split_aligned, subtract_pages};
 use crate::page_state::PageState;
@@ -148,7 +148,7 @@ impl EvictionJob {
         }
     }
 
-    fn has_expired(&self) -> bool {
+    pub fn has_expired(&self) -> bool {
         self.get_deadline().is_some_and(|deadline| deadline <= Instant::now())
     }
 
@@ -214,7 +214,7 @@ impl EvictionJob {
         false
     }
 
-    /// Drops leading chunks without a candidate page, and returns an upper bound of the pages that remain.
+    /// Drops leading chunks without a candidate page, and returns [`Self::count_remaining_pages`].
     pub fn skip_to_candidates(&mut self, shared: &Shared) -> usize {
         let mut yielder = Yielder::default();
         while let Some(part) = self.pop_part() {
@@ -223,7 +223,15 @@ impl EvictionJob {
                 break;
             }
         }
-        self.ranges.iter().map(|range| range.len() / PAGE_SIZE).sum()
+        self.count_remaining_pages()
+    }
+
+    /// An upper bound, or at least as many as any batch takes.
+    pub fn count_remaining_pages(&self) -> usize {
+        let sums = self.ranges.iter().scan(0, |count, range| {
+            (*count < MAX_SEGMENT_PAGES).then(|| *count += range.len() / PAGE_SIZE).map(|()| *count)
+        });
+        sums.last().unwrap_or(0)
     }
 
     /// Stages up to `page_count` pages from the front of the queue, and returns their ranges, each within one chunk.

@@ -9,12 +9,13 @@ use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
 use coldpool_linux::thread::{Yielder, spawn_critical_thread};
 use coldpool_protocol::{
     ClientMessage, MAX_HELD_SEGMENTS, PageReference, ProtocolError, Received, Refusal, ServiceMessage,
-    VmCommand,
+    VmCommand, WriteCredit,
 };
 use coldpool_segment::{PAGE_SIZE, ReadError, SegmentId};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::admission::Admission;
+use super::batch_writer::SegmentScope;
 use super::eviction_job::JobOrigin;
 use super::session::Membership;
 use super::{ControlThread, Request, batch, relocation};
@@ -115,6 +116,11 @@ impl ControlThread {
             ServiceMessage::Credit { page_count, needs_segment_reservation } => {
                 self.publisher.handle_credit(&shared, connection, page_count, needs_segment_reservation);
             }
+            ServiceMessage::WriteCredit(credit) => {
+                // The bases that preceded it belong to no delivery.
+                connection.delivered_segments.take_if(|ids| ids.is_empty());
+                self.handle_write_credit(credit)
+            }
             ServiceMessage::Segments => {
                 connection.delivered_segments.get_or_insert_default();
                 descriptors.into_iter().for_each(|descriptor| self.accept_segment(descriptor));
@@ -170,6 +176,22 @@ impl ControlThread {
                 self.session.send(&ClientMessage::RelocationFinished { round });
             }
             ServiceMessage::Command(command) => self.handle_command(command),
+        }
+    }
+
+    fn handle_write_credit(&mut self, credit: WriteCredit) {
+        let (domain_id, bases) = (self.session.get_domain_id(), self.session.bases.list_current_bases());
+        match domain_id
+            .zip(self.session.connection.as_mut())
+            .filter(|_| self.shared.store.segments.is_owned())
+        {
+            Some((domain_id, connection)) => self.publisher.begin_writing(
+                &self.shared,
+                connection,
+                credit,
+                SegmentScope { domain_id, bases },
+            ),
+            None => self.close_connection(),
         }
     }
 
@@ -306,16 +328,14 @@ impl ControlThread {
                     return print_error(format_args!("refused a segment: {error}"));
                 }
             };
-        let (id, size) = (segment.get_id(), segment.get_file().get_size());
-        let (state, segments) = (self.shared.lock(), &self.shared.store.segments);
-        if segments.is_owned() && segments.find_segment(id).is_some() {
+        let (id, segments) = (segment.get_id(), &self.shared.store.segments);
+        if !segments.is_owned() {
+            segments.insert_segment(segment);
+        } else if segments.find_segment(id).is_some()
+            || !self.publisher.request_cache.accept_owned_segment(&self.shared, segment)
+        {
             return;
         }
-        if segments.is_owned() && !self.publisher.request_cache.claim_segment_bytes(&state.core.account, size)
-        {
-            return segments.record_declined_segment(id);
-        }
-        segments.insert_segment(segment);
         let delivery =
             self.session.connection.as_mut().and_then(|connection| connection.delivered_segments.as_mut());
         delivery.into_iter().filter(|ids| ids.len() < MAX_HELD_SEGMENTS).for_each(|ids| ids.push(id));

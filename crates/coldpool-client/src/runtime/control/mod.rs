@@ -3,6 +3,7 @@
 
 mod admission;
 mod batch;
+mod batch_writer;
 mod clean_pages;
 mod connection;
 mod discard_tracker;
@@ -390,6 +391,11 @@ impl ControlThread {
     fn advance_publisher(&mut self) {
         if self.settings.is_drained {
             self.publisher.end_jobs(&self.shared, "a restore command suspended eviction", |_| true);
+        }
+        if let Some(connection) = self.session.get_established_connection()
+            && self.publisher.continue_writing(&self.shared, connection)
+        {
+            self.release_segments(&[]);
         }
         self.publisher.advance_jobs(&self.shared, self.session.get_established_connection());
         for job in self.publisher.take_finished_jobs() {

@@ -1,7 +1,9 @@
 //! The client's side of publication: one credit at a time, for the job at the front.
 //!
-//! The service encodes one batch while the client validates the one before it. Validation reads the staged
-//! pages, so one request buffer serves both.
+//! An isolated client usually [writes its own segment](writing). Otherwise the service encodes one batch while the
+//! client validates the one before it. Validation reads the staged pages, so one request buffer serves both.
+
+mod writing;
 
 use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
@@ -9,10 +11,13 @@ use std::time::{Duration, Instant};
 
 use coldpool_linux::shared_buffer::SharedBuffer;
 use coldpool_linux::thread::Yielder;
-use coldpool_protocol::{ClientMessage, MAX_BATCH_PAGES, PageReference, Refusal, RefusalReason};
+use coldpool_protocol::{
+    Capabilities, ClientMessage, MAX_BATCH_PAGES, PageReference, Refusal, RefusalReason,
+};
 use coldpool_segment::{Fingerprint, PAGE_SIZE, SegmentId, get_max_segment_size};
 
-use super::batch::{Batch, PrepareError};
+use super::batch::{Batch, MAX_VALIDATION_WORKERS, PrepareError};
+use super::batch_writer::BatchWriter;
 use super::connection::Connection;
 use super::eviction_job::{EvictionJob, JobOrigin};
 use super::request_cache::{RequestCache, count_credit_pages};
@@ -38,6 +43,8 @@ enum Exchange {
     #[default]
     Idle,
     AwaitingCredit,
+    /// The batch of a `WriteCredit` was aborted, and the service has yet to be told.
+    HoldingCredit,
     /// A credit has arrived whose segment reservation the spill file has yet to cover.
     AwaitingSpillSpace {
         credit_pages: usize,
@@ -46,6 +53,10 @@ enum Exchange {
     AwaitingAnswer {
         batch: Option<SentBatch>,
         request: SharedBuffer,
+    },
+    Writing {
+        batch: SentBatch,
+        writer: Box<BatchWriter>,
     },
 }
 
@@ -62,6 +73,7 @@ pub struct Delivery {
     references: Vec<PageReference>,
     is_incompressible: bool,
     is_room_reserved: bool,
+    worker_count: usize,
 }
 
 /// Why a credit was returned unspent.
@@ -142,6 +154,7 @@ impl Publisher {
     pub fn get_next_deadline(&self) -> Option<Instant> {
         let answer_deadline = match &self.exchange {
             Exchange::AwaitingAnswer { batch: Some(sent), .. } => Some(sent.deadline),
+            Exchange::Writing { .. } => Some(Instant::now()),
             _ => None,
         };
         self.jobs
@@ -172,6 +185,10 @@ impl Publisher {
     pub fn advance_jobs(&mut self, shared: &Shared, mut connection: Option<&mut Connection>) {
         let now = Instant::now();
         self.retry_time.take_if(|time| *time <= now);
+        // The next turn commits what a job has written before its deadline.
+        if matches!(self.exchange, Exchange::Writing { .. }) && self.jobs[0].has_expired() {
+            return;
+        }
         self.end_jobs(shared, "the timeout passed", |job| {
             job.get_deadline().is_some_and(|deadline| deadline <= now)
         });
@@ -181,6 +198,10 @@ impl Publisher {
         }
         if let Some(connection) = &mut connection {
             self.spend_credit_if_covered(shared, connection);
+            if matches!(self.exchange, Exchange::HoldingCredit) {
+                connection.send(&ClientMessage::ReturnCredit);
+                self.exchange = Exchange::Idle;
+            }
         }
         if matches!((&self.exchange, &connection), (Exchange::Idle, Some(_))) {
             self.stall_start_time = None;
@@ -188,6 +209,7 @@ impl Publisher {
         let is_stalled = !self.is_awaiting_answer()
             && self.stall_start_time.is_some_and(|time| time + STALL_TIMEOUT <= now);
         while !self.is_awaiting_answer()
+            && !matches!(self.exchange, Exchange::Writing { .. })
             && let Some(job) = self.jobs.front_mut()
         {
             // Eviction passes over a region that is being restored.
@@ -243,7 +265,15 @@ impl Publisher {
     }
 
     fn request_credit(&mut self, shared: &Shared, connection: &mut Connection, page_count: usize) {
-        connection.send(&ClientMessage::RequestCredit { page_count: count_credit_pages(shared, page_count) });
+        let page_count = count_credit_pages(shared, page_count);
+        let can_write = shared.store.segments.is_owned()
+            && connection.capabilities.contains(Capabilities::WRITTEN_SEGMENTS);
+        // A shortage waits for whichever job is at the front.
+        let is_urgent = || shared.lock().core.get_compression_shortfall() > 0;
+        connection.send(&match can_write {
+            true => ClientMessage::RequestWriteCredit { page_count, is_urgent: is_urgent() },
+            false => ClientMessage::RequestCredit { page_count },
+        });
         self.exchange = Exchange::AwaitingCredit;
     }
 
@@ -301,7 +331,12 @@ impl Publisher {
         credit_pages: usize,
         needs_reservation: bool,
     ) {
-        match self.spend_credit(shared, connection, credit_pages, needs_reservation) {
+        let result = self.spend_credit(shared, connection, credit_pages, needs_reservation);
+        self.handle_credit_result(result);
+    }
+
+    fn handle_credit_result(&mut self, result: Result<(), CreditError>) {
+        match result {
             Ok(()) => {}
             Err(CreditError::NoMemory) => self.retry_later("a request exceeds the allowance".to_owned()),
             Err(CreditError::Blocked) => self.finish_front_job(self.eviction_blocker.clone()),
@@ -418,7 +453,15 @@ impl Publisher {
         if sent.is_none() {
             connection.send(&ClientMessage::ReturnCredit);
         }
-        Some(Delivery { sent: sent?, segments, references, is_incompressible, is_room_reserved })
+        let worker_count = MAX_VALIDATION_WORKERS;
+        Some(Delivery {
+            sent: sent?,
+            segments,
+            references,
+            is_incompressible,
+            is_room_reserved,
+            worker_count,
+        })
     }
 
     /// Validates `delivery`, and frees the pages that match. A mismatch also aborts the batch behind it.
@@ -429,8 +472,9 @@ impl Publisher {
             references,
             is_incompressible,
             is_room_reserved,
+            worker_count,
         } = delivery;
-        let validation = batch.validate(shared, &segments, &references);
+        let validation = batch.validate(shared, &segments, &references, worker_count);
         let job = self.jobs.front().expect("the job of a delivery is still at the front");
         let progress = job.get_progress();
         let _step = progress.lock_step();
@@ -506,10 +550,15 @@ impl Publisher {
 
     /// Returns the batch's pages to the front job. Pages found cold stay staged, since that is their proof.
     fn abort_batch(&mut self, shared: &Shared) {
-        if let Exchange::AwaitingAnswer { batch, .. } = &mut self.exchange
-            && let (Some(SentBatch { mut batch, parts, .. }), Some(job)) =
-                (batch.take(), self.jobs.front_mut())
-        {
+        let batch = match &mut self.exchange {
+            Exchange::AwaitingAnswer { batch, .. } => batch.take(),
+            _ => self.abandon_segment(shared),
+        };
+        batch.into_iter().for_each(|batch| self.return_batch(shared, batch));
+    }
+
+    fn return_batch(&mut self, shared: &Shared, SentBatch { mut batch, parts, .. }: SentBatch) {
+        if let Some(job) = self.jobs.front_mut() {
             batch.commit(shared, &[]);
             if !job.origin.takes_staged_only() {
                 unstage_parts(shared, &parts);

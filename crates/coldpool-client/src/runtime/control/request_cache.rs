@@ -6,15 +6,19 @@ use std::io;
 
 use coldpool_linux::shared_buffer::SharedBuffer;
 
-use coldpool_protocol::footprint::{PUBLICATION_MARGIN, count_reservable_pages};
+use coldpool_protocol::WriteCredit;
+use coldpool_protocol::footprint::{PUBLICATION_MARGIN, count_reservable_pages, get_segment_limit};
 use coldpool_segment::{PAGE_SIZE, get_max_segment_size};
+use rustix::process::{Resource, getrlimit};
 
 use super::batch::MAX_VALIDATION_WORKERS;
+use super::batch_writer::PAGE_METADATA_BYTES;
 use crate::allowance::{Purpose, Reservation};
 use crate::core::Account;
 use crate::runtime::parallel::count_useful_workers;
 use crate::runtime::shared::Shared;
 use crate::runtime::worker_counts::WorkerKind;
+use crate::store::segment_table::ValidatedSegment;
 
 #[derive(Default)]
 pub struct RequestCache {
@@ -72,24 +76,47 @@ impl RequestCache {
         })
     }
 
-    /// Charges an owned segment of `bytes` that has arrived, if it fits. The caller then adds it to the table.
-    pub fn claim_segment_bytes(&mut self, account: &Account, bytes: usize) -> bool {
+    /// Charges up to `max_bytes` for a segment that the client writes, and returns the amount.
+    /// [`Self::release_segment`] must follow.
+    pub fn reserve_segment(&mut self, shared: &Shared, max_bytes: usize) -> usize {
+        self.free_buffer(shared);
+        let mut state = shared.lock();
+        let account = &state.core.account;
+        let bytes = max_bytes.min(get_batch_bytes(account)).min(get_max_owned_bytes(account, false));
+        self.segment_reservation = account.reserve_bytes(Purpose::Buffer, bytes);
+        if bytes < max_bytes / 2 && !account.has_full_allowance() {
+            state.core.signal_pressure();
+        }
+        bytes
+    }
+
+    pub fn release_segment(&mut self, shared: &Shared) {
+        release_reservation(shared, &mut self.segment_reservation);
+    }
+
+    /// Adds an owned `segment` to the table if it fits, and returns whether it did. The reservation pays for it.
+    pub fn accept_owned_segment(&mut self, shared: &Shared, segment: ValidatedSegment) -> bool {
+        let (state, bytes) = (shared.lock(), segment.get_file().get_size());
+        let account = &state.core.account;
         let fits = account.allowance.can_own_segment(
             &account.get_footprint(),
             bytes,
             self.segment_reservation.get_bytes(),
         );
+        account.mark_changed();
         if fits {
             self.segment_reservation.release_bytes(bytes);
+            shared.store.segments.insert_segment(segment);
+        } else {
+            shared.store.segments.record_declined_segment(segment.get_id());
         }
-        account.mark_changed();
         fits
     }
 
     /// No service may still be reading `buffer`, unless [`Self::free_buffer`] follows.
     pub fn return_buffer(&mut self, shared: &Shared, buffer: SharedBuffer) {
         self.spare_buffer = Some(buffer);
-        release_reservation(shared, &mut self.segment_reservation);
+        self.release_segment(shared);
     }
 
     pub fn free_buffer(&mut self, shared: &Shared) {
@@ -122,6 +149,19 @@ pub fn count_credit_pages(shared: &Shared, page_count: usize) -> usize {
     page_count.min(footprint.get_request_limit() / PAGE_SIZE).min(owned_limit)
 }
 
+/// The memory to ask for, and the number of bulk workers, for a segment that the client writes if `page_count` pages remain.
+pub fn plan_segment(shared: &Shared, credit: &WriteCredit, page_count: usize) -> (usize, usize) {
+    let worker_count = count_useful_workers(shared, page_count, credit.thread_count.saturating_sub(1));
+    let footprint = shared.lock().core.account.get_footprint();
+    let file_limit = getrlimit(Resource::Fsize).current.and_then(|limit| usize::try_from(limit).ok());
+    let bytes = (get_max_segment_size(page_count + 1) + page_count * 2 * PAGE_METADATA_BYTES + PAGE_SIZE)
+        .min(footprint.get_buffer_limit() - worker_count * WorkerKind::Bulk.get_bytes())
+        .min(get_segment_limit(footprint.region_bytes))
+        .min(credit.max_segment_bytes)
+        .min(file_limit.unwrap_or(usize::MAX));
+    (bytes, worker_count)
+}
+
 /// The end of the hold resumes the faults that wait for the memory.
 fn release_reservation(shared: &Shared, reservation: &mut Reservation) {
     let state = shared.lock();
@@ -137,13 +177,12 @@ fn get_max_owned_bytes(account: &Account, needs_new_buffer: bool) -> usize {
     account.allowance.get_max_segment_reservation(&footprint).min(bytes / (2 + usize::from(needs_new_buffer)))
 }
 
-/// The number of pages, up to `credit_pages`, for which a new request and its segment fit the allowance.
+/// The memory that a new request and its segment may take.
 ///
 /// Both come out of the client's own allowance, so a paused client ties up no shared memory. Half of the
 /// publication margin is enough to start; each commit then frees memory for a larger batch.
-fn count_request_pages(account: &Account, credit_pages: usize, needs_reservation: bool) -> usize {
-    let (footprint, mut available_bytes) =
-        (account.get_footprint(), account.get_available_buffer_bytes(PUBLICATION_MARGIN / 2));
+fn get_batch_bytes(account: &Account) -> usize {
+    let mut available_bytes = account.get_available_buffer_bytes(PUBLICATION_MARGIN / 2);
     if let reserve_bytes @ 1.. = account.get_fault_reserve() {
         // A request that took all free memory would stop every fault until its commit.
         let free_bytes = account.get_free_bytes();
@@ -151,6 +190,12 @@ fn count_request_pages(account: &Account, credit_pages: usize, needs_reservation
             free_bytes.saturating_sub(reserve_bytes / 2).max(free_bytes.min(reserve_bytes / 2));
         available_bytes = available_bytes.min(request_bytes.max(PUBLICATION_MARGIN / 2));
     }
+    available_bytes
+}
+
+/// The number of pages, up to `credit_pages`, for which a new request and its segment fit the allowance.
+fn count_request_pages(account: &Account, credit_pages: usize, needs_reservation: bool) -> usize {
+    let (footprint, available_bytes) = (account.get_footprint(), get_batch_bytes(account));
     let page_count = credit_pages.min(available_bytes / PAGE_SIZE);
     if footprint.owned_segment_bytes.is_some() {
         let segment_pages = count_reservable_pages(get_max_owned_bytes(account, true), 0);

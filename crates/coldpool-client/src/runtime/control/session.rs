@@ -20,6 +20,7 @@ const CAPABILITIES: Capabilities = Capabilities::BASELINE
     .union(Capabilities::WIDE_SEGMENT_SLOTS)
     .union(Capabilities::UNPOOLED_ADMISSION)
     .union(Capabilities::RECORD_SPILLING)
+    .union(Capabilities::WRITTEN_SEGMENTS)
     .union(Capabilities::MAX_STALL);
 
 /// What a handshake gives the client.

@@ -2,11 +2,11 @@
 //!
 //! The request lives in the client's own allowance, so the credit of a paused client can simply stop counting.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use coldpool_protocol::{EvictionMode, MAX_BATCH_PAGES, Refusal, RefusalReason, ServiceMessage};
-use coldpool_segment::{DomainId, PAGE_SIZE, get_max_segment_size};
+use coldpool_protocol::{EvictionMode, MAX_BATCH_PAGES, Refusal, RefusalReason, ServiceMessage, WriteCredit};
+use coldpool_segment::{DomainId, FastCodec, PAGE_SIZE, get_max_segment_size};
 
 use crate::core::budget::{Budget, Charge, Resource};
 use crate::core::compaction::Compaction;
@@ -22,16 +22,34 @@ const MIN_CREDIT_PAGES: usize = 32;
 /// How long a client at its limit of segments waits for a merge before it is refused.
 const MERGE_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The fields of `RequestCredit` or `RequestWriteCredit`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct CreditRequest {
+    pub page_count: usize,
+    pub can_write: bool,
+    pub is_urgent: bool,
+}
+
+impl CreditRequest {
+    pub fn new(page_count: usize) -> Self {
+        Self { page_count, can_write: false, is_urgent: false }
+    }
+}
+
 /// Progress of a client through one publication.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Credit {
     Queued {
-        page_count: usize,
+        request: CreditRequest,
         has_awaited_merge: bool,
     },
     /// The client is staging pages.
     Granted {
         page_count: usize,
+    },
+    /// The client is writing a segment of up to `max_bytes`.
+    Writing {
+        max_bytes: usize,
     },
     /// The request is being encoded, or waits for its segment to be sealed.
     Spent,
@@ -57,6 +75,8 @@ pub struct Credits {
     rotation: VecDeque<DomainId>,
     /// The clients that have left their queue until compaction frees one of their descriptors, and their deadlines.
     merge_waiters: BTreeMap<ClientKey, Time>,
+    /// The queued clients that have yet to be considered ahead of their turn.
+    urgent_clients: BTreeSet<ClientKey>,
 }
 
 /// The kind of memory that a segment of `scope` takes while it is built, and how much of that is free.
@@ -71,18 +91,19 @@ impl Credits {
     pub fn queue_request(
         &mut self,
         client: ClientKey,
-        page_count: usize,
+        request: CreditRequest,
         context: &mut Context,
     ) -> Result<(), Refusal> {
-        check_protocol(page_count > 0, "a credit must be for at least one page")?;
+        check_protocol(request.page_count > 0, "a credit must be for at least one page")?;
         let is_idle = matches!(self.credits.get(&client), None | Some(Credit::Delivered));
         check_protocol(is_idle, "a client may have one credit at a time")?;
         self.set_credit(
             client,
-            Some(Credit::Queued { page_count, has_awaited_merge: false }),
+            Some(Credit::Queued { request, has_awaited_merge: false }),
             &mut context.budget,
         );
         self.enqueue_client(client, context);
+        self.urgent_clients.extend(request.is_urgent.then_some(client));
         Ok(())
     }
 
@@ -95,6 +116,7 @@ impl Credits {
     fn set_credit(&mut self, client: ClientKey, credit: Option<Credit>, budget: &mut Budget) {
         budget.release(self.leases.remove(&client).and_then(|lease| lease.charge));
         self.merge_waiters.remove(&client);
+        self.urgent_clients.remove(&client);
         match credit {
             Some(credit) => self.credits.insert(client, credit),
             None => self.credits.remove(&client),
@@ -121,13 +143,25 @@ impl Credits {
         Ok(leased_bytes)
     }
 
+    /// Returns the limit on the size of the segment.
+    pub fn spend_write_credit(&mut self, client: ClientKey, budget: &mut Budget) -> Result<usize, Refusal> {
+        let Some(Credit::Writing { max_bytes }) = self.credits.get(&client).copied() else {
+            return Err(RefusalReason::Protocol.with_detail("SegmentWritten needs a WriteCredit"));
+        };
+        self.cancel_credit(client, budget);
+        Ok(max_bytes)
+    }
+
     pub fn record_delivery(&mut self, client: ClientKey, scope: Scope, context: &mut Context) {
         self.set_credit(client, Some(Credit::Delivered), &mut context.budget);
         self.leases.insert(client, Lease { scope, start_time: context.now, charge: None });
     }
 
     pub fn return_credit(&mut self, client: ClientKey, budget: &mut Budget) {
-        if matches!(self.credits.get(&client), Some(Credit::Granted { .. } | Credit::Delivered)) {
+        if matches!(
+            self.credits.get(&client),
+            Some(Credit::Granted { .. } | Credit::Writing { .. } | Credit::Delivered)
+        ) {
             self.cancel_credit(client, budget);
         }
     }
@@ -176,6 +210,15 @@ impl Credits {
         }
         let mut busy_domains: Vec<_> =
             job_domains.chain(self.leases.values().map(|lease| lease.scope.domain)).collect();
+        // A client that writes its own segment takes nothing from the others but CPU time.
+        for client in std::mem::take(&mut self.urgent_clients) {
+            let domain = context.registry.get_client(client).scope.domain;
+            if select_write_codec(client, context).is_some() {
+                let is_granted = self.answer_request(client, &busy_domains, compaction, context);
+                busy_domains.extend((is_granted == Some(true)).then_some(domain));
+                self.dequeue_client(client, domain);
+            }
+        }
         let (limit, mut position) = (CREDITS_PER_WORKER * context.config.get_worker_count(), 0);
         while let Some(domain) =
             self.rotation.get(position).copied().filter(|_| busy_domains.len() < 2 * limit)
@@ -200,6 +243,14 @@ impl Credits {
         }
     }
 
+    fn dequeue_client(&mut self, client: ClientKey, domain: DomainId) {
+        self.queues.entry(domain).and_modify(|queue| queue.retain(|other| *other != client));
+        if self.queues.get(&domain).is_some_and(VecDeque::is_empty) {
+            self.queues.remove(&domain);
+            self.rotation.retain(|other| *other != domain);
+        }
+    }
+
     /// Returns whether a credit was granted, or `None` if the request must wait for the working reserve.
     fn answer_request(
         &mut self,
@@ -209,12 +260,11 @@ impl Credits {
         context: &mut Context,
     ) -> Option<bool> {
         // The client may have reconnected or exited since it queued.
-        let Some(Credit::Queued { page_count, has_awaited_merge }) = self.credits.get(&client).copied()
-        else {
+        let Some(Credit::Queued { request, has_awaited_merge }) = self.credits.get(&client).copied() else {
             return Some(false);
         };
         if !has_awaited_merge && is_awaiting_merge(client, compaction, context) {
-            self.credits.insert(client, Credit::Queued { page_count, has_awaited_merge: true });
+            self.credits.insert(client, Credit::Queued { request, has_awaited_merge: true });
             self.merge_waiters.insert(client, context.now + MERGE_TIMEOUT);
             return Some(false);
         }
@@ -226,10 +276,29 @@ impl Credits {
         }
         let scope = context.registry.get_client(client).scope;
         // No segment may be too large for compaction to rewrite within its reserve.
-        let mut page_count = page_count
+        let max_bytes = context.config.get_max_segment_bytes(scope.is_owned);
+        if let Some(codec) = select_write_codec(client, context).filter(|_| request.can_write) {
+            let Context { config, budget, .. } = &*context;
+            let queued_count: usize = self.queues.values().map(VecDeque::len).sum();
+            let credit = WriteCredit {
+                max_segment_bytes: max_bytes.min(config.max_file_bytes),
+                codec,
+                thread_count: config.encoder_thread_count.get().div_ceil(busy_domains.len() + queued_count),
+                is_room_reserved: budget.is_segment_room_reserved(scope.domain),
+            };
+            let mut bases = context.list_bases(scope.domain);
+            context.bases.limit_new_copies(client, &mut bases);
+            context.bases.deliver_copies(client, bases, &context.registry, &mut context.outbox);
+            self.credits.insert(client, Credit::Writing { max_bytes: credit.max_segment_bytes });
+            self.leases.insert(client, Lease { scope, start_time: context.now, charge: None });
+            context.outbox.send(client, ServiceMessage::WriteCredit(credit));
+            return Some(true);
+        }
+        let mut page_count = request
+            .page_count
             .min(MAX_BATCH_PAGES)
             .min(context.config.get_max_file_page_count())
-            .min(context.config.get_max_segment_bytes(scope.is_owned) / PAGE_SIZE);
+            .min(max_bytes / PAGE_SIZE);
         let (resource, available_bytes) = get_available_segment_bytes(client, scope, &context.budget);
         let share_bytes =
             if scope.is_owned { available_bytes } else { available_bytes / (busy_domains.len() + 2) };
@@ -250,6 +319,15 @@ impl Credits {
         context.outbox.send(client, ServiceMessage::Credit { page_count, needs_segment_reservation });
         Some(true)
     }
+}
+
+/// Returns `None` if the service must encode the client's pages: others may share them, or they need the dense codec.
+fn select_write_codec(client: ClientKey, context: &Context) -> Option<FastCodec> {
+    let scope = context.registry.get_client(client).scope;
+    scope
+        .is_owned
+        .then(|| context.budget.select_codec(scope.domain))
+        .filter(|codec| *codec != FastCodec::Dense)
 }
 
 fn is_awaiting_merge(client: ClientKey, compaction: &Compaction, context: &Context) -> bool {

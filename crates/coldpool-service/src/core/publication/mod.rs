@@ -1,4 +1,4 @@
-//! Turns requests into segments: place, encode, seal, deliver.
+//! Turns requests into segments: place, encode, seal, deliver. An isolated client usually writes its own instead.
 //!
 //! The requests of a scope that overlap in time share one open segment. Identical pages that arrive together are
 //! therefore stored once, and a storm makes few segments.
@@ -12,11 +12,13 @@ mod placement;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use coldpool_protocol::{PageReference, Refusal, RefusalReason, ServiceMessage};
+use coldpool_protocol::{PageReference, Refusal, RefusalReason, ServiceMessage, WrittenSegment};
 use coldpool_segment::{
-    EncodingSet, Fingerprint, GROUP_PAGES, MAX_SEGMENT_PAGES, PAGE_SIZE, get_max_segment_size,
+    EncodingSet, Fingerprint, GROUP_PAGES, MAX_BASES, MAX_SEGMENT_PAGES, PAGE_SIZE, SegmentFormat,
+    get_max_segment_size,
 };
 
+pub use self::credits::CreditRequest;
 use self::credits::{Credits, get_available_segment_bytes};
 pub use self::placement::build_references;
 use self::placement::{PendingPages, limit_new_segments};
@@ -26,6 +28,7 @@ use super::registry::{Scope, ScopeKey};
 use super::store::{IndexState, MAX_INDEX_BYTES_PER_PAGE, Origin};
 use super::{
     Action, ClientKey, ConnectionKey, Context, Location, RequestEncoding, SegmentInfo, SegmentKey, Time,
+    check_protocol,
 };
 
 /// How long an open segment accepts requests.
@@ -99,10 +102,36 @@ impl Publication {
     pub fn request_credit(
         &mut self,
         client: ClientKey,
-        page_count: usize,
+        request: CreditRequest,
         context: &mut Context,
     ) -> Result<(), Refusal> {
-        self.credits.queue_request(client, page_count, context)
+        self.credits.queue_request(client, request, context)
+    }
+
+    /// The client's allowance pays for the segment, so a false claim costs no other client memory. The claim is
+    /// compared with the file when a round fetches that. An error is a violation of the protocol.
+    pub fn record_written_segment(
+        &mut self,
+        client: ClientKey,
+        segment: WrittenSegment,
+        context: &mut Context,
+    ) -> Result<(), Refusal> {
+        let max_bytes = self.credits.spend_write_credit(client, &mut context.budget)?;
+        let scope = context.registry.get_client(client).scope;
+        check_protocol(
+            (1..=max_bytes).contains(&segment.size)
+                && (1..=segment.index_count).contains(&segment.page_count)
+                && segment.index_count <= MAX_SEGMENT_PAGES
+                && SegmentFormat::Records.get_table_bytes(segment.index_count) < segment.size
+                && segment.bases.len() <= MAX_BASES
+                && segment.bases.iter().all(|(_, bytes)| *bytes <= segment.page_count * PAGE_SIZE)
+                && !context.store.has_segment(scope.key, segment.id),
+            "a written segment must be new, and within the limits of its credit and of the format",
+        )?;
+        self.published_bytes +=
+            context.store.insert_written_segment(client, scope, &segment, context.now, &mut context.budget);
+        context.mark_obsolete_segments(client, segment.bases.into_iter().map(|(id, _)| id));
+        Ok(())
     }
 
     pub fn return_credit(&mut self, client: ClientKey, context: &mut Context) {

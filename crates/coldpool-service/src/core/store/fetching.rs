@@ -83,6 +83,7 @@ impl Store {
                 outbox.push_action(Action::Fetch {
                     connection: fetch.connection,
                     identity: scope.identity,
+                    is_owned: scope.is_owned,
                     segments,
                 });
             } else if fetch.queued_keys.is_empty() {
@@ -113,7 +114,7 @@ impl Store {
         for (key, info) in files {
             let has_capacity = !is_late || budget.get_spare_descriptor_count() > 0;
             should_retry |= !has_capacity;
-            if has_capacity && self.segments.contains_key(&key) {
+            if has_capacity && self.segments.get(&key).is_some_and(|segment| segment.matches_file(&info)) {
                 self.open_file(key, info, budget);
                 has_adopted = true;
             } else {

@@ -17,6 +17,7 @@ use std::time::Duration;
 use coldpool_linux::socket::MAX_PACKET_DESCRIPTORS;
 use coldpool_protocol::{
     BASIC_SEGMENT_LIMIT, HeldSegment, MAX_HELD_SEGMENTS, Refusal, RefusalReason, ServiceMessage,
+    WrittenSegment,
 };
 use coldpool_segment::{BaseId, EncodingSet, Fingerprint, MAX_SEGMENT_PAGES, PAGE_SIZE, SegmentId};
 use hashbrown::HashMap;
@@ -52,7 +53,7 @@ pub enum Origin {
     Recovery,
 }
 
-/// What only the file can tell.
+/// What the file says, or the client that wrote it.
 #[derive(Clone, Copy)]
 pub struct Content {
     pub page_count: usize,
@@ -110,6 +111,14 @@ impl Segment {
     /// A guess, until the content is known.
     pub fn estimate_page_count(&self) -> usize {
         self.content.map_or((self.size / 1024).min(MAX_SEGMENT_PAGES), |content| content.page_count)
+    }
+
+    /// Whether a fetched file is what rounds have planned their memory for. Huge pages can round its size up.
+    fn matches_file(&self, info: &SegmentInfo) -> bool {
+        self.content.is_none_or(|content| {
+            (content.index_count, content.encodings) == ((*info.fingerprints).as_ref().len(), info.encodings)
+                && info.size <= self.size.next_multiple_of(2 << 20)
+        })
     }
 
     fn add_garbage(&mut self, page_count: usize) {
@@ -329,6 +338,30 @@ impl Store {
         (segment.origin, segment.garbage_bytes) =
             (origin, if origin == Origin::Publication { 0 } else { info.size });
         self.open_file(key, info, budget);
+        self.segments[&key].size
+    }
+
+    /// Adds a segment that `client` claims to have written. Returns its size.
+    pub fn insert_written_segment(
+        &mut self,
+        client: ClientKey,
+        scope: Scope,
+        WrittenSegment { id, size, page_count, index_count, bases }: &WrittenSegment,
+        now: Time,
+        budget: &mut Budget,
+    ) -> usize {
+        let key = self.allocate_keys(1);
+        let segment = self.declare_segment(key, scope, *id, now, budget);
+        (segment.origin, segment.garbage_bytes) = (Origin::Publication, 0);
+        (segment.base_ids, segment.base_savings) = bases.iter().copied().unzip();
+        segment.content = Some(Content {
+            page_count: *page_count,
+            index_count: *index_count,
+            encodings: EncodingSet::RECORDS,
+            is_recompressed: false,
+        });
+        self.recharge_segment(key, scope, *size, budget);
+        self.add_holder(client, key);
         self.segments[&key].size
     }
 

@@ -270,7 +270,9 @@ impl MockService {
 
     /// Answers a request for a credit or a publication, and returns the number of published pages.
     pub fn serve_message(&mut self, message: ClientMessage, descriptors: Vec<OwnedFd>) -> Result<usize> {
-        if let ClientMessage::RequestCredit { page_count } = message {
+        if let ClientMessage::RequestCredit { page_count }
+        | ClientMessage::RequestWriteCredit { page_count, .. } = message
+        {
             self.peer
                 .send_message(&ServiceMessage::Credit { page_count, needs_segment_reservation: false })?;
         }
@@ -317,7 +319,8 @@ impl MockService {
     /// Waits for a credit request, and grants all of its pages.
     pub fn grant_credit(&mut self, needs_segment_reservation: bool) -> Result<()> {
         let page_count = self.peer.receive_until(|message, _| match message {
-            ClientMessage::RequestCredit { page_count } => Some(page_count),
+            ClientMessage::RequestCredit { page_count }
+            | ClientMessage::RequestWriteCredit { page_count, .. } => Some(page_count),
             _ => None,
         })?;
         self.peer.send_message(&ServiceMessage::Credit { page_count, needs_segment_reservation })

@@ -1,0 +1,144 @@
+//! A segment of the fast tier that a VM writes itself, on any number of threads. Equal pages get one record.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use coldpool_linux::memfd::SealedFile;
+
+use crate::{
+    Appender, Base, BaseProposer, DomainId, FastCodec, FastEncoder, Fingerprint, GROUP_PAGES, HEADER_SIZE,
+    Page, PageIndex, SegmentFormat, SegmentWriter,
+};
+
+#[derive(Default)]
+struct Indexes {
+    by_fingerprint: HashMap<Fingerprint, PageIndex>,
+    next_index: usize,
+    record_count: usize,
+}
+
+pub struct SegmentDraft {
+    writer: SegmentWriter,
+    codec: FastCodec,
+    bases: Vec<Arc<Base>>,
+    may_deduplicate: bool,
+    indexes: Mutex<Indexes>,
+}
+
+/// The state of one thread that appends to a [`SegmentDraft`].
+pub struct DraftEncoder {
+    encoder: FastEncoder,
+    proposer: BaseProposer,
+    appender: Appender,
+    fingerprints: Vec<Fingerprint>,
+}
+
+impl DraftEncoder {
+    /// The size of the records that it has appended.
+    pub fn get_byte_count(&self) -> usize {
+        self.appender.get_byte_count()
+    }
+}
+
+impl SegmentDraft {
+    /// `writer` is empty, and has [`SegmentFormat::Records`]. Without `may_deduplicate`, no record depends on a
+    /// fingerprint or on `bases`.
+    pub fn new(
+        writer: SegmentWriter,
+        codec: FastCodec,
+        bases: Vec<Arc<Base>>,
+        may_deduplicate: bool,
+    ) -> Self {
+        let bases = if may_deduplicate { bases } else { Vec::new() };
+        Self { writer, codec, bases, may_deduplicate, indexes: Mutex::default() }
+    }
+
+    /// Fails if the buffers cannot be mapped.
+    pub fn create_encoder(&self) -> io::Result<DraftEncoder> {
+        Ok(DraftEncoder {
+            encoder: FastEncoder::map(self.codec)?,
+            proposer: BaseProposer::new(&self.bases),
+            appender: Appender::map(&self.bases)?,
+            fingerprints: Vec::new(),
+        })
+    }
+
+    fn lock_indexes(&self) -> std::sync::MutexGuard<'_, Indexes> {
+        self.indexes.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Includes the unused ones.
+    pub fn get_index_count(&self) -> usize {
+        self.lock_indexes().next_index.next_multiple_of(GROUP_PAGES)
+    }
+
+    pub fn get_record_count(&self) -> usize {
+        self.lock_indexes().record_count
+    }
+
+    /// The size of the file without its records, at most.
+    pub fn get_table_bytes(&self) -> usize {
+        HEADER_SIZE + 12 * self.bases.len() + SegmentFormat::Records.get_table_bytes(self.get_index_count())
+    }
+
+    /// Stores `pages`, and writes the index of each to `page_indexes`. Fingerprints only propose the equal pages, so
+    /// the caller must read each one back. A call leaves fewer than [`GROUP_PAGES`] indexes unused.
+    pub fn append_pages(
+        &self,
+        DraftEncoder { encoder, proposer, appender, fingerprints }: &mut DraftEncoder,
+        pages: &[Page],
+        page_indexes: &mut [PageIndex],
+    ) -> io::Result<()> {
+        fingerprints.clear();
+        fingerprints.extend(pages.iter().map(Fingerprint::compute));
+        let first_index = self.assign_indexes(appender.get_next_index(), fingerprints, page_indexes);
+        if first_index != appender.get_next_index() {
+            appender.continue_at(&self.writer, first_index)?;
+        }
+        for ((page, fingerprint), index) in pages.iter().zip(&*fingerprints).zip(&*page_indexes) {
+            if *index == appender.get_next_index() {
+                match proposer.propose_page(*fingerprint) {
+                    Some(base_page) => appender.append_base_page(&self.writer, base_page, *fingerprint),
+                    None => appender.append_record(&self.writer, &encoder.encode_page(page), *fingerprint),
+                }?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the new pages consecutive indexes, and returns the first: `own_index` unless another thread has taken
+    /// indexes since. A group belongs to one thread. Every other page gets a lower index than the next new one.
+    fn assign_indexes(
+        &self,
+        own_index: PageIndex,
+        fingerprints: &[Fingerprint],
+        page_indexes: &mut [PageIndex],
+    ) -> PageIndex {
+        let Indexes { by_fingerprint, next_index, record_count } = &mut *self.lock_indexes();
+        if own_index.to_usize() != *next_index {
+            *next_index = next_index.next_multiple_of(GROUP_PAGES);
+        }
+        let first_index = PageIndex::from_usize(*next_index);
+        for (fingerprint, index) in fingerprints.iter().zip(page_indexes) {
+            let new_index = PageIndex::from_usize(*next_index);
+            *index = match self.may_deduplicate {
+                true => *by_fingerprint.entry(*fingerprint).or_insert(new_index),
+                false => new_index,
+            };
+            *next_index += usize::from(*index == new_index);
+            *record_count += usize::from(*index == new_index);
+        }
+        first_index
+    }
+
+    /// `encoders` are all that have appended pages.
+    pub fn seal(
+        self,
+        encoders: impl IntoIterator<Item = DraftEncoder>,
+        identity: DomainId,
+    ) -> io::Result<SealedFile> {
+        encoders.into_iter().try_for_each(|mut encoder| encoder.appender.flush(&self.writer))?;
+        self.writer.seal(identity, false)
+    }
+}
