@@ -51,11 +51,21 @@ impl FastEncoder {
         {
             return Record::new(RecordKind::Lz4, &self.buffer[..length]);
         }
+        if self.codec == FastCodec::Lz4 && is_random(page) {
+            return Record::new(RecordKind::Raw, page);
+        }
         match self.compressor.compress(&mut self.buffer, page) {
             Some(length) => Record::new(RecordKind::Zstd, &self.buffer[..length]).or_raw(page),
             None => Record::new(RecordKind::Raw, page),
         }
     }
+}
+
+/// Whether a sample of 256 bytes has about the 162 distinct values of random ones. An entropy coder then gains nothing.
+fn is_random(page: &Page) -> bool {
+    let mut is_seen = [false; 256];
+    (0..256).for_each(|index| is_seen[usize::from(page[index * 16 + index % 16])] = true);
+    is_seen.into_iter().filter(|is_seen| *is_seen).count() > 145
 }
 
 /// Returns `None` if `record` is not of the fast tier, or does not decode to one page.

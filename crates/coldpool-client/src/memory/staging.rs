@@ -74,8 +74,16 @@ impl GuestMemory {
 
     /// Whether the kernel has taken a staged page of `addresses` away after a memory error.
     pub fn has_damaged_staged_page(&self, addresses: &Addresses) -> bool {
+        let (staged, mut present_bytes) = (self.translate_to_staging(addresses), 0);
+        // A damaged page is not present. Populating would mark every page as accessed, under the lock of the LRU lists.
+        let _ = self.handles.pagemap.visit_populated_pages(staged.clone(), |run| {
+            present_bytes += if run.is_swapped { 0 } else { run.addresses.len() }
+        });
+        if present_bytes == staged.len() {
+            return false;
+        }
         // SAFETY: populating does not change the content of memory.
-        let result = unsafe { advise(self.translate_to_staging(addresses), Advice::LinuxPopulateRead) };
+        let result = unsafe { advise(staged, Advice::LinuxPopulateRead) };
         result.is_err_and(|error| error.raw_os_error() == Some(Errno::HWPOISON.raw_os_error()))
     }
 

@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use super::format::PageEntry;
-use crate::{Base, BaseLocation, Fingerprint, PAGE_SIZE, PageIndex};
+use crate::{Base, BaseLocation, Fingerprint, MAX_BASES, PAGE_SIZE, PageIndex};
 
 /// The rows of the page table that are read together. A guest holds the pages of a file in runs, in either order.
 const WINDOW_ROWS: usize = 64;
+
+/// Most of a guest's matches are in one base, so the others are searched for only one in this many pages without a match.
+const FULL_SEARCH_INTERVAL: usize = 16;
 
 /// A base page that has the fingerprint of a guest's page. It may be damaged.
 #[derive(Clone, Copy)]
@@ -21,19 +24,25 @@ pub struct BaseProposer {
     /// The rows of the first base around that match, and the index of the first row.
     window: (Vec<PageEntry>, usize),
     spare_rows: Vec<PageEntry>,
+    /// Since the latest match.
+    miss_count: usize,
 }
 
 impl BaseProposer {
     pub fn new(bases: &[Arc<Base>]) -> Self {
-        Self { bases: bases.to_vec(), window: (Vec::new(), 0), spare_rows: Vec::new() }
+        Self { bases: bases.to_vec(), window: (Vec::new(), 0), spare_rows: Vec::new(), miss_count: 0 }
     }
 
     pub fn propose_page(&mut self, fingerprint: Fingerprint) -> Option<ProposedPage> {
-        self.search_window(fingerprint).or_else(|| {
-            let base_index = (0..self.bases.len()).find(|index| self.load_window(*index, fingerprint))?;
+        let base_count = if self.miss_count.is_multiple_of(FULL_SEARCH_INTERVAL) { MAX_BASES } else { 1 };
+        let page = self.search_window(fingerprint).or_else(|| {
+            let mut indexes = 0..self.bases.len().min(base_count);
+            let base_index = indexes.find(|index| self.load_window(*index, fingerprint))?;
             self.bases[..=base_index].rotate_right(1);
             self.search_window(fingerprint)
-        })
+        });
+        self.miss_count = if page.is_some() { 0 } else { self.miss_count + 1 };
+        page
     }
 
     fn search_window(&self, fingerprint: Fingerprint) -> Option<ProposedPage> {
