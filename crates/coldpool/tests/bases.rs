@@ -120,7 +120,7 @@ fn isolated_vms_share_only_the_base_and_read_it_with_the_service_dead() -> Resul
     let service_bases = list_bases(service.get_pid().context("the service runs")?)?;
     for (vm, is_public) in vms.iter().zip([true, true, false, false]) {
         assert_eq!(is_stored_as_references(vm)?, is_public);
-        assert_eq!(list_bases(vm.get_pid())? == service_bases, is_public);
+        assert_eq!(list_bases(vm.get_pid())?, service_bases);
         assert!(!fs::read_to_string(format!("/proc/{}/maps", vm.get_pid()))?.contains("coldpool-base"));
     }
     // Each page of two VMs is a record of 7 bytes instead of 4,096.

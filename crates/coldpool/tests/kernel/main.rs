@@ -65,4 +65,5 @@ mod support;
 mod uncharged_memory;
 mod unpooled_memory;
 mod waking_guests;
+mod written_segments;
 mod zero_pages;
