@@ -19,6 +19,7 @@ const BUDGET_BYTES: usize = 16 << 30;
 /// Allowance above the minimum, which a request can take.
 const SPARE_BYTES: usize = 1 << 20;
 const STEP_PAGES: usize = (4 << 20) / PAGE_SIZE;
+const STORED_STEP_PAGES: usize = 128;
 const REQUEST_COUNT: usize = 32;
 const REQUEST_PAGES: usize = (1 << 20) / PAGE_SIZE;
 /// For this long after it has grown, a VM keeps memory for faults and sends smaller requests.
@@ -49,7 +50,7 @@ pub fn run_minimum_allowance(
     host.monitor.apply_quota(vm.get_pid(), quota_bytes);
     vm.attach(host.service.get_socket_path("default"))?;
 
-    let unanswered_request_bytes = pause_with_request(&mut host, &mut vm)?;
+    let unanswered_request_bytes = pause_with_request(&mut host, &mut vm, environment.isolates_vms)?;
     run_steps(&mut vm, |pages| Command::Rewrite { pages, class: PageClass::Random })
         .context("P2 is violated beside an unanswered request")?;
     host.kill_service();
@@ -62,11 +63,19 @@ pub fn run_minimum_allowance(
 }
 
 /// Pauses the service between a credit and its answer, and returns the size of the request.
-fn pause_with_request(host: &mut Host, vm: &mut VmHandle) -> Result<u64> {
+fn pause_with_request(host: &mut Host, vm: &mut VmHandle, isolates_vms: bool) -> Result<u64> {
     let (pid, mut request) = (vm.get_pid(), None);
     let find_request = || anyhow::Ok(list_named_memfds(pid, "coldpool-request")?.pop());
+    let mut stored_count = 0;
     wait_until(HANG_TIMEOUT, "an unanswered request", || {
         host.service.resume()?;
+        // An isolated VM sends requests only once its segments need the dense codec.
+        if isolates_vms {
+            let pages = STEP_PAGES + stored_count..STEP_PAGES + stored_count + STORED_STEP_PAGES;
+            stored_count += STORED_STEP_PAGES;
+            run_command(vm, &Command::Rewrite { pages: pages.clone(), class: PageClass::Private })?;
+            run_command(vm, &Command::Evict { pages, timeout: EVICTION_TIMEOUT })?;
+        }
         // The request has the size of the credit, however few pages are resident. This order starts no readahead.
         for index in (0..128).rev() {
             run_command(vm, &Command::Rewrite { pages: index..index + 1, class: PageClass::Private })?;

@@ -133,7 +133,7 @@ fn client_of_a_sharing_domain_gets_no_write_credit() -> Result<()> {
 
 #[test]
 fn impossible_claim_closes_the_connection() -> Result<()> {
-    let mut host = ConfiguredHost::start(HostConfig::new(256))?;
+    let host = ConfiguredHost::start(HostConfig::new(256))?;
     let falsifications: [fn(&mut WrittenSegment); 6] = [
         |claim| claim.size = usize::MAX,
         |claim| claim.size = 1,
