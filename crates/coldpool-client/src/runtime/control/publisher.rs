@@ -269,7 +269,7 @@ impl Publisher {
         let can_write = shared.store.segments.is_owned()
             && connection.capabilities.contains(Capabilities::WRITTEN_SEGMENTS);
         // A shortage waits for whichever job is at the front.
-        let is_urgent = || shared.lock().core.get_compression_shortfall() > 0;
+        let is_urgent = || shared.lock().core.get_shortfall() > 0;
         connection.send(&match can_write {
             true => ClientMessage::RequestWriteCredit { page_count, is_urgent: is_urgent() },
             false => ClientMessage::RequestCredit { page_count },
