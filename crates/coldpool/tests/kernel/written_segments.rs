@@ -60,7 +60,8 @@ fn compact_segment(
     client.peer.send_message(&ClientMessage::SegmentWritten(claim))?;
     host.service.wait_for_status(TIMEOUT, |status| get_domain_status(status, DOMAIN).segment_count == 1)?;
     let server = std::thread::spawn(move || {
-        let mut moved_count = 0;
+        // The ledger record must close with the thread.
+        let (mut client, mut moved_count) = (client, 0);
         while let Some(Received { message, .. }) = client.peer.receive_message()? {
             match message {
                 ServiceMessage::FetchSegments { .. } => {
