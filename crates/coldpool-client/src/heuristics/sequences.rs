@@ -33,6 +33,8 @@ pub struct Sequence {
     pub evicted_end: Option<usize>,
     /// Its pages are evicted behind it, by itself or as part of a pass.
     pub is_transient: bool,
+    /// Its chunks return as huge pages where they can.
+    pub uses_huge_pages: bool,
     /// Workers may serve the window. Otherwise only its faults do.
     pub may_prefetch: bool,
     /// The fault at `position` has waited for a worker, and must not wait again.
@@ -124,6 +126,7 @@ impl Sequences {
             is_huge: false,
             evicted_end: None,
             is_transient: false,
+            uses_huge_pages: false,
             may_prefetch: true,
             has_waited: false,
             start_time: now,

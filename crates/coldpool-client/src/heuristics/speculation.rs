@@ -23,12 +23,15 @@ const MAX_WINDOW: usize = 8 << 20;
 const MAX_HUGE_WINDOW: usize = 64 << 20;
 /// A bypass begins at the fourth fresh huge chunk in a row.
 const MIN_HUGE_SEQUENCE_BYTES: usize = 2 * CHUNK_SIZE + PAGE_SIZE;
+/// A sequence of this length gets whole chunks back as huge pages.
+const MIN_HUGE_RESTORE_BYTES: usize = 4 * CHUNK_SIZE;
 /// Shorter sequences are no evidence of a pass.
 const MIN_PASS_SEQUENCE_BYTES: usize = 3 * PAGE_SIZE;
 /// No VM has more readahead workers.
 const MAX_STEP_COUNT: usize = 16;
 /// How long a fault waits for the worker that is restoring its page: several times what a step takes with a core.
 const STEP_TIMEOUT: Duration = Duration::from_millis(2);
+const HUGE_STEP_TIMEOUT: Duration = Duration::from_millis(16);
 /// How long a reader waits for the eviction behind it. That is at most one wait for each run that it gets.
 const EVICTION_TIMEOUT: Duration = Duration::from_millis(20);
 
@@ -75,6 +78,13 @@ impl Prediction {
     }
 }
 
+/// What a step needs to know about the pages.
+pub struct StepView<'a> {
+    pub is_fresh_huge_chunk: &'a dyn Fn(usize) -> bool,
+    pub can_restore_huge_page: &'a dyn Fn(usize) -> bool,
+    pub is_evicted: &'a dyn Fn(usize) -> bool,
+}
+
 /// The work of one readahead worker, within one chunk except for a bypass.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
@@ -82,6 +92,8 @@ pub enum Step {
     Restore { addresses: Addresses, access: Access, is_transient: bool },
     /// Members of the working set, in ascending order.
     Replay(Vec<usize>),
+    /// A chunk that will all be used, and can return as one huge page.
+    RestoreHugePage { chunk: Addresses, access: Access },
     /// Fresh huge chunks, which the guest is about to write.
     Bypass(Addresses),
     /// Pages that a reader has left behind.
@@ -162,6 +174,11 @@ impl Speculation {
             self.follow_pass(index, fault, advance, view.stored_bytes);
         }
         let is_transient = self.evict_behind_scan(index, fault, view);
+        let sequence = &mut self.sequences.entries[index];
+        // A single reader may turn out to be a pass.
+        sequence.uses_huge_pages = sequence.length >= MIN_HUGE_RESTORE_BYTES
+            && !is_transient
+            && (fault.access != Access::Read || has_parallel_sequences);
         let mut added_pages = self.extend_window(index, is_transient, view);
         if is_recorded && self.sequences.entries[index].length < MAX_RUN_PAGES * PAGE_SIZE {
             if let Some(block) = self.find_dense_block(address, (&added_pages, begins_run), view) {
@@ -282,8 +299,8 @@ impl Speculation {
         let address = sequence.position;
         let timeout = if sequence.has_waited {
             None
-        } else if self.active_steps.iter().any(|step| step.contains(&address)) {
-            Some(STEP_TIMEOUT)
+        } else if let Some(step) = self.active_steps.iter().find(|step| step.contains(&address)) {
+            Some(if step.len() == CHUNK_SIZE { HUGE_STEP_TIMEOUT } else { STEP_TIMEOUT })
         } else if is_transient && self.eviction_queue.sum_bytes() > 2 * self.part_size {
             self.throttled_addresses.truncate(MAX_STEP_COUNT);
             self.throttled_addresses.insert(0, address);
@@ -326,25 +343,31 @@ impl Speculation {
     }
 
     /// Evicting comes first, so that it paces a pass. [`Self::finish_step`] must follow.
-    pub fn claim_step(
-        &mut self,
-        is_fresh_huge_chunk: impl Fn(usize) -> bool,
-        is_evicted: impl Fn(usize) -> bool,
-    ) -> Option<Step> {
+    pub fn claim_step(&mut self, view: &StepView) -> Option<Step> {
         if let Some(part) = self.eviction_queue.take_part(self.part_size) {
             return Some(Step::Evict(part));
         }
         let sequences = self.sequences.entries.iter_mut().filter(|sequence| sequence.needs_worker());
         let Some(sequence) = sequences.min_by_key(|sequence| sequence.unclaimed.start - sequence.position)
         else {
-            return self.working_set.take_pages(PREFETCH_STEP_PAGES, is_evicted).map(Step::Replay);
+            return match self.working_set.take_dense_chunk(view.can_restore_huge_page) {
+                Some(start) => Some(self.begin_huge_page(start, Access::ReadOrWrite)),
+                None => self.working_set.take_pages(PREFETCH_STEP_PAGES, view.is_evicted).map(Step::Replay),
+            };
         };
         let start = sequence.unclaimed.start;
         if sequence.is_huge {
             let chunks = split_aligned(&sequence.unclaimed, CHUNK_SIZE);
-            let end = start + chunks.take_while(|part| is_fresh_huge_chunk(part.start)).count() * CHUNK_SIZE;
+            let end =
+                start + chunks.take_while(|part| (view.is_fresh_huge_chunk)(part.start)).count() * CHUNK_SIZE;
             sequence.unclaimed = end..end;
             return Some(Step::Bypass(start..end));
+        }
+        if sequence.uses_huge_pages && start.is_multiple_of(CHUNK_SIZE) && (view.can_restore_huge_page)(start)
+        {
+            sequence.unclaimed = start + CHUNK_SIZE..sequence.unclaimed.end.max(start + CHUNK_SIZE);
+            let access = if sequence.access == Access::Write { Access::Write } else { Access::ReadOrWrite };
+            return Some(self.begin_huge_page(start, access));
         }
         let addresses = split_aligned(&sequence.unclaimed, STEP_SIZE).next()?;
         sequence.unclaimed.start = addresses.end;
@@ -352,10 +375,14 @@ impl Speculation {
         Some(Step::Restore { addresses, access: sequence.access, is_transient: sequence.is_transient })
     }
 
+    fn begin_huge_page(&mut self, start: usize, access: Access) -> Step {
+        Step::RestoreHugePage { chunk: self.active_steps.push_mut(start..start + CHUNK_SIZE).clone(), access }
+    }
+
     /// Returns the ranges in which faults may have waited for `step`.
     pub fn finish_step(&mut self, step: &Step) -> Vec<Addresses> {
         match step {
-            Step::Restore { addresses, .. } => {
+            Step::Restore { addresses, .. } | Step::RestoreHugePage { chunk: addresses, .. } => {
                 self.active_steps.retain(|other| other != addresses);
                 vec![addresses.clone()]
             }

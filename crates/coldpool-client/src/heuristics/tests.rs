@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 
-use super::speculation::{FaultView, PageKind, PassHistory, Speculation, Step};
+use super::speculation::{FaultView, PageKind, PassHistory, Speculation, Step, StepView};
 use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, RUN_PAGES, iterate_pages};
 use crate::fault::Fault;
 use crate::page_state::Access;
@@ -16,6 +16,9 @@ use crate::page_state::Access;
 const PAGE_COUNT: usize = 65536;
 const FAULT_DURATION: Duration = Duration::from_micros(50);
 const COPY_BYTES: usize = 3 << 20;
+
+const BASE_PAGE_VIEW: StepView =
+    StepView { is_fresh_huge_chunk: &|_| false, can_restore_huge_page: &|_| false, is_evicted: &|_| false };
 
 /// A fully evicted VM. Its steps take no time.
 struct Vm {
@@ -25,6 +28,8 @@ struct Vm {
     access: Access,
     page_kind: PageKind,
     has_workers: bool,
+    has_huge_pages: bool,
+    huge_page_count: usize,
     is_memory_short: bool,
     fault_count: usize,
     restored_count: usize,
@@ -42,6 +47,8 @@ impl Vm {
             access,
             page_kind: PageKind::Stored,
             has_workers: true,
+            has_huge_pages: false,
+            huge_page_count: 0,
             is_memory_short: false,
             fault_count: 0,
             restored_count: 0,
@@ -101,12 +108,20 @@ impl Vm {
             );
             self.fault_count += 1;
         }
-        while let Some(step) =
-            self.speculation.claim_step(|_| true, |page| !self.is_resident[page / PAGE_SIZE])
-        {
+        while let Some(step) = self.speculation.claim_step(&StepView {
+            is_fresh_huge_chunk: &|_| true,
+            can_restore_huge_page: &|start| {
+                self.has_huge_pages && !self.is_resident[start / PAGE_SIZE..][..CHUNK_PAGES].contains(&true)
+            },
+            is_evicted: &|page| !self.is_resident[page / PAGE_SIZE],
+        }) {
             self.speculation.finish_step(&step);
             match step {
                 Step::Restore { addresses, .. } => self.set_residency(iterate_pages(&addresses), true),
+                Step::RestoreHugePage { chunk, .. } => {
+                    self.set_residency(iterate_pages(&chunk), true);
+                    self.huge_page_count += 1;
+                }
                 Step::Replay(pages) => self.set_residency(pages, true),
                 Step::Evict(part) => self.set_residency(iterate_pages(&part), false),
                 Step::Bypass(chunks) => {
@@ -292,6 +307,22 @@ fn slow_traffic_and_other_requests_replay_nothing() {
     assert!(vm.restored_count <= 3000, "{} pages", vm.restored_count);
 }
 
+#[test]
+fn long_sequences_and_dense_working_sets_get_huge_pages_and_passes_none() {
+    for (access, expected_counts) in [(Access::Write, 90..128), (Access::Read, 0..1)] {
+        let mut vm = Vm { has_huge_pages: true, ..Vm::new(access) };
+        vm.touch_pages(0..PAGE_COUNT);
+        assert!(expected_counts.contains(&vm.huge_page_count), "{} huge pages", vm.huge_page_count);
+    }
+    let mut vm = Vm { has_huge_pages: true, ..Vm::new(Access::Read) };
+    for _ in 0..3 {
+        assert_eq!(vm.huge_page_count, 0);
+        vm.evict_all();
+        vm.touch_pages((0..PAGE_COUNT).map(|index| index * 10_007 % PAGE_COUNT));
+    }
+    assert!(vm.huge_page_count >= PAGE_COUNT / CHUNK_PAGES / 2, "{} huge pages", vm.huge_page_count);
+}
+
 /// Two threads read one half of the VM each.
 fn iterate_halves() -> impl Iterator<Item = usize> {
     (0..PAGE_COUNT / 2).flat_map(|index| [index, PAGE_COUNT / 2 + index])
@@ -380,7 +411,7 @@ fn parts_behind_a_pass_are_evicted_although_it_has_ended() {
             record_reads(&mut speculation, start..start + PAGE_COUNT / 2, now + FAULT_DURATION * index);
         assert!(timeouts.last().unwrap().is_some(), "a reader that outruns the eviction waits");
     }
-    let parts = std::iter::from_fn(|| match speculation.claim_step(|_| false, |_| false)? {
+    let parts = std::iter::from_fn(|| match speculation.claim_step(&BASE_PAGE_VIEW)? {
         Step::Evict(part) => Some(part),
         _ => None,
     });
@@ -396,7 +427,7 @@ fn parts_behind_a_pass_are_evicted_although_it_has_ended() {
 fn fault_waits_once_and_only_for_an_unfinished_step() {
     let (mut speculation, now) = (Speculation::new(true, 1), Instant::now());
     record_reads(&mut speculation, 0..70, now);
-    let step = speculation.claim_step(|_| false, |_| false).unwrap();
+    let step = speculation.claim_step(&BASE_PAGE_VIEW).unwrap();
     assert!(record_reads(&mut speculation, 70..71, now)[0].is_some());
     assert_eq!(record_reads(&mut speculation, 70..71, now), [None]);
     assert_eq!(speculation.finish_step(&step).pop(), Some(70 * PAGE_SIZE..96 * PAGE_SIZE));

@@ -28,6 +28,8 @@ const MAX_QUEUE_LENGTH: usize = 256;
 /// The samples of a replay of all members. Each costs a fault.
 const SAMPLE_COUNT: usize = 16;
 const MIN_SAMPLE_INTERVAL: usize = 64;
+/// A chunk with this many members returns whole.
+const MIN_DENSE_CHUNK_PAGES: usize = CHUNK_PAGES * 7 / 8;
 /// The set is learned again if a smaller percentage of the samples is used.
 const MIN_ACCURACY_PERCENT: usize = 70;
 
@@ -173,6 +175,18 @@ impl WorkingSet {
         let counts =
             self.queue.iter().take(max_count).map(|(_, pages)| pages.len().div_ceil(step_page_count));
         counts.sum::<usize>().min(max_count)
+    }
+
+    /// Takes the next chunk if nearly all of it is queued and it satisfies `is_eligible`. Returns its address.
+    pub fn take_dense_chunk(&mut self, is_eligible: impl Fn(usize) -> bool) -> Option<usize> {
+        // The others provide the samples.
+        let is_sample_due = self.pages_until_sample == 0;
+        let is_dense = |(start, pages): &mut (usize, PageSet)| {
+            !is_sample_due && pages.len() >= MIN_DENSE_CHUNK_PAGES && is_eligible(*start)
+        };
+        let (start, pages) = self.queue.pop_front_if(is_dense)?;
+        self.pages_until_sample = self.pages_until_sample.saturating_sub(pages.len());
+        Some(start)
     }
 
     /// Takes up to `max_count` members of one chunk, which may be none.

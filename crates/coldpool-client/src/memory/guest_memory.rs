@@ -274,7 +274,7 @@ impl GuestMemory {
     }
 
     pub fn install_chunk(&self, address: usize, chunk: &mut ZeroedChunk) -> Progress {
-        // SAFETY: a `ZeroedChunk` hands out no reference into its mapping.
+        // SAFETY: the exclusive borrow excludes any reference into the chunk's mapping.
         unsafe {
             self.handles.guest_faults.move_pages_checked(
                 address,
@@ -282,6 +282,11 @@ impl GuestMemory {
                 &self.handles.pagemap,
             )
         }
+    }
+
+    /// Whether `chunk` has become the huge page at `address`, and so has left neither a page nor a page table behind.
+    pub fn has_moved(&self, chunk: &ZeroedChunk, address: usize) -> bool {
+        self.is_huge(address) && !self.may_be_mapped_as(chunk.addresses.start, |_| true)
     }
 
     /// The kernel answers `EAGAIN` on the guest's userfaultfd while any discard is in progress, so a

@@ -1,12 +1,13 @@
-//! Allocates the huge page of a first touch, which needs no lock.
+//! Allocates the huge page of a first touch or a restore, which needs no lock.
 
 use std::io;
 
 use coldpool_linux::mapping::{Mapping, advise};
 use coldpool_linux::memory_policy::MemoryPolicy;
+use coldpool_segment::Page;
 use rustix::mm::Advice;
 
-use crate::addresses::{Addresses, CHUNK_SIZE};
+use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE};
 
 /// A newly allocated huge page of zeros, ready to be moved into a region.
 pub struct ZeroedChunk {
@@ -31,6 +32,9 @@ impl ZeroedChunk {
             None => {
                 let mapping = Mapping::with_huge_page_offset(Self::SLOT_COUNT * CHUNK_SIZE, 0)?;
                 mapping.set_huge_pages(true);
+                mapping.exclude_from_core_dumps()?;
+                // SAFETY: the advice does not change the content of memory. A page that a child shares cannot move.
+                unsafe { advise(mapping.get_addresses(), Advice::LinuxDontFork) }?;
                 (mapping, MemoryPolicy::default())
             }
         };
@@ -43,5 +47,10 @@ impl ZeroedChunk {
         // SAFETY: populating does not change the content of memory.
         unsafe { advise(start..start + CHUNK_SIZE, Advice::LinuxPopulateWrite) }?;
         Ok(Self { mapping, policy, addresses: start..start + CHUNK_SIZE })
+    }
+
+    pub fn get_pages(&mut self) -> &mut [Page] {
+        // SAFETY: the range lies in `mapping`, which is readable, writable and owned by `self`.
+        unsafe { std::slice::from_raw_parts_mut(self.addresses.start as *mut Page, CHUNK_PAGES) }
     }
 }

@@ -5,14 +5,17 @@ use std::sync::LazyLock;
 use coldpool_linux::kernel::bugs::DISCARD_DURING_MAPPING_SPLIT;
 use coldpool_linux::kernel::get_kernel;
 use coldpool_linux::mapping::{MappedArray, unshare_page};
+use coldpool_linux::process::run_and_erase;
 use coldpool_segment::Page;
 
+use super::restoring::RestorePlan;
 use super::staging::can_move_huge_pages;
 use super::state::Shard;
 use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, iterate_pages};
 use crate::allowance::Reservation;
 use crate::memory::ZeroedChunk;
 use crate::page_state::{PageState, Transition};
+use crate::store::loader::Loader;
 
 /// Whether chunks may be unregistered from the userfaultfd for a moment, which splits their region's mapping.
 pub fn can_bypass() -> bool {
@@ -26,7 +29,54 @@ pub fn allocate_huge_page(zeros: &mut Option<ZeroedChunk>, address: usize) {
     }
 }
 
+impl RestorePlan {
+    /// Loads the pages, which lie in the chunk at `address`, into a new huge page. See [`ZeroedChunk::allocate`] for
+    /// `moved_page`. [`Shard::finish_huge_restore`] must follow.
+    pub fn load_huge_page(
+        &mut self,
+        loader: &mut Loader,
+        moved_page: Option<ZeroedChunk>,
+        address: usize,
+    ) -> Option<ZeroedChunk> {
+        let mut huge_page = ZeroedChunk::allocate(moved_page, address).ok()?;
+        let batch_length = loader.get_pages().len();
+        for (pages, contents) in
+            self.pages.chunks_mut(batch_length).zip(huge_page.get_pages().chunks_mut(batch_length))
+        {
+            loader.load_pages(pages);
+            run_and_erase(|| contents[..pages.len()].copy_from_slice(&loader.get_pages()[..pages.len()]));
+        }
+        Some(huge_page)
+    }
+}
+
 impl Shard {
+    /// Whether the chunk at `address` is entirely in the pool, and may return as a huge page that is filled and then moved.
+    /// That costs a tenth of copying and collapsing it. If base pages have left a page table there, the kernel splits it.
+    pub fn can_restore_huge_page(&self, address: usize) -> bool {
+        self.table.get_region(address).is_some_and(|region| {
+            let (chunk, counts) = (region.get_chunk_range(address), region.get_chunk(address).counts);
+            // A guest that is mostly zeros keeps that saving.
+            can_move_huge_pages()
+                && region.can_collapse(&chunk)
+                && counts.evicted + counts.filled == CHUNK_PAGES
+                && counts.evicted >= CHUNK_PAGES / 2
+        })
+    }
+
+    /// Like [`Self::finish_restore`]. `huge_page` is kept only if it moved whole, and so holds no memory.
+    pub fn finish_huge_restore(&mut self, plan: RestorePlan, huge_page: &mut Option<ZeroedChunk>) {
+        let (Some(mut contents), Some(address)) =
+            (huge_page.take(), plan.pages.first().map(|page| page.address))
+        else {
+            return;
+        };
+        self.finish_restore(plan, contents.get_pages());
+        let is_moved =
+            self.table.get_region(address).is_some_and(|region| region.memory.has_moved(&contents, address));
+        *huge_page = is_moved.then_some(contents);
+    }
+
     /// Serves the first read of a fresh huge chunk, which `_reservation` covers, as the kernel's huge zero page would. Returns whether it did.
     pub fn map_zero_chunk(&mut self, address: usize, _reservation: Reservation) -> bool {
         let region = self.table.expect_region_mut(address);

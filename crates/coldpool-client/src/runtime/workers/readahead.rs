@@ -7,8 +7,9 @@ use coldpool_protocol::EvictionMode;
 use coldpool_segment::PAGE_SIZE;
 
 use super::lifecycle::release_worker;
-use crate::addresses::Addresses;
-use crate::heuristics::speculation::Step;
+use crate::addresses::{Addresses, iterate_pages};
+use crate::heuristics::speculation::{Step, StepView};
+use crate::memory::ZeroedChunk;
 use crate::page_state::{Access, PageState};
 use crate::runtime::prefetching::{get_copy_cache, is_prefetchable, wake_waiting_faults};
 use crate::runtime::restorer::{Candidates, evict_clean_pages};
@@ -33,13 +34,18 @@ enum Work {
 /// Serves the steps of the heuristics until there has been none for a while. It takes the lock once per restore.
 pub fn run_worker(shared: &Shared, mut loader: Loader) {
     request_long_slice();
-    let mut finished_task = None;
+    let (mut finished_task, mut huge_page) = (None, None::<ZeroedChunk>);
     loop {
         let mut state = shared.lock_with_spinning();
         if let Some((step, work)) = finished_task.take() {
             if let Work::Load(plan) = work {
                 // A page that fails is left for its fault to report.
-                state.shards.finish_restore(*plan, loader.get_pages());
+                match &step {
+                    Step::RestoreHugePage { chunk, .. } => {
+                        state.shards[chunk].finish_huge_restore(*plan, &mut huge_page);
+                    }
+                    _ => drop(state.shards.finish_restore(*plan, loader.get_pages())),
+                }
             }
             finish_step(&mut state, &step);
         } else {
@@ -62,6 +68,9 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
         loader.copy_cache = state.copy_cache.clone().filter(|_| is_evicting);
         drop(state);
         match &mut finished_task {
+            Some((Step::RestoreHugePage { chunk, .. }, Work::Load(plan))) => {
+                huge_page = plan.load_huge_page(&mut loader, huge_page.take(), chunk.start);
+            }
             Some((_, Work::Load(plan))) => plan.load_pages(&mut loader),
             Some((_, Work::Evict(part))) if *shared.eviction_mode.lock() == EvictionMode::On => {
                 evict_clean_pages(shared, Some(&mut loader), part, Candidates::All);
@@ -74,9 +83,13 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
 
 pub fn claim_step(state: &mut ClientState) -> Option<Step> {
     let get_table = |address: usize| state.shards[address].get_table();
-    let is_evicted =
-        |address| matches!(get_table(address).get_state(address), Some(PageState::Evicted { .. }));
-    state.speculation.claim_step(|address| get_table(address).is_fresh_huge_chunk(address), is_evicted)
+    state.speculation.claim_step(&StepView {
+        is_fresh_huge_chunk: &|address| get_table(address).is_fresh_huge_chunk(address),
+        can_restore_huge_page: &|address| state.shards[address].can_restore_huge_page(address),
+        is_evicted: &|address| {
+            matches!(get_table(address).get_state(address), Some(PageState::Evicted { .. }))
+        },
+    })
 }
 
 fn begin_step(state: &mut ClientState, step: Step) -> Work {
@@ -98,6 +111,7 @@ fn begin_step(state: &mut ClientState, step: Step) -> Work {
             }
             (table.list_pages(&addresses, is_prefetchable), access, is_transient)
         }
+        Step::RestoreHugePage { chunk, access } => (iterate_pages(&chunk).collect(), access, false),
         // The pages keep their stored copies, so a wrong guess is cheap to undo.
         Step::Replay(pages) => (pages, Access::Read, false),
     };
