@@ -99,6 +99,14 @@ impl Core {
         remaining_bytes.is_some()
     }
 
+    /// What the VM can take before it has to make room or get a grant.
+    pub fn get_spare_bytes(&self) -> usize {
+        if self.account.has_full_allowance() {
+            return usize::MAX;
+        }
+        self.account.get_free_bytes().saturating_sub(2 * self.account.get_low_watermark())
+    }
+
     fn is_exempt(&self, claimant: Claimant) -> bool {
         claimant == Claimant::Restore && self.account.get_reserved_bytes(Purpose::Exemption) > 0
     }

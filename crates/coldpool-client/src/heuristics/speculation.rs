@@ -53,6 +53,8 @@ pub struct FaultView<'a> {
     pub stored_bytes: usize,
     /// The room for copies of the pages around a reader that they are evicted behind.
     pub copy_bytes: usize,
+    /// What the VM can take without displacing other pages.
+    pub spare_bytes: usize,
     pub is_memory_short: bool,
     /// Whether no page of a range would fault.
     pub is_resident: &'a dyn Fn(Addresses) -> bool,
@@ -225,19 +227,22 @@ impl Speculation {
     }
 
     /// Queues what sequence `index` has left behind outside a pass, and returns whether its next pages will leave. The
-    /// guest's own scans lose their pages only once memory is short, where they would displace others.
+    /// guest's own scans lose their pages once they have taken more memory than is left, so that they displace no others.
     fn evict_behind_scan(&mut self, index: usize, fault: &Fault, view: &FaultView) -> bool {
         let (sequence, part_size) = (&mut self.sequences.entries[index], self.part_size);
         let is_in_pass =
             fault.access == Access::Read && self.pass.is_in_pass(fault.address, fault.event_time);
-        let end = fault.address.saturating_sub(STEP_SIZE) / part_size * part_size;
+        let end = fault.address.saturating_sub(PAGE_SIZE) / part_size * part_size;
         if fault.access == Access::Write || is_in_pass {
             sequence.evicted_end = None;
         } else if let Some(evicted_end) =
             sequence.evicted_end.as_mut().filter(|evicted_end| **evicted_end < end)
         {
             self.eviction_queue.push_range(std::mem::replace(evicted_end, end)..end);
-        } else if view.is_memory_short && sequence.is_long() && view.page_kind == PageKind::Stored {
+        } else if sequence.is_long()
+            && (view.is_memory_short || sequence.length > view.spare_bytes)
+            && view.page_kind == PageKind::Stored
+        {
             sequence.evicted_end.get_or_insert(fault.address);
         }
         sequence.is_transient = is_in_pass || sequence.evicted_end.is_some();

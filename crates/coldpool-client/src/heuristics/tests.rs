@@ -30,7 +30,7 @@ struct Vm {
     has_workers: bool,
     has_huge_pages: bool,
     huge_page_count: usize,
-    is_memory_short: bool,
+    allowance_bytes: usize,
     fault_count: usize,
     restored_count: usize,
     resident_count: usize,
@@ -49,7 +49,7 @@ impl Vm {
             has_workers: true,
             has_huge_pages: false,
             huge_page_count: 0,
-            is_memory_short: false,
+            allowance_bytes: usize::MAX,
             fault_count: 0,
             restored_count: 0,
             resident_count: 0,
@@ -90,7 +90,8 @@ impl Vm {
             page_kind: self.page_kind,
             stored_bytes: PAGE_COUNT * PAGE_SIZE,
             copy_bytes: COPY_BYTES,
-            is_memory_short: self.is_memory_short,
+            spare_bytes: self.allowance_bytes.saturating_sub(self.resident_count * PAGE_SIZE),
+            is_memory_short: self.resident_count * PAGE_SIZE >= self.allowance_bytes,
             is_resident: &|gap| iterate_pages(&gap).all(|page| self.is_resident[page / PAGE_SIZE]),
             count_evicted_pages: &|block| {
                 iterate_pages(block).filter(|page| !self.is_resident[page / PAGE_SIZE]).count()
@@ -346,11 +347,14 @@ fn only_a_single_long_read_is_a_pass() {
 }
 
 #[test]
-fn scans_of_the_guest_lose_their_pages_only_while_memory_is_short() {
+fn scans_of_the_guest_lose_their_pages_before_they_fill_the_allowance() {
     for (access, is_evicted) in [(Access::Read, true), (Access::ReadOrWrite, true), (Access::Write, false)] {
-        let mut vm = Vm { is_memory_short: true, has_workers: false, ..Vm::new(access) };
+        let mut vm = Vm { allowance_bytes: 16 << 20, has_workers: false, ..Vm::new(access) };
         vm.touch_pages(iterate_halves());
-        assert_eq!((vm.peak_count < PAGE_COUNT / 32, vm.restored_count), (is_evicted, PAGE_COUNT));
+        assert_eq!(
+            (vm.peak_count * PAGE_SIZE < vm.allowance_bytes, vm.restored_count),
+            (is_evicted, PAGE_COUNT)
+        );
     }
 }
 
@@ -393,6 +397,7 @@ fn record_reads(
         page_kind: PageKind::Stored,
         stored_bytes: 0,
         copy_bytes: COPY_BYTES,
+        spare_bytes: usize::MAX,
         is_memory_short: false,
         is_resident: &|gap| gap.is_empty(),
         count_evicted_pages: &|_| 0,

@@ -30,7 +30,7 @@ pub fn predict_pages(client: &mut ClientState, fault: &Fault, state: PageState) 
     if state.is_charged() {
         return Some(Prediction::for_page(address));
     }
-    let copy_bytes = client.copy_cache.as_ref().map_or(get_copy_limit(client), |cache| cache.get_bytes());
+    let copy_bytes = get_copy_limit(client);
     let ClientState { core, shards, speculation, workers, .. } = client;
     let region = shards[address].get_table().get_region(address).expect("the page is registered");
     let counts = core.account.get_page_counts();
@@ -44,6 +44,7 @@ pub fn predict_pages(client: &mut ClientState, fault: &Fault, state: PageState) 
         },
         stored_bytes: (counts.evicted + counts.kept) * PAGE_SIZE,
         copy_bytes,
+        spare_bytes: core.get_spare_bytes(),
         is_memory_short: !core.may_prefetch(),
         is_resident: &|addresses| shards.is_charged(addresses),
         count_evicted_pages: &|block| {
@@ -105,14 +106,18 @@ fn get_copy_limit(client: &ClientState) -> usize {
     client.core.account.get_footprint().get_buffer_limit() * 3 / 8
 }
 
-/// Returns the cache for pages that will be evicted behind their reader, if one fits. The last readahead worker frees it.
+/// Returns the cache for pages that will be evicted behind their reader, and gives it what memory there is. The last
+/// readahead worker frees it.
 pub fn get_copy_cache(client: &mut ClientState) -> Option<Arc<CopyCache>> {
-    if client.copy_cache.is_none() && client.workers.get_count(WorkerKind::Readahead) > 0 {
-        let account = &client.core.account;
-        let bytes = get_copy_limit(client).min(account.get_available_buffer_bytes(0) / 2);
-        client.copy_cache = CopyCache::new(account.reserve_bytes(Purpose::Buffer, bytes)).map(Arc::new);
+    const MIN_GROWTH_BYTES: usize = 256 << 10;
+    let (limit_bytes, account) = (get_copy_limit(client), &client.core.account);
+    let has_worker = client.workers.get_count(WorkerKind::Readahead) > 0;
+    let cache = has_worker.then(|| client.copy_cache.get_or_insert_default())?;
+    let bytes = limit_bytes.saturating_sub(cache.get_bytes()).min(account.get_available_buffer_bytes(0) / 2);
+    if bytes >= MIN_GROWTH_BYTES {
+        cache.grow(account.reserve_bytes(Purpose::Buffer, bytes));
     }
-    client.copy_cache.clone()
+    Some(Arc::clone(cache))
 }
 
 /// Wakes the faults in `addresses` that wait for a worker.

@@ -11,8 +11,6 @@ use crate::allowance::Reservation;
 
 const BLOCK_PAGES: usize = 32;
 const BLOCK_SIZE: usize = BLOCK_PAGES * PAGE_SIZE;
-/// A smaller cache would lose its copies before their comparison.
-const MIN_BLOCK_COUNT: usize = 8;
 
 /// A segment never changes, so this identifies the content.
 type RecordKey = (SegmentId, PageIndex);
@@ -27,15 +25,17 @@ struct Block {
     pages: MappedArray<Page>,
 }
 
+#[derive(Default)]
 struct Blocks {
     /// The next one to be reused comes first. A thread takes a block out while it copies pages.
     idle: VecDeque<Block>,
-    unallocated_count: usize,
+    allocated_count: usize,
+    reservation: Reservation,
 }
 
+#[derive(Default)]
 pub struct CopyCache {
     blocks: Mutex<Blocks>,
-    reservation: Reservation,
 }
 
 fn get_slot(page: &CopyKey) -> usize {
@@ -49,15 +49,13 @@ fn group_pages(pages: &[CopyKey]) -> impl Iterator<Item = (usize, &[CopyKey])> {
 }
 
 impl CopyCache {
-    /// Returns `None` if `reservation` is too small to be useful.
-    pub fn new(reservation: Reservation) -> Option<Self> {
-        let unallocated_count = reservation.get_bytes() / BLOCK_SIZE;
-        let blocks = Mutex::new(Blocks { idle: VecDeque::new(), unallocated_count });
-        (unallocated_count >= MIN_BLOCK_COUNT).then_some(Self { blocks, reservation })
+    /// Adds `reservation` to the memory that the blocks may take.
+    pub fn grow(&self, reservation: Reservation) {
+        self.blocks.lock().reservation.absorb(reservation);
     }
 
     pub fn get_bytes(&self) -> usize {
-        self.reservation.get_bytes()
+        self.blocks.lock().reservation.get_bytes()
     }
 
     fn take_block(&self, number: usize) -> Option<Block> {
@@ -69,8 +67,10 @@ impl CopyCache {
     fn take_free_block(&self, number: usize) -> Option<Block> {
         let mut blocks = self.blocks.lock();
         let is_used = |block: &Block| block.keys.iter().any(Option::is_some);
-        let pages = if blocks.unallocated_count > 0 && blocks.idle.front().is_none_or(is_used) {
-            blocks.unallocated_count -= 1;
+        let pages = if blocks.allocated_count < blocks.reservation.get_bytes() / BLOCK_SIZE
+            && blocks.idle.front().is_none_or(is_used)
+        {
+            blocks.allocated_count += 1;
             drop(blocks);
             MappedArray::new(BLOCK_PAGES).ok()?
         } else {

@@ -139,6 +139,7 @@ fn record_sequential_faults(state: &mut ClientState, region: &Addresses, page_in
         page_kind: PageKind::Untouched,
         stored_bytes: 0,
         copy_bytes: 0,
+        spare_bytes: usize::MAX,
         is_memory_short: false,
         is_resident: &|gap| gap.is_empty(),
         count_evicted_pages: &|_| 0,
