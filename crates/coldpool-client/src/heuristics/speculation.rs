@@ -33,7 +33,7 @@ const MAX_STEP_COUNT: usize = 16;
 const STEP_TIMEOUT: Duration = Duration::from_millis(2);
 const HUGE_STEP_TIMEOUT: Duration = Duration::from_millis(16);
 /// How long a reader waits for the eviction behind it. That is at most one wait for each run that it gets.
-const EVICTION_TIMEOUT: Duration = Duration::from_millis(20);
+const EVICTION_TIMEOUT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PageKind {
@@ -113,6 +113,8 @@ pub struct Speculation {
     part_size: usize,
     /// The ranges of the [`Step::Restore`] in progress.
     active_steps: Vec<Addresses>,
+    /// The size of the [`Step::Evict`] in progress.
+    evicting_bytes: usize,
     /// The faults that wait for a [`Step::Evict`].
     throttled_addresses: Vec<usize>,
     can_bypass: bool,
@@ -137,6 +139,7 @@ impl Speculation {
             eviction_queue: EvictionQueue::default(),
             part_size: STEP_SIZE,
             active_steps: Vec::new(),
+            evicting_bytes: 0,
             throttled_addresses: Vec::new(),
             can_bypass,
             reuse_period: Duration::ZERO,
@@ -298,15 +301,21 @@ impl Speculation {
         lengths.sum::<usize>() - max_bytes >= MAX_WINDOW.max(max_bytes / 2)
     }
 
+    /// Whether more pages await their eviction than there are copies for.
+    fn is_backlogged(&self) -> bool {
+        self.eviction_queue.sum_bytes() + self.evicting_bytes > 2 * self.part_size
+    }
+
     /// A fault waits once: for the worker that is decoding its page, or for the eviction that it outruns.
     fn choose_timeout(&mut self, index: usize, is_transient: bool) -> Option<Duration> {
+        let is_backlogged = is_transient && self.is_backlogged();
         let sequence = &mut self.sequences.entries[index];
         let address = sequence.position;
         let timeout = if sequence.has_waited {
             None
         } else if let Some(step) = self.active_steps.iter().find(|step| step.contains(&address)) {
             Some(if step.len() == CHUNK_SIZE { HUGE_STEP_TIMEOUT } else { STEP_TIMEOUT })
-        } else if is_transient && self.eviction_queue.sum_bytes() > 2 * self.part_size {
+        } else if is_backlogged {
             self.throttled_addresses.truncate(MAX_STEP_COUNT);
             self.throttled_addresses.insert(0, address);
             Some(EVICTION_TIMEOUT)
@@ -350,6 +359,7 @@ impl Speculation {
     /// Evicting comes first, so that it paces a pass. [`Self::finish_step`] must follow.
     pub fn claim_step(&mut self, view: &StepView) -> Option<Step> {
         if let Some(part) = self.eviction_queue.take_part(self.part_size) {
+            self.evicting_bytes += part.len();
             return Some(Step::Evict(part));
         }
         let sequences = self.sequences.entries.iter_mut().filter(|sequence| sequence.needs_worker());
@@ -391,7 +401,11 @@ impl Speculation {
                 self.active_steps.retain(|other| other != addresses);
                 vec![addresses.clone()]
             }
-            Step::Evict(_) => self.throttled_addresses.drain(..).map(get_page_range).collect(),
+            Step::Evict(part) => {
+                self.evicting_bytes -= part.len();
+                let count = if self.is_backlogged() { 0 } else { self.throttled_addresses.len() };
+                self.throttled_addresses.drain(..count).map(get_page_range).collect()
+            }
             Step::Replay(_) | Step::Bypass(_) => Vec::new(),
         }
     }

@@ -112,6 +112,10 @@ impl Loader {
         })
     }
 
+    pub fn is_yielding(&self) -> bool {
+        self.yielder.is_some()
+    }
+
     pub fn get_pages(&mut self) -> &mut [Page] {
         &mut self.pages
     }

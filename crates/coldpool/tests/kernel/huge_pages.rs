@@ -6,6 +6,8 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use coldpool_linux::HUGE_PAGE_SIZE;
+use coldpool_linux::kernel::bugs::WHOLE_MOVE_DURING_MIGRATION;
+use coldpool_linux::kernel::get_kernel;
 use coldpool_protocol::ClientMessage;
 use coldpool_sim::{ServiceProcess, VmSpec};
 use rustix::pipe::{IoSliceRaw, SpliceFlags, vmsplice};
@@ -293,6 +295,35 @@ fn hot_memory_regains_its_huge_pages_despite_pages_of_zeros() {
             wait_for_huge_pages()
         })?;
         assert!(read_memory(vm.get_region()) == expected);
+        Ok(())
+    });
+}
+
+/// Returns whether a sequence of writes has got huge pages back. No idle tracking runs, so nothing collapses a chunk.
+fn rewrite_evicted_huge_pages(vm: &LocalVm) -> Result<bool> {
+    coldpool_linux::mapping::collapse_huge_pages(vm.get_region())?;
+    vm.evict_all()?;
+    vm.rewrite_pages(vm.get_all_pages())?;
+    vm.verify_all()?;
+    Ok(count_pages_of_huge_folios(vm.get_region())? >= SUBPAGE_COUNT)
+}
+
+#[test]
+fn long_sequence_gets_evicted_huge_pages_back_whole_where_they_can_move() {
+    run_isolated(|| {
+        let (_service, vm) = LocalVm::start_with_guest(|| create_huge_guest(64))?;
+        let can_move = !get_kernel().has_bug(&WHOLE_MOVE_DURING_MIGRATION);
+        // A chunk whose worker gets no core in time returns in base pages.
+        coldpool_sim::wait_until(TIMEOUT, "a huge page", || Ok(rewrite_evicted_huge_pages(&vm)? == can_move))
+    });
+}
+
+#[test]
+fn kernel_before_7_2_gets_no_restored_huge_page_moved_in() {
+    run_isolated(|| {
+        assume_kernel_version("6.12.124");
+        let (_service, vm) = LocalVm::start_with_guest(|| create_huge_guest(64))?;
+        assert!(!rewrite_evicted_huge_pages(&vm)?);
         Ok(())
     });
 }

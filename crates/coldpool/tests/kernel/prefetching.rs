@@ -1,5 +1,6 @@
 //! A fault restores the run that it begins, and a repeated wake-up its working set.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use coldpool_testbed::wait_until;
@@ -79,6 +80,38 @@ fn no_speculated_page_arrives_after_an_explicit_eviction() {
             vm.verify_pages(PAGE_COUNT / 2..PAGE_COUNT / 2 + 2048)?;
             vm.evict_all()?;
         }
+        vm.verify_all()
+    });
+}
+
+/// The writes land on pages that are being restored, that have copies, and that are staged for their comparison.
+#[test]
+fn page_that_is_written_during_a_pass_is_never_lost() {
+    const PASS_PAGE_COUNT: usize = 2 * PAGE_COUNT;
+    run_isolated(|| {
+        let (_service, vm) = LocalVm::start(PASS_PAGE_COUNT)?;
+        vm.evict_all()?;
+        let (position, write_count) = (AtomicUsize::new(0), AtomicUsize::new(0));
+        let write_near_reader = || {
+            let distance = write_count.fetch_add(1, Ordering::Relaxed) * 37 % 1024;
+            let index =
+                (position.load(Ordering::Relaxed) + 256).saturating_sub(distance).min(PASS_PAGE_COUNT - 1);
+            std::thread::sleep(Duration::from_micros(20));
+            vm.rewrite_pages(index..index + 1)
+        };
+        run_with_background_loops(&[&write_near_reader], || {
+            vm.get_all_pages().step_by(16).try_for_each(|start| {
+                position.store(start, Ordering::Relaxed);
+                report_progress();
+                vm.verify_pages(start..start + 16)
+            })
+        })?;
+        let (resident_count, write_count) =
+            (count_populated_pages(vm.get_region())?, write_count.into_inner());
+        assert!(
+            write_count > 0 && resident_count < write_count + PASS_PAGE_COUNT / 2,
+            "{resident_count} pages"
+        );
         vm.verify_all()
     });
 }

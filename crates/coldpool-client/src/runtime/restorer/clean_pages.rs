@@ -38,7 +38,11 @@ pub fn evict_clean_parts(
     parts: &[Addresses],
     candidates: Candidates,
 ) -> Vec<usize> {
-    let mut yielder = Yielder::default();
+    let mut yielder = if loader.as_ref().is_none_or(|it| it.is_yielding()) {
+        Yielder::default()
+    } else {
+        Yielder::disabled()
+    };
     let stage_part =
         |part: &Addresses| shared.run_step(&mut yielder, |state| stage_candidates(state, part, candidates));
     let staged_parts: Vec<_> = parts.iter().map(stage_part).filter(|pages| !pages.is_empty()).collect();
