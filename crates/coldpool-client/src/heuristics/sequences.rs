@@ -6,6 +6,7 @@ use coldpool_segment::PAGE_SIZE;
 
 use super::run_lengths::Run;
 use crate::addresses::Addresses;
+use crate::fault::Fault;
 use crate::page_state::Access;
 
 /// Twice the threads of a large VM, so that its scattered faults do not displace their sequences.
@@ -80,19 +81,22 @@ pub struct Sequences {
 }
 
 impl Sequences {
-    /// Returns the index of the longest sequence of `region` below `address`, or else of the nearest, if only resident
+    /// Returns the index of the longest sequence of `region` below `fault`, or else of the nearest, if only resident
     /// pages lie between.
     pub fn find_sequence(
         &mut self,
-        address: usize,
+        fault: &Fault,
         region: &Addresses,
         is_resident: impl Fn(Addresses) -> bool,
-        now: Instant,
     ) -> Option<usize> {
-        let min_time = now.checked_sub(SEQUENCE_TIMEOUT);
+        let (address, min_time) = (fault.address, fault.event_time.checked_sub(SEQUENCE_TIMEOUT));
         self.entries.retain(|sequence| Some(sequence.fault_time) > min_time);
         let candidates = (self.entries.iter().enumerate())
-            .filter(|(_, sequence)| (region.start..=address).contains(&sequence.position));
+            .filter(|(_, sequence)| (region.start..=address).contains(&sequence.position))
+            // The guest's write must not make the window of a pass lose its stored copies.
+            .filter(|(_, sequence)| {
+                !sequence.is_transient || sequence.access != Access::Read || fault.access == Access::Read
+            });
         let get_gap = |sequence: &Sequence| sequence.unclaimed.end.min(address)..address;
         let longest =
             candidates.clone().filter(|(_, sequence)| sequence.is_long()).max_by_key(|(_, it)| it.length);
@@ -102,7 +106,11 @@ impl Sequences {
         // A reader has reached the sequence of an earlier one. The two must not count as concurrent.
         for (_, other) in self.entries.iter_mut().enumerate().filter(|(other_index, _)| *other_index != index)
         {
-            if other.is_long() && (region.start..=address).contains(&other.position) && is_continued(other) {
+            if other.is_long()
+                && other.access == fault.access
+                && (region.start..=address).contains(&other.position)
+                && is_continued(other)
+            {
                 other.length = LONG_SEQUENCE_BYTES - PAGE_SIZE;
             }
         }

@@ -160,7 +160,7 @@ impl Speculation {
         }
         self.working_set.expire_wake_up(now);
         let is_recorded = view.page_kind == PageKind::Stored && !is_in_pass;
-        let index = self.sequences.find_sequence(address, &view.region, view.is_resident, now);
+        let index = self.sequences.find_sequence(fault, &view.region, view.is_resident);
         if index.is_none() && is_recorded {
             if let Some(run) = self.working_set.find_member_run(address) {
                 self.working_set.record_demand(&run, &view.region, now);

@@ -93,16 +93,18 @@ fn page_that_is_written_during_a_pass_is_never_lost() {
         vm.evict_all()?;
         let (position, write_count) = (AtomicUsize::new(0), AtomicUsize::new(0));
         let write_near_reader = || {
+            std::thread::sleep(Duration::from_micros(20));
+            if write_count.load(Ordering::Relaxed) > position.load(Ordering::Relaxed) / 32 {
+                return Ok(());
+            }
             let distance = write_count.fetch_add(1, Ordering::Relaxed) * 37 % 1024;
             let index =
                 (position.load(Ordering::Relaxed) + 256).saturating_sub(distance).min(PASS_PAGE_COUNT - 1);
-            std::thread::sleep(Duration::from_micros(20));
             vm.rewrite_pages(index..index + 1)
         };
         run_with_background_loops(&[&write_near_reader], || {
             vm.get_all_pages().step_by(16).try_for_each(|start| {
                 position.store(start, Ordering::Relaxed);
-                report_progress();
                 vm.verify_pages(start..start + 16)
             })
         })?;
@@ -110,7 +112,7 @@ fn page_that_is_written_during_a_pass_is_never_lost() {
             (count_populated_pages(vm.get_region())?, write_count.into_inner());
         assert!(
             write_count > 0 && resident_count < write_count + PASS_PAGE_COUNT / 2,
-            "{resident_count} pages"
+            "{resident_count} pages after {write_count} writes"
         );
         vm.verify_all()
     });
