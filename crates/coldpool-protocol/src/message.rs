@@ -242,6 +242,11 @@ pub enum ServiceMessage {
     SetMaxStall(MaxStall),
     /// Answers `RequestWriteCredit`, after the bases of the client's domain. Answered by `SegmentWritten` or `ReturnCredit`.
     WriteCredit(WriteCredit),
+    /// Like `Reclaim`, but the client frees only records that its guest has not read lately, by writing them to its spill
+    /// file. It needs [`Capabilities::RECORD_SPILLING`].
+    ReclaimIdleRecords {
+        bytes: usize,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

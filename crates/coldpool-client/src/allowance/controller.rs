@@ -41,6 +41,8 @@ pub enum ReclaimKind {
     Unused,
     /// Also takes what compressing pages frees.
     ByCompression,
+    /// Also takes what writing idle records to the disk frees.
+    IdleRecords,
     /// Also takes what compressing or spilling pages frees.
     InUse,
     /// Takes unused allowance that a failed spill file cannot cover, for another VM that is blocked without it.
@@ -280,7 +282,7 @@ impl AllowanceController {
 
     /// The memory that must leave RAM before the reclaim can take all that it may.
     pub fn get_reclaim_shortfall(&self, footprint: &Footprint) -> usize {
-        if !matches!(self.get_reclaim_kind(), Some(ReclaimKind::ByCompression | ReclaimKind::InUse)) {
+        if matches!(self.get_reclaim_kind(), None | Some(ReclaimKind::Unused | ReclaimKind::Uncovered)) {
             return 0;
         }
         let target_bytes = self.get_covered_reclaim_target(footprint);
@@ -301,7 +303,8 @@ impl AllowanceController {
 
     /// The allowance that the reclaim can reach with the present spill space.
     fn get_covered_reclaim_target(&self, footprint: &Footprint) -> usize {
-        let may_spill = self.get_reclaim_kind() == Some(ReclaimKind::InUse);
+        let may_spill =
+            matches!(self.get_reclaim_kind(), Some(ReclaimKind::InUse | ReclaimKind::IdleRecords));
         let floor_bytes =
             self.get_covered_floor(&if may_spill { footprint.without_segments() } else { *footprint });
         self.get_reclaim_target(footprint).max(floor_bytes)

@@ -182,16 +182,27 @@ impl Account {
     /// Counts the fault reserve as in use, unless the reclaim is for a VM that is short of memory already.
     pub(super) fn get_reclaim_footprint(&self) -> Footprint {
         let mut footprint = self.get_footprint();
-        if matches!(self.allowance.get_reclaim_kind(), Some(ReclaimKind::Unused | ReclaimKind::ByCompression))
-        {
+        if matches!(
+            self.allowance.get_reclaim_kind(),
+            Some(ReclaimKind::Unused | ReclaimKind::ByCompression | ReclaimKind::IdleRecords)
+        ) {
             footprint.charged_bytes += self.get_fault_reserve();
         }
         footprint
     }
 
-    /// The memory that must leave RAM before the reclaim in progress can take all that it may.
+    /// The memory that must leave RAM before the reclaim in progress can take all that it may, if pages may leave for it.
     pub fn get_reclaim_shortfall(&self) -> usize {
-        self.allowance.get_reclaim_shortfall(&self.get_reclaim_footprint())
+        match self.allowance.get_reclaim_kind() {
+            Some(ReclaimKind::IdleRecords) => 0,
+            _ => self.allowance.get_reclaim_shortfall(&self.get_reclaim_footprint()),
+        }
+    }
+
+    /// Whether the reclaim in progress waits for idle records.
+    pub(super) fn needs_idle_records(&self) -> bool {
+        self.allowance.get_reclaim_kind() == Some(ReclaimKind::IdleRecords)
+            && self.allowance.get_reclaim_shortfall(&self.get_reclaim_footprint()) > 0
     }
 
     pub(super) fn count_free_slots(&self) -> usize {

@@ -57,7 +57,7 @@ impl Core {
                     .saturating_sub(footprint.get_used_bytes() + freed_bytes / 2))
                 .min(footprint.get_buffer_limit())
                 .min(account.allowance.get_reclaim_shortfall(&footprint)),
-                ReclaimKind::Unused | ReclaimKind::Uncovered => {
+                ReclaimKind::Unused | ReclaimKind::Uncovered | ReclaimKind::IdleRecords => {
                     account.get_reserved_bytes(Purpose::PendingRestore)
                 }
             };

@@ -7,6 +7,7 @@ use coldpool_protocol::footprint::SPILL_BATCH_PAGES;
 use coldpool_segment::{PAGE_SIZE, SegmentId};
 
 use super::record_spill_state::Phase;
+use super::segment_refaults::RecordDemand;
 use super::state::Core;
 use crate::allowance::SegmentUsage;
 
@@ -43,7 +44,7 @@ impl Core {
     }
 
     /// Without headroom a sparse segment must be freed first, for which raw pages make room.
-    fn can_write_records(&self) -> bool {
+    pub(super) fn can_write_records(&self) -> bool {
         self.account.count_free_slots() > 0
             && self.account.get_footprint().get_segment_headroom()
                 >= (SPILL_BATCH_PAGES * PAGE_SIZE).cast_signed()
@@ -53,9 +54,13 @@ impl Core {
     pub fn begin_record_spill(&mut self, is_connected: bool) -> Option<SegmentId> {
         if let Phase::Idle = self.records.phase {
             let (now, account) = (self.get_time(), &self.account);
-            let accepts_any = !self.get_record_demand(is_connected)?.needs_cold
-                || account.allowance.must_spill_segments(&account.get_footprint());
-            if let Some(usage) = self.records.refaults.find_coldest_segment(now, accepts_any) {
+            let demand = match self.get_record_demand(is_connected)? {
+                RecordDemand::Cold if account.allowance.must_spill_segments(&account.get_footprint()) => {
+                    RecordDemand::Any
+                }
+                demand => demand,
+            };
+            if let Some(usage) = self.records.refaults.find_coldest_segment(now, demand) {
                 self.records.phase = Phase::Writing { usage, start_time: now };
             } else {
                 self.records.retry_time = Some(now + SEARCH_RETRY_INTERVAL);

@@ -16,6 +16,17 @@ const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const COLD_REFAULT_RATE: f64 = 1.0 / 64.0;
 /// It is also cold if its rate is this many times below the average of all segments.
 const COLD_RATE_DIVISOR: f64 = 4.0;
+/// A segment is idle below this rate, which takes 16 s to show. Reading 100 MiB of those from the disk costs under 1% of a vCPU.
+const IDLE_REFAULT_RATE: f64 = 1.0 / 1024.0;
+
+/// Which records may go to the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecordDemand {
+    /// For another VM.
+    Idle,
+    Cold,
+    Any,
+}
 
 #[derive(Clone, Copy)]
 struct SegmentHistory {
@@ -77,18 +88,22 @@ impl SegmentRefaults {
         self.segments = usages.into_iter().map(update_history).collect();
     }
 
-    /// Returns the segment with the lowest refault rate, if that is cold or `accepts_any`.
-    pub fn find_coldest_segment(&self, now: Instant, accepts_any: bool) -> Option<SegmentUsage> {
+    /// Returns the segment with the lowest refault rate, if it satisfies `demand`.
+    pub fn find_coldest_segment(&self, now: Instant, demand: RecordDemand) -> Option<SegmentUsage> {
         let candidates = self.segments.values().filter(|segment| segment.usage.live_bytes > 0);
         let (rate, segment) = candidates
-            .filter(|segment| accepts_any || segment.is_worth_spilling())
+            .filter(|segment| demand == RecordDemand::Any || segment.is_worth_spilling())
             .map(|segment| (segment.estimate_refault_rate(now), segment))
             .min_by(|first, second| first.0.total_cmp(&second.0))?;
         let total_rate: f64 =
             self.segments.values().map(|segment| segment.get_refaults_per_second(now)).sum();
         let total_bytes: usize = self.segments.values().map(|segment| segment.usage.size).sum();
         let average_rate = total_rate * PAGE_SIZE as f64 / total_bytes as f64;
-        (accepts_any || rate <= COLD_REFAULT_RATE.max(average_rate / COLD_RATE_DIVISOR))
-            .then_some(segment.usage)
+        let max_rate = match demand {
+            RecordDemand::Idle => IDLE_REFAULT_RATE,
+            RecordDemand::Cold => COLD_REFAULT_RATE.max(average_rate / COLD_RATE_DIVISOR),
+            RecordDemand::Any => f64::INFINITY,
+        };
+        (rate <= max_rate).then_some(segment.usage)
     }
 }

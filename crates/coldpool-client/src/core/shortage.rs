@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use coldpool_policy::ReturnCounts;
 use coldpool_protocol::footprint::MIN_SEGMENT_RESERVATION;
 
+use super::segment_refaults::RecordDemand;
 use super::spill_schedule::SERVICE_TIMEOUT;
 use super::state::Core;
 use crate::allowance::ReclaimKind;
@@ -51,13 +52,6 @@ pub enum ReclaimStep {
     DropCleanPages,
 }
 
-/// The spill thread should write the coldest records. [`Core::record_spilled_records`] must follow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct RecordDemand {
-    /// Records that the guest still reads must stay.
-    pub needs_cold: bool,
-}
-
 impl Core {
     /// The memory that should leave RAM, for the guest's next faults or for a reclaim.
     pub fn get_shortfall(&self) -> usize {
@@ -90,6 +84,13 @@ impl Core {
         let due_time = if expects_grant { now + GRANT_DELAY } else { now };
         self.shortage.due_time =
             (bytes > 0).then(|| self.shortage.due_time.unwrap_or(due_time).min(due_time));
+
+        // That reclaim would take what the VM frees for its own faults.
+        if self.account.needs_idle_records()
+            && (bytes > 0 || !self.may_offer_records() && !self.is_awaiting_spill_space())
+        {
+            self.finish_reclaim();
+        }
 
         let may_drop = self.needs_clean_eviction() && (conditions.may_drop_at_once || self.would_spill());
         if may_drop && conditions.has_streamed_pages {
@@ -155,6 +156,10 @@ impl Core {
             || self.shortage.drop_time.is_some_and(|time| now < time + FULL_HOST_DURATION)
     }
 
+    fn is_awaiting_spill_space(&self) -> bool {
+        self.account.allowance.is_awaiting_spill_space(&self.account.get_footprint())
+    }
+
     /// Ends a [`ReclaimStep::Compress`].
     pub fn record_compression_result(&mut self, has_freed_memory: bool) {
         let (now, schedule) = (self.get_time(), &mut self.shortage);
@@ -175,20 +180,26 @@ impl Core {
 
     /// Whether records should leave RAM in place of resident pages.
     fn prefers_records(&self) -> bool {
-        (self.refaults.is_waking_up() || self.refaults.has_displaced_pages())
-            && self.account.get_footprint().owned_segment_bytes.is_some_and(|bytes| bytes > 0)
-            && self.account.count_free_slots() > 0
+        (self.refaults.is_waking_up() || self.refaults.has_displaced_pages()) && self.may_offer_records()
+    }
+
+    fn may_offer_records(&self) -> bool {
+        self.account.get_footprint().owned_segment_bytes > Some(0)
+            && self.can_write_records()
             && self.records.get_retry_time().is_none_or(|time| time <= self.get_time())
     }
 
-    /// Whether records should leave RAM now: in place of resident pages, or before raw ones.
+    /// Whether records should leave RAM now: in place of resident pages, before raw ones, or for another VM.
     pub(super) fn get_record_demand(&self, is_connected: bool) -> Option<RecordDemand> {
         let is_due = !is_connected || self.shortage.due_time.is_some_and(|time| time <= self.get_time());
         let has_cheaper_source = self.shortage.has_streamed_pages && self.needs_clean_eviction();
         let is_preferred =
             self.get_shortfall() > 0 && is_due && !has_cheaper_source && self.prefers_records();
-        (is_preferred || self.should_spill(is_connected))
-            .then_some(RecordDemand { needs_cold: !self.refaults.is_waking_up() })
+        if is_preferred || self.should_spill(is_connected) {
+            Some(if self.refaults.is_waking_up() { RecordDemand::Any } else { RecordDemand::Cold })
+        } else {
+            self.account.needs_idle_records().then_some(RecordDemand::Idle)
+        }
     }
 
     /// `freed_bytes` is 0 if no records could be taken.

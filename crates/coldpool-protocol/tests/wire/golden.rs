@@ -147,6 +147,7 @@ pub fn list_service_messages() -> Vec<ServiceMessage> {
             thread_count: 3,
             is_room_reserved: true,
         }),
+        ReclaimIdleRecords { bytes: 4 << 20 },
     ]);
     messages
 }

@@ -85,6 +85,15 @@ impl Vm {
         }
     }
 
+    /// Its records are idle if its whole working set is resident.
+    fn spill_idle_records(&mut self, segment_bytes: usize) {
+        if self.resident_bytes >= self.working_set_bytes {
+            let bytes = self.evicted_bytes.min(segment_bytes * COMPRESSION_RATIO);
+            (self.evicted_bytes, self.spilled_bytes) =
+                (self.evicted_bytes - bytes, self.spilled_bytes + bytes);
+        }
+    }
+
     fn run_guest(&mut self) {
         let bytes = self.working_set_bytes.saturating_sub(self.resident_bytes).min(FAULT_BYTES);
         let absent_bytes = self.evicted_bytes + self.spilled_bytes;
@@ -99,6 +108,14 @@ impl Vm {
         let is_short = bytes > 0 && self.get_usage().used_bytes + 4 * MIB > self.allowance_bytes;
         self.pressure_tick_count = if is_short { 100 } else { self.pressure_tick_count.saturating_sub(1) };
         self.free_memory(self.allowance_bytes, true);
+        // Records return from the disk when there is room.
+        let has_room =
+            self.get_usage().used_bytes + 8 * MIB <= self.allowance_bytes && self.reclaim.is_none();
+        if has_room && !self.is_incompressible && !self.shares_segments {
+            let bytes = self.spilled_bytes.min(MIB);
+            (self.evicted_bytes, self.spilled_bytes) =
+                (self.evicted_bytes + bytes, self.spilled_bytes - bytes);
+        }
     }
 
     /// Returns the bytes that it gives up, once its reclaim has ended.
@@ -173,6 +190,10 @@ impl Host {
                 }
                 ServiceMessage::ReclaimByCompression { bytes } => {
                     vm.reclaim = Some((RECLAIM_TICK_COUNT, bytes, true, false))
+                }
+                ServiceMessage::ReclaimIdleRecords { bytes } => {
+                    vm.spill_idle_records(bytes);
+                    vm.reclaim = Some((RECLAIM_TICK_COUNT, bytes, false, false))
                 }
                 message => panic!("the test does not handle {message:?}"),
             }
@@ -267,6 +288,22 @@ fn vms_boot_on_a_full_host_at_the_expense_of_the_one_beyond_its_share() {
         }
         host.assert_quiet_vms_are_unaffected(4096);
     }
+}
+
+/// All working sets fit, but not beside the records of the quiet VMs.
+#[test]
+fn idle_records_make_room_for_a_working_set_beyond_its_share_and_only_as_far_as_needed() {
+    let mut host = Host::start_with_quiet_vms(4096, None);
+    host.start_vm(Vm::new(4096, 1200));
+    host.run_for(30);
+    assert!(host.vms.iter().all(|vm| vm.spilled_bytes == 0));
+    host.vms[QUIET_VM_COUNT].working_set_bytes = 2100 * MIB;
+    host.run_for(60);
+    host.vms[QUIET_VM_COUNT].lost_bytes = 0;
+    host.run_for(60);
+    assert_eq!(host.list_lost_mebibytes(), [0; QUIET_VM_COUNT + 1]);
+    assert_eq!(host.vms[QUIET_VM_COUNT].resident_bytes, 2100 * MIB);
+    assert!(host.vms.iter().map(|vm| vm.evicted_bytes).sum::<usize>() > 256 * MIB);
 }
 
 #[test]

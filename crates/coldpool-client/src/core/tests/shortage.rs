@@ -1,10 +1,12 @@
 //! The order in which a shortage frees memory.
 
 use coldpool_policy::ReturnCounts;
+use coldpool_segment::SegmentId;
 
 use super::*;
-use crate::allowance::ReclaimKind;
+use crate::allowance::{ReclaimKind, SegmentUsage};
 use crate::core::reservations::HUGE_PAGE_TIMEOUT;
+use crate::core::segment_refaults::RecordDemand;
 use crate::core::shortage::GRANT_DELAY;
 use crate::core::{ReclaimConditions, ReclaimStep};
 
@@ -30,19 +32,19 @@ fn create_short_vm() -> Vm {
     vm
 }
 
-/// Returns the control thread's step after `delay`, and whether the records that are due must be cold.
+/// Returns the control thread's step after `delay`, and the records that are due.
 fn plan_after(
     vm: &mut Vm,
     delay: Duration,
     conditions: ReclaimConditions,
-) -> (Option<ReclaimStep>, Option<bool>) {
+) -> (Option<ReclaimStep>, Option<RecordDemand>) {
     vm.core.plan_reclaim(conditions);
     vm.advance_time(delay);
     vm.core.account.record_growth();
-    (vm.core.plan_reclaim(conditions), vm.core.get_record_demand(true).map(|demand| demand.needs_cold))
+    (vm.core.plan_reclaim(conditions), vm.core.get_record_demand(true))
 }
 
-fn is_compression(step: (Option<ReclaimStep>, Option<bool>)) -> bool {
+fn is_compression(step: (Option<ReclaimStep>, Option<RecordDemand>)) -> bool {
     matches!(step, (Some(ReclaimStep::Compress { .. }), None))
 }
 
@@ -69,7 +71,7 @@ fn waking_guest_keeps_its_pages_until_all_of_its_records_have_gone_to_the_disk()
         let mut vm = create_short_vm();
         for _ in 0..16 {
             vm.core.record_returns(ReturnCounts { recent_count: RESIDENT_COUNT * 3 / 4, victim_count: 0 });
-            assert_eq!(plan_after(&mut vm, SERVICE_TIMEOUT, conditions), (None, Some(false)));
+            assert_eq!(plan_after(&mut vm, SERVICE_TIMEOUT, conditions), (None, Some(RecordDemand::Any)));
             vm.core.record_spilled_records(SEGMENT_BYTES / 16);
         }
         // A guest that thrashes looks the same, and must not write records without end.
@@ -96,7 +98,7 @@ fn victims_that_return_are_replaced_by_as_many_bytes_of_cold_records() {
     let mut vm = create_short_vm();
     vm.core.record_returns(ReturnCounts { recent_count: 1024, victim_count: 1024 });
     for freed_bytes in [512 * PAGE_SIZE; 2] {
-        assert_eq!(plan_after(&mut vm, GRANT_DELAY, CONNECTED), (None, Some(true)));
+        assert_eq!(plan_after(&mut vm, GRANT_DELAY, CONNECTED), (None, Some(RecordDemand::Cold)));
         vm.core.record_spilled_records(freed_bytes);
     }
     assert!(is_compression(plan_after(&mut vm, TICK, CONNECTED)));
@@ -128,4 +130,25 @@ fn first_touch_waits_for_a_huge_page_until_a_timeout_that_only_a_huge_page_resta
     vm.core.account.add_grant(CHUNK_SIZE);
     let huge_page = vm.core.reserve_huge_page();
     assert!(huge_page.is_ok() && matches!(vm.core.reserve_huge_page(), Err(Some(_))));
+}
+
+#[test]
+fn reclaim_of_idle_records_takes_no_page_and_no_segment_that_is_read() {
+    for (refault_count, is_taken) in [(0, true), (64, false)] {
+        let mut vm = create_short_vm();
+        let usage = |refault_count| {
+            vec![SegmentUsage { id: SegmentId(1), size: 4 << 20, live_bytes: 8 << 20, refault_count }]
+        };
+        vm.core.sample_segments(usage(0));
+        vm.advance_time(Duration::from_secs(20));
+        vm.core.sample_segments(usage(refault_count));
+        vm.core.account.allowance.begin_reclaim(8 << 20, ReclaimKind::IdleRecords);
+        vm.add_spill_space();
+        vm.core.advance_reclaim(0);
+        assert_eq!(vm.core.plan_reclaim(CONNECTED), None);
+        assert_eq!(vm.plan_spill_task(true), Some(SpillTask::WriteRecords));
+        assert_eq!(vm.core.begin_record_spill(true).is_some(), is_taken);
+        assert_eq!(vm.core.plan_reclaim(CONNECTED), None);
+        assert_eq!(vm.core.account.allowance.is_reclaim_answer_due(), !is_taken);
+    }
 }

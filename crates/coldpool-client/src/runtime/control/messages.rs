@@ -99,6 +99,9 @@ impl ControlThread {
             ServiceMessage::ReclaimByCompression { bytes } => {
                 self.begin_reclaim(bytes, ReclaimKind::ByCompression)
             }
+            ServiceMessage::ReclaimIdleRecords { bytes } => {
+                self.begin_reclaim(bytes, ReclaimKind::IdleRecords)
+            }
             ServiceMessage::ReclaimUncovered { bytes } => self.begin_reclaim(bytes, ReclaimKind::Uncovered),
             ServiceMessage::ReclaimRestored { bytes } => {
                 self.settings.suspend_protection(&mut shared.lock());

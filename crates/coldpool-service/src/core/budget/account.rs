@@ -44,6 +44,8 @@ pub enum ReclaimKind {
     Unused,
     /// Unused, but without spill space to cover it.
     Uncovered,
+    /// Spilling of records that the guest does not read. They are no part of its working set, so its share does not protect them.
+    IdleRecords,
     Compression,
     Spilling,
     /// Spilling of what a restore protects, while the minimums exceed the limit.
@@ -120,6 +122,8 @@ pub struct Session {
     pub reclaim: Option<Reclaim>,
     /// The client has just answered a reclaim of this kind with less than half of it.
     pub declined_kind: Option<ReclaimKind>,
+    /// It has lately declined [`ReclaimKind::IdleRecords`].
+    pub lacks_idle_records: bool,
     /// The minimum of the admission in progress.
     pub requested_minimum_bytes: Option<usize>,
     /// How often the timeout of that admission may still restart, and what was missing when it last began.
@@ -293,8 +297,11 @@ impl Account {
         let select = |condition: bool, bytes: usize| if condition { bytes } else { 0 };
         let extra_bytes = [
             select(is_growing && has_spilled || usage.is_blocked, growth_bytes / 8),
-            select(is_growing, growth_bytes / 8).max(select(has_spilled, return_bytes)),
-            select(is_growing && !is_overdue && !is_evicting, growth_bytes),
+            select(is_growing, growth_bytes / 8)
+                .max(select(has_spilled && !usage.can_spill_records, return_bytes)),
+            // Records went to the disk because they were cold, so nothing in use makes room for their return.
+            select(is_growing && !is_overdue && !is_evicting, growth_bytes)
+                .max(select(has_spilled, return_bytes)),
             select(!is_overdue, usage.demand_bytes),
         ];
         // A client without spill space reports its whole size as its minimum, but can run with less.

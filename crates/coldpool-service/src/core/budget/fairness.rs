@@ -1,7 +1,7 @@
 //! Decides who gives up memory that is in use. See `journal/fairness.md`.
 //!
 //! Under each limit, every guest has an equal share. Clients beyond it compress and spill first, those with the least
-//! stall per byte before the others. A client within it gives up nothing for one beyond it, unless that one is blocked.
+//! stall per byte before the others. A client within it gives up only idle records for one beyond it, unless that one is blocked.
 
 use std::time::Duration;
 
@@ -30,6 +30,12 @@ impl Account {
     pub fn is_active(&self) -> bool {
         self.recent_stall_microseconds >= ACTIVE_STALL_MICROSECONDS
             || self.get_usage().is_some_and(|(_, usage)| usage.is_under_pressure)
+    }
+
+    /// Whether its guest loses time while it is close to its allowance.
+    pub fn is_stalled_by_shortage(&self) -> bool {
+        self.recent_stall_microseconds >= ACTIVE_STALL_MICROSECONDS
+            && self.get_usage().is_some_and(|(_, usage)| usage.is_under_pressure)
     }
 
     /// What it keeps before clients within their shares pay in its place. One under pressure is slow by nature, on
@@ -137,6 +143,17 @@ impl AllowancePlanner<'_> {
     fn find_receiver_at(&self, level: Level) -> Option<(usize, &ClientSummary)> {
         let (rank, client, _) = self.pool.find_receiver().filter(|(rank, ..)| rank.level == Some(level))?;
         Some((rank.offset, self.pool.get_summary(client)?))
+    }
+
+    /// What a client with `segment_bytes` must free of its idle records. They cost no stall, but their pages then depend on
+    /// the disk, so they leave only for a guest that stalls.
+    pub fn plan_idle_records(&self, segment_bytes: usize, free_bytes: isize) -> usize {
+        let needed_bytes = match self.pool.get_total(Total::StalledDeficit) {
+            0 => return 0,
+            bytes => bytes + self.get_share_reserve_bytes(),
+        };
+        // A quarter at a time, so that several clients write at once.
+        get_shortfall(needed_bytes, free_bytes).min(segment_bytes / 4)
     }
 
     /// What `victim`, with `offset` above its minimum, must free by compression.

@@ -52,6 +52,8 @@ const BASE_DISPLACEMENT_DIVISOR: usize = 8;
 const SMALL_BASE_DIVISOR: usize = 64;
 /// A client that takes longer to make progress with a reclaim, or has just declined one, is planned around.
 const RECLAIM_TIMEOUT: Duration = Duration::from_millis(500);
+/// How soon a client that had no idle records is asked for them again.
+const IDLE_RECORD_INTERVAL: Duration = Duration::from_secs(8);
 /// A reclaim that has been overdue for this long is taken for that of a paused client.
 const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -126,6 +128,7 @@ enum Timer {
     Join,
     Turn,
     StallDecay,
+    IdleRecords,
     Progress,
 }
 
@@ -314,6 +317,7 @@ impl Budget {
             |budget: &Self| (budget.get_region_bytes(client), budget.get_client_spill_reserved_bytes(client));
         let recorded_bytes = get_recorded_bytes(self);
         self.record_stall(client, usage.stall_microseconds, now);
+        let mut lacks_idle_records = false;
         let needs_timer = self.update_account(client, |account| {
             let usage = usage.bound(account.claim_limit_bytes);
             account.allowance_bytes -= returned_bytes;
@@ -337,13 +341,18 @@ impl Budget {
                 reclaim.is_stalled &= !has_progress;
                 return has_progress.then_some(true);
             }
-            session.declined_kind =
-                (reclaim.returned_bytes < reclaim.bytes.div_ceil(2)).then_some(reclaim.kind);
+            let declined_kind = (reclaim.returned_bytes < reclaim.bytes.div_ceil(2)).then_some(reclaim.kind);
+            session.declined_kind = declined_kind.filter(|kind| *kind != ReclaimKind::IdleRecords);
+            lacks_idle_records = declined_kind != session.declined_kind;
+            session.lacks_idle_records |= lacks_idle_records;
             session.reclaim = None;
             Some(session.declined_kind.is_some())
         });
         if returned_bytes >= MIN_TRANSFER_BYTES {
             self.record_progress(client);
+        }
+        if lacks_idle_records {
+            self.deadlines.set((Timer::IdleRecords, client), now + IDLE_RECORD_INTERVAL);
         }
         let has_changed = returned_bytes > 0 || recorded_bytes != get_recorded_bytes(self);
         outbox.changed_records.extend(has_changed.then_some(client));
@@ -406,6 +415,9 @@ impl Budget {
                 Timer::Turn => drop(self.update_session(client, |session| session.has_turn = false)),
                 Timer::Progress => {
                     _ = self.update_session(client, |session| session.has_progress_timed_out = true)
+                }
+                Timer::IdleRecords => {
+                    _ = self.update_session(client, |session| session.lacks_idle_records = false)
                 }
                 Timer::StallDecay => self.decay_stall(client, now),
                 Timer::Join => {
@@ -484,6 +496,7 @@ impl Budget {
             ReclaimKind::Unused => ServiceMessage::Reclaim { bytes, may_spill: false },
             ReclaimKind::Uncovered => ServiceMessage::ReclaimUncovered { bytes },
             ReclaimKind::Compression => ServiceMessage::ReclaimByCompression { bytes },
+            ReclaimKind::IdleRecords => ServiceMessage::ReclaimIdleRecords { bytes },
             ReclaimKind::Spilling => ServiceMessage::Reclaim { bytes, may_spill: true },
             ReclaimKind::Restored => ServiceMessage::ReclaimRestored { bytes },
         };

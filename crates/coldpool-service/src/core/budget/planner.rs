@@ -157,6 +157,7 @@ impl AllowancePlanner<'_> {
         [
             ReclaimKind::Unused,
             ReclaimKind::Uncovered,
+            ReclaimKind::IdleRecords,
             ReclaimKind::Compression,
             ReclaimKind::Spilling,
             ReclaimKind::Restored,
@@ -188,7 +189,8 @@ impl AllowancePlanner<'_> {
                 (ReclaimKind::Unused, _) => get_shortfall(imminent_bytes, free_bytes),
                 (ReclaimKind::Uncovered, _) if self.pool.get_total(Total::BlockedCount) == 0 => 0,
                 (ReclaimKind::Uncovered, _) => get_shortfall(self.get_deficit(Level::Used), free_bytes),
-                (ReclaimKind::Compression, _) if !self.can_spill => 0,
+                (ReclaimKind::Compression | ReclaimKind::IdleRecords, _) if !self.can_spill => 0,
+                (ReclaimKind::IdleRecords, _) => self.plan_idle_records(offset, verified_bytes),
                 (ReclaimKind::Compression, _) => self.plan_compression(victim, offset, verified_bytes),
                 (ReclaimKind::Spilling, _) => self.plan_spilling(victim, offset, verified_bytes),
                 // A quarter at a time, so that all restored VMs take part.

@@ -54,6 +54,8 @@ pub enum Total {
     ExitHelpers,
     /// What reclaims can take before a client falls below its equal share.
     AboveShare,
+    /// What the clients that stall for lack of memory are about to use beyond their allowances.
+    StalledDeficit,
     /// The clients among which the shares are divided.
     GuestCount,
     BlockedCount,
@@ -197,6 +199,10 @@ impl ClientSummary {
         };
         let mut set_rank = |kind: ReclaimKind, rank: Option<Rank>| summary.ranks[kind as usize] = rank;
         let mut deficits = claims.map(|bytes| bytes.saturating_sub(held_bytes).min(max_grant_bytes));
+        set_total(
+            Total::StalledDeficit,
+            if account.is_stalled_by_shortage() { deficits[Level::Imminent as usize] } else { 0 },
+        );
         if let Some(reclaim) = session.reclaim {
             let pending_bytes = reclaim.bytes.saturating_sub(reclaim.returned_bytes);
             set_total(Total::Reclaiming, if reclaim.is_overdue { 0 } else { pending_bytes });
@@ -225,9 +231,18 @@ impl ClientSummary {
                 if usage.is_spill_failed {
                     let bytes = held_bytes.saturating_sub(usage.used_bytes + MIN_TRANSFER_BYTES);
                     set_rank(ReclaimKind::Uncovered, (bytes > 0).then_some(Rank::new(None, bytes)));
-                } else if usage.spilled_bytes == 0 && (is_above_share || !account.is_active()) {
+                } else {
                     let priority = account.get_compression_priority();
-                    set_rank(ReclaimKind::Compression, victim_rank.map(|rank| Rank { priority, ..rank }));
+                    // A client that spills only raw pages does so once it has nothing left to compress.
+                    let may_compress = usage.spilled_bytes == 0 || usage.can_spill_records;
+                    if may_compress && (is_above_share || !account.is_active()) {
+                        set_rank(ReclaimKind::Compression, victim_rank.map(|rank| Rank { priority, ..rank }));
+                    }
+                    let offset = usage.owned_segment_bytes.min(held_bytes.saturating_sub(minimum_bytes));
+                    if usage.can_spill_records && !session.lacks_idle_records && offset >= MIN_TRANSFER_BYTES
+                    {
+                        set_rank(ReclaimKind::IdleRecords, Some(Rank { level: None, priority, offset }));
+                    }
                 }
             }
         }
