@@ -63,6 +63,8 @@ pub struct MemoryUsage {
     charged_count: OrderedCounter,
     gauges: [AtomicUsize; Gauge::UsedSpillSlots as usize + 1],
     reserved_bytes: [OrderedCounter; Purpose::Exemption as usize + 1],
+    /// The spilled pages that have returned to RAM.
+    disk_read_count: AtomicUsize,
     /// The segments count against the allowance.
     owns_segments: AtomicBool,
     has_changed: AtomicBool,
@@ -75,6 +77,9 @@ impl MemoryUsage {
             (false, true) => _ = self.charged_count.fetch_add(page_count, SeqCst),
             (true, false) => _ = self.charged_count.fetch_sub(page_count, SeqCst),
             _ => {}
+        }
+        if matches!(old_state, PageState::Spilled(_)) && new_state.is_charged() {
+            self.disk_read_count.fetch_add(page_count, Relaxed);
         }
         let get_count = |state| PageClass::from_state(state).map(|class| &self.page_counts[class as usize]);
         if let Some(count) = get_count(new_state) {
@@ -102,6 +107,10 @@ impl MemoryUsage {
         let loading_bytes = self.get_reserved_bytes(Purpose::Load);
         let charged_bytes = self.charged_count.load(SeqCst) * PAGE_SIZE;
         loading_bytes + charged_bytes
+    }
+
+    pub fn count_disk_reads(&self) -> usize {
+        self.disk_read_count.load(Relaxed)
     }
 
     pub fn count_spilled_pages(&self) -> usize {

@@ -58,6 +58,10 @@ impl Account {
         self.usage.get_page_counts()
     }
 
+    pub(super) fn count_disk_reads(&self) -> usize {
+        self.usage.count_disk_reads()
+    }
+
     pub fn get_reserved_bytes(&self, purpose: Purpose) -> usize {
         self.usage.get_reserved_bytes(purpose)
     }

@@ -13,6 +13,8 @@ use crate::fault::Fault;
 /// How long first touches wait for the memory of a huge page before they take base pages, and how often they try.
 pub const HUGE_PAGE_TIMEOUT: Duration = Duration::from_millis(250);
 const HUGE_PAGE_RETRY_INTERVAL: Duration = Duration::from_millis(2);
+/// Base pages take all that is freed, so without another wait no huge page would ever fit.
+const BASE_PAGE_DURATION: Duration = Duration::from_secs(1);
 
 /// Who asks for memory, which determines the limit. A fault's own page goes through [`Core::reserve_fault_page`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,6 +71,7 @@ impl Core {
             self.limits.huge_page_deadline = None;
             return Ok(self.account.reserve_bytes(Purpose::Load, CHUNK_SIZE));
         }
+        self.limits.huge_page_deadline.take_if(|time| *time + BASE_PAGE_DURATION <= now);
         // Only below the watermark is memory freed ahead of a waiting fault.
         let is_reclaiming = self.account.get_low_watermark() >= 2 * CHUNK_SIZE
             && self.get_shortfall() > 0

@@ -22,7 +22,7 @@ const IDLE_REFAULT_RATE: f64 = 1.0 / 1024.0;
 /// Which records may go to the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RecordDemand {
-    /// For another VM.
+    /// Unread for long, as another VM or a scan needs them.
     Idle,
     Cold,
     Any,

@@ -62,6 +62,14 @@ impl Core {
         fault_bytes.max(self.account.get_reclaim_shortfall())
     }
 
+    /// The most that the pages of a segment of `bytes` may take in RAM, if restoring them is to relieve a shortage. A
+    /// guest that wakes up would have to evict them again, and could not tell them from the pages that it uses.
+    pub fn get_garbage_limit(&self, bytes: usize) -> usize {
+        let limit_bytes =
+            if self.refaults.is_waking_up() && self.may_offer_records() { bytes / 8 } else { bytes };
+        limit_bytes.min(self.account.get_free_bytes())
+    }
+
     /// Whether a guess may bring pages back. In a shortage they would displace others.
     pub fn may_prefetch(&self) -> bool {
         self.get_shortfall() == 0
@@ -195,8 +203,10 @@ impl Core {
         let has_cheaper_source = self.shortage.has_streamed_pages && self.needs_clean_eviction();
         let is_preferred =
             self.get_shortfall() > 0 && is_due && !has_cheaper_source && self.prefers_records();
-        if is_preferred || self.should_spill(is_connected) {
-            Some(if self.refaults.is_waking_up() { RecordDemand::Any } else { RecordDemand::Cold })
+        if self.should_spill(is_connected) && !self.refaults.is_waking_up() {
+            Some(RecordDemand::Cold)
+        } else if is_preferred || self.should_spill(is_connected) {
+            Some(self.refaults.get_record_demand())
         } else {
             self.account.needs_idle_records().then_some(RecordDemand::Idle)
         }

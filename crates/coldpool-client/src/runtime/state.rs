@@ -155,7 +155,10 @@ impl ClientState {
             || !self.shards.summarize_faults().may_be_discarding(now)
                 && self.workers.can_add_optional_worker(&self.core.account, bytes, now)
                 // A disk worker is small, and the only way to overlap reads when memory is short.
-                && (kind == WorkerKind::Disk || self.needs_evicting_worker(kind) || self.try_reserve_with_margin(bytes).is_some())
+                // Bulk workers let compression keep up with a growing guest.
+                && (kind == WorkerKind::Disk
+                    || kind == WorkerKind::Bulk && self.core.is_under_pressure()
+                    || self.needs_evicting_worker(kind) || self.try_reserve_with_margin(bytes).is_some())
     }
 
     /// One readahead worker frees more than it costs if a reader has left pages behind.

@@ -25,6 +25,8 @@ pub struct ReturnCounts {
     pub recent_count: usize,
     /// Those that a shortage had just evicted, since the counts were last taken.
     pub victim_count: usize,
+    /// The part of `victim_count` that a scan has read.
+    pub scanned_victim_count: usize,
 }
 
 impl Add for ReturnCounts {
@@ -34,6 +36,7 @@ impl Add for ReturnCounts {
         Self {
             recent_count: self.recent_count + other.recent_count,
             victim_count: self.victim_count + other.victim_count,
+            scanned_victim_count: self.scanned_victim_count + other.scanned_victim_count,
         }
     }
 }
@@ -53,6 +56,7 @@ pub struct ReturnLog {
     decay_time: Duration,
     recent_count: f64,
     victim_count: usize,
+    scanned_victim_count: usize,
 }
 
 impl ReturnLog {
@@ -63,6 +67,7 @@ impl ReturnLog {
             decay_time: Duration::ZERO,
             recent_count: 0.0,
             victim_count: 0,
+            scanned_victim_count: 0,
         }
     }
 
@@ -79,12 +84,19 @@ impl ReturnLog {
     #[expect(clippy::cast_possible_truncation, reason = "the offsets are at most CHUNK_PAGES")]
     pub fn record_return(&mut self, pages: Range<usize>, victim_count: usize) {
         let (index, offset) = (pages.start / CHUNK_PAGES, pages.start % CHUNK_PAGES);
+        let continues_scan = |previous: &ChunkReturns| {
+            CHUNK_PAGES + offset - usize::from(previous.sequence_end) < MAX_SEQUENCE_GAP
+                && usize::from(previous.sequence_length) >= MAX_SCATTERED_PAGES
+        };
+        let is_entered = self.chunks[..index].last().is_some_and(continues_scan);
         let chunk = &mut self.chunks[index];
-        if offset.wrapping_sub(chunk.sequence_end.into()) >= MAX_SEQUENCE_GAP {
-            chunk.sequence_length = 0;
+        if offset.wrapping_sub(chunk.sequence_end.into()) >= MAX_SEQUENCE_GAP || chunk.sequence_length == 0 {
+            chunk.sequence_length = if is_entered { MAX_SCATTERED_PAGES as u16 } else { 0 };
         }
-        self.recent_count +=
-            pages.len().min(MAX_SCATTERED_PAGES.saturating_sub(chunk.sequence_length.into())) as f64;
+        let scattered_count =
+            pages.len().min(MAX_SCATTERED_PAGES.saturating_sub(chunk.sequence_length.into()));
+        self.recent_count += scattered_count as f64;
+        self.scanned_victim_count += victim_count.saturating_sub(scattered_count);
         self.victim_count += victim_count;
         chunk.sequence_end = (offset + pages.len()) as u16;
         chunk.sequence_length += pages.len() as u16;
@@ -106,8 +118,11 @@ impl ReturnLog {
 
     #[expect(clippy::cast_possible_truncation, reason = "the count is rounded down")]
     pub fn take_counts(&mut self) -> ReturnCounts {
-        let victim_count = std::mem::take(&mut self.victim_count);
-        ReturnCounts { recent_count: self.recent_count as usize, victim_count }
+        ReturnCounts {
+            recent_count: self.recent_count as usize,
+            victim_count: std::mem::take(&mut self.victim_count),
+            scanned_victim_count: std::mem::take(&mut self.scanned_victim_count),
+        }
     }
 }
 
@@ -142,7 +157,8 @@ mod tests {
     fn only_the_recent_victims_of_a_shortage_count_and_a_scan_of_them_stays() {
         let (mut stripe, now) = (Stripe::new(vec![0; CHUNK_PAGES], THRESHOLD), Duration::ZERO);
         stripe.record_victims(0, 0..200, now);
-        assert_eq!(return_pages(&mut stripe, 0..200, now).victim_count, 200);
+        let expected = ReturnCounts { recent_count: 32, victim_count: 200, scanned_victim_count: 168 };
+        assert_eq!(return_pages(&mut stripe, 0..200, now), expected);
         assert_eq!(stripe.take_streamed_chunk(), None);
         assert_eq!(return_pages(&mut stripe, 0..CHUNK_PAGES, now).victim_count, 0);
 

@@ -44,6 +44,10 @@ fn plan_after(
     (vm.core.plan_reclaim(conditions), vm.core.get_record_demand(true))
 }
 
+fn count_returns(recent_count: usize, victim_count: usize) -> ReturnCounts {
+    ReturnCounts { recent_count, victim_count, scanned_victim_count: 0 }
+}
+
 fn is_compression(step: (Option<ReclaimStep>, Option<RecordDemand>)) -> bool {
     matches!(step, (Some(ReclaimStep::Compress { .. }), None))
 }
@@ -70,12 +74,12 @@ fn waking_guest_keeps_its_pages_until_all_of_its_records_have_gone_to_the_disk()
     for conditions in [CONNECTED, ReclaimConditions { may_publish: false, ..CONNECTED }] {
         let mut vm = create_short_vm();
         for _ in 0..16 {
-            vm.core.record_returns(ReturnCounts { recent_count: RESIDENT_COUNT * 3 / 4, victim_count: 0 });
+            vm.core.record_returns(count_returns(RESIDENT_COUNT * 3 / 4, 0));
             assert_eq!(plan_after(&mut vm, SERVICE_TIMEOUT, conditions), (None, Some(RecordDemand::Any)));
             vm.core.record_spilled_records(SEGMENT_BYTES / 16);
         }
         // A guest that thrashes looks the same, and must not write records without end.
-        vm.core.record_returns(ReturnCounts { recent_count: RESIDENT_COUNT, victim_count: 0 });
+        vm.core.record_returns(count_returns(RESIDENT_COUNT, 0));
         assert!(matches!(plan_after(&mut vm, TICK, conditions), (Some(_), None)));
     }
 }
@@ -83,7 +87,7 @@ fn waking_guest_keeps_its_pages_until_all_of_its_records_have_gone_to_the_disk()
 #[test]
 fn waking_guest_declines_to_compress_for_others_and_does_not_wait_for_a_slow_disk() {
     let mut vm = create_short_vm();
-    vm.core.record_returns(ReturnCounts { recent_count: RESIDENT_COUNT, victim_count: 0 });
+    vm.core.record_returns(count_returns(RESIDENT_COUNT, 0));
     vm.core.account.allowance.begin_reclaim(8 << 20, ReclaimKind::ByCompression);
     assert_eq!(plan_after(&mut vm, TICK, CONNECTED).0, None);
     assert!(vm.core.account.allowance.is_reclaim_answer_due());
@@ -96,15 +100,27 @@ fn waking_guest_declines_to_compress_for_others_and_does_not_wait_for_a_slow_dis
 #[test]
 fn victims_that_return_are_replaced_by_as_many_bytes_of_cold_records() {
     let mut vm = create_short_vm();
-    vm.core.record_returns(ReturnCounts { recent_count: 1024, victim_count: 1024 });
+    vm.core.record_returns(count_returns(1024, 1024));
     for freed_bytes in [512 * PAGE_SIZE; 2] {
         assert_eq!(plan_after(&mut vm, GRANT_DELAY, CONNECTED), (None, Some(RecordDemand::Cold)));
         vm.core.record_spilled_records(freed_bytes);
     }
     assert!(is_compression(plan_after(&mut vm, TICK, CONNECTED)));
 
-    vm.core.record_returns(ReturnCounts { recent_count: 2048, victim_count: 1024 });
+    vm.core.record_returns(count_returns(2048, 1024));
     assert_eq!(vm.core.begin_record_spill(true), None);
+    assert!(is_compression(plan_after(&mut vm, TICK, CONNECTED)));
+}
+
+#[test]
+fn scan_gets_only_idle_records_and_none_while_pages_return_from_the_disk() {
+    let mut vm = create_short_vm();
+    let counts = ReturnCounts { scanned_victim_count: 1000, ..count_returns(0, 1024) };
+    vm.core.record_returns(counts);
+    assert_eq!(plan_after(&mut vm, GRANT_DELAY, CONNECTED), (None, Some(RecordDemand::Idle)));
+    vm.set_states(0..512, SPILLED);
+    vm.set_states(0..512, PageState::Resident);
+    vm.core.record_returns(counts);
     assert!(is_compression(plan_after(&mut vm, TICK, CONNECTED)));
 }
 
@@ -120,7 +136,7 @@ fn prefetching_resumes_a_second_after_the_shortage() {
 }
 
 #[test]
-fn first_touch_waits_for_a_huge_page_until_a_timeout_that_only_a_huge_page_restarts() {
+fn first_touch_waits_for_a_huge_page_until_a_timeout_and_again_after_one_has_fitted() {
     let mut vm = create_short_vm();
     assert!(matches!(vm.core.reserve_huge_page(), Err(Some(_))));
     for _ in 0..2 {
