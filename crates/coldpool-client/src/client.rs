@@ -305,7 +305,7 @@ impl Client {
     pub fn can_release_regions(&self) -> bool {
         self.inspect_state(|state| {
             let footprint = state.core.account.get_footprint();
-            let restored = crate::Footprint {
+            let restored = coldpool_protocol::footprint::Footprint {
                 charged_bytes: footprint.region_bytes,
                 owned_segment_bytes: None,
                 buffer_bytes: 0,
