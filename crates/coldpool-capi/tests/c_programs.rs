@@ -23,7 +23,7 @@ fn run_c_program(source_path: &str) -> Output {
     let service_handle = service.get_handle();
     let service_thread = thread::spawn(|| service.run());
 
-    let library_path = env::current_exe().unwrap().with_file_name("libcoldpool.so");
+    let library_path = env::current_exe().unwrap().with_file_name("libcoldpool_test.so");
     let program_path =
         Path::new(env!("CARGO_TARGET_TMPDIR")).join(Path::new(source_path).file_stem().unwrap());
     let flags = ["-Wall", "-Wextra", "-Werror", "-I../../include", source_path, "-o"];

@@ -20,7 +20,7 @@ impl Workspace {
     fn new() -> Self {
         let directory = tempfile::tempdir().unwrap();
         symlink(Path::new(PROGRAM).with_file_name("coldpool"), directory.path().join("coldpool")).unwrap();
-        let library_path = env::current_exe().unwrap().with_file_name("libcoldpool.so");
+        let library_path = env::current_exe().unwrap().with_file_name("libcoldpool_test.so");
         symlink(library_path, directory.path().join("libcoldpool.so")).unwrap();
         Self(directory)
     }
