@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::ops::Deref;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 
 use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags};
@@ -33,6 +33,11 @@ pub fn create_memfd(name: &str) -> io::Result<File> {
     Ok(descriptor.into())
 }
 
+/// Each read would otherwise write the inode, which all holders share. Only the file's owner is permitted to.
+fn disable_access_times(file: &impl AsFd) {
+    let _ = rustix::fs::fcntl_setfl(file, OFlags::NOATIME);
+}
+
 /// A memfd whose size and content can no longer change.
 #[derive(Debug)]
 pub struct SealedFile {
@@ -60,6 +65,7 @@ impl SealedFile {
 
     fn inspect(file: File) -> io::Result<Self> {
         let metadata = file.metadata()?;
+        disable_access_times(&file);
         let size = metadata.len().try_into().map_err(io::Error::other)?;
         Ok(Self { file, size, inode_number: metadata.ino() })
     }
@@ -85,7 +91,7 @@ impl SealedFile {
     pub fn reopen(&self) -> io::Result<OwnedFd> {
         // NONBLOCK keeps a lease held by another process from stalling the call.
         let flags = OFlags::RDONLY | OFlags::CLOEXEC | OFlags::NONBLOCK;
-        Ok(rustix::fs::open(self.get_proc_path(), flags, Mode::empty())?)
+        Ok(rustix::fs::open(self.get_proc_path(), flags, Mode::empty()).inspect(disable_access_times)?)
     }
 
     /// Maps the bytes from `offset` to the end of the file.
