@@ -31,8 +31,10 @@ impl SpinLimit {
             let limit = self.microseconds.load(Ordering::Relaxed);
             let guard = spin_on_lock(Duration::from_micros(limit), &try_lock);
             let new_limit = if guard.is_some() { limit + 8 } else { limit / 2 };
-            self.microseconds
-                .store(new_limit.clamp(Self::MIN_MICROSECONDS, Self::MAX_MICROSECONDS), Ordering::Relaxed);
+            let new_limit = new_limit.clamp(Self::MIN_MICROSECONDS, Self::MAX_MICROSECONDS);
+            if new_limit != limit {
+                self.microseconds.store(new_limit, Ordering::Relaxed);
+            }
             guard
         })
     }

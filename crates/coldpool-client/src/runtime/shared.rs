@@ -243,8 +243,10 @@ impl Shared {
         index: usize,
         step: impl FnOnce(&mut Shard) -> T,
     ) -> (StateGuard<'_>, T) {
-        /// About as long as a worker holds the core's lock to begin a fault.
-        const CORE_SPIN_DURATION: Duration = Duration::from_micros(5);
+        /// About as long as several workers hold the core's lock to begin a fault each.
+        const CORE_SPIN_DURATION: Duration = Duration::from_micros(25);
+        /// Then the caller waits for the shard with the core's lock, which stops the workers of all other shards.
+        const MAX_ATTEMPT_COUNT: usize = 3;
         if self.shards.len() == 1 {
             // One lock has less overhead than two that exclude the same threads.
             let mut state = self.lock_with_spinning();
@@ -252,19 +254,30 @@ impl Shared {
             return (state, result);
         }
         let lock = &self.shards[index];
-        let mut shard = self.spin_limit.poll_lock(|| lock.try_lock_arc()).unwrap_or_else(|| lock.lock_arc());
+        let lock_shard =
+            || self.spin_limit.poll_lock(|| lock.try_lock_arc()).unwrap_or_else(|| lock.lock_arc());
+        let mut shard = lock_shard();
         let result = step(&mut shard);
-        // Waiting would violate the lock order.
-        if let Some(mut state) = spin_on_lock(CORE_SPIN_DURATION, || self.state.try_lock()) {
-            state.shards.adopt_guard(index, shard);
-            return (StateGuard::new(self, state), result);
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            // Waiting would violate the lock order.
+            if let Some(mut state) = spin_on_lock(CORE_SPIN_DURATION, || self.state.try_lock()) {
+                state.shards.adopt_guard(index, shard);
+                return (StateGuard::new(self, state), result);
+            }
+            self.unlock_shard(index, shard);
+            shard = lock_shard();
         }
-        let ready_ranges = shard.faults.take_ready_ranges();
-        drop(shard);
-        ready_ranges.into_iter().for_each(|addresses| self.handles[index].wake_faults(addresses));
+        self.unlock_shard(index, shard);
         let mut state = self.lock_with_spinning();
         state.shards.get_shard_mut(index);
         (state, result)
+    }
+
+    /// Hands the shard to a holder of the core's lock that may wait for it, and wakes the faults that are resolved.
+    fn unlock_shard(&self, index: usize, mut shard: ArcMutexGuard<Shard>) {
+        let ready_ranges = shard.faults.take_ready_ranges();
+        ArcMutexGuard::unlock_fair(shard);
+        ready_ranges.into_iter().for_each(|addresses| self.handles[index].wake_faults(addresses));
     }
 
     /// Takes the lock, and polls it before sleeping: most holds are shorter than a wake-up.

@@ -123,9 +123,11 @@ impl ClientState {
     /// Reserves one more worker if the outstanding work warrants it and it fits. The caller must start it.
     /// `extra_count` is added to the outstanding faults that need no disk.
     pub fn reserve_worker(&mut self, extra_count: isize) -> Option<WorkerKind> {
+        let [fault_count, disk_fault_count] = self.shards.summarize_faults().count_outstanding();
+        let fault_counts = [fault_count.saturating_add_signed(extra_count), disk_fault_count];
         let kind = WorkerKind::ALL
             .into_iter()
-            .find(|kind| self.needs_worker(*kind, extra_count) && self.make_room_for_worker(*kind));
+            .find(|kind| self.needs_worker(*kind, fault_counts) && self.make_room_for_worker(*kind));
         match kind {
             Some(kind) => self.workers.add_worker(&self.core.account, kind),
             // A worker would fit after the next eviction, and undo it with steps that the guest has long passed.
@@ -137,10 +139,9 @@ impl ClientState {
         kind
     }
 
-    fn needs_worker(&self, kind: WorkerKind, extra_count: isize) -> bool {
-        let [fault_count, disk_fault_count] = self.shards.summarize_faults().count_outstanding();
+    fn needs_worker(&self, kind: WorkerKind, [fault_count, disk_fault_count]: [usize; 2]) -> bool {
         let task_count = match kind {
-            WorkerKind::Fault => fault_count.saturating_add_signed(extra_count),
+            WorkerKind::Fault => fault_count,
             WorkerKind::Disk => disk_fault_count,
             WorkerKind::Bulk => self.workers.count_requested_bulk_workers(),
             WorkerKind::Readahead => self.speculation.count_steps(),

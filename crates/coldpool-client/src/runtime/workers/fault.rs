@@ -154,23 +154,25 @@ impl FaultWorker {
                 });
             read_time.into_iter().for_each(|time| expire_speculation(&mut state, index, time));
             let mut new_workers = Vec::new();
-            if is_in_burst {
-                new_workers.extend(iter::from_fn(|| state.reserve_worker(finished_count.cast_signed())));
-            }
+            // A fault that has just ended counts, unless the next overlaps it by chance.
+            let extra_count = if is_in_burst { finished_count.cast_signed() } else { -1 };
+            let has_new_work =
+                read_time.is_some() || state.shards.get_shard_mut(index).faults.has_pending_faults();
             let is_last_hold = hold_count >= max_hold_count;
             let task = if is_last_hold { None } else { begin_next_fault(&mut state, index) };
-            let now = state.core.get_time();
-            if state.shards.summarize_faults().may_be_discarding(now) {
+            let (now, faults) = (state.core.get_time(), state.shards.summarize_faults());
+            if faults.may_be_discarding(now) {
                 state.speculation.cancel_queued_tasks();
             }
-            new_workers.extend(iter::from_fn(|| state.reserve_worker(-isize::from(!is_in_burst))));
+            if has_new_work {
+                new_workers.extend(iter::from_fn(|| state.reserve_worker(extra_count)));
+            }
             if task.is_none() {
                 due_shards[index] = is_last_hold;
                 for (other_index, faults) in state.shards.iterate_fault_summaries().enumerate() {
                     due_shards[other_index] |= other_index != index && faults.has_due_faults(now);
                 }
             }
-            let faults = state.shards.summarize_faults();
             let has_spare_faults = faults.has_spare_faults(state.workers.get_count(WorkerKind::Fault));
             state.unlock_for_fault();
             if has_spare_faults {
