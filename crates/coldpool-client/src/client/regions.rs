@@ -200,16 +200,28 @@ impl Client {
     fn release_region(&self, addresses: &Addresses, grant_deadline: Instant) -> Result<(), Error> {
         const MAX_PASS_COUNT: usize = 16;
         const RETRY_INTERVAL: Duration = Duration::from_micros(100);
+        let mut remaining = addresses.clone();
         // The guest's own faults can spill pages that were just restored, and its discards can delay a restore.
         for _ in 0..MAX_PASS_COUNT {
-            restore_range_until(&self.shared, addresses, grant_deadline)?;
-            let mut state = self.shared.lock();
-            if state.shards.prepare_release(addresses) {
-                let memory = state.shards.remove_region(addresses)?;
-                drop((state, memory));
-                return Ok(());
+            // Once a part is released, a lack of memory must not stop the rest. It lacks only what was spilled since.
+            let exemption = (remaining != *addresses)
+                .then(|| self.shared.lock().core.account.reserve_bytes(Purpose::Exemption, remaining.len()));
+            restore_range_until(&self.shared, &remaining, grant_deadline)?;
+            loop {
+                let mut state = self.shared.lock();
+                let part = state.shards.get_layout().get_first_hold(&remaining);
+                if !state.shards.prepare_release(&part) {
+                    break;
+                }
+                let memory = state.shards.remove_region(&part)?;
+                remaining.start = part.end;
+                state.unlock_fair();
+                drop(memory);
+                if remaining.is_empty() {
+                    return Ok(());
+                }
             }
-            drop(state);
+            drop(exemption);
             std::thread::sleep(RETRY_INTERVAL);
         }
         Err(Error::OutOfMemory(addresses.len()))
@@ -218,8 +230,18 @@ impl Client {
     /// Drops the content of a region and stops managing it.
     pub fn discard_region(&self, addresses: Range<usize>) -> Result<(), Error> {
         let _serialized = self.lock_region(&addresses)?;
-        let memories = self.shared.lock().shards.remove_region(&addresses)?;
-        memories.into_iter().try_for_each(GuestMemory::drop_content).context("free the region's pages")?;
+        let mut remaining = addresses.clone();
+        while !remaining.is_empty() {
+            let mut state = self.shared.lock();
+            let part = state.shards.get_layout().get_first_hold(&remaining);
+            let memories = state.shards.remove_region(&part)?;
+            state.unlock_fair();
+            memories
+                .into_iter()
+                .try_for_each(GuestMemory::drop_content)
+                .context("free the region's pages")?;
+            remaining.start = part.end;
+        }
         self.shared.lock().shards.iterate_shards_mut().for_each(|shard| shard.forget_discards(&addresses));
         self.call(|reply| Request::Flush { reply })
     }

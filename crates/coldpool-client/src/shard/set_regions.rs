@@ -6,7 +6,7 @@ use coldpool_linux::memory_map::MappingProperties;
 
 use super::region::Region;
 use super::set::ShardSet;
-use crate::addresses::Addresses;
+use crate::addresses::{Addresses, intersect};
 use crate::error::Error;
 use crate::memory::GuestMemory;
 use crate::page_state::PageState;
@@ -73,24 +73,32 @@ impl ShardSet {
         Ok(())
     }
 
-    /// Replaces the adjacent ranges that cover `merged` exactly, and returns their regions. No page is restored, but
-    /// staged ones move back. After an error the ranges stay.
+    /// Replaces the adjacent ranges that cover `merged` exactly, and returns the regions that are no longer needed. No
+    /// page is restored, but the staged ones of a divided stripe move back. After an error the ranges stay.
     pub fn merge_regions(&mut self, merged: StripedRegion) -> Result<Vec<Region>, Error> {
         let StripedRegion { addresses, stripes } = merged;
         let indexes = self.find_range_index(addresses.start)..self.find_range_index(addresses.end);
-        for index in indexes.clone() {
-            for part in self.iterate_stripes(&self.registered_ranges[index]) {
-                self[&part].prepare_merge(&part)?;
+        let is_undivided = |stripe: &Region| {
+            let stripe = stripe.get_addresses();
+            self.find_registered_range(stripe.start).is_some_and(|range| stripe.end <= range.end)
+        };
+        let (mut unused_regions, stripes): (Vec<_>, Vec<_>) = stripes.into_iter().partition(is_undivided);
+        for stripe in stripes.iter().map(Region::get_addresses) {
+            for index in indexes.clone() {
+                let part = intersect(&self.registered_ranges[index], &stripe);
+                if !part.is_empty() {
+                    self[&part].prepare_merge(&part)?;
+                }
             }
         }
         self.registered_ranges.splice(indexes, iter::once(addresses));
-        Ok(stripes
-            .into_iter()
-            .flat_map(|stripe| self[&stripe.get_addresses()].merge_regions(stripe))
-            .collect())
+        unused_regions.extend(
+            stripes.into_iter().flat_map(|stripe| self[&stripe.get_addresses()].merge_regions(stripe)),
+        );
+        Ok(unused_regions)
     }
 
-    /// Prepares the removal of the range at `addresses`, and returns whether it would keep every page.
+    /// Prepares the removal of the stripes at `addresses`, and returns whether it would keep every page.
     pub fn prepare_release(&mut self, addresses: &Addresses) -> bool {
         // A page whose poisoning the kernel has yet to accept would read as zeros.
         let is_missing = |state: PageState| state.needs_restore() || state == PageState::Poisoned;
@@ -99,15 +107,17 @@ impl ShardSet {
             && self.iterate_stripes(addresses).all(|stripe| self[&stripe].map_zero_pages(&stripe).is_ok())
     }
 
-    /// Stops managing the range at `addresses`. Every page that is not mapped becomes zeros. After an error, the stripes
-    /// from the one that failed on remain a registered range.
+    /// Stops managing the stripes at `addresses`, with which a range begins. Every page that is not mapped becomes zeros.
+    /// The later stripes remain a registered range, as do those from one that fails on.
     pub fn remove_region(&mut self, addresses: &Addresses) -> Result<Vec<GuestMemory>, Error> {
         let (index, mut memories) = (self.find_range_index(addresses.start), Vec::new());
         for stripe in self.iterate_stripes(addresses) {
             memories.push(self[&stripe].remove_region(&stripe)?);
             self.registered_ranges[index].start = stripe.end;
         }
-        self.registered_ranges.remove(index);
+        if self.registered_ranges[index].is_empty() {
+            self.registered_ranges.remove(index);
+        }
         Ok(memories)
     }
 

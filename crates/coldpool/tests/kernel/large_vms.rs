@@ -215,3 +215,47 @@ fn parallel_validation_applies_only_the_right_relocations() {
         vm.verify_pages(BATCH_PAGES)
     });
 }
+
+/// One shard divides it into stripes of 8 GiB.
+#[test]
+fn vm_of_several_stripes_keeps_its_pages_through_a_split_a_merge_and_the_release() {
+    const STRIPE_BYTES: usize = 8 << 30;
+    run_isolated(|| {
+        let host =
+            ConfiguredHost::start(HostConfig { lacks_spill_directory: true, ..HostConfig::new(32 << 10) })?;
+        let guest = Guest::new(&create_vm_spec(1, 3 * STRIPE_BYTES / PAGE_SIZE))?;
+        let vm = LocalVm::attach(create_options(&host.service.get_socket_path(DOMAIN)), guest)?;
+        let region = vm.get_region();
+        let get_pages_around = |stripe_index: usize| {
+            let boundary = (region.start + MIB).next_multiple_of(STRIPE_BYTES) + stripe_index * STRIPE_BYTES;
+            let index = (boundary - region.start) / PAGE_SIZE;
+            index - 100..index + 100
+        };
+        let page_ranges = [0, 1].map(get_pages_around);
+        let list_pages = || page_ranges.iter().cloned().flatten();
+        let evict_pages = || {
+            page_ranges.iter().try_for_each(|pages| {
+                Ok::<_, anyhow::Error>(assert_eq!(vm.evict_pages(pages.clone())?, pages.len()))
+            })
+        };
+        let verify_pages = || list_pages().try_for_each(|index| vm.verify_pages(index..index + 1));
+        list_pages().try_for_each(|index| vm.guest.fill_page(index).map(drop))?;
+        for offset in [100, 150] {
+            evict_pages()?;
+            vm.client.split_region(region.start + (page_ranges[0].start + offset) * PAGE_SIZE)?;
+            assert_eq!(vm.client.get_regions().len(), 2);
+            vm.client.merge_regions(region.clone())?;
+            assert_eq!(vm.client.get_regions(), std::slice::from_ref(&region));
+            verify_pages()?;
+        }
+        evict_pages()?;
+        vm.client.unregister_region(region.clone())?;
+        assert_eq!((vm.client.get_regions().len(), vm.client.get_statistics().region_bytes), (0, 0));
+        verify_pages()?;
+        vm.register_region(region.clone())?;
+        evict_pages()?;
+        vm.client.discard_region(region.clone())?;
+        assert_eq!((vm.client.get_regions().len(), count_populated_pages(region)?), (0, 0));
+        Ok(())
+    });
+}
