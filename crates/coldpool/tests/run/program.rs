@@ -39,8 +39,12 @@ impl Program {
 
     /// Returns a pool, and a program that has executed `commands` and had all its memory evicted.
     pub fn spawn_evicted(commands: &str) -> Result<(Pool, Self)> {
+        Self::spawn_evicted_through(&[], commands)
+    }
+
+    pub fn spawn_evicted_through(wrapper: &[&str], commands: &str) -> Result<(Pool, Self)> {
         let mut pool = Pool::start(256 * MIB)?;
-        let mut program = Self::spawn(&pool, VM_NAME, &[])?;
+        let mut program = Self::spawn(&pool, VM_NAME, wrapper)?;
         program.execute_all(commands)?;
         pool.evict_vm(VM_NAME, 16 * MIB)?;
         Ok((pool, program))

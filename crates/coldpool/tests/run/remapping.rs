@@ -10,15 +10,18 @@ use procfs::process::{Process, VmFlags};
 use crate::pool::{MIB, Pool, TIMEOUT};
 use crate::program::{ADVISE, Program, VM_NAME};
 
+/// The default. Several shards split the mapping, which the kernel then refuses to move or resize in one call.
+const ONE_SHARD: &[&str] = &["env", "COLDPOOL_SHARDS=1"];
+
 #[test]
 fn a_move_that_bypasses_the_library_keeps_evicted_pages() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    let (_pool, mut program) = Program::spawn_evicted_through(ONE_SHARD, ADVISE)?;
     program.execute_all("verify 3 2; move_to_arena unseen; verify_in_child 0 16; verify 0 16")
 }
 
 #[test]
 fn a_move_that_bypasses_the_library_keeps_spilled_pages() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_overcommitted()?;
+    let (_pool, mut program) = Program::spawn_overcommitted_through(ONE_SHARD)?;
     program.execute_all("move_to_arena unseen; verify 0 128")
 }
 
@@ -26,7 +29,7 @@ fn a_move_that_bypasses_the_library_keeps_spilled_pages() -> Result<()> {
 fn a_move_that_bypasses_the_library_keeps_staged_pages() -> Result<()> {
     let mut pool = Pool::start(256 * MIB)?;
     pool.idle_threshold = "1s";
-    let mut program = Program::spawn(&pool, VM_NAME, &[])?;
+    let mut program = Program::spawn(&pool, VM_NAME, ONE_SHARD)?;
     program.execute_all("map_untouched; mergeable 0 16")?;
     pool.wait_for_mebibytes(VM_NAME, 16, 0)?;
     // Idle pages stay staged, since no request is answered.
@@ -38,13 +41,13 @@ fn a_move_that_bypasses_the_library_keeps_staged_pages() -> Result<()> {
 
 #[test]
 fn moves_and_discards_can_follow_an_unseen_move_at_once() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    let (_pool, mut program) = Program::spawn_evicted_through(ONE_SHARD, ADVISE)?;
     program.execute_all("move_repeatedly; verify 0 15; verify_zeros 15 17; register_userfaultfd 0 32")
 }
 
 #[test]
 fn a_mapping_can_grow_in_place_without_the_library() -> Result<()> {
-    let (mut pool, mut program) = Program::spawn_evicted("map_arena; mergeable 0 16")?;
+    let (mut pool, mut program) = Program::spawn_evicted_through(ONE_SHARD, "map_arena; mergeable 0 16")?;
     program.execute_all("grow_in_place; verify_zeros 24 8; verify_zeros 16 8; verify 0 16")?;
     pool.evict_vm(VM_NAME, 16 * MIB)?;
     program.execute_all("verify 0 16")
@@ -52,14 +55,14 @@ fn a_mapping_can_grow_in_place_without_the_library() -> Result<()> {
 
 #[test]
 fn a_child_of_an_unseen_fork_gets_a_signal_instead_of_zeros() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    let (_pool, mut program) = Program::spawn_evicted_through(ONE_SHARD, ADVISE)?;
     assert_eq!(program.execute("verify_in_unseen_child")?, libc::EFAULT);
     program.execute_all("verify 0 16")
 }
 
 #[test]
 fn known_issue_a_child_of_an_unseen_fork_lacks_pooled_memory() -> Result<()> {
-    let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    let (mut pool, mut program) = Program::spawn_evicted_through(ONE_SHARD, ADVISE)?;
     program.execute_all("unmergeable 0 16; verify_in_unseen_child; mergeable 0 16")?;
     pool.evict_vm(VM_NAME, 16 * MIB)?;
     let result = program.execute_all("verify_in_unseen_child");
@@ -68,7 +71,7 @@ fn known_issue_a_child_of_an_unseen_fork_lacks_pooled_memory() -> Result<()> {
 
 #[test]
 fn an_unseen_shrink_and_growth_give_zeros() -> Result<()> {
-    let (mut pool, mut program) = Program::spawn_evicted("map_arena; mergeable 0 16")?;
+    let (mut pool, mut program) = Program::spawn_evicted_through(ONE_SHARD, "map_arena; mergeable 0 16")?;
     program.execute_all("set_size 8; shrink_in_place")?;
     // A fault is resolved after the event of the call.
     program.execute_all("verify 0 1; grow_in_place; verify_zeros 8 8; verify 0 8; set_size 16; fill")?;
@@ -79,7 +82,7 @@ fn an_unseen_shrink_and_growth_give_zeros() -> Result<()> {
 /// The growth races with the client's check of the shrinking.
 #[test]
 fn an_unseen_shrink_and_immediate_growth_give_zeros_or_abort() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_evicted("map_arena; mergeable 0 16")?;
+    let (_pool, mut program) = Program::spawn_evicted_through(ONE_SHARD, "map_arena; mergeable 0 16")?;
     let result = program.execute_all("set_size 8; shrink_in_place; grow_in_place; verify_zeros 8 8");
     if result.is_ok() {
         return Ok(());
@@ -94,7 +97,7 @@ fn an_unseen_shrink_and_immediate_growth_give_zeros_or_abort() -> Result<()> {
 
 #[test]
 fn an_unseen_move_can_replace_evicted_pages() -> Result<()> {
-    let (mut pool, mut program) = Program::spawn_evicted("map_arena; mergeable 0 16")?;
+    let (mut pool, mut program) = Program::spawn_evicted_through(ONE_SHARD, "map_arena; mergeable 0 16")?;
     program.execute_all(&format!("set_seed 1; {ADVISE}"))?;
     pool.evict_vm(VM_NAME, 32 * MIB)?;
     program.execute_all("move_to_arena unseen; verify 0 16")
@@ -102,13 +105,13 @@ fn an_unseen_move_can_replace_evicted_pages() -> Result<()> {
 
 #[test]
 fn a_failed_replacement_through_the_library_keeps_evicted_pages() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_evicted("map_arena; mergeable 0 16")?;
+    let (_pool, mut program) = Program::spawn_evicted_through(ONE_SHARD, "map_arena; mergeable 0 16")?;
     program.execute_all("fail_to_replace syscall; verify 0 16")
 }
 
 #[test]
 fn a_fault_during_an_unseen_move_with_dontunmap_keeps_its_page() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    let (_pool, mut program) = Program::spawn_evicted_through(ONE_SHARD, ADVISE)?;
     program.execute_all("read_source_during_move; verify 0 16")
 }
 
@@ -123,20 +126,20 @@ fn expect_abort(program: &mut Program, commands: &str, message: &str) -> Result<
 
 #[test]
 fn known_issue_an_unseen_replacement_that_fails_aborts_the_program() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_evicted("map_arena; mergeable 0 16")?;
+    let (_pool, mut program) = Program::spawn_evicted_through(ONE_SHARD, "map_arena; mergeable 0 16")?;
     expect_abort(&mut program, "fail_to_replace unseen; verify 0 16", "cannot tell whether")
 }
 
 #[test]
 fn known_issue_a_fault_during_an_unseen_move_with_dontunmap_aborts_a_program_that_discards() -> Result<()> {
-    let (_pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    let (_pool, mut program) = Program::spawn_evicted_through(ONE_SHARD, ADVISE)?;
     let commands = "dontneed 15 1; read_source_during_move; verify 0 15";
     expect_abort(&mut program, commands, "while it was being restored")
 }
 
 #[test]
 fn known_issue_an_unseen_move_leaves_memory_unpooled() -> Result<()> {
-    let (mut pool, mut program) = Program::spawn_evicted(ADVISE)?;
+    let (mut pool, mut program) = Program::spawn_evicted_through(ONE_SHARD, ADVISE)?;
     program.execute_all("move_to_arena unseen; verify 0 16")?;
     let process = Process::new(program.process.get_pid().cast_signed())?;
     let has_registration = |is_expected: bool| {

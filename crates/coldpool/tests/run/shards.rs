@@ -54,3 +54,11 @@ fn an_invalid_shard_count_is_reported_and_the_program_runs() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn an_mremap_that_bypasses_the_library_fails_and_keeps_the_pages() -> Result<()> {
+    let (_pool, mut program) =
+        Program::spawn_evicted_through(&WITH_FOUR_SHARDS, "map_arena; mergeable 0 16")?;
+    assert_eq!(program.execute("grow_in_place")?, libc::EFAULT);
+    program.execute_all("verify 0 16")
+}
