@@ -235,7 +235,7 @@ fn vm_of_several_stripes_keeps_its_pages_through_a_split_a_merge_and_the_release
         let list_pages = || page_ranges.iter().cloned().flatten();
         let evict_pages = || {
             page_ranges.iter().try_for_each(|pages| {
-                Ok::<_, anyhow::Error>(assert_eq!(vm.evict_pages(pages.clone())?, pages.len()))
+                vm.evict_pages(pages.clone()).map(|count| assert_eq!(count, pages.len()))
             })
         };
         let verify_pages = || list_pages().try_for_each(|index| vm.verify_pages(index..index + 1));
