@@ -16,6 +16,8 @@ pub const STEP_PAGES: usize = 128;
 pub const STEP_SIZE: usize = STEP_PAGES * PAGE_SIZE;
 /// Limit on the pages that one fault restores.
 pub const RUN_PAGES: usize = 32;
+/// The same for a fault on a spilled page. Its worker needs as many again for the slots.
+pub const DISK_RUN_PAGES: usize = RUN_PAGES / 2;
 /// Limit on the pages that a readahead worker restores at a time.
 pub const PREFETCH_STEP_PAGES: usize = 64;
 /// Limit on the regions of one client.

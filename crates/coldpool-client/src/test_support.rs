@@ -2,12 +2,15 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
+use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
 
 use coldpool_linux::mapping::{Mapping, advise};
-use coldpool_linux::memfd::create_memfd;
+use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_linux::memory_map::MappingProperties;
 use coldpool_protocol::SpillPolicy;
-use coldpool_segment::PAGE_SIZE;
+use coldpool_segment::{Base, PAGE_SIZE, Page, SegmentId};
 use rustix::mm::Advice;
 
 use crate::addresses::{CHUNK_SIZE, get_page_range};
@@ -18,8 +21,21 @@ use crate::runtime::shared::Shared;
 use crate::runtime::spill_thread::run_task;
 use crate::runtime::state::ClientState;
 use crate::shard::Region;
+use crate::store::segment_table::ValidatedSegment;
 use crate::store::spill_file::{SpillFile, SpillWriter};
 use crate::{FailureAction, FaultScope};
+
+#[path = "../../coldpool-segment/tests/format/support.rs"]
+#[expect(dead_code, reason = "the tests of the format use the rest")]
+pub mod segment;
+
+pub fn create_segment(tier: segment::Tier, bases: &[Arc<Base>], pages: &[Page]) -> ValidatedSegment {
+    let mut file = create_memfd("segment").unwrap();
+    let id = SegmentId(file.metadata().unwrap().ino());
+    file.write_all(&segment::encode_segment((id, segment::DOMAIN_ID), tier, bases, pages)).unwrap();
+    let find_base = |id| bases.iter().find(|base| base.get_id() == id).cloned();
+    ValidatedSegment::validate(SealedFile::seal(file).unwrap().into(), segment::DOMAIN_ID, find_base).unwrap()
+}
 
 /// Returns a client with an unlimited allowance, and its untouched region of huge pages.
 pub fn create_shared(chunk_count: usize) -> (Shared, &'static Mapping) {

@@ -33,6 +33,11 @@ pub trait SegmentSource {
         None
     }
 
+    /// For a source that has a copy of some records instead of the segment's bytes, and vouches for their integrity.
+    fn find_record(&self, _index: PageIndex) -> Option<Record<'_>> {
+        None
+    }
+
     /// Returns element `position` of [`read_base_ids`]. A source that has the list saves a read.
     fn get_base_id(&self, header: &Header, position: usize) -> Option<BaseId> {
         read_base_ids(self, header).ok()?.get(position).copied()
@@ -203,11 +208,6 @@ impl PageReader {
         index: PageIndex,
     ) -> Result<Record<'_>, ReadError> {
         self.records.read_record(source, header, index)
-    }
-
-    /// Decodes a record of the fast tier that is in no segment. Returns `None` if it is malformed or of another tier.
-    pub fn decode_fast_record(&mut self, record: &Record<'_>, page: &mut Page) -> Option<()> {
-        crate::fast::decode_fast_record(record, &mut self.blocks.decoder.context, page)
     }
 
     /// Returns the block of page `index` in a segment of version 1. It matches its checksum, and is not decoded.

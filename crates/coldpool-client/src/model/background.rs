@@ -1,14 +1,12 @@
 //! The work of the client's other threads on single pages, in the same holds of the locks as theirs.
 
-use std::io::{ErrorKind, Write};
-use std::os::unix::fs::MetadataExt;
+use std::io::ErrorKind;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use coldpool_linux::mapping::advise;
-use coldpool_linux::memfd::{SealedFile, create_memfd};
 use coldpool_linux::thread::Yielder;
-use coldpool_segment::{PAGE_SIZE, Page, PageIndex, SegmentId};
+use coldpool_segment::{PAGE_SIZE, Page, PageIndex};
 use rustix::mm::Advice;
 
 use super::scheduling::{allow_switch, wait_until};
@@ -19,23 +17,15 @@ use crate::runtime::restorer::{Candidates, evict_clean_pages, restore_pages, res
 use crate::runtime::spill_thread::{RecordMover, finish_batch};
 use crate::shard::{GraceBoundary, ValidatedPage};
 use crate::store::loader::{Loader, Source};
-use crate::store::segment_table::ValidatedSegment;
 use crate::store::spill_file::SpillWriter;
-
-#[path = "../../../coldpool-segment/tests/format/support.rs"]
-#[expect(dead_code, reason = "the tests of the format use the rest")]
-mod segment;
+use crate::test_support::create_segment;
+use crate::test_support::segment::Tier;
 
 /// Delivers a segment, and returns the location of its first page. Its slot stays occupied until [`release_segments`].
 fn add_segment(vm: &Vm, pages: &[Page]) -> SegmentLocation {
-    let mut file = create_memfd("segment").unwrap();
-    let id = SegmentId(file.metadata().unwrap().ino());
-    file.write_all(&segment::encode_segment((id, segment::DOMAIN_ID), segment::Tier::Lz4, &[], pages))
-        .unwrap();
-    let descriptor = SealedFile::seal(file).unwrap().into();
-    vm.store
-        .segments
-        .insert_segment(ValidatedSegment::validate(descriptor, segment::DOMAIN_ID, |_| None).unwrap());
+    let segment = create_segment(Tier::Lz4, &[], pages);
+    let id = segment.get_id();
+    vm.store.segments.insert_segment(segment);
     SegmentLocation { slot: vm.store.segments.find_segment(id).unwrap().0, page: PageIndex(0) }
 }
 
@@ -160,7 +150,9 @@ pub fn spill_records(vm: &Vm, address: usize, writer: &mut SpillWriter, run_duri
         run_during_write();
         result
     };
-    let _ = RecordMover::new(vm, segment.get_id()).unwrap().write_batch(vm, writer, write_slots);
+    let mut mover = RecordMover::new(vm, &segment).unwrap();
+    drop(segment);
+    let _ = mover.write_batch(vm, writer, write_slots);
 }
 
 pub fn evict_clean_page(vm: &Vm, address: usize, loader: &mut Loader) {

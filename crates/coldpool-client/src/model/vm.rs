@@ -82,9 +82,9 @@ impl Vm {
             || {
                 let mut workers: Vec<_> =
                     (0..FAULT_WORKER_COUNT).map(|_| self.spawn_thread(Self::run_fault_worker)).collect();
-                workers.push(
-                    self.spawn_thread(|vm| run_disk_worker(vm, Loader::for_faults(vm.checksum_key).unwrap())),
-                );
+                workers.push(self.spawn_thread(|vm| {
+                    run_disk_worker(vm, Loader::for_disk_faults(vm.checksum_key).unwrap())
+                }));
                 spawn_threads().into_iter().for_each(|thread| thread.join().unwrap());
                 // The disk worker tests the flag under the lock.
                 let state = self.lock();

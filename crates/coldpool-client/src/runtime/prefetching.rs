@@ -7,7 +7,7 @@ use coldpool_segment::PAGE_SIZE;
 
 use super::state::ClientState;
 use super::worker_counts::WorkerKind;
-use crate::addresses::{Addresses, RUN_PAGES, get_bounds, intersect};
+use crate::addresses::{Addresses, DISK_RUN_PAGES, get_bounds, intersect};
 use crate::allowance::Purpose;
 use crate::core::Claimant;
 use crate::fault::Fault;
@@ -79,12 +79,17 @@ pub fn extend_task(client: &mut ClientState, task: &mut FaultTask, prediction: &
     let region = client.shards[address].get_table().get_region(address).expect("the page is registered");
     let mut run = intersect(&prediction.addresses, &region.get_chunk_range(address));
     let states = region.iterate_states(&run).filter(|(page, _)| *page != address);
-    let pages: Vec<_> = states
-        .filter(|(_, state)| is_prefetchable(*state))
-        .map(|(page, _)| page)
-        .take(RUN_PAGES - 1)
-        .collect();
-    if pages.len() == RUN_PAGES - 1 {
+    // A fault that waits for the disk takes along the pages of nearby slots, which need a read or two in all.
+    let is_extra = |state| match (state, task.get_spill_slot()) {
+        (PageState::Spilled(location), Some(slot)) => {
+            (location.slot.abs_diff(slot) as usize) < DISK_RUN_PAGES
+        }
+        _ => is_prefetchable(state),
+    };
+    let max_count = task.get_max_page_count() - 1;
+    let pages: Vec<_> =
+        states.filter(|(_, state)| is_extra(*state)).map(|(page, _)| page).take(max_count).collect();
+    if pages.len() == max_count {
         run.end = get_bounds(&pages).map_or(run.end, |bounds| bounds.end.max(address + PAGE_SIZE));
     }
     // The thread will very probably fault on these pages, so they may ask the service for memory as its faults would.

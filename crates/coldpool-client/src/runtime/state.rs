@@ -155,7 +155,7 @@ impl ClientState {
         bytes == 0
             || !self.shards.summarize_faults().may_be_discarding(now)
                 && self.workers.can_add_optional_worker(&self.core.account, bytes, now)
-                // A disk worker is small, and the only way to overlap reads when memory is short.
+                // A disk worker is the only way to overlap reads when memory is short.
                 // Bulk workers let compression keep up with a growing guest.
                 && (kind == WorkerKind::Disk
                     || kind == WorkerKind::Bulk && self.core.is_under_pressure()

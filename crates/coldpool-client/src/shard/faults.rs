@@ -11,7 +11,7 @@ use super::fault_queue::Claim;
 use super::region_policy::read_policy_clock;
 use super::restoring::RestorePlan;
 use super::state::Shard;
-use crate::addresses::{Addresses, get_page_range, intersect};
+use crate::addresses::{Addresses, DISK_RUN_PAGES, RUN_PAGES, get_page_range, intersect};
 use crate::allowance::Reservation;
 use crate::fault::Fault;
 use crate::memory::ZeroedChunk;
@@ -40,9 +40,19 @@ impl FaultTask {
         self.fault.address
     }
 
-    /// Whether [`Shard::extend_task`] applies. A disk worker has memory for one page.
+    /// Whether [`Shard::extend_task`] applies.
     pub fn can_extend(&self) -> bool {
-        matches!(self.work, FaultWork::Restore(_)) && !self.fault.may_block
+        matches!(self.work, FaultWork::Restore(_))
+    }
+
+    /// The slot that the fault must read, if its page is spilled.
+    pub fn get_spill_slot(&self) -> Option<u32> {
+        if let PageState::Spilled(location) = self.claim.state { Some(location.slot) } else { None }
+    }
+
+    /// Limit on the pages that it restores.
+    pub fn get_max_page_count(&self) -> usize {
+        if self.fault.may_block { DISK_RUN_PAGES } else { RUN_PAGES }
     }
 }
 

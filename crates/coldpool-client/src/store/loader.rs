@@ -9,10 +9,10 @@ use coldpool_linux::thread::Yielder;
 use coldpool_segment::{Page, PageIndex, PageReader, build_filled_page};
 use smallvec::SmallVec;
 
-use crate::addresses::{PREFETCH_STEP_PAGES, RUN_PAGES};
+use crate::addresses::{DISK_RUN_PAGES, PREFETCH_STEP_PAGES, RUN_PAGES};
 use crate::page_state::PageState;
 use crate::store::copy_cache::{CopyCache, CopyKey};
-use crate::store::packed_slot::find_record;
+use crate::store::packed_slot::PackedSlot;
 use crate::store::segment_table::{ChecksumKey, SegmentError, ValidatedSegment};
 use crate::store::spill_file::{SpillError, SpillRead};
 
@@ -88,6 +88,10 @@ pub struct Loader {
 impl Loader {
     pub fn for_faults(key: ChecksumKey) -> io::Result<Self> {
         Ok(Self { is_buffer_moved: false, ..Self::new(key, RUN_PAGES, None)? })
+    }
+
+    pub fn for_disk_faults(key: ChecksumKey) -> io::Result<Self> {
+        Ok(Self { is_buffer_moved: false, ..Self::new(key, DISK_RUN_PAGES, None)? })
     }
 
     pub fn for_prefetching(key: ChecksumKey) -> io::Result<Self> {
@@ -168,7 +172,8 @@ impl Loader {
                             order.len() > 1 && read.read_slots(&mut self.slots[..slot_count]).is_ok();
                         read_slots = read.get_slot()..read.get_slot() + if is_read { slot_count } else { 0 };
                     }
-                    let slot = if read.is_packed() { &mut self.packed_slot[0] } else { &mut *content };
+                    let slot =
+                        if read.get_origin().is_some() { &mut self.packed_slot[0] } else { &mut *content };
                     let mut result = if read_slots.is_empty() {
                         read.read_page(slot)
                     } else {
@@ -176,14 +181,12 @@ impl Loader {
                         // The read may have been in another file than this slot.
                         read.decrypt_page(slot).or_else(|_| read.read_page(slot))
                     };
-                    if result.is_ok() && read.is_packed() {
-                        let is_valid = find_record(&self.packed_slot[0], pages[index].address).is_some_and(
-                            |(record, checksum)| {
-                                self.reader.decode_fast_record(&record, content).is_some()
-                                    && self.key.compute_checksum(content) == checksum
-                            },
-                        );
-                        result = if is_valid { Ok(()) } else { Err(SpillError::Record) };
+                    if let (Ok(()), Some(origin)) = (&result, read.get_origin()) {
+                        result = (PackedSlot { content: &self.packed_slot[0], origin })
+                            .read_page(&mut self.reader, pages[index].address)
+                            .filter(|(page, checksum)| self.key.compute_checksum(page) == *checksum)
+                            .map(|(page, _)| *content = *page)
+                            .ok_or(SpillError::Record);
                     }
                     result.err().map(LoadError::from)
                 }

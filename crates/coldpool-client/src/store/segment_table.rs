@@ -17,6 +17,7 @@ use coldpool_segment::{
 use crate::allowance::{Gauge, MemoryUsage, SegmentUsage};
 use crate::page_state::{MAX_SEGMENT_SLOTS, PageState, SegmentSlot};
 use crate::store::descriptor_limit::{raise_descriptor_limit, renumber_descriptor};
+use crate::store::packed_slot::RecordOrigin;
 use crate::sync::{Mutex, MutexGuard};
 
 #[derive(Debug, thiserror::Error)]
@@ -34,9 +35,7 @@ pub enum SegmentError {
 /// A segment whose seals, size, version, identity and domain were checked.
 pub struct ValidatedSegment {
     file: SealedFile,
-    header: Header,
-    /// Every base that its pages refer to, in the order of its list, so that none can be closed before the segment.
-    bases: Vec<Arc<Base>>,
+    origin: RecordOrigin,
 }
 
 impl SegmentSource for ValidatedSegment {
@@ -45,11 +44,11 @@ impl SegmentSource for ValidatedSegment {
     }
 
     fn find_base(&self, id: BaseId) -> Option<&Base> {
-        self.bases.iter().map(Arc::as_ref).find(|base| base.get_id() == id)
+        self.origin.find_base(id)
     }
 
     fn get_base_id(&self, _: &Header, position: usize) -> Option<BaseId> {
-        self.bases.get(position).map(|base| base.get_id())
+        self.origin.bases.get(position).map(|base| base.get_id())
     }
 }
 
@@ -65,20 +64,24 @@ impl ValidatedSegment {
         let ids = read_base_ids(&file, &header).map_err(ReadError::Io)?.into_iter();
         let bases =
             ids.map(|id| find_base(id).ok_or(ReadError::MissingBase(id))).collect::<Result<_, _>>()?;
-        Ok(Self { file, header, bases })
+        Ok(Self { file, origin: RecordOrigin { header, bases } })
     }
 
     pub fn get_id(&self) -> SegmentId {
-        self.header.get_id()
+        self.origin.header.get_id()
     }
 
     pub fn get_header(&self) -> &Header {
-        &self.header
+        &self.origin.header
     }
 
     /// The average size of one page in the segment.
     pub fn get_page_cost(&self) -> usize {
-        self.file.get_size() / self.header.get_index_count().max(1)
+        self.file.get_size() / self.origin.header.get_index_count().max(1)
+    }
+
+    pub fn get_origin(&self) -> &RecordOrigin {
+        &self.origin
     }
 
     pub fn get_file(&self) -> &SealedFile {
@@ -86,13 +89,13 @@ impl ValidatedSegment {
     }
 
     pub fn read_page<'a>(&self, reader: &'a mut PageReader, index: PageIndex) -> Result<&'a Page, ReadError> {
-        reader.read_page(self, &self.header, index)
+        reader.read_page(self, &self.origin.header, index)
     }
 
     /// Returns the stored record of a page, unless the segment has blocks or the record is unreadable.
     pub fn read_record<'a>(&self, reader: &'a mut PageReader, index: PageIndex) -> Option<Record<'a>> {
-        let has_records = self.header.get_format() == SegmentFormat::Records;
-        has_records.then(|| reader.read_record(self, &self.header, index).ok()).flatten()
+        let has_records = self.origin.header.get_format() == SegmentFormat::Records;
+        has_records.then(|| reader.read_record(self, &self.origin.header, index).ok()).flatten()
     }
 
     /// Whether page `indexes[0]` of this segment equals page `indexes[1]` of `other`.
@@ -102,7 +105,9 @@ impl ValidatedSegment {
         indexes: [PageIndex; 2],
         comparator: &mut PageComparator,
     ) -> bool {
-        comparator.are_pages_equal([(self, &self.header), (other, &other.header)], indexes).unwrap_or(false)
+        comparator
+            .are_pages_equal([(self, &self.origin.header), (other, &other.origin.header)], indexes)
+            .unwrap_or(false)
     }
 
     /// Reads an evicted page and checks it against the checksum that was recorded at its commit.

@@ -9,7 +9,7 @@ use std::collections::BinaryHeap;
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use coldpool_linux::mapping::{MappedArray, MappedBox};
 use coldpool_linux::process::{generate_random, run_and_erase};
@@ -17,7 +17,7 @@ use coldpool_protocol::footprint::{SPILL_BATCH_PAGES, SPILL_SLOT_OVERHEAD};
 use coldpool_segment::{PAGE_SIZE, Page};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, Tag, UnboundKey};
 
-use super::packed_slot::SlotPages;
+use super::packed_slot::{RecordOrigin, SlotPages};
 use crate::page_state::SpillLocation;
 
 /// A key encrypts at most 2 TiB, and is replaced long before the generation in its nonces wraps around.
@@ -40,6 +40,8 @@ type Key = Arc<MappedBox<LessSafeKey>>;
 struct Storage {
     key: Key,
     file: Arc<File>,
+    /// Set if the slots are packed.
+    origin: Option<Arc<RecordOrigin>>,
 }
 
 #[derive(Clone)]
@@ -58,7 +60,7 @@ pub struct SpillFile {
     /// A page stays in the file to which it was written, until it returns. Each file has its `allocated_bytes`.
     replaced_files: Vec<(Arc<File>, usize)>,
     /// That of the newest slot in `file`.
-    storage: Option<Arc<Storage>>,
+    storage: Weak<Storage>,
     /// The last entry is in use.
     slots: Vec<Option<Slot>>,
     /// For each of `slots`, the number of pages that it holds.
@@ -76,7 +78,7 @@ impl SpillFile {
             file: Arc::new(file),
             allocated_bytes: 0,
             replaced_files: Vec::new(),
-            storage: None,
+            storage: Weak::new(),
             slots: Vec::new(),
             page_counts: Vec::new(),
             free_slots: BinaryHeap::new(),
@@ -88,7 +90,7 @@ impl SpillFile {
     pub fn replace_file(&mut self, file: Arc<File>, allocated_bytes: usize) {
         self.replaced_files.retain(|(other, _)| !Arc::ptr_eq(other, &file));
         self.replaced_files.push((std::mem::replace(&mut self.file, file), self.allocated_bytes));
-        (self.allocated_bytes, self.storage) = (allocated_bytes, None);
+        (self.allocated_bytes, self.storage) = (allocated_bytes, Weak::new());
     }
 
     /// One of them can take the writes again, because a slot's offset is the same in every file.
@@ -122,10 +124,15 @@ impl SpillFile {
     }
 
     /// Takes the lowest free slot, so that the file can shrink again.
-    fn allocate_slot(&mut self, key: &Key, page_count: u8) -> u32 {
-        self.storage.take_if(|storage| !Arc::ptr_eq(&storage.key, key));
-        let create_storage = || Arc::new(Storage { key: key.clone(), file: self.file.clone() });
-        let storage = self.storage.get_or_insert_with(create_storage).clone();
+    fn allocate_slot(&mut self, key: &Key, origin: Option<&Arc<RecordOrigin>>, page_count: u8) -> u32 {
+        let is_equal = |storage: &Arc<Storage>| {
+            Arc::ptr_eq(&storage.key, key)
+                && storage.origin.as_ref().map(Arc::as_ptr) == origin.map(Arc::as_ptr)
+        };
+        let create_storage =
+            || Arc::new(Storage { key: key.clone(), file: self.file.clone(), origin: origin.cloned() });
+        let storage = self.storage.upgrade().filter(is_equal).unwrap_or_else(create_storage);
+        self.storage = Arc::downgrade(&storage);
         let slot = Some(Slot { storage, tag: [0; MAX_TAG_LEN].into() });
         self.used_count += 1;
         if let Some(Reverse(index)) = self.free_slots.pop()
@@ -181,8 +188,9 @@ impl SpillRead {
         self.location.slot as usize
     }
 
-    pub fn is_packed(&self) -> bool {
-        self.location.is_packed
+    /// Returns `None` unless the slot is packed.
+    pub fn get_origin(&self) -> Option<&RecordOrigin> {
+        self.slot.storage.origin.as_deref()
     }
 
     pub fn get_file(&self) -> &Arc<File> {
@@ -260,23 +268,29 @@ impl SpillWriter {
 
     /// Copies `page`, the content of the guest page at `address`, into the batch, and allocates its slot.
     pub fn add_page(&mut self, spill_file: &mut SpillFile, address: usize, page: &Page) {
-        self.add_content(spill_file, &[address], false, page);
+        self.add_content(spill_file, &[address], None, page);
     }
 
-    /// Like [`Self::add_page`], for a slot of a packer. Each of its pages has the slot's location.
-    pub fn add_slot(&mut self, spill_file: &mut SpillFile, pages: &SlotPages, content: &Page) {
-        self.add_content(spill_file, &pages.addresses, pages.is_packed, content);
+    /// Like [`Self::add_page`], for a slot of a packer with records of `origin`. Each of its pages has the slot's location.
+    pub fn add_slot(
+        &mut self,
+        spill_file: &mut SpillFile,
+        pages: &SlotPages,
+        origin: &Arc<RecordOrigin>,
+        content: &Page,
+    ) {
+        self.add_content(spill_file, &pages.addresses, pages.is_packed().then_some(origin), content);
     }
 
     fn add_content(
         &mut self,
         spill_file: &mut SpillFile,
         addresses: &[usize],
-        is_packed: bool,
+        origin: Option<&Arc<RecordOrigin>>,
         content: &Page,
     ) {
         let page_count = u8::try_from(addresses.len()).expect("a slot has at most 255 pages");
-        let slot = spill_file.allocate_slot(&self.key, page_count);
+        let (slot, is_packed) = (spill_file.allocate_slot(&self.key, origin, page_count), origin.is_some());
         spill_file.record_count += if is_packed { addresses.len() } else { 0 };
         self.buffer[self.pages.len()] = *content;
         let location = SpillLocation { slot, generation: self.generation, is_packed };

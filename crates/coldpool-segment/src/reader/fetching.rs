@@ -59,6 +59,11 @@ impl RecordFetcher {
         index: PageIndex,
         buffer: &'a mut RecordBuffer,
     ) -> Result<Record<'a>, ReadError> {
+        if let Some(record) = source.find_record(index) {
+            let payload = buffer.get_mut(..record.payload.len()).ok_or(ReadError::Record(index))?;
+            payload.copy_from_slice(record.payload);
+            return Ok(Record { kind: record.kind, references: record.references, payload });
+        }
         let (entry, position) = (self.read_entry(source, header, index)?, index.to_usize() % GROUP_PAGES);
         let (descriptor, offset) = (entry.descriptors[position], entry.get_offset(position));
         let bytes = &mut buffer[..descriptor.get_record_size().into()];

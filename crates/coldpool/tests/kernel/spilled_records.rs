@@ -86,9 +86,9 @@ fn records_go_to_the_disk_compressed_and_encrypted_and_return_without_the_servic
                 "{} slots for {spilled_bytes}",
                 slots.len()
             );
-            // A record's header has its address, whose upper bytes are the same throughout the region.
+            // A slot's first entry has an address, whose upper bytes are the same throughout the region.
             let address_bytes = &vm.get_region().start.to_le_bytes()[4..];
-            let has_address = |slot: &&[u8; PAGE_SIZE]| slot[4..8] == *address_bytes;
+            let has_address = |slot: &&[u8; PAGE_SIZE]| slot[9..13] == *address_bytes;
             assert_eq!(slots.iter().filter(has_address).count(), 0);
             vm.verify_all()?;
             vm.client.discard_region(vm.get_region())?;

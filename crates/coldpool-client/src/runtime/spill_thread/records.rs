@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 
 use coldpool_linux::process::run_and_erase;
 use coldpool_linux::thread::Yielder;
@@ -13,8 +14,9 @@ use crate::page_state::{PageState, SegmentLocation, SpillLocation};
 use crate::runtime::shared::Shared;
 use crate::runtime::state::ClientState;
 use crate::store::loader::LoadError;
-use crate::store::packed_slot::SlotPages;
+use crate::store::packed_slot::{RecordOrigin, SlotPages};
 use crate::store::record_copier::RecordCopier;
+use crate::store::segment_table::ValidatedSegment;
 use crate::store::spill_file::SpillWriter;
 
 /// Pages that one hold of the lock lists.
@@ -23,6 +25,7 @@ const STEP_PAGES: usize = 128;
 /// The progress through one segment.
 pub struct RecordMover {
     segment_id: SegmentId,
+    origin: Arc<RecordOrigin>,
     copier: RecordCopier,
     /// The pages below it have been listed in this pass.
     cursor: usize,
@@ -32,9 +35,10 @@ pub struct RecordMover {
 }
 
 impl RecordMover {
-    pub fn new(shared: &Shared, segment_id: SegmentId) -> io::Result<Self> {
+    pub fn new(shared: &Shared, segment: &ValidatedSegment) -> io::Result<Self> {
+        let (segment_id, origin) = (segment.get_id(), Arc::new(segment.get_origin().clone()));
         let copier = RecordCopier::new(shared.checksum_key)?;
-        Ok(Self { segment_id, copier, cursor: 0, queue: Vec::new(), yielder: Yielder::default() })
+        Ok(Self { segment_id, origin, copier, cursor: 0, queue: Vec::new(), yielder: Yielder::default() })
     }
 
     /// Writes the next records with `write_slots`, which runs without a lock.
@@ -50,7 +54,7 @@ impl RecordMover {
             // The next pass takes the pages whose slots do not fit.
             let free_count = state.core.account.count_reserved_free_slots();
             let add_slot = |(pages, content): (SlotPages, _)| {
-                access_spill_file(shared, |file| writer.add_slot(file, &pages, content));
+                access_spill_file(shared, |file| writer.add_slot(file, &pages, &self.origin, content));
                 pages
             };
             self.copier.packer.drain_slots().take(free_count).map(add_slot).collect::<Vec<_>>()

@@ -113,7 +113,8 @@ fn write_records(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
     state.core.sample_segments(segments.list_usages());
     let Some(id) = state.core.begin_record_spill(shared.is_connected()) else { return Ok(()) };
     // A lack of address space is no failure of the disk.
-    let Ok(mut mover) = state.run_unlocked(|| RecordMover::new(shared, id)) else {
+    let Some(mut mover) = state.run_unlocked(|| RecordMover::new(shared, &segments.find_segment(id)?.1).ok())
+    else {
         state.core.cancel_record_spill();
         return Ok(());
     };

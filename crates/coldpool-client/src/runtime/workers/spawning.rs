@@ -21,7 +21,7 @@ pub fn spawn_worker(shared: &Arc<Shared>, kind: WorkerKind) -> io::Result<Observ
         _ if is_optional && is_near_address_limit() => Err(io::ErrorKind::OutOfMemory.into()),
         WorkerKind::Fault => FaultWorker::new(worker_shared)
             .and_then(|worker| ObservedThread::spawn("coldpool-fault", || worker.run())),
-        WorkerKind::Disk => Loader::for_faults(shared.checksum_key).and_then(|loader| {
+        WorkerKind::Disk => Loader::for_disk_faults(shared.checksum_key).and_then(|loader| {
             ObservedThread::spawn("coldpool-disk", move || {
                 request_low_latency();
                 disk::run_worker(&worker_shared, loader)
