@@ -214,6 +214,10 @@ pub struct Usage {
     /// The parts of `object_bytes` in each tier. After a restart, a segment is in neither until the service has read it.
     pub fast_bytes: usize,
     pub dense_bytes: usize,
+    /// The part of `spilled_bytes` that is compressed.
+    pub spilled_record_bytes: usize,
+    /// The disk space that `spilled_bytes` occupy.
+    pub spill_used_bytes: usize,
     /// The part of `object_bytes` that belongs to VMs that have not reported to this service.
     pub unreported_object_bytes: usize,
     pub allowance_bytes: usize,

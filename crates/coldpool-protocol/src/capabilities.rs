@@ -19,7 +19,7 @@ impl Capabilities {
     pub const WRITTEN_SEGMENTS: Self = Self(1 << 10);
     /// `SetDefaultMaxStall`, `SetMaxStall` and `PolicyReport`.
     pub const MAX_STALL: Self = Self(1 << 12);
-    /// The client can move the records of its owned segments to its spill file, so its minimum omits them.
+    /// The client can move the records of its owned segments to its spill file, so its minimum omits them. `SpillReport`.
     pub const RECORD_SPILLING: Self = Self(1 << 13);
     /// Not a capability, and never negotiated: an exit helper watches the VM, and takes memory outside its allowance.
     pub const HAS_EXIT_HELPER: Self = Self(1 << 14);

@@ -104,6 +104,17 @@ pub enum ClientMessage {
     },
     /// Spends and returns a `WriteCredit`. The service asks for the file when it compacts it.
     SegmentWritten(WrittenSegment),
+    /// With [`Capabilities::RECORD_SPILLING`], precedes any `Report` at which it has changed.
+    SpillReport(SpillReport),
+}
+
+/// Both sizes are 0 while the spill file has no record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpillReport {
+    /// The spilled guest memory that is compressed.
+    pub record_bytes: usize,
+    /// The disk space of all spilled pages.
+    pub used_bytes: usize,
 }
 
 /// Permits an isolated client to write one segment of the fast tier, within its own allowance.

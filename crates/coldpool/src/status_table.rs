@@ -260,6 +260,8 @@ fn list_host_notes(host: &HostStatus) -> Vec<Option<String>> {
                 format_bytes(host.usage.dense_bytes)
             )
         }),
+        (host.usage.spilled_record_bytes > 0)
+            .then(|| format!("{} on disk", format_bytes(host.usage.spill_used_bytes))),
         (host.base_bytes > 0).then(|| format!("{} in bases", format_bytes(host.base_bytes))),
         (host.unknown_client_bytes > 0).then(|| format!("{unknown_size} charged for unknown clients")),
         host.spill_error.as_ref().map(|error| format!("CANNOT SPILL: {error}")),

@@ -142,8 +142,10 @@ fn storm_at_a_full_budget_drains_within_the_budget() {
 
 #[test]
 fn guests_of_twice_the_budget_rewrite_their_memory_without_the_service() {
-    let report = faults::run_overcommit(&create_environment(), 4, 64 * MIB).unwrap();
-    assert!(report.spilled_bytes >= report.guest_bytes / 2, "{report:?}");
+    for environment in [create_environment(), create_isolating_environment()] {
+        let report = faults::run_overcommit(&environment, 4, 64 * MIB).unwrap();
+        assert!(report.spilled_bytes >= report.guest_bytes / 2, "{report:?}");
+    }
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use coldpool_protocol::MemoryNeeds;
 use coldpool_protocol::footprint::{Footprint, PUBLICATION_MARGIN, SPILL_SLOT_OVERHEAD};
+use coldpool_protocol::{MemoryNeeds, SpillReport};
 use coldpool_segment::PAGE_SIZE;
 
 use crate::allowance::{
@@ -207,6 +207,17 @@ impl Account {
     pub(super) fn needs_idle_records(&self) -> bool {
         self.allowance.get_reclaim_kind() == Some(ReclaimKind::IdleRecords)
             && self.allowance.get_reclaim_shortfall(&self.get_reclaim_footprint()) > 0
+    }
+
+    pub fn get_spill_report(&self) -> SpillReport {
+        let [record_bytes, used_bytes] = [Gauge::SpilledRecords, Gauge::UsedSpillSlots]
+            .map(|gauge| self.usage.get_gauge(gauge) * PAGE_SIZE);
+        SpillReport { record_bytes, used_bytes: if record_bytes == 0 { 0 } else { used_bytes } }
+    }
+
+    /// Whether the client holds segments that the service is charged for.
+    pub(super) fn has_shared_segments(&self) -> bool {
+        !self.usage.owns_segments() && self.usage.get_gauge(Gauge::SegmentBytes) > 0
     }
 
     pub(super) fn count_free_slots(&self) -> usize {

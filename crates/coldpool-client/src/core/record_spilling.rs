@@ -1,5 +1,8 @@
 //! Decides which segment's records go to the disk. Memory is freed only when a whole segment closes, so a segment
 //! that has been chosen is finished.
+//!
+//! Closing a shared segment frees memory only once its other holders have done so too, and only for the service to
+//! grant. So the client takes only cold ones, and waits for none of them.
 
 use std::time::Duration;
 
@@ -33,7 +36,8 @@ impl Core {
     pub(super) fn should_spill_records(&self, is_connected: bool) -> bool {
         let is_due = match self.records.phase {
             Phase::Idle => {
-                self.account.get_footprint().owned_segment_bytes > Some(0)
+                (self.account.get_footprint().owned_segment_bytes > Some(0)
+                    || is_connected && self.account.has_shared_segments())
                     && self.records.retry_time.is_none_or(|time| time <= self.get_time())
                     && self.get_record_demand(is_connected).is_some()
             }
@@ -58,6 +62,7 @@ impl Core {
                 RecordDemand::Cold if account.allowance.must_spill_segments(&account.get_footprint()) => {
                     RecordDemand::Any
                 }
+                RecordDemand::Any if account.has_shared_segments() => RecordDemand::Cold,
                 demand => demand,
             };
             if let Some(usage) = self.records.refaults.find_coldest_segment(now, demand) {
@@ -70,10 +75,13 @@ impl Core {
         self.records.get_segment_id()
     }
 
-    /// Whether faults wait for a segment that takes long.
-    pub fn is_record_spill_overdue(&self) -> bool {
-        matches!(self.records.phase, Phase::Writing { start_time, .. } if start_time + SEGMENT_TIMEOUT <= self.get_time())
-            && self.waiters.is_waiting()
+    /// Whether a batch of raw pages must precede the next one of records.
+    pub fn should_interleave_pages(&self, is_connected: bool) -> bool {
+        let Phase::Writing { start_time, .. } = self.records.phase else { return false };
+        match self.account.has_shared_segments() {
+            true => self.should_spill(is_connected),
+            false => start_time + SEGMENT_TIMEOUT <= self.get_time() && self.waiters.is_waiting(),
+        }
     }
 
     /// The chosen segment has lost its last reference.
@@ -89,6 +97,9 @@ impl Core {
         if let Phase::Closing { usage } = self.records.phase {
             self.records.phase = Phase::Idle;
             self.spill.delay_reads(self.get_time());
+            if self.account.get_footprint().owned_segment_bytes.is_none() {
+                return self.refaults.record_spilled_records(usage.size);
+            }
             if self.has_shortage() {
                 self.spill.begin_period(self.get_time());
             }

@@ -201,8 +201,12 @@ impl Core {
     pub(super) fn get_record_demand(&self, is_connected: bool) -> Option<RecordDemand> {
         let is_due = !is_connected || self.shortage.due_time.is_some_and(|time| time <= self.get_time());
         let has_cheaper_source = self.shortage.has_streamed_pages && self.needs_clean_eviction();
+        // Shared segments leave beside resident pages, not in their place.
+        let has_displacing_segments = self.prefers_records()
+            || self.account.has_shared_segments()
+                && (self.refaults.is_waking_up() || self.refaults.has_displaced_pages());
         let is_preferred =
-            self.get_shortfall() > 0 && is_due && !has_cheaper_source && self.prefers_records();
+            self.get_shortfall() > 0 && is_due && !has_cheaper_source && has_displacing_segments;
         if self.should_spill(is_connected) && !self.refaults.is_waking_up() {
             Some(RecordDemand::Cold)
         } else if is_preferred || self.should_spill(is_connected) {

@@ -97,6 +97,7 @@ pub fn list_client_messages() -> Vec<ClientMessage> {
             index_count: 8,
             bases: vec![(coldpool_segment::BaseId([9; 8]), 1000)],
         }),
+        SpillReport(coldpool_protocol::SpillReport { record_bytes: 16384, used_bytes: 4096 }),
     ]
 }
 

@@ -528,6 +528,7 @@ impl Core {
         match message {
             ClientMessage::Hello { .. } => check_protocol(false, "Hello is valid only as the first message")?,
             ClientMessage::Report(report) => self.handle_report(client, *report)?,
+            ClientMessage::SpillReport(report) => context.registry.record_spill_report(client, report),
             ClientMessage::PolicyReport(report) => context.registry.record_policy_report(client, report),
             ClientMessage::Admit { needs } => {
                 context.budget.set_unpooled_request(client, None);

@@ -77,6 +77,7 @@ pub struct Session {
     pub encodings: EncodingSet,
     pub capabilities: Capabilities,
     pub policy_report: coldpool_protocol::PolicyReport,
+    pub spill_report: coldpool_protocol::SpillReport,
     /// The latest that was sent. A connection begins without one.
     pub default_max_stall: Option<coldpool_protocol::MaxStall>,
     pub sent_command_count: u64,
@@ -411,6 +412,7 @@ impl Registry {
             encodings: announcement.encodings.intersect(EncodingSet::SUPPORTED),
             capabilities,
             policy_report: Default::default(),
+            spill_report: Default::default(),
             default_max_stall: None,
             sent_command_count: 0,
             command_failures: Default::default(),
@@ -462,6 +464,12 @@ impl Registry {
     pub fn record_policy_report(&mut self, key: ClientKey, report: coldpool_protocol::PolicyReport) {
         if let Some(session) = &mut self.get_client_mut(key).session {
             session.policy_report = report;
+        }
+    }
+
+    pub fn record_spill_report(&mut self, key: ClientKey, report: coldpool_protocol::SpillReport) {
+        if let Some(session) = &mut self.get_client_mut(key).session {
+            session.spill_report = report;
         }
     }
 

@@ -70,6 +70,8 @@ fn add_usage(total: &mut Usage, usage: &Usage) {
     total.object_bytes += usage.object_bytes;
     total.fast_bytes += usage.fast_bytes;
     total.dense_bytes += usage.dense_bytes;
+    total.spilled_record_bytes += usage.spilled_record_bytes;
+    total.spill_used_bytes += usage.spill_used_bytes;
     total.unreported_object_bytes += usage.unreported_object_bytes;
     total.allowance_bytes += usage.allowance_bytes;
     total.unpooled_bytes += usage.unpooled_bytes;
@@ -185,6 +187,8 @@ impl Core {
         let unpooled_bytes = budget.get_unpooled_bytes(key);
         let keep_text = |text: &String| Some(text.clone()).filter(|text| !text.is_empty());
         let session = client.session.as_ref();
+        let spill = session.map(|session| session.spill_report).unwrap_or_default();
+        let spilled_bytes = report.statistics.spilled_bytes.min(budget.get_claim_limit_bytes(key));
         VmStatus {
             name: client.name.clone(),
             pid: client.pid,
@@ -217,6 +221,12 @@ impl Core {
                 object_bytes,
                 fast_bytes: sum_tier(false),
                 dense_bytes: sum_tier(true),
+                spilled_record_bytes: spill.record_bytes.min(spilled_bytes),
+                spill_used_bytes: if spill.record_bytes == 0 {
+                    spilled_bytes
+                } else {
+                    spill.used_bytes.min(spilled_bytes)
+                },
                 unreported_object_bytes: if client.report.is_none() { object_bytes } else { 0 },
                 allowance_bytes: budget.get_allowance_bytes(key),
                 unpooled_bytes: report

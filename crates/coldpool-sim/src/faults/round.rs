@@ -74,6 +74,7 @@ pub struct RoundReport {
     /// VMs that stopped on a damaged spill file.
     pub stopped_vm_count: usize,
     pub compacted_bytes: usize,
+    pub max_spilled_record_bytes: usize,
     pub has_seen_readahead: bool,
     pub memory: MemoryReport,
     pub seconds: f64,
@@ -87,6 +88,10 @@ impl RoundReport {
             ("discard races", self.history.discard_race_read_count > 0),
             ("failed validation", self.history.rejected_delivery_count > 0),
             ("spilling", self.history.max_vm_spilled_bytes > 0 || !spec.has_spill_directory),
+            (
+                "records on disk",
+                self.max_spilled_record_bytes > 0 || !spec.has_spill_directory || !isolates_vms,
+            ),
             ("compaction", self.compacted_bytes > 0),
             ("shared segments", self.memory.shared_segment_count > 0 || isolates_vms),
             ("a replaced base", self.memory.shared_base_count > 1 || !spec.has_base),
@@ -407,6 +412,8 @@ impl Round {
         {
             self.report.compacted_bytes += status.compaction.rewritten_bytes - self.service_compacted_bytes;
             self.service_compacted_bytes = status.compaction.rewritten_bytes;
+            self.report.max_spilled_record_bytes =
+                self.report.max_spilled_record_bytes.max(status.usage.spilled_record_bytes);
         }
     }
 

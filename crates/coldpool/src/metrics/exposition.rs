@@ -41,6 +41,8 @@ const DETAILED_USAGE_METRICS: &[Definition<Usage>] = &[
     ("object_bytes", Gauge, "RAM of the segments that store evicted pages.", |usage| usage.object_bytes as f64),
     ("fast_bytes", Gauge, "Object bytes in the fast tier.", |usage| usage.fast_bytes as f64),
     ("dense_bytes", Gauge, "Object bytes in the dense tier.", |usage| usage.dense_bytes as f64),
+    ("spilled_record_bytes", Gauge, "Guest pages on disk that are compressed.", |usage| usage.spilled_record_bytes as f64),
+    ("spill_used_bytes", Gauge, "Disk space that spilled pages occupy.", |usage| usage.spill_used_bytes as f64),
     ("spill_reserved_bytes", Gauge, "Disk space of spill files.", |usage| usage.statistics.spill_reserved_bytes as f64),
     ("observed_cold_bytes", Gauge, "Cold pages found in observe mode.", |usage| usage.statistics.observed_cold_bytes as f64),
     ("probe_faults", Counter, "Faults on pages under test for coldness.", |usage| usage.statistics.probe_fault_count as f64),

@@ -272,6 +272,10 @@ impl RandomClient {
             17 => ClientMessage::RelocationFinished { round },
             18 => ClientMessage::ReturnCredit,
             19 => ClientMessage::RequestSpillFile,
+            21 => ClientMessage::SpillReport(SpillReport {
+                record_bytes: random.draw_size(),
+                used_bytes: random.draw_size(),
+            }),
             20 => {
                 return self.send_message(
                     ClientMessage::Bases,

@@ -1,4 +1,4 @@
-//! In a shortage, an isolated VM moves its coldest records to its spill file, and needs no service to read them.
+//! In a shortage, a VM moves its coldest records to its spill file, and needs no service to read them.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -77,6 +77,7 @@ fn records_go_to_the_disk_compressed_and_encrypted_and_return_without_the_servic
             }
             assert!(measure_segment_bytes()? > LOW_QUOTA_MIB * MIB);
             set_quota(&mut host, LOW_QUOTA_MIB)?;
+            let usage = host.service.get_status()?.usage;
             host.service.kill();
             assert!(measure_segment_bytes()? < LOW_QUOTA_MIB * MIB);
             let (slots, spilled_bytes) = (read_written_slots()?, vm.client.get_statistics().spilled_bytes);
@@ -86,6 +87,8 @@ fn records_go_to_the_disk_compressed_and_encrypted_and_return_without_the_servic
                 "{} slots for {spilled_bytes}",
                 slots.len()
             );
+            assert!(usage.spilled_record_bytes > VM_BYTES / 2, "{usage:?}");
+            assert!(usage.spill_used_bytes.abs_diff(slots.len() * PAGE_SIZE) < 2 * MIB, "{usage:?}");
             // A slot's first entry has an address, whose upper bytes are the same throughout the region.
             let address_bytes = &vm.get_region().start.to_le_bytes()[4..];
             let has_address = |slot: &&[u8; PAGE_SIZE]| slot[9..13] == *address_bytes;
@@ -133,6 +136,47 @@ fn cold_records_make_room_for_hot_pages_while_the_service_is_dead() {
         })?;
         assert!(measure_segment_bytes()? + HOT_PAGE_COUNT * PAGE_SIZE < QUOTA_MIB * MIB);
         vm.verify_all()
+    });
+}
+
+#[test]
+fn cold_records_of_a_sharing_vm_make_room_for_its_hot_pages() {
+    const HOT_PAGE_COUNT: usize = 20 * MIB / PAGE_SIZE;
+    run_isolated(|| {
+        let config = HostConfig { shares_pages: true, quota_mib: Some(40), ..HostConfig::new(BUDGET_MIB) };
+        let host = ConfiguredHost::start(config)?;
+        let options = create_options(&host.service.get_socket_path(DOMAIN));
+        let vm = LocalVm::attach(options, Guest::new(&create_vm_spec(1, PAGE_COUNT))?)?;
+        for start in (HOT_PAGE_COUNT..PAGE_COUNT).step_by(1024) {
+            vm.rewrite_pages(start..start + 1024)?;
+            vm.evict_pages(start..start + 1024)?;
+        }
+        let segment_bytes = measure_segment_bytes()?;
+        assert!(segment_bytes > 18 * MIB, "{segment_bytes}");
+        // A dense tier could make room too, but only for less than this.
+        let hot_pages = 0..HOT_PAGE_COUNT + 8 * MIB / PAGE_SIZE;
+        wait_until(TIMEOUT, "a pass over the hot pages without a refault", || {
+            let refault_count = vm.client.get_statistics().refault_count;
+            vm.rewrite_pages(hot_pages.clone())?;
+            let statistics = vm.client.get_statistics();
+            Ok(statistics.refault_count == refault_count
+                && statistics.resident_bytes >= hot_pages.len() * PAGE_SIZE)
+        })?;
+        host.service.wait_for_status(TIMEOUT, |status| status.usage.spilled_record_bytes > 0)?;
+        vm.verify_all()
+    });
+}
+
+#[test]
+fn sequential_reader_takes_several_spilled_pages_per_fault() {
+    run_isolated(|| {
+        let (mut host, vm) = start_evicted_vm(None)?;
+        set_quota(&mut host, LOW_QUOTA_MIB)?;
+        host.service.kill();
+        vm.verify_all()?;
+        let refault_count = vm.client.get_statistics().refault_count;
+        assert!(refault_count < PAGE_COUNT as u64 / 2, "{refault_count} refaults");
+        Ok(())
     });
 }
 

@@ -29,6 +29,7 @@ pub struct Connection {
     pub finished_command_count: u64,
     /// The latest that was sent.
     pub policy_report: coldpool_protocol::PolicyReport,
+    pub spill_report: coldpool_protocol::SpillReport,
     /// Why the last finished command was incomplete.
     pub command_error: Option<String>,
 }
@@ -48,6 +49,7 @@ impl Connection {
             is_segment_room_reserved: false,
             finished_command_count: 0,
             policy_report: Default::default(),
+            spill_report: Default::default(),
             command_error: None,
         }
     }

@@ -176,7 +176,13 @@ impl ControlThread {
                 .as_ref()
                 .map(|_| count_pages() * coldpool_segment::PAGE_SIZE),
         };
+        let spill_report = state.core.account.get_spill_report();
         drop(state);
+        if connection.capabilities.contains(Capabilities::RECORD_SPILLING)
+            && std::mem::replace(&mut connection.spill_report, spill_report) != spill_report
+        {
+            connection.send(&ClientMessage::SpillReport(spill_report));
+        }
         if connection.capabilities.contains(Capabilities::MAX_STALL)
             && std::mem::replace(&mut connection.policy_report, policy_report) != policy_report
         {

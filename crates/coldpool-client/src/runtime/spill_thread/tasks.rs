@@ -125,7 +125,7 @@ fn write_records(shared: &Shared, writer: &mut SpillWriter) -> io::Result<()> {
         {
             return Ok(());
         }
-        if state.core.is_record_spill_overdue() {
+        if state.core.should_interleave_pages(shared.is_connected()) {
             state.run_unlocked(|| write_pages(shared, writer))?;
         }
         let write_slots = |writer: &mut SpillWriter| call_disk(shared, |file| writer.write_batch(file));
