@@ -128,7 +128,11 @@ impl Vm {
             _ => None,
         };
         let slots: BTreeSet<_> = (0..self.page_count).filter_map(get_slot).collect();
-        assert_eq!(self.store.access_spill_file(|file| file.get_used_count()), Some(slots.len()));
+        assert_eq!(
+            self.store.access_spill_file(|file| file.get_used_count()),
+            Some(slots.len()),
+            "a slot has leaked"
+        );
     }
 
     /// Compares the page table with the kernel's, under all locks.

@@ -144,7 +144,7 @@ fn cold_records_of_a_sharing_vm_make_room_for_its_hot_pages() {
     const HOT_PAGE_COUNT: usize = 20 * MIB / PAGE_SIZE;
     run_isolated(|| {
         let config = HostConfig { shares_pages: true, quota_mib: Some(40), ..HostConfig::new(BUDGET_MIB) };
-        let host = ConfiguredHost::start(config)?;
+        let mut host = ConfiguredHost::start(config)?;
         let options = create_options(&host.service.get_socket_path(DOMAIN));
         let vm = LocalVm::attach(options, Guest::new(&create_vm_spec(1, PAGE_COUNT))?)?;
         for start in (HOT_PAGE_COUNT..PAGE_COUNT).step_by(1024) {
