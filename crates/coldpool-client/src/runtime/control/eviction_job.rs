@@ -72,7 +72,7 @@ impl JobOrigin {
         matches!(self, Self::IdleTracker | Self::Pressure)
     }
 
-    /// Whether a batch that saves little is dropped. A segment cannot be spilled, but a page in RAM can.
+    /// Whether a batch that saves little is dropped. Its pages then stay where one write can spill them.
     pub fn needs_gain(&self) -> bool {
         matches!(self, Self::Pressure | Self::Unspilling)
     }

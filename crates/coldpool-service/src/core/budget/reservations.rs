@@ -226,7 +226,7 @@ impl Budget {
             .min(host.borrowed_bytes)
     }
 
-    /// What `domain` may add in segments, which cannot be spilled, under the limit of `planner`.
+    /// What `domain` may add in segments under the limit of `planner`.
     ///
     /// Half of the margin depends on the domain's own segments, so the domain with the most stops first.
     pub(super) fn get_segment_headroom(&self, domain: DomainId, planner: &AllowancePlanner<'_>) -> usize {

@@ -21,7 +21,7 @@ const MAX_PRIVATE_SETTLING_SOURCES: usize = MAX_SEGMENTS_FOR_SHARING;
 const MAX_SHARED_ROUND_PAGES: usize = 16 * MAX_SEGMENT_PAGES;
 /// One VM's pages take several short rounds at once instead.
 const MAX_PRIVATE_ROUND_PAGES: usize = 2 * MAX_SEGMENT_PAGES;
-/// Fast records take half as much again as dense ones and cannot be spilled, so a full host settles them at this age.
+/// Fast records take half as much again as dense ones, so a full host settles them at this age.
 const SHORTAGE_SETTLE_AGE: Duration = Duration::from_secs(4);
 /// A small round finds few similar pages, so it does that only once they are this fraction of their scope, or this many.
 const SHORTAGE_ROUND_DIVISOR: usize = 8;

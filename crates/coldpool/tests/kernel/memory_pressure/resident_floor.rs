@@ -1,4 +1,4 @@
-//! Requests, segments and pinned pages cannot be spilled. Beside them, a VM at its minimum allowance still serves
+//! Requests and pinned pages cannot be spilled. Beside them and its segments, a VM at its minimum allowance still serves
 //! every fault without the service.
 
 use std::fs::{File, OpenOptions};
