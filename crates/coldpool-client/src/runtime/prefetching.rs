@@ -84,7 +84,7 @@ pub fn extend_task(client: &mut ClientState, task: &mut FaultTask, prediction: &
         (PageState::Spilled(location), Some(slot)) => {
             (location.slot.abs_diff(slot) as usize) < DISK_RUN_PAGES
         }
-        _ => is_prefetchable(state),
+        (_, slot) => slot.is_none() && is_prefetchable(state),
     };
     let max_count = task.get_max_page_count() - 1;
     let pages: Vec<_> =

@@ -41,7 +41,9 @@ impl WorkerKind {
     /// The memory of one worker: the touched parts of its stack, its decoder and its buffer.
     pub const fn get_bytes(self) -> usize {
         match self {
-            Self::Fault | Self::Disk => DECODER_BYTES + RUN_PAGES * PAGE_SIZE,
+            Self::Fault => DECODER_BYTES + RUN_PAGES * PAGE_SIZE,
+            // It reads no segment, so its buffers replace the decoder's window and blocks.
+            Self::Disk => DECODER_BYTES,
             Self::Readahead => DECODER_BYTES + PREFETCH_STEP_PAGES * PAGE_SIZE,
             Self::Bulk => DECODER_BYTES + BULK_BUFFER_PAGES * PAGE_SIZE,
         }

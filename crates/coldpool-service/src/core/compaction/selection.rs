@@ -343,7 +343,7 @@ pub fn select_sources(
     }
 
     // Garbage of one idle threshold's worth bounds the copies to about half of the scope per threshold.
-    let churn_percent = 100 * drop_rates.last_threshold / scope_page_count.max(1);
+    let churn_percent = drop_rates.last_threshold.saturating_mul(100) / scope_page_count.max(1);
     let tolerance = Tolerance::new(scope_bytes, get_affordable_garbage_percent(context).min(churn_percent));
     let garbage_bytes = candidates.iter().map(|(candidate, _)| candidate.score.garbage_bytes).sum();
     let fast_segments = available
