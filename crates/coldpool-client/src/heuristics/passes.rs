@@ -147,7 +147,7 @@ impl PassDetector {
         // Independent readers that are lined up cover a long range too, but read little of it.
         let pass_bytes = (stored_bytes / PASS_DIVISOR).max(MIN_PASS_BYTES);
         self.is_confirmed |= self.consumed_bytes >= pass_bytes
-            && (pass_bytes / 2..=4 * self.consumed_bytes).contains(&self.covered_bytes);
+            && (pass_bytes..=4 * self.consumed_bytes).contains(&self.covered_bytes);
         self.trailing_bytes = self.trailing_bytes.saturating_sub(new_bytes / TRAIL_DECAY_DIVISOR);
         let end = address.saturating_sub(self.trailing_bytes + part_size) / part_size * part_size;
         (self.is_confirmed && end > self.evicted_end)
