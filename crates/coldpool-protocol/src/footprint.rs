@@ -135,7 +135,7 @@ impl Footprint {
     /// Owned segments add only the size of one. A segment takes more than the pages that it stands for only if
     /// it is sparse, and the client then frees it by restoring those pages. Segments and buffers can date from a
     /// time when the VM had more regions, and therefore higher limits.
-    fn get_steady_demand(&self) -> usize {
+    pub fn get_steady_demand(&self) -> usize {
         let segment_limit = get_segment_limit(self.region_bytes).max(self.largest_segment_bytes);
         let segment_bytes = self.owned_segment_bytes.map_or(0, |_| segment_limit);
         self.get_overhead()

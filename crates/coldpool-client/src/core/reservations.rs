@@ -104,7 +104,8 @@ impl Core {
 
     /// What the VM can take before it has to make room or get a grant.
     pub fn get_spare_bytes(&self) -> usize {
-        if self.account.has_full_allowance() {
+        // The release of a segment raises the demand only for a moment.
+        if self.account.allowance.get_bytes() >= self.account.get_footprint().get_steady_demand() {
             return usize::MAX;
         }
         self.account.get_free_bytes().saturating_sub(2 * self.account.get_low_watermark())

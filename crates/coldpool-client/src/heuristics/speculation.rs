@@ -243,7 +243,7 @@ impl Speculation {
         {
             self.eviction_queue.push_range(std::mem::replace(evicted_end, end)..end);
         } else if sequence.is_long()
-            && (view.is_memory_short || sequence.length > view.spare_bytes)
+            && sequence.length > view.spare_bytes
             && view.page_kind == PageKind::Stored
         {
             sequence.evicted_end.get_or_insert(fault.address);
@@ -420,7 +420,7 @@ impl Speculation {
     pub fn end_activity(&mut self) {
         self.sequences.entries.clear();
         self.working_set.end_wake_up();
-        self.pass = PassDetector::default();
+        (self.pass, self.eviction_queue) = Default::default();
     }
 
     pub fn get_reuse_period(&self) -> Duration {
