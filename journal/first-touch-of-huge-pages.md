@@ -43,9 +43,23 @@ The fill of the problem, 37.5 GiB without a shortage, is in [the main job](where
 
 A second fill, which ends near the budget, took 4.1 and 4.4 s in `637ba50`, and 3.9 to 5.4 s in `6cceaa4`, against 8.3 to 9.2 s in 0.3.0.
 
+## Base pages and several writers
+
+QEMU preallocates with one thread per part of its RAM. Without huge pages there was no bypass, and under `run` each page took its own fault, since holes must stay holes.
+The fault handler now begins the bypass itself, for each writer, and also for base pages after 128 of them in a row. It ends at the client's next report, so no worker has to wait for that.
+A chunk of base pages qualifies as long as none of its pages is outside the region, so a writer whose bypass has ended gets the next at once.
+
+QEMU's start with 2 GiB preallocated by two threads, as a multiple of the time without the pool. Medians of three, on a loaded machine:
+
+| | Huge pages | Base pages |
+|---|--:|--:|
+| One bypass per VM, begun by a worker, for huge pages | 1.7 and 5.9 | 13.9 and 24.2 |
+| One per writer, begun by its fault | 2.0 | 1.2 |
+
+With huge pages the start takes 0.17 s without the pool, so most of the difference is the client's own start.
+
 ## What remains
 
 - Linux 6.12, as in Debian 13, still copies and collapses: it can neither move a huge page nor split the mapping safely.
 - A probe that finds a huge page hot collapses it too, on every kernel before 7.2. If each takes the 0.44 ms of this fill, a host has about 2,300 of those per second.
-- Several bypassed ranges per VM would save the remaining round trip per chunk.
 - In that shortage, a quarter to a third of the cores stay idle while over 70% of the VMs sleep. That was not traced.

@@ -23,13 +23,13 @@ pub struct Sequence {
     pub unclaimed: Addresses,
     /// How far the sequence has advanced, without the resident pages between its windows.
     pub length: usize,
-    /// Its length behind the latest fresh huge chunk that it has read.
+    /// Its length behind the latest fault that was no write to untouched memory.
     pub length_before_writes: usize,
     /// Of the latest fault.
     pub access: Access,
     pub run: Run,
-    /// The latest fault was in a fresh huge chunk.
-    pub is_huge: bool,
+    /// The window is a bypass, which can end before the thread has reached its end.
+    pub is_bypassed: bool,
     /// Where the pages that are evicted behind the sequence end for now. `None` if they stay.
     pub evicted_end: Option<usize>,
     /// Its pages are evicted behind it, by itself or as part of a pass.
@@ -69,6 +69,9 @@ impl Sequence {
         let bytes = address.min(self.unclaimed.end) - self.position;
         let advance = Advance { previous_position: self.position, bytes };
         self.has_waited &= address == self.position;
+        if std::mem::take(&mut self.is_bypassed) {
+            self.unclaimed = address..address;
+        }
         self.unclaimed = self.unclaimed.start.max(address)..self.unclaimed.end.max(address);
         (self.position, self.length, self.fault_time) = (address, self.length + bytes, now);
         advance
@@ -131,7 +134,7 @@ impl Sequences {
             length_before_writes: 0,
             access: Access::Read,
             run: Run::default(),
-            is_huge: false,
+            is_bypassed: false,
             evicted_end: None,
             is_transient: false,
             uses_huge_pages: false,

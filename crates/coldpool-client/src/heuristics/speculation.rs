@@ -19,10 +19,12 @@ use crate::page_state::Access;
 const STEP_SIZE: usize = PREFETCH_STEP_PAGES * PAGE_SIZE;
 /// Limit on the memory that one sequence brings in for nothing.
 const MAX_WINDOW: usize = 8 << 20;
-/// Fresh huge pages are not brought in, only charged, and a guest consumes them twenty times as fast.
-const MAX_HUGE_WINDOW: usize = 64 << 20;
+/// Untouched memory is not brought in, only charged, and a guest consumes it up to twenty times as fast.
+const MAX_BYPASS_WINDOW: usize = 64 << 20;
 /// A bypass begins at the fourth fresh huge chunk in a row.
-const MIN_HUGE_SEQUENCE_BYTES: usize = 2 * CHUNK_SIZE + PAGE_SIZE;
+const MIN_HUGE_BYPASS_BYTES: usize = 2 * CHUNK_SIZE + PAGE_SIZE;
+/// Base pages take a fault each until then.
+const MIN_BASE_BYPASS_BYTES: usize = 128 * PAGE_SIZE;
 /// A sequence of this length gets whole chunks back as huge pages.
 const MIN_HUGE_RESTORE_BYTES: usize = 4 * CHUNK_SIZE;
 /// Shorter sequences are no evidence of a pass.
@@ -69,6 +71,8 @@ pub struct Prediction {
     pub is_transient: bool,
     /// If set, the fault should instead wait for a worker, for at most this long.
     pub timeout: Option<Duration>,
+    /// Chunks from that of the fault on, which the thread is about to write. See [`Speculation::record_bypass`].
+    pub bypass: Option<Addresses>,
     /// The fault continues one of several long sequences, of which none dominates.
     pub has_parallel_sequences: bool,
 }
@@ -76,18 +80,17 @@ pub struct Prediction {
 impl Prediction {
     pub fn for_page(address: usize) -> Self {
         let addresses = get_page_range(address);
-        Self { addresses, is_transient: false, timeout: None, has_parallel_sequences: false }
+        Self { addresses, is_transient: false, timeout: None, bypass: None, has_parallel_sequences: false }
     }
 }
 
 /// What a step needs to know about the pages.
 pub struct StepView<'a> {
-    pub is_fresh_huge_chunk: &'a dyn Fn(usize) -> bool,
     pub can_restore_huge_page: &'a dyn Fn(usize) -> bool,
     pub is_evicted: &'a dyn Fn(usize) -> bool,
 }
 
-/// The work of one readahead worker, within one chunk except for a bypass.
+/// The work of one readahead worker, within one chunk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Step {
     /// A part of a window.
@@ -96,8 +99,6 @@ pub enum Step {
     Replay(Vec<usize>),
     /// A chunk that will all be used, and can return as one huge page.
     RestoreHugePage { chunk: Addresses, access: Access },
-    /// Fresh huge chunks, which the guest is about to write.
-    Bypass(Addresses),
     /// Pages that a reader has left behind.
     Evict(Addresses),
 }
@@ -128,7 +129,7 @@ pub struct Speculation {
 }
 
 impl Speculation {
-    /// Without `can_bypass`, fresh huge chunks are left to their faults.
+    /// Without `can_bypass`, untouched memory is left to its faults.
     pub fn new(can_bypass: bool, main_thread_id: usize) -> Self {
         Self {
             sequences: Sequences::default(),
@@ -195,12 +196,42 @@ impl Speculation {
         }
         let sequence = &self.sequences.entries[index];
         let step_starts = self.active_steps.iter().map(|step| step.start).filter(|start| *start > address);
-        let end = if sequence.is_huge { address + PAGE_SIZE } else { sequence.unclaimed.end };
+        let end = if view.page_kind == PageKind::FreshHugeChunk {
+            address + PAGE_SIZE
+        } else {
+            sequence.unclaimed.end
+        };
         Prediction {
             addresses: address.min(added_pages.start)..step_starts.fold(end, usize::min),
             is_transient,
             has_parallel_sequences,
+            bypass: self.predict_bypass(index, view),
             timeout: self.choose_timeout(index, is_transient),
+        }
+    }
+
+    fn predict_bypass(&mut self, index: usize, view: &FaultView) -> Option<Addresses> {
+        // Two full windows are shared among all writers.
+        let max_bytes =
+            2 * MAX_BYPASS_WINDOW / self.sequences.iterate_concurrent_lengths(index).count().max(2);
+        let sequence = &mut self.sequences.entries[index];
+        let (min_bytes, mapped_bytes) = match view.page_kind {
+            PageKind::FreshHugeChunk => (MIN_HUGE_BYPASS_BYTES, CHUNK_SIZE),
+            _ => (MIN_BASE_BYPASS_BYTES, PAGE_SIZE),
+        };
+        if sequence.access == Access::Read || view.page_kind == PageKind::Stored {
+            sequence.length_before_writes = sequence.length + mapped_bytes;
+        }
+        let written_bytes = sequence.length.saturating_sub(sequence.length_before_writes);
+        let start = get_chunk_start(sequence.position);
+        let end = start + written_bytes.min(max_bytes).next_multiple_of(CHUNK_SIZE) + CHUNK_SIZE;
+        (self.can_bypass && written_bytes >= min_bytes).then(|| intersect(&(start..end), &view.region))
+    }
+
+    /// Records that the kernel serves the thread of the fault at `address` up to `end`.
+    pub fn record_bypass(&mut self, address: usize, end: usize) {
+        for sequence in self.sequences.entries.iter_mut().filter(|sequence| sequence.position == address) {
+            (sequence.unclaimed, sequence.is_bypassed) = (end..end, true);
         }
     }
 
@@ -262,19 +293,10 @@ impl Speculation {
             if is_long { self.sequences.iterate_concurrent_lengths(index).count() } else { 1 };
         let sequence = &mut self.sequences.entries[index];
         let (address, length) = (sequence.position, sequence.length);
-        // Two full windows keep all workers busy.
-        let share_window = |max_bytes: usize| 2 * max_bytes / sharing_count.max(2);
-        sequence.is_huge = view.page_kind == PageKind::FreshHugeChunk;
         let run_pages = match view.page_kind {
             PageKind::FreshHugeChunk => {
-                let start = (get_chunk_start(address) + CHUNK_SIZE).min(view.region.end);
-                if sequence.access == Access::Read {
-                    sequence.length_before_writes = length + CHUNK_SIZE;
-                }
-                let written_bytes = length.saturating_sub(sequence.length_before_writes);
-                let has_bypass = self.can_bypass && written_bytes >= MIN_HUGE_SEQUENCE_BYTES;
-                let window = if has_bypass { written_bytes.min(share_window(MAX_HUGE_WINDOW)) } else { 0 };
-                sequence.unclaimed = start..(start + window).min(view.region.end);
+                let end = (get_chunk_start(address) + CHUNK_SIZE).min(view.region.end);
+                sequence.unclaimed = end..end;
                 return address..address;
             }
             PageKind::PreservedHole => Some(length / PAGE_SIZE + 1),
@@ -283,8 +305,12 @@ impl Speculation {
                 self.run_lengths.record_fault(&mut sequence.run, length / PAGE_SIZE, view.is_memory_short)
             }
         };
-        let max_window =
-            if is_transient { 3 * self.part_size / sharing_count } else { share_window(MAX_WINDOW) };
+        // Two full windows keep all workers busy.
+        let max_window = if is_transient {
+            3 * self.part_size / sharing_count
+        } else {
+            2 * MAX_WINDOW / sharing_count.max(2)
+        };
         let end = match run_pages {
             Some(page_count) => address + page_count * PAGE_SIZE - length,
             None => (address + (length / 2).min(max_window).max(STEP_SIZE)).next_multiple_of(STEP_SIZE),
@@ -329,7 +355,7 @@ impl Speculation {
     /// Records that the fault at `address` restores `run`. The workers get the rest of its window if `may_prefetch`.
     pub fn claim_run(&mut self, address: usize, run: &Addresses, may_prefetch: bool) {
         let sequences = self.sequences.entries.iter_mut();
-        for sequence in sequences.filter(|sequence| sequence.position == address && !sequence.is_huge) {
+        for sequence in sequences.filter(|sequence| sequence.position == address) {
             sequence.unclaimed.start = run.end.clamp(sequence.unclaimed.start, sequence.unclaimed.end);
             sequence.may_prefetch = may_prefetch;
         }
@@ -341,12 +367,8 @@ impl Speculation {
 
     /// The steps that wait for a worker, up to the most that can run at once.
     pub fn count_steps(&self) -> usize {
-        let count_window_steps = |sequence: &Sequence| match sequence.is_huge {
-            true => 1,
-            false => sequence.unclaimed.len().div_ceil(STEP_SIZE),
-        };
         let windows = self.sequences.entries.iter().filter(|sequence| sequence.needs_worker());
-        let step_count = windows.map(count_window_steps).sum::<usize>()
+        let step_count = windows.map(|sequence| sequence.unclaimed.len().div_ceil(STEP_SIZE)).sum::<usize>()
             + self.count_eviction_steps()
             + self.working_set.count_steps(PREFETCH_STEP_PAGES, MAX_STEP_COUNT);
         step_count.min(MAX_STEP_COUNT)
@@ -371,13 +393,6 @@ impl Speculation {
             };
         };
         let start = sequence.unclaimed.start;
-        if sequence.is_huge {
-            let chunks = split_aligned(&sequence.unclaimed, CHUNK_SIZE);
-            let end =
-                start + chunks.take_while(|part| (view.is_fresh_huge_chunk)(part.start)).count() * CHUNK_SIZE;
-            sequence.unclaimed = end..end;
-            return Some(Step::Bypass(start..end));
-        }
         if sequence.uses_huge_pages && start.is_multiple_of(CHUNK_SIZE) && (view.can_restore_huge_page)(start)
         {
             sequence.unclaimed = start + CHUNK_SIZE..sequence.unclaimed.end.max(start + CHUNK_SIZE);
@@ -406,7 +421,7 @@ impl Speculation {
                 let count = if self.is_backlogged() { 0 } else { self.throttled_addresses.len() };
                 self.throttled_addresses.drain(..count).map(get_page_range).collect()
             }
-            Step::Replay(_) | Step::Bypass(_) => Vec::new(),
+            Step::Replay(_) => Vec::new(),
         }
     }
 

@@ -17,8 +17,7 @@ const PAGE_COUNT: usize = 65536;
 const FAULT_DURATION: Duration = Duration::from_micros(50);
 const COPY_BYTES: usize = 3 << 20;
 
-const BASE_PAGE_VIEW: StepView =
-    StepView { is_fresh_huge_chunk: &|_| false, can_restore_huge_page: &|_| false, is_evicted: &|_| false };
+const BASE_PAGE_VIEW: StepView = StepView { can_restore_huge_page: &|_| false, is_evicted: &|_| false };
 
 /// A fully evicted VM. Its steps take no time.
 struct Vm {
@@ -98,7 +97,12 @@ impl Vm {
             },
         };
         let prediction = self.speculation.record_fault(&Fault::new(address, 2, self.access, self.now), &view);
-        if prediction.timeout.is_none() {
+        if let Some(chunks) = prediction.bypass {
+            self.speculation.record_bypass(address, chunks.end);
+            self.set_residency(iterate_pages(&chunks), true);
+            self.bypasses.push(chunks);
+            self.fault_count += 1;
+        } else if prediction.timeout.is_none() {
             let Range { start, end } = prediction.addresses;
             let run = start..end.min(start + RUN_PAGES * PAGE_SIZE);
             self.speculation.claim_run(address, &run, self.has_workers);
@@ -110,7 +114,6 @@ impl Vm {
             self.fault_count += 1;
         }
         while let Some(step) = self.speculation.claim_step(&StepView {
-            is_fresh_huge_chunk: &|_| true,
             can_restore_huge_page: &|start| {
                 self.has_huge_pages && !self.is_resident[start / PAGE_SIZE..][..CHUNK_PAGES].contains(&true)
             },
@@ -125,10 +128,6 @@ impl Vm {
                 }
                 Step::Replay(pages) => self.set_residency(pages, true),
                 Step::Evict(part) => self.set_residency(iterate_pages(&part), false),
-                Step::Bypass(chunks) => {
-                    self.set_residency(iterate_pages(&chunks), true);
-                    self.bypasses.push(chunks);
-                }
             }
         }
     }
@@ -236,7 +235,9 @@ fn sequence_continues_behind_resident_pages() {
 
 #[test]
 fn preserved_holes_are_mapped_only_by_their_own_faults() {
-    let mut vm = Vm { page_kind: PageKind::PreservedHole, ..Vm::new(Access::Write) };
+    // In a bypass, the kernel maps them.
+    let speculation = Speculation::new(false, 1);
+    let mut vm = Vm { page_kind: PageKind::PreservedHole, speculation, ..Vm::new(Access::Write) };
     vm.touch_pages(0..1000);
     assert_eq!((vm.fault_count, vm.restored_count), (1000, 1000));
 }
@@ -253,6 +254,17 @@ fn only_a_writer_of_fresh_huge_chunks_gets_a_bypass_and_only_where_that_is_safe(
         let has_bypass = can_bypass && access == Access::Write;
         assert!(if has_bypass { vm.fault_count <= 12 } else { vm.fault_count == PAGE_COUNT / CHUNK_PAGES });
     }
+}
+
+#[test]
+fn writers_of_untouched_base_pages_get_a_bypass_each_and_short_runs_get_none() {
+    let mut vm = Vm { page_kind: PageKind::PreservedHole, ..Vm::new(Access::Write) };
+    vm.touch_pages((0..8).flat_map(|index| index * 200..index * 200 + 100));
+    assert_eq!((vm.bypasses.len(), vm.restored_count), (0, 800));
+
+    vm.evict_all();
+    vm.touch_pages((0..PAGE_COUNT / 2).flat_map(|index| [index, PAGE_COUNT / 2 + index]));
+    assert!(vm.fault_count < 2 * (128 + 12), "{} faults", vm.fault_count);
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use coldpool_segment::PAGE_SIZE;
 
-use super::prefetching::{extend_task, predict_pages};
+use super::prefetching::{begin_bypass, extend_task, predict_pages};
 use super::state::ClientState;
 use crate::addresses::CHUNK_SIZE;
 use crate::allowance::Reservation;
@@ -66,7 +66,7 @@ fn begin_fault(client: &mut ClientState, shard_index: usize, fault: Fault) -> Op
         return None;
     }
     let prediction = predict_pages(client, &fault, state)?;
-    if map_zero_chunk(client, &fault, state) {
+    if begin_bypass(client, address, &prediction) || map_zero_chunk(client, &fault, state) {
         return None;
     }
     let mut task = begin_task(client, fault, state)?;

@@ -7,7 +7,9 @@ use coldpool_segment::PAGE_SIZE;
 
 use super::state::ClientState;
 use super::worker_counts::WorkerKind;
-use crate::addresses::{Addresses, DISK_RUN_PAGES, get_bounds, intersect};
+use crate::addresses::{
+    Addresses, CHUNK_SIZE, DISK_RUN_PAGES, get_bounds, get_page_range, intersect, split_aligned,
+};
 use crate::allowance::Purpose;
 use crate::core::Claimant;
 use crate::fault::Fault;
@@ -67,6 +69,27 @@ pub fn predict_pages(client: &mut ClientState, fault: &Fault, state: PageState) 
         }
         None => Some(prediction),
     }
+}
+
+/// Leaves the predicted untouched chunks to the kernel until the next report. Returns whether that resolved the fault.
+pub fn begin_bypass(client: &mut ClientState, address: usize, prediction: &Prediction) -> bool {
+    let Some(window) = prediction.bypass.as_ref().filter(|_| !client.core.has_shortage()) else {
+        return false;
+    };
+    let chunks = split_aligned(window, CHUNK_SIZE);
+    let Some(last_chunk) = chunks.take_while(|chunk| client.shards[chunk].can_bypass_chunk(chunk)).last()
+    else {
+        return false;
+    };
+    let chunks = window.start..last_chunk.end;
+    let Some(reservation) = client.try_reserve_with_margin(chunks.len()) else { return false };
+    for stripe in client.shards.iterate_stripes(&chunks) {
+        client.shards[&stripe].begin_bypass(&stripe, &reservation);
+    }
+    client.shards[address].faults.mark_ready(get_page_range(address));
+    client.speculation.record_bypass(address, chunks.end);
+    client.core.account.mark_changed();
+    true
 }
 
 /// Makes `task` restore the first pages of `prediction` too. The thread that has taken the fault is running and has

@@ -29,7 +29,7 @@ pub struct Discards {
     unsplit_chunks: BTreeSet<usize>,
     remainders: RemainderPages,
     /// Chunks that are not registered with the userfaultfd at the moment.
-    bypassed_chunks: Option<Addresses>,
+    bypasses: Vec<Addresses>,
 }
 
 impl Discards {
@@ -38,7 +38,7 @@ impl Discards {
             outside_discards: Vec::new(),
             unsplit_chunks: BTreeSet::new(),
             remainders: RemainderPages::new(usage),
-            bypassed_chunks: None,
+            bypasses: Vec::new(),
         }
     }
 
@@ -164,16 +164,15 @@ impl Discards {
         is_split
     }
 
-    /// Lets the kernel serve a booting guest's first touches of `chunks`, at the speed of plain memory. They must be fresh
-    /// huge chunks of one region, and are charged as resident while they are unregistered from the userfaultfd.
+    /// Lets the kernel serve a booting guest's first touches of `chunks`, at the speed of plain memory. They must lie in
+    /// one region, have no page outside it, and are charged as resident while they are unregistered from the userfaultfd.
     ///
     /// No page of them may leave RAM until they are registered again, so staging ends the bypass first. A bypass splits
     /// the region's mapping, which is safe only without `DISCARD_DURING_MAPPING_SPLIT`. `journal/readahead.md` has the
     /// alternatives.
     pub fn begin_bypass(&mut self, table: &mut PageTable, chunks: &Addresses) {
-        self.end_bypass(table);
         unregister_chunks(table, chunks);
-        self.bypassed_chunks = Some(chunks.clone());
+        self.bypasses.push(chunks.clone());
     }
 
     /// Has the kernel allocate the fresh huge `chunk` for a write at `address`, in a bypass that ends at once.
@@ -183,10 +182,19 @@ impl Discards {
         self.register_chunks(table, chunk);
     }
 
-    /// Registers the bypassed chunks again, and uncharges the pages that the guest did not map.
-    /// Returns those chunks.
-    pub fn end_bypass(&mut self, table: &mut PageTable) -> Option<Addresses> {
-        self.bypassed_chunks.take().inspect(|chunks| self.register_chunks(table, chunks))
+    /// Ends the oldest bypass that `is_selected`, uncharges the pages that the guest did not map, and returns its chunks.
+    pub fn end_bypass(
+        &mut self,
+        table: &mut PageTable,
+        is_selected: impl Fn(&Addresses) -> bool,
+    ) -> Option<Addresses> {
+        let chunks = self.bypasses.remove(self.bypasses.iter().position(is_selected)?);
+        self.register_chunks(table, &chunks);
+        Some(chunks)
+    }
+
+    pub fn is_bypassed(&self, address: usize) -> bool {
+        self.bypasses.iter().any(|chunks| chunks.contains(&address))
     }
 
     fn register_chunks(&mut self, table: &mut PageTable, chunks: &Addresses) {
@@ -199,9 +207,7 @@ impl Discards {
 
     /// Ends the bypass if it covers `address`.
     pub fn end_bypass_at(&mut self, table: &mut PageTable, address: usize) {
-        if self.bypassed_chunks.as_ref().is_some_and(|chunks| chunks.contains(&address)) {
-            self.end_bypass(table);
-        }
+        self.end_bypass(table, |chunks| chunks.contains(&address));
     }
 
     pub fn forget_remainders(&mut self, addresses: &Addresses) {

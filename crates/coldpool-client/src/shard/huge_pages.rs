@@ -146,17 +146,4 @@ impl Shard {
         self.table.apply_to_range(&(chunk.start..chunk.start + progress.unwrap_or(0)), Transition::Install);
         is_copied
     }
-
-    /// See [`super::discards::Discards::begin_bypass`]. `_reservation` covers `chunks`.
-    pub fn begin_bypass(&mut self, chunks: &Addresses, _reservation: &Reservation) {
-        self.end_bypass();
-        self.discards.begin_bypass(&mut self.table, chunks);
-    }
-
-    pub fn end_bypass(&mut self) {
-        // The guest may have only read a chunk, which maps the huge zero page.
-        if let Some(chunks) = self.discards.end_bypass(&mut self.table) {
-            self.find_zero_pages(&chunks);
-        }
-    }
 }

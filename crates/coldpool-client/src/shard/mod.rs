@@ -6,6 +6,7 @@
 //! Reading a discard event releases the `madvise` caller, so events are read, and pages are installed, under that lock.
 //! A shard takes no decision about the allowance: it is handed reservations, and returns [`ShardEvent`]s.
 
+mod bypass;
 mod chunk_index;
 mod chunk_set;
 mod clean_pages;

@@ -108,7 +108,7 @@ impl Shard {
 
     /// A stream must not outlive its region: other regions may divide the same addresses differently.
     pub(super) fn end_speculation(&mut self) {
-        self.end_bypass();
+        self.end_bypasses();
         self.cancel_speculation();
         self.events.push(ShardEvent::RegionsChanged);
     }

@@ -21,6 +21,7 @@ mod fault_harness;
 mod faulty_clients;
 mod faulty_domains;
 mod faulty_neighbors;
+mod first_touches;
 mod fixed_size_vms;
 mod full_host;
 mod handler_failure;

@@ -91,6 +91,10 @@ impl ControlThread {
         if self.get_next_report_time().is_some_and(|deadline| deadline <= Instant::now()) {
             self.confirm_discards();
             let (now, mut yielder) = (Instant::now(), Yielder::default());
+            // The pages that a writer has not reached must not stay charged.
+            self.shared.run_step(&mut yielder, |state| {
+                state.shards.iterate_shards_mut().for_each(|shard| shard.end_bypasses())
+            });
             while self.shared.run_step(&mut yielder, |state| {
                 state.shards.iterate_shards_mut().any(|shard| shard.expire_zero_pages(now))
             }) {}

@@ -19,7 +19,6 @@ use crate::runtime::worker_counts::WorkerKind;
 use crate::shard::RestorePlan;
 use crate::store::loader::Loader;
 
-/// Short, because a bypass stays charged until its worker exits.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(50);
 /// The last worker frees the copies of a pass, whose reader may only be waiting for a core.
 const COPY_TIMEOUT: Duration = Duration::from_millis(500);
@@ -59,7 +58,6 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
                 state.wait_until(&shared.readahead_condition, Some(start_time + timeout));
             }
             if state.speculation.count_steps() == 0 {
-                end_bypasses(&mut state);
                 return release_worker(shared, state, WorkerKind::Readahead);
             }
         }
@@ -84,7 +82,6 @@ pub fn run_worker(shared: &Shared, mut loader: Loader) {
 pub fn claim_step(state: &mut ClientState) -> Option<Step> {
     let get_table = |address: usize| state.shards[address].get_table();
     state.speculation.claim_step(&StepView {
-        is_fresh_huge_chunk: &|address| get_table(address).is_fresh_huge_chunk(address),
         can_restore_huge_page: &|address| state.shards[address].can_restore_huge_page(address),
         is_evicted: &|address| {
             matches!(get_table(address).get_state(address), Some(PageState::Evicted { .. }))
@@ -95,14 +92,6 @@ pub fn claim_step(state: &mut ClientState) -> Option<Step> {
 fn begin_step(state: &mut ClientState, step: Step) -> Work {
     let (pages, access, is_transient) = match step {
         Step::Evict(part) => return if record_pass(state, &part) { Work::Evict(part) } else { Work::None },
-        Step::Bypass(chunks) => {
-            if let Some(reservation) = state.try_reserve_with_margin(chunks.len()) {
-                for stripe in state.shards.iterate_stripes(&chunks) {
-                    state.shards[&stripe].begin_bypass(&stripe, &reservation);
-                }
-            }
-            return Work::None;
-        }
         Step::Restore { addresses, access, is_transient } => {
             let table = state.shards[&addresses].get_table();
             // Base pages would keep the chunk from becoming a huge page.
@@ -115,8 +104,6 @@ fn begin_step(state: &mut ClientState, step: Step) -> Work {
         // The pages keep their stored copies, so a wrong guess is cheap to undo.
         Step::Replay(pages) => (pages, Access::Read, false),
     };
-    // A worker that stays busy must not leave earlier chunks charged.
-    end_bypasses(state);
     let Some(&address) = pages.first() else { return Work::None };
     let Some(reservation) = state.try_reserve_with_margin(pages.len() * PAGE_SIZE) else {
         state.speculation.cancel_queued_tasks();
@@ -125,10 +112,6 @@ fn begin_step(state: &mut ClientState, step: Step) -> Work {
     let mut plan = state.shards[address].plan_speculation(pages, access, reservation);
     plan.copy_cache = is_transient.then(|| get_copy_cache(state)).flatten();
     Work::Load(Box::new(plan))
-}
-
-fn end_bypasses(state: &mut ClientState) {
-    state.shards.iterate_shards_mut().for_each(|shard| shard.end_bypass());
 }
 
 /// Records that a reader has left `part` behind, and returns whether to evict it.
