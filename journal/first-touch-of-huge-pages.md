@@ -56,6 +56,8 @@ QEMU's start with 2 GiB preallocated by two threads, as a multiple of the time w
 | One bypass per VM, begun by a worker, for huge pages | 1.7 and 5.9 | 13.9 and 24.2 |
 | One per writer, begun by its fault | 2.0 | 1.2 |
 
+A bypass splits the mapping, and a raw `mremap` of the whole region then fails with `EFAULT`, as a test showed. So under `run`, only QEMU gets a bypass of base pages.
+
 With huge pages the start takes 0.17 s without the pool, so most of the difference is the client's own start.
 
 ## What remains

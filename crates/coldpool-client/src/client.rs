@@ -65,6 +65,9 @@ pub struct ClientOptions {
     /// sequential first touches of 4 KiB pages (`journal/readahead.md`), but is safe only if no released region
     /// gets another userfaultfd without being discarded first.
     pub preserves_holes: bool,
+    /// The program may `mremap` a region without unregistering it, which fails while a bypass splits its mapping. First
+    /// touches of 4 KiB pages are then several times slower (`journal/first-touch-of-huge-pages.md`).
+    pub may_move_regions: bool,
 }
 
 impl ClientOptions {
@@ -75,6 +78,7 @@ impl ClientOptions {
             fault_scope: FaultScope::Full,
             failure_action: FailureAction::RaiseSigbus,
             preserves_holes: true,
+            may_move_regions: false,
         }
     }
 }
@@ -167,6 +171,7 @@ impl Client {
             shared.handles.iter().map(|handles| handles.guest_faults.as_fd()).collect();
         let exit_pipe = notify_exit_helper(&userfaultfds);
         let has_exit_helper = exit_pipe.is_some();
+        shared.lock().speculation.can_bypass_base_pages = !options.may_move_regions;
         let mut supervisor = Supervisor::default();
         let keeper = supervisor.spawn_keeper(&shared, &marker_name, exit_pipe).context("start a thread")?;
         let client = Self {

@@ -85,6 +85,7 @@ impl Connection {
         // QEMU handles SIGBUS, and may forward it to the guest and carry on.
         options.failure_action = FailureAction::TerminateProcess;
         options.preserves_holes = true;
+        options.may_move_regions = !crate::startup::is_qemu();
         let idle_threshold = Duration::from_millis(launch_options.idle_threshold_ms.clone()?.parse()?);
         let share: Option<f64> = launch_options.max_stall.as_deref().map(str::parse).transpose()?;
         let max_stall = share.map(coldpool_protocol::MaxStall::try_from).transpose()?;

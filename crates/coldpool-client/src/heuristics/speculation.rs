@@ -119,6 +119,7 @@ pub struct Speculation {
     /// The faults that wait for a [`Step::Evict`].
     throttled_addresses: Vec<usize>,
     can_bypass: bool,
+    pub can_bypass_base_pages: bool,
     /// Memory that is read again within this time is not cold.
     reuse_period: Duration,
     /// When a reader last left pages behind.
@@ -143,6 +144,7 @@ impl Speculation {
             evicting_bytes: 0,
             throttled_addresses: Vec::new(),
             can_bypass,
+            can_bypass_base_pages: true,
             reuse_period: Duration::ZERO,
             pass_time: None,
             reader_thread_id: 0,
@@ -217,7 +219,8 @@ impl Speculation {
         let sequence = &mut self.sequences.entries[index];
         let (min_bytes, mapped_bytes) = match view.page_kind {
             PageKind::FreshHugeChunk => (MIN_HUGE_BYPASS_BYTES, CHUNK_SIZE),
-            _ => (MIN_BASE_BYPASS_BYTES, PAGE_SIZE),
+            _ if self.can_bypass_base_pages => (MIN_BASE_BYPASS_BYTES, PAGE_SIZE),
+            _ => (usize::MAX, PAGE_SIZE),
         };
         if sequence.access == Access::Read || view.page_kind == PageKind::Stored {
             sequence.length_before_writes = sequence.length + mapped_bytes;

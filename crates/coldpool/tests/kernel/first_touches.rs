@@ -22,7 +22,7 @@ fn eviction_beside_several_sequential_writers_loses_no_write_and_charges_only_ma
                     starts.map(|start| scope.spawn(move || vm.rewrite_pages(start..start + written_count))),
                 );
                 while evicts && !writers.iter().all(|writer| writer.is_finished()) {
-                    vm.evict_all()?;
+                    vm.evict_pages(vm.get_all_pages())?;
                 }
                 writers.into_iter().try_for_each(|writer| writer.join().unwrap().map(drop))
             })?;
