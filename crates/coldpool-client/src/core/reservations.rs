@@ -76,6 +76,9 @@ impl Core {
         let is_reclaiming = self.account.get_low_watermark() >= 2 * CHUNK_SIZE
             && self.get_shortfall() > 0
             && (self.spill.can_compress() || self.can_spill());
+        if is_reclaiming {
+            self.shortage.record_delayed_growth(now);
+        }
         let may_wait =
             is_reclaiming && now < *self.limits.huge_page_deadline.get_or_insert(now + HUGE_PAGE_TIMEOUT);
         Err(may_wait.then_some(now + HUGE_PAGE_RETRY_INTERVAL))

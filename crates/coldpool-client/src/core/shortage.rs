@@ -5,7 +5,7 @@
 //! | Garbage | The service's compaction, and the release of sparse segments | Always |
 //! | Clean pages of a scan or of readahead | The control thread | At once |
 //! | The oldest resident pages | The publisher | After [`GRANT_DELAY`], unless they would return |
-//! | The coldest records | The spill thread | In place of those pages, or once they give nothing |
+//! | The coldest records | The spill thread | In place of those pages, or once they give too little |
 //! | Any clean pages | The control thread | Once the two before are late |
 //! | Raw pages | The spill thread | Last; see [`super::spilling`] |
 
@@ -197,7 +197,8 @@ impl Core {
             && self.records.get_retry_time().is_none_or(|time| time <= self.get_time())
     }
 
-    /// Whether records should leave RAM now: in place of resident pages, before raw ones, or for another VM.
+    /// Whether records should leave RAM now: in place of resident pages, before raw ones, beside a compression that is too
+    /// slow, or for another VM.
     pub(super) fn get_record_demand(&self, is_connected: bool) -> Option<RecordDemand> {
         let is_due = !is_connected || self.shortage.due_time.is_some_and(|time| time <= self.get_time());
         let has_cheaper_source = self.shortage.has_streamed_pages && self.needs_clean_eviction();
@@ -211,6 +212,8 @@ impl Core {
             Some(RecordDemand::Cold)
         } else if is_preferred || self.should_spill(is_connected) {
             Some(self.refaults.get_record_demand())
+        } else if self.shortage.is_growth_limited(self.get_time()) {
+            Some(RecordDemand::Cold)
         } else {
             self.account.needs_idle_records().then_some(RecordDemand::Idle)
         }

@@ -17,9 +17,23 @@ pub struct ShortageSchedule {
     /// When clean pages last had to be dropped.
     pub drop_time: Option<Instant>,
     pub has_streamed_pages: bool,
+    /// The first and the latest of a series of first touches that found no memory for their huge pages.
+    delayed_growth_times: Option<(Instant, Instant)>,
 }
 
 impl ShortageSchedule {
+    pub fn record_delayed_growth(&mut self, now: Instant) {
+        let series = self.delayed_growth_times.filter(|(_, time)| now < *time + SERVICE_TIMEOUT);
+        self.delayed_growth_times = Some((series.map_or(now, |(start_time, _)| start_time), now));
+    }
+
+    /// Whether the guest has grown faster than memory was freed for [`COMPRESSION_TIMEOUT`], and still does.
+    pub fn is_growth_limited(&self, now: Instant) -> bool {
+        self.delayed_growth_times.is_some_and(|(start_time, time)| {
+            start_time + COMPRESSION_TIMEOUT <= time && now < time + SERVICE_TIMEOUT
+        })
+    }
+
     /// When a source that last gave memory at `progress_time` counts as late.
     fn get_deadline(&self, progress_time: Option<Instant>, timeout: Duration) -> Option<Instant> {
         Some(self.due_time?.max(progress_time.or(self.due_time)?) + timeout)

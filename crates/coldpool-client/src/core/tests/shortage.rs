@@ -168,3 +168,15 @@ fn reclaim_of_idle_records_takes_no_page_and_no_segment_that_is_read() {
         assert_eq!(vm.core.account.allowance.is_reclaim_answer_due(), !is_taken);
     }
 }
+
+#[test]
+fn records_join_compression_once_it_has_limited_the_growth_for_a_second() {
+    let mut vm = create_short_vm();
+    for step in 1..=10 {
+        assert!(vm.core.reserve_huge_page().is_err());
+        let (action, demand) = plan_after(&mut vm, COMPRESSION_TIMEOUT / 8, CONNECTED);
+        assert!(matches!(action, Some(ReclaimStep::Compress { .. })));
+        assert_eq!(demand, (step > 8).then_some(RecordDemand::Cold));
+    }
+    assert!(is_compression(plan_after(&mut vm, SERVICE_TIMEOUT, CONNECTED)));
+}

@@ -280,6 +280,10 @@ impl Credits {
         if let Some(codec) = select_write_codec(client, context).filter(|_| request.can_write) {
             let Context { config, budget, .. } = &*context;
             let queued_count: usize = self.queues.values().map(VecDeque::len).sum();
+            // A VM nearly as large as the budget would otherwise run out of descriptors. Compaction still takes this size.
+            let is_large = request.is_urgent
+                && budget.get_allowance_bytes(client) / MAX_SEGMENTS_FOR_PUBLICATION > 2 * max_bytes;
+            let max_bytes = if is_large { 2 * max_bytes } else { max_bytes };
             let credit = WriteCredit {
                 max_segment_bytes: max_bytes.min(config.max_file_bytes),
                 codec,
