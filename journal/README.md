@@ -57,7 +57,8 @@ Each entry records one design decision: the problem, every option with its numbe
 |---|---|
 | [One reclaim policy](reclaim-policy.md) | Per-page history and one stall objective, with the gain of each rule in simulation. On processes it evicts more than 0.3.0, and saves less at the peak |
 | [Finding cold pages](idle-detection.md) | Staging is the probe for idleness. The tracker of 0.3.0 is **replaced** by [the reclaim policy](reclaim-policy.md) |
-| [Memory pressure](memory-pressure.md) | A VM at its allowance compresses before it spills. Its choice of victims is **replaced** by [the reclaim policy](reclaim-policy.md) and [equal shares](fairness.md) |
+| [A full host](full-host.md) | One order of reclaim. Records go to disk in place of pages that would return, which ends the collapse after a wake-up |
+| [Memory pressure](memory-pressure.md) | A VM at its allowance compresses before it spills. Its choice of victims is **replaced** by [one order of reclaim](full-host.md) and [equal shares](fairness.md) |
 | [Segments in the VM's own allowance](owned-segments.md) | An isolated VM's segments count against its allowance, and it can free each one alone |
 | [Spill space that cannot be used](unusable-spill-space.md) | Spill space covers memory only while it is usable |
 
@@ -83,7 +84,7 @@ Each entry records one design decision: the problem, every option with its numbe
 | [Keeping the budget while the service is dead](budget-escrow.md) | Headroom is handed out as allowances, so the budget holds with the service dead |
 | [One faulty client](faulty-clients.md) | A client that stalls, floods or lies cannot stop another domain |
 | [One protocol from release 0.3.0 on](protocol-baseline.md) | Older clients are refused, and stay charged at their full size |
-| [Who gives up memory on a full host](fairness.md) | A VM within its equal share gives up nothing for one beyond it |
+| [Who gives up memory on a full host](fairness.md) | A VM within its equal share gives up no resident page for one beyond it |
 | [The index at a terabyte](index-table.md) | The fingerprint index has its own table of 32-bit locations |
 | [When and what to compact](compaction-policy.md) | Segments are rewritten by their share of garbage. Its single queue is **replaced** by [two lanes](compaction-lanes.md) |
 | [Two lanes of compaction](compaction-lanes.md) | Settling has its own queue, borrows unused headroom, and yields to evictions |

@@ -77,7 +77,7 @@ A trace has no rates, so a page that is accessed in every step is assumed to get
 
 ### A shortage
 
-Two clock hands stage victims, and only in proportion to the evicted pages: one whole chunks, one single pages by their levels. **The client does not use them yet.**
+Two clock hands stage victims, and only in proportion to the evicted pages: one whole chunks, one single pages by their levels. [The client has since taken them over](full-host.md), with newer figures.
 `coldpool-sim policy shortage --seed 101 --sample-chunks 32`, in faults per 100 accesses. Sizes are multiples of the RAM.
 
 | Pattern | Probes and refaults | Refaults | Exact LRU |
@@ -142,11 +142,6 @@ Figures are the peak and the mean on the tuning seeds, at the time of the trial.
    `expire_kept_pages` drops a chunk's copies only after 8 T without a refault in it, which a busy chunk never has. Drop those of pages above level 0 instead. Last, charge each eviction to the bucket.
 2. **Touch rates are too low on a busy host.** The huge-page guest above had about 3,800 touches/s per chunk, and splitting all of them needed estimates below 400. The likely causes are a
    vCPU that is descheduled during one of the four samples, and the first sample, which is staged together with others. Neither was traced. Try five samples, censored at the fourth shortest, and add both effects to the simulator.
-3. **Wire the hands.** A shortage still keeps a quarter of RAM staged (`shard/victims.rs`); only the order of its victims comes from the policy.
-   - In `PressureReclaim::start_job`, call `Stripe::record_demand` with the selected pages, divided among the regions by their pages in RAM.
-   - Replace the loop over `stage_next_chunk` by `find_candidate_chunk`, `stage_candidates` and `Shard::stage_pages`, without the pages that `VictimClock::is_protected` names. `SimulatedVm::enforce_limit` has that loop.
-   - Keep `stage_next_chunk` for the spill thread's search among pinned pages and for its throttle.
-   - Let the hands stage kept pages too, and delete the clock of `control/clean_pages.rs` and `core/refaults.rs`. The first drops pages that have just returned.
-   - Stop prefetching under pressure.
+3. **Wire the hands.** [Done](full-host.md).
 4. **Large periodic jobs** meet the objective on average, but their worst 12 T cost three times as much. Nothing can delay a refault.
 5. The count of KVM's vCPUs has not run under KVM, and the costs of EPT refaults and TLB flushes are guesses.
