@@ -133,6 +133,10 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             let is_cold = is_mature && self.chunks[index].phase != Phase::Waiting;
             self.clock.failed_probe_count =
                 if is_cold { 0 } else { self.clock.failed_probe_count.saturating_add(1) };
+            // Where nearly all probes find cold chunks, waiting for their touches only delays the reclaim.
+            if is_cold {
+                self.clock.record_touch_delay(Duration::ZERO);
+            }
             self.clock.whole_total -= usize::from(page_count);
         }
         if matches!(self.chunks[index].phase, Phase::Probing(_) | Phase::Incompressible { .. }) {
