@@ -24,6 +24,8 @@ pub(super) enum Phase {
 #[derive(Default)]
 pub struct RecordSpill {
     pub(super) phase: Phase,
+    /// The segment of `phase` is sparse, and takes the place of a restore that would free it.
+    pub(super) is_releasing: bool,
     pub(super) refaults: SegmentRefaults,
     /// No segment is chosen before then.
     pub(super) retry_time: Option<Instant>,

@@ -50,8 +50,28 @@ impl Core {
     /// Without headroom a sparse segment must be freed first, for which raw pages make room.
     pub(super) fn can_write_records(&self) -> bool {
         self.account.count_free_slots() > 0
-            && self.account.get_footprint().get_segment_headroom()
-                >= (SPILL_BATCH_PAGES * PAGE_SIZE).cast_signed()
+            && (self.records.is_releasing
+                || self.account.get_footprint().get_segment_headroom()
+                    >= (SPILL_BATCH_PAGES * PAGE_SIZE).cast_signed())
+    }
+
+    /// Returns whether the disk frees the sparse segment of `usage`, after the present one. Otherwise the caller restores
+    /// its pages, which a guest that wakes up would have to evict again, and could not tell from those that it uses.
+    ///
+    /// Like that restore, the writes need no headroom: the VM keeps the size of its largest segment for one of the two.
+    pub fn try_spill_sparse_segment(&mut self, usage: SegmentUsage, is_sparse: bool) -> bool {
+        let now = self.get_time();
+        let should_spill = is_sparse
+            && self.refaults.is_waking_up()
+            && !self.may_prefetch()
+            && self.account.count_free_slots() > 0
+            && self.waiters.get_oldest_start_time().is_none_or(|time| now < time + SEGMENT_TIMEOUT);
+        if should_spill && matches!(self.records.phase, Phase::Idle) {
+            self.records.phase = Phase::Writing { usage, start_time: now };
+            (self.records.is_releasing, self.records.retry_time) = (true, None);
+        }
+        self.records.is_releasing &= should_spill;
+        should_spill
     }
 
     /// Returns the segment whose records are to be written, if any is cold. Call it after [`Self::sample_segments`].
@@ -80,7 +100,11 @@ impl Core {
         let Phase::Writing { start_time, .. } = self.records.phase else { return false };
         match self.account.has_shared_segments() {
             true => self.should_spill(is_connected),
-            false => start_time + SEGMENT_TIMEOUT <= self.get_time() && self.waiters.is_waiting(),
+            false => {
+                start_time + SEGMENT_TIMEOUT <= self.get_time()
+                    && self.waiters.is_waiting()
+                    && !self.is_awaiting_records()
+            }
         }
     }
 
@@ -95,7 +119,7 @@ impl Core {
     /// The control thread has closed that segment, unless a delivery still needs it.
     pub fn finish_record_spill(&mut self) {
         if let Phase::Closing { usage } = self.records.phase {
-            self.records.phase = Phase::Idle;
+            (self.records.phase, self.records.is_releasing) = (Phase::Idle, false);
             self.spill.delay_reads(self.get_time());
             if self.account.get_footprint().owned_segment_bytes.is_none() {
                 return self.refaults.record_spilled_records(usage.size);
@@ -110,7 +134,7 @@ impl Core {
     /// Gives up a segment whose records cannot be written now.
     pub fn cancel_record_spill(&mut self) {
         if let Phase::Writing { .. } = self.records.phase {
-            self.records.phase = Phase::Idle;
+            (self.records.phase, self.records.is_releasing) = (Phase::Idle, false);
             self.records.retry_time = Some(self.get_time() + SEARCH_RETRY_INTERVAL);
         }
     }

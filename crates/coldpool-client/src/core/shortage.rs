@@ -62,14 +62,6 @@ impl Core {
         fault_bytes.max(self.account.get_reclaim_shortfall())
     }
 
-    /// The most that the pages of a segment of `bytes` may take in RAM, if restoring them is to relieve a shortage. A
-    /// guest that wakes up would have to evict them again, and could not tell them from the pages that it uses.
-    pub fn get_garbage_limit(&self, bytes: usize) -> usize {
-        let limit_bytes =
-            if self.refaults.is_waking_up() && self.may_offer_records() { bytes / 8 } else { bytes };
-        limit_bytes.min(self.account.get_free_bytes())
-    }
-
     /// Whether a guess may bring pages back. In a shortage they would displace others.
     pub fn may_prefetch(&self) -> bool {
         self.get_shortfall() == 0
@@ -188,7 +180,23 @@ impl Core {
 
     /// Whether records should leave RAM in place of resident pages.
     fn prefers_records(&self) -> bool {
-        (self.refaults.is_waking_up() || self.refaults.has_displaced_pages()) && self.may_offer_records()
+        match self.refaults.is_waking_up() {
+            // It waits for a segment that lacks headroom, or has been given up.
+            true => {
+                self.account.get_footprint().owned_segment_bytes > Some(0)
+                    && self.account.count_free_slots() > 0
+            }
+            false => self.refaults.has_displaced_pages() && self.may_offer_records(),
+        }
+    }
+
+    /// Whether a guest that wakes up should spill no raw page yet, since it would need that again.
+    pub(super) fn is_awaiting_records(&self) -> bool {
+        let is_in_time = match self.shortage.get_record_deadline() {
+            Some(time) => self.get_time() < time,
+            None => !self.has_shortage() && !self.account.exceeds_allowance(),
+        };
+        self.refaults.is_waking_up() && self.prefers_records() && is_in_time
     }
 
     fn may_offer_records(&self) -> bool {

@@ -69,7 +69,7 @@ impl Core {
             None
         } else if self.should_spill_records(is_connected) {
             Some(SpillTask::WriteRecords)
-        } else if self.should_spill(is_connected) {
+        } else if self.should_spill(is_connected) && !self.is_awaiting_records() {
             Some(SpillTask::WriteBatch)
         } else {
             (is_connected && self.should_unspill()).then_some(SpillTask::ReadBatch)

@@ -84,8 +84,11 @@ fn begin_release(shared: &Shared, kept_ids: &[SegmentId]) -> Option<Release> {
     let kept_ids: Vec<_> = kept_ids.iter().copied().chain(spilling_id).collect();
     let segment = shared.store.segments.find_sparsest(&kept_ids).filter(|_| is_due || is_short)?;
     let is_garbage = segment.live_bytes < segment.size
-        && (is_due || segment.live_bytes <= state.core.get_garbage_limit(segment.size));
+        && (is_due || segment.live_bytes <= state.core.account.get_free_bytes());
     if !is_garbage && !state.core.is_awaiting_segment_release() {
+        return None;
+    }
+    if state.core.try_spill_sparse_segment(segment, is_garbage) {
         return None;
     }
     drop(state);
