@@ -74,6 +74,19 @@ impl SealedFile {
         &self.file
     }
 
+    /// Fills `buffer`. It bypasses the C library, whose wrapper costs a fault 1 µs with cold caches.
+    pub fn read_exact_at(&self, mut buffer: &mut [u8], mut offset: usize) -> io::Result<()> {
+        while !buffer.is_empty() {
+            let length =
+                rustix::io::retry_on_intr(|| rustix::io::pread(&self.file, &mut *buffer, offset as u64))?;
+            if length == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            (buffer, offset) = (&mut buffer[length..], offset + length);
+        }
+        Ok(())
+    }
+
     pub fn get_size(&self) -> usize {
         self.size
     }

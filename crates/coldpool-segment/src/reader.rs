@@ -58,7 +58,7 @@ impl SegmentSource for [u8] {
 
 impl SegmentSource for SealedFile {
     fn read_bytes(&self, offset: usize, buffer: &mut [u8]) -> io::Result<()> {
-        self.get_file().read_bytes(offset, buffer)
+        self.read_exact_at(buffer, offset)
     }
 }
 
