@@ -62,7 +62,10 @@ impl Sequence {
     }
 
     pub fn drop_window(&mut self) {
-        self.unclaimed.end = self.unclaimed.start;
+        // Each fault gets here for all sequences, whose cache lines the workers share.
+        if self.unclaimed.end != self.unclaimed.start {
+            self.unclaimed.end = self.unclaimed.start;
+        }
     }
 
     pub fn advance_to(&mut self, address: usize, now: Instant) -> Advance {

@@ -20,7 +20,7 @@ use smallvec::SmallVec;
 use super::fault_poller::FaultPoller;
 use super::state::{ClientState, ControlCounters, SpillThreadState};
 use super::thread_requests::ThreadRequests;
-use super::worker_counts::WorkerCounts;
+use super::worker_counts::{WorkerCounts, WorkerKind};
 use crate::addresses::Addresses;
 use crate::allowance::MemoryUsage;
 use crate::core::Core;
@@ -343,7 +343,9 @@ impl<'a> StateGuard<'a> {
 
     /// Also wakes the workers to which a fault has handed work.
     pub fn unlock_for_fault(self) {
-        let (shared, step_count) = (self.shared, self.speculation.count_steps());
+        let has_readahead_worker = self.workers.get_count(WorkerKind::Readahead) > 0;
+        let (shared, step_count) =
+            (self.shared, if has_readahead_worker { self.speculation.count_steps() } else { 0 });
         let has_disk_faults = self.shards.summarize_faults().queued_disk_count > 0;
         drop(self);
         if has_disk_faults {
