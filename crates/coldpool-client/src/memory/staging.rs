@@ -92,6 +92,11 @@ impl GuestMemory {
         if has_split_livelock() {
             self.split_before_return(addresses)?;
         }
+        self.unstage_base_pages(addresses)
+    }
+
+    /// Like [`Self::unstage_pages`], from a chunk whose staging area has a hole, and so no huge page. It saves a scan.
+    pub fn unstage_base_pages(&mut self, addresses: &Addresses) -> Progress {
         let staged = self.translate_to_staging(addresses);
         // SAFETY: `&mut self` excludes the references that `get_staged_pages` returns.
         unsafe {

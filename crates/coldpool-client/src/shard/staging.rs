@@ -10,7 +10,7 @@ use coldpool_segment::{PAGE_SIZE, Page, find_fill_pattern};
 use rustix::io::Errno;
 
 use super::state::Shard;
-use crate::addresses::{Addresses, CHUNK_SIZE, get_page_range, intersect, iterate_pages};
+use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, get_page_range, intersect, iterate_pages};
 use crate::error::abort_process;
 use crate::page_state::{PageState, Transition};
 
@@ -148,7 +148,12 @@ impl Shard {
 
     /// Moves back a prefix of `run`, and returns its end.
     pub(super) fn unstage_run(&mut self, run: &Addresses) -> Result<usize, Errno> {
-        let byte_count = match self.table.expect_region_mut(run.start).memory.unstage_pages(run) {
+        let region = self.table.expect_region_mut(run.start);
+        let progress = match region.get_chunk(run.start).counts.staged {
+            CHUNK_PAGES => region.memory.unstage_pages(run),
+            _ => region.memory.unstage_base_pages(run),
+        };
+        let byte_count = match progress {
             // A copy would lose what a transfer is still writing to the original page.
             Err(_) if self.may_be_referenced(run) => {
                 let memory = &mut self.table.expect_region_mut(run.start).memory;
