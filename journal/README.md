@@ -23,6 +23,7 @@ Each entry records one design decision: the problem, every option with its numbe
 | [The benchmark of a day](day-benchmark.md) | Seeded days on real processes, beside an oracle; at the peak, release 0.3.0 saves 0.31 of what the oracle does |
 | [The benchmark of a repeated request](wake-up-benchmark.md) | Release 0.3.0 brings back up to 7.5 times what a request touches |
 | [The benchmark of many VMs](many-vms-benchmark.md) | Release 0.3.0 adds 8 tasks to an idle VM, and 20 to a starting one |
+| [The tasks that the pool adds to a VM](threads-of-a-vm.md) | Five for an idle VM and eight for a starting one |
 | [Running guests](running-guests.md) | What real guests saved over time in release 0.2. Its idle rules are **replaced** by [the reclaim policy](reclaim-policy.md) |
 | [Storm throughput](storm-throughput.md) | Where a storm's CPU time went with format 1; request buffers are reused |
 | [Eviction of one VM](single-vm-eviction.md) | Why one VM's eviction left the cores idle |
