@@ -157,7 +157,9 @@ impl DescriptorDirectory {
             // describe another file, and neither has an effect.
             let descriptor = unsafe { BorrowedFd::borrow_raw(number) };
             // Most descriptors are segments, and this is the cheapest way to recognize a memfd.
-            if rustix::fs::fcntl_get_seals(descriptor).is_ok_and(|seals| seals.contains(SealFlags::SHRINK)) {
+            if rustix::fs::fcntl_get_seals(descriptor).is_ok_and(|seals| seals.contains(SealFlags::SHRINK))
+                || is_private(descriptor)
+            {
                 continue;
             }
             let path = self.read_path(descriptor);

@@ -26,18 +26,24 @@ pub struct SegmentDraft {
     indexes: Mutex<Indexes>,
 }
 
-/// The state of one thread that appends to a [`SegmentDraft`].
+/// The state of one thread that appends to a [`SegmentDraft`]. It can serve another draft once that is sealed.
 pub struct DraftEncoder {
     encoder: FastEncoder,
-    proposer: BaseProposer,
+    /// `None` until it joins a draft.
+    proposer: Option<BaseProposer>,
     appender: Appender,
     fingerprints: Vec<Fingerprint>,
 }
 
 impl DraftEncoder {
-    /// The size of the records that it has appended.
-    pub fn get_byte_count(&self) -> usize {
-        self.appender.get_byte_count()
+    /// Fails if the buffers cannot be mapped.
+    pub fn new() -> io::Result<Self> {
+        Ok(Self {
+            encoder: FastEncoder::map(FastCodec::Lz4)?,
+            proposer: None,
+            appender: Appender::map()?,
+            fingerprints: Vec::new(),
+        })
     }
 }
 
@@ -52,16 +58,6 @@ impl SegmentDraft {
     ) -> Self {
         let bases = if may_deduplicate { bases } else { Vec::new() };
         Self { writer, codec, bases, may_deduplicate, indexes: Mutex::default() }
-    }
-
-    /// Fails if the buffers cannot be mapped.
-    pub fn create_encoder(&self) -> io::Result<DraftEncoder> {
-        Ok(DraftEncoder {
-            encoder: FastEncoder::map(self.codec)?,
-            proposer: BaseProposer::new(&self.bases),
-            appender: Appender::map(&self.bases)?,
-            fingerprints: Vec::new(),
-        })
     }
 
     fn lock_indexes(&self) -> std::sync::MutexGuard<'_, Indexes> {
@@ -83,13 +79,20 @@ impl SegmentDraft {
     }
 
     /// Stores `pages`, and writes the index of each to `page_indexes`. Fingerprints only propose the equal pages, so
-    /// the caller must read each one back. A call leaves fewer than [`GROUP_PAGES`] indexes unused.
+    /// the caller must read each one back. Returns the size of the new records. A call leaves fewer than [`GROUP_PAGES`]
+    /// indexes unused.
     pub fn append_pages(
         &self,
         DraftEncoder { encoder, proposer, appender, fingerprints }: &mut DraftEncoder,
         pages: &[Page],
         page_indexes: &mut [PageIndex],
-    ) -> io::Result<()> {
+    ) -> io::Result<usize> {
+        let proposer = proposer.get_or_insert_with(|| {
+            encoder.set_codec(self.codec);
+            appender.restart(&self.bases);
+            BaseProposer::new(&self.bases)
+        });
+        let initial_bytes = appender.get_byte_count();
         fingerprints.clear();
         fingerprints.extend(pages.iter().map(Fingerprint::compute));
         let first_index = self.assign_indexes(appender.get_next_index(), fingerprints, page_indexes);
@@ -104,7 +107,7 @@ impl SegmentDraft {
                 }?;
             }
         }
-        Ok(())
+        Ok(appender.get_byte_count() - initial_bytes)
     }
 
     /// Gives the new pages consecutive indexes, and returns the first: `own_index` unless another thread has taken
@@ -132,13 +135,17 @@ impl SegmentDraft {
         first_index
     }
 
-    /// `encoders` are all that have appended pages.
-    pub fn seal(
+    /// `encoders` include all that have appended pages.
+    pub fn seal<'a>(
         self,
-        encoders: impl IntoIterator<Item = DraftEncoder>,
+        encoders: impl IntoIterator<Item = &'a mut DraftEncoder>,
         identity: DomainId,
     ) -> io::Result<SealedFile> {
-        encoders.into_iter().try_for_each(|mut encoder| encoder.appender.flush(&self.writer))?;
+        for DraftEncoder { appender, proposer, .. } in encoders {
+            appender.flush(&self.writer)?;
+            appender.restart(&[]);
+            *proposer = None;
+        }
         self.writer.seal(identity, false)
     }
 }

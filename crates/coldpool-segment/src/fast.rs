@@ -44,6 +44,10 @@ impl FastEncoder {
         Ok(Self { codec, compressor: Compressor::new(workspace?), buffer: buffer? })
     }
 
+    pub fn set_codec(&mut self, codec: FastCodec) {
+        self.codec = codec;
+    }
+
     pub fn encode_page<'a>(&'a mut self, page: &'a Page) -> Record<'a> {
         if self.codec == FastCodec::Lz4
             && let Ok(length @ ..MAX_LZ4_BYTES) =

@@ -150,12 +150,16 @@ impl Appender {
         Self { first_index: group_index * GROUP_PAGES, bases, ..Self::default() }
     }
 
-    /// Like [`Self::new`] with group 0, but only for records, and no core dump includes them.
-    pub fn map(bases: &[Arc<Base>]) -> io::Result<Self> {
-        Ok(Self {
-            bytes: ByteBuffer::map(FLUSH_BYTES + GROUP_PAGES * MAX_RECORD_SIZE, 0)?,
-            ..Self::new(0, bases)
-        })
+    /// Like [`Self::default`], but only for records, and no core dump includes them.
+    pub fn map() -> io::Result<Self> {
+        let bytes = ByteBuffer::map(FLUSH_BYTES + GROUP_PAGES * MAX_RECORD_SIZE, 0)?;
+        Ok(Self { bytes, ..Self::default() })
+    }
+
+    /// Like [`Self::new`] with group 0, but keeps the buffer.
+    pub fn restart(&mut self, bases: &[Arc<Base>]) {
+        self.bytes.clear();
+        *self = Self { bytes: std::mem::take(&mut self.bytes), ..Self::new(0, bases) };
     }
 
     /// Flushes, and gives the next page `index`, which is the first of a group.

@@ -3,22 +3,54 @@
 //! The caller does whatever no worker takes, so nothing depends on a worker's start. `journal/parallel-eviction.md`
 //! has the measurements.
 
+use std::time::Duration;
+
 use coldpool_linux::process::run_and_erase;
 use coldpool_linux::sync::Mutex;
+use coldpool_linux::thread::Yielder;
 
 use super::shared::Shared;
+use super::state::ClientState;
+use crate::sync::spin_on_lock;
 
 /// Less work than this does not repay a worker's wake-up and buffers.
 const MIN_PAGES_PER_THREAD: usize = 384;
 
+/// How long a thread polls for its step before it sleeps. The steps of all others take less.
+const STEP_SPIN_DURATION: Duration = Duration::from_micros(500);
+
 /// Yields each item to one of several threads.
-pub struct WorkQueue<I>(Mutex<I>);
+pub struct WorkQueue<I> {
+    items: Mutex<I>,
+    /// Lock it before the core.
+    step_lock: Mutex<()>,
+}
 
 impl<I: Iterator> Iterator for &WorkQueue<I> {
     type Item = I::Item;
 
     fn next(&mut self) -> Option<I::Item> {
-        self.0.lock().next()
+        self.items.lock().next()
+    }
+}
+
+impl<I> WorkQueue<I> {
+    /// Like [`Shared::run_step`], but only one of the threads waits for the core's lock. Otherwise each step would hand
+    /// that lock to a thread that sleeps, and all would wait for its wake-up.
+    pub fn run_step<T>(
+        &self,
+        shared: &Shared,
+        yielder: &mut Yielder,
+        step: impl FnOnce(&mut ClientState) -> T,
+    ) -> T {
+        let guard = spin_on_lock(STEP_SPIN_DURATION, || self.step_lock.try_lock())
+            .unwrap_or_else(|| self.step_lock.lock());
+        let mut state = shared.lock_with_spinning();
+        let result = step(&mut state);
+        state.unlock_fair();
+        drop(guard);
+        yielder.yield_if_due();
+        result
     }
 }
 
@@ -40,7 +72,7 @@ pub fn run_in_parallel<I: Iterator + Send>(
     items: I,
     consume: impl Fn(&WorkQueue<I>) + Sync,
 ) {
-    let queue = WorkQueue(Mutex::new(items));
+    let queue = WorkQueue { items: Mutex::new(items), step_lock: Mutex::new(()) };
     if worker_count == 0 {
         return consume(&queue);
     }

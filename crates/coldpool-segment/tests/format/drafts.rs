@@ -2,12 +2,11 @@
 
 use std::collections::HashSet;
 use std::os::unix::fs::FileExt;
-use std::sync::Mutex;
 
 use coldpool_linux::memfd::create_memfd;
 use coldpool_segment::{
-    FastCodec, PAGE_SIZE, Page, PageIndex, PageReader, RecordKind, SegmentDraft, SegmentFormat, SegmentId,
-    SegmentWriter, read_base_savings,
+    DraftEncoder, FastCodec, PAGE_SIZE, Page, PageIndex, PageReader, RecordKind, SegmentDraft, SegmentFormat,
+    SegmentId, SegmentWriter, read_base_savings,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -17,17 +16,21 @@ use crate::support::{DOMAIN_ID, PinnedSegment};
 
 /// Appends each step on the encoder that it names, and returns the segment with the index of each page.
 fn write_segment(draft: SegmentDraft, steps: &[(usize, Vec<Page>)]) -> (SegmentId, Vec<u8>, Vec<PageIndex>) {
-    let encoders = [(); 3].map(|()| Mutex::new(draft.create_encoder().unwrap()));
-    let mut indexes = Vec::new();
+    let mut encoders = [(); 3].map(|()| DraftEncoder::new().unwrap());
+    // The first has served another draft.
+    let earlier_draft = create_draft(FastCodec::Zstd, true);
+    earlier_draft
+        .append_pages(&mut encoders[0], &[make_page(1, 0), make_page(2, 1)], &mut [PageIndex(0); 2])
+        .unwrap();
+    earlier_draft.seal(&mut encoders, DOMAIN_ID).unwrap();
+    let (mut indexes, mut record_bytes) = (Vec::new(), 0);
     for (encoder_index, pages) in steps {
         let mut step_indexes = vec![PageIndex(0); pages.len()];
-        draft.append_pages(&mut encoders[*encoder_index].lock().unwrap(), pages, &mut step_indexes).unwrap();
+        record_bytes += draft.append_pages(&mut encoders[*encoder_index], pages, &mut step_indexes).unwrap();
         indexes.extend(step_indexes);
     }
-    let encoders = encoders.map(|encoder| encoder.into_inner().unwrap());
-    let max_size =
-        draft.get_table_bytes() + encoders.iter().map(|encoder| encoder.get_byte_count()).sum::<usize>();
-    let file = draft.seal(encoders, DOMAIN_ID).unwrap();
+    let max_size = draft.get_table_bytes() + record_bytes;
+    let file = draft.seal(&mut encoders, DOMAIN_ID).unwrap();
     assert!(file.get_size() <= max_size);
     let mut bytes = vec![0; file.get_size()];
     file.get_file().read_exact_at(&mut bytes, 0).unwrap();

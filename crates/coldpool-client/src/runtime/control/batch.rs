@@ -3,26 +3,22 @@
 use std::io;
 use std::sync::Arc;
 
-use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::shared_buffer::SharedBuffer;
 use coldpool_linux::thread::Yielder;
 use coldpool_protocol::PageReference;
 use coldpool_segment::{Fingerprint, PAGE_SIZE, Page, PageReader, SegmentId};
 
+use super::workspaces::{STEP_PAGES, Workspace, Workspaces};
 use crate::addresses::{Addresses, CHUNK_SIZE, iterate_pages, split_aligned};
 use crate::page_state::{SegmentLocation, SegmentSlot, Ticket};
-use crate::runtime::parallel::{count_useful_workers, run_in_parallel};
+use crate::runtime::parallel::{WorkQueue, count_useful_workers, run_in_parallel};
 use crate::runtime::shared::{DirectIoError, Shared};
 use crate::shard::{Shard, ValidatedPage};
 use crate::store::descriptor_limit::DescriptorShortage;
 use crate::store::segment_table::ValidatedSegment;
 
-/// Pages that are copied in one hold of the lock.
-pub const COPY_STEP_PAGES: usize = 32;
-/// Decoded pages that are compared in one hold of the lock.
-const COMPARE_STEP_PAGES: usize = 16;
 /// Pages that a thread takes at a time for their validation.
-const WORK_ITEM_PAGES: usize = 8 * COMPARE_STEP_PAGES;
+const WORK_ITEM_PAGES: usize = 4 * STEP_PAGES;
 /// With more, validation would only wait longer for the next batch, which their memory makes smaller.
 pub const MAX_VALIDATION_WORKERS: usize = 4;
 /// Pages that are freed in one hold of the lock.
@@ -90,7 +86,7 @@ impl Batch {
         // A scan after staging spares `check_references` one under the lock.
         shared.check_direct_io()?;
         let (mut fingerprints, mut yielder) = (Vec::new(), Yielder::default());
-        for step in parts.iter().flat_map(|part| split_aligned(part, COPY_STEP_PAGES * PAGE_SIZE)) {
+        for step in parts.iter().flat_map(|part| split_aligned(part, STEP_PAGES * PAGE_SIZE)) {
             request.populate(fingerprints.len() * PAGE_SIZE + step.len())?;
             let pages = request.as_chunks_mut().0;
             let unused_pages = &mut pages[fingerprints.len()..];
@@ -104,9 +100,9 @@ impl Batch {
         Ok(fingerprints)
     }
 
-    /// Adds the staged pages of `step` to the batch, as far as `copies` has room for them.
-    pub fn copy_pages(&mut self, shard: &mut Shard, step: &Addresses, mut copies: &mut [Page]) {
-        let Some(filled_pages) = shard.prepare_publication(step) else { return };
+    /// Adds the staged pages of `step` to the batch, as far as `copies` has room for them. Returns whether it is full.
+    pub fn copy_pages(&mut self, shard: &mut Shard, step: &Addresses, mut copies: &mut [Page]) -> bool {
+        let Some(filled_pages) = shard.prepare_publication(step) else { return false };
         self.evicted_pages.extend(filled_pages);
         for address in iterate_pages(step) {
             if !copies.is_empty()
@@ -116,6 +112,7 @@ impl Batch {
                 self.addresses.push(address);
             }
         }
+        copies.is_empty()
     }
 
     /// Decodes every reference and compares it with the staged page. The request buffer is not needed.
@@ -124,7 +121,7 @@ impl Batch {
         shared: &Shared,
         segment_ids: &[SegmentId],
         references: &[PageReference],
-        max_worker_count: usize,
+        (workspaces, max_worker_count): (&Workspaces, usize),
     ) -> Validation {
         let has_mismatch = references.len() != self.addresses.len();
         let mut validation =
@@ -144,10 +141,15 @@ impl Batch {
         let worker_count = count_useful_workers(shared, order.len(), max_worker_count);
         let items = order.chunks(WORK_ITEM_PAGES).zip(results.chunks_mut(WORK_ITEM_PAGES));
         run_in_parallel(shared, worker_count, items, |items| {
-            let steps = items.flat_map(|(indexes, results)| {
-                indexes.chunks(COMPARE_STEP_PAGES).zip(results.chunks_mut(COMPARE_STEP_PAGES))
+            // A thread without buffers takes no item.
+            let _ = workspaces.use_workspace(|Workspace { pages, reader, .. }| {
+                let reader = reader
+                    .take()
+                    .map_or_else(PageReader::new, Ok)
+                    .map(|new_reader| reader.insert(new_reader))?;
+                self.compare_pages(shared, (&segments, references), (reader, pages), items);
+                Ok(())
             });
-            self.compare_pages(shared, &segments, references, steps);
         });
         for (index, result) in order.into_iter().zip(results) {
             match result {
@@ -166,27 +168,24 @@ impl Batch {
         validation
     }
 
-    /// Each of `steps` has indexes of the batch, and their results. A thread without buffers takes no step.
+    /// Each of `items` has indexes of the batch, and their results.
     fn compare_pages<'a>(
         &self,
         shared: &Shared,
-        segments: &[ResolvedSegment],
-        references: &[PageReference],
-        steps: impl Iterator<Item = (&'a [usize], &'a mut [Comparison])>,
+        (segments, references): (&[ResolvedSegment], &[PageReference]),
+        (reader, decoded_pages): (&mut PageReader, &mut [Page]),
+        items: &WorkQueue<impl Iterator<Item = (&'a [usize], &'a mut [Comparison])>>,
     ) {
-        let (Ok(mut reader), Ok(mut decoded_pages)) =
-            (PageReader::new(), MappedArray::<Page>::new(COMPARE_STEP_PAGES))
-        else {
-            return;
-        };
         let mut yielder = Yielder::default();
+        let steps = items
+            .flat_map(|(indexes, results)| indexes.chunks(STEP_PAGES).zip(results.chunks_mut(STEP_PAGES)));
         for (step, results) in steps {
-            let mut proofs = [None; COMPARE_STEP_PAGES];
+            let mut proofs = [None; STEP_PAGES];
             for ((index, decoded), proof) in step.iter().zip(&mut *decoded_pages).zip(&mut proofs) {
                 yielder.yield_if_due();
                 let PageReference { segment_index, page } = references[*index];
                 if let Some(Some((slot, segment))) = segments.get(usize::from(segment_index))
-                    && let Ok(bytes) = segment.read_page(&mut reader, page)
+                    && let Ok(bytes) = segment.read_page(reader, page)
                 {
                     decoded.copy_from_slice(bytes);
                     let checksum = shared.checksum_key.compute_checksum(decoded);
@@ -194,7 +193,7 @@ impl Batch {
                         Some(ValidatedPage { location: SegmentLocation { slot: *slot, page }, checksum });
                 }
             }
-            shared.run_step(&mut yielder, |state| {
+            items.run_step(shared, &mut yielder, |state| {
                 for (((&index, decoded), proof), result) in
                     step.iter().zip(&*decoded_pages).zip(proofs).zip(results)
                 {

@@ -1,30 +1,33 @@
 //! Encodes an isolated VM's batch into a segment without the service, in turns between the control thread's other work.
 //!
-//! A turn takes only as many pages as would fit if none of them compressed, so no page is encoded in vain.
+//! A turn stages as many pages as will probably fit. Each of its steps sets aside room for pages that do not compress,
+//! so the segment stays within its reservation, and no page is encoded in vain.
 
 use std::io;
 use std::sync::Arc;
 
-use coldpool_linux::mapping::MappedArray;
 use coldpool_linux::memfd::create_memfd;
 use coldpool_linux::private_descriptors::make_private;
 use coldpool_linux::sync::Mutex;
 use coldpool_linux::thread::Yielder;
-use coldpool_protocol::footprint::count_reservable_pages;
 use coldpool_protocol::{PageReference, WriteCredit, WrittenSegment};
 use coldpool_segment::{
-    Base, DomainId, DraftEncoder, GROUP_PAGES, MAX_SEGMENT_PAGES, PAGE_SIZE, Page, PageIndex, SegmentDraft,
-    SegmentFormat, SegmentWriter,
+    Base, DomainId, DraftEncoder, GROUP_PAGES, MAX_RECORD_SIZE, MAX_SEGMENT_PAGES, PAGE_SIZE, Page,
+    PageIndex, SegmentDraft, SegmentFormat, SegmentWriter,
 };
 
-use super::batch::{Batch, COPY_STEP_PAGES, PrepareError};
+use super::batch::Batch;
+use super::workspaces::{STEP_PAGES, Workspace, Workspaces};
 use crate::addresses::{Addresses, CHUNK_PAGES, split_aligned};
 use crate::runtime::parallel::run_in_parallel;
 use crate::runtime::shared::Shared;
+use crate::runtime::state::ClientState;
 use crate::store::segment_table::ValidatedSegment;
 
-/// What a page of the batch takes on the heap until the commit, and at most in unused indexes of the segment.
-pub const PAGE_METADATA_BYTES: usize = 160;
+/// The largest record, and what its page takes at most in the segment's tables and on the heap until the commit.
+pub const MAX_PAGE_BYTES: usize = MAX_RECORD_SIZE + 176;
+/// Bounds the time between two turns of the control thread. Each turn needs a scan of the process's descriptors.
+const MAX_TURN_PAGES_PER_THREAD: usize = 2048;
 /// Bounds the time for which validation and the commit keep the control thread from its other work.
 const MAX_PAGES_PER_THREAD: usize = 8192;
 
@@ -34,16 +37,15 @@ pub struct SegmentScope {
     pub bases: Vec<Arc<Base>>,
 }
 
-/// The buffers of one thread. They fit in a bulk worker's charge, or in what validation takes after them.
-struct Workspace {
-    encoder: DraftEncoder,
-    pages: MappedArray<Page>,
-}
-
-impl Workspace {
-    fn new(draft: &SegmentDraft) -> io::Result<Self> {
-        Ok(Self { encoder: draft.create_encoder()?, pages: MappedArray::new(COPY_STEP_PAGES)? })
-    }
+/// What the threads of a turn change, one at a time.
+struct Progress {
+    /// One for each page of the batch.
+    page_indexes: Vec<PageIndex>,
+    /// The records and metadata of the finished steps, and the worst case of those in progress.
+    used_bytes: usize,
+    /// The steps that may have staged pages for which there was no room.
+    unfinished_steps: Vec<Addresses>,
+    first_error: Option<io::Error>,
 }
 
 pub struct BatchWriter {
@@ -52,10 +54,7 @@ pub struct BatchWriter {
     /// The reserved memory.
     max_bytes: usize,
     worker_count: usize,
-    /// Those that no thread is using. Between two turns, there is at least one.
-    workspaces: Mutex<Vec<Workspace>>,
-    /// One for each page of the batch.
-    page_indexes: Vec<PageIndex>,
+    progress: Mutex<Progress>,
     pub is_room_reserved: bool,
 }
 
@@ -70,92 +69,103 @@ impl BatchWriter {
         let file = make_private(create_memfd("coldpool-segment")?.into()).into();
         let writer = SegmentWriter::new(file, SegmentFormat::Records);
         let draft = SegmentDraft::new(writer, credit.codec, scope.bases.clone(), may_deduplicate);
-        Ok(Self {
-            workspaces: Mutex::new(vec![Workspace::new(&draft)?]),
-            draft,
-            scope,
-            max_bytes,
-            worker_count,
+        // The file ends with a whole page.
+        let used_bytes = draft.get_table_bytes() + PAGE_SIZE;
+        let progress = Progress {
             page_indexes: Vec::new(),
-            is_room_reserved: credit.is_room_reserved,
-        })
+            used_bytes,
+            unfinished_steps: Vec::new(),
+            first_error: None,
+        };
+        let (progress, is_room_reserved) = (Mutex::new(progress), credit.is_room_reserved);
+        Ok(Self { draft, scope, max_bytes, worker_count, progress, is_room_reserved })
     }
 
     pub fn get_worker_count(&self) -> usize {
         self.worker_count
     }
 
-    /// The limit on the pages of the next turn. It is zero once the segment is full.
-    pub fn count_turn_pages(&self) -> usize {
-        let (thread_count, page_count) = (1 + self.worker_count, self.page_indexes.len());
-        let record_bytes: usize =
-            self.workspaces.lock().iter().map(|workspace| workspace.encoder.get_byte_count()).sum();
-        let used_bytes = match page_count {
-            0 => 0,
-            _ => record_bytes + self.draft.get_table_bytes() + page_count * PAGE_METADATA_BYTES,
-        };
+    /// The memory that a page of the batch has taken on average.
+    pub fn measure_page_bytes(&self) -> Option<usize> {
+        let progress = self.progress.lock();
+        progress.used_bytes.checked_div(progress.page_indexes.len())
+    }
+
+    /// The limit on the pages of the next turn, if they take `page_bytes` each. It is zero once the segment is full.
+    pub fn count_turn_pages(&self, page_bytes: Option<usize>, is_urgent: bool) -> usize {
+        let (thread_count, progress) = (1 + self.worker_count, self.progress.lock());
+        let (page_count, free_bytes) =
+            (progress.page_indexes.len(), self.max_bytes.saturating_sub(progress.used_bytes));
         // Ever smaller turns would not repay their start.
-        if used_bytes > self.max_bytes / 4 * 3 {
+        if free_bytes < MAX_PAGE_BYTES || page_count > 0 && free_bytes < self.max_bytes / 3 {
             return 0;
         }
-        let count = count_reservable_pages(self.max_bytes - used_bytes, PAGE_METADATA_BYTES)
-            .min((MAX_SEGMENT_PAGES - self.draft.get_index_count()) / GROUP_PAGES)
-            .min((thread_count * MAX_PAGES_PER_THREAD).saturating_sub(page_count))
-            .min(thread_count * CHUNK_PAGES);
+        let count = (free_bytes
+            / page_bytes.map_or(MAX_PAGE_BYTES, |bytes| MAX_PAGE_BYTES.min(bytes * 5 / 4)))
+        .min((MAX_SEGMENT_PAGES - self.draft.get_index_count()) / GROUP_PAGES)
+        .min((thread_count * MAX_PAGES_PER_THREAD).saturating_sub(page_count))
+        .min(thread_count * if is_urgent { CHUNK_PAGES } else { MAX_TURN_PAGES_PER_THREAD });
         // A whole chunk is staged with one call.
         if count >= CHUNK_PAGES { count - count % CHUNK_PAGES } else { count }
     }
 
-    /// Adds up to `max_count` staged pages of `parts`, each within one chunk, to `batch` and to the segment.
+    /// Adds up to `max_count` staged pages of `parts`, each within one chunk, to `batch` and to the segment. Returns the
+    /// ranges that may have pages for which the segment has no room.
     pub fn write_pages(
         &mut self,
-        shared: &Shared,
+        (shared, workspaces): (&Shared, &Workspaces),
         batch: &mut Batch,
         parts: &[Addresses],
         max_count: usize,
-    ) -> Result<(), PrepareError> {
-        // A scan after staging spares `check_references` one under the lock.
-        shared.check_direct_io()?;
-        let list_steps = || parts.iter().flat_map(|part| split_aligned(part, COPY_STEP_PAGES * PAGE_SIZE));
+    ) -> io::Result<Vec<Addresses>> {
+        let list_steps = || parts.iter().flat_map(|part| split_aligned(part, STEP_PAGES * PAGE_SIZE));
         let end_count = batch.get_page_count() + max_count;
-        self.page_indexes.resize(end_count, PageIndex(0));
-        let worker_count = self.worker_count.min(list_steps().count() / 4);
+        let worker_count =
+            if list_steps().nth(2 * self.worker_count).is_some() { self.worker_count } else { 0 };
         // A thread takes its step under the core's lock, so that the batch lists its pages in ascending order.
-        let (cursor, first_error) = (Mutex::new((list_steps(), &mut *batch)), Mutex::new(None));
-        let page_indexes = Mutex::new(&mut self.page_indexes);
-        run_in_parallel(shared, worker_count, list_steps(), |turns| {
-            let spare_workspace = self.workspaces.lock().pop();
-            let Some(mut workspace) = spare_workspace.or_else(|| Workspace::new(&self.draft).ok()) else {
-                return;
-            };
-            let (Workspace { encoder, pages }, mut yielder) = (&mut workspace, Yielder::default());
-            for _ in turns {
-                let positions = shared.run_step(&mut yielder, |state| {
-                    let (steps, batch) = &mut *cursor.lock();
-                    let (step, start) = (steps.next().expect("each item has a step"), batch.get_page_count());
-                    let capacity = COPY_STEP_PAGES.min(end_count - start);
-                    batch.copy_pages(&mut state.shards[&step], &step, &mut pages[..capacity]);
-                    start..batch.get_page_count()
-                });
-                let indexes = &mut [PageIndex(0); COPY_STEP_PAGES][..positions.len()];
-                if let Err(error) = self.draft.append_pages(encoder, &pages[..indexes.len()], indexes) {
-                    *first_error.lock() = Some(error);
-                    break;
-                }
-                page_indexes.lock()[positions].copy_from_slice(indexes);
+        let cursor = Mutex::new((list_steps(), batch));
+        let copy_step = |state: &mut ClientState, pages: &mut [Page]| {
+            let ((steps, batch), progress) = (&mut *cursor.lock(), &mut *self.progress.lock());
+            let (step, start) = (steps.next().expect("each item has a step"), batch.get_page_count());
+            let max_count = (step.len() / PAGE_SIZE).min(end_count - start);
+            let count = max_count.min(self.max_bytes.saturating_sub(progress.used_bytes) / MAX_PAGE_BYTES);
+            if batch.copy_pages(&mut state.shards[&step], &step, &mut pages[..count]) && count < max_count {
+                progress.unfinished_steps.push(step);
             }
-            self.workspaces.lock().push(workspace);
+            progress.used_bytes += (batch.get_page_count() - start) * MAX_PAGE_BYTES;
+            progress.page_indexes.resize(batch.get_page_count(), PageIndex(0));
+            start..batch.get_page_count()
+        };
+        run_in_parallel(shared, worker_count, list_steps(), |items| {
+            let result = workspaces.use_workspace(|Workspace { pages, encoder, .. }| {
+                let encoder =
+                    encoder.take().map_or_else(DraftEncoder::new, Ok).map(|new| encoder.insert(new))?;
+                let mut yielder = Yielder::default();
+                for _ in items {
+                    let positions = items.run_step(shared, &mut yielder, |state| copy_step(state, pages));
+                    let indexes = &mut [PageIndex(0); STEP_PAGES][..positions.len()];
+                    let record_bytes = self.draft.append_pages(encoder, &pages[..indexes.len()], indexes)?;
+                    let progress = &mut *self.progress.lock();
+                    progress.used_bytes -= indexes.len() * MAX_RECORD_SIZE - record_bytes;
+                    progress.page_indexes[positions].copy_from_slice(indexes);
+                }
+                Ok(())
+            });
+            if let Err(error) = result {
+                self.progress.lock().first_error = Some(error);
+            }
         });
-        drop(cursor);
-        self.page_indexes.truncate(batch.get_page_count());
-        first_error.into_inner().map_or(Ok(()), |error| Err(error.into()))
+        let progress = self.progress.get_mut();
+        progress.first_error.take().map_or(Ok(std::mem::take(&mut progress.unfinished_steps)), Err)
     }
 
     /// Returns the segment, what the service is told about it, and one reference for each page of the batch.
-    pub fn seal(self) -> Result<(ValidatedSegment, WrittenSegment, Vec<PageReference>), PrepareError> {
+    pub fn seal(
+        self,
+        workspaces: &mut Workspaces,
+    ) -> io::Result<(ValidatedSegment, WrittenSegment, Vec<PageReference>)> {
         let (SegmentScope { domain_id, bases }, page_count) = (self.scope, self.draft.get_record_count());
-        let encoders = self.workspaces.into_inner().into_iter().map(|workspace| workspace.encoder);
-        let file = self.draft.seal(encoders, domain_id)?;
+        let file = self.draft.seal(workspaces.iterate_encoders(), domain_id)?;
         let find_base = |id| bases.iter().find(|base| base.get_id() == id).cloned();
         let segment =
             ValidatedSegment::validate(file.into(), domain_id, find_base).map_err(io::Error::other)?;
@@ -168,7 +178,12 @@ impl BatchWriter {
             index_count: header.get_index_count(),
             bases: base_ids.into_iter().zip(coldpool_segment::read_base_savings(&segment, header)?).collect(),
         };
-        let references = self.page_indexes.into_iter().map(|page| PageReference { segment_index: 0, page });
+        let references = self
+            .progress
+            .into_inner()
+            .page_indexes
+            .into_iter()
+            .map(|page| PageReference { segment_index: 0, page });
         Ok((segment, description, references.collect()))
     }
 }

@@ -276,8 +276,16 @@ impl EvictionJob {
     /// since, it would be evicted and counted twice.
     pub fn requeue(&mut self, parts: &[Addresses], mut evicted_pages: Vec<usize>) {
         evicted_pages.sort_unstable();
-        let ranges = parts.iter().flat_map(|part| subtract_pages(part, &evicted_pages));
-        self.ranges = ranges.chain(self.ranges.drain(..)).collect();
+        let ranges: Vec<_> = parts.iter().flat_map(|part| subtract_pages(part, &evicted_pages)).collect();
+        ranges.into_iter().rev().for_each(|range| self.ranges.push_front(range));
+    }
+
+    /// Like [`Self::requeue`], for staged `parts`. Pages found cold stay staged, since that is their proof.
+    pub fn return_parts(&mut self, shared: &Shared, parts: &[Addresses], evicted_pages: Vec<usize>) {
+        if !self.origin.takes_staged_only() {
+            unstage_parts(shared, parts);
+        }
+        self.requeue(parts, evicted_pages);
     }
 
     /// Spilled pages pass through RAM on their way to the pool, so an explicit eviction that ended without them
@@ -386,6 +394,14 @@ impl EvictionJob {
         states
             .filter(move |(_, state)| state.is_probed() || takes_resident && state.can_stage())
             .map(|(address, _)| address)
+    }
+}
+
+pub fn unstage_parts(shared: &Shared, parts: &[Addresses]) {
+    for part in parts {
+        let mut state = shared.lock();
+        let _ = state.shards[part].unstage_range(part);
+        state.unlock_fair();
     }
 }
 

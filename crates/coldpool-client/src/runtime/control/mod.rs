@@ -24,6 +24,7 @@ mod settings;
 mod spill_supply;
 mod unpooled_admission;
 mod unpooled_requests;
+mod workspaces;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

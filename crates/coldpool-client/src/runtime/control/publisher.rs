@@ -19,7 +19,7 @@ use coldpool_segment::{Fingerprint, PAGE_SIZE, SegmentId, get_max_segment_size};
 use super::batch::{Batch, MAX_VALIDATION_WORKERS, PrepareError};
 use super::batch_writer::BatchWriter;
 use super::connection::Connection;
-use super::eviction_job::{EvictionJob, JobOrigin};
+use super::eviction_job::{EvictionJob, JobOrigin, unstage_parts};
 use super::request_cache::{RequestCache, count_credit_pages};
 use crate::addresses::Addresses;
 use crate::runtime::shared::Shared;
@@ -97,6 +97,8 @@ pub struct Publisher {
     exchange: Exchange,
     pub request_cache: RequestCache,
     next_ticket: u64,
+    /// What a page has taken in the latest segment that the client wrote.
+    page_bytes: Option<usize>,
     retry_count: usize,
     retry_time: Option<Instant>,
     /// Since when the front job has waited for a connection or a credit.
@@ -262,6 +264,9 @@ impl Publisher {
             shared.lock().core.account.allowance.expect_segment(0);
         }
         self.request_cache.trim_buffer(shared, !self.jobs.is_empty());
+        if !matches!(self.exchange, Exchange::Writing { .. }) {
+            self.request_cache.trim_workspaces(shared, !self.jobs.is_empty());
+        }
     }
 
     fn request_credit(&mut self, shared: &Shared, connection: &mut Connection, page_count: usize) {
@@ -474,7 +479,9 @@ impl Publisher {
             is_room_reserved,
             worker_count,
         } = delivery;
-        let validation = batch.validate(shared, &segments, &references, worker_count);
+        let validation =
+            batch.validate(shared, &segments, &references, (&self.request_cache.workspaces, worker_count));
+        self.request_cache.trim_workspaces(shared, true);
         let job = self.jobs.front().expect("the job of a delivery is still at the front");
         let progress = job.get_progress();
         let _step = progress.lock_step();
@@ -548,7 +555,7 @@ impl Publisher {
         self.request_cache.free_buffer(shared);
     }
 
-    /// Returns the batch's pages to the front job. Pages found cold stay staged, since that is their proof.
+    /// Returns the batch's pages to the front job.
     fn abort_batch(&mut self, shared: &Shared) {
         let batch = match &mut self.exchange {
             Exchange::AwaitingAnswer { batch, .. } => batch.take(),
@@ -560,10 +567,7 @@ impl Publisher {
     fn return_batch(&mut self, shared: &Shared, SentBatch { mut batch, parts, .. }: SentBatch) {
         if let Some(job) = self.jobs.front_mut() {
             batch.commit(shared, &[]);
-            if !job.origin.takes_staged_only() {
-                unstage_parts(shared, &parts);
-            }
-            job.requeue(&parts, batch.evicted_pages);
+            job.return_parts(shared, &parts, batch.evicted_pages);
         }
     }
 
@@ -597,12 +601,4 @@ fn should_end_idle_job(shared: &Shared, stall_duration: Duration) -> bool {
 fn is_restoring(shared: &Shared) -> bool {
     let shards = &shared.lock().shards;
     shards.get_registered_ranges().iter().any(|range| shards.is_protected(range.start))
-}
-
-fn unstage_parts(shared: &Shared, parts: &[Addresses]) {
-    for part in parts {
-        let mut state = shared.lock();
-        let _ = state.shards[part].unstage_range(part);
-        state.unlock_fair();
-    }
 }

@@ -12,7 +12,8 @@ use coldpool_segment::{PAGE_SIZE, get_max_segment_size};
 use rustix::process::{Resource, getrlimit};
 
 use super::batch::MAX_VALIDATION_WORKERS;
-use super::batch_writer::PAGE_METADATA_BYTES;
+use super::batch_writer::MAX_PAGE_BYTES;
+use super::workspaces::Workspaces;
 use crate::allowance::{Purpose, Reservation};
 use crate::core::Account;
 use crate::runtime::parallel::count_useful_workers;
@@ -29,6 +30,7 @@ pub struct RequestCache {
     segment_reservation: Reservation,
     /// The last credit needed a segment reservation, so the host is short of memory.
     needs_reservation: bool,
+    pub workspaces: Workspaces,
 }
 
 impl RequestCache {
@@ -129,6 +131,12 @@ impl RequestCache {
         self.needs_reservation || shared.lock().core.is_under_pressure()
     }
 
+    /// Frees the workspaces that no bulk worker pays for. No segment may be in progress.
+    pub fn trim_workspaces(&mut self, shared: &Shared, has_job: bool) {
+        let worker_count = shared.lock().workers.get_count(WorkerKind::Bulk);
+        self.workspaces.trim_to_workers(if has_job { worker_count } else { 0 });
+    }
+
     /// Frees the spare buffer if no job is left for it or memory is short.
     pub fn trim_buffer(&mut self, shared: &Shared, has_job: bool) {
         if !has_job || self.is_memory_short(shared) {
@@ -154,7 +162,7 @@ pub fn plan_segment(shared: &Shared, credit: &WriteCredit, page_count: usize) ->
     let worker_count = count_useful_workers(shared, page_count, credit.thread_count.saturating_sub(1));
     let footprint = shared.lock().core.account.get_footprint();
     let file_limit = getrlimit(Resource::Fsize).current.and_then(|limit| usize::try_from(limit).ok());
-    let bytes = (get_max_segment_size(page_count + 1) + page_count * 2 * PAGE_METADATA_BYTES + PAGE_SIZE)
+    let bytes = ((page_count + 2) * MAX_PAGE_BYTES)
         .min(footprint.get_buffer_limit() - worker_count * WorkerKind::Bulk.get_bytes())
         .min(get_segment_limit(footprint.region_bytes))
         .min(credit.max_segment_bytes)

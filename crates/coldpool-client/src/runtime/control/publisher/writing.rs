@@ -52,7 +52,7 @@ impl Publisher {
                 self.eviction_blocker = Some(PrepareError::from(error).to_string());
                 CreditError::Blocked
             })?;
-        if writer.count_turn_pages() == 0 {
+        if writer.count_turn_pages(None, true) == 0 {
             return Err(CreditError::NoMemory);
         }
         let batch =
@@ -86,21 +86,34 @@ impl Publisher {
         let progress = job.get_progress();
         let _step = progress.lock_step();
         let (page_count, filled_count) = (batch.get_page_count(), batch.evicted_pages.len());
-        let evictable_count = shared.lock().core.account.count_evictable_pages().saturating_sub(page_count);
-        let max_count = writer.count_turn_pages().min(evictable_count);
-        let new_parts = job.stage_pages(shared, max_count);
-        let result = writer.write_pages(shared, batch, &new_parts, max_count);
+        let state = shared.lock();
+        let evictable_count = state.core.account.count_evictable_pages().saturating_sub(page_count);
+        let max_count =
+            writer.count_turn_pages(self.page_bytes, state.core.get_shortfall() > 0).min(evictable_count);
+        drop(state);
+        let first_part = parts.len();
+        parts.extend(job.stage_pages(shared, max_count));
+        // A scan after staging spares `check_references` one under the lock.
+        if !job.origin.takes_staged_only() {
+            shared.check_direct_io()?;
+        }
+        let workspaces = &self.request_cache.workspaces;
+        let result = writer.write_pages((shared, workspaces), batch, &parts[first_part..], max_count);
         self.next_ticket += (batch.get_page_count() - page_count) as u64;
+        self.page_bytes = writer.measure_page_bytes().or(self.page_bytes);
         job.record_evicted_pages(&batch.evicted_pages[filled_count..]);
-        parts.extend(new_parts);
+        let unfinished_steps = result?;
+        if !unfinished_steps.is_empty() {
+            job.return_parts(shared, &unfinished_steps, batch.evicted_pages.clone());
+        }
         // Only the commit frees memory for the faults that wait.
-        let is_due = max_count == evictable_count
+        Ok(!unfinished_steps.is_empty()
+            || max_count == evictable_count
             || job.count_remaining_pages() == 0
             || job.has_expired()
-            || writer.count_turn_pages() == 0
+            || writer.count_turn_pages(self.page_bytes, false) == 0
             || batch.evicted_pages.len() >= MAX_FILLED_PAGES
-            || shared.lock().core.waiters.is_waiting();
-        result.map(|()| is_due)
+            || shared.lock().core.waiters.is_waiting())
     }
 
     fn finish_segment(&mut self, shared: &Shared, connection: &mut Connection) -> Result<(), PrepareError> {
@@ -110,18 +123,19 @@ impl Publisher {
             return Ok(());
         };
         if sent.batch.get_page_count() == 0 {
-            self.request_cache.release_segment(shared);
+            self.free_unfinished_segment(shared);
             return Ok(());
         }
         let (is_room_reserved, worker_count) = (writer.is_room_reserved, writer.get_worker_count());
-        let (segment, description, references) = match writer.seal() {
+        let (segment, description, references) = match writer.seal(&mut self.request_cache.workspaces) {
             Ok(sealed) => sealed,
             Err(error) => {
-                self.request_cache.release_segment(shared);
+                self.free_unfinished_segment(shared);
                 self.return_batch(shared, sent);
-                return Err(error);
+                return Err(error.into());
             }
         };
+        self.request_cache.trim_workspaces(shared, true);
         let segments = vec![description.id];
         let is_accepted = self.request_cache.accept_owned_segment(shared, segment);
         self.request_cache.release_segment(shared);
@@ -136,12 +150,18 @@ impl Publisher {
         Ok(())
     }
 
+    /// Its encoders can serve no other segment.
+    fn free_unfinished_segment(&mut self, shared: &Shared) {
+        self.request_cache.trim_workspaces(shared, false);
+        self.request_cache.release_segment(shared);
+    }
+
     /// Closes the segment that is being written, if any, and returns its batch.
     pub(super) fn abandon_segment(&mut self, shared: &Shared) -> Option<SentBatch> {
         match std::mem::replace(&mut self.exchange, Exchange::HoldingCredit) {
             Exchange::Writing { batch, writer } => {
                 drop(writer);
-                self.request_cache.release_segment(shared);
+                self.free_unfinished_segment(shared);
                 Some(batch)
             }
             exchange => {
