@@ -15,6 +15,7 @@ pub mod kernel;
 pub mod kvm;
 pub mod mapping;
 pub mod memfd;
+pub mod memfd_writer;
 pub mod memory_errors;
 pub mod memory_map;
 pub mod memory_policy;

@@ -5,12 +5,13 @@ use std::io;
 use std::ops::Deref;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
+use std::sync::LazyLock;
 
 use rustix::fs::{MemfdFlags, Mode, OFlags, SealFlags};
 use rustix::io::Errno;
-use rustix::mm::{MapFlags, ProtFlags};
+use rustix::mm::{Advice, MapFlags, ProtFlags};
 
-use crate::mapping::MappedRange;
+use crate::mapping::{MappedRange, Mapping, advise};
 
 const REQUIRED_SEALS: SealFlags =
     SealFlags::WRITE.union(SealFlags::SHRINK).union(SealFlags::GROW).union(SealFlags::SEAL);
@@ -36,6 +37,22 @@ pub fn create_memfd(name: &str) -> io::Result<File> {
 /// Each read would otherwise write the inode, which all holders share. Only the file's owner is permitted to.
 fn disable_access_times(file: &impl AsFd) {
     let _ = rustix::fs::fcntl_setfl(file, OFlags::NOATIME);
+}
+
+pub fn get_inode_number(file: impl AsFd) -> io::Result<u64> {
+    Ok(rustix::fs::fstat(file)?.st_ino)
+}
+
+/// Call it after writing to a memfd that another thread will seal. The kernel batches new pages per core, and their
+/// references would make the seal wait for a kernel thread on each of those cores.
+pub fn flush_page_batch() {
+    /// Never touched, so the advice finds no page and needs no TLB flush.
+    static EMPTY_MAPPING: LazyLock<Option<Mapping>> =
+        LazyLock::new(|| Mapping::new(rustix::param::page_size()).ok());
+    if let Some(mapping) = &*EMPTY_MAPPING {
+        // SAFETY: the advice does not change the content of memory.
+        let _ = unsafe { advise(mapping.get_addresses(), Advice::LinuxCold) };
+    }
 }
 
 /// A memfd whose size and content can no longer change.

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use coldpool_linux::memfd::SealedFile;
+use coldpool_linux::memfd_writer::MemfdWriter;
 
 use crate::{
     Appender, Base, BaseProposer, DomainId, FastCodec, FastEncoder, Fingerprint, GROUP_PAGES, HEADER_SIZE,
@@ -19,7 +20,7 @@ struct Indexes {
 }
 
 pub struct SegmentDraft {
-    writer: SegmentWriter,
+    writer: SegmentWriter<MemfdWriter>,
     codec: FastCodec,
     bases: Vec<Arc<Base>>,
     may_deduplicate: bool,
@@ -48,15 +49,11 @@ impl DraftEncoder {
 }
 
 impl SegmentDraft {
-    /// `writer` is empty, and has [`SegmentFormat::Records`]. Without `may_deduplicate`, no record depends on a
+    /// Without `may_deduplicate`, no record depends on a
     /// fingerprint or on `bases`.
-    pub fn new(
-        writer: SegmentWriter,
-        codec: FastCodec,
-        bases: Vec<Arc<Base>>,
-        may_deduplicate: bool,
-    ) -> Self {
+    pub fn new(file: MemfdWriter, codec: FastCodec, bases: Vec<Arc<Base>>, may_deduplicate: bool) -> Self {
         let bases = if may_deduplicate { bases } else { Vec::new() };
+        let writer = SegmentWriter::new(file, SegmentFormat::Records);
         Self { writer, codec, bases, may_deduplicate, indexes: Mutex::default() }
     }
 

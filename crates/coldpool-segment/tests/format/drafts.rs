@@ -4,9 +4,10 @@ use std::collections::HashSet;
 use std::os::unix::fs::FileExt;
 
 use coldpool_linux::memfd::create_memfd;
+use coldpool_linux::memfd_writer::MemfdWriter;
 use coldpool_segment::{
-    DraftEncoder, FastCodec, PAGE_SIZE, Page, PageIndex, PageReader, RecordKind, SegmentDraft, SegmentFormat,
-    SegmentId, SegmentWriter, read_base_savings,
+    DraftEncoder, FastCodec, PAGE_SIZE, Page, PageIndex, PageReader, RecordKind, SegmentDraft, SegmentId,
+    read_base_savings,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -38,7 +39,8 @@ fn write_segment(draft: SegmentDraft, steps: &[(usize, Vec<Page>)]) -> (SegmentI
 }
 
 fn create_draft(codec: FastCodec, may_deduplicate: bool) -> SegmentDraft {
-    let writer = SegmentWriter::new(create_memfd("draft").unwrap(), SegmentFormat::Records);
+    // Large segments continue beyond the mapping.
+    let writer = MemfdWriter::new(create_memfd("draft").unwrap(), 64 << 10).unwrap();
     SegmentDraft::new(writer, codec, make_bases().into(), may_deduplicate)
 }
 

@@ -6,14 +6,15 @@
 use std::io;
 use std::sync::Arc;
 
-use coldpool_linux::memfd::create_memfd;
+use coldpool_linux::memfd::{create_memfd, flush_page_batch};
+use coldpool_linux::memfd_writer::MemfdWriter;
 use coldpool_linux::private_descriptors::make_private;
 use coldpool_linux::sync::Mutex;
 use coldpool_linux::thread::Yielder;
 use coldpool_protocol::{PageReference, WriteCredit, WrittenSegment};
 use coldpool_segment::{
     Base, DomainId, DraftEncoder, GROUP_PAGES, MAX_RECORD_SIZE, MAX_SEGMENT_PAGES, PAGE_SIZE, Page,
-    PageIndex, SegmentDraft, SegmentFormat, SegmentWriter,
+    PageIndex, SegmentDraft,
 };
 
 use super::batch::Batch;
@@ -67,7 +68,7 @@ impl BatchWriter {
         may_deduplicate: bool,
     ) -> io::Result<Self> {
         let file = make_private(create_memfd("coldpool-segment")?.into()).into();
-        let writer = SegmentWriter::new(file, SegmentFormat::Records);
+        let writer = MemfdWriter::new(file, if worker_count > 0 { max_bytes } else { 0 })?;
         let draft = SegmentDraft::new(writer, credit.codec, scope.bases.clone(), may_deduplicate);
         // The file ends with a whole page.
         let used_bytes = draft.get_table_bytes() + PAGE_SIZE;
@@ -151,6 +152,9 @@ impl BatchWriter {
                 }
                 Ok(())
             });
+            if worker_count > 0 {
+                flush_page_batch();
+            }
             if let Err(error) = result {
                 self.progress.lock().first_error = Some(error);
             }

@@ -719,8 +719,9 @@ impl Budget {
             let limit_bytes = segment_bytes + self.get_segment_headroom(domain, &planner);
             let would_fit = planner.pool.get_total(Total::Guests) / 5 * 2 <= limit_bytes;
             let [lz4_eighths, zstd_eighths] = if would_fit { [5, 7] } else { [1, 3] };
-            let has_room =
-                planner.get_available_bytes() >= planner.get_capacity() / 16 && !self.is_short_of_memory();
+            // LZ4 frees memory fastest, so a claim for growth or a few spilled pages are no reason against it.
+            let has_room = planner.get_available_bytes()
+                >= planner.get_capacity() / 16 + planner.pool.get_total(Total::Spilled);
             match segment_bytes / (limit_bytes / 8).max(1) {
                 eighths if eighths < lz4_eighths && has_room => FastCodec::Lz4,
                 eighths if eighths < zstd_eighths => FastCodec::Zstd,
