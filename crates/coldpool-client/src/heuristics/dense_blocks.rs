@@ -12,7 +12,9 @@ use crate::addresses::{Addresses, RUN_PAGES, intersect};
 const BLOCK_SIZE: usize = RUN_PAGES * PAGE_SIZE;
 const MAX_SAMPLE_COUNT: usize = 32;
 /// While blocks are filled, one in so many is a sample. Otherwise all are.
-const SAMPLE_INTERVAL: usize = 24;
+const SAMPLE_INTERVAL: usize = 16;
+/// Any other block is neither a sample nor filled. Filling what is never sampled could go on after it has ceased to pay.
+const MIN_ABSENT_PAGES: usize = RUN_PAGES / 4;
 /// The latest samples have had little time, so their final use is higher.
 const MIN_USED_PERCENT: usize = 45;
 
@@ -57,10 +59,10 @@ impl DenseBlocks {
             sample.later_run_count += usize::from(begins_run);
         } else {
             let absent_count = count_absent_pages(&block);
-            let may_sample = 4 * absent_count >= 3 * RUN_PAGES;
-            self.unsampled_count += usize::from(may_sample);
-            is_filled = self.is_dense() && !(may_sample && self.unsampled_count >= SAMPLE_INTERVAL);
-            if may_sample && !is_filled {
+            let is_eligible = absent_count >= MIN_ABSENT_PAGES;
+            self.unsampled_count += usize::from(is_eligible);
+            is_filled = is_eligible && self.unsampled_count < SAMPLE_INTERVAL && self.is_dense();
+            if is_eligible && !is_filled {
                 self.unsampled_count = 0;
                 if self.samples.len() == MAX_SAMPLE_COUNT {
                     self.samples.pop_front();

@@ -219,6 +219,18 @@ fn blocks_are_filled_only_if_the_guest_uses_most_of_them() {
 }
 
 #[test]
+fn scattered_refaults_among_resident_pages_end_the_filling_of_blocks() {
+    let mut vm = Vm::new(Access::Read);
+    vm.touch_pages((0..PAGE_COUNT / 4).map(|index| index / 256 * 256 + index * 77 % 256));
+    assert!(vm.fault_count < PAGE_COUNT / 16, "{} faults", vm.fault_count);
+    let cold_pages = PAGE_COUNT / 2..PAGE_COUNT;
+    vm.set_residency(cold_pages.clone().filter(|index| index % 2 == 1).map(|index| index * PAGE_SIZE), true);
+    vm.restored_count = 0;
+    vm.touch_pages((0..2000).map(|index| cold_pages.start + 2 * index * 1021 % cold_pages.len()));
+    assert!(vm.restored_count < 8000, "{} pages", vm.restored_count);
+}
+
+#[test]
 fn each_of_many_interleaved_writers_gets_its_own_window() {
     let mut vm = Vm::new(Access::Write);
     vm.touch_pages((0..2048).flat_map(|offset| (0..32).map(move |writer| writer * 2048 + offset)));
