@@ -18,6 +18,8 @@ use crate::guest_host::{Pool, Vms, list_child_pids};
 /// What the service reports of one VM.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct StatusSample {
+    pub resident_bytes: usize,
+    pub fast_bytes: usize,
     pub evicted_bytes: usize,
     pub spilled_bytes: usize,
     pub stall_microseconds: u64,
@@ -26,8 +28,10 @@ pub struct StatusSample {
 }
 
 impl From<&Usage> for StatusSample {
-    fn from(Usage { statistics, extended_statistics, .. }: &Usage) -> Self {
+    fn from(Usage { statistics, extended_statistics, fast_bytes, .. }: &Usage) -> Self {
         Self {
+            resident_bytes: statistics.resident_bytes,
+            fast_bytes: *fast_bytes,
             evicted_bytes: statistics.evicted_bytes,
             spilled_bytes: statistics.spilled_bytes,
             stall_microseconds: extended_statistics.stall_microseconds,

@@ -69,6 +69,7 @@ impl<'a> Comparison<'a> {
         let groups = self.list_groups();
         let tables = vec![
             groups.iter().map(|group| self.summarize_saving(group)).collect(),
+            groups.iter().map(|group| self.summarize_memory(group)).collect(),
             groups.iter().map(|group| self.summarize_stall(group)).collect(),
             vec![[self.summarize_host(&groups[0]), record! { "Steal, %" => steal_percent }].concat()],
             (0..self.guests.len()).map(|index| self.summarize_vm(index)).collect(),
@@ -170,6 +171,36 @@ impl<'a> Comparison<'a> {
             "Evicted / oracle, mean" => evictions.mean,
             "By status, p95" => reported_evictions.at_peak,
             "By status, mean" => reported_evictions.mean,
+        }
+    }
+
+    /// Divides the group's mean memory, beyond that of a guest's process without its pages, by what it holds.
+    fn summarize_memory(&self, group: &Group) -> Record {
+        let guest_bytes = self.get_guest_bytes(group);
+        let vms = Group { name: String::new(), vm_indexes: group.vm_indexes.clone(), is_host: false };
+        let get_status_bytes = |get_value| compute_mean(&self.sum_status(group, get_value));
+        let get_added_bytes = |group, get_bytes| -compute_mean(&self.compute_reduction(group, get_bytes));
+        let get_oracle_bytes = |get_value| compute_mean(&self.sum_oracle(group, get_value));
+        let (resident_bytes, fast_bytes) =
+            (get_status_bytes(|status| status.resident_bytes), get_status_bytes(|status| status.fast_bytes));
+        let [host_bytes, vm_bytes] =
+            [group, &vms].map(|group| get_added_bytes(group, |usage| usage.anonymous_bytes));
+        let file_bytes = get_added_bytes(group, |usage| usage.file_bytes);
+        let cold_bytes = get_oracle_bytes(|sample| sample.evicted_page_count * PAGE_SIZE as u64);
+        let stored_bytes = cold_bytes - get_oracle_bytes(|sample| sample.saved_bytes);
+        let convert_to_percent = |bytes: f64| 100.0 * bytes / guest_bytes;
+        record! {
+            "VMs" => group.name,
+            "Pages in RAM, %" => convert_to_percent(resident_bytes),
+            "Fast tier" => convert_to_percent(fast_bytes),
+            "Other files" => convert_to_percent(file_bytes - fast_bytes),
+            "Clients" => convert_to_percent(guest_bytes + vm_bytes - resident_bytes),
+            "Page tables" => convert_to_percent(get_added_bytes(group, |usage| usage.page_table_bytes)),
+            "Service, exit helpers" => convert_to_percent(host_bytes - vm_bytes),
+            "Ratio" => (guest_bytes - resident_bytes) / file_bytes,
+            "Oracle: in RAM" => convert_to_percent(guest_bytes - cold_bytes),
+            "Stored" => convert_to_percent(stored_bytes),
+            "Its ratio" => cold_bytes / stored_bytes,
         }
     }
 
