@@ -16,6 +16,9 @@ const MIN_LONG_PROBE_THRESHOLDS: u32 = 4;
 /// delay its later pages.
 const MIN_EARLY_RETURN_THRESHOLDS: u32 = 6;
 
+/// A stored copy of a page in RAM is worth its memory for this many thresholds.
+const MAX_COPY_THRESHOLDS: u16 = 2;
+
 /// A level, which counts how often in a row staging the page has not paid off, and the tick at which the page was last
 /// staged or mapped. Zeroed memory is a valid history.
 #[derive(Clone, Copy)]
@@ -93,6 +96,12 @@ impl Periods {
     /// The ticks until a resident page should be staged again.
     pub fn count_backoff_ticks(&self, history: PageHistory, tick: Tick) -> u16 {
         self.backoff_ticks[usize::from(history.get_level())].saturating_sub(history.get_age(tick))
+    }
+
+    /// Whether a resident page is staged again so long after its return that its stored copy only costs memory.
+    pub fn is_copy_expired(&self, history: PageHistory, tick: Tick) -> bool {
+        let resident_ticks = self.backoff_ticks[usize::from(history.get_level())].max(history.get_age(tick));
+        resident_ticks >= MAX_COPY_THRESHOLDS * TICKS_PER_THRESHOLD
     }
 
     pub fn is_early_return(&self, history: PageHistory, tick: Tick) -> bool {

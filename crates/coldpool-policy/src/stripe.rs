@@ -152,6 +152,11 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         self.request_visit(index, now);
     }
 
+    /// Whether the stored copy of the resident page at `page_index` should be dropped.
+    pub fn is_copy_expired(&self, page_index: usize, now: Duration) -> bool {
+        self.periods.is_copy_expired(self.get_history(0, page_index), self.periods.get_tick(now))
+    }
+
     /// Ends the eviction that [`crate::Action::Evict`] began. `incompressible_count` pages stay staged because
     /// storing them would save nothing. Any others that remain are probed again.
     pub fn finish_eviction(&mut self, index: usize, incompressible_count: usize, now: Duration) {

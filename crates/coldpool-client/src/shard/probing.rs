@@ -9,6 +9,7 @@ use super::region::Region;
 use super::region_policy::read_policy_clock;
 use super::state::Shard;
 use crate::addresses::{Addresses, CHUNK_PAGES, CHUNK_SIZE, get_chunk_start, intersect};
+use crate::page_state::PageState;
 
 /// A chunk with this many pages that the guest has never written, or has discarded, does not become a huge page.
 const MAX_COLLAPSE_HOLE_COUNT: usize = CHUNK_PAGES / 8;
@@ -131,6 +132,17 @@ impl Shard {
         let page_count = if is_incompressible { region.get_chunk(address).counts.staged } else { 0 };
         let index = region.policy.get_chunk_index(address);
         region.policy.finish_eviction(index, page_count, read_policy_clock());
+    }
+
+    /// Drops the stored copies of those resident pages of `chunk` that the policy will not stage soon.
+    pub fn drop_expired_copies(&mut self, chunk: &Addresses) {
+        let (now, region) = (read_policy_clock(), self.table.expect_region_mut(chunk.start));
+        let expired_pages: Vec<_> = (region.iterate_states(chunk))
+            .filter(|(_, state)| matches!(state, PageState::Kept(_)))
+            .map(|(address, _)| address)
+            .filter(|address| region.policy.is_copy_expired(region.policy.get_page_index(*address), now))
+            .collect();
+        expired_pages.into_iter().for_each(|address| _ = self.drop_stored_copy(address));
     }
 
     /// Gives `threshold` to the first region that has another, and returns its addresses. [`Self::reset_chunk`] must

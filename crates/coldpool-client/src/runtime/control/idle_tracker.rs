@@ -10,7 +10,7 @@ use crate::addresses::{Addresses, CHUNK_SIZE, split_aligned};
 use crate::runtime::restorer::restore_huge_page;
 use crate::runtime::shared::Shared;
 use crate::runtime::state::ClientState;
-use crate::shard::{Shard, VisitResult, read_policy_clock};
+use crate::shard::{ChunkFilter, Shard, VisitResult, read_policy_clock};
 
 /// Bounds the time for which visits keep the control thread from its other work.
 const MAX_TURN_DURATION: Duration = Duration::from_millis(5);
@@ -20,8 +20,8 @@ pub struct IdleTracker {
     last_tick: Instant,
     /// Set while chunks are due, and wait for the policy's pace or for the next turn.
     next_turn: Option<Instant>,
-    /// When the vCPUs were last counted.
-    count_time: Option<Instant>,
+    /// When the vCPUs were last counted, and expired copies dropped.
+    review_time: Option<Instant>,
     /// The part of the faults' waits for readahead that the budget has been charged.
     charged_wait_duration: Duration,
     /// Chunks whose staged pages are cold, and that no job has yet.
@@ -43,7 +43,7 @@ impl IdleTracker {
             budget: StallBudget::new(objective, read_policy_clock()),
             last_tick: Instant::now(),
             next_turn: None,
-            count_time: None,
+            review_time: None,
             charged_wait_duration: get_wait_duration(&state),
             cold_chunks: Vec::new(),
             cold_page_count: 0,
@@ -101,8 +101,15 @@ impl IdleTracker {
                 state.shards[chunk.start].finish_eviction(chunk.start, false)
             });
         }
-        if self.count_time.is_none_or(|time| time + threshold / 2 <= self.last_tick) {
+        if self.review_time.is_none_or(|time| time + threshold / 2 <= self.last_tick) {
+            self.review_time = Some(self.last_tick);
             self.count_vcpus(shared);
+            // Without the service, a copy is the only way to free a page without the disk.
+            if shared.is_connected() {
+                shared.visit_chunks(ChunkFilter::Kept, |state, chunk| {
+                    state.shards[chunk].drop_expired_copies(chunk)
+                });
+            }
         }
         self.run_turn(shared);
         if is_observing {
@@ -140,7 +147,6 @@ impl IdleTracker {
 
     /// Without KVM, the threads that fault stand for the vCPUs.
     fn count_vcpus(&mut self, shared: &Shared) {
-        self.count_time = Some(self.last_tick);
         let Some(thread_count) = shared.lock().shards.estimate_thread_count() else { return };
         let vcpu_count = match shared.descriptors.lock().count_kvm_vcpus() {
             Ok(count @ 1..) => count as f64,
