@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use coldpool_policy::{DEFAULT_IDLE_THRESHOLD, Objective};
-use coldpool_workload::{GuestModel, HostLayout, PAGES_PER_GIB, TICKS_PER_DAY, TICKS_PER_HOUR};
+use coldpool_workload::{GuestModel, HostLayout, PAGES_PER_GIB, TICK_SECONDS, TICKS_PER_DAY, TICKS_PER_HOUR};
 use rayon::prelude::*;
 
 use super::day::{DayResult, generate_steps, simulate_day};
@@ -15,8 +15,7 @@ use super::vm::VmSettings;
 
 /// The guests of a synthetic host.
 const GUEST_MIB: [u32; 12] = [16_384, 16_384, 8192, 4096, 4096, 2048, 2048, 1024, 1024, 256, 256, 64];
-const WARM_UP_TICKS: u32 = 4 * TICKS_PER_HOUR;
-/// The same for a recorded trace, which begins with a boot.
+/// The part of a recorded trace that is not measured, since it begins with a boot.
 const TRACE_WARM_UP_TICKS: usize = TICKS_PER_HOUR as usize / 2;
 
 /// Runs the reclaim policy in simulated time, beside an oracle and exact LRU
@@ -41,16 +40,7 @@ pub struct PolicyCommand {
 #[derive(clap::Subcommand)]
 enum Scenario {
     /// A synthetic day of 12 guests of 64 MiB to 16 GiB per seed, against the oracle's evicted pages
-    Day {
-        #[arg(long, value_delimiter = ',', default_value = "1")]
-        seeds: Vec<u64>,
-        /// Multiplies the accesses of hosts that would be 60% cold at the peak
-        #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
-        traffic_factor: f64,
-        /// Print a row for each guest too
-        #[arg(long)]
-        guests: bool,
-    },
+    Day(DayArguments),
     /// The accesses of real guests, from `tools/running-guests/run.py --record-accesses`
     ///
     /// A trace is the line `coldpool-trace 1 pages=COUNT step_ms=MS`, and then a bitmap for each step. Bit `N % 8` of
@@ -69,6 +59,32 @@ enum Scenario {
     },
 }
 
+#[derive(clap::Args)]
+struct DayArguments {
+    #[arg(long, value_delimiter = ',', default_value = "1")]
+    seeds: Vec<u64>,
+    /// Multiplies the accesses of hosts that would be 60% cold at the peak
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0)]
+    traffic_factor: f64,
+    /// Time of day at which the measurement starts. The peak is at 14h
+    #[arg(long, value_name = "DURATION", default_value = "0h", value_parser = parse_tick_count)]
+    start: u32,
+    #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = parse_tick_count)]
+    length: u32,
+    /// Traffic before --start that is not measured
+    #[arg(long, value_name = "DURATION", default_value = "4h", value_parser = parse_tick_count)]
+    warm_up: u32,
+    /// Print a row for each guest too
+    #[arg(long)]
+    guests: bool,
+}
+
+fn parse_tick_count(text: &str) -> Result<u32> {
+    let duration = humantime::parse_duration(text)?;
+    ensure!(duration <= Duration::from_hours(28 * 24), "{text} exceeds 28 days");
+    Ok(u32::try_from(duration.as_nanos() / Duration::from_secs_f64(TICK_SECONDS).as_nanos())?)
+}
+
 impl PolicyCommand {
     pub fn execute(&self) -> Result<()> {
         ensure!(
@@ -80,7 +96,7 @@ impl PolicyCommand {
             "--estimate-factor must be above 0 and below 1000"
         );
         match &self.scenario {
-            Scenario::Day { seeds, traffic_factor, guests } => self.run_days(seeds, *traffic_factor, *guests),
+            Scenario::Day(arguments) => self.run_days(arguments)?,
             Scenario::Trace { paths, hot_rate } => self.run_traces(paths, *hot_rate)?,
             Scenario::Shortage { seed } => self.run_shortages(*seed),
         }
@@ -97,7 +113,10 @@ impl PolicyCommand {
         }
     }
 
-    fn run_days(&self, seeds: &[u64], traffic_factor: f64, prints_guests: bool) {
+    fn run_days(&self, arguments: &DayArguments) -> Result<()> {
+        let DayArguments { ref seeds, traffic_factor, start, length, warm_up, guests: prints_guests } =
+            *arguments;
+        ensure!(length > 0, "--length is shorter than {TICK_SECONDS} s");
         let page_counts = GUEST_MIB.map(|mib| mib * (PAGES_PER_GIB / 1024));
         let models =
             seeds.iter().flat_map(|seed| HostLayout::new(*seed, page_counts.into()).generate_guests());
@@ -106,9 +125,9 @@ impl PolicyCommand {
             let sample = model.take_sample(self.sample_chunks * 512);
             let settings =
                 self.create_settings(f64::from(sample.vcpu_count) / sample.scale, sample.has_huge_pages);
-            let steps = generate_steps(&sample, TICKS_PER_DAY - WARM_UP_TICKS);
-            let steps = steps.take((WARM_UP_TICKS + TICKS_PER_DAY) as usize);
-            let result = simulate_day(sample.page_count as usize, settings, steps, WARM_UP_TICKS as usize);
+            let steps = generate_steps(&sample, start + warm_up.next_multiple_of(TICKS_PER_DAY) - warm_up);
+            let steps = steps.take((warm_up + length) as usize);
+            let result = simulate_day(sample.page_count as usize, settings, steps, warm_up as usize);
             (model, sample.scale, result)
         };
         let guests: Vec<_> = models.collect::<Vec<_>>().into_par_iter().map(run_guest).collect();
@@ -126,6 +145,7 @@ impl PolicyCommand {
         print_group("Guests of 4 GiB or more", &|_, model| model.page_count >= 4 * PAGES_PER_GIB);
         print_group("Smaller guests", &|_, model| model.page_count < 4 * PAGES_PER_GIB);
         print_group("All guests", &|_, _| true);
+        Ok(())
     }
 
     fn run_traces(&self, paths: &[PathBuf], hot_rate: f64) -> Result<()> {
