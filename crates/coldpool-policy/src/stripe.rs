@@ -99,6 +99,11 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         }
     }
 
+    /// Whether the probe of the chunk at `index` goes on. A touch can end it before all of its pages are staged.
+    pub fn is_probing(&self, index: usize) -> bool {
+        matches!(self.chunks[index].phase, Phase::Probing(_))
+    }
+
     /// Records a fault on the staged page at `page_index`, and returns the pages to move back.
     pub fn record_touch(&mut self, page_index: usize, now: Duration) -> Range<usize> {
         let (index, offset) = (page_index / CHUNK_PAGES, page_index % CHUNK_PAGES);

@@ -14,10 +14,16 @@ use crate::page_state::PageState;
 /// A chunk with this many pages that the guest has never written, or has discarded, does not become a huge page.
 const MAX_COLLAPSE_HOLE_COUNT: usize = CHUNK_PAGES / 8;
 
+/// Faults wait while pages are staged. Each run takes several system calls, and each base page a TLB flush.
+const MAX_STEP_RUNS: usize = 2;
+const MAX_STEP_PAGES: usize = 32;
+
 /// What remains to be done outside the lock after a visit.
 pub enum VisitResult {
     /// The chunk's staged pages are cold. [`Shard::finish_eviction`] must follow.
     Cold { chunk: Addresses, page_count: usize },
+    /// A probe has begun, and [`Shard::continue_staging`] must stage its pages.
+    Stage { chunk: Addresses, pages: PageSet },
     /// The chunk has no staged page, and should become a huge page.
     Collapse(Addresses),
 }
@@ -94,36 +100,53 @@ impl Shard {
             Some(Action::Collapse) => {
                 self.unstage_range(chunk).ok().map(|()| VisitResult::Collapse(chunk.clone()))
             }
-            Some(Action::StageWhole) => {
+            Some(Action::StageWhole) if view.mapping == Mapping::Huge => {
                 self.stage_pages(chunk, &view.resident, false);
                 None
             }
-            Some(Action::StagePages(pages)) => {
-                self.stage_pages(chunk, &pages, true);
-                None
+            Some(Action::StageWhole) => {
+                Some(VisitResult::Stage { chunk: chunk.clone(), pages: view.resident })
             }
+            Some(Action::StagePages(pages)) => Some(VisitResult::Stage { chunk: chunk.clone(), pages }),
         };
-        if is_count_stale {
+        if is_count_stale && !matches!(result, Some(VisitResult::Stage { .. })) {
             self.count_split_zero_pages(chunk);
         }
         result
     }
 
-    /// Stages `pages` of `chunk` for the probe that the policy has begun.
-    pub(super) fn stage_pages(&mut self, chunk: &Addresses, pages: &PageSet, should_split: bool) {
-        let start = get_chunk_start(chunk.start);
-        for run in pages.iterate_runs() {
-            self.stall.record_move();
-            if !self.stage_range(&(start + run.start * PAGE_SIZE..start + run.end * PAGE_SIZE)) {
-                break;
-            }
+    /// Stages the first of `pages` and removes them from the set. Returns false once the probe needs no further call.
+    pub fn continue_staging(&mut self, chunk: &Addresses, pages: &mut PageSet) -> bool {
+        let Some(region) = self.table.get_region(chunk.start) else { return false };
+        if region.get_chunk_range(chunk.start) != *chunk {
+            return false;
         }
+        let uses_huge_pages = region.memory.uses_huge_pages();
+        let is_probing =
+            region.restore_count == 0 && region.policy.is_probing(region.policy.get_chunk_index(chunk.start));
+        let step: PageSet = pages.iterate_runs().take(MAX_STEP_RUNS).flatten().take(MAX_STEP_PAGES).collect();
+        step.iter().for_each(|offset| pages.remove(offset));
+        let should_continue = is_probing && self.stage_pages(chunk, &step, true) && !pages.is_empty();
+        if !should_continue && uses_huge_pages {
+            self.count_split_zero_pages(chunk);
+        }
+        should_continue
+    }
+
+    /// Stages `pages` of `chunk` for the probe that the policy has begun. Returns false if a huge page did not split.
+    pub(super) fn stage_pages(&mut self, chunk: &Addresses, pages: &PageSet, should_split: bool) -> bool {
+        let start = get_chunk_start(chunk.start);
+        let is_complete = pages.iterate_runs().all(|run| {
+            self.stall.record_move();
+            self.stage_range(&(start + run.start * PAGE_SIZE..start + run.end * PAGE_SIZE))
+        });
         if should_split {
             self.split_staged_chunk(chunk.start);
         }
         let policy = &mut self.table.expect_region_mut(chunk.start).policy;
         let index = policy.get_chunk_index(chunk.start);
         policy.record_staging_end(index, read_policy_clock());
+        is_complete
     }
 
     /// Ends the eviction of the chunk at `address`. With `is_incompressible`, its staged pages stay for that reason.

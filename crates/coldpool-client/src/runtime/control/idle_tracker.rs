@@ -169,6 +169,12 @@ impl IdleTracker {
                     self.cold_page_count += page_count;
                     self.cold_time.get_or_insert_with(Instant::now);
                 }
+                Some(VisitResult::Stage { chunk, mut pages }) => {
+                    let mut stage_step = |state: &mut ClientState| {
+                        state.shards[chunk.start].continue_staging(&chunk, &mut pages)
+                    };
+                    while shared.run_step(&mut yielder, &mut stage_step) {}
+                }
                 Some(VisitResult::Collapse(chunk)) => restore_huge_page(shared, &chunk),
                 None => {}
             }
