@@ -40,9 +40,11 @@ impl Shard {
     fn stage_run(&mut self, run: &Addresses) -> Option<usize> {
         let may_have_remainder = self.discards.may_have_remainder(run.start);
         let region = self.table.expect_region_mut(run.start);
-        let is_huge = region.memory.is_huge(run.start);
+        // Staging a page of the chunk has split its huge page, and the hole prevents a collapse.
+        let is_split = region.get_chunk(run.start).counts.staged > 0 && !may_have_remainder;
+        let is_huge = !is_split && region.memory.is_huge(run.start);
         let is_whole_huge_page = is_huge && run.len() == CHUNK_SIZE;
-        let may_be_large = is_huge || region.memory.uses_huge_pages();
+        let may_be_large = is_huge || !is_split && region.memory.uses_huge_pages();
         let is_moved_whole = is_whole_huge_page && can_move_huge_pages();
         if may_be_large && !is_moved_whole && !region.memory.split_huge_page(run.start) {
             return None;
