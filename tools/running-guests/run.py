@@ -65,7 +65,7 @@ def parse_arguments() -> argparse.Namespace:
     add(
         "--record-accesses",
         action="store_true",
-        help="save each control's accesses.trace for `coldpool-sim policy`; this distorts its memory and speed",
+        help="save each control's accesses.trace and RAM for `coldpool-sim policy`; this distorts its memory and speed",
     )
     return parser.parse_args()
 
@@ -185,7 +185,8 @@ class Benchmark:
                 self.wake_guest(guest, cycle_index)
         self.run_on_all_guests(lambda guest: guest.call_agent("verify_stores"))
         for guest in self.guests:
-            if options.record_faults and guest.build_directory:
+            is_pooled = guest.build_directory is not None
+            if options.record_faults if is_pooled else options.record_accesses:
                 guest.save_ram(guest.directory / "guest.ram")
 
 

@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use coldpool_policy::{DEFAULT_IDLE_THRESHOLD, Objective};
-use coldpool_workload::{GuestModel, HostLayout, PAGES_PER_GIB, TICK_SECONDS, TICKS_PER_DAY, TICKS_PER_HOUR};
+use coldpool_workload::{
+    GuestModel, HostLayout, PAGES_PER_GIB, SavingSummary, TICK_SECONDS, TICKS_PER_DAY, TICKS_PER_HOUR,
+};
 use rayon::prelude::*;
 
 use super::day::{DayResult, generate_steps, simulate_day};
 use super::recorded_trace::RecordedTrace;
 use super::shortage::{PATTERNS, simulate_shortage};
 use super::vm::VmSettings;
+use crate::bench::MIB;
 
 /// The guests of a synthetic host.
 const GUEST_MIB: [u32; 12] = [16_384, 16_384, 8192, 4096, 4096, 2048, 2048, 1024, 1024, 256, 256, 64];
@@ -44,7 +47,8 @@ enum Scenario {
     /// The accesses of real guests, from `tools/running-guests/run.py --record-accesses`
     ///
     /// A trace is the line `coldpool-trace 1 pages=COUNT step_ms=MS`, and then a bitmap for each step. Bit `N % 8` of
-    /// byte `N / 8` is set if page N was accessed. The first half hour is not measured.
+    /// byte `N / 8` is set if page N was accessed. The first half hour is not measured. If the dump `guest.ram` lies
+    /// beside a trace, its row also has the share of that RAM that the oracle saves.
     Trace {
         #[arg(required = true)]
         paths: Vec<PathBuf>,
@@ -159,7 +163,13 @@ impl PolicyCommand {
             let oracle_count =
                 result.oracle_evicted_counts.iter().sum::<f64>() / result.evicted_counts.len() as f64;
             let (mib, percent) = (trace.page_count / 256, 100.0 * oracle_count / trace.page_count as f64);
-            print_day_row(&format!("{}: {mib} MiB, {percent:.0}% cold", path.display()), &result);
+            let mut name = format!("{}: {mib} MiB, {percent:.0}% cold", path.display());
+            if let Some(ram_path) = Some(path.with_file_name("guest.ram")).filter(|path| path.exists()) {
+                let savings = trace.compute_oracle_savings(&ram_path)?.into_iter().skip(TRACE_WARM_UP_TICKS);
+                let saved_mib = SavingSummary::from_samples(savings).mean / MIB;
+                name += &format!(", the oracle saves {:.0}%", 100.0 * saved_mib / mib as f64);
+            }
+            print_day_row(&name, &result);
         }
         Ok(())
     }

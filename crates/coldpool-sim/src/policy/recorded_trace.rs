@@ -1,15 +1,18 @@
 //! Reads the access traces of real guests.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use coldpool_policy::CHUNK_PAGES;
-use coldpool_workload::TICK_SECONDS;
+use coldpool_workload::{Oracle, TICK_SECONDS};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::vm::Step;
+use crate::day::compute_page_savings;
 
 /// A trace has no order within a step. So many adjacent pages count as a scan.
 const MIN_SCAN_PAGES: usize = 64;
@@ -17,6 +20,8 @@ const MIN_SCAN_PAGES: usize = 64;
 /// The chunks that the guest ever accessed. With huge pages, those are its populated memory.
 pub struct RecordedTrace {
     pub page_count: usize,
+    /// The index in the guest's RAM of each chunk.
+    used_chunks: Vec<usize>,
     /// The accessed pages of each recorded step, ascending.
     steps: Vec<Vec<u32>>,
     steps_per_tick: usize,
@@ -57,7 +62,24 @@ impl RecordedTrace {
             page_count: used_chunks.len() * CHUNK_PAGES,
             steps: bitmaps.map(list_pages).collect(),
             steps_per_tick: tick_ms / step_ms,
+            used_chunks,
         })
+    }
+
+    /// Returns the bytes that the oracle saves after each tick, if the pages have the contents of the dump at `ram_path`.
+    pub fn compute_oracle_savings(&self, ram_path: &Path) -> Result<Vec<f64>> {
+        let describe_error = || format!("cannot read {}", ram_path.display());
+        let file = File::open(ram_path).with_context(describe_error)?;
+        let page_savings = compute_page_savings(self.page_count.try_into()?, |index, page| {
+            let (chunk_index, offset) = (index as usize / CHUNK_PAGES, index as usize % CHUNK_PAGES);
+            let position = (self.used_chunks[chunk_index] * CHUNK_PAGES + offset) * page.len();
+            file.read_exact_at(page, position as u64).with_context(describe_error)
+        })?;
+        let mut oracle = Oracle::new(page_savings);
+        let ticks = self.steps.chunks_exact(self.steps_per_tick);
+        Ok(ticks
+            .map(|steps| oracle.record_tick(steps.iter().flatten().copied()).saved_bytes as f64)
+            .collect())
     }
 
     /// Yields one step per tick. A page that every recorded step of a tick lists gets `hot_rate` accesses per second.
