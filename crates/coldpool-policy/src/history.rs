@@ -57,6 +57,13 @@ impl PageHistory {
 #[derive(Clone, Copy)]
 pub struct Tick(u16);
 
+impl Tick {
+    /// Half of the time after which ticks wrap.
+    pub fn get_distant_past(self) -> Self {
+        Self(self.0 ^ 1 << (TIME_BITS - 1))
+    }
+}
+
 /// The periods that follow from an idle threshold and a break-even time.
 #[derive(Clone, Copy)]
 pub struct Periods {

@@ -79,15 +79,14 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         self.periods = Periods::new(idle_threshold, Duration::ZERO);
     }
 
-    /// Forgets the probe and the history of a chunk, as if its pages in RAM had been mapped `now`. Its first probe is due.
-    pub fn reset_chunk(&mut self, index: usize, has_pages_in_ram: bool, now: Duration) {
+    /// Forgets the probe and the history of a chunk: its first probe is due, and its evicted pages left long ago.
+    pub fn reset_chunk(&mut self, index: usize, is_populated: bool, now: Duration) {
         self.update_totals(index, 0.0, 0);
         self.chunks[index] = Chunk::default();
-        self.schedule_visit(index, None);
-        if has_pages_in_ram {
-            self.histories[index * CHUNK_PAGES..][..CHUNK_PAGES].fill(0);
-            self.record_mapped_pages(index * CHUNK_PAGES..(index + 1) * CHUNK_PAGES, now);
-            self.schedule_visit(index, Some(now));
+        self.schedule_visit(index, is_populated.then_some(now));
+        if is_populated {
+            let history = PageHistory(0).with_tick(self.periods.get_tick(now).get_distant_past());
+            self.histories[index * CHUNK_PAGES..][..CHUNK_PAGES].fill(history.0);
         }
     }
 
@@ -121,13 +120,16 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
                 self.schedule_visit(index, Some(visit_time));
                 return first_page..first_page + CHUNK_PAGES;
             }
-            Phase::Probing(_) if chunk.meter.is_outdated(delay) => chunk.is_rate_outdated = true,
+            Phase::Probing(_) => {
+                chunk.is_rate_outdated |= chunk.meter.is_outdated(delay);
+                chunk.meter.record_page_touch(now);
+            }
             Phase::Incompressible { remaining_touch_count: 0 } => {
                 chunk.incompressible_count = 0;
                 self.schedule_visit(index, Some(now));
             }
             Phase::Incompressible { remaining_touch_count } => *remaining_touch_count -= 1,
-            Phase::Waiting | Phase::Probing(_) | Phase::Evicting => {}
+            Phase::Waiting | Phase::Evicting => {}
         }
         let (offsets, tick) = (self.chunks[index].extend_sequence(offset), self.periods.get_tick(now));
         self.update_histories(index, offsets.clone(), |history| {

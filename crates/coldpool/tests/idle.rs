@@ -178,7 +178,7 @@ fn measure_evictions_between_scans(threshold: Duration) -> Result<Option<f64>> {
     guest.set_threshold(Some(threshold))?;
     let mut control_pages = (0..).step_by(CHUNK_PAGES).map(|start| start..start + 1);
     let mut total_evicted_percent = 0.0;
-    for scan_index in 0..SCAN_COUNT {
+    for _ in 0..SCAN_COUNT {
         let scan_time = Instant::now();
         guest.get_vm().execute::<usize>(&Command::Verify {
             pages: CONTROL_PAGE_COUNT..CONTROL_PAGE_COUNT + SCANNED_PAGE_COUNT,
@@ -186,10 +186,6 @@ fn measure_evictions_between_scans(threshold: Duration) -> Result<Option<f64>> {
         for pages in control_pages.by_ref().take(2) {
             guest.get_vm().execute::<usize>(&Command::Verify { pages })?;
             wait_for_sample(&mut guest, |sample| sample.evicted_cold_percent == 100.0)?;
-        }
-        if scan_index == 0 {
-            // Nothing shows yet that the scan is periodic.
-            wait_for_sample(&mut guest, |sample| sample.evicted_hot_percent == 100.0)?;
         }
         total_evicted_percent += guest.take_sample()?.evicted_hot_percent;
         if scan_time.elapsed() >= 8 * threshold {

@@ -197,7 +197,7 @@ impl Region {
     pub(super) fn reset_policy_chunk(&mut self, address: usize) {
         let (counts, index) = (self.get_chunk(address).counts, self.policy.get_chunk_index(address));
         let now = read_policy_clock();
-        self.policy.reset_chunk(index, counts.charged > 0, now);
+        self.policy.reset_chunk(index, counts.count_used() > 0, now);
         if counts.staged > 0 {
             self.policy.add_victim(index, now);
         }

@@ -194,6 +194,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             || kind == ProbeKind::Whole && 2 * self.count_proved_pages(index, view) > view.resident.len();
         let chunk = &mut self.chunks[index];
         chunk.needs_long_probe = is_in_use;
+        chunk.meter.begin_probe(now);
         (chunk.phase, chunk.stage_time, chunk.sequence) = (Phase::Probing(kind), now, 0..0);
         chunk.run_sample = None;
         self.waiting.set_deadline(index, None);
