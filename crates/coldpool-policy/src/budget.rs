@@ -27,6 +27,10 @@ const MAX_PACE: f64 = 6.0;
 const MAX_TLB_SHARE: f64 = 0.7;
 /// The mean cost of a fault covers about this many.
 const FAULT_COST_WINDOW: f64 = 1000.0;
+/// The touches per second of a chunk that begin to matter under the default objective.
+const RELEVANT_TOUCH_RATE: f64 = 10.0;
+/// A vCPU that waits in the fault of one chunk cannot touch another, so its measurements begin this many faults apart.
+const MEASUREMENT_SPACING_FAULTS: f64 = 4.0;
 /// Staging may run ahead of its pace by this much, so that one wake-up serves several chunks.
 const PACING_SLACK: Duration = Duration::from_millis(20);
 
@@ -45,6 +49,12 @@ impl Objective {
     pub fn get_max_stall(&self) -> f64 {
         let scale = DEFAULT_IDLE_THRESHOLD.div_duration_f64(self.idle_threshold).max(1.0);
         self.max_stall.unwrap_or((DEFAULT_MAX_STALL * scale).min(1.0))
+    }
+
+    /// The touches per second of a chunk below which its TLB misses hardly matter.
+    #[expect(clippy::cast_possible_truncation, reason = "the precision is sufficient")]
+    pub(crate) fn get_relevant_touch_rate(&self) -> f32 {
+        (RELEVANT_TOUCH_RATE * self.get_max_stall() / DEFAULT_MAX_STALL) as f32
     }
 }
 
@@ -147,8 +157,10 @@ impl StallBudget {
             ANTICIPATED_SHARE * page_count as f64 * self.fault_seconds / self.get_capacity();
     }
 
-    /// Keeps the next probe from beginning for `duration`.
-    pub(crate) fn pause_probes(&mut self, now: Duration, duration: Duration) {
+    /// Keeps the next probe from distorting the measurement that begins `now`.
+    pub(crate) fn pause_probes(&mut self, now: Duration) {
+        let seconds = MEASUREMENT_SPACING_FAULTS * self.fault_seconds / self.objective.vcpu_count.max(1.0);
+        let duration = Duration::from_secs_f64(seconds);
         self.pace_time = self.pace_time.max(now + PACING_SLACK + duration);
     }
 

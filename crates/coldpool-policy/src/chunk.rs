@@ -37,6 +37,8 @@ pub enum Action {
     StageWhole,
     /// Stage these pages so that they can return one by one, which splits a huge page.
     StagePages(PageSet),
+    /// Return the staged pages.
+    Unstage,
     /// The staged pages are cold. Evict them, and then call [`crate::Stripe::finish_eviction`].
     Evict,
     /// Bring back every page, and make the chunk a huge page again.
@@ -46,9 +48,11 @@ pub enum Action {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProbeKind {
     /// All pages are staged, and the first touch returns them. That finds a cold chunk for one fault, and measures
-    /// the touch rate of a hot one. In the other kinds, a touch returns one page.
+    /// the touch rate of a hot one.
     Whole,
-    /// The pages whose backoff has ended.
+    /// The same with one in `scale` of the pages. It lasts longer, and verifies a rate that was measured before a split.
+    Rate { scale: u8 },
+    /// The pages whose backoff has ended. In this kind and the following, a touch returns one page.
     Pages,
     /// A [`RunSample`] of those pages. It lasts half a threshold, and the others follow.
     Runs,
@@ -76,7 +80,8 @@ pub enum Phase {
 pub struct Chunk {
     pub phase: Phase,
     pub stage_time: Duration,
-    pub whole_probe_time: Duration,
+    /// When the latest whole probe began.
+    pub whole_probe_time: Option<Duration>,
     /// The probe lasts several thresholds instead of one.
     pub needs_long_probe: bool,
     /// Set from a probe of [`ProbeKind::Runs`] until the probe that follows it.

@@ -1,5 +1,6 @@
 //! The policy for one range of chunks: it records their faults, and keeps them in the order of their next visits.
 
+mod measuring;
 mod probing;
 mod returns;
 mod shortage;
@@ -11,7 +12,7 @@ pub use self::returns::ReturnCounts;
 use self::shortage::ShortageClock;
 pub use self::shortage::{Candidates, Hand};
 use crate::CHUNK_PAGES;
-use crate::budget::StallBudget;
+use crate::budget::{Objective, StallBudget};
 use crate::chunk::{Chunk, Phase, ProbeKind};
 use crate::deadline_tree::DeadlineTree;
 use crate::history::{MAX_LEVEL, PageHistory, Periods};
@@ -49,6 +50,7 @@ pub struct Stripe<H> {
     clock: ShortageClock,
     /// As of the latest visit, so that a fault does not need the VM's budget.
     periods: Periods,
+    relevant_touch_rate: f32,
     split_touch_rate: f64,
     used_count: usize,
 }
@@ -65,6 +67,8 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             victims: DeadlineTree::new(chunk_count),
             clock: ShortageClock::new(chunk_count),
             periods: Periods::new(idle_threshold, Duration::ZERO),
+            relevant_touch_rate: Objective { idle_threshold, max_stall: None, vcpu_count: 1.0 }
+                .get_relevant_touch_rate(),
             split_touch_rate: 0.0,
             used_count: 0,
         }
@@ -113,16 +117,15 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             if chunk.phase == Phase::Probing(ProbeKind::Shortage) { MAX_LEVEL } else { TOUCH_LEVEL_STEP };
         match &mut chunk.phase {
             Phase::Probing(ProbeKind::Whole) => {
-                chunk.meter.record_touch(delay);
                 self.clock.record_touch_delay(delay);
-                // A measurement continues before the chunks that await their first probe.
-                let visit_time = if chunk.meter.is_measuring() { Duration::ZERO } else { now };
-                self.schedule_visit(index, Some(visit_time));
-                return first_page..first_page + CHUNK_PAGES;
+                return self.record_measured_touch(index, delay, now);
+            }
+            Phase::Probing(ProbeKind::Rate { scale }) => {
+                let delay = delay / u32::from(*scale);
+                return self.record_measured_touch(index, delay, now);
             }
             Phase::Probing(_) => {
-                chunk.is_rate_outdated |= chunk.meter.is_outdated(delay);
-                chunk.meter.record_page_touch(now);
+                chunk.is_rate_outdated |= chunk.meter.is_outdated(delay, self.relevant_touch_rate)
             }
             Phase::Incompressible { remaining_touch_count: 0 } => {
                 chunk.incompressible_count = 0;
@@ -136,6 +139,16 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             history.with_level(history.get_level() + level_step).with_tick(tick)
         });
         first_page + offsets.start..first_page + offsets.end
+    }
+
+    /// Ends a probe whose first touch returns the whole chunk, and returns those pages.
+    fn record_measured_touch(&mut self, index: usize, delay: Duration, now: Duration) -> Range<usize> {
+        let meter = &mut self.chunks[index].meter;
+        meter.record_touch(delay, self.relevant_touch_rate);
+        // A measurement continues before the chunks that await their first probe.
+        let visit_time = if meter.is_measuring() { Duration::ZERO } else { now };
+        self.schedule_visit(index, Some(visit_time));
+        index * CHUNK_PAGES..(index + 1) * CHUNK_PAGES
     }
 
     /// Records that evicted `pages` of one chunk are in RAM again, for a fault or ahead of one.
@@ -253,7 +266,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Action, ChunkView, DEFAULT_IDLE_THRESHOLD as THRESHOLD, Mapping, Objective};
+    use crate::{Action, ChunkView, DEFAULT_IDLE_THRESHOLD as THRESHOLD, Mapping};
 
     fn create_budget() -> StallBudget {
         StallBudget::new(

@@ -1,72 +1,68 @@
-//! Estimates a chunk's touches per second from the times for which its probes stay staged.
-//!
-//! A whole probe of a busy chunk lasts less than a time slice, so a vCPU that waits for a core or in another fault makes
-//! the chunk seem idle. Single pages return far more slowly, and correct such an estimate once the chunk is split.
+//! Estimates a chunk's touches per second from the times for which its pages stay staged until the first touch.
 
 use std::time::Duration;
 
-/// A measurement ends after this many touches.
-const MEASURED_TOUCH_COUNT: u8 = 4;
-/// It also ends after this time in the staging area.
-const MAX_STAGED_DURATION: Duration = Duration::from_millis(400);
-/// Lower rates are too low to matter.
-const MIN_RELEVANT_RATE: f64 = 10.0;
+/// A measurement ends after this many touches, or after the time that they would take at the relevant rate.
+pub const MEASURED_TOUCH_COUNT: u8 = 4;
 /// A touch that had less than this probability of coming so soon shows that the rate has risen.
-const OUTDATED_PROBABILITY: f64 = 0.05;
-/// Fewer touches of single pages give no rate.
-const MIN_PAGE_TOUCH_COUNT: u16 = 8;
+const OUTDATED_PROBABILITY: f32 = 0.05;
+/// Above this rate, a whole probe can be shorter than a vCPU's wait for a core.
+const MIN_DOUBTFUL_RATE: f64 = 50.0;
 
+/// Each `relevant_rate` is the touches per second below which the exact rate does not matter.
 #[derive(Clone, Default)]
 pub struct TouchMeter {
     touch_count: u8,
-    staged_duration: Duration,
+    staged_seconds: f32,
     /// The longest sample of the measurement, and the second longest.
-    longest_durations: [Duration; 2],
-    rate: Option<f64>,
-    /// When the latest probe began, and its touches of single pages.
-    probe_time: Duration,
-    page_touch_count: u16,
+    longest_seconds: [f32; 2],
+    rate: Option<f32>,
+    /// The samples cover only some pages, and so can only raise the rate.
+    is_verifying: bool,
 }
 
 impl TouchMeter {
-    /// Records the touch that has ended a whole probe.
-    pub fn record_touch(&mut self, staged_duration: Duration) {
-        let (staged_duration, [longest, second]) =
-            (staged_duration.max(Duration::from_micros(1)), self.longest_durations);
+    /// The time in the staging area after which a measurement ends.
+    pub fn get_timeout(relevant_rate: f32) -> Duration {
+        Duration::from_secs_f32(f32::from(MEASURED_TOUCH_COUNT) / relevant_rate)
+    }
+
+    /// `staged_duration` is that of a probe, multiplied by the share of the chunk's pages that it has staged.
+    pub fn record_touch(&mut self, staged_duration: Duration, relevant_rate: f32) {
+        let (seconds, [longest, second]) = (staged_duration.as_secs_f32().max(1e-6), self.longest_seconds);
         self.touch_count += 1;
-        self.staged_duration += staged_duration;
-        self.longest_durations = [longest.max(staged_duration), second.max(longest.min(staged_duration))];
+        self.staged_seconds += seconds;
+        self.longest_seconds = [longest.max(seconds), second.max(longest.min(seconds))];
         // Without the last touch, which ended the measurement, the estimate is unbiased.
-        let (touch_count, duration) = if self.touch_count == MEASURED_TOUCH_COUNT {
-            // The longest sample counts as censored at the second longest, since it may include a wait.
-            let [longest, second] = self.longest_durations;
-            (self.touch_count - 2, self.staged_duration - longest + second)
-        } else if self.staged_duration >= MAX_STAGED_DURATION {
-            ((self.touch_count - 1).max(1), self.staged_duration)
+        let rate = if self.touch_count == MEASURED_TOUCH_COUNT {
+            // The longest sample counts as censored at the second longest, since its vCPU may have waited for a core.
+            let [longest, second] = self.longest_seconds;
+            f32::from(self.touch_count - 2) / (self.staged_seconds - longest + second).max(second)
+        } else if self.staged_seconds >= Self::get_timeout(relevant_rate).as_secs_f32() {
+            f32::from((self.touch_count - 1).max(1)) / self.staged_seconds
         } else {
             return;
         };
-        let rate = f64::from(touch_count) / duration.as_secs_f64();
-        *self = Self { rate: Some(self.rate.map_or(rate, |old| old.midpoint(rate))), ..Self::default() };
-    }
-
-    pub fn begin_probe(&mut self, now: Duration) {
-        (self.probe_time, self.page_touch_count) = (now, 0);
-    }
-
-    /// Records a touch that returns one page. The chunk has at least the rate at which those arrive.
-    pub fn record_page_touch(&mut self, now: Duration) {
-        self.page_touch_count = self.page_touch_count.saturating_add(1);
-        if self.page_touch_count >= MIN_PAGE_TOUCH_COUNT {
-            let duration = now.saturating_sub(self.probe_time).max(Duration::from_micros(1));
-            let rate = f64::from(self.page_touch_count - 1) / duration.as_secs_f64();
-            self.rate = Some(self.get_rate().max(rate));
-        }
+        let combine_rates = if self.is_verifying { f32::max } else { f32::midpoint };
+        *self = Self { rate: Some(combine_rates(self.rate.unwrap_or(rate), rate)), ..Self::default() };
     }
 
     /// Whether a touch of any page after `staged_duration` contradicts the rate.
-    pub fn is_outdated(&self, staged_duration: Duration) -> bool {
-        staged_duration.as_secs_f64() * self.get_rate().max(MIN_RELEVANT_RATE) < OUTDATED_PROBABILITY
+    pub fn is_outdated(&self, staged_duration: Duration, relevant_rate: f32) -> bool {
+        staged_duration.as_secs_f32() * self.rate.unwrap_or(0.0).max(relevant_rate) < OUTDATED_PROBABILITY
+    }
+
+    /// Whether waits may have made a busy chunk seem far slower. A rate probe lasts longer, and so suffers less.
+    pub fn is_doubtful(&self) -> bool {
+        self.get_rate() >= MIN_DOUBTFUL_RATE
+    }
+
+    pub fn begin_verification(&mut self) {
+        self.is_verifying = true;
+    }
+
+    pub fn is_verifying(&self) -> bool {
+        self.is_verifying
     }
 
     pub fn is_measuring(&self) -> bool {
@@ -74,12 +70,7 @@ impl TouchMeter {
     }
 
     pub fn get_rate(&self) -> f64 {
-        self.rate.unwrap_or(0.0)
-    }
-
-    /// The touches that a measurement takes at most.
-    pub const fn get_max_touch_count() -> f64 {
-        MEASURED_TOUCH_COUNT as f64
+        self.rate.unwrap_or(0.0).into()
     }
 }
 
@@ -87,27 +78,20 @@ impl TouchMeter {
 mod tests {
     use super::*;
 
-    fn measure_rate(microseconds: [u64; 4]) -> TouchMeter {
+    fn measure_rate(microseconds: &[u64]) -> Option<f64> {
         let mut meter = TouchMeter::default();
-        microseconds.into_iter().for_each(|count| meter.record_touch(Duration::from_micros(count)));
-        meter
+        microseconds.iter().for_each(|count| meter.record_touch(Duration::from_micros(*count), 10.0));
+        (!meter.is_measuring()).then(|| meter.get_rate().round())
     }
 
     #[test]
     fn one_sample_that_includes_a_wait_does_not_lower_the_rate() {
-        assert_eq!(measure_rate([20_000, 100, 400, 100]).get_rate(), 2000.0);
-        assert_eq!(measure_rate([100, 100, 400, 400]).get_rate(), 2000.0);
+        assert_eq!(measure_rate(&[100, 100, 400, 400]), Some(2000.0));
+        assert_eq!(measure_rate(&[20_000, 100, 400, 100]), Some(2000.0));
     }
 
     #[test]
-    fn touches_of_single_pages_raise_the_rate_and_never_lower_it() {
-        for (interval_microseconds, expected_rate) in [(500, 1980.0), (50_000, 100.0)] {
-            let mut meter = measure_rate([5000; 4]);
-            meter.begin_probe(Duration::ZERO);
-            (1..=100).for_each(|number| {
-                meter.record_page_touch(Duration::from_micros(number * interval_microseconds))
-            });
-            assert_eq!(meter.get_rate().round(), expected_rate);
-        }
+    fn a_rate_that_does_not_matter_takes_one_sample() {
+        assert_eq!((measure_rate(&[500_000]), measure_rate(&[300_000])), (Some(2.0), None));
     }
 }

@@ -97,6 +97,10 @@ impl Shard {
             Some(Action::Evict) => {
                 Some(VisitResult::Cold { chunk: chunk.clone(), page_count: view.staged.len() })
             }
+            Some(Action::Unstage) => {
+                let _ = self.unstage_range(chunk);
+                None
+            }
             Some(Action::Collapse) => {
                 self.unstage_range(chunk).ok().map(|()| VisitResult::Collapse(chunk.clone()))
             }

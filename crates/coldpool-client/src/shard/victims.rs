@@ -80,7 +80,7 @@ impl Shard {
             Some(Action::StageWhole) => self.stage_pages(&chunk, &view.resident, false),
             Some(Action::StagePages(pages)) => self.stage_pages(&chunk, &pages, true),
             _ => return true,
-        }
+        };
         // If all pages are pinned, no transition ends the probe.
         let region = self.table.expect_region_mut(start);
         if region.get_chunk(chunk.start).counts.staged == 0 {

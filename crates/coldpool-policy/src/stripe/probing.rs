@@ -10,7 +10,7 @@ use crate::chunk::{Action, ChunkView, Mapping, Phase, ProbeKind};
 use crate::history::MAX_LEVEL;
 use crate::page_set::PageSet;
 use crate::run_sample::RunSample;
-use crate::stall::{COLLAPSE_COST, SPLIT_COST, TLB_MISS_SECONDS, estimate_whole_probe_seconds};
+use crate::stall::{COLLAPSE_COST, SPLIT_COST};
 use crate::touch_meter::TouchMeter;
 
 /// Fewer cold pages are not worth a split. A chunk with fewer pages that may be cold is probed only by samples.
@@ -21,12 +21,8 @@ const TOUCH_PROBABILITIES: [f64; 2] = [0.3, 0.8];
 const SAMPLE_STRIDE: usize = 32;
 /// A sample of a huge page costs a split and a collapse, so it is this many times rarer.
 const HUGE_SAMPLE_FACTOR: f64 = 6.0;
-/// The least mean interval between a chunk's whole probes, and the longest between its visits, in thresholds.
-const REVIEW_THRESHOLDS: f64 = 4.0;
-/// The measurements of a split chunk may cost this share of its TLB misses.
-const MEASUREMENT_SHARE: f64 = 0.1;
-/// A thread that waits in the fault of one chunk cannot touch another, so measurements begin this far apart.
-const MEASUREMENT_SPACING: Duration = Duration::from_millis(2);
+/// The least mean interval between a chunk's measurements, and the longest between its visits, in thresholds.
+pub(super) const REVIEW_THRESHOLDS: f64 = 4.0;
 /// A chunk is collapsed at this multiple of the touch rate that would justify its split.
 const COLLAPSE_MARGIN: f64 = 1.5;
 /// After a collapse that has failed, the next one waits for this many thresholds.
@@ -43,6 +39,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         now: Duration,
     ) -> Option<Action> {
         self.periods = budget.get_periods();
+        self.relevant_touch_rate = budget.get_objective().get_relevant_touch_rate();
         let action = match self.chunks[index].phase {
             Phase::Probing(kind) => self.finish_probe(index, kind, view, budget, now),
             _ => self.plan_probe(index, view, budget, now),
@@ -84,14 +81,13 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             return None;
         }
         // Without tokens, only a split chunk is measured, since that can end its TLB misses.
-        let may_probe_whole = view.staged.is_empty()
+        let may_measure = view.staged.is_empty()
             && chunk.run_sample.is_none()
             && (budget.has_tokens() || view.mapping == Mapping::Split);
-        let is_measuring =
-            (chunk.meter.is_measuring() || chunk.is_rate_outdated) && view.mapping != Mapping::Base;
-        if may_probe_whole && (is_measuring || now >= chunk.whole_probe_time) {
-            return Some(self.begin_whole_probe(index, view, budget, now));
+        if may_measure && let Some(action) = self.begin_due_measurement(index, view, budget, now) {
+            return Some(action);
         }
+        let chunk = &mut self.chunks[index];
         // Staged pages are left from an eviction that failed, unless they are incompressible.
         let has_leftovers = !view.staged.is_empty() && chunk.phase == Phase::Waiting;
         let run_sample = chunk.run_sample.take();
@@ -104,8 +100,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             );
         }
         let unproved_count = view.resident.len() - self.count_proved_pages(index, view);
-        let expected_count = (1.0 - TOUCH_PROBABILITIES[0]) * unproved_count as f64;
-        if let Some(action) = self.plan_collapse(index, view, expected_count, budget, now) {
+        if let Some(action) = self.plan_collapse(index, view, unproved_count, budget, now) {
             return Some(action);
         }
         if !budget.has_tokens() {
@@ -130,9 +125,16 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             // The backoffs shrink when the bucket fills, so no visit is postponed for long.
             let max_delay = threshold.mul_f64(REVIEW_THRESHOLDS);
             let time = now + delay.clamp(threshold / 4, max_delay);
-            let whole_probe_time = may_probe_whole.then_some(self.chunks[index].whole_probe_time);
-            self.waiting.set_deadline(index, Some(whole_probe_time.map_or(time, |other| other.min(time))));
+            let whole_probe_time = if may_measure { self.find_whole_probe_time(index, view) } else { time };
+            self.waiting.set_deadline(index, Some(time.min(whole_probe_time)));
             return None;
+        }
+        if view.mapping == Mapping::Huge
+            && may_measure
+            && !is_sample
+            && self.chunks[index].meter.is_doubtful()
+        {
+            return Some(self.begin_rate_probe(index, view, budget, now));
         }
         if !is_sample
             && run_sample.is_none()
@@ -156,45 +158,12 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         Some(Action::StagePages(pages))
     }
 
-    fn begin_whole_probe(
-        &mut self,
-        index: usize,
-        view: &ChunkView,
-        budget: &mut StallBudget,
-        now: Duration,
-    ) -> Action {
-        let (chunk, threshold) = (&mut self.chunks[index], self.periods.threshold);
-        let run_count = view.resident.iterate_runs().count();
-        budget.pace_probe(now, 1.0, 2 * run_count);
-        if chunk.meter.is_measuring() {
-            budget.pause_probes(now, MEASUREMENT_SPACING);
-        }
-        // Each run is two moves, and each base page an EPT refault.
-        let base_interval = 2.0 * REVIEW_THRESHOLDS + run_count as f64;
-        let interval = match view.mapping {
-            Mapping::Huge => REVIEW_THRESHOLDS,
-            Mapping::Base => base_interval,
-            Mapping::Split => {
-                let seconds = TouchMeter::get_max_touch_count()
-                    * estimate_whole_probe_seconds(run_count, view.resident.len());
-                let affordable_rate = MEASUREMENT_SHARE * chunk.meter.get_rate() * TLB_MISS_SECONDS;
-
-                (seconds / affordable_rate / threshold.as_secs_f64()).clamp(REVIEW_THRESHOLDS, base_interval)
-            }
-        };
-        chunk.is_rate_outdated = false;
-        chunk.whole_probe_time = now + threshold.mul_f64(interval * draw_jitter(index, now));
-        self.begin_probe(index, ProbeKind::Whole, view, now);
-        Action::StageWhole
-    }
-
     pub(super) fn begin_probe(&mut self, index: usize, kind: ProbeKind, view: &ChunkView, now: Duration) {
         // These kinds ignore the pages' backoffs, so one idle threshold would evict a periodic job's memory.
         let is_in_use = kind == ProbeKind::Sample
             || kind == ProbeKind::Whole && 2 * self.count_proved_pages(index, view) > view.resident.len();
         let chunk = &mut self.chunks[index];
         chunk.needs_long_probe = is_in_use;
-        chunk.meter.begin_probe(now);
         (chunk.phase, chunk.stage_time, chunk.sequence) = (Phase::Probing(kind), now, 0..0);
         chunk.run_sample = None;
         self.waiting.set_deadline(index, None);
@@ -214,6 +183,9 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         budget: &mut StallBudget,
         now: Duration,
     ) -> Option<Action> {
+        if let ProbeKind::Rate { .. } = kind {
+            return Some(self.end_untouched_rate_probe(index, now));
+        }
         let chunk = &self.chunks[index];
         let end_time = chunk.stage_time + self.periods.long_probe;
         if chunk.needs_long_probe && now < end_time {
@@ -241,7 +213,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         } else if kind == ProbeKind::Sample && view.staged.len() > 1 {
             // What the other pages have done before is outdated.
             self.update_histories(index, view.resident.iter(), |history| history.with_level(0));
-        } else if let Some(action) = self.plan_collapse(index, view, 0.0, budget, now) {
+        } else if let Some(action) = self.plan_collapse(index, view, 0, budget, now) {
             return Some(action);
         }
         (!view.staged.is_empty()).then(|| {
@@ -284,17 +256,17 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         cold_count >= MIN_COLD_PAGES as f64 && self.chunks[index].meter.get_rate() < max_rate
     }
 
-    /// Collapses a split chunk that costs more than it saves, if `expected_count` of its resident pages are cold too.
+    /// Collapses a split chunk that costs more than it saves, even if `unproved_count` of its resident pages are cold.
     fn plan_collapse(
         &mut self,
         index: usize,
         view: &ChunkView,
-        expected_count: f64,
+        unproved_count: usize,
         budget: &StallBudget,
         now: Duration,
     ) -> Option<Action> {
         let (chunk, threshold) = (&mut self.chunks[index], self.periods.threshold);
-        let cold_count = (CHUNK_PAGES - view.resident.len()) as f64 + expected_count;
+        let cold_count = (CHUNK_PAGES - view.resident.len() + unproved_count) as f64;
         let is_unprofitable = cold_count < MIN_COLD_PAGES as f64
             || chunk.meter.get_rate() > COLLAPSE_MARGIN * budget.get_justified_touch_rate(cold_count)
                 && budget.has_costly_splits();
@@ -310,7 +282,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
     }
 }
 
-fn hash_visit(index: usize, now: Duration) -> u16 {
+pub(super) fn hash_visit(index: usize, now: Duration) -> u16 {
     const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
     let key = (index as u64) << 32 ^ now.as_secs() ^ u64::from(now.subsec_micros()) << 12;
     let product = key.wrapping_mul(MULTIPLIER);
@@ -318,6 +290,6 @@ fn hash_visit(index: usize, now: Duration) -> u16 {
 }
 
 /// A factor between 0.5 and 1.5, which keeps the chunks from staying in step with each other or with a periodic job.
-fn draw_jitter(index: usize, now: Duration) -> f64 {
+pub(super) fn draw_jitter(index: usize, now: Duration) -> f64 {
     0.5 + f64::from(hash_visit(index, now)) / f64::from(u16::MAX)
 }

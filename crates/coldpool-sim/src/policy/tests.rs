@@ -128,7 +128,9 @@ fn a_guest_without_cold_pages_keeps_its_huge_pages_and_soon_pays_little() {
     for has_huge_pages in [false, true] {
         let (mut vm, step) = (create_vm(1.0, has_huge_pages), create_step(0.1, |_| true));
         assert!(run_thresholds(&mut vm, &step, 30) < 1.5 * compute_objective(1.0, 30));
-        assert!(run_thresholds(&mut vm, &step, 100) < 0.15 * compute_objective(1.0, 100));
+        vm.counters = Default::default();
+        let stall_ratio = run_thresholds(&mut vm, &step, 100) / compute_objective(1.0, 100);
+        assert!(stall_ratio < 0.15, "{stall_ratio}: {:?}", vm.counters);
         assert_eq!(vm.evicted_count, 0);
         assert!(!has_huge_pages || vm.count_huge_chunks() >= CHUNK_COUNT * 3 / 4);
     }

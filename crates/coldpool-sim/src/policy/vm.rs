@@ -247,6 +247,7 @@ impl SimulatedVm {
                 }
                 self.stage_pages(index, pages, step_start);
             }
+            Some(Action::Unstage) => self.unstage_pages(first_page..first_page + CHUNK_PAGES),
             Some(Action::Evict) => {
                 self.evict_pages(index, CHUNK_PAGES);
                 self.stripe.finish_eviction(index, 0, self.now);
