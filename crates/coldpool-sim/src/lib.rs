@@ -5,6 +5,7 @@ pub mod faults;
 pub mod idle;
 pub mod longrun;
 pub mod loop_disk;
+pub mod page_savings;
 pub mod plot;
 pub mod policy;
 

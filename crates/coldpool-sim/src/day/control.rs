@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use coldpool_segment::{PAGE_SIZE, Page};
+use coldpool_sim::page_savings::compute_page_savings;
 use coldpool_workload::{GuestModel, Oracle, OracleSample};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -63,36 +63,4 @@ fn run_oracle(scenario: &Scenario, index: usize, guest: &GuestModel) -> Result<V
     let samples = scenario.schedule.create_trace(guest).map(|tick| oracle.record_tick(tick.iterate_pages()));
     let stride = scenario.ticks_per_sample as usize;
     Ok(samples.skip(stride - 1).step_by(stride).collect())
-}
-
-/// Returns what zstd at its default level saves on each page alone. Storing the result has no overhead.
-pub fn compute_page_savings(
-    page_count: u32,
-    read_page: impl Fn(u32, &mut Page) -> Result<()> + Sync,
-) -> Result<Vec<u16>> {
-    let create_compressor = || zstd::bulk::Compressor::new(0).expect("the default level is valid");
-    let savings = (0..page_count).into_par_iter().map_init(create_compressor, |compressor, page_index| {
-        let mut page = [0; PAGE_SIZE];
-        read_page(page_index, &mut page)?;
-        Ok(u16::try_from(PAGE_SIZE.saturating_sub(compressor.compress(&page)?.len()))?)
-    });
-    savings.collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use coldpool_sim::{PageClass, SyntheticContent};
-
-    use super::*;
-    use crate::guest_host::PageSource;
-
-    #[test]
-    fn a_random_page_saves_nothing_and_a_constant_one_almost_all() {
-        let (file, mut random_page) = (tempfile::NamedTempFile::new().unwrap(), [0; PAGE_SIZE]);
-        SyntheticContent::new(1).generate_page(0, PageClass::Random, 0, &mut random_page);
-        fs::write(&file, [random_page, [7; PAGE_SIZE]].concat()).unwrap();
-        let reader = PageSource { path: Some(file.path().into()), seed: 0 }.open().unwrap();
-        let savings = compute_page_savings(2, |index, page| reader.read_page(index, page)).unwrap();
-        assert!(matches!(savings[..], [0, 4_064..4_096]), "{savings:?}");
-    }
 }

@@ -16,7 +16,6 @@ use coldpool_workload::{
 use serde::{Deserialize, Serialize};
 
 use self::control::Control;
-pub use self::control::compute_page_savings;
 use self::recording::record_day;
 use self::report::Comparison;
 use crate::bench::report::Report;

@@ -14,7 +14,6 @@ use super::day::{DayResult, generate_steps, simulate_day};
 use super::recorded_trace::RecordedTrace;
 use super::shortage::{PATTERNS, simulate_shortage};
 use super::vm::VmSettings;
-use crate::bench::MIB;
 
 /// The guests of a synthetic host.
 const GUEST_MIB: [u32; 12] = [16_384, 16_384, 8192, 4096, 4096, 2048, 2048, 1024, 1024, 256, 256, 64];
@@ -166,7 +165,7 @@ impl PolicyCommand {
             let mut name = format!("{}: {mib} MiB, {percent:.0}% cold", path.display());
             if let Some(ram_path) = Some(path.with_file_name("guest.ram")).filter(|path| path.exists()) {
                 let savings = trace.compute_oracle_savings(&ram_path)?.into_iter().skip(TRACE_WARM_UP_TICKS);
-                let saved_mib = SavingSummary::from_samples(savings).mean / MIB;
+                let saved_mib = SavingSummary::from_samples(savings).mean / f64::from(1 << 20);
                 name += &format!(", the oracle saves {:.0}%", 100.0 * saved_mib / mib as f64);
             }
             print_day_row(&name, &result);

@@ -12,7 +12,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use super::vm::Step;
-use crate::day::compute_page_savings;
+use crate::page_savings::compute_page_savings;
 
 /// A trace has no order within a step. So many adjacent pages count as a scan.
 const MIN_SCAN_PAGES: usize = 64;
