@@ -19,6 +19,8 @@ pub struct TouchMeter {
     rate: Option<f32>,
     /// The samples cover only some pages, and so can only raise the rate.
     is_verifying: bool,
+    /// The latest measurement was one touch, which may have been the first of a guest that has just become busy.
+    is_single_sample: bool,
 }
 
 impl TouchMeter {
@@ -44,7 +46,9 @@ impl TouchMeter {
             return;
         };
         let combine_rates = if self.is_verifying { f32::max } else { f32::midpoint };
-        *self = Self { rate: Some(combine_rates(self.rate.unwrap_or(rate), rate)), ..Self::default() };
+        let rate = Some(combine_rates(self.rate.unwrap_or(rate), rate));
+        *self =
+            Self { rate, is_single_sample: self.touch_count == 1 && !self.is_verifying, ..Self::default() };
     }
 
     /// Whether a touch of any page after `staged_duration` contradicts the rate.
@@ -52,9 +56,9 @@ impl TouchMeter {
         staged_duration.as_secs_f32() * self.rate.unwrap_or(0.0).max(relevant_rate) < OUTDATED_PROBABILITY
     }
 
-    /// Whether waits may have made a busy chunk seem far slower. A rate probe lasts longer, and so suffers less.
+    /// Whether the chunk may be far busier than it seems. A rate probe lasts longer, and so suffers less from waits.
     pub fn is_doubtful(&self) -> bool {
-        self.get_rate() >= MIN_DOUBTFUL_RATE
+        self.is_single_sample || self.get_rate() >= MIN_DOUBTFUL_RATE
     }
 
     pub fn begin_verification(&mut self) {

@@ -17,15 +17,26 @@ const RATE_RUN_COUNT: usize = 8;
 const RATE_RUN_PAGES: usize = 4;
 /// The measurements of a split chunk may cost this share of its TLB misses.
 const MEASUREMENT_SHARE: f64 = 0.1;
+/// Without tokens, nothing else is a reason for a whole probe.
+const MAX_INTERVAL_THRESHOLDS: f64 = 4096.0;
 
 impl<H: DerefMut<Target = [u16]>> Stripe<H> {
     /// When the chunk at `index` needs a whole probe, unless a touch asks for one earlier.
-    pub(super) fn find_whole_probe_time(&self, index: usize, view: &ChunkView) -> Duration {
+    pub(super) fn find_whole_probe_time(
+        &self,
+        index: usize,
+        view: &ChunkView,
+        budget: &StallBudget,
+    ) -> Duration {
         let (chunk, threshold) = (&self.chunks[index], self.periods.threshold);
         let Some(time) = chunk.whole_probe_time else { return Duration::ZERO };
         // Each run is two moves, and each base page an EPT refault.
         let run_count = view.resident.iterate_runs().count();
-        let base_interval = 2.0 * REVIEW_THRESHOLDS + run_count as f64;
+        let base_interval = if budget.has_tokens() {
+            2.0 * self.periods.long_probe.div_duration_f64(threshold) + run_count as f64
+        } else {
+            MAX_INTERVAL_THRESHOLDS
+        };
         let interval = match view.mapping {
             Mapping::Huge => REVIEW_THRESHOLDS,
             Mapping::Base => base_interval,
@@ -53,7 +64,7 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
         }
         let needs_rate =
             (chunk.meter.is_measuring() || chunk.is_rate_outdated) && view.mapping != Mapping::Base;
-        if !needs_rate && now < self.find_whole_probe_time(index, view) {
+        if !needs_rate && now < self.find_whole_probe_time(index, view, budget) {
             return None;
         }
         self.pace_measurement(index, view.resident.iterate_runs().count(), budget, now);

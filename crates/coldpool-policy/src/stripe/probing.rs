@@ -125,7 +125,8 @@ impl<H: DerefMut<Target = [u16]>> Stripe<H> {
             // The backoffs shrink when the bucket fills, so no visit is postponed for long.
             let max_delay = threshold.mul_f64(REVIEW_THRESHOLDS);
             let time = now + delay.clamp(threshold / 4, max_delay);
-            let whole_probe_time = if may_measure { self.find_whole_probe_time(index, view) } else { time };
+            let whole_probe_time =
+                if may_measure { self.find_whole_probe_time(index, view, budget) } else { time };
             self.waiting.set_deadline(index, Some(time.min(whole_probe_time)));
             return None;
         }

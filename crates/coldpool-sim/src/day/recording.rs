@@ -21,6 +21,7 @@ pub struct StatusSample {
     pub resident_bytes: usize,
     pub fast_bytes: usize,
     pub evicted_bytes: usize,
+    /// Without compressed records.
     pub spilled_bytes: usize,
     pub stall_microseconds: u64,
     pub refault_count: u64,
@@ -28,12 +29,12 @@ pub struct StatusSample {
 }
 
 impl From<&Usage> for StatusSample {
-    fn from(Usage { statistics, extended_statistics, fast_bytes, .. }: &Usage) -> Self {
+    fn from(Usage { statistics, extended_statistics, fast_bytes, spilled_record_bytes, .. }: &Usage) -> Self {
         Self {
             resident_bytes: statistics.resident_bytes,
             fast_bytes: *fast_bytes,
             evicted_bytes: statistics.evicted_bytes,
-            spilled_bytes: statistics.spilled_bytes,
+            spilled_bytes: statistics.spilled_bytes.saturating_sub(*spilled_record_bytes),
             stall_microseconds: extended_statistics.stall_microseconds,
             refault_count: statistics.refault_count,
             probe_fault_count: statistics.probe_fault_count,
